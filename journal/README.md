@@ -50,6 +50,7 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [libraries.md](libraries.md): What we borrow, and what we wrote
 - [loader.md](loader.md): Loading a file so that every row counts once
 - [locality.md](locality.md): Finishing where the data is, and proving that we may
+- [looking-back.md](looking-back.md): Past erasures, by time, and a ledger that stays small
 - [lookups.md](lookups.md): One meter's history
 - [many-groups-as-integers.md](many-groups-as-integers.md): Many groups, windows and exports: cheaper steps, and the same design
 - [many-groups.md](many-groups.md): Many groups

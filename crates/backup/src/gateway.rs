@@ -253,7 +253,9 @@ impl Backups {
         if table.losses.iter().any(|correction| snapshot < correction.snapshot()) {
             return Err(overtaken(table, "the correction of a replica"));
         }
-        if !self.ledger.lost(id, Span::through(snapshot))?.is_empty() {
+        if snapshot < self.ledger.removals(id).erasing()
+            || !self.ledger.lost(id, Span::through(snapshot))?.is_empty()
+        {
             return Err(overtaken(table, "an expiry or an erasure"));
         }
         Ok(Table::clone(table))

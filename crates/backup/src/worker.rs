@@ -126,12 +126,13 @@ impl PartWorker {
         Ok(None)
     }
 
-    /// What is left of each batch. Without a key, only those that are older than the last `DELETE` are read.
+    /// What is left of each batch. If it expires whole, only those that are older than the last `DELETE` are read.
     async fn remains(&self, task: &Arc<WritePart>, reader: &ShardReader) -> Result<Vec<Remains>> {
         let deletions = task.removals.deletions.iter().map(|deletion| deletion.snapshot);
         let last_deletion = deletions.fold(task.removals.erased, Snapshot::max);
-        let is_touched =
-            |it: &ListedBatch| task.table.is_keyed() || it.entry.snapshot <= last_deletion;
+        let is_touched = |it: &ListedBatch| {
+            task.table.spec.expires_by_row() || it.entry.snapshot <= last_deletion
+        };
         let touched = task.batches.partition_point(is_touched);
         let mut remains = Vec::new();
         while remains.len() < touched {

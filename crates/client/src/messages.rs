@@ -71,6 +71,9 @@ pub struct QueryRequest {
     /// An earlier snapshot to look back to.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub as_of: Option<u64>,
+    /// In its place, an RFC 3339 time.
+    #[serde(rename(serialize = "as_of"), skip_serializing_if = "Option::is_none")]
+    pub as_of_time: Option<String>,
     /// What to do about a partition that is out of reach.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub on_unreachable: Option<OnUnreachable>,
@@ -86,6 +89,12 @@ impl QueryRequest {
     /// A query with no options set.
     pub fn new(sql: impl Into<String>) -> Self {
         Self { sql: sql.into(), ..Self::default() }
+    }
+
+    /// The same query as of a snapshot or a time that a user has typed, if any.
+    pub fn looking_back(self, to: Option<&str>) -> Self {
+        let as_of = to.and_then(|text| text.parse().ok());
+        Self { as_of, as_of_time: to.filter(|_| as_of.is_none()).map(str::to_owned), ..self }
     }
 }
 
@@ -293,6 +302,9 @@ pub struct Status {
     /// Why it is not healthy.
     #[serde(default)]
     pub problems: Vec<String>,
+    /// By table, the producers that have lately sent rows from over a day ahead.
+    #[serde(default)]
+    pub clocks_ahead: std::collections::BTreeMap<String, Vec<String>>,
 }
 
 /// One partition, over all tables.

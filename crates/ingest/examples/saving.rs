@@ -107,6 +107,7 @@ fn table() -> TableSpec {
         retention: None,
         placement: Default::default(),
         primary_key: None,
+        expiry: Default::default(),
     }
 }
 

@@ -3,15 +3,14 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{AsArray, BooleanArray, RecordBatch, UInt32Array},
+    array::{AsArray, RecordBatch, UInt32Array},
     compute::filter_record_batch,
     datatypes::{DataType, Field, Schema, UInt32Type},
 };
 use tallyfold_host::Host;
 use tallyfold_ledger::Ledger;
 use tallyfold_model::{
-    BatchId, Code, Entry, Error, PartitionId, Removals, Result, RowKeys, Shard, Snapshot, Span,
-    Table,
+    BatchId, Code, Entry, Error, PartitionId, Removals, Result, Shard, Snapshot, Span, Table,
 };
 use tallyfold_net::Net;
 use tallyfold_store::{BatchCopy, CompilePredicate, Erasure, undeleted};
@@ -107,7 +106,7 @@ impl Fetcher {
             return Err(Error::new(Code::Expired, message));
         }
         let state = removals.state().unwrap_or_default();
-        if at < state.erasing {
+        if parts.iter().any(|(_, entry)| removals.may_have_erased(entry, at)) {
             let message = format!("rows that were removed after snapshot {at} have been erased");
             return Err(Error::new(Code::Expired, message));
         }
@@ -174,10 +173,11 @@ impl CopyDecoder {
         let fields = [&rows.schema_ref().fields()[..], &[position]].concat();
         let columns = [rows.columns(), &[Arc::new(UInt32Array::from(positions))]].concat();
         let mut rows = RecordBatch::try_new(Schema::new(fields).into(), columns).map_err(bug)?;
-        let watermark = self.table.watermark.0;
-        if self.table.is_keyed() && batch.zone_map.times.is_some_and(|it| it.first < watermark) {
-            let times = RowKeys::of(&self.table, &rows)?.times;
-            let retained = BooleanArray::from_iter(times.iter().map(|&time| watermark <= time));
+        let watermark = self.table.watermark;
+        if let Some(column) = self.table.spec.row_expiry_column()
+            && batch.zone_map.times.is_some_and(|it| it.first < watermark.0)
+        {
+            let retained = watermark.spares(rows.column(column));
             rows = filter_record_batch(&rows, &retained).map_err(bug)?;
         }
         let mut rows = self.undeleted(batch, rows)?;

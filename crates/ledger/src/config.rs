@@ -45,6 +45,9 @@ pub struct Config {
     /// About how many batches an epoch has. Between a half and one and a half times as many of each
     /// shard's newest batches keep their records in the ledger.
     pub epoch_batches: u64,
+    /// Of about so many of the newest batches, in all shards together, a replica keeps five bytes each.
+    /// It knows older ones only by their epochs.
+    pub detailed_batches: u64,
     /// How long a worker is silent before epochs are sealed without it.
     pub seal_without_after: Duration,
     /// How long a table that is dropped through this node can be brought back by `UNDROP TABLE`.
@@ -62,6 +65,8 @@ impl Config {
     pub const USUAL_TICK: Duration = Duration::from_millis(100);
     /// Enough for [`Self::reserved_bytes`] to hold a checkpoint and the log twice over.
     pub const USUAL_RESERVED_BYTES: u64 = 16 << 20;
+    /// The default for [`Self::detailed_batches`].
+    pub const USUAL_DETAILED_BATCHES: u64 = 4_000_000_000;
     /// The default for [`Self::epoch_batches`].
     pub const USUAL_EPOCH_BATCHES: u64 = 8192;
     /// The default for [`Self::undrop_grace`].
@@ -85,6 +90,7 @@ impl Config {
             kept_log_bytes: 4 << 20,
             reserved_bytes: None,
             epoch_batches: Self::USUAL_EPOCH_BATCHES,
+            detailed_batches: Self::USUAL_DETAILED_BATCHES,
             seal_without_after: Duration::from_secs(60),
             undrop_grace: Self::USUAL_UNDROP_GRACE,
             catalog_bytes: None,

@@ -59,8 +59,8 @@ pub use removals::{RemovedBatches, TableRemovals};
 pub use rules::{
     Advance, AlterTable, Claim, Clause, Commit, CountedRows, Dependencies, Epoch, ErasureStep,
     Fences, HandOver, HomeRequest, KeyChange, KeySearch, OLD_BACKUP_NOTE, Offset, Offsets, Outcome,
-    Parts, Placed, RemainingKeys, Route, ShardStatus, Staged, Step, Transaction, UPGRADE_NOTE,
-    conflict, has_capacity_for, too_old,
+    Parts, Placed, RemainingKeys, Route, ShardStatus, Staged, Step, Takings, Transaction,
+    UPGRADE_NOTE, conflict, has_capacity_for, too_old,
 };
 pub use rules::{CheckedWrites, WriteSet};
 pub use scheduling_lag::is_slow_beside;

@@ -77,7 +77,17 @@ impl TableRemovals {
         self.node.state(|state| state.removals.of(self.table).cloned())
     }
 
-    /// The oldest snapshot that erasure has left readable.
+    /// Whether an erasure may have taken rows from a batch that a snapshot held.
+    pub fn may_have_erased(&self, batch: &Entry, at: Snapshot) -> bool {
+        self.node.state(|state| {
+            state.removals.gaps_of(self.table, at).any(|gap| {
+                let times = gap.rows.times.zip(batch.zone_map.times);
+                gap.first_saved <= batch.snapshot && times.is_none_or(|(a, b)| a.overlaps(b))
+            })
+        })
+    }
+
+    /// The oldest snapshot that erasure has left whole.
     pub fn erasing(&self) -> Snapshot {
         self.state().map_or(Snapshot::EMPTY, |removals| removals.erasing)
     }
@@ -213,7 +223,7 @@ impl TableRemovals {
             let Some(table) = view.head.state.definitions.table(self.table) else {
                 return Ok(amount);
             };
-            for loss in table.losses_in(partition).filter(|loss| loss.snapshot <= at) {
+            for loss in table.losses_in(partition).filter(|loss| loss.were_all_saved_by(at)) {
                 // The truncation may have come between the listing of the loss and its record.
                 let both = match loss.touches(Span { after: truncated.previous(), through: at }) {
                     true => loss.removed_amount(table.watermark),

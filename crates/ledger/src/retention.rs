@@ -62,10 +62,11 @@ async fn expire_and_purge(node: Arc<Node>) {
     }
 }
 
-/// Each rise makes a table's running queries begin again. A keyed table's watermark rises even while
+/// Each rise makes a table's running queries begin again. Expiry by row raises it even while
 /// nothing is written, so with the shortest steps a query of over a second would never end.
 fn is_worth_raising(table: &Table, limit: RetentionWatermark) -> bool {
-    !table.is_keyed() || limit.0.saturating_sub(table.limit.0) >= SHORTEST_KEYED_STEP_MICROS
+    !table.spec.expires_by_row()
+        || limit.0.saturating_sub(table.limit.0) >= SHORTEST_KEYED_STEP_MICROS
 }
 
 fn due_at(
@@ -152,7 +153,8 @@ async fn sweep(node: Arc<Node>) {
         let replica = incarnation.replica.clone();
         drop(incarnation);
         if replica.needs_sweep(&view) {
-            let swept = node.host.io(move || replica.sweep(&view)).await;
+            let detailed_batches = node.config.detailed_batches;
+            let swept = node.host.io(move || replica.sweep(&view, detailed_batches)).await;
             if let Err(error) = node.suspect_index(swept) {
                 node.interrupt(error);
             }

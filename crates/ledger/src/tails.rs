@@ -105,7 +105,11 @@ fn sealed_part_differs(view: &View, tail: &Tail) -> Result<bool> {
     let mut unmatched = Vec::from_iter(counted);
     for epoch in view.with_manifests(shard, view.sealed_epochs(shard, tail.span)) {
         let epoch = epoch?;
-        let timeline = view.timeline(shard, &epoch)?;
+        // So many batches have come since that epoch that the tail's later ones have decided long ago.
+        let Some(timeline) = view.timeline(shard, &epoch)? else {
+            unmatched.retain(|entry| !epoch.span.contains(entry.snapshot));
+            continue;
+        };
         unmatched.retain(|entry| !timeline.has(entry));
         if state
             .definitions

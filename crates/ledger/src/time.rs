@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 use crate::{
     cluster::message,
     node::Node,
-    rules::{Anchor, Clock, Command, TOLERANCE_MICROS},
+    rules::{Anchor, Clock, Command, Moment, TOLERANCE_MICROS},
     ticks::Lane,
 };
 
@@ -20,8 +20,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 const CLOCK_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long the other voters are waited for once a majority has answered.
 const STRAGGLERS_TIMEOUT: Duration = Duration::from_millis(200);
-/// If every voter's machine goes down, so much time is lost besides that of the outage.
-const ANCHOR_EVERY_MICROS: i64 = 60_000_000;
+/// If every voter's machine goes down, so much time is lost besides that of the outage. Each anchor
+/// also notes a [`Moment`], of which every minute must have one.
+const ANCHOR_EVERY_MICROS: i64 = 40_000_000;
 
 #[derive(Serialize, Deserialize)]
 struct AskClock;
@@ -115,9 +116,10 @@ pub(crate) async fn anchor(node: &Node) -> Time {
 
 async fn try_anchor(node: &Node) -> Result<Time> {
     // An old copy of the clock may lack the voters' offsets, or an operator's correction.
-    node.linearizable_read(Lane::Express).await?;
-    let (anchor, time) = poll(node).await?;
-    let (snapshot, _) = node.submit(vec![Command::Anchor(anchor)]).await?;
+    let snapshot = node.linearizable_read(Lane::Express).await?;
+    let (anchor @ Anchor { wall_micros, steady_micros, .. }, time) = poll(node).await?;
+    let moment = Moment { snapshot, wall_micros, steady_micros };
+    let (snapshot, _) = node.submit(vec![Command::Anchor(anchor), Command::Note(moment)]).await?;
     node.reached(snapshot).await;
     // The anchor may have put the time back.
     let own = own_time(node).map_or(i64::MAX, |own| own.retention_micros);

@@ -37,6 +37,6 @@ pub use limits::{Limits, Priority};
 pub use loss::{Amount, InheritedLoss, Loss, LostBatches};
 pub use names::NameHistory;
 pub use owners::Owners;
-pub use removal::{Deletion, Predicate, Removals, Tombstone};
-pub use schema::{Column, ColumnType, Placement, TableSpec};
+pub use removal::{Deletion, Predicate, Removals, Taken, Tombstone};
+pub use schema::{Column, ColumnType, Expiry, Placement, TableSpec};
 pub use watermark::RetentionWatermark;

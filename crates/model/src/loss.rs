@@ -201,6 +201,11 @@ impl LostBatches {
             || singles.next().is_some_and(|((snapshot, _), _)| *snapshot <= span.through)
     }
 
+    /// Whether none of its batches came after a snapshot.
+    pub fn were_all_saved_by(&self, at: Snapshot) -> bool {
+        self.snapshot <= at || !self.touches(Span { after: at, through: self.snapshot })
+    }
+
     /// Those of its batches that would not have expired under a watermark.
     pub fn amount(&self, watermark: RetentionWatermark) -> Amount {
         self.ttl_buckets.range(watermark..).map(|(_, amount)| *amount).sum()

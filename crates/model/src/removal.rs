@@ -9,13 +9,16 @@
 //!                               erased                 erasing
 //! ```
 //!
-//! No snapshot before `erasing` can be read, since some of its rows may be gone.
+//! A snapshot before `erasing` can be read only where it held none of those rows.
 
 use std::{collections::BTreeSet, num::NonZeroU64, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, BatchId, Entry, KeySet, PartitionId, Snapshot, Span, TimeSpan, ZoneMap};
+use crate::{
+    Attempt, BatchId, Entry, KeySet, PartitionId, RetentionWatermark, Snapshot, Span, TimeSpan,
+    ZoneMap,
+};
 
 /// The record that a batch has been retracted. It is found under the batch's identity, and expires
 /// with the batch.
@@ -64,12 +67,21 @@ pub struct Predicate {
     pub zone_map: ZoneMap,
     /// If the `DELETE` has found out, the only partitions in which it takes rows. No other hears of it.
     pub partitions: Option<BTreeSet<PartitionId>>,
+    /// Whether it is the ledger's own, and has no fragment. It then matches all rows with the zone map's
+    /// times, which have expired.
+    pub is_expiry: bool,
 }
 
 impl Predicate {
     /// One that may match in any partition.
     pub fn new(fragment: Vec<u8>, zone_map: ZoneMap) -> Self {
-        Self { fragment, zone_map, partitions: None }
+        Self { fragment, zone_map, partitions: None, is_expiry: false }
+    }
+
+    /// The one that matches the rows below a watermark, in some partitions.
+    pub fn expired(watermark: RetentionWatermark, partitions: BTreeSet<PartitionId>) -> Self {
+        let zone_map = ZoneMap { times: Some(watermark.times_below()), keys: KeySet::Any };
+        Self { fragment: Vec::new(), zone_map, partitions: Some(partitions), is_expiry: true }
     }
 
     /// Whether some row within a zone map may match.
@@ -113,6 +125,25 @@ impl Deletion {
     /// A zone map of the rows that it may remove.
     pub fn zone_map(&self) -> ZoneMap {
         self.predicate.as_ref().map_or(ZoneMap::EVERYTHING, |predicate| predicate.zone_map.clone())
+    }
+}
+
+/// The rows that a `DELETE` has been found to take.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Taken {
+    /// The first snapshot that held any of them.
+    pub first_saved: Snapshot,
+    /// Their times.
+    pub times: TimeSpan,
+}
+
+impl Taken {
+    /// These and some others.
+    pub fn hull(self, other: Self) -> Self {
+        Self {
+            first_saved: self.first_saved.min(other.first_saved),
+            times: self.times.hull(other.times),
+        }
     }
 }
 

@@ -105,6 +105,16 @@ pub enum Placement {
     Scattered,
 }
 
+/// What expires together in a table without a key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Expiry {
+    /// A batch goes whole, when its newest row is due.
+    #[default]
+    Batch,
+    /// Each row goes by its own time.
+    Row,
+}
+
 /// Everything that `CREATE TABLE` declares.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableSpec {
@@ -122,6 +132,9 @@ pub struct TableSpec {
     pub placement: Placement,
     /// With one, at most one row counts for each key.
     pub primary_key: Option<PrimaryKey>,
+    /// See [`Self::expires_by_row`].
+    #[serde(default)]
+    pub expiry: Expiry,
 }
 
 impl TableSpec {
@@ -135,7 +148,18 @@ impl TableSpec {
             retention: None,
             placement: Placement::default(),
             primary_key: None,
+            expiry: Expiry::default(),
         }
+    }
+
+    /// Whether its rows expire by their own times, and so may expire before their batches do.
+    pub fn expires_by_row(&self) -> bool {
+        self.primary_key.is_some() || self.expiry == Expiry::Row
+    }
+
+    /// The column with those times, if they do and it can have a retention.
+    pub fn row_expiry_column(&self) -> Option<usize> {
+        self.key_time_column().or(self.time_column.filter(|_| self.expiry == Expiry::Row))
     }
 
     /// The name of the time column, if there is one.

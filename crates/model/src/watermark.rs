@@ -7,6 +7,10 @@
 
 use std::time::Duration;
 
+use arrow::{
+    array::{Array, AsArray, BooleanArray},
+    datatypes::{Date32Type, TimestampMicrosecondType},
+};
 use serde::{Deserialize, Serialize};
 
 use crate::TimeSpan;
@@ -58,6 +62,20 @@ impl RetentionWatermark {
     /// The time at which this watermark fell due.
     pub fn due(self, retention: Duration) -> i64 {
         self.0.saturating_add(micros(retention))
+    }
+
+    /// The times that have expired.
+    pub fn times_below(self) -> TimeSpan {
+        TimeSpan { last: self.0.saturating_sub(1), ..TimeSpan::ALL }
+    }
+
+    /// For each value of a `TIMESTAMP` or `DATE` column, whether it has not expired. A NULL never does.
+    pub fn spares(self, times: &dyn Array) -> BooleanArray {
+        let spares = |time: Option<i64>| Some(time.is_none_or(|time| self.0 <= time));
+        match times.as_primitive_opt::<Date32Type>() {
+            Some(days) => days.iter().map(|day| spares(day.map(TimeSpan::midnight))).collect(),
+            None => times.as_primitive::<TimestampMicrosecondType>().iter().map(spares).collect(),
+        }
     }
 
     /// Whether a batch with these times has expired. One without any never does.

@@ -105,6 +105,9 @@ impl Front {
         let (name, table) = (table, catalog.table(table)?.id);
         let has_passed = |since| catalog.names.has_passed_since(name, since);
         // It would leave out batches that the name did not stand for at `after`.
+        if has_passed(after) {
+            self.ledger.recall(table, after.min(newest)).await?;
+        }
         let would_skip = has_passed(after) && !self.ledger.shards(table, after)?.is_empty();
         if would_skip || has_passed(through) {
             let since = if would_skip { after } else { through };

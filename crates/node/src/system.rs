@@ -148,11 +148,10 @@ impl Front {
     ) -> Result<Value> {
         let (spec, shards) = (&table.spec, self.ledger.shards(table.id, self.ledger.applied())?);
         // The ledger knows how many rows were saved, but not how many were deleted or superseded since.
-        let rows =
-            match spec.primary_key.is_some() || self.ledger.removals(table.id).state().is_some() {
-                true => self.count(&spec.name, request).await,
-                false => Some(shards.iter().map(|shard| shard.rows as i64).sum()),
-            };
+        let rows = match spec.expires_by_row() || self.ledger.removals(table.id).state().is_some() {
+            true => self.count(&spec.name, request).await,
+            false => Some(shards.iter().map(|shard| shard.rows as i64).sum()),
+        };
         let name_at = |position: Option<usize>| position.map(|at| &spec.columns[at].name);
         Ok(json!({
             "name": spec.name,

@@ -8,6 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 use pgwire::messages::startup::ParameterStatus;
 use tallyfold_model::{
     Snapshot,
+    time::parse_instant_in,
     time::{SECOND, SessionZone, parse_clock},
 };
 use tallyfold_query::{OnUnreachable, QueryRequest};
@@ -285,12 +286,13 @@ fn request(values: &Values, sql: &str) -> Result<QueryRequest> {
     let bad = |name, takes| {
         Report::error("22023", format!("{name} takes {takes}, not \"{}\"", values[name]))
     };
-    let as_of = match value("as_of").as_str() {
-        "newest" => None,
-        number => {
-            Some(Snapshot(number.parse().map_err(|_| bad("as_of", "a snapshot or 'newest'"))?))
-        }
-    };
+    let as_of = values["as_of"].parse().ok().map(Snapshot);
+    let is_time = values["as_of"].trim_start_matches('-').contains('-');
+    let as_of_micros =
+        parse_instant_in(&values["as_of"], &zone_in(values).rules()).filter(|_| is_time);
+    if value("as_of") != "newest" && as_of.is_none() && as_of_micros.is_none() {
+        return Err(bad("as_of", "a snapshot, a time or 'newest'"));
+    }
     let on_unreachable = match value("on_unreachable").as_str() {
         "wait" => OnUnreachable::Wait,
         "refuse" => OnUnreachable::Refuse,
@@ -304,6 +306,7 @@ fn request(values: &Values, sql: &str) -> Result<QueryRequest> {
     let is_read_only = values["transaction_read_only"] == "on";
     Ok(QueryRequest {
         as_of,
+        as_of_micros,
         on_unreachable,
         timeout,
         cache,

@@ -59,8 +59,8 @@ pub struct Transaction {
 /// A statement that has made a write.
 pub struct Write {
     pub sql: String,
-    /// The snapshot that it has looked back at. A later `SET` has no say in that.
-    pub as_of: Option<Snapshot>,
+    /// The snapshot or the time that it has looked back at. A later `SET` has no say in that.
+    pub as_of: (Option<Snapshot>, Option<i64>),
     /// What kind of statement the client is told that it was.
     pub tag: String,
     /// How many rows it has added, changed or removed, if it is of such a kind.

@@ -35,6 +35,9 @@ pub struct Task {
     pub may_cache: bool,
     pub table: TableId,
     pub watermark: RowWatermark,
+    /// If the query's snapshot is from before an erasure, the last removal that is being erased. The
+    /// gateway has found that the query wants none of the rows that were removed through there.
+    pub erased: Snapshot,
     pub fragment: Wording,
     pub privacy: Privacy,
     /// Each is some times outside the fragment's window. For each, every partition sends a note
@@ -48,14 +51,17 @@ impl Task {
     }
 }
 
-/// The watermark below which the asker takes the rows of a keyed table to have expired. Other tables
+/// The watermark below which the asker takes single rows to have expired. Most tables
 /// lose only whole batches, which are counted, so they spare its bytes.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct RowWatermark(Option<RetentionWatermark>);
 
 impl RowWatermark {
     pub fn of(table: &Table) -> Self {
-        Self(Some(table.watermark).filter(|&it| table.is_keyed() && it != RetentionWatermark::NONE))
+        Self(
+            Some(table.watermark)
+                .filter(|&it| table.spec.expires_by_row() && it != RetentionWatermark::NONE),
+        )
     }
 
     pub fn get(self) -> RetentionWatermark {

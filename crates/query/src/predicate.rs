@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use datafusion::logical_expr::{Case, Expr, Operator, binary_expr, lit};
 use tallyfold_codec::Condition;
-use tallyfold_model::{Catalog, Predicate, Result, Table, TimeSpan, ZoneMap};
+use tallyfold_model::{Catalog, Error, Predicate, Result, Table, TimeSpan, ZoneMap};
 use tallyfold_sql::{Fragment, Planner, RowSet, among};
 
 use crate::{fold::condition, region::Region};
@@ -33,6 +33,11 @@ pub fn compile_predicate(
     predicate: &Predicate,
 ) -> Result<Vec<Condition>> {
     let schema = table.spec.arrow_schema();
+    if predicate.is_expiry {
+        let both = table.spec.time_column.zip(predicate.zone_map.times);
+        let (column, times) = both.ok_or_else(Error::met_a_bug)?;
+        return Ok(vec![Condition::during(schema.field(column).data_type(), column, times)]);
+    }
     let conjuncts = conjuncts_of(planner, table, predicate)?;
     conjuncts.iter().map(|conjunct| condition(planner, &schema, conjunct)).collect()
 }

@@ -11,7 +11,7 @@ use datafusion::{
         helpers::stmt_create_table::CreateTableBuilder,
     },
 };
-use tallyfold_model::{Column, ColumnType, Placement, TableSpec};
+use tallyfold_model::{Column, ColumnType, Expiry, Placement, TableSpec};
 
 use crate::{
     Fragment,
@@ -25,8 +25,8 @@ use crate::{
 
 const MOST_COLUMNS: usize = 1600;
 pub(crate) const LONGEST_NAME_BYTES: usize = 63;
-const OPTIONS: [&str; 5] =
-    ["time_column", "cluster_by", "retention", "placement", "version_column"];
+const OPTIONS: [&str; 6] =
+    ["time_column", "cluster_by", "retention", "expiry", "placement", "version_column"];
 
 /// The name of a table or a view.
 pub(crate) fn relation_name(name: &ast::ObjectName) -> Result<String> {
@@ -98,6 +98,9 @@ pub(crate) fn check_width(columns: usize) -> Result<()> {
 pub(crate) fn check_options(spec: &TableSpec) -> Result<()> {
     if spec.retention.is_some() && spec.time_column.is_none() {
         return Err(bad_sql("\"retention\" needs a time_column to go by"));
+    }
+    if spec.expiry == Expiry::Row && spec.time_column.is_none() {
+        return Err(bad_sql("\"expiry\" needs a time_column to go by"));
     }
     primary_key::check_options(spec)
 }
@@ -189,6 +192,16 @@ pub(crate) fn set_option(spec: &mut TableSpec, key: &str, value: &str) -> Result
                 ))
             };
             spec.retention = Some(duration(value).ok_or_else(refuse)?);
+        }
+        "expiry" => {
+            spec.expiry = match value.to_lowercase().as_str() {
+                "batch" if spec.primary_key.is_some() => {
+                    return Err(bad_sql("a table with a primary key expires by row"));
+                }
+                "batch" => Expiry::Batch,
+                "row" => Expiry::Row,
+                _ => return Err(bad_sql(format!("\"{key}\" is 'batch' or 'row', not '{value}'"))),
+            }
         }
         "placement" => {
             spec.placement = match value.to_lowercase().as_str() {

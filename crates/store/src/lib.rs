@@ -74,6 +74,7 @@ mod source;
 mod store;
 mod summaries;
 mod superseded;
+mod taken;
 mod wal;
 
 pub use batch::Wanted;

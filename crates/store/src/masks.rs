@@ -5,10 +5,11 @@
 
 use std::{ops::Range, sync::Arc};
 
+use arrow::{array::ArrayRef, datatypes::Field};
 use hashbrown::HashSet;
 use roaring::RoaringBitmap;
-use tallyfold_codec::{Condition, Tile};
-use tallyfold_model::{Result, Snapshot, TimeSpan};
+use tallyfold_codec::{Condition, Expression, Tile};
+use tallyfold_model::{Result, RetentionWatermark, Snapshot, TimeSpan};
 
 use crate::{
     batch::Position,
@@ -43,12 +44,10 @@ impl UnmaskedTile {
     /// The tiles of a block that may have rows for a request.
     pub fn all_of(request: &Arc<Request>, block: OpenBlock) -> Result<Vec<Self>> {
         let Request { selection, schema, shard, .. } = &**request;
-        // In a keyed table each row expires by its own time, or one that it superseded could outlast it.
-        let retained = TimeSpan { first: selection.watermark.0, ..TimeSpan::ALL };
-        let time = selection.key.as_ref().and_then(|key| key.time);
-        let time = time.filter(|_| block.times.is_some_and(|times| times.first < retained.first));
-        let retained = time
-            .map(|column| Condition::during(schema.field(column).data_type(), column, retained));
+        let has_expired_rows = block.times.is_some_and(|it| it.first < selection.watermark.0);
+        let time = selection.expiry_column.filter(|_| has_expired_rows);
+        let retained =
+            time.map(|column| retained(schema.field(column), column, selection.watermark));
         let conditions =
             Vec::from_iter(retained.into_iter().chain(request.conditions.iter().cloned()));
         let Some(batches) = &block.batches else {
@@ -130,8 +129,8 @@ impl Masks {
 
     /// The rows that are deleted, or that another row of their own batch outranks.
     fn void(&self, tile: &Tile) -> Result<RoaringBitmap> {
-        Ok(deleted(&self.request, &self.block, tile, |it| it <= self.as_of())?
-            | self.outranked(tile)?)
+        let last = self.as_of().max(self.request.selection.erased);
+        Ok(deleted(&self.request, &self.block, tile, |it| it <= last)? | self.outranked(tile)?)
     }
 
     fn superseded(&self, tile: &Tile, at: Snapshot) -> Result<RoaringBitmap> {
@@ -178,6 +177,16 @@ impl Masks {
         }
         Ok(rows)
     }
+}
+
+/// The condition that a row has not expired by its own time. One without a time stays with its batch.
+fn retained(field: &Field, column: usize, watermark: RetentionWatermark) -> Condition {
+    if field.is_nullable() {
+        let spares =
+            move |columns: Vec<ArrayRef>, _| Ok(Arc::new(watermark.spares(&columns[0])) as _);
+        return Condition::new(Expression::new(vec![column], spares));
+    }
+    Condition::during(field.data_type(), column, TimeSpan { first: watermark.0, ..TimeSpan::ALL })
 }
 
 /// The rows of a tile that the deletions of certain snapshots have taken.

@@ -15,6 +15,7 @@ use crate::{
     blocks::{Request, rows_of},
     key::fingerprints,
     morsels::Morsels,
+    removed::Filter,
     selection::{Delta, Selection},
     shard::LocalShard,
     shard_state::ShardState,
@@ -47,6 +48,8 @@ pub struct ShardReader {
     gives_losers: bool,
     last_removal: Snapshot,
     erasing: Snapshot,
+    /// See [`Selection::erased`].
+    erased: Snapshot,
 }
 
 impl ShardReader {
@@ -68,7 +71,20 @@ impl ShardReader {
                 .last_through(through)
                 .max(shard.folder.superseded.last_change(through)),
             erasing: shard_state.removals.erasing(),
+            erased: Snapshot::EMPTY,
         }
+    }
+
+    /// Lets it read a snapshot from before an erasure, without the erased rows, if the asker has found
+    /// that it wants none of those that were removed through `vouched`.
+    pub(crate) fn past_erasure(self, vouched: Snapshot) -> Option<Self> {
+        let erased = if self.is_before_erasure() { vouched } else { Snapshot::EMPTY };
+        (self.erasing <= self.through.max(erased)).then_some(Self { erased, ..self })
+    }
+
+    /// Whether rows of its snapshot may have been erased. No summary then bears on it.
+    pub fn is_before_erasure(&self) -> bool {
+        self.through < self.erasing
     }
 
     /// A snapshot after which no batch was added until [`Self::through`]. It is nearly always the
@@ -96,7 +112,9 @@ impl ShardReader {
     /// Fails if rows of its snapshot are being erased by now.
     pub fn check_unerased(&self) -> Result<()> {
         let erasing = self.shard.folder.shard_state.lock().removals.erasing();
-        (erasing <= self.through).then_some(()).ok_or_else(|| self.shard.folder.overtaken())
+        (erasing <= self.through.max(self.erased))
+            .then_some(())
+            .ok_or_else(|| self.shard.folder.overtaken())
     }
 
     /// A reader at the same snapshot, of the batches that have not expired since.
@@ -167,7 +185,7 @@ impl ShardReader {
         Ok(Vec::from_iter(backwards).into_iter().rev().collect())
     }
 
-    /// The last removal whose rows are being erased, or have been. No earlier snapshot can be read.
+    /// The last removal whose rows are being erased, or have been. No earlier snapshot is whole.
     pub fn erasing(&self) -> Snapshot {
         self.erasing
     }
@@ -190,14 +208,24 @@ impl ShardReader {
         columns: Vec<usize>,
     ) -> Option<(Snapshot, Morsels)> {
         let filter = self.shard.folder.shard_state.lock().unlocated(self.through)?;
+        let span = Span::through(filter.through());
+        Some((filter.snapshot(), self.deleted_rows(&filter, span, schema, columns)))
+    }
+
+    /// The rows that a deletion has taken from the batches of a span.
+    pub(crate) fn deleted_rows(
+        &self,
+        filter: &Filter,
+        span: Span,
+        schema: &SchemaRef,
+        columns: Vec<usize>,
+    ) -> Morsels {
         let ZoneMap { times, keys } = filter.zone_map().cloned().unwrap_or_default();
         let times = times.filter(|&times| times != TimeSpan::ALL);
-        let span = Span::through(filter.through());
         let scan = Scan { span, times, keys, columns };
         // This leaves the masks that later scans need in the cache.
         let (before, after) = (filter.snapshot().previous(), Some(filter.snapshot()));
-        let rows = self.with_unerased_rows().read((before, after), scan, schema, Vec::new());
-        Some((filter.snapshot(), rows))
+        self.with_unerased_rows().read((before, after), scan, schema, Vec::new())
     }
 
     /// Gives the times of the rows that such a scan has found, if any. They must be
@@ -299,6 +327,7 @@ impl ShardReader {
             times,
             keys,
             as_of: Some(as_of),
+            erased: self.erased,
             delta: not_at.map(Delta::new),
             ..Selection::everything(span, self.watermark())
         };
@@ -308,6 +337,9 @@ impl ShardReader {
                 return Err(Error::new(Code::Internal, message));
             }
             selection.key = folder.key_columns()?.filter(|_| !self.gives_losers).cloned();
+            if !self.gives_losers && selection.watermark != RetentionWatermark::NONE {
+                selection.expiry_column = folder.table()?.spec.row_expiry_column();
+            }
             let selected = shard.select(&mut selection)?;
             if selection.last_loss != self.generation.last_loss {
                 return Err(folder.overtaken());

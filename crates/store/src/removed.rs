@@ -17,7 +17,8 @@ use arrow::{
 use bytes::Bytes;
 use tallyfold_codec::{Condition, Expression, Reader, Writer};
 use tallyfold_model::{
-    Code, Deletion, Error, KeySet, Predicate, Removals, Result, Snapshot, Span, TimeSpan, ZoneMap,
+    Code, Deletion, Error, KeySet, Predicate, Removals, Result, Snapshot, Span, Taken, TimeSpan,
+    ZoneMap,
 };
 
 use crate::{
@@ -57,6 +58,8 @@ pub struct Filter {
     conjuncts: Arc<OnceLock<Arc<[Condition]>>>,
     /// A zone map of the shard's rows that match, or `None` if none do, once somebody has looked.
     located: OnceLock<Option<ZoneMap>>,
+    /// The same with their first snapshot, once their erasure is due.
+    pub taken: OnceLock<Option<Taken>>,
 }
 
 impl Filter {
@@ -64,7 +67,8 @@ impl Filter {
     pub fn new(deletion: &Arc<Deletion>, nth: usize, compile: CompilePredicate) -> Option<Self> {
         deletion.predicate.as_ref()?;
         let deletion = deletion.clone();
-        Some(Self { deletion, nth, compile, conjuncts: Arc::default(), located: OnceLock::new() })
+        let (conjuncts, located, taken) = Default::default();
+        Some(Self { deletion, nth, compile, conjuncts, located, taken })
     }
 
     pub fn id(&self) -> DeletionId {

@@ -33,8 +33,12 @@ pub struct Selection {
     pub last_loss: Option<Snapshot>,
     /// The removals through this snapshot apply, or else none do.
     pub as_of: Option<Snapshot>,
+    /// So do the later ones through this snapshot, whose rows may be gone. The asker wants none of those.
+    pub erased: Snapshot,
     pub removed: Removed,
-    /// If given, the rows that are superseded at `as_of` are left out, and so are expired rows.
+    /// If given, the rows are left out whose time in this column is below `watermark`.
+    pub expiry_column: Option<usize>,
+    /// If given, the rows that are superseded at `as_of` are left out.
     pub key: Option<Arc<KeyColumns>>,
     pub delta: Option<Delta>,
     pub listed: Option<Listed>,
@@ -84,6 +88,8 @@ impl Selection {
             losses: Vec::new(),
             last_loss: None,
             as_of: None,
+            erased: Snapshot::EMPTY,
+            expiry_column: None,
             removed: Removed::default(),
             key: None,
             delta: None,
@@ -96,7 +102,8 @@ impl Selection {
         let as_of = self.as_of.unwrap_or_default();
         let other = self.delta.as_ref().map_or(as_of, |delta| delta.not_at);
         let generation = Generation { watermark: self.watermark, last_loss: self.last_loss };
-        Needs { first: as_of.min(other), last: as_of.max(other), generation }
+        // The list is right about earlier snapshots too, for the keys that had no erased row then.
+        Needs { first: as_of.min(other).max(self.erased), last: as_of.max(other), generation }
     }
 
     /// Takes in a delta whose removals are known, and asks the list for the rest. It fails if that cannot tell.

@@ -71,8 +71,8 @@ impl LocalShard {
         selection.losses = shard_state.losses().to_vec();
         selection.last_loss = shard_state.generation().last_loss;
         if let Some(as_of) = selection.as_of {
-            selection.removed =
-                shard_state.removed_from(span, Span::through(as_of), Locations::Trusted);
+            let made = Span::through(as_of.max(selection.erased));
+            selection.removed = shard_state.removed_from(span, made, Locations::Trusted);
             if let Some(mut delta) = selection.delta.take() {
                 let later = Span { after: as_of, through: delta.not_at };
                 delta.removed = shard_state.removed_from(span, later, Locations::Trusted);

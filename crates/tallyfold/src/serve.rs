@@ -173,6 +173,7 @@ fn config(settings: &Settings, me: Member, sandboxes: Arc<Pool>) -> Config {
     config.ledger.undrop_grace = Duration::from_millis(settings.undrop_grace_ms);
     config.ledger.catalog_bytes = Some(Share::Catalog.of(settings.memory_bytes) as u64);
     config.ledger.new_claims_bytes = Share::Directories.of(settings.memory_bytes) as u64 / 2;
+    config.ledger.detailed_batches = settings.detailed_batches;
     config.ledger.epoch_batches = settings.epoch_batches.get();
     config.ledger.seal_without_after = Duration::from_millis(settings.replace_after_ms);
     config.ingest.erase_within = Duration::from_millis(settings.erase_within_ms);

@@ -132,6 +132,8 @@ pub struct Settings {
     pub ledger_tick_ms: u64,
     /// How many batches of one table in one partition are sealed together.
     pub epoch_batches: NonZeroU64,
+    /// How many of the newest batches the ledger knows one by one.
+    pub detailed_batches: u64,
     /// How long a table that is dropped through this gateway can be brought back by `UNDROP TABLE`.
     pub undrop_grace_ms: u64,
     /// The most partials that this node merges for one query.
@@ -183,6 +185,7 @@ impl Default for Settings {
             upload_budget_bytes: None,
             ledger_tick_ms: tallyfold_ledger::Config::USUAL_TICK.as_millis() as u64,
             undrop_grace_ms: tallyfold_ledger::Config::USUAL_UNDROP_GRACE.as_millis() as u64,
+            detailed_batches: tallyfold_ledger::Config::USUAL_DETAILED_BATCHES,
             epoch_batches: NonZeroU64::new(tallyfold_ledger::Config::USUAL_EPOCH_BATCHES)
                 .expect("the default is not zero"),
             erase_within_ms: ingest.erase_within.as_millis() as u64,

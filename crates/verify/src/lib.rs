@@ -53,9 +53,9 @@ pub struct Args {
     /// For a secure cluster.
     #[command(flatten)]
     pub credentials: Credentials,
-    /// Ask at this snapshot, not at the newest
-    #[arg(long)]
-    pub snapshot: Option<u64>,
+    /// Ask at this snapshot or RFC 3339 time, not at the newest
+    #[arg(long, visible_alias = "as-of")]
+    pub snapshot: Option<String>,
     /// Accept a partial answer, and check it against the batches that it covers
     #[arg(long)]
     pub partial: bool,
@@ -108,14 +108,15 @@ async fn verify_by(
     };
     let sql = with_the_clock_stopped(&args.sql)?;
     let on_unreachable = args.partial.then_some(OnUnreachable::Partial);
-    let request = QueryRequest { as_of: args.snapshot, on_unreachable, ..QueryRequest::new(&sql) };
+    let request = QueryRequest { on_unreachable, ..QueryRequest::new(&sql) };
+    let request = request.looking_back(args.snapshot.as_deref());
     let answer = client.ask(&request).await.context("the cluster gave no answer")?;
     ensure!(
         args.partial || answer.complete && answer.missing.is_empty(),
         "the answer is partial, though a whole one was asked for"
     );
     ensure!(
-        args.snapshot.is_none_or(|asked| asked == answer.snapshot),
+        request.as_of.is_none_or(|asked| asked == answer.snapshot),
         "the answer is of snapshot {}, and not of the one that was asked for",
         answer.snapshot
     );

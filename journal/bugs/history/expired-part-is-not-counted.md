@@ -1,9 +1,9 @@
 # history/expired-part-is-not-counted
 
-**Open.** No answer is wrong, and no row within the retention is lost.
+**Showed.** Once each in seeds 305188 and 155755 of an independent check. A keyed batch had three rows, one of them 25 s old under a retention of 20 s. Its reply had `rows` 3 and no `expired_rows`, but the listing of its snapshot had one part of two rows. No answer was wrong.
 
-**Showed.** Once each in seeds 305188 and 155755 of an independent check. In the first, a keyed batch had three rows, one of them 25 s old under a retention of 20 s. Its reply had `rows` 3 and no `expired_rows`, but the listing of its snapshot had one part of two rows. The second lacked one row of eight, and one was as old.
+**Cause.** The reply counted the rows below the limit that the node knew when it read the batch. If the limit rose before the commit, the ledger left an expired part out, or took rows that could never count, and said only that the batch was saved.
 
-**Cause.** Not proven. By reading, the ledger leaves out a part that is below the watermark when it commits, and the reply counts only the rows that the node itself had left out under the watermark that it knew.
+**Fix.** The ledger calls a keyed commit stale if any of its rows is below the limit. The node then routes the batch again under the new limit, and counts by that. An outcome that carried the count was not built, since a resent commit is answered from the record, which lacks it.
 
-**Tried.** A part that expires after its commit does not cause it: the listing of that snapshot is then unchanged or a 410. There is no case.
+**Test.** `years::a_reply_counts_rows_that_expire_on_the_way`.

@@ -1,11 +1,9 @@
 # history/lost-removed-batches-bar-a-look-back
 
-**Open.** It breaks P20, by a refusal and not by a wrong answer. `febcaf38` does the same.
+**Showed.** Every copy of some retracted batches was destroyed, and the cluster gave them up by itself. `as_of` a snapshot between their retraction and that give-up was then a 410, which said that the table had held them. An independent check met it in seed 819159. `febcaf38` does the same.
 
-**Showed.** Every copy of some retracted batches was destroyed, and the cluster gave them up by itself. `as_of` a snapshot between their retraction and that give-up was then a 410, which said that the table had held them at that snapshot. An independent check met it in seed 819159.
+**Cause.** Workers take lost batches out of every snapshot, while the ledger took them only out of those after the loss. Their counts could not agree, so every earlier snapshot was refused.
 
-**Cause.** By reading: `check_retained` refuses a snapshot if a batch that was saved by then is lost. It does not ask whether that batch still counted.
+**Fix.** The ledger takes a loss off any snapshot that had all its batches. Such a look back is refused only within the loss's times, and not at all if the batches had been removed by then. A snapshot that had only some of them is still refused whole.
 
 **Test.** `tests/promises/cases/history/lost-removed-batches-bar-a-look-back.py`.
-
-**Not tried.** Keep with each loss the first snapshot at which none of its batches counted.

@@ -25,6 +25,8 @@ use tallyfold_model::{Layout, NodeId, Removals, Result, Roles, Snapshot, Table, 
 use tallyfold_net::{Method, Net, Purpose, Request};
 use tokio::time::timeout;
 
+use super::taken;
+
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const STEP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -118,7 +120,12 @@ async fn tend(net: &Net, ledger: &Ledger, table: TableId, wait_micros: i64) -> R
         Some((through, since))
             if is_crowded || ledger.has_time_come(since.saturating_add(wait_micros)).await =>
         {
-            removals.erase(ErasureStep::Begin(through)).await?;
+            let (takings, is_looking) = taken::survey(net, ledger, (table, &state), through).await;
+            let must_begin = !has_capacity_for(&state.deletions, CROWDED_AT_ONE_IN / 2);
+            let latest = since.saturating_add(wait_micros).saturating_add(wait_micros / 8);
+            if !is_looking || must_begin || ledger.has_time_come(latest).await {
+                removals.erase(ErasureStep::BeginKnowing(through, takings)).await?;
+            }
         }
         _ => {}
     }

@@ -16,6 +16,7 @@ pub(crate) mod restart;
 pub(crate) mod sizes;
 mod status;
 pub(crate) mod survey;
+pub(crate) mod taken;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -152,6 +153,10 @@ impl PlacementController {
                 "retention is {late_s} s behind the voters' clocks: if those are right, run \
                  `tallyfold cluster set-time`"
             ));
+        }
+        for table in self.ledger.catalog().visible_tables() {
+            let (name, producers) = (&table.spec.name, self.ledger.producers_ahead(table.id));
+            status.clocks_ahead.extend((!producers.is_empty()).then(|| (name.clone(), producers)));
         }
         last.insert((begun, status)).1.clone()
     }

@@ -25,6 +25,9 @@ pub struct ClusterStatus {
     /// way batches expire so much too late. It is left out unless it is over a minute.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub clock_gap_s: Option<i64>,
+    /// For each table with a retention, the producers that have lately sent it rows from over a day ahead.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub clocks_ahead: BTreeMap<String, Vec<String>>,
 }
 
 /// The state of one node.
@@ -150,7 +153,15 @@ impl ClusterStatus {
             problems.extend(naming("the disk is full or hangs at", failing.into_iter()));
         }
         let ledger_leader = leader.map(|node| node.to_string());
-        Self { ledger_leader, healthy, problems, nodes, partitions, clock_gap_s: None }
+        Self {
+            ledger_leader,
+            healthy,
+            problems,
+            nodes,
+            partitions,
+            clock_gap_s: None,
+            clocks_ahead: BTreeMap::new(),
+        }
     }
 }
 

@@ -94,6 +94,7 @@ mod tests {
             retention: None,
             placement: Placement::Scattered,
             primary_key: None,
+            expiry: Default::default(),
         };
         let table = Table::new(TableId(1), Snapshot(1), spec);
         let body = format!("c0\n{}", "7\n".repeat(rows)).into();

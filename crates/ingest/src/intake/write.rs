@@ -51,8 +51,12 @@ impl Parcel {
     /// `rows` have the table's schema.
     pub fn of(table: &Table, batch: BatchId, rows: RecordBatch) -> Result<Self> {
         let keys = table.is_keyed().then(|| RowKeys::of(table, &rows)).transpose()?;
+        let times = table.spec.row_expiry_column().map(|at| rows.column(at).clone());
         let parcel = Self { keys: keys.map(Arc::new), ..Self::unkeyed(table, batch, rows)? };
-        Ok(Self { expired_rows: parcel.rows_below(table.limit), ..parcel })
+        // Without a key they are stored all the same, and only the watermark hides them.
+        let hidden = times.filter(|_| !table.is_keyed() && parcel.begins_below(table.watermark));
+        let hidden = hidden.map_or(0, |times| table.watermark.spares(&times).false_count() as u32);
+        Ok(Self { expired_rows: hidden + parcel.rows_below(table.limit), ..parcel })
     }
 
     /// How many of its rows a keyed table with this limit leaves out.
@@ -353,7 +357,7 @@ impl Shared {
                         self.note_visitors(table, &parcel.batch.producer, keys, &copier.shares)
                             .await;
                     }
-                    let expired_rows = parcel.rows_below(copier.limit);
+                    let expired_rows = parcel.rows_below(copier.limit).max(parcel.expired_rows);
                     return Ok(Receipt { expired_rows, ..Receipt::new(snapshot, parcel, false) });
                 }
                 Outcome::Duplicate(snapshot) => return Ok(Receipt::new(snapshot, parcel, true)),

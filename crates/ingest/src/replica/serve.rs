@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{Replica, View};
 use crate::{
     budget,
+    controller::taken::ListTaken,
     controller::{
         erasure::ProbeErasure,
         keys::ListKeys,
@@ -57,6 +58,10 @@ impl Replica {
         let replica = self.clone();
         self.net.serve(move |_, take: TakeInventory| replica.clone().inventory(take));
         self.net.serve_with(self.clone(), |replica, _, list: ListAbsent| replica.absent_keys(list));
+        self.net
+            .serve_with(self.store.clone(), |store, _, ListTaken(shard, deletions)| async move {
+                store.taken(shard, deletions).await
+            });
         self.net.serve_with(
             self.store.clone(),
             |store, _, ListKeys { shard, erased }| async move {

@@ -53,6 +53,7 @@ fn table(columns: &[(&str, ColumnType)]) -> TableSpec {
         retention: None,
         placement: Default::default(),
         primary_key: None,
+        expiry: Default::default(),
     }
 }
 

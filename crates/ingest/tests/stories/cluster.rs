@@ -63,6 +63,7 @@ pub fn table_of(column: &str) -> TableSpec {
         retention: None,
         placement: Placement::Scattered,
         primary_key: None,
+        expiry: Default::default(),
     }
 }
 

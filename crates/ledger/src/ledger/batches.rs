@@ -2,7 +2,7 @@
 
 use tallyfold_model::{
     BatchId, Entry, KeySet, Loss, NodeId, PartitionId, Result, Shard, Snapshot, Span, Table,
-    TableId, TimeSpan, ZoneMap,
+    TableId, ZoneMap,
 };
 
 use super::{Ledger, check_producer};
@@ -40,15 +40,38 @@ impl Ledger {
     pub fn lost(&self, table: TableId, span: Span) -> Result<Vec<ZoneMap>> {
         self.0.state(|state| {
             let expired = state.statuses(table)?.filter_map(|status| status.lost(span));
-            let erased =
-                state.removals.of(table).filter(|removals| span.through < removals.erasing);
-            let erased = erased.map(|_| ZoneMap::EVERYTHING);
+            let erased = state.removals.gaps_of(table, span.through).map(|gap| gap.rows.clone());
             let old_rows = (span.through < state.ownership.rows_expired_at(table)).then(|| {
-                let last = state.definitions.watermark(table).0.saturating_sub(1);
-                ZoneMap { times: Some(TimeSpan { first: i64::MIN, last }), keys: KeySet::Any }
+                let times = state.definitions.watermark(table).times_below();
+                ZoneMap { times: Some(times), keys: KeySet::Any }
             });
             let given_up = state.given_up_since(table, span);
             Ok(expired.chain(old_rows).chain(given_up).chain(erased).collect())
+        })
+    }
+
+    /// Those of [`Self::lost`] that an erasure has taken from a snapshot.
+    pub fn erased(&self, table: TableId, at: Snapshot) -> Vec<ZoneMap> {
+        self.0.state(|state| state.removals.gaps_of(table, at).map(|it| it.rows.clone()).collect())
+    }
+
+    /// A snapshot that held at most a minute before a time, in microseconds since 1970.
+    pub async fn snapshot_at(&self, micros: i64) -> Result<Snapshot> {
+        let newest = self.newest().await?;
+        self.0.read_at_length(newest, move |view| view.snapshot_at(micros)).await
+    }
+
+    /// Fetches what it takes to count a table's [shards](Self::shards) at an old snapshot.
+    pub async fn recall(&self, table: TableId, at: Snapshot) -> Result<()> {
+        self.0.recall(table, at).await
+    }
+
+    /// The producers that have lately sent a table rows from over a day ahead, if it has a retention.
+    pub fn producers_ahead(&self, table: TableId) -> Vec<String> {
+        self.0.state(|state| {
+            let both = state.future_rows.get(&table).zip(state.time.clock.as_ref());
+            let named = both.into_iter().flat_map(|(rows, it)| rows.producers(it.latest_micros()));
+            named.map(str::to_owned).collect()
         })
     }
 

@@ -38,6 +38,14 @@ pub struct Anchor {
     pub offsets: Vec<(NodeId, String, i64)>,
 }
 
+/// A snapshot, and a time just before which it was the newest.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Moment {
+    pub snapshot: Snapshot,
+    pub wall_micros: i64,
+    pub steady_micros: i64,
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Clock {
     /// The snapshot at which an offset was last given.
@@ -74,6 +82,12 @@ impl Clock {
     /// How far the wall clocks were ahead of the time that retention goes by, at the last anchor.
     pub fn gap_micros(&self) -> i64 {
         self.wall_lead_micros.saturating_sub(self.retention_time(0))
+    }
+
+    /// The later of that time and the wall clocks', at the last anchor.
+    pub fn latest_micros(&self) -> i64 {
+        let wall_micros = self.anchored_micros.saturating_add(self.wall_lead_micros);
+        self.retention_time(self.anchored_micros).max(wall_micros)
     }
 
     /// The time that retention goes by at a steady time.

@@ -92,6 +92,7 @@ pub enum Command {
     /// Asks for a [lock](super::locks) with this number. The answer is `CheckAgain` if it must wait.
     Lock(u64, Vec<WriteSet>),
     Unlock(u64),
+    Note(super::Moment),
 }
 
 /// A command that would do harm if it took effect twice.

@@ -140,6 +140,7 @@ pub trait Records {
     fn add(&mut self, shard: Shard, record: Record);
     fn add_tombstone(&mut self, shard: Shard, record: Record<Tombstone>);
     fn directory(&mut self) -> &mut impl Directory;
+    fn note(&mut self, moment: super::Moment);
     fn close(&mut self, closing: Closing);
     /// Does nothing if the epoch has been resealed before, so that all holders get the same manifest.
     fn reseal(&mut self, resealing: Resealing) -> Result<()>;

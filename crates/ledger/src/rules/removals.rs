@@ -7,18 +7,24 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Code, Deletion, Error, Predicate, Removals, Result, Snapshot, Span, TableId,
+    Code, Deletion, Error, Predicate, Removals, Result, Snapshot, Span, TableId, Taken, ZoneMap,
 };
 
-use super::step::CountedRows;
+use super::{
+    gaps::{Gap, Gaps},
+    step::CountedRows,
+};
 
 /// Each deletion that awaits its erasure is a condition of every scan of older rows.
 const MOST_DELETIONS: usize = 1024;
 /// Every replica of the ledger has them in memory, and a worker that starts is sent its own in one page.
 const MOST_PREDICATE_BYTES: usize = 4 << 20;
 
+/// What the deletions of some snapshots have been found to take, if anything.
+pub type Takings = BTreeMap<Snapshot, Option<Taken>>;
+
 /// One step in the erasure of a table's removed rows. A step that is late or repeated does nothing.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ErasureStep {
     /// Notes that the removals so far were made by this steady time, in microseconds.
     Schedule(i64),
@@ -42,6 +48,8 @@ pub enum ErasureStep {
         /// The version of the layout that says who they are.
         layout: Snapshot,
     },
+    /// A `Begin` that knows more of some deletions than their predicates say.
+    BeginKnowing(Snapshot, Takings),
 }
 
 /// The deletions of each table from which anything was ever removed, and how far erasure has come.
@@ -50,11 +58,59 @@ pub struct RemovalHistory {
     pub by_table: BTreeMap<TableId, Arc<Removals>>,
     /// The snapshots of each table's erased truncations, which the retraction of a batch names.
     pub truncations: BTreeMap<TableId, Arc<BTreeSet<Snapshot>>>,
+    pub gaps: BTreeMap<TableId, Arc<Gaps>>,
 }
 
 impl RemovalHistory {
     pub fn of(&self, table: TableId) -> Option<&Arc<Removals>> {
         self.by_table.get(&table)
+    }
+
+    /// The rows that a snapshot held of a table, and that are erased by now or being erased.
+    pub fn gaps_of(&self, table: TableId, at: Snapshot) -> impl Iterator<Item = &Gap> {
+        let both = self.gaps.get(&table).zip(self.of(table).filter(|it| at < it.erasing));
+        both.into_iter().flat_map(move |(gaps, removals)| gaps.of(at, removals.erasing))
+    }
+
+    /// Whether a batch within a zone map, which counted at a snapshot, may have been retracted or
+    /// truncated since.
+    pub(super) fn may_have_removed_since(
+        &self,
+        table: TableId,
+        at: Snapshot,
+        batch: &ZoneMap,
+    ) -> bool {
+        let meets = |gap: &Gap| gap.rows.times.zip(batch.times).is_none_or(|(a, b)| a.overlaps(b));
+        at < self.last_truncation(table)
+            || self.gaps.get(&table).is_some_and(|it| it.of(at, Snapshot(u64::MAX)).any(meets))
+    }
+
+    pub fn note_gap(&mut self, table: TableId, gap: Gap) {
+        Arc::make_mut(self.gaps.entry(table).or_default()).add(gap);
+    }
+
+    /// Has the workers erase the scheduled removals, which end at `through`.
+    pub(super) fn begin(
+        &mut self,
+        at: Snapshot,
+        table: TableId,
+        through: Snapshot,
+        found: &Takings,
+    ) {
+        let removals = self.of_mut(at, table);
+        let due = removals.deletions_in(Span { after: removals.erasing, through });
+        let gaps = Vec::from_iter(due.filter_map(|deletion| {
+            let (first_saved, rows) = match (&deletion.predicate, found.get(&deletion.snapshot)) {
+                (Some(_), Some(&taken)) => (
+                    taken?.first_saved,
+                    ZoneMap { times: Some(taken?.times), ..deletion.zone_map() },
+                ),
+                _ => (Snapshot::EMPTY, deletion.zone_map()),
+            };
+            Some(Gap::new(first_saved, deletion.snapshot, rows))
+        }));
+        (removals.scheduled, removals.erasing, removals.erasing_since) = (None, through, at);
+        gaps.into_iter().for_each(|gap| self.note_gap(table, gap));
     }
 
     /// The last snapshot at which a table was truncated.

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
+use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
     KeySet, PartitionId, RetentionWatermark, Shard, Snapshot, Span, Table, TableId, TimeSpan,
@@ -62,13 +63,13 @@ impl ShardStatus {
             + unknown * length(times.intersection(all)) / length(all)
     }
 
-    /// Takes off the batches that had been given up by a snapshot.
+    /// Takes off the batches of a snapshot that have been given up, even if that was later.
     pub(crate) fn without_losses(mut self, table: &Table, at: Snapshot) -> Self {
-        for loss in table.losses_in(self.partition).filter(|loss| loss.snapshot <= at) {
+        for loss in table.losses_in(self.partition).filter(|loss| loss.were_all_saved_by(at)) {
             let amount = loss.amount(table.watermark);
             self.batches -= amount.batches;
             self.rows -= amount.rows;
-            self.changed = self.changed.max(loss.snapshot);
+            self.changed = self.changed.max(loss.snapshot.min(at));
         }
         self
     }
@@ -110,10 +111,23 @@ impl Tally {
 /// When a shard's batches will expire, and which have.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ages {
-    pub(super) ttl_buckets: TtlBuckets,
+    /// Each tick changes one of thousands, while readers keep the others.
+    pub(super) ttl_buckets: RedBlackTreeMapSync<RetentionWatermark, Tally>,
     pub expired: Tally,
     /// The snapshot at which a batch last expired.
     pub last_expiry: Snapshot,
+}
+
+impl Ages {
+    /// Changes a TTL bucket, which is there only while it has batches.
+    fn amend(&mut self, outlasts: RetentionWatermark, amend: impl FnOnce(&mut Tally)) {
+        let mut tally = self.ttl_buckets.get(&outlasts).copied().unwrap_or_default();
+        amend(&mut tally);
+        match tally.batches {
+            0 => drop(self.ttl_buckets.remove_mut(&outlasts)),
+            _ => self.ttl_buckets.insert_mut(outlasts, tally),
+        }
+    }
 }
 
 impl ShardStatus {
@@ -121,7 +135,7 @@ impl ShardStatus {
     pub fn enrol(&mut self, outlasts: RetentionWatermark, entry: &impl Recorded) {
         let Some(times) = entry.times() else { return };
         let one = Tally::of_batch(entry.snapshot(), entry.rows(), times.last);
-        Arc::make_mut(&mut self.ages).ttl_buckets.entry(outlasts).or_default().add(one);
+        Arc::make_mut(&mut self.ages).amend(outlasts, |tally| tally.add(one));
     }
 
     /// The first TTL bucket that no watermark can pass without passing this one, or else this one.
@@ -193,15 +207,15 @@ impl ShardStatus {
 
     /// Moves some batches from wide TTL buckets to narrow ones.
     pub(super) fn split(&mut self, wide: TtlBuckets, narrow: TtlBuckets) {
-        let ttl_buckets = &mut Arc::make_mut(&mut self.ages).ttl_buckets;
+        let ages = Arc::make_mut(&mut self.ages);
         for (watermark, counted) in wide {
-            let rest = ttl_buckets.entry(watermark).or_default();
-            rest.batches -= counted.batches;
-            rest.rows -= counted.rows;
+            ages.amend(watermark, |rest| {
+                rest.batches -= counted.batches;
+                rest.rows -= counted.rows;
+            });
         }
-        ttl_buckets.retain(|_, rest| rest.batches > 0);
         for (watermark, counted) in narrow {
-            ttl_buckets.entry(watermark).or_default().add(counted);
+            ages.amend(watermark, |tally| tally.add(counted));
         }
     }
 
@@ -210,7 +224,8 @@ impl ShardStatus {
         let is_due = self.ages.ttl_buckets.range(..watermark).next().is_some();
         if is_due {
             let ages = Arc::make_mut(&mut self.ages);
-            for (_, ttl_bucket) in ages.ttl_buckets.extract_if(..watermark, |_, _| true) {
+            for (outlasts, &ttl_bucket) in ages.ttl_buckets.clone().range(..watermark) {
+                ages.ttl_buckets.remove_mut(outlasts);
                 self.batches -= ttl_bucket.batches;
                 self.rows -= ttl_bucket.rows;
                 ages.expired.add(ttl_bucket);

@@ -49,6 +49,8 @@ impl Records for Vec<(Shard, Record)> {
         Box::leak(Box::<MemoryDirectory>::default())
     }
 
+    fn note(&mut self, _: crate::rules::Moment) {}
+
     fn close(&mut self, _: Closing) {}
 
     fn reseal(&mut self, _: Resealing) -> Result<()> {
@@ -162,6 +164,7 @@ fn spec(name: &str) -> TableSpec {
         retention: None,
         placement: Placement::Packed,
         primary_key: None,
+        expiry: Default::default(),
     }
 }
 

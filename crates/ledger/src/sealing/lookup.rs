@@ -2,7 +2,7 @@
 
 use std::{future::ready, sync::Arc, time::Duration};
 
-use futures::{Stream, StreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tallyfold_model::{
     BatchId, Entry, PartitionId, Result, Shard, Snapshot, Span, TableId, Tombstone,
 };
@@ -16,7 +16,7 @@ use crate::{
     Clause, Epoch, Outcome, Parts,
     node::Node,
     rules::{Command, Done, unexpected, wrong_offset},
-    storage::View,
+    storage::{Mark, View},
 };
 
 /// A producer of a scattered table has batches in every partition.
@@ -98,7 +98,7 @@ impl View {
         self.head.state.statuses(shard.table).map(drop)?;
         for epoch in self.with_manifests(shard, self.sealed_epochs(shard, span)) {
             let epoch = epoch?;
-            if self.count_in(shard, &epoch, span)?.batches > 0 {
+            if self.may_have_batches(shard, &epoch, span)? {
                 return Ok(Page::Sealed(epoch));
             }
         }
@@ -288,19 +288,55 @@ impl Node {
                 (_, Page::Entries(entries)) => return Ok(entries),
                 (view, Page::Sealed(epoch)) => (view, epoch),
             };
-            let holders = self.cluster.holders(&view.head.state.membership.layout, shard);
-            let fetched =
-                self.cluster.fetch_manifest(holders, ReadManifest(shard, (&epoch).into()), epoch);
-            let place = format!("epoch {} of partition {} is sealed", epoch.span, shard.partition);
-            let mut entries = match view.resealing(shard, epoch.span.through)? {
-                Some(kept) => manifest::verify(&kept.epoch, &kept.manifest)?,
-                None => fetched.await.map_err(|error| error.at(place))?.1,
-            };
+            let mut entries = self.manifest(&view, shard, epoch).await?;
             entries.retain(|entry| span.contains(entry.snapshot) && view.counts(shard, entry));
             if !entries.is_empty() {
                 return Ok(entries);
             }
             span.after = epoch.span.through;
         }
+    }
+
+    /// See [`crate::Ledger::recall`].
+    pub async fn recall(self: &Arc<Self>, id: TableId, at: Snapshot) -> Result<()> {
+        if self.state(|state| state.seals.horizon(id)) <= at {
+            return Ok(());
+        }
+        let lacking = move |view: &Arc<View>| {
+            let mut lacking = Vec::new();
+            for status in view.head.state.shards.in_table(id) {
+                let shard = Shard { table: id, partition: status.partition };
+                lacking.extend(view.epoch_to_recall(shard, at)?.map(|epoch| (shard, epoch)));
+            }
+            Ok((view.clone(), lacking))
+        };
+        let (view, lacking) = &self.read_at_length(at, lacking).await?;
+        let Some(table) = view.head.state.definitions.table(id) else { return Ok(()) };
+        let recalls = lacking.iter().map(|&(shard, epoch)| async move {
+            let entries = self.manifest(view, shard, epoch).await?;
+            let mut marks = Vec::from_iter(entries.iter().map(|entry| Mark::of(table, entry)));
+            marks.sort_by_key(|mark| mark.snapshot);
+            // One that was made again may lack batches.
+            if marks.len() as u64 == epoch.batches {
+                view.recalled.put(shard, &epoch, &marks);
+            }
+            Ok(())
+        });
+        stream::iter(Vec::from_iter(recalls))
+            .buffer_unordered(PARTITIONS_ASKED_AT_ONCE)
+            .try_collect()
+            .await
+    }
+
+    /// All the batches of a sealed epoch.
+    async fn manifest(&self, view: &View, shard: Shard, epoch: Epoch) -> Result<Vec<Entry>> {
+        if let Some(kept) = view.resealing(shard, epoch.span.through)? {
+            return manifest::verify(&kept.epoch, &kept.manifest);
+        }
+        let holders = self.cluster.holders(&view.head.state.membership.layout, shard);
+        let fetched =
+            self.cluster.fetch_manifest(holders, ReadManifest(shard, (&epoch).into()), epoch);
+        let place = format!("epoch {} of partition {} is sealed", epoch.span, shard.partition);
+        Ok(fetched.await.map_err(|error| error.at(place))?.1)
     }
 }

@@ -8,8 +8,8 @@ use std::{
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Amount, Attempt, Entry, Error, KeySet, LostBatches, NodeId, Result, Shard, Snapshot, Span,
-    Table, Tombstone, ZoneMap,
+    Amount, Attempt, Entry, Error, KeySet, LostBatches, NodeId, Result, RetentionWatermark, Shard,
+    Snapshot, Span, Table, Tombstone, ZoneMap,
 };
 use tallyfold_net::{Method, Purpose, Request};
 
@@ -20,7 +20,7 @@ use super::{
 use crate::{
     Epoch,
     node::Node,
-    storage::{Mark, View},
+    storage::{Detail, Mark, Outline, View},
 };
 
 /// A loss is one command, and a part of the catalog, so about so many are given up at a time.
@@ -209,7 +209,12 @@ impl Node {
                 let quarantined =
                     Inventories::of(&workers, |it| take_inventory(it, span, true)).await;
                 quarantined.check_none_quarantined(span)?;
-                lost.add_unlisted(table, epoch, &view.timeline(shard, &epoch)?.marks, &heard);
+                match view.detail(shard, &epoch)? {
+                    Detail::Marks(marks) => lost.add_unlisted(table, epoch, &marks, &heard),
+                    Detail::Outline(outline) => {
+                        lost.add_outlined(table, epoch, &outline, &heard)?
+                    }
+                }
                 continue;
             };
             entries.retain(|entry| table.counts(shard.partition, entry));
@@ -380,6 +385,35 @@ impl Lost {
         }
     }
 
+    /// Adds an old epoch whole. Nothing says which of its batches are lost if some are not.
+    fn add_outlined(
+        &mut self,
+        table: &Table,
+        epoch: Epoch,
+        outline: &Outline,
+        heard: &Inventories,
+    ) -> Result<()> {
+        let Epoch { span, times, .. } = epoch;
+        if span.after < heard.followed()
+            || !heard.entries(|entry| span.contains(entry.snapshot) && heard.hold(entry)).is_empty()
+            || table.losses_in(self.loss.partition).any(|earlier| earlier.touches(span))
+        {
+            return Err(Error::unavailable(format!(
+                "only some batches of snapshots {span} are lost, and no holder has their manifest; \
+                 put back a copy of it, or restore the table from a backup"
+            )));
+        }
+        let mut batches = 0;
+        for (outlasts, amount) in outline.under(table.watermark) {
+            self.count_all(span.through, outlasts, amount);
+            batches += amount.batches;
+        }
+        self.loss.spans.push(span);
+        self.loss.zone_map.include(&ZoneMap { times, ..ZoneMap::default() });
+        self.unlisted.push(Epoch { batches, ..epoch });
+        Ok(())
+    }
+
     /// Adds all the batches of a part of an epoch that have neither expired nor been given up before.
     fn add_span(&mut self, table: &Table, part: Epoch, marks: &[Mark]) {
         let partition = self.loss.partition;
@@ -410,10 +444,13 @@ impl Lost {
     }
 
     fn count(&mut self, batch: Mark) {
-        let amount = Amount::of_batch(batch.rows);
-        *self.loss.ttl_buckets.entry(batch.outlasts).or_default() += amount;
-        if batch.snapshot < self.truncated {
-            *self.loss.removed.entry(batch.outlasts).or_default() += amount;
+        self.count_all(batch.snapshot, batch.outlasts, Amount::of_batch(batch.rows));
+    }
+
+    fn count_all(&mut self, saved_by: Snapshot, outlasts: RetentionWatermark, amount: Amount) {
+        *self.loss.ttl_buckets.entry(outlasts).or_default() += amount;
+        if saved_by < self.truncated {
+            *self.loss.removed.entry(outlasts).or_default() += amount;
         }
     }
 }

@@ -6,7 +6,7 @@
 //! batches, so the ledger records a new digest, and keeps the manifest for the holders to fetch.
 //!
 //! A list may be of a history that the ledger has forgotten. The fingerprints in the timeline
-//! rule such batches out.
+//! rule such batches out. An old epoch has no timeline, so its lists must give the very same digest.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -75,11 +75,21 @@ impl Node {
             let mut entries = self.outvote_damage(shard, &epoch, &holders).await;
             if entries.is_none() {
                 let heard = Inventories::of(&holders, |it| take_inventory(it, span, true)).await;
-                let timeline = view.timeline(shard, &epoch)?;
-                let listed = heard
-                    .entries(|entry| table.counts(shard.partition, entry) && timeline.has(entry));
-                entries = are_all(&listed, &timeline.marks, table, shard.partition, span)
-                    .then_some(listed);
+                entries = match view.timeline(shard, &epoch)? {
+                    Some(timeline) => {
+                        let listed = heard
+                            .entries(|it| table.counts(shard.partition, it) && timeline.has(it));
+                        are_all(&listed, &timeline.marks, table, shard.partition, span)
+                            .then_some(listed)
+                    }
+                    None => {
+                        let was_closed = |it: &Entry| {
+                            span.contains(it.snapshot)
+                                && !epoch.watermark.is_above(it.zone_map.times)
+                        };
+                        manifest::with_digest(heard.entries(was_closed), epoch.digest)
+                    }
+                };
                 // What was quarantined may have forgotten batches, so only the digest can vouch for
                 // it.
                 if entries.is_none() {

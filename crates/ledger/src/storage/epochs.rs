@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tallyfold_model::{Amount, Error, KeySet, Result, Shard, Snapshot, Span, TableId, ZoneMap};
 
-use super::{EpochTimeline, View, decode, keys};
+use super::{Detail, EpochTimeline, View, decode, keys};
 use crate::{
     ShardStatus,
     rules::{Epoch, Resealing},
@@ -64,10 +64,13 @@ impl View {
         pairs.into_iter().flatten().map(|pair| decode(&pair?.1))
     }
 
-    pub fn timeline(&self, shard: Shard, epoch: &Epoch) -> Result<EpochTimeline> {
+    /// `None` if there is only an [outline](super::outlines).
+    pub fn timeline(&self, shard: Shard, epoch: &Epoch) -> Result<Option<EpochTimeline>> {
         let bytes = self.index.get(&keys::timeline(shard, epoch.span.through))?;
-        let lost = || Error::corrupt(format!("the index has lost epoch {}", epoch.span));
-        EpochTimeline::decode(epoch, &bytes.ok_or_else(lost)?)
+        match bytes {
+            Some(bytes) => EpochTimeline::decode(epoch, &bytes).map(Some),
+            None => self.outline(shard, epoch).map(|_| None),
+        }
     }
 
     /// The new manifest of the epoch that ends at a snapshot, if it has been given one.
@@ -75,16 +78,25 @@ impl View {
         self.index.get(&keys::resealing(shard, through))?.map(|bytes| decode(&bytes)).transpose()
     }
 
-    /// The batches of an epoch that lie in a span and have not expired.
-    pub fn count_in(&self, shard: Shard, epoch: &Epoch, span: Span) -> Result<Amount> {
+    /// The batches of an epoch that lie in a span and have not expired, unless it takes the manifest to tell.
+    fn count_in(&self, shard: Shard, epoch: &Epoch, span: Span) -> Result<Option<Amount>> {
         let watermark = self.head.state.definitions.watermark(shard.table);
         let is_within = span.after <= epoch.span.after && epoch.span.through <= span.through;
         if is_within && watermark <= epoch.first_expiry {
-            return Ok(Amount { batches: epoch.batches, rows: epoch.rows });
+            return Ok(Some(Amount { batches: epoch.batches, rows: epoch.rows }));
         }
-        let mut marks = self.timeline(shard, epoch)?.marks;
-        marks.retain(|mark| span.contains(mark.snapshot) && watermark <= mark.outlasts);
-        Ok(marks.iter().map(|mark| Amount::of_batch(mark.rows)).sum())
+        Ok(match self.detail(shard, epoch)? {
+            Detail::Marks(mut marks) => {
+                marks.retain(|mark| span.contains(mark.snapshot) && watermark <= mark.outlasts);
+                Some(marks.iter().map(|mark| Amount::of_batch(mark.rows)).sum())
+            }
+            Detail::Outline(all) => is_within.then(|| all.under(watermark).map(|it| it.1).sum()),
+        })
+    }
+
+    /// Whether an epoch may have batches in a span that have not expired.
+    pub fn may_have_batches(&self, shard: Shard, epoch: &Epoch, span: Span) -> Result<bool> {
+        Ok(self.count_in(shard, epoch, span)?.is_none_or(|amount| amount.batches > 0))
     }
 
     /// See [`crate::Ledger::zone_maps`].
@@ -95,7 +107,7 @@ impl View {
             if zone_maps.len() >= limit {
                 break;
             }
-            if self.count_in(shard, &epoch, span)?.batches > 0 {
+            if self.may_have_batches(shard, &epoch, span)? {
                 zone_maps.push(ZoneMap { times: epoch.times, keys: KeySet::Any });
             }
         }
@@ -130,7 +142,14 @@ impl View {
 
     /// See [`crate::Ledger::end_of_first_rows`].
     pub fn end_of_first_rows(&self, shard: Shard, span: Span, rows: u64) -> Result<Snapshot> {
-        let total_rows = |at| self.last_totals(shard, at).map(|last| last.map_or(0, |it| it.rows));
+        let total_rows = |at| match self.epoch_to_recall(shard, at)? {
+            // Its rows are taken to have come evenly.
+            Some(Epoch { span, rows, total_rows, .. }) => {
+                let later = (span.through.0 - at.0) as f64 / (span.through.0 - span.after.0) as f64;
+                Ok(total_rows.saturating_sub((rows as f64 * later) as u64))
+            }
+            None => self.last_totals(shard, at).map(|last| last.map_or(0, |it| it.rows)),
+        };
         let wanted = total_rows(span.after)?.saturating_add(rows);
         if total_rows(span.through)? <= wanted {
             return Ok(span.through);
@@ -168,7 +187,8 @@ impl View {
         // The running totals take in some of the expired batches, and nothing says how many.
         let span = Span::through(at);
         for epoch in self.sealed_epochs(shard, span) {
-            let Amount { batches, rows } = self.count_in(shard, &epoch?, span)?;
+            let Amount { batches, rows } =
+                self.count_in(shard, &epoch?, span)?.ok_or_else(not_recalled)?;
             then.batches += batches;
             then.rows += rows;
         }
@@ -199,7 +219,14 @@ impl View {
             }
             let mut batches = epoch.total_batches;
             let mut rows = epoch.total_rows;
-            for mark in self.timeline(shard, &epoch)?.marks.into_iter().rev() {
+            let marks = match self.detail(shard, &epoch)? {
+                Detail::Marks(marks) => marks,
+                Detail::Outline(_) if at < epoch.span.through => return Err(not_recalled()),
+                Detail::Outline(_) => {
+                    return Ok(Some(Totals { snapshot: epoch.span.through, batches, rows }));
+                }
+            };
+            for mark in marks.into_iter().rev() {
                 if mark.snapshot <= at && watermark <= mark.outlasts {
                     return Ok(Some(Totals { snapshot: mark.snapshot, batches, rows }));
                 }
@@ -209,4 +236,10 @@ impl View {
         }
         Ok(None)
     }
+}
+
+fn not_recalled() -> Error {
+    Error::unavailable(
+        "the batches of so old a snapshot have not been fetched from their partition",
+    )
 }

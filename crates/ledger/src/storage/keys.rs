@@ -15,6 +15,9 @@
 //! | 11, partition, snapshot | the keys that the shard gave up then |
 //! | 12, snapshot | a record in the journal of the key directory |
 //! | 13 | the layout of its pages |
+//! | 20, partition, last snapshot | an epoch's outline, in place of its timeline |
+//!
+//! After all tables come the moments, by their times.
 
 use std::ops::Range;
 
@@ -73,6 +76,19 @@ pub fn epoch(shard: Shard, through: Snapshot) -> Bytes {
 
 pub fn timeline(shard: Shard, through: Snapshot) -> Bytes {
     key(shard.table, 3, &[&shard.partition.0.to_be_bytes(), &through.0.to_be_bytes()])
+}
+
+pub fn outline(shard: Shard, through: Snapshot) -> Bytes {
+    key(shard.table, 20, &[&shard.partition.0.to_be_bytes(), &through.0.to_be_bytes()])
+}
+
+/// The snapshot at the end of a key.
+pub fn snapshot_in(key: &[u8]) -> Snapshot {
+    Snapshot(fingerprint_in(key))
+}
+
+pub fn moment(wall_micros: i64) -> Bytes {
+    key(TableId(u32::MAX - 1), 0, &[&wall_micros.abs_diff(i64::MIN).to_be_bytes()])
 }
 
 pub fn resealing(shard: Shard, through: Snapshot) -> Bytes {

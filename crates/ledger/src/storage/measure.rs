@@ -16,7 +16,7 @@ use tallyfold_model::*;
 use tallyfold_net::{MemoryNetwork, Weather};
 use tokio::time::sleep;
 
-use super::{Replica, View, identities::FOLDED_FOR_EACH_NEW, records::Additions};
+use super::{Replica, View, identities::FOLDED_FOR_EACH_NEW, keys, records::Additions};
 use crate::{
     Commit, Config, Ledger, Step, Storage,
     consensus::LogId,
@@ -122,6 +122,8 @@ impl Records for Open {
         Box::leak(Box::<MemoryDirectory>::default())
     }
 
+    fn note(&mut self, _: crate::rules::Moment) {}
+
     fn close(&mut self, _: Closing) {}
 
     fn reseal(&mut self, _: Resealing) -> Result<()> {
@@ -221,17 +223,26 @@ fn fabricate(root: &Path, writer: WriterId, first_time: i64) {
 
     let unsealed: usize = open.0.iter().map(Vec::len).sum();
     let sealed = (serial - unsealed as u64) as f64;
-    let mut bytes_by_kind = [0; 7];
-    for (key, value) in view.index.all().map(Result::unwrap) {
-        bytes_by_kind[usize::from(key[4])] += key.len() + value.len();
-    }
-    let [_, _, epochs, timelines, waiting, pages, _] = bytes_by_kind.map(|it| it as f64 / sealed);
+    let bytes_by_kind = || {
+        let mut bytes = [0; 21];
+        for (key, value) in view.index.range(keys::of_table(TABLE)).map(Result::unwrap) {
+            bytes[usize::from(key[4])] += key.len() + value.len();
+        }
+        bytes.map(|it| it as f64 / sealed)
+    };
+    let [_, _, epochs, timelines, waiting, pages, ..] = bytes_by_kind();
     let on_disk = disk_bytes(&root.join("0")) as f64 / sealed;
     println!(
         "{sealed} sealed batches take {on_disk:.3} B each on disk: {:.3} for identities, \
          {timelines:.3} for timelines, {epochs:.3} for epochs",
         waiting + pages
     );
+    for partition in (0..PARTITIONS).map(PartitionId) {
+        let (shard, mut budget) = (Shard { table: TABLE, partition }, usize::MAX);
+        view.outline_epochs(shard, Snapshot::EMPTY, 0, &mut budget).unwrap();
+    }
+    let [_, _, _, timelines, .., outlines] = bytes_by_kind();
+    println!("once they are old, timelines take {timelines:.3} and outlines {outlines:.4}");
 
     for (partition, records) in (0..).map(PartitionId).zip(open.0) {
         let mut additions = Additions::to(&view);
@@ -269,6 +280,7 @@ fn sealed_history() {
             retention: Some(Duration::from_secs(35 * 86_400)),
             placement: Placement::Scattered,
             primary_key: None,
+            expiry: Default::default(),
         };
         let scratch = TableSpec { name: "scratch".into(), ..spec.clone() };
         ledgers[0].transact(Step::CreateTable(spec).into()).await.unwrap();

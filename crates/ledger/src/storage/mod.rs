@@ -19,6 +19,8 @@ mod log;
 mod lsm_index;
 #[cfg(test)]
 mod measure;
+mod moments;
+mod outlines;
 mod plain_index;
 mod records;
 mod replica;
@@ -41,6 +43,7 @@ pub(crate) use identities::Whereabouts;
 pub use index::{Index, Pair, Pairs, Writes, open as open_index};
 pub(crate) use log::Log;
 pub use lsm_index::blame;
+pub(crate) use outlines::{Detail, Outline};
 pub(crate) use records::first_page;
 pub use records::{keys_of, pairs_of};
 pub use replica::{Head, Replica, View};

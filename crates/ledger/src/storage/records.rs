@@ -18,7 +18,7 @@ use super::{
     Identities, Index, Pair, Pairs, View, Writes, decode, directory::Amendments, encode, keys,
     keys::Keyed,
 };
-use crate::rules::{Closing, Directory, Record, Recorded, Records, Resealing};
+use crate::rules::{Closing, Directory, Moment, Record, Recorded, Records, Resealing};
 
 /// The key of a record's identity, and its own.
 pub fn keys_of<E: Keyed>(shard: Shard, Record { entry, batches, .. }: &Record<E>) -> [Bytes; 2] {
@@ -192,6 +192,7 @@ pub(super) struct Additions<'a> {
     /// Likewise.
     tombstones: BTreeMap<Bytes, (Shard, Record<Tombstone>)>,
     closings: Vec<Closing>,
+    moments: Vec<Moment>,
     /// By their keys.
     resealings: BTreeMap<Bytes, Resealing>,
     directory: Amendments<'a>,
@@ -204,6 +205,7 @@ impl<'a> Additions<'a> {
             added: BTreeMap::new(),
             tombstones: BTreeMap::new(),
             closings: Vec::new(),
+            moments: Vec::new(),
             resealings: BTreeMap::new(),
             directory: Amendments::to(view),
         }
@@ -238,7 +240,10 @@ impl<'a> Additions<'a> {
                 (key.clone(), encode(resealing).into()),
             ]
         });
-        writes.extend(records.chain(epochs).chain(resealed).map(|(key, value)| (key, Some(value))));
+        let moments =
+            self.moments.iter().map(|it| (keys::moment(it.wall_micros), encode(it).into()));
+        let all = records.chain(epochs).chain(resealed).chain(moments);
+        writes.extend(all.map(|(key, value)| (key, Some(value))));
         Ok(writes)
     }
 }
@@ -296,6 +301,10 @@ impl Records for Additions<'_> {
 
     fn directory(&mut self) -> &mut impl Directory {
         &mut self.directory
+    }
+
+    fn note(&mut self, moment: Moment) {
+        self.moments.push(moment);
     }
 
     fn close(&mut self, closing: Closing) {

@@ -22,6 +22,7 @@ use super::{
     directory::Directories,
     frame::{self, Salt},
     index,
+    outlines::Recalled,
     records::Additions,
     sweep::Sweeper,
 };
@@ -55,6 +56,7 @@ pub struct View {
     pub head: Head,
     pub index: Arc<dyn Index>,
     pub(super) directories: Arc<Directories>,
+    pub(crate) recalled: Recalled,
     /// Names the index on disk.
     pub(super) generation: u64,
     /// The size of the commands that have been applied since it was loaded or made.
@@ -105,6 +107,7 @@ impl View {
             head,
             index: self.index.clone(),
             directories: self.directories.clone(),
+            recalled: self.recalled.clone(),
             generation: self.generation,
             applied_bytes,
         };
@@ -165,6 +168,7 @@ impl Replica {
             head,
             index: self.open_index(generation)?,
             directories: Arc::default(),
+            recalled: Recalled::default(),
             generation,
             applied_bytes: 0,
         })
@@ -189,7 +193,7 @@ impl Replica {
     }
 
     /// Makes a view a checkpoint, and then deletes some of what it has no more use for.
-    pub fn sweep(&self, view: &View) -> Result<()> {
+    pub fn sweep(&self, view: &View, detailed_batches: u64) -> Result<()> {
         self.checkpoint(view)?;
         let (saved, sweeper) = &mut *self.saved.lock();
         // A later checkpoint may be of another index, and this one deleted.
@@ -210,7 +214,7 @@ impl Replica {
         if !may_hold_garbage {
             return Ok(());
         }
-        let is_done = sweeper.sweep(view)?;
+        let is_done = sweeper.sweep(view, detailed_batches)?;
         view.index.sync()?;
         if is_done {
             *self.swept.lock() = view.head.snapshot();

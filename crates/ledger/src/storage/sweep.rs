@@ -48,13 +48,15 @@ struct ShardProgress {
     tombstone_expiry: Snapshot,
     /// The snapshot through which its records are gone.
     sealed: Snapshot,
+    /// The snapshot through which its epochs have been outlined.
+    outlined: Snapshot,
     /// The spans of its sealed epochs that have not expired, in order. Those that touch are one.
     live: Vec<Span>,
 }
 
 impl Sweeper {
     /// Says whether nothing is left to delete.
-    pub fn sweep(&mut self, view: &View) -> Result<bool> {
+    pub fn sweep(&mut self, view: &View, detailed_batches: u64) -> Result<bool> {
         if self.generation != view.generation {
             *self = Self { generation: view.generation, ..Self::default() };
         }
@@ -68,6 +70,8 @@ impl Sweeper {
         }
         self.tables.retain(|table, _| state.shards.0.contains_key(table));
         let mut is_folded = true;
+        let sealed_shards: usize = state.seals.0.values().map(|table| table.shards.len()).sum();
+        let detailed_batches = detailed_batches / sealed_shards.max(1) as u64;
         for (&table, statuses) in &state.shards.0 {
             let progress = self.tables.entry(table).or_default();
             for (&partition, status) in statuses.iter() {
@@ -78,6 +82,8 @@ impl Sweeper {
                 progress.blocks_to_fold += job.delete_sealed()? * FOLDED_FOR_EACH_NEW;
                 job.delete_expired_tombstones()?;
                 job.note_live_epochs()?;
+                own.outlined =
+                    view.outline_epochs(shard, own.outlined, detailed_batches, &mut budget)?;
             }
             let blocks = progress.blocks_to_fold.min(BUDGET_BLOCKS);
             view.identities(table).fold(blocks, |it| progress.may_have_batches(it))?;
@@ -129,7 +135,10 @@ impl ShardSweep<'_> {
         let mut batches = 0;
         for epoch in view.all_epochs(shard, Snapshot::EMPTY) {
             let epoch = epoch?;
-            if epoch.is_below(watermark) {
+            if status.ages.expired.last <= epoch.span.after {
+                break;
+            } else if epoch.is_below(watermark) {
+                writes.insert(keys::outline(shard, epoch.span.through), None);
                 writes.insert(keys::epoch(shard, epoch.span.through), None);
                 writes.insert(keys::timeline(shard, epoch.span.through), None);
                 writes.insert(keys::resealing(shard, epoch.span.through), None);

@@ -98,7 +98,7 @@ fn a_checkpoint_from_before_the_last_sweep_is_not_replayed() {
     replica().checkpoint(&view).unwrap();
     assert!(loads_with_old_head(), "a crash within a checkpoint leaves just this");
     view.head.state.last_discard = Snapshot(8);
-    replica().sweep(&view).unwrap();
+    replica().sweep(&view, u64::MAX).unwrap();
     assert!(replica().load().unwrap().is_some());
     assert!(!loads_with_old_head());
 }

@@ -66,8 +66,20 @@ impl EpochTimeline {
     }
 
     pub fn decode(epoch: &Epoch, bytes: &[u8]) -> Result<Self> {
-        let count = epoch.batches as usize;
         let mut input = Reader::new(bytes);
+        let marks = Self::read_marks(epoch, &mut input)?;
+        let fingerprints =
+            input.raw(marks.len() * size_of::<Fingerprint>())?.as_chunks().0.to_vec();
+        Ok(Self { marks, fingerprints })
+    }
+
+    /// The bytes need have no fingerprints.
+    pub fn decode_marks(epoch: &Epoch, bytes: &[u8]) -> Result<Vec<Mark>> {
+        Self::read_marks(epoch, &mut Reader::new(bytes))
+    }
+
+    fn read_marks(epoch: &Epoch, input: &mut Reader) -> Result<Vec<Mark>> {
+        let count = epoch.batches as usize;
         let steps = input.ints(count)?;
         let rows = input.ints(count)?;
         let watermarks = input.ints(count)?;
@@ -76,8 +88,7 @@ impl EpochTimeline {
             snapshot.0 = snapshot.0.wrapping_add(steps[at] as u64);
             Mark { snapshot, rows: rows[at] as u32, outlasts: RetentionWatermark(watermarks[at]) }
         });
-        let fingerprints = input.raw(count * size_of::<Fingerprint>())?.as_chunks().0.to_vec();
-        Ok(Self { marks: marks.collect(), fingerprints })
+        Ok(marks.collect())
     }
 
     /// Whether a batch is one of these.

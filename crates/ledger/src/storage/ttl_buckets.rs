@@ -88,8 +88,11 @@ impl View {
         let all = Span::through(self.head.snapshot());
         for epoch in self.epochs(shard, all) {
             let epoch = epoch?;
-            if *watermarks.start() <= epoch.last_expiry && epoch.first_expiry <= *watermarks.end() {
-                let timeline = self.timeline(shard, &epoch)?;
+            // With an outline among them the totals differ, so that the TTL bucket stays whole.
+            if *watermarks.start() <= epoch.last_expiry
+                && epoch.first_expiry <= *watermarks.end()
+                && let Some(timeline) = self.timeline(shard, &epoch)?
+            {
                 timeline.marks.into_iter().filter(is_within).for_each(&mut visit);
             }
         }

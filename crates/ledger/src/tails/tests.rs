@@ -60,6 +60,7 @@ impl Story {
             retention: None,
             placement: Placement::Scattered,
             primary_key: None,
+            expiry: Default::default(),
         };
         ledger.transact(Step::CreateTable(spec).into()).await.unwrap();
         let shard = Shard { table: TableId(0), partition: PartitionId(0) };

@@ -75,6 +75,7 @@ pub fn table(name: &str) -> TableSpec {
         retention: None,
         placement: Placement::Packed,
         primary_key: None,
+        expiry: Default::default(),
     }
 }
 
@@ -307,4 +308,13 @@ impl Drop for Cluster {
     fn drop(&mut self) {
         self.nodes.values().for_each(|node| node.host.stop());
     }
+}
+
+/// The size of a plain index's file without its notes of the time, which belong to no table.
+pub fn bytes_without_moments(index: &[u8]) -> usize {
+    use tallyfold_ledger::storage::{frame, keys};
+    let mut pairs: BTreeMap<Vec<u8>, Vec<u8>> = frame::first_value(index).unwrap().unwrap();
+    let moments = keys::moment(i64::MIN).to_vec()..=keys::moment(i64::MAX).to_vec();
+    pairs.retain(|key, _| !moments.contains(key));
+    frame::seal(&pairs).len()
 }

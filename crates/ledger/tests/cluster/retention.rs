@@ -72,7 +72,8 @@ impl Story {
 
     fn index_bytes(&self) -> usize {
         let files = self.cluster.nodes.values().flat_map(|node| node.machine.image().files);
-        files.filter(|(path, _)| path.contains("/index-")).map(|(_, bytes)| bytes.len()).sum()
+        let indexes = files.filter(|(path, _)| path.contains("/index-"));
+        indexes.map(|(_, bytes)| crate::harness::bytes_without_moments(&bytes)).sum()
     }
 }
 

@@ -115,7 +115,8 @@ impl Story {
 
     fn index_bytes(&self) -> usize {
         let files = self.cluster.nodes[&0].machine.image().files.into_iter();
-        files.filter(|(path, _)| path.contains("/index-")).map(|(_, bytes)| bytes.len()).sum()
+        let indexes = files.filter(|(path, _)| path.contains("/index-"));
+        indexes.map(|(_, bytes)| crate::harness::bytes_without_moments(&bytes)).sum()
     }
 
     /// Those of the saved batches that have not expired.

@@ -61,7 +61,7 @@ impl From<State> for rules::State {
         }
         let layout = Arc::<tallyfold_model::Layout>::from(old.layout);
         let homes = old.homes.into_iter().map(|(id, old)| (id, old.convert(&layout))).collect();
-        Self {
+        let mut state = Self {
             definitions: rules::Definitions {
                 catalog: Arc::new(old.catalog.into()),
                 names_made: old.names_made,
@@ -82,7 +82,9 @@ impl From<State> for rules::State {
                     .map(|(id, old)| (id, Arc::new(old.into())))
                     .collect(),
                 truncations: old.truncations,
+                gaps: BTreeMap::new(),
             },
+            future_rows: BTreeMap::new(),
             locks: Arc::default(),
             answers: rules::Answers { latest: old.answers, forgotten: old.forgotten },
             time: rules::Timekeeper { clock: old.clock },
@@ -90,6 +92,13 @@ impl From<State> for rules::State {
             kept_taken: old.kept_taken,
             last_discard: old.last_discard,
             last_split: old.last_split,
+        };
+        // Nothing says what the removals so far have taken, so their erasure bars every earlier snapshot.
+        for table in Vec::from_iter(state.removals.by_table.keys().copied()) {
+            let rows = tallyfold_model::ZoneMap::EVERYTHING;
+            let gap = rules::Gap::new(Snapshot::EMPTY, state.last_removal(table), rows);
+            state.removals.note_gap(table, rules::Gap { first_removed: Snapshot::EMPTY, ..gap });
         }
+        state
     }
 }

@@ -64,7 +64,12 @@ impl Setup {
 pub const SETUPS: &[Setup] = &[
     Setup { name: "one_node", nodes: 1, sites: 1, tune: |_| {} },
     Setup { name: "three_sites", nodes: 9, sites: 3, tune: |it| it.store.segment_batches = 2 },
-    Setup { name: "sealed", nodes: 4, sites: 2, tune: |it| it.ledger.epoch_batches = 1 },
+    Setup {
+        name: "sealed",
+        nodes: 4,
+        sites: 2,
+        tune: |it| (it.ledger.epoch_batches, it.ledger.detailed_batches) = (1, 8),
+    },
     Setup { name: "deep_tree", nodes: 12, sites: 1, tune: |it| it.query.fan_in = 2 },
     Setup {
         name: "only_rows",

@@ -67,6 +67,7 @@ mod tiles;
 mod transactions;
 mod two_homes;
 mod windows;
+mod years;
 
 use std::ops::Range;
 
@@ -109,6 +110,7 @@ fn main() {
         ("catalog", catalog::STORIES),
         ("caveats", caveats::STORIES),
         ("erasure", erasure::STORIES),
+        ("years", years::STORIES),
         ("darkness", darkness::STORIES),
         ("dead_nodes", dead_nodes::STORIES),
         ("losses", losses::STORIES),

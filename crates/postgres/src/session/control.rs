@@ -186,7 +186,8 @@ impl Session {
                     let told = write.rows_affected.filter(|_| count == Count::Told);
                     let alone = QueryRequest {
                         sql: write.sql,
-                        as_of: write.as_of,
+                        as_of: write.as_of.0,
+                        as_of_micros: write.as_of.1,
                         transaction: None,
                         pinned: None,
                         ..request

@@ -158,7 +158,7 @@ impl Session {
         if words.first().is_some_and(|verb| WRITING_VERBS.contains(verb)) {
             self.transaction.last_write = Some(Write {
                 sql: sql.into(),
-                as_of: self.settings.request("")?.as_of,
+                as_of: self.settings.request("").map(|it| (it.as_of, it.as_of_micros))?,
                 tag: tag_of(&words),
                 rows_affected: answer.rows_affected,
                 has_rows: has_rows(&answer),

@@ -109,7 +109,7 @@ impl Run<'_> {
                 statistics.rounds.from_entries = u64::MAX as _;
             }
             let planned = planner::plan(&self.gateway.planner, fragment, &statistics)?;
-            self.gateway.check_retained(fragment, &statistics.table, self.snapshot)?;
+            self.check_retained(fragment, &statistics.table)?;
             self.tables.insert(fragment.table);
 
             let admitting = self.admitter.admit(&planned, &statistics, &self.stats, self.deadline);

@@ -234,7 +234,10 @@ impl Gathering {
             Some(pieces) => pieces,
             None => self.begin_again(gateway).map(|()| scope.pieces(&self.held))?,
         };
-        gateway.check_readable(&self.plan.table, fanout.snapshot)?;
+        gateway.check_readable(&self.plan, fanout.snapshot)?;
+        if fanout.may_cache {
+            gateway.check_unerased(&self.plan.table, fanout.snapshot)?;
+        }
         if pieces.is_empty() {
             let Some(void) = self.partial().void_keys()? else { return Ok(Vec::new()) };
             return self.gather_again(fanout, scope, void).await;
@@ -314,6 +317,7 @@ impl Gathering {
             may_cache,
             table: self.plan.table.id,
             watermark: RowWatermark::of(&self.plan.table),
+            erased: gateway.check_readable(&self.plan, fanout.snapshot)?,
             fragment,
             privacy: self.privacy.clone(),
             extensions: extensions.to_vec(),

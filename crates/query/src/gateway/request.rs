@@ -34,6 +34,8 @@ pub struct QueryRequest {
     pub session: Option<String>,
     /// An earlier snapshot to look back at.
     pub as_of: Option<Snapshot>,
+    /// A time, in microseconds since 1970, by which the gateway chooses that snapshot.
+    pub as_of_micros: Option<i64>,
     /// The snapshot that its `REPEATABLE READ` transaction reads. Unlike a look back, it is held to
     /// the session.
     pub pinned: Option<Snapshot>,
@@ -133,6 +135,7 @@ impl QueryRequest {
             sql: sql.into(),
             session: None,
             as_of: None,
+            as_of_micros: None,
             pinned: None,
             on_unreachable: OnUnreachable::Wait,
             timeout: Duration::from_secs(30),

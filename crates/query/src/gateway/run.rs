@@ -33,6 +33,9 @@ pub struct Run<'a> {
     pub catalog: Arc<Catalog>,
     /// Until a fragment has been read, the cache may move it on to a newer one.
     pub snapshot: Snapshot,
+    /// If the snapshot must stay, how far the ledger had come when the query last began. It reads
+    /// around the erasures that had been ordered by then.
+    pub began: Snapshot,
     pub may_cache: bool,
     pub overlay: Overlay,
     pub sees_all_tables: bool,
@@ -74,6 +77,7 @@ impl<'a> Run<'a> {
             gateway,
             catalog,
             snapshot,
+            began: Snapshot::EMPTY,
             may_cache: request.may_cache(),
             overlay: Overlay::default(),
             sees_all_tables: request.rights.scope().is_none(),
@@ -190,7 +194,7 @@ impl<'a> Run<'a> {
     /// Notes that the query rests on a fragment's rows as an earlier query read them.
     pub fn note_reused(&mut self, fragment: &Fragment) -> Result<()> {
         let table = self.table_of(fragment)?;
-        self.gateway.check_retained(fragment, &table, self.snapshot)?;
+        self.check_retained(fragment, &table)?;
         self.tables.insert(table.id);
         self.count_all_partitions();
         Ok(())

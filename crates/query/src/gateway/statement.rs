@@ -26,13 +26,17 @@ use crate::{
 
 impl Gateway {
     /// Runs one statement. Dropping the future, or the answer's rows, stops the work on every node.
-    pub async fn ask(&self, request: QueryRequest) -> Result<Answer> {
+    pub async fn ask(&self, mut request: QueryRequest) -> Result<Answer> {
         let [_, serial @ ..] = self.0.asked.fetch_add(1, Ordering::Relaxed).to_be_bytes();
         let query = QueryId { gateway: self.0.origin.gateway, serial };
         let mut line = self.0.log.begin(query, "query", Some(&request.sql));
         let deadline = request.deadline();
         let work = Work::current().unwrap_or_else(|| Work::new(Class::Lookup));
         let answering = async {
+            if let Some(micros) = request.as_of_micros {
+                let chosen = timeout_at(deadline, Box::pin(self.0.snapshot_at(micros))).await;
+                request.as_of = Some(chosen.map_err(|_| Error::unavailable(Error::NO_LEDGER))??);
+            }
             loop {
                 let stats = Stats::of(query, work.clone());
                 request.runs.iter().for_each(|runs| runs.lock().push(stats.clone()));

@@ -5,15 +5,19 @@
 //! If that has risen, the query fails with `Expired` and begins again. A worker under another
 //! watermark needs no telling: it counts other batches than the query does, and refuses. Batches
 //! that are given up go the same way, and so does a snapshot whose removed rows are being erased.
+//!
+//! A look back cannot move on. It is answered if it wants none of the erased rows, and tells the workers
+//! of which erasures it has found that. One that has begun a later erasure refuses.
 
 use std::sync::Arc;
 
 use tallyfold_ledger::{ShardStatus, Transaction};
 use tallyfold_model::{Catalog, Code, Error, Result, Snapshot, Span, Table};
 use tallyfold_sql::{Fragment, PlannedQuery};
+use tokio::time::sleep;
 
-use super::{Missing, Shared, names::plan_again, run::Run, session::Session};
-use crate::{region::Region, stream::Rows};
+use super::{Missing, OnUnreachable, Shared, names::plan_again, run::Run, session::Session};
+use crate::{plan::Plan, region::Region, stream::Rows, tuning::gateway::RETRY};
 
 impl Run<'_> {
     /// Partitions may seem out of reach only because their workers heard of an expiry or an erasure sooner.
@@ -26,8 +30,54 @@ impl Run<'_> {
         if tables.iter().any(may_discard) {
             ledger.newest().await?;
         }
-        tables.iter().try_for_each(|table| self.gateway.check_unerased(table, self.snapshot))?;
+        tables.iter().try_for_each(|table| self.check_not_overtaken(table))?;
         tables.into_iter().try_for_each(|table| self.gateway.check_generation(table))
+    }
+
+    /// Fails if an erasure has been ordered since the query began, for which it must begin again.
+    fn check_not_overtaken(&self, table: &Table) -> Result<()> {
+        match self.gateway.ledger.removals(table.id).state() {
+            Some(it) if self.began < it.erasing_since => {
+                self.gateway.check_unerased(table, self.snapshot)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails if a row that the fragment may want has gone since the snapshot.
+    pub(super) fn check_retained(&self, fragment: &Fragment, table: &Table) -> Result<()> {
+        if Transaction::is_pending(table.id) {
+            return Ok(());
+        }
+        self.check_not_overtaken(table)?;
+        let (at, region) = (self.snapshot, Region::of(&fragment.filter, &table.spec));
+        let lost = self.gateway.ledger.lost(table.id, Span::through(at))?;
+        if !lost.iter().any(|zone_map| region.meets(zone_map)) {
+            return Ok(());
+        }
+        self.gateway.check_gaps(table, &region, at)?;
+        let name = &table.spec.name;
+        let is_loss = table.real_losses().last().is_some_and(|loss| at < loss.snapshot());
+        let cause = if is_loss { "a loss" } else { "retention" };
+        let message = format!(
+            "{cause} has removed batches that {name:?} held at snapshot {at}; ask about later \
+             times, or at a later snapshot"
+        );
+        Err(Error::new(Code::Expired, message))
+    }
+
+    /// Has the ledger fetch what it no longer keeps of an old snapshot.
+    async fn recall(&mut self, query: &PlannedQuery) -> Result<()> {
+        for &table in &query.names.tables {
+            while let Err(error) = self.gateway.ledger.recall(table, self.snapshot).await {
+                if self.on_unreachable != OnUnreachable::Wait || !error.code.is_retryable() {
+                    return Err(error);
+                }
+                self.waiting_for = Some(error);
+                sleep(RETRY).await;
+            }
+        }
+        Ok(())
     }
 
     /// A query's rows and what they lack, however often it must begin again.
@@ -38,13 +88,15 @@ impl Run<'_> {
         keeps_snapshot: bool,
     ) -> Result<(Rows, Vec<Missing>)> {
         loop {
+            if keeps_snapshot {
+                self.began = self.gateway.ledger.applied();
+                Box::pin(self.recall(query)).await?;
+            }
             let outcome = self.query(query).await.and_then(|it| Ok((it, self.missing(session)?)));
             let has_expired = outcome.as_ref().is_err_and(|error| error.code == Code::Expired);
             let raised = has_expired.then(|| self.gateway.raised(&self.catalog)).flatten();
-            let is_erased =
-                |table: &Arc<Table>| self.gateway.check_unerased(table, self.snapshot).is_err();
-            let is_overtaken =
-                has_expired && !keeps_snapshot && self.catalog.tables.values().any(is_erased);
+            let is_erased = |table: &Arc<Table>| self.check_not_overtaken(table).is_err();
+            let is_overtaken = has_expired && self.catalog.tables.values().any(is_erased);
             if raised.is_none() && !is_overtaken {
                 return outcome;
             }
@@ -65,6 +117,16 @@ impl Run<'_> {
 }
 
 impl Shared {
+    /// The snapshot that a time stands for.
+    pub(super) async fn snapshot_at(&self, micros: i64) -> Result<Snapshot> {
+        /// A client that means the present has a clock of its own.
+        const SKEW_MICROS: i64 = 5_000_000;
+        if micros > self.tree.host.wall_clock_micros().saturating_add(SKEW_MICROS) {
+            return Err(Error::new(Code::BadRequest, "as_of: that time has yet to come"));
+        }
+        self.ledger.snapshot_at(micros).await
+    }
+
     /// The shards of a table at a snapshot, under that very watermark.
     pub(super) fn shards(&self, table: &Table, at: Snapshot) -> Result<Vec<ShardStatus>> {
         if Transaction::is_pending(table.id) {
@@ -76,10 +138,22 @@ impl Shared {
 
     /// Follows each reading of the key directories. A directory refresh from after an erasure lacks
     /// keys of the snapshots before it, and a worker that has yet to hear of that erasure would
-    /// still answer.
-    pub(super) fn check_readable(&self, table: &Table, at: Snapshot) -> Result<()> {
-        self.check_generation(table)?;
-        self.check_unerased(table, at)
+    /// still answer. It gives the [`Task::erased`](crate::messages::Task::erased) that holds by now.
+    pub(super) fn check_readable(&self, plan: &Plan, at: Snapshot) -> Result<Snapshot> {
+        self.check_generation(&plan.table)?;
+        let erasing = self.ledger.removals(plan.table.id).erasing();
+        if erasing <= at {
+            return Ok(Snapshot::EMPTY);
+        }
+        self.check_gaps(&plan.table, &plan.region, at).map(|()| erasing)
+    }
+
+    /// Fails if an erasure has taken rows that a snapshot may have held in a region.
+    fn check_gaps(&self, table: &Table, region: &Region, at: Snapshot) -> Result<()> {
+        match self.ledger.erased(table.id, at).iter().any(|rows| region.meets(rows)) {
+            true => self.check_unerased(table, at),
+            false => Ok(()),
+        }
     }
 
     pub(super) fn check_generation(&self, table: &Table) -> Result<()> {
@@ -97,35 +171,9 @@ impl Shared {
             return Ok(());
         }
         let message = format!(
-            "rows that were removed from {:?} after snapshot {at} have been erased; the oldest \
-             snapshot that can be read is {oldest}",
+            "rows that were removed from {:?} after snapshot {at} have been erased; ask about \
+             other times, or at snapshot {oldest} or later",
             table.spec.name
-        );
-        Err(Error::new(Code::Expired, message))
-    }
-
-    /// Fails if a batch that the fragment may want has expired since the snapshot.
-    pub(super) fn check_retained(
-        &self,
-        fragment: &Fragment,
-        table: &Table,
-        at: Snapshot,
-    ) -> Result<()> {
-        if Transaction::is_pending(table.id) {
-            return Ok(());
-        }
-        self.check_unerased(table, at)?;
-        let lost = self.ledger.lost(table.id, Span::through(at))?;
-        let region = Region::of(&fragment.filter, &table.spec);
-        if !lost.iter().any(|zone_map| region.meets(zone_map)) {
-            return Ok(());
-        }
-        let name = &table.spec.name;
-        let is_loss = table.real_losses().last().is_some_and(|loss| at < loss.snapshot());
-        let cause = if is_loss { "a loss" } else { "retention" };
-        let message = format!(
-            "{cause} has removed batches that {name:?} held at snapshot {at}; ask about later \
-             times, or at a later snapshot"
         );
         Err(Error::new(Code::Expired, message))
     }

@@ -105,7 +105,8 @@ impl Worker {
         // The reader comes first, since the catalog is new enough only once the shard has caught up.
         let OpenRows { task, piece, .. } = &request;
         let shard = Shard { table: task.table, partition: piece.partition };
-        let reader = self.reader(task.watermark, shard, piece.span.through, piece.batches).await?;
+        let terms = (task.watermark, task.erased);
+        let reader = self.reader(terms, shard, piece.span.through, piece.batches).await?;
         let plan = self.plan(task).await?;
         let stream = plan.stream().ok_or_else(|| Error::corrupt("only rows can be streamed"))?;
         let (mut rows, rows_scanned) = self.sort_input(&plan, stream, reader, &request).await?;

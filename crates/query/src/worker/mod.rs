@@ -207,15 +207,15 @@ impl Worker {
 
     async fn reader(
         &self,
-        watermark: RowWatermark,
+        (watermark, erased): (RowWatermark, Snapshot),
         shard: Shard,
         through: Snapshot,
         batches: u64,
     ) -> Result<ShardReader> {
         self.follower.expect(through);
-        self.readiness.reader(watermark.get(), shard, through, batches).await.ok_or_else(|| {
-            Error::unavailable(format!("{} has not caught up with {shard}", self.net.me()))
-        })?
+        self.readiness.reader((watermark.get(), erased), shard, through, batches).await.ok_or_else(
+            || Error::unavailable(format!("{} has not caught up with {shard}", self.net.me())),
+        )?
     }
 
     async fn summaries(&self, shard: Shard, reader: &ShardReader) -> Result<Arc<ShardSummaries>> {
@@ -291,7 +291,8 @@ impl Worker {
         group_memory: GroupMemory,
     ) -> Result<Folding<'_>> {
         let shard = Shard { table: task.table, partition: piece.partition };
-        let reader = self.reader(task.watermark, shard, piece.span.through, piece.batches).await?;
+        let terms = (task.watermark, task.erased);
+        let reader = self.reader(terms, shard, piece.span.through, piece.batches).await?;
         // A replica that takes over in a hurry must fetch both from the gateway, perhaps in another site.
         let (plan, strays) = try_join(self.plan(task), self.strays.of(task, &piece)).await?;
         let through = piece.span.through;
@@ -351,7 +352,8 @@ impl Worker {
         DirectoryRefresh { shard, column, span, batches, watermark, wanted }: DirectoryRefresh,
     ) -> Result<Listed> {
         let _running = self.admit()?;
-        let reader = self.reader(watermark, shard, span.through, batches).await?;
+        let reader =
+            self.reader((watermark, Snapshot::EMPTY), shard, span.through, batches).await?;
         let check_unerased = || match span.through < reader.erasing_since() {
             true => Err(Error::unavailable(format!("the keys of {shard} have been erased since"))),
             false => Ok(()),

@@ -46,7 +46,7 @@ impl Readiness {
     /// See [`Store::reader_under`]. `None` if the shard does not catch up in time.
     pub async fn reader(
         &self,
-        watermark: RetentionWatermark,
+        terms: (RetentionWatermark, Snapshot),
         shard: Shard,
         through: Snapshot,
         batches: u64,
@@ -54,7 +54,7 @@ impl Readiness {
         let before = self.store.followed(shard);
         let is_stuck = before < through && self.given_up.lock().get(&shard) == Some(&before);
         let patience = if is_stuck { CATCH_UP_AGAIN } else { CATCH_UP };
-        let reader = self.store.reader_under(watermark, shard, through, batches);
+        let reader = self.store.reader_under(terms, shard, through, batches);
         let reader = tokio::time::timeout(patience, reader).await;
         if reader.is_err() {
             self.given_up.lock().insert(shard, before);

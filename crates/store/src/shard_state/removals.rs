@@ -26,6 +26,8 @@ pub struct KnownRemovals {
     /// The same snapshots, by the position of the batch.
     retracted: BTreeMap<Position, Snapshot>,
     tombstones_through: Snapshot,
+    /// Held while somebody finds out what the deletions have [taken](Filter::taken).
+    pub search: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// What is kept of a tombstone.
@@ -76,6 +78,11 @@ impl KnownRemovals {
 
     pub fn erasing(&self) -> Snapshot {
         self.state.erasing
+    }
+
+    /// The deletions of one snapshot that have predicates.
+    pub fn filters_at(&self, at: Snapshot) -> Vec<Arc<Filter>> {
+        self.filters.iter().filter(|filter| filter.snapshot() == at).cloned().collect()
     }
 
     /// The snapshot through which no tombstone is missing here.

@@ -1,15 +1,24 @@
 //! How far a store has erased a shard, and its part in the erasures of other holders.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
-use tallyfold_model::{Attempt, KeySet, NodeId, Result, Shard, Snapshot};
+use tallyfold_model::{Attempt, Error, KeySet, NodeId, Result, Shard, Snapshot, Taken};
+use tokio::{sync::oneshot, time::timeout};
 
 use super::Store;
 use crate::{
     erasure::{Peers, TrimCheck, TrimVerdict},
     erasure_progress::Erasure,
+    removed::Filter,
     shard_state::ShardState,
 };
+
+/// How long one call waits for what deletions have taken.
+const PATIENCE: Duration = Duration::from_millis(400);
 
 impl Store {
     /// How far a shard's rows have been erased here.
@@ -48,6 +57,39 @@ impl Store {
     /// later batches. It fails unless the shard has erased that removal, and holds all those batches.
     pub async fn remaining_keys(&self, shard: Shard, erased: Snapshot) -> Result<KeySet> {
         self.local(shard)?.io(move |local| local.remaining_keys(erased)).await
+    }
+
+    /// What the deletions of each of some snapshots have taken from a shard. It is `None` if that takes
+    /// longer to find out, which then goes on.
+    pub async fn taken(
+        &self,
+        shard: Shard,
+        deletions: BTreeSet<Snapshot>,
+    ) -> Result<Option<Vec<Option<Taken>>>> {
+        let (local, reader) = (self.local(shard)?, self.local_reader(shard)?);
+        let (filters, search) = {
+            let known = &local.folder.shard_state.lock().removals;
+            (Vec::from_iter(deletions.iter().map(|&at| known.filters_at(at))), known.search.clone())
+        };
+        if filters.iter().any(Vec::is_empty) || Some(&reader.through()) < deletions.last() {
+            return Err(Error::unavailable(format!("{shard} has not caught up")));
+        }
+        let Ok(only_search) = search.try_lock_owned() else { return Ok(None) };
+        let (table, (done, outcome)) = (local.folder.table()?, oneshot::channel());
+        let taken_by = move |filter: &Arc<Filter>| match filter.taken.get() {
+            Some(&known) => Ok(known),
+            None => reader.taken_by(filter, &table).inspect(|&it| _ = filter.taken.set(it)),
+        };
+        let search = move |_: &_| {
+            let _only_search = only_search;
+            let all = filters.iter().map(|together| {
+                let each = together.iter().map(&taken_by).collect::<Result<Vec<_>>>()?;
+                Ok(each.into_iter().flatten().reduce(Taken::hull))
+            });
+            drop(done.send(Error::instead_of_panic(|| all.collect())));
+        };
+        local.folder.context.host.clone().spawn(async move { local.io(search).await });
+        timeout(PATIENCE, outcome).await.ok().and_then(|it| it.ok()).transpose()
     }
 
     /// Lets a shard's erasure end without waiting for some uncommitted copies. They are of

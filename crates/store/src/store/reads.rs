@@ -23,6 +23,17 @@ impl Store {
         through: Snapshot,
         batches: u64,
     ) -> Result<ShardReader> {
+        self.reader_without(Snapshot::EMPTY, shard, through, batches).await
+    }
+
+    /// The same for an asker that wants no row that was removed through `erased` and is gone.
+    async fn reader_without(
+        &self,
+        erased: Snapshot,
+        shard: Shard,
+        through: Snapshot,
+        batches: u64,
+    ) -> Result<ShardReader> {
         let local = self.local(shard)?;
         let folder = &local.folder;
         loop {
@@ -44,11 +55,9 @@ impl Store {
                     (ShardReader::new(&local, &shard_state, through), shard_state.count(through))
                 });
             if let Some((reader, (counted, uncounted))) = reader {
-                if through < reader.erasing() {
-                    return Err(Error::unavailable(format!(
-                        "{shard} has erased rows of {through}"
-                    )));
-                }
+                let reader = reader.past_erasure(erased).ok_or_else(|| {
+                    Error::unavailable(format!("{shard} has erased rows of {through}"))
+                })?;
                 let held =
                     count_rest(&local, counted, uncounted, through, reader.watermark()).await?;
                 if held == batches {
@@ -65,11 +74,12 @@ impl Store {
         }
     }
 
-    /// The same as [`Self::reader`], but a keyed table must be under the asker's very watermark. Its
-    /// rows expire before their batches do, so the same count of those proves nothing.
+    /// The same as [`Self::reader`], but a table that expires by row must be under the asker's very
+    /// watermark, since the same count of batches proves nothing there. `erased` is the last removal
+    /// of whose rows the asker has found that it wants none.
     pub async fn reader_under(
         &self,
-        watermark: RetentionWatermark,
+        (watermark, erased): (RetentionWatermark, Snapshot),
         shard: Shard,
         through: Snapshot,
         batches: u64,
@@ -77,8 +87,8 @@ impl Store {
         let local = self.local(shard)?;
         loop {
             let advanced = local.folder.advanced.notified();
-            let reader = self.reader(shard, through, batches).await?;
-            if reader.watermark() == watermark || local.folder.key_columns()?.is_none() {
+            let reader = self.reader_without(erased, shard, through, batches).await?;
+            if reader.watermark() == watermark || !local.folder.table()?.spec.expires_by_row() {
                 return Ok(reader);
             } else if reader.watermark() > watermark {
                 let message =

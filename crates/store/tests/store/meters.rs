@@ -116,6 +116,7 @@ pub fn table() -> TableSpec {
         retention: None,
         placement: Placement::Packed,
         primary_key: None,
+        expiry: Default::default(),
     }
 }
 

@@ -67,6 +67,7 @@ pub fn table() -> TableSpec {
         retention: None,
         placement: Placement::Packed,
         primary_key: None,
+        expiry: Default::default(),
     }
 }
 

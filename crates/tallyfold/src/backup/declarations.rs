@@ -1,7 +1,7 @@
 //! The statements that declare a backup's tables and views again.
 
 use tallyfold_backup::{TableManifest, ViewManifest};
-use tallyfold_model::{Column, Placement};
+use tallyfold_model::{Column, Expiry, Placement};
 use tallyfold_sql::quoted;
 
 pub fn identifier(name: &str) -> String {
@@ -38,6 +38,7 @@ pub fn table(table: &TableManifest, temporary: &str) -> Vec<String> {
         ("time_column", spec.time_column.and_then(|at| first.get(at).cloned())),
         ("cluster_by", spec.cluster_by.and_then(|at| first.get(at).cloned())),
         ("retention", retention),
+        ("expiry", (spec.expiry == Expiry::Row).then(|| "row".to_owned())),
         ("version_column", key.and_then(|key| first.get(key.version_column?).cloned())),
     ];
     let option = |(key, value): (_, Option<String>)| Some(format!("{key} = {}", quoted(&value?)));

@@ -7,13 +7,14 @@ use axum::{
     Extension,
     extract::{Query, Request, State},
 };
+use chrono::DateTime;
 use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tallyfold_model::{Catalog, Column, Error, Right, Rights, Snapshot, Table};
+use tallyfold_model::{Catalog, Code, Column, Error, Right, Rights, Snapshot, Table};
 use tallyfold_node::{Bearer, Caller};
 use tallyfold_query::{OnUnreachable, QueryRequest};
 use tallyfold_sql::{batch_bytes, query_keyword};
@@ -30,7 +31,7 @@ use super::{
 struct Asked {
     sql: String,
     session: Option<String>,
-    as_of: Option<Snapshot>,
+    as_of: Option<Value>,
     on_unreachable: Option<OnUnreachable>,
     timeout_ms: Option<u64>,
     /// `false` forbids using what earlier queries left behind.
@@ -53,9 +54,18 @@ pub async fn ask(
     let may_change = query_keyword(&asked.sql).is_none();
     let arrived = Instant::now();
     let token = bearer.digest().filter(|_| rights.require(Right::Admin).is_err());
+    let as_of = asked.as_of.as_ref().and_then(Value::as_u64).map(Snapshot);
+    let time = asked.as_of.as_ref().and_then(Value::as_str);
+    let as_of_micros =
+        time.and_then(|it| Some(DateTime::parse_from_rfc3339(it).ok()?.timestamp_micros()));
+    if asked.as_of.is_some() && as_of.is_none() && as_of_micros.is_none() {
+        let rule = "as_of is the number of a snapshot, or a time like \"2027-01-31T23:00:00Z\"";
+        return Err(Error::new(Code::BadRequest, rule).into());
+    }
     let request = QueryRequest {
         session: asked.session.filter(|session| !session.is_empty()),
-        as_of: asked.as_of,
+        as_of,
+        as_of_micros,
         on_unreachable: asked.on_unreachable.unwrap_or_default(),
         timeout: asked.timeout_ms.map_or(TIMEOUT, Duration::from_millis),
         cache: asked.cache.unwrap_or(true),

@@ -14,7 +14,7 @@ const HELP: &str = r"End a statement with a semicolon. Tab completes names, and 
   \d TABLE              show its columns and views
   \set                  show the settings
   \set format           table | csv | json
-  \set as_of            a snapshot to look back to | now
+  \set as_of            a snapshot or a time to look back to | now
   \set on_unreachable   wait | refuse | partial
   \set timeout_ms       how long an answer may take
   \set rows             the most that a table shows | all
@@ -52,7 +52,7 @@ impl Shell {
                 options.format = Format::from_str(value, true).map_err(choices)?;
             }
             ("as_of", "now") => options.as_of = None,
-            ("as_of", _) => options.as_of = Some(value.parse()?),
+            ("as_of", _) => options.as_of = Some(super::snapshot_or_time(value)?),
             ("on_unreachable", _) => {
                 let is_known = ["wait", "refuse", "partial"].contains(&value);
                 ensure!(is_known, "it is wait, refuse or partial");
@@ -71,7 +71,7 @@ impl Shell {
         let mut table = show::table(["setting", "value"]);
         table.add_rows([
             ["format".into(), format!("{:?}", options.format).to_lowercase()],
-            ["as_of".into(), options.as_of.map_or("now".into(), |it| it.to_string())],
+            ["as_of".into(), options.as_of.clone().unwrap_or("now".into())],
             ["on_unreachable".into(), options.on_unreachable.clone()],
             ["timeout_ms".into(), options.timeout_ms.to_string()],
             ["rows".into(), if rows == usize::MAX { "all".into() } else { rows.to_string() }],

@@ -34,14 +34,20 @@ pub struct Args {
     connect: connect::Args,
 }
 
+fn snapshot_or_time(text: &str) -> Result<String> {
+    let is_one = text.parse::<u64>().is_ok() || chrono::DateTime::parse_from_rfc3339(text).is_ok();
+    anyhow::ensure!(is_one, "that is neither a snapshot nor a time like 2027-01-31T23:00:00Z");
+    Ok(text.to_owned())
+}
+
 #[derive(clap::Args)]
 struct Options {
     /// How answers are written
     #[arg(long, value_enum, default_value_t = Format::Table)]
     format: Format,
-    /// Look back to an earlier snapshot
-    #[arg(long, value_name = "SNAPSHOT")]
-    as_of: Option<u64>,
+    /// Look back to an earlier snapshot, or to an RFC 3339 time
+    #[arg(long, value_name = "SNAPSHOT", value_parser = snapshot_or_time)]
+    as_of: Option<String>,
     /// What to do if some data is out of reach
     #[arg(long, default_value = "wait", value_parser = ["wait", "refuse", "partial"])]
     on_unreachable: String,
@@ -118,10 +124,9 @@ impl Shell {
     async fn ask(&mut self, sql: &str) -> Result<()> {
         let request = QueryRequest {
             session: self.session.clone(),
-            as_of: self.options.as_of,
             on_unreachable: serde_json::from_value(self.options.on_unreachable.as_str().into())?,
             timeout_ms: Some(self.options.timeout_ms),
-            ..QueryRequest::new(sql)
+            ..QueryRequest::new(sql).looking_back(self.options.as_of.as_deref())
         };
         let send = async |to: &Client| to.ask_unparsed(&request).await;
         let json = match statements::only_reads(sql) {

@@ -96,7 +96,11 @@ fn read(terminal: &mut Terminal, prompt: &str) -> Result<Option<String>> {
 
 /// Looking back is easy to forget, so the prompt says it.
 fn prompt(shell: &Shell) -> String {
-    shell.options.as_of.map_or("tallyfold> ".into(), |snapshot| format!("tallyfold@{snapshot}> "))
+    shell
+        .options
+        .as_of
+        .as_ref()
+        .map_or("tallyfold> ".into(), |snapshot| format!("tallyfold@{snapshot}> "))
 }
 
 fn history_path() -> PathBuf {

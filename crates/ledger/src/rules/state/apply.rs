@@ -133,6 +133,7 @@ impl State {
                 let layout = &self.membership.layout;
                 self.time.anchor(at, anchor, layout, &self.shards, &mut self.definitions);
             }
+            Command::Note(moment) => records.note(moment),
             Command::Promote(node) => self.membership.promote(at, node),
             Command::Found(layout) => self.membership.found(at, Arc::unwrap_or_clone(layout)),
         }
@@ -229,6 +230,8 @@ impl State {
         self.offsets.0.remove(&table);
         self.removals.by_table.remove(&table);
         self.removals.truncations.remove(&table);
+        self.removals.gaps.remove(&table);
+        self.future_rows.remove(&table);
         self.kept_taken.remove(&table);
         Arc::make_mut(&mut self.locks).forget(table);
         self.last_discard = at;

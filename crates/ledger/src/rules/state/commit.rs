@@ -10,6 +10,7 @@ use super::State;
 use crate::rules::{
     command::Done,
     commit::{Commit, Outcome, Parts},
+    future_rows::FutureRows,
     homes::{HomeRequest, Placed, Stream},
     records::{Record, Records},
     refusals::{dropped, too_old},
@@ -123,6 +124,13 @@ impl State {
         let part = commit.part().cloned();
         self.break_locks(&commit);
         let Commit { shard, batch, attempt, digest, rows, zone_map, .. } = commit;
+        let clock = self.time.clock.as_ref().filter(|_| table.spec.retention.is_some());
+        if let Some((times, now)) = zone_map.times.zip(clock.map(|it| it.latest_micros()))
+            && FutureRows::are_among(times, now)
+        {
+            let known = Arc::make_mut(self.future_rows.entry(table.id).or_default());
+            known.note(&batch.producer, shard.partition, times, now);
+        }
         let status = self.shards.of_mut(shard);
         Arc::make_mut(&mut status.zone_map).include(&zone_map);
         status.key_spans.add(Span { after: at.previous(), through: at }, &zone_map.keys);

@@ -7,7 +7,11 @@ use tallyfold_model::{
 };
 
 use super::State;
-use crate::rules::{claims::KeySearch, keys::RemainingKeys, removals::ErasureStep};
+use crate::rules::{
+    claims::KeySearch,
+    keys::RemainingKeys,
+    removals::{ErasureStep, Takings},
+};
 
 impl State {
     /// The snapshot of a table's last removal, or the empty one.
@@ -47,10 +51,10 @@ impl State {
             }
             // A worker that is away must not keep the others from erasing later removals.
             ErasureStep::Begin(through) if scheduled == Some(through) => {
-                let removals = self.removals.of_mut(at, table);
-                removals.scheduled = None;
-                removals.erasing = through;
-                removals.erasing_since = at;
+                self.removals.begin(at, table, through, &Takings::new());
+            }
+            ErasureStep::BeginKnowing(through, found) if scheduled == Some(through) => {
+                self.removals.begin(at, table, through, &found);
             }
             ErasureStep::Finish { through, layout }
             | ErasureStep::FinishAtHolders { through, layout }
@@ -146,10 +150,12 @@ impl State {
             let has_unlisted = statuses.values().any(|it| it.key_spans.unlisted.is_some());
             homes.keep_only_values(listed, has_unlisted);
         }
-        let is_erased = |key: &ClusterKey| {
-            removed.may_have(key)
-                && !statuses.values().any(|it| it.key_spans.listed.contains_key(key))
-        };
+        let is_unlisted =
+            |key: &ClusterKey| !statuses.values().any(|it| it.key_spans.listed.contains_key(key));
+        if let Some(gaps) = self.removals.gaps.get_mut(&id) {
+            Arc::make_mut(gaps).forget_keys(is_unlisted);
+        }
+        let is_erased = |key: &ClusterKey| removed.may_have(key) && is_unlisted(key);
         let mut table = Table::clone(&self.definitions.catalog.tables[&id]);
         for loss in &mut table.losses {
             let zone_map = match loss {

@@ -12,13 +12,15 @@
 use std::{sync::Arc, time::Duration};
 
 use tallyfold_model::{
-    Alteration, Code, Error, Loss, Result, RetentionWatermark, Shard, Snapshot, Table, TableId,
+    Alteration, Code, Deletion, Error, Loss, Result, RetentionWatermark, Shard, Snapshot, Table,
+    TableId,
 };
 
 use super::State;
 use crate::rules::{
     claims::KeySearch,
     command::{LossTtlBuckets, Split},
+    removals::has_capacity_for,
     tallies::{ShardStatus, Tally, TtlBuckets},
 };
 
@@ -47,16 +49,34 @@ impl State {
         let Some(table) = table else { return };
         let Some(limit) = self.raised_limit(table, now) else { return };
         let mut watermark = self.watermark_past_batches(table, limit);
-        // The rows of a keyed table expire by their own times, and so before their batches do.
         let has_old_rows =
             |it: &&ShardStatus| it.zone_map.times.is_some_and(|it| it.first < limit.0);
-        for status in self.shards.in_table(id).filter(|it| table.is_keyed() && has_old_rows(it)) {
+        for status in
+            self.shards.in_table(id).filter(|it| table.spec.expires_by_row() && has_old_rows(it))
+        {
             watermark = limit;
             self.ownership.0.entry(id).or_default().rows_expired_at = at;
             let shard = Shard { table: id, partition: status.partition };
             self.ownership.call_search(table, KeySearch { shard, due: at, erasure: None });
         }
         self.expire_below(at, id, watermark, limit);
+        self.trim_expired_rows(at, id);
+    }
+
+    /// Has the expired rows erased whose batches are kept by [rows from the future](crate::rules::FutureRows).
+    fn trim_expired_rows(&mut self, at: Snapshot, id: TableId) {
+        let table = &self.definitions.catalog.tables[&id];
+        let is_trimming = |it: &Arc<Deletion>| it.predicate.as_ref().is_some_and(|it| it.is_expiry);
+        let must_wait = self.removals.of(id).is_some_and(|removals| {
+            removals.deletions.iter().any(is_trimming) || !has_capacity_for(&removals.deletions, 2)
+        });
+        if let Some(retention) = table.spec.retention.filter(|_| table.spec.expires_by_row())
+            && let Some(rows) = self.future_rows.get_mut(&id).filter(|_| !must_wait)
+            && let Some(expired) = Arc::make_mut(rows).take_due(table.watermark, retention)
+        {
+            let deleted = self.removals.delete(at, id, Some((expired, at.previous())));
+            deleted.expect("there is space for it");
+        }
     }
 
     /// Gives a table, which must exist, a limit and a watermark that cut none of its TTL buckets.

@@ -86,12 +86,22 @@ impl State {
             .unwrap_or_default()
     }
 
-    /// A zone map of all that a span held at its end, if some of that has been given up since.
-    /// Workers can no longer tell what such a snapshot held, so no part of it can be read.
-    pub fn given_up_since(&self, table: TableId, span: Span) -> Option<ZoneMap> {
-        let mut losses = self.definitions.catalog.tables.get(&table)?.lost_batches();
-        losses
-            .any(|it| span.through < it.snapshot && it.touches(span))
-            .then_some(ZoneMap::EVERYTHING)
+    /// Zone maps of the rows that counted at a span's end, and that a later loss of its batches bears on.
+    pub fn given_up_since(&self, id: TableId, span: Span) -> Vec<ZoneMap> {
+        let (Some(table), at) = (self.definitions.table(id), span.through) else {
+            return Vec::new();
+        };
+        let later = table.lost_batches().filter(|it| at < it.snapshot && it.touches(span));
+        let lacking = later.filter_map(|lost| {
+            // Workers count none of its batches, and nothing says how many of them had come by then.
+            if !lost.were_all_saved_by(at) {
+                return Some(ZoneMap::EVERYTHING);
+            }
+            let were_removed = lost.counted_amount(table.watermark).batches == 0
+                && !self.removals.may_have_removed_since(id, at, &lost.zone_map);
+            (!were_removed)
+                .then(|| crate::rules::gaps::with_rivals(&table.spec, lost.zone_map.clone()))
+        });
+        lacking.collect()
     }
 }

@@ -10,6 +10,7 @@ use super::State;
 use crate::rules::{
     command::{Done, Retraction},
     commit::{Outcome, Parts},
+    gaps::{Gap, with_rivals},
     locks::WriteSet,
     records::Records,
 };
@@ -88,6 +89,8 @@ impl State {
             self.removals.of_mut(at, shard.table).tombstones_after = Some(at.previous());
         }
         let table = &self.definitions.catalog.tables[&shard.table];
+        let rows = with_rivals(&table.spec, tombstone.zone_map());
+        self.removals.note_gap(table.id, Gap::new(tombstone.saved_at, at, rows));
         let record =
             self.retracted.of_mut(shard).count(table, Tombstone { snapshot: at, ..tombstone });
         records.add_tombstone(shard, record);

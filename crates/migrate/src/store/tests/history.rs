@@ -76,6 +76,7 @@ fn history(
         retention: None,
         placement: Placement::Packed,
         primary_key: None,
+        expiry: Default::default(),
     };
     let batches = (1..=BATCHES).map(|serial| {
         // Some batches are empty, some are late, and some have no time.

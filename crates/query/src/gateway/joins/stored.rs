@@ -42,7 +42,7 @@ pub fn stored_side(
         return Ok(None);
     }
 
-    gateway.check_readable(&table, run.snapshot)?;
+    let erased = gateway.check_readable(&plan, run.snapshot)?;
     let mut scope = Scope::of(gateway, &plan, run.snapshot, &run.left_out)?;
     scope.directories.clear();
     let pieces = scope.pieces(&Default::default());
@@ -55,6 +55,7 @@ pub fn stored_side(
         may_cache: run.may_cache,
         table: table.id,
         watermark: RowWatermark::of(&plan.table),
+        erased,
         fragment: Wording::Spelled(plan.encoded.clone()),
         privacy: Privacy::Alone,
         extensions: Vec::new(),

@@ -116,6 +116,7 @@ async fn open_sources(
             may_cache: run.may_cache,
             table: plan.table.id,
             watermark: RowWatermark::of(&plan.table),
+            erased: gateway.check_readable(plan, run.snapshot)?,
             fragment: Wording::Spelled(plan.encoded.clone()),
             privacy,
             extensions: Vec::new(),
@@ -128,7 +129,7 @@ async fn open_sources(
         deadline: run.deadline,
         stats: run.stats.clone(),
     });
-    gateway.check_readable(&plan.table, run.snapshot)?;
+    gateway.check_readable(plan, run.snapshot)?;
     let sources = shares.into_iter().map(|(piece, share)| Source::new(&terms, piece, share));
     let mut sources = sources.collect::<Result<Vec<_>>>()?;
     loop {

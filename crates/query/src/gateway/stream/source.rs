@@ -185,7 +185,7 @@ impl Source {
                 outcome => return outcome,
             };
             let Terms { gateway, plan, snapshot, on_unreachable, .. } = &*self.terms;
-            if gateway.check_readable(&plan.table, *snapshot).is_err() {
+            if gateway.check_readable(plan, *snapshot) != Ok(self.terms.task.erased) {
                 return Err(Error::unavailable(
                     "rows expired or were erased before they had been sent",
                 ));

@@ -27,6 +27,7 @@ fn table() -> Table {
         retention: Some(Duration::from_secs(7 * 24 * 3600)),
         placement: Placement::Packed,
         primary_key: None,
+        expiry: Default::default(),
     };
     Table::new(SHARD.table, Snapshot::EMPTY, spec)
 }

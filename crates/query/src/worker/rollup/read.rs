@@ -96,6 +96,9 @@ pub async fn take(
     reader: &ShardReader,
     may_subtract: bool,
 ) -> Result<Option<Taken>> {
+    if reader.is_before_erasure() {
+        return Ok(None);
+    }
     let (plan, folder, reader) = (plan.clone(), folder.clone(), reader.clone());
     let request = Arc::new(Request { plan, folder, reader, may_subtract });
     loop {

@@ -65,6 +65,7 @@ impl Model {
             cluster_by: Some(DISTRICT),
             retention: None,
             placement: Placement::Packed,
+            expiry: Default::default(),
             primary_key: Some(PrimaryKey {
                 name: "key".into(),
                 columns: key.to_vec(),
@@ -137,6 +138,7 @@ impl Model {
     pub fn delete(&mut self, meter: Option<i64>, through: Snapshot) {
         let predicate = |meter: i64| Predicate {
             partitions: None,
+            is_expiry: false,
             fragment: meter.to_le_bytes().into(),
             zone_map: ZoneMap::EVERYTHING,
         };

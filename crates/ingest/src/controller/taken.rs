@@ -1,0 +1,60 @@
+//! Asks the workers what the deletions of a round have taken, just before it is erased.
+//!
+//! A predicate such as `meter_id = 7` may match at any time and in any batch. Were nothing more known of
+//! it, its erasure would bar every look back at its table.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tallyfold_ledger::{Ledger, Takings};
+use tallyfold_model::{Removals, Shard, Snapshot, Span, TableId, Taken};
+use tallyfold_net::{Method, Net, Purpose, Request};
+
+const TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Asks a replica for [`tallyfold_store::Store::taken`].
+#[derive(Serialize, Deserialize)]
+pub struct ListTaken(pub Shard, pub BTreeSet<Snapshot>);
+
+impl Request for ListTaken {
+    type Reply = Option<Vec<Option<Taken>>>;
+    const METHOD: Method = Method { id: 240, purpose: Purpose::Maintenance, cancellable: true };
+}
+
+/// What is known of the unerased deletions through a snapshot, and whether some replica is still looking.
+pub async fn survey(
+    net: &Net,
+    ledger: &Ledger,
+    (table, removals): (TableId, &Removals),
+    through: Snapshot,
+) -> (Takings, bool) {
+    let due = removals.deletions_in(Span { after: removals.erasing, through });
+    let due = &Vec::from_iter(due.filter(|deletion| deletion.predicate.is_some()));
+    let layout = ledger.layout();
+    let asked = layout.partitions.iter().map(|(&partition, holders)| async move {
+        let own = due.iter().filter(|it| it.concerns(partition)).map(|it| it.snapshot);
+        let list = ListTaken(Shard { table, partition }, own.collect());
+        for &replica in holders.replicas.iter().filter(|_| !list.1.is_empty()) {
+            if let Ok(reply) = net.call(replica, &list, ledger.stretched(TIMEOUT)).await {
+                return (list.1.clone(), Some(reply));
+            }
+        }
+        (list.1, None)
+    });
+    let mut takings = Takings::from_iter(due.iter().map(|deletion| (deletion.snapshot, None)));
+    let mut is_looking = false;
+    for (deletions, reply) in join_all(Vec::from_iter(asked)).await {
+        is_looking |= matches!(reply, Some(None));
+        let Some(all) = reply.flatten().filter(|all| all.len() == deletions.len()) else {
+            takings.retain(|deletion, _| !deletions.contains(deletion));
+            continue;
+        };
+        for (deletion, taken) in deletions.into_iter().zip(all) {
+            takings.entry(deletion).and_modify(|known| {
+                *known = known.iter().copied().chain(taken).reduce(Taken::hull)
+            });
+        }
+    }
+    (takings, is_looking)
+}

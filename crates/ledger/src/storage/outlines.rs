@@ -1,0 +1,159 @@
+//! Old epochs, whose timelines the ledger has given up for outlines.
+//!
+//! A [timeline](super::timeline) takes five bytes a batch, which is terabytes over ten years. So a replica
+//! keeps only those of each shard's newest epochs. Of an older one it keeps an [`Outline`]: how many
+//! batches expire with each TTL bucket. That counts any span that has the epoch whole. For a snapshot
+//! within it, the timeline is [recalled](Recalled) from the manifest.
+//!
+//! No rule reads either, so each replica decides for itself.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tallyfold_model::{Amount, Error, Result, RetentionWatermark, Shard, Snapshot, Span};
+
+use super::{EpochTimeline, Mark, View, Writes, decode, encode, keys};
+use crate::{ShardStatus, rules::Epoch};
+
+/// A look back needs one for each shard that it reads. Each takes about 10 KB.
+const MOST_RECALLED: usize = 2048;
+
+/// The batches of an epoch that expire together, each with a watermark that they outlast.
+#[derive(Serialize, Deserialize)]
+pub struct Outline(pub Vec<(RetentionWatermark, Amount)>);
+
+impl Outline {
+    fn of(marks: impl Iterator<Item = Mark>, status: &ShardStatus) -> Self {
+        let mut by_watermark = BTreeMap::<_, Amount>::new();
+        marks.for_each(|it| {
+            *by_watermark.entry(it.outlasts).or_default() += Amount::of_batch(it.rows)
+        });
+        let mut by_bucket = BTreeMap::<_, (RetentionWatermark, Amount)>::new();
+        for (outlasts, amount) in by_watermark {
+            let bucket = by_bucket.entry(status.ttl_bucket_around(outlasts)).or_default();
+            bucket.0 = outlasts;
+            bucket.1 += amount;
+        }
+        Self(by_bucket.into_values().collect())
+    }
+
+    /// Those that have not expired under a watermark.
+    pub fn under(
+        &self,
+        watermark: RetentionWatermark,
+    ) -> impl Iterator<Item = (RetentionWatermark, Amount)> {
+        self.0.iter().copied().filter(move |(outlasts, _)| watermark <= *outlasts)
+    }
+}
+
+/// The marks that were last worked out from manifests, by shard and by the end of their epoch.
+#[derive(Clone, Default)]
+pub struct Recalled(Arc<Mutex<VecDeque<(Shard, Snapshot, Bytes)>>>);
+
+impl Recalled {
+    pub fn put(&self, shard: Shard, epoch: &Epoch, marks: &[Mark]) {
+        let bytes = EpochTimeline::encode(marks, &[], epoch.span.after);
+        let mut all = self.0.lock();
+        all.truncate(MOST_RECALLED - 1);
+        all.push_front((shard, epoch.span.through, bytes));
+    }
+
+    fn get(&self, shard: Shard, epoch: &Epoch) -> Option<Bytes> {
+        let mut all = self.0.lock();
+        let at = all.iter().position(|it| (it.0, it.1) == (shard, epoch.span.through))?;
+        let found = all.remove(at)?;
+        all.push_front(found.clone());
+        Some(found.2)
+    }
+}
+
+/// What a replica knows of the batches of a closed epoch.
+pub enum Detail {
+    Marks(Vec<Mark>),
+    Outline(Outline),
+}
+
+impl View {
+    pub fn detail(&self, shard: Shard, epoch: &Epoch) -> Result<Detail> {
+        if let Some(timeline) = self.timeline(shard, epoch)? {
+            return Ok(Detail::Marks(timeline.marks));
+        } else if let Some(bytes) = self.recalled.get(shard, epoch) {
+            return EpochTimeline::decode_marks(epoch, &bytes).map(Detail::Marks);
+        }
+        self.outline(shard, epoch).map(Detail::Outline)
+    }
+
+    /// The outline of an epoch that has no timeline.
+    pub fn outline(&self, shard: Shard, epoch: &Epoch) -> Result<Outline> {
+        let bytes = self.index.get(&keys::outline(shard, epoch.span.through))?;
+        let lost = || Error::corrupt(format!("the index has lost epoch {}", epoch.span));
+        decode(&bytes.ok_or_else(lost)?)
+    }
+
+    /// The epoch that must be recalled before a shard can be counted at a snapshot, if any.
+    pub fn epoch_to_recall(&self, shard: Shard, at: Snapshot) -> Result<Option<Epoch>> {
+        let around = self.sealed_epochs(shard, Span { after: at.previous(), through: at }).next();
+        let Some(epoch) = around.transpose()?.filter(|it| at < it.span.through) else {
+            return Ok(None);
+        };
+        Ok(matches!(self.detail(shard, &epoch)?, Detail::Outline(_)).then_some(epoch))
+    }
+
+    /// Puts outlines in the place of some timelines of a shard's sealed epochs, which end after a snapshot
+    /// and at least `kept_batches` before its last batch. It gives the end of the last that it has looked at.
+    pub(super) fn outline_epochs(
+        &self,
+        shard: Shard,
+        mut after: Snapshot,
+        kept_batches: u64,
+        budget: &mut usize,
+    ) -> Result<Snapshot> {
+        let state = &self.head.state;
+        let (Some(table), Some(status)) =
+            (state.definitions.table(shard.table), state.shards.of(shard))
+        else {
+            return Ok(after);
+        };
+        let (sealed, truncated) =
+            (state.seals.of(shard).sealed, state.removals.last_truncation(shard.table));
+        if sealed <= after || status.batches_ever() <= kept_batches {
+            return Ok(after);
+        }
+        let key = |snapshot: Snapshot| keys::timeline(shard, Snapshot(snapshot.0 + 1));
+        let mut writes = Writes::new();
+        for pair in self.index.range(key(after)..key(sealed)) {
+            let (key, timeline) = pair?;
+            let end = keys::snapshot_in(&key);
+            let Some(epoch) = self.all_epochs(shard, end.previous()).next().transpose()? else {
+                break;
+            };
+            if *budget == 0
+                || status.batches_ever() < epoch.total_batches.saturating_add(kept_batches)
+            {
+                break;
+            }
+            after = end;
+            // Every answer counts the batches before a truncation, and the others have no whole manifest.
+            let must_stay = epoch.span.contains(truncated.previous())
+                || table.losses_in(shard.partition).any(|loss| loss.touches(epoch.span))
+                || self.resealing(shard, end)?.is_some();
+            if !must_stay {
+                let marks = EpochTimeline::decode_marks(&epoch, &timeline)?.into_iter();
+                let outline =
+                    Outline::of(marks.filter(|it| table.watermark <= it.outlasts), status);
+                writes.insert(keys::outline(shard, end), Some(encode(&outline).into()));
+                writes.insert(key, None);
+                *budget = budget.saturating_sub(epoch.batches as usize / MARKS_FOR_A_RECORD + 1);
+            }
+        }
+        self.index.write(writes).map(|()| after)
+    }
+}
+
+/// About so many marks are read in the time that it takes to sweep a record.
+const MARKS_FOR_A_RECORD: usize = 64;

@@ -1,0 +1,223 @@
+//! Looking back over a long history, and what keeps such a history from growing.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use chrono::DateTime;
+use futures::FutureExt;
+use serde_json::json;
+use tallyfold_model::{BatchId, Code, NodeId, Snapshot};
+use tallyfold_query::QueryRequest;
+use tokio::time::sleep;
+
+use crate::{
+    Story,
+    cluster::{Cluster, Setup},
+};
+
+pub const STORIES: &[(&str, Story)] = &[
+    ("an_erasure_bars_only_what_needs_its_rows", || past_an_erasure("").boxed_local()),
+    ("so_it_does_with_keys", || past_an_erasure(", PRIMARY KEY (meter, ts)").boxed_local()),
+    ("a_time_names_a_snapshot_of_the_minute_before", || by_time().boxed_local()),
+    ("outlined_epochs_are_counted_at_every_snapshot", || outlined().boxed_local()),
+    ("a_row_from_the_future_keeps_no_other", || future("", ", expiry = 'row'").boxed_local()),
+    ("nor_does_it_with_keys", || future(", PRIMARY KEY (meter, ts)", "").boxed_local()),
+    ("a_reply_counts_rows_that_expire_on_the_way", || expiring_on_the_way().boxed_local()),
+];
+
+const SETUP: Setup = Setup {
+    name: "years",
+    nodes: 6,
+    sites: 3,
+    tune: |it| {
+        it.ingest.erase_within = Duration::from_secs(6);
+        (it.ledger.epoch_batches, it.ledger.detailed_batches) = (4, 0);
+    },
+};
+
+async fn erased(cluster: &Cluster) -> Result<()> {
+    for _ in 0..600 {
+        if cluster.ask("SELECT done FROM system.erasures", None).await?.rows == [[true]] {
+            return Ok(());
+        }
+        sleep(Duration::from_millis(100)).await;
+    }
+    bail!("the erasure does not end")
+}
+
+async fn now_micros(cluster: &Cluster) -> Result<i64> {
+    let now = cluster.ask("SELECT (extract(epoch FROM now()) * 1000000)::BIGINT", None).await?;
+    now.rows[0][0].as_i64().context("the time is no number")
+}
+
+fn spelled(micros: i64) -> String {
+    DateTime::from_timestamp_micros(micros).unwrap().to_rfc3339()
+}
+
+async fn past_an_erasure(key: &str) -> Result<()> {
+    let mut cluster = Cluster::start(&SETUP).await;
+    let columns = format!("meter INT, district TEXT, ts TIMESTAMP, kwh INT{key}");
+    let options = "time_column = 'ts', cluster_by = 'district'";
+    cluster.ask(&format!("CREATE TABLE t ({columns}) WITH ({options})"), None).await?;
+    let by_day = "date_trunc('day', ts) AS day, sum(kwh) AS kwh, count(DISTINCT meter) AS meters";
+    cluster
+        .ask(&format!("CREATE MATERIALIZED VIEW v AS SELECT {by_day} FROM t GROUP BY 1"), None)
+        .await?;
+    let save = async |cluster: &Cluster, meter: u32, seq, month: u32, kwh: u32| {
+        let csv = format!("meter,district,ts,kwh\n{meter},d{meter},2018-{month}-05,{kwh}");
+        cluster.save("t", &format!("p{meter}"), seq, &csv).await
+    };
+    for meter in 0..8 {
+        for (seq, month) in [(0, 9), (1, 10), (2, 11), (3, 11)] {
+            save(&cluster, meter, seq, month, meter + seq as u32).await?;
+        }
+    }
+    let during =
+        |month: u32| format!("FROM t WHERE ts >= '2018-{month}-01' AND ts < '2018-{month}-28'");
+    let november = during(11);
+    let bills = [
+        format!("SELECT {by_day} {november} GROUP BY 1"),
+        format!("SELECT meter, sum(kwh) {november} GROUP BY 1 ORDER BY 2 DESC LIMIT 3"),
+        format!("SELECT median(kwh) {november}"),
+        format!("SELECT * {november} ORDER BY meter, kwh"),
+        format!("SELECT sum(kwh) {november} AND meter = 2"),
+    ];
+    let mut billed = Vec::new();
+    for bill in &bills {
+        billed.push(cluster.ask(bill, None).await?);
+    }
+    let then = Some(billed[0].snapshot);
+
+    // A correction, a correction that is retracted, and a meter that comes and goes.
+    for meter in [2, 3, 99] {
+        save(&cluster, meter, 4, 11, 1000).await?;
+    }
+    for (producer, seq) in [("p3", 4), ("p4", 0)] {
+        cluster.intake(0).retract("t", &BatchId { producer: producer.into(), seq }).await?;
+    }
+    for gone in ["meter = 99", "meter = 98", "meter = 5 AND extract(month FROM ts) = 10"] {
+        cluster.ask(&format!("DELETE FROM t WHERE {gone}"), None).await?;
+    }
+    erased(&cluster).await?;
+    for restarts in [true, false] {
+        for (bill, first) in bills.iter().zip(&billed) {
+            let again = cluster.ask(bill, then).await.context(bill.clone())?.rows;
+            ensure!(again == first.rows, "{bill} gave {:?}, and now {again:?}", first.rows);
+        }
+        for rows in [during(9), during(10), "FROM t".into()] {
+            let refusal = cluster.ask(&format!("SELECT sum(kwh) {rows}"), then).await;
+            ensure!(refusal.as_ref().is_err_and(|it| it.code == Code::Expired), "{refusal:?}");
+        }
+        for node in (0..6).filter(|_| restarts) {
+            cluster.restart(NodeId(node)).await;
+            sleep(Duration::from_secs(3)).await;
+        }
+    }
+    Ok(())
+}
+
+async fn by_time() -> Result<()> {
+    let cluster = Cluster::start(&SETUP).await;
+    cluster.ask("CREATE TABLE t (n INT)", None).await?;
+    sleep(Duration::from_secs(61)).await;
+    let mut saved = Vec::new();
+    for seq in 0..20 {
+        cluster.save("t", "p", seq, "n\n1").await?;
+        saved.push(now_micros(&cluster).await?);
+        sleep(Duration::from_secs(10)).await;
+    }
+    let at = |micros| {
+        let count = QueryRequest::new("SELECT count(*) FROM t");
+        cluster.put(QueryRequest { as_of_micros: Some(micros), ..count })
+    };
+    for time in saved.iter().map(|saved| saved + 5_000_000) {
+        let [least, most] =
+            [time - 60_000_000, time].map(|by| saved.partition_point(|&it| it < by));
+        let count = at(time).await?.rows[0][0].as_u64().context("no count")?;
+        ensure!((least..=most).contains(&(count as usize)), "{count} is not {least} to {most}");
+    }
+    for (hours, code) in [(-1, Code::Expired), (1, Code::BadRequest)] {
+        ensure!(at(saved[0] + hours * 3_600_000_000).await.is_err_and(|it| it.code == code));
+    }
+    Ok(())
+}
+
+async fn outlined() -> Result<()> {
+    let cluster = Cluster::start(&SETUP).await;
+    let table = "t (ts TIMESTAMP) WITH (time_column = 'ts', retention = '1 minute')";
+    cluster.ask(&format!("CREATE TABLE {table}"), None).await?;
+    let now = now_micros(&cluster).await?;
+    let later = spelled(now + 3_600_000_000);
+    let mut snapshots = Vec::new();
+    for seq in 0..40 {
+        let time = if seq % 2 == 0 { &later } else { &spelled(now) };
+        snapshots.push(cluster.save("t", "p", seq, &format!("ts\n{time}")).await?.snapshot);
+    }
+    // Every other batch expires, so that no running total is of use.
+    sleep(Duration::from_secs(70)).await;
+    let id = cluster.ledger.catalog().table("t")?.id;
+    let is_outlined = |&at: &Snapshot| cluster.ledger.shards(id, at).is_err();
+    ensure!(snapshots.iter().filter(|at| is_outlined(at)).count() >= 20);
+    for (nth, &at) in snapshots.iter().enumerate().rev() {
+        let sql = format!("SELECT count(*) FROM t WHERE ts >= '{later}'");
+        let rows = cluster.ask(&sql, Some(at)).await?.rows;
+        ensure!(rows == [[nth / 2 + 1]], "{rows:?} after batch {nth}");
+    }
+    Ok(())
+}
+
+async fn future(key: &str, expiry: &str) -> Result<()> {
+    const OLD: &str = "Zq7-an-old-reading";
+    let cluster = Cluster::start(&SETUP).await;
+    let options = format!("time_column = 'ts', retention = '1 minute'{expiry}");
+    let create = format!("CREATE TABLE t (meter TEXT, ts TIMESTAMP{key}) WITH ({options})");
+    cluster.ask(&create, None).await?;
+    let now = spelled(now_micros(&cluster).await?);
+    let untimed = if key.is_empty() { "\nuntimed," } else { "" };
+    let csv = format!("meter,ts\n{OLD},{now}\nahead,2090-01-01{untimed}");
+    cluster.save("t", "wrong clock", 0, &csv).await?;
+    cluster.save("t", "right clock", 0, &format!("meter,ts\nother,{now}")).await?;
+    let named = json!(cluster.controller().status().await.clocks_ahead);
+    ensure!(named == json!({"t": ["wrong clock"]}), "{named}");
+    let is_on_disk = || {
+        let mut files = cluster.machines.iter().flat_map(|machine| machine.image().files);
+        files.any(|(_, bytes)| bytes.windows(OLD.len()).any(|it| it == OLD.as_bytes()))
+    };
+    let meters = "SELECT meter, count(*) FROM t GROUP BY 1 ORDER BY 1";
+    ensure!(is_on_disk() && cluster.ask(meters, None).await?.rows.len() >= 3);
+
+    sleep(Duration::from_secs(90)).await;
+    erased(&cluster).await?;
+    let left = &[json!(["ahead", 1]), json!(["untimed", 1])][..if key.is_empty() { 2 } else { 1 }];
+    ensure!(json!(cluster.ask(meters, None).await?.rows) == json!(left));
+    ensure!(!is_on_disk(), "the expired row is still stored");
+    ensure!(cluster.save("t", "wrong clock", 0, &csv).await?.duplicate);
+    ensure!(cluster.save("t", "wrong clock", 1, &csv).await?.expired_rows == 1);
+    Ok(())
+}
+
+/// Each batch has a row that the next step of the retention takes.
+async fn expiring_on_the_way() -> Result<()> {
+    let cluster = Cluster::start(&SETUP).await;
+    let columns = "n INT, ts TIMESTAMP, PRIMARY KEY (n, ts)";
+    let options = "time_column = 'ts', retention = '20 seconds'";
+    cluster.ask(&format!("CREATE TABLE t ({columns}) WITH ({options})"), None).await?;
+    let later = spelled(now_micros(&cluster).await? + 3_600_000_000);
+    let table = || cluster.ledger.catalog().table("t").cloned();
+    let mut told = 0;
+    for seq in 0.. {
+        let csv = format!("n,ts\n1,{}\n1,{later}", spelled(table()?.limit.0));
+        let receipt = cluster.save("t", "p", seq, &csv).await?;
+        cluster.ledger.newest().await?;
+        let (catalog, limit) = (cluster.ledger.catalog(), spelled(table()?.limit.0));
+        if !csv.contains(&limit) && catalog.version < receipt.snapshot {
+            ensure!(receipt.expired_rows == 1, "batch {seq} came after its row had expired");
+            told += 1;
+        }
+        if told == 2 {
+            break;
+        }
+        ensure!(seq < 5000, "no step has overtaken a batch");
+    }
+    Ok(())
+}

@@ -1,0 +1,49 @@
+# Looking back over years
+
+A utility must repeat a bill as it stood. Four things stood in the way: any erasure ended every look back at its table, `as_of` took only a number, a wrong clock kept whole batches for years, and the ledger grew by 5.2 B a batch for ever.
+Apart from the sizes at the end, the options below were weighed by reading and arithmetic, and only the chosen ones were built.
+
+## Past an erasure
+
+A worker reads the old snapshot, and leaves out all the rows that were removed through the erasure, whether or not its disk still has them. That is the old answer if none of those rows was both in the snapshot and wanted by the query. So the question is who can know that.
+
+| who decides | why not, or why |
+| --- | --- |
+| the ledger, from the predicate's zone map | `WHERE meter = 7` spans all times and all batches, so the usual erasure would still bar everything |
+| the `DELETE`, by adding `min(ts)` and `max(ts)` to its count | it gives no first snapshot, and `UPDATE` and `MERGE` find their rows in other ways |
+| the worker, by its trimmed batches | it is not even asked once zone maps and key directories have forgotten the rows |
+| the ledger, by reading its tombstones at each look back | exact, but a replacement a second is 2.6 million records a month |
+| **the ledger, from what a replica finds just before the erasure** | built |
+
+A replica scans for each deletion's rows, which the masks have mostly cached, and halves the span until it has their first snapshot. The controller waits for that for a 24th of `erase_within_ms` at most, and not at all for a silent partition. What is not found out is recorded as the predicate allows.
+Retractions leave their gaps at once. A table keeps 512 gaps, and then joins the two neighbours whose hull adds the least area of snapshots by time. In a test of 5,000 steady removals that bars no query more than 100 removals away.
+
+The gateway's check alone would be wrong: a worker may have heard of a later erasure, and would leave out rows that nobody has vouched for. So each task names the last erasure that the gateway has checked, and a worker that is further on refuses.
+
+The list of superseded rows may have been rebuilt without the erased rows. It is still right at the old snapshot for each key that had no erased row then, since marks only relate rows of one key. A gap therefore spans all times unless the time is in the key.
+
+Rollups and earlier memos are not used past an erasure, so such a query scans. The erased key is not kept, so one erased meter bars every query over its times and its district, also one that names another meter. `verify` fetches every batch, so any gap of its snapshot bars it.
+
+## A time
+
+Each anchor of the ledger's time now also notes the snapshot that a linearizable read gave just before the voters' clocks were read. Anchors come every 40 s in place of 60, so that every minute has one. That is 790,000 notes a year, of about 35 B, in the index.
+
+The ledger's own time cannot be moved by a wall clock, but stands still in an outage of all voters and stays behind until an operator sets it. "The first of February" would then be hours off, in silence. So the notes go by the wall clocks.
+Those can be wrong too. Each note has the steady time beside it, and a minute that has notes of two steady times is refused. Clocks that were all wrong and never showed that time again cannot be noticed.
+
+## Rows from the future
+
+Keyed tables already hid expired rows one by one, and `expiry = 'row'` gives unkeyed tables the same. Hiding frees no disk, since a batch is proven by its digest and so is rewritten only by the agreement of an erasure.
+Trimming every batch that lies across the watermark would rewrite all segments under corrections, which touch all of history. So the ledger notes only the batches with a row that is over a day ahead, and eight times in a retention gives their partitions a deletion of all expired rows. It stops a day after the last such batch's other rows are gone.
+
+## The ledger
+
+| | B a batch | 28 months of the national target (4.1e11 batches) | ten years |
+| --- | --- | --- | --- |
+| timelines of all epochs | 5.2 | 2.1 TB | 9.2 TB |
+| without fingerprints | 1.2 | 490 GB | 2.1 TB |
+
+So no coding of single batches can reach 100 GB. A replica now keeps timelines for the newest four billion batches, which is 21 GB, and nothing changes for a cluster below that. An older epoch keeps its amounts by TTL bucket, and a look back into it works the timeline out from the manifest.
+The price is in the limits: a partial answer so far back is refused, a TTL bucket with such epochs cannot be split, and a manifest that all holders have lost can be made again only if their lists give the same digest.
+
+A shard's TTL buckets are a persistent map, so a tick no longer clones 3,650 of them.
