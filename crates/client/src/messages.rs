@@ -305,6 +305,30 @@ pub struct Status {
     /// By table, the producers that have lately sent rows from over a day ahead.
     #[serde(default)]
     pub clocks_ahead: std::collections::BTreeMap<String, Vec<String>>,
+    /// How far an upgrade has come.
+    #[serde(default)]
+    pub version: VersionStatus,
+}
+
+/// The versions of the protocol between the nodes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct VersionStatus {
+    /// The one in use.
+    pub active: Option<u16>,
+    /// The members, by the newest version that each understands.
+    pub nodes: std::collections::BTreeMap<u16, Vec<String>>,
+}
+
+impl std::fmt::Display for VersionStatus {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Some(active) = self.active else { return f.write_str("version unknown") };
+        write!(f, "version {active}")?;
+        let all: usize = self.nodes.values().map(Vec::len).sum();
+        for (newest, nodes) in self.nodes.iter().filter(|(newest, _)| **newest > active) {
+            write!(f, "; {} of {all} nodes are ready to finalize version {newest}", nodes.len())?;
+        }
+        Ok(())
+    }
 }
 
 /// One partition, over all tables.

@@ -19,8 +19,8 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tallyfold_host::Host;
-use tallyfold_model::{Code, Error, Layout, Member, NodeId, Result};
-use tallyfold_net::{Linger, Method, Net, Purpose, Request};
+use tallyfold_model::{Code, Error, Layout, Member, NodeId, Result, Version, VersionRange};
+use tallyfold_net::{Linger, Method, Net, Purpose, Request, Versions};
 use tokio::{
     sync::{Mutex as AsyncMutex, SetOnce},
     time::{Instant, sleep},
@@ -32,6 +32,7 @@ use crate::{
     move_note::MoveNote,
     rules::LogPosition,
     scheduling_lag::SchedulingLag,
+    version_marker,
 };
 
 const FOLDER: &str = "ledger";
@@ -82,6 +83,8 @@ impl ClusterId {
 pub(crate) trait Message: Serialize + DeserializeOwned + Send + 'static {
     type Reply: Serialize + DeserializeOwned + Send + 'static;
     const METHOD: Method;
+    /// See [`Request::SINCE`].
+    const SINCE: Version = Version::FIRST;
 
     /// See [`Request::linger`].
     fn linger(&self) -> Linger {
@@ -118,6 +121,7 @@ pub(crate) struct Stamped<M>(pub ClusterId, pub M);
 impl<M: Message> Request for Stamped<M> {
     type Reply = M::Reply;
     const METHOD: Method = M::METHOD;
+    const SINCE: Version = M::SINCE;
     const SPANS_LOSSES: bool = true;
 
     fn linger(&self) -> Linger {
@@ -148,6 +152,15 @@ impl Request for Hello {
     const SPANS_LOSSES: bool = true;
 }
 
+/// Asks what a node understands, and whether it has heard of the active version.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AskVersions;
+
+impl Request for AskVersions {
+    type Reply = Versions;
+    const METHOD: Method = Method { id: 151, purpose: Purpose::Maintenance, cancellable: true };
+}
+
 /// Asks a replica to make the sender a member, if it is not one, and shows what the sender has seen.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Join {
@@ -158,6 +171,7 @@ pub(crate) struct Join {
     pub has_moved: bool,
     /// Whether its address must be recorded even if it is the known one: see [`crate::move_note`].
     pub needs_fence: bool,
+    pub supported: VersionRange,
 }
 message!(Join => (), 7, Maintenance, cancellable: true);
 
@@ -205,7 +219,9 @@ impl Cluster {
         net: Net,
     ) -> Result<Arc<Self>> {
         let (disk, has_moved) = (host.clone(), config.has_moved);
+        let versioned = net.clone();
         let read = move || -> Result<_> {
+            version_marker::load(&disk, &versioned)?;
             let id = ClusterId::load(&disk)?;
             Ok((id, MoveNote::open(&disk, part, has_moved && id.is_some())?))
         };
@@ -238,6 +254,12 @@ impl Cluster {
     }
 
     pub fn serve_hello(self: &Arc<Self>) {
+        let cluster = self.clone();
+        self.host.spawn(async move {
+            cluster.refuse(version_marker::keep(&cluster.host, &cluster.net).await);
+        });
+        self.net
+            .serve_with(self.net.clone(), |net, _, AskVersions| async move { Ok(net.versions()) });
         let cluster = self.clone();
         self.net.serve(move |_, Hello(offer)| {
             let cluster = cluster.clone();
@@ -410,9 +432,10 @@ impl Cluster {
             seen: self.high_water_mark.seen(),
             has_moved: self.has_moved,
             needs_fence: self.move_note.needs_fence(),
+            supported: self.net.versions().supported,
         };
         let joined = self.call(replica, join, self.stretched(JOIN_TIMEOUT) + slack).await;
-        if let Err(error @ Error { code: Code::AlreadyExists, .. }) = &joined {
+        if let Err(error @ Error { code: Code::AlreadyExists | Code::Unsupported, .. }) = &joined {
             self.refuse(error.clone());
         }
         if joined.is_ok() {

@@ -314,7 +314,13 @@ fn page(view: &View, worker: NodeId, follow: &Follow) -> Result<Page> {
         catalog: is_new(state.definitions.catalog.version)
             .then(|| state.definitions.catalog.clone()),
         layout: is_new(state.membership.layout.version).then(|| {
-            Amendment::since(follow.seen, &state.membership.layout, &state.membership.stamps)
+            let membership = &state.membership;
+            Amendment::since(
+                follow.seen,
+                &membership.layout,
+                &membership.stamps,
+                &membership.version,
+            )
         }),
         fences: is_new(state.fences.version).then(|| state.fences.clone()),
         digests: follow.knows_digests.then(|| known_digests::leave_out(&mut all_news)).flatten(),

@@ -500,6 +500,7 @@ impl Follower {
             (catalog.is_some() || layout.is_some(), layout.is_some());
         let mut known = self.0.known.lock();
         if let Some(amendment) = layout {
+            amendment.active.inspect(|&version| self.0.cluster.net.activate(version));
             amendment.apply(Arc::make_mut(&mut known.layout));
             self.0.cluster.learn(&known.layout);
         }

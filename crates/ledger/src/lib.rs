@@ -46,6 +46,7 @@ pub mod storage;
 mod tails;
 mod ticks;
 mod time;
+mod version_marker;
 
 pub use beat::{Arrival, Beat, RelativeBeat};
 pub use config::{Config, Storage};
@@ -62,7 +63,7 @@ pub use rules::{
     Parts, Placed, RemainingKeys, Route, ShardStatus, Staged, Step, Takings, Transaction,
     UPGRADE_NOTE, conflict, has_capacity_for, too_old,
 };
-pub use rules::{CheckedWrites, WriteSet};
+pub use rules::{CheckedWrites, ClusterVersion, WriteSet};
 pub use scheduling_lag::is_slow_beside;
 pub use sealing::{Inventory, Lost, Quarantined, TakeInventory};
 pub use storage::IdentitySet;

@@ -205,6 +205,7 @@ impl Node {
         if furthest.0 < snapshot {
             if furthest.1.membership.layout.version != state.membership.layout.version {
                 self.cluster.learn(&state.membership.layout);
+                state.membership.version.active.inspect(|&it| self.cluster.net.activate(it));
             }
             if furthest.1.tokens.last_revocation != state.tokens.last_revocation {
                 let mut run = self.revocations.lock();

@@ -314,6 +314,9 @@ impl Node {
             let message = format!("the ledger takes up to {LARGEST_REQUEST_BYTES} bytes at once");
             return Err(Error::new(Code::TooLarge, message));
         }
+        if let Some(needed) = commands.iter().map(Command::since).max() {
+            self.cluster.net.versions().require(needed)?;
+        }
         let _waiting = self.ticks.waiting.try_acquire().map_err(|_| overloaded())?;
         loop {
             if let Some(refusal) = self.cluster.refusal.get() {

@@ -1,6 +1,6 @@
 //! Numbers that name things. Each has a type of its own, so that one cannot pass for another.
 
-use std::{fmt, str::FromStr};
+use std::{collections::BTreeSet, fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +44,19 @@ id! {
 id! {
     /// One incarnation of one gateway, as the ledger knows it. Never reused.
     WriterId(u64), ""
+}
+
+impl NodeId {
+    /// The first few of some nodes, for a message. `None` if there are none.
+    pub fn list(nodes: impl Iterator<Item = Self>) -> Option<String> {
+        const MOST_NAMED: usize = 8;
+        let nodes = BTreeSet::from_iter(nodes);
+        let mut names = Vec::from_iter(nodes.iter().take(MOST_NAMED).map(Self::to_string));
+        names.extend(
+            (nodes.len() > MOST_NAMED).then(|| format!("and {} more", nodes.len() - MOST_NAMED)),
+        );
+        (!nodes.is_empty()).then(|| names.join(", "))
+    }
 }
 
 impl Snapshot {

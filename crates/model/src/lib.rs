@@ -20,6 +20,7 @@ mod owners;
 mod removal;
 mod schema;
 pub mod time;
+mod version;
 mod watermark;
 
 pub use access::{RESTORING, Right, Rights, TableScope, Token, TokenHash};
@@ -39,4 +40,5 @@ pub use names::NameHistory;
 pub use owners::Owners;
 pub use removal::{Deletion, Predicate, Removals, Taken, Tombstone};
 pub use schema::{Column, ColumnType, Expiry, Placement, TableSpec};
+pub use version::{Version, VersionRange};
 pub use watermark::RetentionWatermark;

@@ -9,11 +9,11 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 use tallyfold_host::Host;
-use tallyfold_model::{Code, Error, Member, NodeId, Result};
-use tokio::sync::SetOnce;
+use tallyfold_model::{Code, Error, Member, NodeId, Result, Version};
+use tokio::sync::{SetOnce, watch};
 
 use crate::{
-    Method, Purpose, Traffic,
+    Method, Purpose, Traffic, Versions,
     request::{Letter, refusal},
 };
 
@@ -63,6 +63,7 @@ pub(crate) struct Endpoint {
     pub cluster_id: SetOnce<u32>,
     /// See [`crate::Net::before_belonging`].
     pub before_belonging: OnceLock<fn(u32)>,
+    pub versions: watch::Sender<Versions>,
     pub traffic: Mutex<Traffic>,
     pub addresses: RwLock<BTreeMap<NodeId, Arc<str>>>,
     handlers: RwLock<BTreeMap<u8, (Method, Handler)>>,
@@ -76,6 +77,7 @@ impl Endpoint {
             host,
             cluster_id: SetOnce::new(),
             before_belonging: OnceLock::new(),
+            versions: watch::Sender::default(),
             traffic: Mutex::default(),
             addresses: RwLock::default(),
             handlers: RwLock::default(),
@@ -97,6 +99,26 @@ impl Endpoint {
             }
             _ => Ok(()),
         }
+    }
+
+    pub fn activate(&self, version: Version) {
+        self.versions.send_if_modified(|Versions { active, .. }| {
+            let is_newer = *active < Some(version);
+            *active = Some(version).max(*active);
+            is_newer
+        });
+    }
+
+    /// Fails if this node and one of its own cluster cannot understand each other. The ledger's news no
+    /// longer reaches a node whose binary is too old, so this is where it learns why.
+    pub fn check_versions(&self, theirs: Versions) -> Result<()> {
+        let ours = *self.versions.borrow();
+        let is_only_theirs =
+            |it: &Version| ours.supported.newest < *it && *it <= theirs.supported.newest;
+        if let Some(active) = theirs.active.filter(is_only_theirs) {
+            self.activate(active);
+        }
+        ours.check_peer(theirs)
     }
 
     pub fn register(&self, method: Method, handler: Handler) {

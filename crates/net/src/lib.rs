@@ -13,6 +13,7 @@ mod meter;
 mod net;
 mod request;
 mod tcp;
+mod versions;
 
 pub use lobby::{Lobby, Visitor};
 pub use memory::{MemoryNetwork, Weather};
@@ -20,3 +21,4 @@ pub use meter::{KernelCounts, Traffic};
 pub use net::{Net, is_refusal_to_connect};
 pub use request::{Linger, MAX_MESSAGE_BYTES, Method, Purpose, Request};
 pub use tcp::{PeerTls, crypto, listen};
+pub use versions::Versions;

@@ -296,6 +296,7 @@ impl Transport for Plug {
                     error
                 });
             }
+            self.incarnation.endpoint.check_versions(*callee.endpoint.versions.borrow())?;
             self.network.count(
                 &self.incarnation.endpoint,
                 &callee.endpoint,

@@ -10,11 +10,14 @@ use std::{
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tallyfold_model::{Code, Error, Member, NodeId, Result};
-use tokio::{sync::oneshot, time::Instant};
+use tallyfold_model::{Code, Error, Member, NodeId, Result, Version, VersionRange};
+use tokio::{
+    sync::{oneshot, watch},
+    time::Instant,
+};
 
 use crate::{
-    Method, Purpose, Request, Traffic,
+    Method, Purpose, Request, Traffic, Versions,
     endpoint::{Destination, Endpoint, Transport},
     losses::Losses,
     request::{Letter, decode, encode, refusal},
@@ -70,6 +73,26 @@ impl Net {
     /// Only nodes that agree on this exchange calls, since each loss gives snapshots and ids out again.
     pub fn note_losses(&self, part: &'static str, losses: u32) {
         self.losses.note(part, losses);
+    }
+
+    /// What this node understands, and what it may use.
+    pub fn versions(&self) -> Versions {
+        *self.endpoint.versions.borrow()
+    }
+
+    /// The same, as they change.
+    pub fn watch_versions(&self) -> watch::Receiver<Versions> {
+        self.endpoint.versions.subscribe()
+    }
+
+    /// Notes that the cluster has reached a version, and hangs up on the nodes that do not understand it.
+    pub fn activate(&self, version: Version) {
+        self.endpoint.activate(version);
+    }
+
+    /// Has a node of a test stand for another release. It comes before any call.
+    pub fn set_supported(&self, supported: VersionRange) {
+        self.endpoint.versions.send_modify(|versions| versions.supported = supported);
     }
 
     /// Notes where a node is to be found.
@@ -135,7 +158,7 @@ impl Net {
         request: &R,
         timeout: Duration,
     ) -> impl Future<Output = Result<R::Reply>> + Send + use<R> {
-        let (net, body, linger) = (self.clone(), self.losses.encode(request), request.linger());
+        let (net, body, linger) = (self.clone(), self.encode(request), request.linger());
         async move {
             let body = body?;
             if to == net.me() {
@@ -190,8 +213,7 @@ impl Net {
         request: &R,
         timeout: Duration,
     ) -> impl Future<Output = Result<R::Reply>> + Send + use<R> {
-        let (net, body, address) =
-            (self.clone(), self.losses.encode(request), Arc::<str>::from(address));
+        let (net, body, address) = (self.clone(), self.encode(request), Arc::<str>::from(address));
         async move {
             let to = Destination { address: address.clone(), node: None };
             let request = Letter::of(body?);
@@ -231,6 +253,11 @@ impl Net {
     /// What this node has sent since it started.
     pub fn traffic(&self) -> Traffic {
         self.transport.traffic()
+    }
+
+    fn encode<R: Request>(&self, request: &R) -> Result<Bytes> {
+        self.versions().require(R::SINCE)?;
+        self.losses.encode(request)
     }
 
     async fn call_self(&self, method: Method, body: Bytes) -> Result<Bytes> {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
-use tallyfold_model::{Code, Error, Result};
+use tallyfold_model::{Code, Error, Result, Version};
 use tokio::time::Instant;
 
 /// The most that a request or a reply may take, once encoded.
@@ -92,6 +92,8 @@ pub trait Request: Serialize + DeserializeOwned + Send + 'static {
     type Reply: Serialize + DeserializeOwned + Send + 'static;
     /// How it travels.
     const METHOD: Method;
+    /// The version that has added it. Calls fail until that is [active](crate::Versions::has).
+    const SINCE: Version = Version::FIRST;
     /// Whether it may pass between nodes that know of different [losses](crate::Net::note_losses).
     const SPANS_LOSSES: bool = false;
 

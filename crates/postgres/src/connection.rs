@@ -43,6 +43,16 @@ pub fn is_heavy(sql: &str) -> bool {
     sql.len() > LONG_TEXT_BYTES || mentions(sql, "execute") || mentions(sql, "prepare")
 }
 
+/// Returns when an idle session must end because its gateway stops. A transaction may go on for as long as
+/// its statements follow each other closely.
+async fn must_close(closing: &CancellationToken, is_in_transaction: bool) {
+    const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+    closing.cancelled().await;
+    if is_in_transaction {
+        tokio::time::sleep(LONGEST_PAUSE).await;
+    }
+}
+
 impl Connection {
     pub fn new(link: Link, session: Session) -> Self {
         Self { link, reported_zone: session.settings.zone(), session }
@@ -80,7 +90,7 @@ impl Connection {
                 biased;
                 why = &mut revoked => return Ok(Ending::Revoked(why)),
                 readable = self.link.readable() => readable?,
-                () = closing.cancelled(), if is_between_requests && !has_unread_rows => {
+                () = must_close(closing, is_in_transaction), if is_between_requests && !has_unread_rows => {
                     return Err(Report::error("57P01", "this gateway is stopping"));
                 }
                 () = tokio::time::sleep(IDLE_WITH_PORTAL), if has_unread_rows => {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tallyfold_host::{Class, Host, Turn, Work};
-use tallyfold_model::Result;
+use tallyfold_model::{Result, Version};
 use tallyfold_net::{Method, Net, Purpose, Request};
 
 /// A refresh then reports its CPU time in one byte.
@@ -16,6 +16,8 @@ const OLDEST_SCAN_MS: u16 = 2000;
 pub trait Call: Clone + Serialize + DeserializeOwned + Send + 'static {
     type Reply: Serialize + DeserializeOwned + Send + 'static;
     const ID: u8;
+    /// See [`Request::SINCE`].
+    const SINCE: Version = Version::FIRST;
 }
 
 /// A call, and its turn.
@@ -37,6 +39,7 @@ pub struct Charged<T>(T, u32);
 impl<C: Call> Request for Scheduled<C> {
     type Reply = Charged<C::Reply>;
     const METHOD: Method = Method { id: C::ID, purpose: Purpose::Query, cancellable: true };
+    const SINCE: Version = C::SINCE;
 }
 
 impl<C> Scheduled<C> {

@@ -117,8 +117,16 @@ async fn serve(settings: &Settings) -> Result<()> {
         tracing::warn!("insecure: whoever can reach this node may read and delete everything");
     }
     let guard = Guard::new(node.clone(), keys);
-    let router =
-        http::router(settings, node.clone(), net, sandboxes, guard.clone(), migration.clone());
+    let draining = CancellationToken::new();
+    let router = http::router(
+        settings,
+        node.clone(),
+        net,
+        sandboxes,
+        guard.clone(),
+        migration.clone(),
+        draining.clone(),
+    );
     let server =
         http::Server::start(clients, guard.tls(b"http/1.1"), router, settings.memory_bytes);
     tracing::info!("{} serves HTTP at {} and peers at {}", me.id, settings.http, settings.peer);
@@ -145,6 +153,8 @@ async fn serve(settings: &Settings) -> Result<()> {
         Err(why) = migrating => return Err(anyhow!(why).context("migrating this node's data")),
         () = host.stopped() => bail!("a task has panicked, so the node stops"),
     }
+    draining.cancel();
+    sleep(Duration::from_millis(settings.drain_ms)).await;
     if let Ok(ledger) = node.ledger() {
         // At worst the others hold an election, as after a crash.
         let _ = tokio::time::timeout(GRACE, ledger.step_down()).await;

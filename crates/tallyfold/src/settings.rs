@@ -136,6 +136,8 @@ pub struct Settings {
     pub detailed_batches: u64,
     /// How long a table that is dropped through this gateway can be brought back by `UNDROP TABLE`.
     pub undrop_grace_ms: u64,
+    /// How long the node goes on serving after SIGTERM while `/readyz` fails, for a load balancer to notice.
+    pub drain_ms: u64,
     /// The most partials that this node merges for one query.
     pub fan_in: usize,
     /// This and the next four are explained in [`QueryConfig`].
@@ -186,6 +188,7 @@ impl Default for Settings {
             ledger_tick_ms: tallyfold_ledger::Config::USUAL_TICK.as_millis() as u64,
             undrop_grace_ms: tallyfold_ledger::Config::USUAL_UNDROP_GRACE.as_millis() as u64,
             detailed_batches: tallyfold_ledger::Config::USUAL_DETAILED_BATCHES,
+            drain_ms: 0,
             epoch_batches: NonZeroU64::new(tallyfold_ledger::Config::USUAL_EPOCH_BATCHES)
                 .expect("the default is not zero"),
             erase_within_ms: ingest.erase_within.as_millis() as u64,

@@ -146,6 +146,7 @@ impl PlacementController {
         let me = self.net.me();
         let failed = failed.map(|why| format!("the ledger does not run on {me}: {}", why.message));
         status.problems.extend(failed);
+        status.version = status::VersionStatus::of(&self.ledger);
         status.clock_gap_s =
             Some(self.ledger.clock_gap_micros() / 1_000_000).filter(|it| it.abs() > 60);
         if let Some(late_s @ 1..) = status.clock_gap_s {

@@ -1,9 +1,10 @@
 //! The cluster as an operator sees it. What could not be found out counts as bad news.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use serde::Serialize;
-use tallyfold_model::{Catalog, Member, NodeId, Partition, PartitionId, Shard};
+use tallyfold_ledger::Ledger;
+use tallyfold_model::{Catalog, Member, NodeId, Partition, PartitionId, Shard, Version};
 
 use super::{plan::is_writable, survey::Survey};
 
@@ -28,6 +29,29 @@ pub struct ClusterStatus {
     /// For each table with a retention, the producers that have lately sent it rows from over a day ahead.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub clocks_ahead: BTreeMap<String, Vec<String>>,
+    /// How far an upgrade has come.
+    pub version: VersionStatus,
+}
+
+/// The versions of the protocol, as the ledger has them.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct VersionStatus {
+    /// The one in use. A node can run any binary that understands it.
+    pub active: Option<Version>,
+    /// The members, by the newest version that each understands.
+    pub nodes: BTreeMap<Version, Vec<String>>,
+}
+
+impl VersionStatus {
+    pub(super) fn of(ledger: &Ledger) -> Self {
+        let (version, mut nodes) = (ledger.version(), BTreeMap::<_, Vec<_>>::new());
+        for &node in ledger.layout().members.keys() {
+            if let Some(newest) = version.newest_of(node) {
+                nodes.entry(newest).or_default().push(node.to_string());
+            }
+        }
+        Self { active: version.active, nodes }
+    }
 }
 
 /// The state of one node.
@@ -161,19 +185,14 @@ impl ClusterStatus {
             partitions,
             clock_gap_s: None,
             clocks_ahead: BTreeMap::new(),
+            version: VersionStatus::default(),
         }
     }
 }
 
 /// A problem with the first few of its nodes, if it has any.
 fn naming(problem: &str, nodes: impl Iterator<Item = NodeId>) -> Option<String> {
-    const MOST_NAMED: usize = 8;
-    let nodes = BTreeSet::from_iter(nodes);
-    let mut names = Vec::from_iter(nodes.iter().take(MOST_NAMED).map(NodeId::to_string));
-    names.extend(
-        (nodes.len() > MOST_NAMED).then(|| format!("and {} more", nodes.len() - MOST_NAMED)),
-    );
-    (!nodes.is_empty()).then(|| format!("{problem} {}", names.join(", ")))
+    NodeId::list(nodes).map(|nodes| format!("{problem} {nodes}"))
 }
 
 impl NodeStatus {

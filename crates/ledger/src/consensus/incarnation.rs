@@ -155,7 +155,8 @@ pub(crate) async fn found(node: &Node, cluster: ClusterId, layout: Layout) -> Re
     let mut replicas = layout.members.clone();
     replicas.retain(|_, member| member.roles.keeps_ledger());
     let membership = openraft::Membership::new(vec![voters], replicas).map_err(unavailable)?;
-    let commands = Commands::of(&[Command::Found(Arc::new(layout))]);
+    let version = node.cluster.net.versions().supported.newest;
+    let commands = Commands::of(&[Command::Found(Arc::new(layout), version)]);
     let payloads = [EntryPayload::Membership(membership), EntryPayload::Normal(commands)];
     // An empty replica holds term 0 as its own, and would refuse that of another node.
     let ballot = Ballot { term: 1, node_id: me };

@@ -2,6 +2,7 @@
 
 mod batches;
 mod members;
+mod upgrade;
 mod writes;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -53,14 +54,19 @@ impl Ledger {
         time::start(&node);
         retention::start(&node);
         sealing::start(&node);
-        node.serve(|node, _, Join { member, region, seen, has_moved, needs_fence }| async move {
-            node.note_observer(member.id, seen);
-            if has_moved {
-                node.hear_moved_observer(member.id, seen);
-            }
-            node.hear_observer(member.id, seen).await?;
-            Self(node).admit(member, region, has_moved, needs_fence).await
-        });
+        node.serve(
+            |node, _, Join { member, region, seen, has_moved, needs_fence, supported }| async move {
+                node.note_observer(member.id, seen);
+                if has_moved {
+                    node.hear_moved_observer(member.id, seen);
+                }
+                node.hear_observer(member.id, seen).await?;
+                let (ledger, id) = (Self(node), member.id);
+                ledger.version().active.map_or(Ok(()), |active| supported.require(active))?;
+                ledger.admit(member, region, has_moved, needs_fence).await?;
+                ledger.declare(id, supported.newest).await
+            },
+        );
         host.spawn(consensus::live(node.clone()));
         host.spawn(ticks::run(node.clone(), queue));
         host.spawn(stay_a_member(node.clone()));

@@ -6,7 +6,9 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Layout, Member, NodeId, Partition, PartitionId, Regions, Snapshot};
+use tallyfold_model::{Layout, Member, NodeId, Partition, PartitionId, Regions, Snapshot, Version};
+
+use super::versions::ClusterVersion;
 
 /// When each member and each partition last changed. A member that was removed stays listed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -18,6 +20,7 @@ pub struct Stamps {
 #[derive(Serialize, Deserialize)]
 pub struct Amendment {
     version: Snapshot,
+    pub active: Option<Version>,
     /// None for one that was removed.
     members: Vec<(NodeId, Option<Member>)>,
     partitions: Vec<(PartitionId, Partition)>,
@@ -27,13 +30,19 @@ pub struct Amendment {
 
 impl Amendment {
     /// What turns the layout as of `seen`, or an empty one, into `layout`.
-    pub fn since(seen: Option<Snapshot>, layout: &Layout, stamps: &Stamps) -> Self {
+    pub fn since(
+        seen: Option<Snapshot>,
+        layout: &Layout,
+        stamps: &Stamps,
+        version: &ClusterVersion,
+    ) -> Self {
         let members = stamps.members.iter().filter(|&(_, &at)| Some(at) > seen);
         let is_new = |id| stamps.partitions.get(id).copied() > seen;
         let partitions = layout.partitions.iter().filter(|(id, _)| is_new(*id));
         Self {
             version: layout.version,
             regions: members.clone().next().map(|_| layout.regions.clone()),
+            active: version.active,
             members: members.map(|(&id, _)| (id, layout.members.get(&id).cloned())).collect(),
             partitions: partitions.map(|(&id, partition)| (id, partition.clone())).collect(),
         }

@@ -8,7 +8,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
     Amount, Attempt, Code, Error, Layout, Loss, NodeId, RetentionWatermark, Shard, Snapshot,
-    TableId, TableSpec, Tombstone, WriterId,
+    TableId, TableSpec, Tombstone, Version, WriterId,
 };
 
 use super::{
@@ -34,7 +34,7 @@ use crate::IdentitySet;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     FenceWriter(WriterId),
-    Found(Arc<Layout>),
+    Found(Arc<Layout>, Version),
     /// Says that this time has come, for a table's retention.
     Expire(TableId, i64),
     /// `basis` is a snapshot from before the change was first sent. The sender has found no batch

@@ -4,10 +4,10 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Code, Error, Layout, Member, NodeId, Partition, PartitionId, Result, Roles, Snapshot,
+    Code, Error, Layout, Member, NodeId, Partition, PartitionId, Result, Roles, Snapshot, Version,
 };
 
-use super::{amendment::Stamps, voter_set::FEWEST_SAFE_VOTERS};
+use super::{amendment::Stamps, versions::ClusterVersion, voter_set::FEWEST_SAFE_VOTERS};
 
 fn conflict(message: String) -> Error {
     Error::new(Code::Conflict, message)
@@ -20,6 +20,7 @@ pub struct Membership {
     pub stamps: Arc<Stamps>,
     /// Nodes that left for good.
     pub retired: Arc<BTreeSet<NodeId>>,
+    pub version: ClusterVersion,
 }
 
 /// The log stores these by position, so a new variant goes last.
@@ -52,6 +53,10 @@ pub enum MembershipChange {
         epoch: Snapshot,
         node: NodeId,
     },
+    /// Records the newest version that a member's binary understands.
+    Declare(NodeId, Version),
+    /// Makes a version the active one.
+    Finalize(Version),
 }
 
 impl Membership {
@@ -74,6 +79,18 @@ impl Membership {
             }
             MembershipChange::Release { partition, epoch, node } => {
                 self.release(at, partition, epoch, node)
+            }
+            MembershipChange::Declare(node, newest) => {
+                if self.layout.members.contains_key(&node) {
+                    self.version.declare(node, newest);
+                }
+                Ok(())
+            }
+            MembershipChange::Finalize(version) => {
+                self.version.finalize(version, &self.layout)?;
+                // Workers hear of the active version with each change of the layout.
+                self.layout_mut(at);
+                Ok(())
             }
         }
     }
@@ -192,6 +209,7 @@ impl Membership {
             return Err(conflict(format!("{node} still holds partition {id}")));
         }
         self.keep_a_replica(node)?;
+        self.version.forget(node);
         if self.set_member(at, node, None).is_some_and(|member| member.retiring) {
             Arc::make_mut(&mut self.retired).insert(node);
         }

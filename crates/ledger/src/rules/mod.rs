@@ -10,7 +10,7 @@
 //! | part | keeps |
 //! | --- | --- |
 //! | [`Definitions`] | tables and views |
-//! | [`Membership`] | nodes and partitions |
+//! | [`Membership`] | nodes, partitions and the [`ClusterVersion`] |
 //! | [`Tallies`] | how much each shard holds, and when that expires |
 //! | [`Sealing`] | which records have moved to the workers |
 //! | [`RemovalHistory`] | deletions and their erasure |
@@ -54,6 +54,7 @@ mod tests;
 mod timeline_ids;
 mod tokens;
 mod transaction;
+mod versions;
 mod voter_set;
 
 pub use alter::AlterTable;
@@ -92,4 +93,5 @@ pub(crate) use timeline_ids::forgotten;
 pub use timeline_ids::{Appeal, Finding, LogPosition, TimelineHistory, TimelineId};
 pub use tokens::{TokenChange, Tokens};
 pub use transaction::Transaction;
+pub use versions::ClusterVersion;
 pub(crate) use voter_set::{Health, are_settled, choose_voters, workers_to_promote};

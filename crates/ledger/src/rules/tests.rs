@@ -80,11 +80,8 @@ impl Story {
     /// Nine nodes, with table 0 and writer 1.
     fn new() -> Self {
         let mut story = Self::default();
-        story
-            .apply(Command::Found(
-                founding_layout(&members(9, 3), Default::default()).unwrap().into(),
-            ))
-            .unwrap();
+        let layout = founding_layout(&members(9, 3), Default::default()).unwrap();
+        story.apply(Command::Found(layout.into(), tallyfold_model::Version::FIRST)).unwrap();
         story.change(create()).unwrap();
         story.change(Change::ReplaceWriter { node: NodeId(0), seen: Some(WriterId(1)) }).unwrap();
         story

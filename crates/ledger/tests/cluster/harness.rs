@@ -162,6 +162,8 @@ pub struct Cluster {
     pub network: MemoryNetwork,
     pub nodes: BTreeMap<u32, Node>,
     pub acknowledged: BTreeMap<u64, Snapshot>,
+    /// The versions of the nodes that are to start as another release.
+    pub releases: BTreeMap<u32, VersionRange>,
     seed: u64,
     founders: u32,
 }
@@ -177,6 +179,7 @@ impl Cluster {
             network,
             nodes: BTreeMap::new(),
             acknowledged: BTreeMap::new(),
+            releases: BTreeMap::new(),
             seed,
             founders: members.len() as u32,
         };
@@ -236,6 +239,7 @@ impl Cluster {
             true => self.network.take_address(&config.me, host.clone()),
             false => self.network.attach(&config.me, host.clone()),
         };
+        self.releases.get(&slot).inspect(|&&supported| net.set_supported(supported));
         let mut ledger = None;
         if config.me.roles.keeps_ledger() {
             let started = Ledger::start(config.clone(), host.clone(), net.clone(), Storage::Plain);

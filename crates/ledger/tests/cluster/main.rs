@@ -20,4 +20,5 @@ mod sealing;
 mod sole_voter;
 mod starved;
 mod succession;
+mod upgrades;
 mod write_order;

@@ -12,7 +12,7 @@ use tallyfold_ledger::{
 };
 use tallyfold_model::{
     Attempt, Catalog, Member, NodeId, PartitionId, Regions, RetentionWatermark, Shard, Snapshot,
-    TableId, Token, TokenHash, ViewId, WriterId,
+    TableId, Token, TokenHash, Version, ViewId, WriterId,
 };
 
 use super::{
@@ -106,7 +106,7 @@ impl Command {
             }
             Self::FenceBelow(attempt) => rules::Command::FenceAround(attempt, BTreeSet::new()),
             Self::FenceWriter(writer) => rules::Command::FenceWriter(writer),
-            Self::Found(layout) => rules::Command::Found(layout.into()),
+            Self::Found(layout) => rules::Command::Found(layout.into(), Version::FIRST),
             Self::Expire(table, now) => rules::Command::Expire(table, now),
             Self::Once { nonce, basis, change } => {
                 rules::Command::Once { nonce, basis, change: change.convert(catalog) }

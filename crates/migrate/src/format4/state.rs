@@ -10,7 +10,7 @@ use tallyfold_ledger::{
     IdentitySet,
     rules::{self, Answer, Clock, Fences, Offsets, Stamps, TableSeals, TimelineHistory},
 };
-use tallyfold_model::{NodeId, PartitionId, Snapshot, TableId, Token, TokenHash};
+use tallyfold_model::{NodeId, PartitionId, Snapshot, TableId, Token, TokenHash, Version};
 
 use super::{Catalog, Homes, Layout, ShardStatus, owner_of_tombstones};
 
@@ -66,7 +66,12 @@ impl From<State> for rules::State {
                 catalog: Arc::new(old.catalog.into()),
                 names_made: old.names_made,
             },
-            membership: rules::Membership { layout, stamps: old.stamps, retired: old.retired },
+            membership: rules::Membership {
+                layout,
+                stamps: old.stamps,
+                retired: old.retired,
+                version: rules::ClusterVersion::at(Version::FIRST),
+            },
             fences: old.fences,
             tokens: rules::Tokens { by_hash: old.tokens, last_revocation: old.last_revocation },
             shards,

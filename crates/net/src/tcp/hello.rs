@@ -1,4 +1,4 @@
-//! The first thing that each side says: its version, its cluster and its name.
+//! The first thing that each side says: its versions, its cluster and its name.
 //!
 //! Addresses are reused, so no request is sent before the other side's hello shows it to be the
 //! node that was meant. Names are reused too, so it also has the number that its cluster drew when it
@@ -11,14 +11,19 @@ use tallyfold_model::NodeId;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use super::frame::{Packets, violation};
-use crate::request::{decode, encode};
+use crate::{
+    Versions,
+    request::{decode, encode},
+};
 
 const MAGIC: [u8; 4] = *b"TFLD";
-/// Covers the framing and the layout of every message.
+/// Covers the hello and the framing. Nodes that differ in it cannot talk at all, so messages change by
+/// [`Versions`] instead.
 const VERSION: u8 = 10;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hello {
+    pub versions: Versions,
     pub cluster: String,
     pub cluster_id: Option<u32>,
     pub node: NodeId,
@@ -72,6 +77,7 @@ mod tests {
     #[test]
     fn a_mutated_hello_is_refused_unless_it_names_our_cluster() {
         let ours = Hello {
+            versions: Versions::default(),
             cluster: "ours".into(),
             cluster_id: Some(7),
             node: NodeId(300),

@@ -29,7 +29,7 @@ use super::{
     tls::{End, PeerTls, Stream, socket_of},
 };
 use crate::{
-    Lobby, Method, Purpose, Traffic,
+    Lobby, Method, Purpose, Traffic, Versions,
     endpoint::{Destination, Endpoint, Transport},
     request::Letter,
 };
@@ -86,6 +86,7 @@ struct Greeted {
     gauge: Gauge,
     peer: NodeId,
     process: u32,
+    versions: Versions,
     site: Arc<str>,
     address: String,
     /// That of the end which dialled.
@@ -105,6 +106,7 @@ impl Pool {
         let site = endpoint.site.to_string();
         let pool = Arc::new(Self {
             hello: Hello {
+                versions: Versions::default(),
                 cluster: cluster.into(),
                 cluster_id: None,
                 node: endpoint.id,
@@ -160,6 +162,7 @@ impl Pool {
             let ours = self.next_hello();
             let (theirs, sent_bytes) = ours.exchange(&mut stream).await?;
             let is_ours = self.endpoint.check_cluster(theirs.cluster_id);
+            let is_ours = is_ours.and_then(|()| self.endpoint.check_versions(theirs.versions));
             is_ours.map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
             let serial = if is_dialling { ours.serial } else { theirs.serial };
             let site = theirs.site.into();
@@ -170,6 +173,7 @@ impl Pool {
                 gauge,
                 peer: theirs.node,
                 process: theirs.process,
+                versions: theirs.versions,
                 site,
                 address: theirs.address,
                 serial,
@@ -182,7 +186,8 @@ impl Pool {
     fn next_hello(&self) -> Hello {
         let mut hello = self.hello.lock();
         hello.serial = hello.serial.wrapping_add(1);
-        Hello { cluster_id: self.cluster_id(), ..hello.clone() }
+        let versions = *self.endpoint.versions.borrow();
+        Hello { versions, cluster_id: self.cluster_id(), ..hello.clone() }
     }
 
     fn cluster_id(&self) -> Option<u32> {
@@ -270,6 +275,7 @@ impl Pool {
             _ = self.endpoint.cluster_id.wait(), if is_provisional => {
                 io::Error::other("this node has joined a cluster, and must greet the others anew")
             }
+            why = self.outgrown(greeted.versions) => why,
             why = connection.run(&mut stream, gauge, &self.endpoint, &site, inbox) => why,
             why = self.watch(&connection, gauge) => why,
         };
@@ -278,6 +284,13 @@ impl Pool {
             socket_of(&stream).set_zero_linger().ok();
         }
         self.close(&connection, why);
+    }
+
+    /// Returns once the cluster has reached a version that the other node does not understand.
+    async fn outgrown(&self, theirs: Versions) -> io::Error {
+        let mut ours = self.endpoint.versions.subscribe();
+        let _ = ours.wait_for(|ours| ours.check_peer(theirs).is_err()).await;
+        io::Error::other("the cluster has been upgraded past the version of one of these nodes")
     }
 
     /// Returns once the connection should be closed.

@@ -200,6 +200,7 @@ pub async fn status(dir: &Path) -> Result<()> {
         println!(
             "ledger leader {leader}; {rows} rows in {partitions} partitions, {short} short of copies"
         );
+        println!("{}", status.version);
         status.problems.iter().for_each(|problem| println!("problem: {problem}"));
         for (table, producers) in &status.clocks_ahead {
             println!("{table:?} has rows from over a day ahead, sent by {producers:?}");

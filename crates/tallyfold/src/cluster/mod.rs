@@ -11,6 +11,7 @@
 //! ```
 
 mod admin;
+mod finalize;
 mod give_up;
 mod local;
 mod plan;
@@ -71,6 +72,9 @@ pub enum Command {
         #[arg(long, value_name = "ID")]
         node: NodeId,
     },
+    /// End a rolling upgrade: use what the new release adds, after which no node can go back
+    #[command(alias = "finalise")]
+    Finalize(crate::connect::Args),
     /// List a table's batches whose every copy is destroyed, and go on without them
     GiveUp(give_up::Args),
     /// Set the time that retention goes by, after an outage of every voter's machine
@@ -118,6 +122,7 @@ impl Command {
                 Ok(())
             }
             Self::Init { nodes, credentials } => admin::init(&nodes, &credentials).await,
+            Self::Finalize(args) => finalize::run(args).await,
             Self::SetTime(args) => set_time::run(args).await,
             Self::AcceptLoss { url, credentials } => {
                 admin::accept_loss(credentials.client(&url)).await

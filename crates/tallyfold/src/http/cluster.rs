@@ -46,6 +46,9 @@ pub async fn health(State(app): Shared) -> Json<Identity> {
 
 /// Succeeds only if the node has its place in a cluster, so that it is worth sending requests to.
 pub async fn readiness(app: Shared) -> Reply<Json<Identity>> {
+    if app.draining.is_cancelled() {
+        return Err(Error::unavailable("this node is about to stop").into());
+    }
     app.migration.check_finished()?;
     let otherwise = "this node has not heard from a majority of the ledger";
     let limit = app.node.ledger().map_or(READY_WITHIN, |ledger| ledger.stretched(READY_WITHIN));
@@ -97,6 +100,11 @@ pub async fn set_time(State(app): Shared, request: Request) -> Reply<Json<Value>
         .map_err(|error| Error::new(Code::BadRequest, format!("the time {time:?}: {error}")))?;
     let setting = app.node.ledger()?.set_time(time.timestamp_micros());
     Ok(Json(json!({"snapshot": within(TIMEOUT, Error::NO_LEDGER, setting).await?})))
+}
+
+pub async fn finalize(State(app): Shared) -> Reply<Json<Value>> {
+    let version = within(TIMEOUT, Error::NO_LEDGER, app.node.ledger()?.finalize()).await?;
+    Ok(Json(json!({"version": version})))
 }
 
 pub async fn accept_loss(State(app): Shared) -> Reply<Json<Value>> {

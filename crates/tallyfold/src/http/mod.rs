@@ -35,6 +35,7 @@ use tallyfold_net::{Net, Visitor};
 use tallyfold_node::Node;
 use tallyfold_sandbox::Pool;
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
 pub use backup::{RestoredBatch, RestoredTable};
 pub use cluster::{Founder, Identity};
@@ -58,6 +59,8 @@ struct App {
     node: Node,
     guard: Guard,
     migration: Arc<Migration>,
+    /// Cancelled once the node has been told to stop.
+    draining: CancellationToken,
     is_only_for_this_machine: bool,
     uploads: Uploads,
     /// A batch that came as terse text, or from an `INSERT`, is larger as Arrow than a new one may be.
@@ -78,6 +81,7 @@ pub fn router(
     sandboxes: Arc<Pool>,
     guard: Guard,
     migration: Arc<Migration>,
+    draining: CancellationToken,
 ) -> Router {
     let memory = &node.host().memory().clone();
     let queries_bytes = Share::Queries.of(settings.memory_bytes);
@@ -98,6 +102,7 @@ pub fn router(
         node,
         guard,
         migration,
+        draining,
         is_only_for_this_machine,
         uploads,
         restored_uploads,
@@ -135,6 +140,7 @@ pub fn router(
         .route("/v1/restore/view", post(backup::restore_view))
         .route("/v1/cluster", get(cluster::status))
         .route("/v1/cluster/init", post(cluster::init))
+        .route("/v1/cluster/finalize", post(cluster::finalize))
         .route("/v1/cluster/set-time", post(cluster::set_time))
         .route("/v1/cluster/accept-loss", post(cluster::accept_loss))
         .route("/v1/nodes/{id}/retire", post(cluster::retire))

@@ -24,7 +24,7 @@ use tokio::{
     net::{TcpListener, TcpStream},
     sync::Semaphore,
     task::JoinHandle,
-    time::timeout,
+    time::{Instant, sleep, timeout},
 };
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 use tokio_util::{either::Either, sync::CancellationToken};
@@ -43,6 +43,10 @@ const IDLE: Duration = Duration::from_secs(120);
 const SMALL_BODY_BYTES: u64 = 16 << 10;
 /// So many of those may stay open. Any other is closed after its response.
 const MOST_LARGE_CONNECTIONS: usize = 512;
+
+/// A request that is sent just as its connection closes is lost. So when the node stops, idle connections
+/// stay open this long, and those that are in use end with a response that says so.
+const LINGER: Duration = Duration::from_secs(1);
 
 const HANDSHAKE: Duration = Duration::from_secs(10);
 /// What a connection may buffer, and so the most that a request's headers may take.
@@ -70,13 +74,17 @@ impl Server {
         let told_to_close = closing.clone();
         let serving = tokio::spawn(async move {
             let connections = GracefulShutdown::new();
-            told_to_close.run_until_cancelled(accept(lobby, tls, router, &connections)).await;
+            accept(lobby, tls, router, &connections, told_to_close).await;
+            let closed = Instant::now();
+            while connections.count() > 0 && closed.elapsed() < LINGER {
+                sleep(LINGER / 100).await;
+            }
             connections.shutdown().await;
         });
         Self { closing, serving }
     }
 
-    /// Takes no more requests, and returns once those in hand are answered.
+    /// Takes no more connections, and returns once the requests on those that it has are answered.
     pub async fn finish(self) {
         self.closing.cancel();
         self.serving.await.ok();
@@ -88,16 +96,22 @@ async fn accept(
     tls: Option<TlsAcceptor>,
     router: Router,
     connections: &GracefulShutdown,
+    closing: CancellationToken,
 ) {
     let large_permits = Arc::new(Semaphore::new(MOST_LARGE_CONNECTIONS));
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE).max_buf_size(BUFFER_BYTES);
     loop {
-        let (stream, visitor) = lobby.accept().await;
+        // Closing the port would reset the connections that the kernel has accepted, so they come first.
+        let (stream, visitor) = tokio::select! {
+            biased;
+            arrival = lobby.accept() => arrival,
+            () = closing.cancelled() => return,
+        };
         prepare(&stream).ok();
         let routes = TowerToHyperService::new(router.clone());
         let cadence = SharedCadence::default();
-        let sender = visitor.clone();
+        let (sender, closing) = (visitor.clone(), closing.clone());
         let (large_permits, large_permit) = (large_permits.clone(), Mutex::new(None));
         let service = service_fn(move |mut request: Request<Incoming>| {
             request.extensions_mut().insert(sender.clone());
@@ -109,8 +123,9 @@ async fn accept(
                 *permit = permit.take().or_else(|| large_permits.clone().try_acquire_owned().ok());
                 permit.is_none()
             };
+            let closing = closing.clone();
             routes.call(request).map_ok(move |mut response| {
-                if must_close {
+                if must_close || closing.is_cancelled() {
                     response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
                 }
                 response

@@ -21,6 +21,7 @@ mod postgres;
 mod relay;
 mod removals;
 mod retention;
+mod rolling;
 mod scopes;
 mod sealing;
 mod security;

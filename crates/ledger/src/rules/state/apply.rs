@@ -12,6 +12,7 @@ use crate::rules::{
     membership::MembershipChange,
     records::Records,
     refusals::dropped,
+    versions::ClusterVersion,
 };
 
 impl State {
@@ -135,7 +136,10 @@ impl State {
             }
             Command::Note(moment) => records.note(moment),
             Command::Promote(node) => self.membership.promote(at, node),
-            Command::Found(layout) => self.membership.found(at, Arc::unwrap_or_clone(layout)),
+            Command::Found(layout, version) => {
+                self.membership.version = ClusterVersion::at(version);
+                self.membership.found(at, Arc::unwrap_or_clone(layout));
+            }
         }
         Ok(Ok(Done::Changed(at)))
     }
