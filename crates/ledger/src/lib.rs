@@ -55,7 +55,7 @@ pub use follower::{Cursor, Follower, Progress, Update};
 pub use head::LedgerHead;
 pub use high_water_mark::Outdated;
 pub use ledger::Ledger;
-pub use locking::{Lock, Locker};
+pub use locking::{Lock, LockRequest, Locker};
 pub use removals::{RemovedBatches, TableRemovals};
 pub use rules::{
     Advance, AlterTable, Claim, Clause, Commit, CountedRows, Dependencies, Epoch, ErasureStep,

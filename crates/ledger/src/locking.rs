@@ -1,7 +1,12 @@
 //! A gateway's side of [locks](crate::rules::locks), and what else it asks when it checks a transaction.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tallyfold_model::{Result, Shard, Snapshot, Span, TableId, TimeSpan};
 use tokio::time::{Instant, sleep, timeout};
@@ -55,6 +60,8 @@ impl Drop for Lock {
 #[derive(Clone)]
 pub struct Locker {
     ledger: Ledger,
+    /// Drawn at each start. It is the upper half of its locks' numbers.
+    number: u32,
     /// The last time that a batch of each table was turned away, and when this gateway first saw that.
     refusals: Arc<Mutex<BTreeMap<TableId, (Snapshot, Instant)>>>,
 }
@@ -62,31 +69,15 @@ pub struct Locker {
 impl Locker {
     /// Also begins to break the locks whose holders have died.
     pub fn start(ledger: Ledger) -> Self {
-        let locker = Self { ledger, refusals: Arc::default() };
+        let locker =
+            Self { number: ledger.0.host.random() as u32, ledger, refusals: Arc::default() };
         locker.ledger.0.host.spawn(locker.clone().break_stale_locks());
         locker
     }
 
-    /// Keeps other writers from some rows, unless it is their turn. This replica then shows every write
-    /// to those rows that there has been.
-    pub async fn try_lock(&self, writes: Vec<WriteSet>) -> Result<Option<Lock>> {
-        let Self { ledger, .. } = self;
-        let is_taken =
-            ledger.0.state(|state| writes.iter().any(|it| state.locks.exclude(it, None)));
-        let waiting = self.tables_with_waiting_batches();
-        if is_taken || writes.iter().any(|it| waiting.contains(&it.table)) {
-            return Ok(None);
-        }
-        let mut lock = Lock {
-            ledger: ledger.clone(),
-            id: ledger.0.host.random(),
-            writes: writes.clone(),
-            has_ended: false,
-        };
-        let (snapshot, done) = ledger.submit_at_once(Command::Lock(lock.id, writes)).await?;
-        lock.has_ended = done == Done::CheckAgain;
-        ledger.reached(snapshot).await;
-        Ok((!lock.has_ended).then_some(lock))
+    /// A request for a lock, which the ledger hears of at its first try.
+    pub fn request(&self) -> LockRequest {
+        LockRequest { locker: self.clone(), asked: None }
     }
 
     /// A batch that was turned away comes again with the next tick. No new lock is taken until then, so
@@ -112,19 +103,67 @@ impl Locker {
             sleep(LOOK_FOR_STALE_LOCKS).await;
             // An old refusal must not look new to the next transaction.
             self.tables_with_waiting_batches();
-            let held =
-                self.ledger.0.state(|state| Vec::from_iter(state.locks.held.keys().copied()));
-            first_seen.retain(|id, _| held.contains(id));
-            for id in held {
-                if first_seen.entry(id).or_insert_with(Instant::now).elapsed() >= LONGEST_LOCK {
-                    self.ledger.unlock(id).await;
+            let locks = self.ledger.0.state(|state| state.locks.clone());
+            // A request whose turn it is holds others up just as a lock does.
+            let due = locks.waiting.iter().filter(|(id, writes)| !locks.hold_up(*id, writes));
+            let blocking = Vec::from_iter(locks.held.keys().chain(due.map(|(id, _)| id)).copied());
+            first_seen.retain(|(id, _), _| blocking.contains(id));
+            let mut stale = BTreeSet::new();
+            for id in blocking {
+                let is_held = locks.held.contains_key(&id);
+                let since = first_seen.entry((id, is_held)).or_insert_with(Instant::now);
+                if since.elapsed() >= LONGEST_LOCK {
+                    stale.insert(id);
+                    // A dead gateway's other requests would each take as long again.
+                    let waiting = locks.waiting.iter().map(|(other, _)| *other);
+                    stale.extend(waiting.filter(|other| !is_held && other >> 32 == id >> 32));
                 }
             }
+            join_all(stale.into_iter().map(|id| self.ledger.unlock(id))).await;
         }
     }
 }
 
+/// A place in the queue for a lock, which is given up when this is dropped.
+pub struct LockRequest {
+    locker: Locker,
+    /// The lock that has been asked for, and not yet granted.
+    asked: Option<Lock>,
+}
+
+impl LockRequest {
+    /// Keeps other writers from some rows, unless it is their turn. This replica then shows every write
+    /// to those rows that there has been. Each try must name the same rows.
+    pub async fn try_take(&mut self, writes: Vec<WriteSet>) -> Result<Option<Lock>> {
+        let ledger = &self.locker.ledger;
+        let lock = self.asked.get_or_insert_with(|| Lock {
+            ledger: ledger.clone(),
+            id: u64::from(self.locker.number) << 32 | ledger.0.host.random() >> 32,
+            writes: writes.clone(),
+            has_ended: true,
+        });
+        let locks = ledger.0.state(|state| state.locks.clone());
+        let batches_first = self.locker.tables_with_waiting_batches();
+        let is_worth_asking = match locks.hold_up(lock.id, &writes) {
+            true => locks.may_queue(lock.id),
+            false => writes.iter().all(|it| !batches_first.contains(&it.table)),
+        };
+        if !is_worth_asking {
+            return Ok(None);
+        }
+        lock.has_ended = false;
+        let (snapshot, done) = ledger.submit_at_once(Command::Lock(lock.id, writes)).await?;
+        ledger.reached(snapshot).await;
+        Ok(self.asked.take_if(|_| done != Done::CheckAgain))
+    }
+}
+
 impl Ledger {
+    /// How many locks transactions hold, at all gateways.
+    pub fn held_locks(&self) -> usize {
+        self.0.state(|state| state.locks.held.len())
+    }
+
     /// Others wait for as long as a lock lasts, so its commands wait for no tick.
     async fn submit_at_once(&self, command: Command) -> Result<(Snapshot, Done)> {
         let (snapshot, mut answers) = Arrival::Awaited.scope(self.0.submit(vec![command])).await?;

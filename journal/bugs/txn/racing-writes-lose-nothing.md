@@ -1,9 +1,10 @@
 # txn/racing-writes-lose-nothing
 
-**Open.** It is a timeout under overload, and no update is lost. The case holds or is not judged, so it is not in `open-bugs.txt`.
+**Showed.** Six transactions at a time updated different rows of a table without a key, all with the same time. At a load of 150 to 400 on 32 cores, a `COMMIT` timed out after 30 s in three of five runs. No update was lost.
 
-**Showed.** Six transactions at a time updated different rows of a table without a key, all with the same time. At a load of 150 to 400 on 32 cores, a `COMMIT` timed out after 30 s in three of five runs.
+**Cause.** The lock had no queue. A loser paused at random, and checked each rival's deletion by a query before it asked again. So the longer it had waited, the slower it was to ask.
 
-**Cause.** From reading: the lock has no queue. A loser pauses at random, and checks each rival's deletion by a query before it asks again, so it can lose again and again.
+**Fix.** The ledger keeps the requests that it has turned away, and grants a lock only to the oldest of those that want the same rows. A waiter watches its own replica, and so asks twice in all.
+A request whose turn it has been for two seconds is taken for a dead gateway's, and is removed with all the others of that gateway.
 
-**Not tried.** Granting the lock in the order of asking.
+**Tests.** `commits_get_their_lock_in_the_order_of_asking` and `a_dead_gateway_loses_all_its_places_in_the_queue_at_once`.

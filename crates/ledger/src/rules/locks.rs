@@ -5,6 +5,8 @@
 //! the gateway has held a *lock* since before its check. A lock keeps others from the same times and key
 //! buckets for one commit, or one quick statement, and never while a client thinks.
 //!
+//! Those who want the same rows get their locks in the order in which they first asked.
+//!
 //! No promise rests on how long a lock is held. Anyone may break one, and its holder then checks again.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -43,6 +45,8 @@ pub struct CheckedWrites {
 pub struct Locks {
     /// By their holders' random numbers.
     pub held: BTreeMap<u64, Vec<WriteSet>>,
+    /// The requests that have been turned away and will come again, oldest first.
+    pub waiting: Vec<(u64, Vec<WriteSet>)>,
     /// When a batch of each table was last turned away.
     pub last_refusals: BTreeMap<TableId, Snapshot>,
     /// When a transaction last [overwrote](CheckedWrites::overwrites) rows of each table.
@@ -86,14 +90,40 @@ impl Locks {
         self.held.iter().any(|(&id, sets)| Some(id) != own && sets.iter().any(|it| it.meets(write)))
     }
 
-    /// Gives a lock for all of some writes or for none, so holders never wait for each other.
+    /// Whether a request must wait for a lock that is held, or for an earlier request.
+    pub fn hold_up(&self, id: u64, writes: &[WriteSet]) -> bool {
+        let earlier = self.waiting.iter().take_while(|(other, _)| *other != id);
+        let mut wanted = earlier.flat_map(|(_, sets)| sets);
+        self.held.len() >= MOST_LOCKS
+            || writes.iter().any(|it| self.exclude(it, Some(id)))
+            || wanted.any(|theirs| writes.iter().any(|it| it.meets(theirs)))
+    }
+
+    /// Gives a lock for all of some writes or for none, so holders never wait for each other. A request
+    /// that is turned away keeps its place until it is granted or [ended](Self::end).
     pub(super) fn take(&mut self, id: u64, writes: Vec<WriteSet>) -> bool {
-        let is_free =
-            self.held.len() < MOST_LOCKS && !writes.iter().any(|it| self.exclude(it, Some(id)));
+        if self.held.contains_key(&id) {
+            return true;
+        }
+        let is_free = !self.hold_up(id, &writes);
         if is_free {
+            self.end(id);
             self.held.insert(id, writes);
+        } else if self.may_queue(id) {
+            self.waiting.push((id, writes));
         }
         is_free
+    }
+
+    /// Whether a request has no place in the queue yet, and could get one.
+    pub fn may_queue(&self, id: u64) -> bool {
+        self.waiting.len() < MOST_LOCKS && self.waiting.iter().all(|(other, _)| *other != id)
+    }
+
+    /// Ends a lock, or the request for it.
+    pub(super) fn end(&mut self, id: u64) {
+        self.held.remove(&id);
+        self.waiting.retain(|(other, _)| *other != id);
     }
 
     pub(super) fn note_checked(&mut self, at: Snapshot, writes: &WriteSet) {
@@ -117,5 +147,22 @@ impl Locks {
     /// Breaks the locks that a write has not waited for.
     pub(super) fn break_for(&mut self, write: &WriteSet) {
         self.held.retain(|_, sets| !sets.iter().any(|it| it.meets(write)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rivals_get_a_lock_in_the_order_of_asking_and_others_pass_them() {
+        let all_of = |table| vec![WriteSet::during(TableId(table), None)];
+        let mut locks = Locks::default();
+        assert_eq!([1, 2, 3, 1].map(|id| locks.take(id, all_of(1))), [true, false, false, true]);
+        assert!(locks.take(4, all_of(2)));
+        locks.end(1);
+        assert_eq!([5, 3, 2].map(|id| locks.take(id, all_of(1))), [false, false, true]);
+        [2, 3].into_iter().for_each(|id| locks.end(id));
+        assert!(locks.take(5, all_of(1)) && locks.waiting.is_empty());
     }
 }

@@ -88,8 +88,9 @@ impl Front {
     }
 
     async fn wait_for_lock(&self, sets: Vec<WriteSet>) -> Result<Option<Lock>> {
+        let mut request = self.locker.request();
         while !sets.is_empty() {
-            match self.locker.try_lock(sets.clone()).await? {
+            match request.try_take(sets.clone()).await? {
                 None => self.pause().await,
                 lock => return Ok(lock),
             }

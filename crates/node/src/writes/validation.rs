@@ -12,7 +12,9 @@ use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tallyfold_host::aside;
-use tallyfold_ledger::{CheckedWrites, CountedRows, Lock, Step, Transaction, conflict};
+use tallyfold_ledger::{
+    CheckedWrites, CountedRows, Lock, LockRequest, Step, Transaction, conflict,
+};
 use tallyfold_model::{Code, Error, Predicate, Result, Snapshot, Span, Table, TimeSpan};
 use tallyfold_query::{Overlay, QueryRequest};
 
@@ -30,12 +32,20 @@ pub(super) struct Validation<'a> {
     request: &'a QueryRequest,
     through: Snapshot,
     needs_lock: bool,
+    lock_request: LockRequest,
     lock: Option<Lock>,
 }
 
 impl<'a> Validation<'a> {
     pub fn new(front: &'a Front, request: &'a QueryRequest, lock: Option<Lock>) -> Self {
-        Self { front, request, through: Snapshot::EMPTY, needs_lock: false, lock }
+        Self {
+            front,
+            request,
+            through: Snapshot::EMPTY,
+            needs_lock: false,
+            lock_request: front.locker.request(),
+            lock,
+        }
     }
 
     /// The transaction's steps, after those that tell the ledger what has been checked.
@@ -73,7 +83,7 @@ impl<'a> Validation<'a> {
                 steps.put_first(checks);
                 break;
             }
-            self.lock = self.front.locker.try_lock(writes.write_sets()).await?;
+            self.lock = self.lock_request.try_take(writes.write_sets()).await?;
             if self.lock.is_none() {
                 self.front.pause().await;
             }

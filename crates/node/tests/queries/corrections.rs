@@ -1,15 +1,21 @@
 //! No `UPDATE`, `MERGE` or upsert overwrites what was confirmed after it read.
 
-use std::cell::Cell;
+use std::{
+    cell::Cell,
+    future::poll_fn,
+    mem::forget,
+    pin::{Pin, pin},
+    task::Poll,
+};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use futures::{FutureExt, future::join_all};
 use serde_json::{Value, json};
 use tallyfold_ingest::Format;
 use tallyfold_ledger::{Locker, WriteSet};
 use tallyfold_model::{BatchId, Code, NodeId, Right, Rights};
 use tallyfold_query::QueryRequest;
-use tokio::time::{Duration, Instant};
+use tokio::time::{Duration, Instant, sleep, timeout};
 
 use crate::{
     Story,
@@ -24,6 +30,8 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_transaction_hides_no_later_batch_from_itself", || later_match().boxed_local()),
     ("counters_and_live_batches_all_get_through", || busy().boxed_local()),
     ("a_gateway_that_dies_with_a_lock_holds_batches_up_briefly", || dead_holder().boxed_local()),
+    ("commits_get_their_lock_in_the_order_of_asking", || in_order().boxed_local()),
+    ("a_dead_gateway_loses_all_its_places_in_the_queue_at_once", || dead_waiters().boxed_local()),
     ("each_write_needs_the_rights_of_what_it_does", || rights().boxed_local()),
 ];
 
@@ -126,12 +134,59 @@ async fn busy() -> Result<()> {
     expect(&cluster, json!([[1, 18], [2, 28]])).await
 }
 
-/// A commit holds its lock too briefly to be caught with it, so the lock is taken here.
+/// Polls some work for exactly as long as the first gateway's replica shows no lock.
+async fn until_locked(cluster: &Cluster, mut work: Pin<&mut impl Future>) -> Result<()> {
+    poll_fn(|task| match cluster.ledger.held_locks() {
+        0 => work.as_mut().poll(task).map(|_| Err(anyhow!("it has ended without a lock"))),
+        _ => Poll::Ready(Ok(())),
+    })
+    .await
+}
+
+/// The commit that has asked first goes first, though it is slow to try again and its rivals are not.
+async fn in_order() -> Result<()> {
+    let cluster = with_rows(PLAIN).await?;
+    let slow = Open::with(&cluster, &["UPDATE t SET n = n + 1 WHERE k = 1"]).await?;
+    cluster.ask("UPDATE t SET n = n + 1 WHERE k = 2", None).await?;
+    let locker = Locker::start(cluster.ledger.clone());
+    let writes = vec![WriteSet::during(cluster.ledger.catalog().table("t")?.id, None)];
+    let first = locker.request().try_take(writes.clone()).await?;
+    let (mut committing, locked) = (pin!(slow.commit()), cluster.ledger.applied());
+    ensure!(first.is_some() && timeout(Duration::from_secs(1), &mut committing).await.is_err());
+    ensure!(cluster.ledger.applied() > locked, "it has not asked for the lock");
+    drop(first);
+    while cluster.ledger.held_locks() > 0 {
+        cluster.ledger.newest().await?;
+    }
+    ensure!(locker.request().try_take(writes).await?.is_none(), "a later rival has gone first");
+    committing.await?;
+    expect(&cluster, json!([[1, 11], [2, 21]])).await
+}
+
+async fn dead_waiters() -> Result<()> {
+    let cluster = with_rows(PLAIN).await?;
+    let writes = vec![WriteSet::during(cluster.ledger.catalog().table("t")?.id, None)];
+    let [dead, alive] = [(); 2].map(|()| Locker::start(cluster.ledger.clone()));
+    for _ in 0..10 {
+        let mut request = dead.request();
+        forget((request.try_take(writes.clone()).await?, request));
+    }
+    let (began, mut request) = (Instant::now(), alive.request());
+    while request.try_take(writes.clone()).await?.is_none() {
+        ensure!(began.elapsed() < Duration::from_secs(8), "each dead request is waited for");
+        sleep(Duration::from_millis(20)).await;
+    }
+    Ok(())
+}
+
 async fn dead_holder() -> Result<()> {
     let cluster = with_rows(KEYED).await?;
-    let writes = vec![WriteSet::during(cluster.ledger.catalog().table("t")?.id, None)];
-    let lock = Locker::start(cluster.ledger.clone()).try_lock(writes).await?;
-    ensure!(lock.is_some());
+    let doomed =
+        Open::with(&cluster, &["UPDATE t SET n = -1", "INSERT INTO t VALUES (3, 0)"]).await?;
+    // A commit takes a lock only if others have written to its table.
+    cluster.save("t", "live", 0, "k,n\n100,0").await?;
+    let mut committing = pin!(doomed.commit());
+    until_locked(&cluster, committing.as_mut()).await?;
     let began = Instant::now();
     cluster.kill(NodeId(0));
     let update = cluster.put_at(1, QueryRequest::new("UPDATE t SET n = 77 WHERE k = 1"));
@@ -145,7 +200,7 @@ async fn dead_holder() -> Result<()> {
         ensure!((2..6).contains(&waited.as_secs()), "it has waited for {waited:?}");
     }
     let rows = cluster.put_at(1, QueryRequest::new("SELECT n FROM t ORDER BY k")).await?.rows;
-    ensure!(json!(rows) == json!([[77], [88]]));
+    ensure!(json!(rows) == json!([[77], [88], [0]]));
     Ok(())
 }
 

@@ -98,7 +98,7 @@ impl State {
                     return Ok(Ok(Done::CheckAgain));
                 }
             }
-            Command::Unlock(id) => drop(Arc::make_mut(&mut self.locks).held.remove(&id)),
+            Command::Unlock(id) => Arc::make_mut(&mut self.locks).end(id),
             Command::Close(closing) => {
                 if self.seals.close(at, &closing, &self.definitions) {
                     records.close(closing);
