@@ -6,19 +6,14 @@
 //! | --- | --- | --- |
 //! | answer, even if they are catching up | electing | wait |
 //! | refuse the connection, or too few are silent to be a quorum | restarting | wait |
-//! | are silent, and so is the rest of this site | out of reach, perhaps for all | are sent away, unless they ask to wait |
-//! | are silent, while this site's nodes are not | serving beyond a cut | are all sent away |
+//! | are silent | serving beyond a cut | are sent away |
 //!
 //! While all is well this costs no message. Once the leader is silent or its answers are late, the gateway
 //! probes several times a second, on behalf of all its requests.
 
-use std::{future::ready, pin::pin, sync::Arc, time::Duration};
+use std::{future::ready, sync::Arc, time::Duration};
 
-use futures::{
-    FutureExt, StreamExt,
-    future::{Either, select},
-    stream::FuturesUnordered,
-};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tallyfold_model::{Error, NodeId};
 use tokio::time::{Instant, sleep};
 
@@ -31,8 +26,6 @@ const PROBE_IN_A_CUT_EVERY: Duration = Duration::from_millis(100);
 const SILENCE: Duration = Duration::from_secs(2);
 /// Each request waits this long all the same, so that the next probe can find that a cut has healed.
 const GRACE: Duration = Duration::from_millis(200);
-/// So many nodes of its own site are probed.
-const MOST_NEIGHBOURS: usize = 3;
 
 /// What the probes have shown.
 #[derive(Default)]
@@ -41,37 +34,20 @@ pub(crate) struct Isolation {
     cleared: Option<Instant>,
     /// When the first probe since then was sent.
     silent_since: Option<Instant>,
-    verdict: Verdict,
-}
-
-#[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
-enum Verdict {
-    #[default]
-    InReach,
-    Isolated,
-    SiteCutOff,
+    is_isolated: bool,
 }
 
 impl Ledger {
     /// Whether most voters have been silent to this gateway for some time.
     pub fn is_isolated(&self) -> bool {
-        self.0.isolation.lock().verdict >= Verdict::Isolated
+        self.0.isolation.lock().is_isolated
     }
 
     /// Returns once a request that waits for the ledger had better be sent to another gateway.
     pub async fn isolated(&self) -> Error {
-        self.verdict_of(Verdict::Isolated).await
-    }
-
-    /// The same for one whose client has asked to wait.
-    pub async fn site_cut_off(&self) -> Error {
-        self.verdict_of(Verdict::SiteCutOff).await
-    }
-
-    async fn verdict_of(&self, least: Verdict) -> Error {
         loop {
             sleep(self.stretched(GRACE)).await;
-            if self.0.isolation.lock().verdict >= least {
+            if self.is_isolated() {
                 return Error::unavailable(Error::NO_LEDGER);
             }
         }
@@ -92,21 +68,10 @@ pub(crate) async fn watch(node: Arc<Node>) {
 }
 
 async fn probe(ledger: Ledger) {
-    let (node, voters, layout, sent) =
-        (&ledger.0, ledger.voters(), ledger.layout(), Instant::now());
-    let (me, patience) = (node.cluster.net.me(), node.stretched(SILENCE));
+    let (node, voters, sent) = (&ledger.0, ledger.voters(), Instant::now());
+    let patience = node.stretched(SILENCE);
     // Once so many are heard, the rest are no quorum. A replica that knows of no voters needs none.
-    let enough = voters.len().div_ceil(2);
-    let is_own_site = |id: &NodeId| *id != me && layout.site(*id) == layout.site(me);
-    let neighbours =
-        Vec::from_iter(layout.members.keys().copied().filter(is_own_site).take(MOST_NEIGHBOURS));
-    let of_site = hears(node, &neighbours, neighbours.len().min(1));
-    let (hears_enough, is_site_heard) =
-        match select(pin!(hears(node, &voters, enough)), pin!(of_site)).await {
-            Either::Left((true, _)) => (true, false),
-            Either::Left((false, of_site)) => (false, of_site.await),
-            Either::Right((is_site_heard, of_voters)) => (of_voters.await, is_site_heard),
-        };
+    let hears_enough = hears(node, &voters, voters.len().div_ceil(2)).await;
 
     let isolation = &mut *node.isolation.lock();
     if hears_enough {
@@ -117,9 +82,7 @@ async fn probe(ledger: Ledger) {
     let was_frozen = sent.elapsed() > patience + 2 * PROBE_EVERY;
     if isolation.cleared < Some(sent) && !was_frozen {
         let since = *isolation.silent_since.get_or_insert(sent);
-        if since.elapsed() >= patience {
-            isolation.verdict = if is_site_heard { Verdict::SiteCutOff } else { Verdict::Isolated };
-        }
+        isolation.is_isolated |= since.elapsed() >= patience;
     }
 }
 

@@ -16,6 +16,7 @@ use crate::{
 pub const STORIES: &[(&str, Story)] = &[
     ("a_wider_question_holds_up_none_that_can_do_without", || held_up().boxed_local()),
     ("an_unfinished_wave_counts_against_the_budget", || unfinished().boxed_local()),
+    ("a_gateway_that_hears_nobody_sends_waiting_queries_away", || alone().boxed_local()),
 ];
 
 /// Enough partitions that a query about all but one would rather wait than go its own way.
@@ -97,6 +98,23 @@ async fn unfinished() -> Result<()> {
         let due = if has_capacity { dusk.dark_rows } else { 2 * PRODUCERS - dusk.dark_rows };
         let scanned = answer.stats.rows_scanned();
         ensure!(scanned == due, "{scanned} rows were scanned, and not {due}");
+    }
+    Ok(())
+}
+
+async fn alone() -> Result<()> {
+    const NINE: Setup = Setup { nodes: 9, ..WIDE };
+    let cluster = Cluster::start(&NINE).await;
+    cluster.ask("CREATE TABLE t (ts TIMESTAMP)", None).await?;
+    for gateway in 0..3 {
+        cluster.wires.isolate(NodeId(gateway as u32));
+        let began = Instant::now();
+        ensure!(cluster.put_at(gateway, since(1)).await.is_err());
+        ensure!((2..4).contains(&began.elapsed().as_secs()), "it took {:?}", began.elapsed());
+        cluster.put_at((gateway + 1) % 3, since(1)).await?;
+        cluster.wires.heal();
+        catch_up().await;
+        cluster.put_at(gateway, since(1)).await?;
     }
     Ok(())
 }

@@ -114,8 +114,7 @@ impl<'a> Statement<'a> {
             biased;
             newest = timeout_at(deadline, reading) => newest.ok(),
             () = gateway.ledger.cut_off(LONGEST_ELECTION), if may_give_up => None,
-            why = gateway.ledger.isolated(), if may_give_up => Some(Err(why)),
-            why = gateway.ledger.site_cut_off(), if !may_give_up => Some(Err(why)),
+            why = gateway.ledger.isolated() => Some(Err(why)),
         };
         let heard = heard.ok_or_else(|| Error::unavailable(Error::NO_LEDGER))??;
         let applied = gateway.ledger.applied();

@@ -1,5 +1,7 @@
 //! Checks that requests fail only when a fault excuses it, and only in the ways allowed.
 
+use std::time::Duration;
+
 use tallyfold_client::{Answer, Failure, OnUnreachable};
 
 use super::{Promise, Verdict, removals::is_refused_as};
@@ -7,6 +9,9 @@ use crate::faults::{
     history::Correction,
     history::{Ask, Call, Expect, Fault, History, Visit, replies},
 };
+
+/// A gateway takes itself for cut off no sooner than this.
+const SILENCE: Duration = Duration::from_secs(2);
 
 /// Checks every failure, and the service during every fault.
 pub fn check(history: &History, verdict: &mut Verdict) {
@@ -109,8 +114,12 @@ fn disobedience(history: &History, call: &Call<Ask, Answer>) -> Option<String> {
     };
     let took = visit.end.since(visit.start);
     let waited_it_out = took.as_millis() as u64 >= ask.timeout_ms * 9 / 10;
+    // Such a gateway also sends away those who would wait, once it has heard no voters for long enough.
+    let is_sent_away = dark.victims.contains(&visit.gateway)
+        && refusal.message.starts_with("no majority of the ledger")
+        && visit.end.since(dark.began) >= SILENCE;
     let obeyed = match due {
-        OnUnreachable::Wait => waited_it_out,
+        OnUnreachable::Wait => waited_it_out || is_sent_away,
         OnUnreachable::Refuse => visit.hasty || !waited_it_out,
         OnUnreachable::Partial => visit.hasty || refusal.code == "would_go_backwards",
     };
