@@ -43,8 +43,8 @@ pub struct CheckedWrites {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Locks {
-    /// By their holders' random numbers.
-    pub held: BTreeMap<u64, Vec<WriteSet>>,
+    /// By their holders' random numbers, each with the snapshot at which it was granted.
+    pub held: BTreeMap<u64, (Snapshot, Vec<WriteSet>)>,
     /// The requests that have been turned away and will come again, oldest first.
     pub waiting: Vec<(u64, Vec<WriteSet>)>,
     /// When a batch of each table was last turned away.
@@ -87,7 +87,9 @@ impl CheckedWrites {
 impl Locks {
     /// Whether any lock but `own` keeps a write waiting.
     pub fn exclude(&self, write: &WriteSet, own: Option<u64>) -> bool {
-        self.held.iter().any(|(&id, sets)| Some(id) != own && sets.iter().any(|it| it.meets(write)))
+        self.held
+            .iter()
+            .any(|(&id, (_, sets))| Some(id) != own && sets.iter().any(|it| it.meets(write)))
     }
 
     /// Whether a request must wait for a lock that is held, or for an earlier request.
@@ -101,14 +103,14 @@ impl Locks {
 
     /// Gives a lock for all of some writes or for none, so holders never wait for each other. A request
     /// that is turned away keeps its place until it is granted or [ended](Self::end).
-    pub(super) fn take(&mut self, id: u64, writes: Vec<WriteSet>) -> bool {
+    pub(super) fn take(&mut self, at: Snapshot, id: u64, writes: Vec<WriteSet>) -> bool {
         if self.held.contains_key(&id) {
             return true;
         }
         let is_free = !self.hold_up(id, &writes);
         if is_free {
             self.end(id);
-            self.held.insert(id, writes);
+            self.held.insert(id, (at, writes));
         } else if self.may_queue(id) {
             self.waiting.push((id, writes));
         }
@@ -118,6 +120,12 @@ impl Locks {
     /// Whether a request has no place in the queue yet, and could get one.
     pub fn may_queue(&self, id: u64) -> bool {
         self.waiting.len() < MOST_LOCKS && self.waiting.iter().all(|(other, _)| *other != id)
+    }
+
+    /// Whether a lock has been held without a break since a snapshot. One that was broken may have been
+    /// granted again, to a request that was sent twice.
+    pub(super) fn is_held_since(&self, id: u64, snapshot: Snapshot) -> bool {
+        self.held.get(&id).is_some_and(|(granted, _)| *granted <= snapshot)
     }
 
     /// Ends a lock, or the request for it.
@@ -146,7 +154,7 @@ impl Locks {
 
     /// Breaks the locks that a write has not waited for.
     pub(super) fn break_for(&mut self, write: &WriteSet) {
-        self.held.retain(|_, sets| !sets.iter().any(|it| it.meets(write)));
+        self.held.retain(|_, (_, sets)| !sets.iter().any(|it| it.meets(write)));
     }
 }
 
@@ -158,11 +166,26 @@ mod tests {
     fn rivals_get_a_lock_in_the_order_of_asking_and_others_pass_them() {
         let all_of = |table| vec![WriteSet::during(TableId(table), None)];
         let mut locks = Locks::default();
-        assert_eq!([1, 2, 3, 1].map(|id| locks.take(id, all_of(1))), [true, false, false, true]);
-        assert!(locks.take(4, all_of(2)));
+        assert_eq!(
+            [1, 2, 3, 1].map(|id| locks.take(Snapshot(1), id, all_of(1))),
+            [true, false, false, true]
+        );
+        assert!(locks.take(Snapshot(1), 4, all_of(2)));
         locks.end(1);
-        assert_eq!([5, 3, 2].map(|id| locks.take(id, all_of(1))), [false, false, true]);
+        assert_eq!(
+            [5, 3, 2].map(|id| locks.take(Snapshot(1), id, all_of(1))),
+            [false, false, true]
+        );
         [2, 3].into_iter().for_each(|id| locks.end(id));
-        assert!(locks.take(5, all_of(1)) && locks.waiting.is_empty());
+        assert!(locks.take(Snapshot(1), 5, all_of(1)) && locks.waiting.is_empty());
+    }
+
+    #[test]
+    fn a_late_copy_of_a_request_does_not_mend_a_broken_lock() {
+        let (mut locks, writes) = (Locks::default(), vec![WriteSet::during(TableId(1), None)]);
+        assert!([1, 3].into_iter().all(|at| locks.take(Snapshot(at), 7, writes.clone())));
+        assert!(locks.is_held_since(7, Snapshot(2)));
+        locks.break_for(&writes[0]);
+        assert!(locks.take(Snapshot(5), 7, writes) && !locks.is_held_since(7, Snapshot(2)));
     }
 }

@@ -88,6 +88,8 @@ fn node(registry: &mut Registry, node: &Node) {
         registry.register("ledger_sealed_snapshot", "The newest snapshot that is sealed", horizon);
         let open = ConstGauge::new(ledger.open_batches() as i64);
         registry.register("ledger_open_batches", "Batches that are in no epoch yet", open);
+        let locks = ConstGauge::new(ledger.held_locks() as i64);
+        registry.register("ledger_locks", "Locks that committing transactions hold", locks);
         let leads = ConstGauge::new(i64::from(ledger.leader() == Some(me.id)));
         registry.register("ledger_leader", "Whether this node leads the ledger", leads);
         let elections = ConstCounter::new(ledger.elections());

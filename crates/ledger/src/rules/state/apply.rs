@@ -94,7 +94,7 @@ impl State {
                 self.ownership.apply(at, table, change, records.directory())?;
             }
             Command::Lock(id, writes) => {
-                if !Arc::make_mut(&mut self.locks).take(id, writes) {
+                if !Arc::make_mut(&mut self.locks).take(at, id, writes) {
                     return Ok(Ok(Done::CheckAgain));
                 }
             }

@@ -60,7 +60,7 @@ impl State {
                 true => self.was_written_since(*table, *through),
                 false => self.last_removal(*table) > *through,
             };
-            if is_changed && !lock.is_some_and(|id| self.locks.held.contains_key(&id)) {
+            if is_changed && !lock.is_some_and(|id| self.locks.is_held_since(id, *through)) {
                 return Err(CheckedWrites::overtaken());
             }
         }
