@@ -28,9 +28,6 @@ use crate::{
     starvation::Starvation,
 };
 
-/// What the system calls the threads that flush and compact, so that their CPU time can be told apart.
-const UPKEEP_THREADS: &str = "upkeep";
-
 /// About a thirtieth of another thread's share of a core.
 const BACKGROUND_NICENESS: i32 = 15;
 
@@ -61,9 +58,8 @@ pub struct LocalMachine {
     background_width: usize,
     waiting: Queue,
     starvation: Starvation,
-    /// Only for their threads, which give way to all others: those for queries, and those for the chores
-    /// that are for no request. Present until it is dropped.
-    background: Option<[Runtime; 2]>,
+    /// Only for its threads, which give way to all others. Present until it is dropped.
+    background: Option<Runtime>,
 }
 
 impl LocalMachine {
@@ -75,15 +71,11 @@ impl LocalMachine {
         let background_width = cores.div_ceil(2);
         let [cores, bulk_cores, background_cores] =
             [cores, cores, background_width].map(Queue::new);
-        let threads = |name| {
-            let mut builder = Builder::new_current_thread();
-            builder
-                .thread_name(name)
-                .thread_stack_size(stack_bytes)
-                .on_thread_start(give_way)
-                .build()
-        };
-        let background = [threads("background")?, threads(UPKEEP_THREADS)?];
+        let background = Builder::new_current_thread()
+            .thread_name("background")
+            .thread_stack_size(stack_bytes)
+            .on_thread_start(give_way)
+            .build()?;
         let anchored = Mutex::default();
         Ok(Self {
             space: Arc::new(DiskSpace::new(root.clone())),
@@ -121,7 +113,7 @@ impl LocalMachine {
 
 impl Drop for LocalMachine {
     fn drop(&mut self) {
-        self.background.take().into_iter().flatten().for_each(Runtime::shutdown_background);
+        self.background.take().into_iter().for_each(Runtime::shutdown_background);
     }
 }
 
@@ -164,8 +156,7 @@ impl Machine for LocalMachine {
         };
         let gives_way = matches!(lane, Lane::Background | Lane::Chore);
         let background = self.background.as_ref().filter(|_| gives_way);
-        let is_upkeep = lane == Lane::Chore && work.is_none();
-        let background = background.map(|both| both[usize::from(is_upkeep)].handle().clone());
+        let background = background.map(|runtime| runtime.handle().clone());
         let abandoned = CancellationToken::new();
         let running = Running {
             abandoned: abandoned.clone(),

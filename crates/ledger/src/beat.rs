@@ -73,6 +73,8 @@ pub enum Arrival {
     },
     /// Its producer sends nothing more until it has the answer.
     Awaited,
+    /// The same, but its producer pauses after each answer, and so loses little by a short beat.
+    Paced,
 }
 
 tokio::task_local! {
@@ -99,6 +101,7 @@ impl Arrival {
     pub(crate) fn kept(self) -> Option<Duration> {
         match self {
             Self::Kept { centiseconds } => Some(Duration::from_millis(10) * centiseconds.into()),
+            Self::Paced => Some(Duration::ZERO),
             Self::Awaited => None,
         }
     }

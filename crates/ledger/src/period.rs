@@ -4,6 +4,9 @@
 //! earlier ones have been answered. A burst, or clients that wait for their answers, would only be slowed
 //! by it. So the beat is short until such a load has lasted a while.
 //!
+//! A producer that pauses between an answer and its next batch keeps to a short beat, but passes a long one
+//! with a tick of its own. Where those are many, the long beat would cost more ticks than it saves.
+//!
 //! Where the voters are far apart or slow, answers are late enough already, and the long beat is shorter
 //! by the time that they take to agree.
 
@@ -28,6 +31,8 @@ pub(crate) struct Period {
     /// The recent rounds that no later one was quicker than, oldest first: when each ended, and what it took.
     rounds: VecDeque<(Instant, Duration)>,
     surplus: f64,
+    /// How many [paced](crate::Arrival::Paced) commits have come since requests were last counted.
+    paced: usize,
     counted: Instant,
     is_steady: bool,
     told_until: Instant,
@@ -36,7 +41,15 @@ pub(crate) struct Period {
 impl Period {
     pub fn new(longest: Duration, now: Instant) -> Self {
         let rounds = VecDeque::new();
-        Self { longest, rounds, surplus: 0.0, counted: now, is_steady: false, told_until: now }
+        Self {
+            longest,
+            rounds,
+            surplus: 0.0,
+            paced: 0,
+            counted: now,
+            is_steady: false,
+            told_until: now,
+        }
     }
 
     pub fn get(&self, now: Instant) -> Duration {
@@ -59,10 +72,16 @@ impl Period {
         self.told_until = now + TOLD_FOR;
     }
 
+    pub fn note_paced(&mut self) {
+        self.paced += 1;
+    }
+
     /// Notes so many requests that have come by themselves since the last call.
     pub fn note_unprompted(&mut self, now: Instant, requests: usize) {
         let elapsed = now - std::mem::replace(&mut self.counted, now);
         let left = (self.surplus - STEADY_PER_SECOND * elapsed.as_secs_f64()).max(0.0);
+        // A paced commit may have passed for one of them, and outweighs another.
+        let requests = requests.saturating_sub(2 * std::mem::take(&mut self.paced));
         // One burst is no steady load, however large.
         let counted = (requests as f64).min(STEADY_SURPLUS / 8.0);
         self.surplus = (left + counted).min(STEADY_SURPLUS);
@@ -101,6 +120,19 @@ mod tests {
         assert_eq!(period_ms((0..400).map(|nth| (usize::from(nth % 4 == 0), 1))), 35);
         assert_eq!(period_ms(steady.into_iter().chain([(0, 1); 20])), 100);
         assert_eq!(period_ms(steady.into_iter().chain([(0, 1); 60])), 35);
+    }
+
+    #[test]
+    fn paced_producers_keep_the_beat_short_unless_other_requests_are_more() {
+        for (unprompted, expected_ms) in [(2, 35), (5, 100)] {
+            let start = Instant::now();
+            let mut period = Period::new(Duration::from_millis(100), start);
+            for tick in 0..100 {
+                period.note_paced();
+                period.note_unprompted(start + SHORT * tick, unprompted);
+            }
+            assert_eq!(period.get(start + SHORT * 100).as_millis(), expected_ms);
+        }
     }
 
     #[test]

@@ -208,6 +208,9 @@ impl Ticks {
             |it: &_| matches!(it, Command::Once { .. } | Command::Retract(_) | Command::Advance(_));
         let (group_commit, now) = (self.group_commit.lock(), Instant::now());
         let is_pressing = match Arrival::current().kept() {
+            _ if Arrival::current() == Arrival::Paced => {
+                group_commit.beat(now).is_some_and(|beat| beat.period() > crate::period::SHORT)
+            }
             Some(kept) if !commands.iter().any(is_awaited) => group_commit.is_missed(now, kept),
             _ => group_commit.beat(now).is_some(),
         };
@@ -252,6 +255,9 @@ impl Ticks {
             mpsc::error::TrySendError::Full(_) => overloaded(),
             mpsc::error::TrySendError::Closed(_) => unavailable("stopped"),
         })?;
+        if Arrival::current() == Arrival::Paced {
+            self.group_commit.lock().period.note_paced();
+        }
         if lane == Lane::Regular {
             let (now, kept) = (Instant::now(), Arrival::current().kept().unwrap_or_default());
             self.group_commit.lock().note_request(now.checked_sub(kept).unwrap_or(now));

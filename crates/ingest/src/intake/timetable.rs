@@ -38,6 +38,8 @@ const LONGEST_COPYING_WITH_SPARE: Duration = Duration::from_millis(15);
 const LATE_FOR: Duration = Duration::from_secs(5);
 /// A batch that follows so soon on its producer's last answer has most likely waited for that.
 const PROMPT: Duration = Duration::from_millis(35);
+/// After a pause this long it is [paced](Arrival::Paced).
+const PAUSE: Duration = Duration::from_millis(12);
 
 #[derive(Default)]
 pub struct Timetable(Mutex<State>);
@@ -86,6 +88,7 @@ pub struct Departure<'a> {
     timetable: &'a Timetable,
     producer: u64,
     is_awaited: bool,
+    is_paced: bool,
     is_hurried: bool,
     planned: Instant,
     /// None unless it is kept for a beat.
@@ -117,11 +120,21 @@ impl Timetable {
         }
         let producer = xxh3_64(producer.as_bytes());
         let known = state.producers.entry(producer).or_default();
-        let is_awaited = beat.is_some() && known.waiting == 0 && known.is_prompt(now);
+        let is_prompt = known.waiting == 0 && known.is_prompt(now);
+        let is_awaited = beat.is_some() && is_prompt;
+        let is_paced = is_prompt && known.answered.is_some_and(|at| now - at >= PAUSE);
         known.waiting += u32::from(!is_awaited);
         let beat = beat.filter(|_| !is_awaited && copy_bytes <= LARGEST_KEPT_BYTES);
         let slot = beat.map(|beat| state.next_slot(beat, now));
-        Departure { timetable: self, producer, is_awaited, is_hurried: false, planned: now, slot }
+        Departure {
+            timetable: self,
+            producer,
+            is_awaited,
+            is_paced,
+            is_hurried: false,
+            planned: now,
+            slot,
+        }
     }
 
     /// Which of two other replicas is the spare in a slot, if any is, and when to ask for its word.
@@ -196,6 +209,9 @@ impl Departure<'_> {
     /// Called once the copies are durable. A further try is kept no more.
     pub fn copied(&mut self) -> CommitTiming {
         let (now, unplanned) = (Instant::now(), CommitTiming::unplanned());
+        if self.is_paced && !self.is_hurried {
+            return CommitTiming { arrival: Arrival::Paced, ..unplanned };
+        }
         if self.is_awaited || self.is_hurried {
             return CommitTiming { arrival: Arrival::Awaited, ..unplanned };
         }

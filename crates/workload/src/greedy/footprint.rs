@@ -1,6 +1,6 @@
 //! What a node and its sandboxes use together, as Linux tells. The node itself is not asked.
 
-use std::{collections::BTreeMap, fs, ops::Range, time::Duration};
+use std::{fs, ops::Range, time::Duration};
 
 use nix::{
     sys::signal::{self, Signal},
@@ -53,20 +53,7 @@ pub fn cpu_time_of_ended_sandboxes(pid: u32) -> Option<Duration> {
     cpu_time(pid, REAPED)
 }
 
-/// The CPU time of each thread on which a node flushes and compacts. Such a thread outlasts its work by seconds.
-pub fn upkeep_of(pid: u32) -> BTreeMap<String, Duration> {
-    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-    let of_upkeep = |thread: fs::DirEntry| {
-        let name = fs::read_to_string(thread.path().join("comm")).ok()?;
-        let path = format!("{pid}/task/{}", thread.file_name().display());
-        let cpu_time = (name.trim_end() == "upkeep").then(|| cpu_time(&path, OWN))??;
-        Some((path, cpu_time))
-    };
-    threads.filter_map(of_upkeep).collect()
-}
-
-/// `pid` is a folder under `/proc`.
-fn cpu_time(pid: impl std::fmt::Display, fields: Range<usize>) -> Option<Duration> {
+fn cpu_time(pid: u32, fields: Range<usize>) -> Option<Duration> {
     let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     let ticks = numbers(stat.rsplit_once(") ")?.1).get(fields)?.iter().sum();
     Some(Duration::from_secs(ticks) / constant(SysconfVar::CLK_TCK)? as u32)

@@ -1,7 +1,7 @@
 //! One statement against a working cluster, and what came of it.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeSet,
     fmt::{self, Write},
     sync::atomic::{AtomicU64, Ordering::Relaxed},
     time::Duration,
@@ -15,7 +15,7 @@ use tallyfold_client::{Client, Failure, Format, QueryRequest};
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
-use super::{Footprint, footprint::upkeep_of};
+use super::Footprint;
 use crate::cluster::Node;
 
 /// Each node's `memory_bytes`.
@@ -55,7 +55,7 @@ pub struct Outcome {
     pub slowest_dashboard_ms: u64,
     /// How the batches and dashboard queries failed, if any did.
     pub bystanders_failed: BTreeSet<String>,
-    /// The cores that the cluster still used once the statement should have stopped, but for compaction.
+    /// The cores that the cluster still used once the statement should have stopped.
     pub cores_afterwards: f64,
     /// Whether a node's process ended.
     pub node_died: bool,
@@ -142,16 +142,9 @@ async fn attack(gateway: &Client, sql: &str, nodes: &[Node], outcome: &Mutex<Out
     let cpu_time = || -> Duration {
         nodes.iter().filter_map(|node| Footprint::of(node.pid)).map(|it| it.cpu_time).sum()
     };
-    let upkeep = || BTreeMap::from_iter(nodes.iter().flat_map(|node| upkeep_of(node.pid)));
-    let (before, upkeep_before) = (cpu_time(), upkeep());
+    let before = cpu_time();
     sleep(AFTERMATH).await;
-    // Now and then all replicas compact the bystanders' batches, which no statement is to blame for.
-    let since_then = |(thread, time): (String, Duration)| {
-        time.saturating_sub(upkeep_before.get(&thread).copied().unwrap_or_default())
-    };
-    let of_upkeep: Duration = upkeep().into_iter().map(since_then).sum();
-    let used = cpu_time().saturating_sub(before + of_upkeep);
-    outcome.lock().cores_afterwards = used.div_duration_f64(AFTERMATH);
+    outcome.lock().cores_afterwards = cpu_time().saturating_sub(before).div_duration_f64(AFTERMATH);
 }
 
 async fn keep_querying(gateway: &Client, outcome: &Mutex<Outcome>, over: &CancellationToken) {
