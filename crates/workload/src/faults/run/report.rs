@@ -27,8 +27,10 @@ pub struct Cost {
     during: Service,
     /// From when it was undone until the next.
     after: Service,
-    /// The longest wait during the fault, at the gateways that it did not strike.
+    /// The longest wait during the fault, at the nodes that it did not strike.
     elsewhere_ms: u128,
+    /// How many requests failed there. Producers that follow their hints send to a struck worker too.
+    failed_elsewhere: usize,
     /// How many elections the ledger held until the cluster was healthy.
     elections: Option<u64>,
     /// The longest time with no batch acknowledged, or with no query answered.
@@ -67,6 +69,7 @@ impl Report {
                 during: Service::of(history, overlaps),
                 after: Service::of(history, |visit| fault.ended < visit.start && visit.end < next),
                 elsewhere_ms: elsewhere.longest_ms,
+                failed_elsewhere: elsewhere.failed,
                 elections: fault.elections,
                 stall_ms: longest_gap(saved, &span).max(longest_gap(answered, &span)).as_millis(),
                 recovery_ms: (fault.healed != Moment::NEVER)
@@ -115,13 +118,17 @@ impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let heads = "   failed    p99    max |".repeat(3);
         writeln!(f, "{:26} |{:^24}|{:^24}|{:^24}|", "times in ms", "before", "during", "after")?;
-        writeln!(f, "{:26} |{heads}  stall  recovery  elsewhere  elections", "fault")?;
+        writeln!(
+            f,
+            "{:26} |{heads}  stall  recovery  elsewhere  failed there  elections",
+            "fault"
+        )?;
         for cost in &self.faults {
             let Cost { name, before, during, after, stall_ms, elsewhere_ms, .. } = cost;
             let recovery = cost.recovery_ms.map_or("never".into(), |ms| ms.to_string());
             let elections = cost.elections.map_or("?".into(), |count| count.to_string());
             write!(f, "{name:26} |{before}{during}{after} {stall_ms:>6} {recovery:>9}")?;
-            writeln!(f, " {elsewhere_ms:>10} {elections:>10}")?;
+            writeln!(f, " {elsewhere_ms:>10} {:>13} {elections:>10}", cost.failed_elsewhere)?;
         }
         if let Some(overload) = &self.overload {
             writeln!(f, "{overload}")?;
