@@ -383,8 +383,10 @@ impl Exchange {
             network.depart((to.id, from.id), linger, hurried).await;
             meddle(body)
         };
+        let ending =
+            if self.callee.has_ended() { "connection refused" } else { "connection reset" };
         let reply = tokio::select! { biased;
-            () = self.callee.ended() => Err(Error::unavailable("connection reset")),
+            () = self.callee.ended() => Err(Error::unavailable(ending)),
             reply = answer => Ok(reply),
             true = cancelled, if method.cancellable => return None,
         };
