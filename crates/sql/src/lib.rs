@@ -100,7 +100,7 @@ pub use error::error_of;
 pub use fragment::{Fragment, GroupingSet, Measure, Shape, as_key};
 pub use insert::{InsertSource, InsertTokens, RepeatedInsert, Values, encode_rows, listed_columns};
 pub use joins::{InputSize, JoinInput, JoinLimits, JoinSite, JoinStatistics};
-pub use listed::among;
+pub use listed::{among, lists_exclude_each_other};
 pub use lookup::{
     SideBuilder, SidePool, SideStore, SideUse, SideVersion, SmallSide, is_several_matches,
     looked_up_bytes, may_match_several, sides_of,

@@ -72,6 +72,20 @@ pub fn among(
     Listed::new(rows, Nulls::AreValues).conjuncts(values, &guarded).map_err(error_of)
 }
 
+/// Whether no row can meet all of some conjuncts, since two of them list different rows for the same values.
+pub fn lists_exclude_each_other(conjuncts: &[Expr]) -> bool {
+    /// Longer lists are not compared, since the caller's thread does the work.
+    const MOST_COMPARED: usize = 4096;
+    let tests = conjuncts.iter().filter_map(Listed::of);
+    let tests = Vec::from_iter(tests.filter(|(it, _)| it.rows.count() <= MOST_COMPARED));
+    tests.iter().enumerate().any(|(nth, (one, values))| {
+        tests[..nth].iter().filter(|(_, others)| others == values).any(|(other, _)| {
+            let found = one.rows.positions(other.rows.columns());
+            found.is_ok_and(|found| found.iter().all(Option::is_none))
+        })
+    })
+}
+
 impl Listed {
     pub(crate) fn new(rows: Arc<RowSet>, nulls: Nulls) -> Self {
         let name = format!("listed {nulls:?} {:032x}", rows.digest());

@@ -7,4 +7,7 @@
 **Fix.** The ledger keeps the requests that it has turned away, and grants a lock only to the oldest of those that want the same rows. A waiter watches its own replica, and so asks twice in all.
 A request whose turn it has been for two seconds is taken for a dead gateway's, and is removed with all the others of that gateway.
 
+The queue alone was not enough: the case still timed out, on a debug build at a load of 180. Probably a check of several rivals then outlasted the two seconds after which a lock is broken.
+Both removals are mostly short lists of rows, so the gateway now compares the lists, and runs a query only if they share a row or one is no list.
+
 **Tests.** `commits_get_their_lock_in_the_order_of_asking` and `a_dead_gateway_loses_all_its_places_in_the_queue_at_once`.

@@ -197,6 +197,9 @@ impl<'a> Validation<'a> {
         let both = Overlay::default()
             .matching(gateway, table, &rows.predicate)?
             .matching(gateway, table, other)?;
+        if both.leaves_nothing_of(table) {
+            return Ok(false);
+        }
         match gateway.count(self.request, table, both, rows.through).await {
             // The other predicate has not been tried on these rows.
             Err(Error { code: Code::BadValue | Code::Overflow | Code::TooLarge, .. }) => Ok(true),

@@ -5,7 +5,7 @@ use std::{borrow::Cow, collections::BTreeMap, sync::Arc};
 use arrow::array::ArrayRef;
 use datafusion::logical_expr::{Expr, lit, utils::conjunction};
 use tallyfold_model::{Catalog, Predicate, Result, Table, TableId, Uncommitted};
-use tallyfold_sql::{Fragment, Given, Planner, RowSet, among};
+use tallyfold_sql::{Fragment, Given, Planner, RowSet, among, lists_exclude_each_other};
 
 use super::Gateway;
 use crate::predicate::mismatch;
@@ -37,6 +37,11 @@ impl Overlay {
             predicate,
         )?);
         Ok(self)
+    }
+
+    /// Whether it is plain without a query that none of a table's rows is left.
+    pub fn leaves_nothing_of(&self, table: &Table) -> bool {
+        self.filters.get(&table.id).is_some_and(|filter| lists_exclude_each_other(filter))
     }
 
     /// Leaves out those that match a predicate.
