@@ -282,6 +282,8 @@ mod tests {
         let url = folder.path().display().to_string();
         let destination = Location::of_argument(&url).unwrap().open().unwrap();
         let manifest = Manifest {
+            schemas: Vec::new(),
+            notes: Default::default(),
             cluster: 1,
             snapshot: Snapshot(3),
             generation: 1,

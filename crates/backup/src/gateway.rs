@@ -12,7 +12,8 @@ use tallyfold_model::{
 use tallyfold_net::Net;
 
 use crate::{
-    Location, LostRows, Manifest, Part, Position, StoredFile, TableManifest, ViewManifest,
+    Location, LostRows, Manifest, Part, Position, RestoredDeclaration, StoredFile, TableManifest,
+    ViewManifest, declarations,
     manifest::column_changes,
     worker::{ListedBatch, WritePart},
 };
@@ -111,7 +112,7 @@ impl Backups {
     async fn inventory_of_head(&self) -> Result<Inventory> {
         let head = self.ledger.head();
         self.ledger.reached(head.snapshot).await;
-        let catalog = head.catalog();
+        let catalog = declarations::without_temporaries(head.catalog());
         let mut tables = Vec::new();
         let mut shards = Vec::new();
         // The youngest tables are the likeliest to be purged soon, so they go first.
@@ -140,8 +141,12 @@ impl Backups {
             }
         }
         tables.reverse();
-        let view =
-            |name: &str, select: &str| ViewManifest { name: name.into(), select: select.into() };
+        let view = |name: &str, select: &str| ViewManifest {
+            name: name.into(),
+            select: select.into(),
+            renamed: Default::default(),
+            is_materialized: false,
+        };
         let mut plain_views = Vec::from_iter(&catalog.plain_views);
         plain_views.sort_by_key(|(_, plain)| plain.id);
         let manifest = Manifest {
@@ -154,7 +159,16 @@ impl Backups {
                 .values()
                 .map(|it| view(&it.name, &it.select))
                 .collect(),
-            plain_views: plain_views.iter().map(|(name, it)| view(name, &it.select)).collect(),
+            plain_views: plain_views
+                .iter()
+                .map(|(name, it)| ViewManifest {
+                    renamed: it.renamed.clone(),
+                    is_materialized: it.is_materialized,
+                    ..view(name, &it.select)
+                })
+                .collect(),
+            schemas: catalog.schemas.keys().cloned().collect(),
+            notes: declarations::notes_by_name(&catalog),
         };
         Ok(Inventory { manifest, shards })
     }
@@ -191,13 +205,21 @@ impl Backups {
         self.ledger.keep_taken(self.ledger.catalog().table(table)?.id, identities).await
     }
 
+    /// Gives the cluster a schema, a table's rules, a comment or an index.
+    pub async fn restore_declaration(&self, restored: RestoredDeclaration) -> Result<()> {
+        declarations::restore(&self.ledger, restored).await
+    }
+
     /// Makes a plain view without planning it, since what it reads need not exist.
-    pub async fn restore_view(&self, ViewManifest { name, select }: ViewManifest) -> Result<()> {
+    pub async fn restore_view(
+        &self,
+        ViewManifest { name, select, is_materialized, .. }: ViewManifest,
+    ) -> Result<()> {
         self.ledger.newest().await?;
         if self.ledger.catalog().plain_views.get(&name).is_some_and(|it| it.select == select) {
             return Ok(());
         }
-        let step = Step::CreatePlainView { name, select, or_replace: false };
+        let step = Step::CreatePlainView { name, select, or_replace: false, is_materialized };
         self.ledger.transact(step.into()).await.map(drop)
     }
 
@@ -300,12 +322,12 @@ impl Backups {
 }
 
 /// Leaves a part only the batches that were saved under the same columns as its first, and only
-/// those existing files that end among them.
+/// those existing files that end among them. A transaction's rows may have the columns that it has added.
 fn end_at_column_change(table: &Table, entries: &mut Vec<Entry>, existing: &mut Vec<StoredFile>) {
     let Some(first) = entries.first().map(|entry| entry.snapshot) else { return };
-    if let Some((change, _)) = column_changes(table).find(|&(at, _)| first <= at) {
-        entries.retain(|entry| entry.snapshot <= change);
-        existing.retain(|file| file.name.through.snapshot <= change);
+    if let Some((change, _)) = column_changes(table).find(|&(at, _)| first < at) {
+        entries.retain(|entry| entry.snapshot < change);
+        existing.retain(|file| file.name.through.snapshot < change);
     }
 }
 

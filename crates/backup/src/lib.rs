@@ -25,6 +25,7 @@
 //!
 //! This crate must not know about HTTP or SQL.
 
+mod declarations;
 mod destination;
 mod gateway;
 mod location;
@@ -34,6 +35,7 @@ mod part;
 mod part_file;
 mod worker;
 
+pub use declarations::RestoredDeclaration;
 pub use destination::{Destination, StoredFile, StoredManifest};
 pub use gateway::{Backups, Inventory, PartReply, PartRequest, ShardSize};
 pub use location::Location;

@@ -1,13 +1,13 @@
 //! The manifest: the one file that says what a backup consists of. Without it, a backup is incomplete.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tallyfold_ledger::{IdentitySet, OLD_BACKUP_NOTE};
 use tallyfold_model::{
-    Amount, Code, Error, InheritedLoss, Result, RetentionWatermark, Snapshot, Table, TableId,
-    TableSpec, ZoneMap,
+    Amount, Code, Error, InheritedLoss, Notes, Result, RetentionWatermark, Snapshot, Table,
+    TableId, TableSpec, ZoneMap,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -33,6 +33,12 @@ pub struct Manifest {
     pub materialized_views: Vec<ViewManifest>,
     /// The plain views, oldest first.
     pub plain_views: Vec<ViewManifest>,
+    /// The schemas other than `public`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub schemas: Vec<String>,
+    /// The comments and indexes of each table and view, and of each schema under its name and a point.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub notes: BTreeMap<String, Arc<Notes>>,
 }
 
 /// One table of a backup.
@@ -68,7 +74,7 @@ impl TableManifest {
     /// not say, so its batches count as saved after them all: a replay may then be refused, but
     /// other rows are never taken for one.
     pub fn column_changes_before(&self, part: &Part) -> usize {
-        let later = self.columns_changed_at.iter().filter(|&&at| part.file.through.snapshot <= at);
+        let later = self.columns_changed_at.iter().filter(|&&at| part.file.through.snapshot < at);
         self.former_columns.len().saturating_sub(later.count())
     }
 }
@@ -113,6 +119,12 @@ pub struct ViewManifest {
     pub name: String,
     /// Its query.
     pub select: String,
+    /// What the tables and views of a plain view's query are called by now.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub renamed: BTreeMap<String, String>,
+    /// Whether a plain view was declared `MATERIALIZED`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_materialized: bool,
 }
 
 /// The manifest as it is stored.

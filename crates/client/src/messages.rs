@@ -205,6 +205,8 @@ pub struct Table {
     pub primary_key: Option<Vec<String>>,
     /// The name of the column whose greatest value wins among the rows of one key.
     pub version_column: Option<String>,
+    /// How it is stored, if it has defaults, checks or dropped columns. Only the tools of the same release can read this.
+    pub declaration: Option<serde_json::Value>,
     /// Its materialized views.
     pub views: Vec<View>,
     /// Present if it is from before the upgrade, and has had a row with a time.

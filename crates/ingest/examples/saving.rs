@@ -108,6 +108,7 @@ fn table() -> TableSpec {
         placement: Default::default(),
         primary_key: None,
         expiry: Default::default(),
+        declared: Default::default(),
     }
 }
 

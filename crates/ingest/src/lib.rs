@@ -30,7 +30,9 @@ use tallyfold_codec::Condition;
 use tallyfold_model::{Predicate, Result, Table};
 use tallyfold_store::CompilePredicate;
 
-pub use check::{CsvRecords, Format, check, conform, parse_timestamp, require_one_parquet_file};
+pub use check::{
+    CheckEvaluator, CsvRecords, Format, check, conform, parse_timestamp, require_one_parquet_file,
+};
 pub use controller::{
     ClusterStatus, ErasureStatus, NodeStatus, PartitionStatus, PlacementController,
     erasure::ProbeKeyErasure,
@@ -76,6 +78,8 @@ pub struct Config {
     pub most_lacking_batches: usize,
     /// Whether the node has quarantined data when a loss of the ledger was accepted.
     pub has_quarantined: bool,
+    /// What holds batches to their tables' `CHECK`s.
+    pub checks: CheckEvaluator,
 }
 
 impl Config {
@@ -97,6 +101,7 @@ impl Default for Config {
             repair_bytes_per_second: 64 << 20,
             most_lacking_batches: 160_000,
             has_quarantined: false,
+            checks: CheckEvaluator::default(),
         }
     }
 }

@@ -3,6 +3,8 @@
 //! A token has some rights, and may be limited to some tables. The limit is enforced by hiding: a
 //! statement is planned against [the part of the catalog](Rights::visible) that its token may see,
 //! so no plan, listing or error message can mention any other table.
+//!
+//! A token may also own some schemas. There it has every right, so a tool can build tables without being an admin.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -12,7 +14,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Code, Error, Limits, Result};
+use crate::{Catalog, Code, Error, Limits, PUBLIC, Result, name_in};
 
 /// One thing that a client may be allowed. The ledger stores these by position.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,17 +58,18 @@ pub type TableScope = Arc<BTreeSet<String>>;
 pub struct Rights {
     bits: u8,
     scope: Option<TableScope>,
+    schemas: Option<TableScope>,
     limits: Option<Arc<Limits>>,
     /// The name of the token that has them. A gateway adds it, and it is never stored or sent.
     holder: Option<Arc<str>>,
 }
 
 impl Rights {
-    const UNLISTED: Self = Self { bits: 0, scope: None, limits: None, holder: None };
+    const UNLISTED: Self = Self { bits: 0, scope: None, schemas: None, limits: None, holder: None };
 
     /// Everything.
     pub const ALL: Self =
-        Self { bits: Right::Admin.bit(), scope: None, limits: None, holder: None };
+        Self { bits: Right::Admin.bit(), scope: None, schemas: None, limits: None, holder: None };
 
     /// No right, and no table in sight.
     pub fn none() -> Self {
@@ -87,6 +90,42 @@ impl Rights {
                 Ok(Self { bits, scope: tables.map(Arc::new), ..Self::UNLISTED })
             }
         }
+    }
+
+    /// The same, with every right in some more schemas. Those need not exist yet.
+    pub fn owning(mut self, schemas: impl IntoIterator<Item = String>) -> Result<Self> {
+        for schema in schemas {
+            if self.require(Right::Read).is_err() || schema == PUBLIC || schema.contains('.') {
+                let rule = "to own a schema takes the right to read, and nobody owns \"public\"";
+                return Err(Error::new(Code::BadRequest, format!("{schema:?}: {rule}")));
+            }
+            Arc::make_mut(self.schemas.get_or_insert_default()).insert(schema);
+        }
+        Ok(self)
+    }
+
+    /// The schemas in which they allow everything, if there are any.
+    pub fn schemas(&self) -> Option<&TableScope> {
+        self.schemas.as_ref()
+    }
+
+    /// Fails unless they have a right everywhere, or own the schema of this table or view.
+    pub fn require_on(&self, right: Right, relation: &str) -> Result<()> {
+        if self.owns(relation) { Ok(()) } else { self.require(right) }
+    }
+
+    /// Fails unless they have a right everywhere, or own some schema.
+    pub fn require_somewhere(&self, right: Right) -> Result<()> {
+        if self.schemas.is_some() { Ok(()) } else { self.require(right) }
+    }
+
+    fn owns(&self, relation: &str) -> bool {
+        let both = self.schemas().zip(relation.split_once('.'));
+        both.is_some_and(|(owned, (schema, _))| owned.contains(schema))
+    }
+
+    fn reaches(&self, relation: &str) -> bool {
+        self.scope().is_none_or(|scope| scope.contains(relation)) || self.owns(relation)
     }
 
     /// The same within some limits.
@@ -124,7 +163,7 @@ impl Rights {
 
     /// Fails unless the rights extend to the table of this name, whether or not there is one.
     pub fn require_table(&self, name: &str) -> Result<()> {
-        if self.scope().is_none_or(|scope| scope.contains(name)) {
+        if self.reaches(name) {
             return Ok(());
         }
         Err(Error::new(Code::Forbidden, format!("this token is not for the table {name:?}")))
@@ -141,24 +180,38 @@ impl Rights {
 
     /// The catalog with only the tables that the rights extend to, and their materialized views.
     pub fn visible(&self, catalog: Arc<Catalog>) -> Arc<Catalog> {
-        let Some(scope) = self.scope() else { return catalog };
+        if self.scope.is_none() {
+            return catalog;
+        }
         let mut tables = catalog.tables.clone();
-        tables.retain(|_, table| scope.contains(&table.spec.name));
+        tables.retain(|_, table| self.reaches(&table.spec.name));
         let mut views = catalog.views.clone();
         views.retain(|_, view| tables.contains_key(&view.table));
         // A plain view may read any table, so it has to be named. It then reads only visible ones.
         let mut plain_views = catalog.plain_views.clone();
-        plain_views.retain(|name, _| scope.contains(name));
+        plain_views.retain(|name, _| self.reaches(name));
         // Each field is named, so that a new one is not shown to every token by oversight.
-        Arc::new(Catalog {
+        let mut visible = Catalog {
             version: catalog.version,
             last_ddl: catalog.last_ddl,
             names: Arc::default(),
             tables,
             views,
             plain_views,
+            schemas: catalog.schemas.clone(),
+            notes: BTreeMap::new(),
+            search_path: None,
             uncommitted: BTreeMap::new(),
-        })
+        };
+        let relations = visible.relation_ids();
+        let mut schemas = catalog.schemas.clone();
+        schemas.retain(|schema, _| {
+            self.owns(&name_in(schema, ""))
+                || relations.keys().any(|it| catalog.split(it).0 == schema)
+        });
+        let ids = relations.values().chain(schemas.values());
+        visible.notes = ids.filter_map(|id| Some((*id, catalog.notes.get(id)?.clone()))).collect();
+        Arc::new(Catalog { schemas, ..visible })
     }
 }
 
@@ -172,6 +225,7 @@ enum Grant {
     Remove,
     OnlyOn(TableScope),
     Within(Arc<Limits>),
+    Owns(TableScope),
 }
 
 impl From<Vec<Grant>> for Rights {
@@ -185,6 +239,7 @@ impl From<Vec<Grant>> for Rights {
                 Grant::Remove => rights.bits |= Right::Remove.bit(),
                 Grant::OnlyOn(scope) => rights.scope = Some(scope),
                 Grant::Within(limits) => rights.limits = Some(limits),
+                Grant::Owns(schemas) => rights.schemas = Some(schemas),
             }
         }
         rights
@@ -203,6 +258,7 @@ impl From<Rights> for Vec<Grant> {
         listed
             .chain(rights.scope.map(Grant::OnlyOn))
             .chain(rights.limits.map(Grant::Within))
+            .chain(rights.schemas.map(Grant::Owns))
             .collect()
     }
 }
@@ -229,7 +285,7 @@ impl Token {
     /// Fails if a rename would put a table within its reach that is not. A table that is being restored
     /// only gets its own name back.
     pub fn check_rename(&self, former: &str, name: &str) -> Result<()> {
-        let reaches = |name| self.rights.require_table(name).is_ok();
+        let reaches = |name| self.rights.reaches(name);
         if reaches(former) || !reaches(name) || is_being_restored(former) {
             return Ok(());
         }

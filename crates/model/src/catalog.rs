@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Attempt, Code, Entry, Error, Generation, HiddenReason, History, Loss, LostBatches, NameHistory,
-    PartitionId, Result, RetentionWatermark, Snapshot, TableId, TableSpec, TimeSpan, ViewId,
+    Notes, PartitionId, PlainView, Result, RetentionWatermark, SearchPath, Snapshot, TableId,
+    TableSpec, TimeSpan, ViewId,
 };
 
 /// A table that the ledger has recorded.
@@ -115,9 +116,11 @@ impl Table {
     }
 
     /// Its columns as they were before each alteration that may have given a name in a batch another
-    /// meaning, newest first and back to a snapshot, in declarations that otherwise equal the present one.
+    /// meaning, newest first and back to a snapshot, also under each of its former defaults and without later constraints.
     pub fn specs_before_renames(&self, since: Snapshot) -> Vec<TableSpec> {
-        let (mut spec, mut former) = (self.spec.clone(), Vec::new());
+        let (mut spec, mut former) = (self.spec.clone(), self.spec.under_former_rules());
+        // A condition has the present names.
+        Arc::make_mut(&mut spec.declared).checks.clear();
         for alteration in self.history.alterations.iter().rev().filter(|it| it.snapshot >= since) {
             // Until there is a column `Kwh`, that name means `kwh`.
             let mut added = spec.columns.iter().skip(alteration.former_width);
@@ -128,6 +131,7 @@ impl Table {
             }
             if takes_a_name || !alteration.former_names.is_empty() {
                 former.push(spec.clone());
+                former.extend(spec.under_former_rules());
             }
         }
         former
@@ -226,32 +230,6 @@ pub struct View {
     pub select: String,
 }
 
-/// A plain view: a name for a query. The names in that query are looked up whenever it is read, so
-/// `ALTER TABLE` rewrites it, and what it reads cannot be dropped.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PlainView {
-    /// Its id, which no materialized view has.
-    pub id: ViewId,
-    /// Its `SELECT`.
-    pub select: String,
-}
-
-impl PlainView {
-    /// Whether it may read the table or view with this name. A text with only `v10` does not name `v1`.
-    pub fn may_read(&self, name: &str) -> bool {
-        self.has_between(name, |sign| sign.is_ascii_alphanumeric() || sign == '_')
-    }
-
-    /// Whether its text has the name, with nothing on either side that would be part of it.
-    fn has_between(&self, name: &str, is_part: fn(char) -> bool) -> bool {
-        let word = name.replace('"', "\"\"").to_ascii_lowercase();
-        let text = self.select.to_ascii_lowercase();
-        text.match_indices(&word).any(|(at, _)| {
-            !text[..at].ends_with(is_part) && !text[at + word.len()..].starts_with(is_part)
-        })
-    }
-}
-
 /// All tables and views, as of some snapshot.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalog {
@@ -268,6 +246,12 @@ pub struct Catalog {
     pub views: BTreeMap<ViewId, Arc<View>>,
     /// The plain views, by name.
     pub plain_views: BTreeMap<String, Arc<PlainView>>,
+    /// The id of each schema but `public` and the temporary ones. No table or view has the same.
+    pub schemas: BTreeMap<String, u32>,
+    /// Comments and indexes, by the id of their table, view or schema.
+    pub notes: BTreeMap<u32, Arc<Notes>>,
+    /// `None`, except in the catalog of a session that searches more than `public`.
+    pub search_path: Option<Arc<SearchPath>>,
     /// Empty, except in the catalog under which a transaction reads its own writes.
     pub uncommitted: BTreeMap<TableId, Arc<Uncommitted>>,
 }
@@ -315,17 +299,6 @@ impl Catalog {
     /// Whether a table or a view has this name.
     pub fn has_name(&self, name: &str) -> bool {
         self.table(name).is_ok() || self.view(name).is_some() || self.plain_views.contains_key(name)
-    }
-
-    /// The plain views that may read the table or view with this name, since their texts have that word.
-    pub fn plain_views_naming(
-        &self,
-        name: &str,
-    ) -> impl Iterator<Item = (&String, &Arc<PlainView>)> {
-        // The ledger's log has changes that were checked by this rule, so it must stay as it is.
-        let is_letter = |sign: char| sign.is_ascii_alphabetic() || sign == '_';
-        let word = name.to_owned();
-        self.plain_views.iter().filter(move |(_, view)| view.has_between(&word, is_letter))
     }
 
     /// The views over one table.

@@ -54,7 +54,7 @@ impl NameHistory {
     /// The history after one catalog has become another.
     pub fn after(&self, before: &Catalog, after: &Catalog, at: Snapshot) -> Self {
         let Self { mut tenures, mut forgotten } = self.clone();
-        let (before, after) = (holders(before), holders(after));
+        let (before, after) = (before.relation_ids(), after.relation_ids());
         for (&name, &holder) in before.iter().filter(|(name, it)| after.get(*name) != Some(it)) {
             let first = Tenure { holder, passed: Snapshot::EMPTY, released: at };
             tenures.entry(name.into()).or_insert(first).released = at;
@@ -78,13 +78,6 @@ impl NameHistory {
     }
 }
 
-fn holders(catalog: &Catalog) -> BTreeMap<&str, u32> {
-    let tables = catalog.visible_tables().map(|table| (table.spec.name.as_str(), table.id.0));
-    let views = catalog.views.values().map(|view| (view.name.as_str(), view.id.0));
-    let plain_views = catalog.plain_views.iter().map(|(name, view)| (name.as_str(), view.id.0));
-    tables.chain(views).chain(plain_views).collect()
-}
-
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
@@ -95,7 +88,7 @@ mod tests {
     #[test]
     fn a_name_that_has_been_forgotten_is_not_taken_for_a_fresh_one() {
         let with = |name: String, id| {
-            let view = |id| Arc::new(PlainView { id: ViewId(id), select: String::new() });
+            let view = |id| Arc::new(PlainView::new(ViewId(id), ""));
             let plain_views = [("lasting".into(), view(0)), (name, view(id))].into();
             Catalog { plain_views, ..Catalog::default() }
         };

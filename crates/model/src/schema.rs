@@ -8,7 +8,7 @@ use arrow::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, PrimaryKey, Result};
+use crate::{Declared, Error, PrimaryKey, Result};
 
 /// The types that a table's column can have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -135,6 +135,9 @@ pub struct TableSpec {
     /// See [`Self::expires_by_row`].
     #[serde(default)]
     pub expiry: Expiry,
+    /// Its defaults and constraints, and which of its columns are shown.
+    #[serde(default)]
+    pub declared: Arc<Declared>,
 }
 
 impl TableSpec {
@@ -149,6 +152,7 @@ impl TableSpec {
             placement: Placement::default(),
             primary_key: None,
             expiry: Expiry::default(),
+            declared: Arc::default(),
         }
     }
 

@@ -177,7 +177,7 @@ impl Front {
                 Ok((answer, Some(facts)))
             }
             Subject::System(query) => {
-                let answering = self.of_system(request, caller, &query, deadline).boxed();
+                let answering = self.of_system(writes, request, caller, &query, deadline).boxed();
                 Ok((before(deadline, answering).await?, None))
             }
         }
@@ -256,6 +256,7 @@ impl Front {
 
     async fn of_system(
         &self,
+        writes: Option<&mut Writes>,
         request: QueryRequest,
         caller: Caller<'_>,
         asked: &SystemQuery,
@@ -264,10 +265,11 @@ impl Front {
         let full = || Error::new(Code::Overloaded, "too many queries about the system at once");
         let portion = self.system_permits.portion(request.rationed_token(), SHARE_OF_SYSTEM);
         let permit = portion.try_enter(1).ok_or_else(full)?;
+        let holder = caller.pid.zip(writes);
         let query = self.plan_system(&request, caller, asked).await?;
         let mut rows = query.finish(Vec::new()).await?;
         if !asked.signals.is_empty() {
-            let outcomes = self.send_signals(&request, &asked.signals, rows).await?;
+            let outcomes = self.send_signals(&request, holder, &asked.signals, rows).await?;
             rows = stream::iter(outcomes.map(Ok)).boxed();
         }
         let rows = stream::try_unfold((rows, permit), move |(mut rows, permit)| async move {

@@ -36,6 +36,7 @@ pub struct Front {
     pub(crate) locker: Locker,
     pub(crate) host: Host,
     pub(crate) sandboxed: Arc<Sandboxed>,
+    pub(crate) checks: tallyfold_ingest::CheckEvaluator,
     pub(crate) net: Net,
     pub(crate) long_texts: Budget,
     pub(crate) system_permits: Queue,
@@ -56,6 +57,11 @@ impl Front {
     /// The newest time in any batch that a table has had, if it is from before the upgrade.
     pub fn newest_time_if_old(&self, table: &Table) -> Option<i64> {
         self.ledger.newest_time_if_old(table)
+    }
+
+    /// The name of the schema for the temporary tables of one of its sessions.
+    pub fn temporary_schema(&self, pid: i32) -> String {
+        tallyfold_model::TemporarySchema { gateway: self.net.me(), pid }.name()
     }
 
     /// The tables and views as far as this node has heard, without a wait.

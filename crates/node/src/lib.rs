@@ -19,7 +19,9 @@ mod expiring;
 mod facts;
 mod front;
 pub mod json;
+mod leftovers;
 mod listing;
+mod signals;
 mod system;
 pub mod tabular;
 mod tokens;
@@ -31,8 +33,8 @@ use futures::{FutureExt, future::BoxFuture};
 use tallyfold_backup::{Backups, PartWorker};
 use tallyfold_host::{Host, Queue, Share};
 use tallyfold_ingest::{
-    Dictionaries, Fetcher, Intake, PlacementController, PredicateCompiler, ProbeKeyErasure, Relay,
-    Replica,
+    CheckEvaluator, Dictionaries, Fetcher, Intake, PlacementController, PredicateCompiler,
+    ProbeKeyErasure, Relay, Replica,
 };
 use tallyfold_ledger::{Follower, Ledger, Outdated, Storage};
 use tallyfold_model::{Code, Error, Member, Result, Rights, Snapshot, TokenHash};
@@ -160,6 +162,10 @@ impl Node {
             let planner = planner.clone();
             Arc::new(move |table, predicate| compile_predicate(&planner, table, predicate))
         };
+        ingest.checks = {
+            let planner = planner.clone();
+            CheckEvaluator(Arc::new(move |table, rows| planner.check_rows(table, rows)))
+        };
         let dictionaries = match me.roles.worker {
             true => Some(Dictionaries::open(&ingest, host.clone()).await),
             false => None,
@@ -203,12 +209,16 @@ impl Node {
                     locker: tallyfold_ledger::Locker::start(ledger.clone()),
                     host: host.clone(),
                     sandboxed: planner.sandboxed().clone(),
+                    checks: ingest.checks.clone(),
                     activity,
                     net,
                     long_texts: host.budget(long_texts_bytes),
                     system_permits: Queue::new(ask::MOST_OF_SYSTEM),
                 }
             });
+            if let Some(front) = node.front.clone() {
+                host.spawn(front.keep_clearing_leftovers());
+            }
             if let Some(Front { gateway, controller, .. }) = node.front.clone() {
                 net.serve(move |_, ProbeKeyErasure(table)| {
                     let (gateway, may_linger) =

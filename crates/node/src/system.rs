@@ -1,33 +1,29 @@
-//! Queries about the system: the rows of the schema `system`, and the functions that stop statements.
+//! Queries about the system: the rows of the schema `system`.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
 use arrow::{
-    array::{AsArray, BooleanArray, RecordBatch},
-    compute::concat_batches,
-    datatypes::{DataType, Field, Int32Type, Int64Type, Schema, TimeUnit},
+    array::{AsArray, RecordBatch},
+    datatypes::{DataType, Field, Int64Type, Schema, TimeUnit},
     error::ArrowError,
     json::ReaderBuilder,
 };
-use futures::{
-    FutureExt, StreamExt, TryFutureExt, TryStreamExt,
-    stream::{self, BoxStream},
-};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::Serialize;
 use serde_json::{Value, json};
 use tallyfold_ingest::{ClusterStatus, ErasureStatus};
 use tallyfold_model::{Catalog, Code, Error, Result, Table};
 use tallyfold_query::{OnUnreachable, QueryRequest};
-use tallyfold_sql::{Clock, PlannedQuery, Signal, System, SystemQuery, batch_bytes, quoted_name};
+use tallyfold_sql::{Clock, PlannedQuery, System, SystemQuery, stored_rows};
 
 use crate::{
     Caller, Front,
     activity::{Report, Viewer},
+    signals::outcome_type,
 };
 
 const ACTIVITY: &str = "pg_catalog.pg_stat_activity";
-/// The rows of a query with signals are all held at once.
-const MOST_SIGNALLING_BYTES: usize = 4 << 20;
+const TABLE_STATISTICS: &str = "pg_catalog.pg_stat_user_tables";
 /// So many tables are counted at once for `system.tables`.
 const COUNTS_AT_ONCE: usize = 4;
 
@@ -56,7 +52,8 @@ impl Front {
             name == ACTIVITY || name.starts_with("system.") && name != "system.tables"
         };
         let catalog = match named.iter().all(needs_no_ledger) {
-            true => request.rights.visible(self.ledger.catalog()),
+            true if request.search_path.is_none() => request.rights.visible(self.ledger.catalog()),
+            true => request.catalog(self.ledger.catalog())?,
             false => request.catalog(self.catalog().await?)?,
         };
         let mut known = Known::default();
@@ -72,7 +69,7 @@ impl Front {
             let viewer = Viewer::of(&request.rights);
             known.activity = Report::gather(&self.net, &self.ledger, viewer, with_log).await;
         }
-        if names("system.tables") {
+        if names("system.tables") || names(TABLE_STATISTICS) {
             known.tables = self.describe_tables(request).await?;
         }
         let table_bytes = match names(System::SIZES) {
@@ -89,48 +86,14 @@ impl Front {
         let mut query = self.sandboxed.plan_system(sql, &catalog, &system, clock).await?;
         for signal in signals {
             let column = &mut query.columns[signal.column];
-            (column.data_type, column.sql_type) = (DataType::Boolean, DataType::Boolean);
+            (column.data_type, column.sql_type) = (outcome_type(signal), outcome_type(signal));
         }
         Ok(query)
     }
 
-    /// Sends each signal to the process ids in its column, and puts in their place whether they were found.
-    pub(crate) async fn send_signals(
-        &self,
-        request: &QueryRequest,
-        signals: &[Signal],
-        mut rows: BoxStream<'static, Result<RecordBatch>>,
-    ) -> Result<Option<RecordBatch>> {
-        let (mut batches, mut bytes) = (Vec::new(), 0);
-        while let Some(batch) = rows.try_next().await? {
-            bytes += batch_bytes(&batch);
-            if bytes > MOST_SIGNALLING_BYTES {
-                return Err(Error::new(
-                    Code::TooLarge,
-                    "too many rows for a query that stops statements",
-                ));
-            }
-            batches.push(batch);
-        }
-        let Some(schema) = batches.first().map(RecordBatch::schema) else { return Ok(None) };
-        let mut columns = concat_batches(&schema, &batches).map_err(bug)?.columns().to_vec();
-        let mut fields = schema.fields().to_vec();
-        for &Signal { column, terminates } in signals {
-            let pids =
-                columns[column].as_primitive_opt::<Int32Type>().ok_or_else(Error::met_a_bug)?;
-            let (viewer, wanted) =
-                (Viewer::of(&request.rights), BTreeSet::from_iter(pids.iter().flatten()));
-            let found = viewer.signal(&self.net, &self.ledger, wanted, terminates).await;
-            let were_found = pids.iter().map(|pid| pid.map(|pid| found.contains(&pid)));
-            columns[column] = Arc::new(BooleanArray::from_iter(were_found));
-            fields[column] = Field::new(fields[column].name(), DataType::Boolean, true).into();
-        }
-        RecordBatch::try_new(Schema::new(fields).into(), columns).map(Some).map_err(bug)
-    }
-
     /// The committed tables. What is out of reach is NULL, so that the rest can still be seen.
     async fn describe_tables(&self, request: &QueryRequest) -> Result<Vec<Value>> {
-        let catalog = self.ledger.catalog();
+        let catalog = request.rights.visible(self.ledger.catalog());
         let bytes = self.controller.table_bytes(&catalog).await.unwrap_or_default();
         let mut described = Vec::new();
         for table in catalog.visible_tables() {
@@ -172,7 +135,7 @@ impl Front {
             rights: request.rights.clone(),
             token: request.token,
             runs: request.runs.clone(),
-            ..QueryRequest::new(format!("SELECT count(*) FROM {}", quoted_name(table)))
+            ..QueryRequest::new(format!("SELECT count(*) FROM {}", stored_rows(table)))
         };
         let rows = self.gateway.ask(counting).boxed().await.ok()?.rows.try_next().await.ok()??;
         rows.column(0).as_primitive_opt::<Int64Type>()?.values().first().copied()
@@ -291,6 +254,6 @@ fn table<const N: usize>(
     Ok((name.into(), decoded.map_err(bug)?.unwrap_or_else(|| RecordBatch::new_empty(schema))))
 }
 
-fn bug(error: ArrowError) -> Error {
+pub(crate) fn bug(error: ArrowError) -> Error {
     Error::new(Code::Internal, error.to_string())
 }

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use pgwire::messages::startup::ParameterStatus;
 use tallyfold_model::{
-    Snapshot,
+    PUBLIC, SearchPath, Snapshot,
     time::parse_instant_in,
     time::{SECOND, SessionZone, parse_clock},
 };
@@ -20,6 +20,7 @@ use crate::{
 
 const MOST_VALUE_BYTES: usize = 1024;
 pub const TIME_ZONE: &str = "TimeZone";
+const SEARCH_PATH: &str = "search_path";
 const IDLE_TIMEOUT: &str = "idle_in_transaction_session_timeout";
 
 /// Those that keep what they are set to, with their defaults.
@@ -38,6 +39,7 @@ const FREE: &[(&str, &str)] = &[
     (IDLE_TIMEOUT, "0"),
     ("lock_timeout", "0"),
     ("jit", "off"),
+    (SEARCH_PATH, PUBLIC),
     (TIME_ZONE, "UTC"),
 ];
 
@@ -52,7 +54,6 @@ const FIXED: &[(&str, &str)] = &[
     ("standard_conforming_strings", "on"),
     ("is_superuser", "off"),
     ("server_version_num", "140000"),
-    ("search_path", "public"),
     ("bytea_output", "hex"),
     ("lc_collate", "C"),
     ("max_identifier_length", "63"),
@@ -129,6 +130,7 @@ impl Settings {
         let value = match (name, value) {
             (_, ["default"]) | (TIME_ZONE, ["local"]) => self.initial[name].clone(),
             (TIME_ZONE, words) => zone_named(words)?.to_string(),
+            (SEARCH_PATH, words) => search_path_named(words)?,
             (_, words) => words.concat(),
         };
         if !FREE.iter().any(|free| free.0 == name) {
@@ -240,6 +242,9 @@ impl<'a> Assignment<'a> {
         };
         match words {
             ["time", "zone", value @ ..] => Ok(Self { is_local, name: "TimeZone", value }),
+            ["schema", value @ ..] if value.len() == 1 => {
+                Ok(Self { is_local, name: SEARCH_PATH, value })
+            }
             [name, "=" | "to", value @ ..] if !value.is_empty() => {
                 Ok(Self { is_local, name, value })
             }
@@ -272,11 +277,6 @@ fn means_the_same(name: &str, own: &str, value: &str) -> bool {
         "client_encoding" => all_among(&["utf8", "utf-8", "utf_8", "unicode", "sql_ascii"]),
         // The order matters only to forms of a date that are refused anyway.
         "DateStyle" => all_among(&["iso", "mdy", "dmy", "ymd", "us", "european"]),
-        // A schema that does not exist is passed over. These two do, and are never searched.
-        "search_path" => {
-            items.contains(&"public")
-                && !items.iter().any(|item| ["system", "information_schema"].contains(item))
-        }
         _ => own.to_lowercase() == value || on_or_off(name, &value).is_ok_and(|it| it == own),
     }
 }
@@ -312,8 +312,29 @@ fn request(values: &Values, sql: &str) -> Result<QueryRequest> {
         cache,
         is_read_only,
         zone: zone_in(values),
+        search_path: search_path_in(values).map(Into::into),
         ..QueryRequest::new(sql)
     })
+}
+
+fn search_path_in(values: &Values) -> Option<SearchPath> {
+    let listed = Some(&values[SEARCH_PATH]).filter(|path| *path != PUBLIC)?.split(", ");
+    let schemas =
+        listed.map(|it| if it == "$user" { &values["session_authorization"] } else { it });
+    Some(SearchPath { schemas: schemas.map(String::from).collect(), temporary: None })
+}
+
+/// The list that follows `SET search_path`, as it is kept and shown.
+fn search_path_named(words: &[&str]) -> Result<String> {
+    let text = words.concat();
+    let schemas = Vec::from_iter(text.split(',').map(|it| it.trim().trim_matches(['"', '\''])));
+    match schemas.iter().find(|it| ["system", "information_schema"].contains(it)) {
+        Some(schema) => Err(Report::error(
+            "0A000",
+            format!("{schema} is never searched; write it before each name"),
+        )),
+        None => Ok(schemas.join(", ")),
+    }
 }
 
 fn zone_in(values: &Values) -> SessionZone {

@@ -326,6 +326,12 @@ impl AggregateUDFImpl for Summarise {
                 Kind::Count | Kind::DistinctValues | Kind::DistinctSketch,
                 Some(DataType::Struct(_)),
             ) => Ok(DataType::Int64),
+            // Typing takes these apart.
+            (_, Some(interval @ DataType::Interval(_)))
+                if crate::typing::OF_INTERVALS.contains(&name) =>
+            {
+                Ok(interval)
+            }
             (kind, Some(DataType::Interval(_))) if kind != Kind::Count => Err(unsupported(
                 format!("\"{name}\" does not take an INTERVAL; give it extract(epoch FROM ...)"),
             )),

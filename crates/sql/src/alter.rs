@@ -4,7 +4,7 @@
 //! each materialized view is planned over the altered table, and must yield the same fragment and columns
 //! as before. `plain_view` sees to the others.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use datafusion::{
@@ -14,95 +14,208 @@ use datafusion::{
         SetExpr, TableFactor,
     },
 };
-use tallyfold_model::{Catalog, Code, Error, Table, TableSpec, View};
+use tallyfold_model::{
+    Catalog, Code, Declaration, Error, PUBLIC, Right, Table, TableSpec, TemporarySchema, View,
+    ViewId,
+};
 
 use crate::{
-    Clock, Statement,
-    ddl::{self, checked_name, relation_name},
+    Clock, Statement, compound,
+    ddl::{self, relation_name},
+    declare::columns::Draft,
     error::{bad_sql, carry, unsupported},
-    plain_view,
+    full_name, plain_view,
     planner::typed,
     quoted_name,
     syntax::{self, name_of, visit_sources},
 };
 
-const WHAT_CAN_BE_DONE: &str =
-    "ALTER TABLE can ADD COLUMN, RENAME COLUMN, RENAME TO, and SET (retention = '...')";
+const WHAT_CAN_BE_DONE: &str = "ALTER TABLE can ADD, DROP, ALTER and RENAME a column, ADD and DROP a CHECK, RENAME TO, and SET (retention = '...')";
 const KEY_IS_FIXED: &str = "a PRIMARY KEY cannot be added or dropped: create another table, and fill it by INSERT ... SELECT";
 
 pub(crate) fn plan(alter: &ast::AlterTable, catalog: &Catalog, clock: Clock) -> Result<Statement> {
     if alter.location.is_some() || alter.on_cluster.is_some() || alter.table_type.is_some() {
         return Err(unsupported(WHAT_CAN_BE_DONE));
     }
-    let table = match catalog.table(&relation_name(&alter.name)?) {
-        Err(_) if alter.if_exists => return Ok(Statement::Nothing),
+    let name = relation_name(&alter.name, catalog)?;
+    if let [Operation::RenameTable { table_name: RenameTableNameKind::To(to) }] =
+        &alter.operations[..]
+        && catalog.has_name(&name)
+    {
+        return rename(name, to, catalog);
+    }
+    let table = match catalog.table(&name) {
+        Err(_) if alter.if_exists && !catalog.has_name(&name) => return Ok(Statement::Nothing),
         found => found.map_err(carry)?,
     };
-    let mut spec = table.spec.clone();
-    for operation in &alter.operations {
-        apply(operation, &mut spec, catalog)?;
+    let (renames, others): (Vec<_>, _) = alter
+        .operations
+        .iter()
+        .cloned()
+        .partition(|it| matches!(it, Operation::RenameTable { .. }));
+    if renames.len() == 1 && !others.is_empty() {
+        let part = |operations| {
+            syntax::sql_of(&ast::Statement::AlterTable(ast::AlterTable {
+                operations,
+                ..alter.clone()
+            }))
+        };
+        return Ok(Statement::Several(Right::Admin, vec![part(others), part(renames)]));
     }
-    if spec == table.spec {
+    let mut draft = Draft::of(table.spec.clone(), clock);
+    alter.operations.iter().try_for_each(|operation| apply(operation, &mut draft))?;
+    let (spec, then) = draft.finish(&table.spec);
+    if spec == table.spec && then.is_empty() {
         return Ok(Statement::Nothing);
     }
     let altered = Table { spec, ..Table::clone(table) };
-    let rewrite = |view: &Arc<View>| {
-        Ok((view.name.clone(), view.select.clone(), rewritten(view, table, &altered)?))
-    };
-    let mut views = catalog.views_of(table.id).map(rewrite).collect::<Result<Vec<_>>>()?;
+    let users = users_of_dropped(table, &altered, catalog, clock);
+    if let Some(view) = users.first() {
+        let cascades = |it: &_| {
+            matches!(
+                it,
+                Operation::DropColumn { drop_behavior: Some(ast::DropBehavior::Cascade), .. }
+            )
+        };
+        if !alter.operations.iter().all(cascades) {
+            let advice = "drop that view first, or write CASCADE after each DROP COLUMN";
+            return Err(unsupported(format!(
+                "the column is read by the view \"{view}\"; {advice}"
+            )));
+        }
+        let again = syntax::sql_of(&ast::Statement::AlterTable(alter.clone()));
+        return Ok(compound::after_dropping(&users, [again].into_iter(), catalog));
+    }
+    let mut views = materialized_following(table, &altered, catalog)?;
     views.extend(plain_view::following(catalog, table, &altered, &views, clock)?);
-    Ok(Statement::AlterTable {
-        id: table.id,
-        alterations: table.history.alterations.len(),
-        views,
-        spec: altered.spec,
-    })
+    Ok(statement(altered, views, false, then))
 }
 
-fn apply(operation: &Operation, spec: &mut TableSpec, catalog: &Catalog) -> Result<()> {
-    let is_taken = |name: &str| spec.columns.iter().any(|column| column.name == name);
-    let taken = |name: &str| {
-        carry(Error::new(Code::AlreadyExists, format!("the column \"{name}\" already exists")))
+fn statement(
+    altered: Table,
+    views: Vec<(String, String, String)>,
+    only_renames: bool,
+    then: Vec<String>,
+) -> Statement {
+    let alterations = altered.history.alterations.len();
+    Statement::AlterTable {
+        id: altered.id,
+        alterations,
+        spec: altered.spec,
+        views,
+        only_renames,
+        then,
+    }
+}
+
+/// `RENAME TO`, of a table or a view. It stays in its schema, unless the new name has another.
+fn rename(name: String, to: &ast::ObjectName, catalog: &Catalog) -> Result<Statement> {
+    let mut to = to.clone();
+    if let [only] = &syntax::parts_of(&to)[..]
+        && catalog.split(only).0 == PUBLIC
+    {
+        to.0.insert(
+            0,
+            ast::ObjectNamePart::Identifier(Ident::with_quote('"', catalog.split(&name).0)),
+        );
+    }
+    let is_temporary = TemporarySchema::of(&name).is_some();
+    let new_name = ddl::name_to_create(&to, is_temporary, catalog)?;
+    if catalog.has_name(&new_name) {
+        return Err(carry(Error::new(Code::AlreadyExists, format!("{new_name:?} already exists"))));
+    } else if !is_temporary && TemporarySchema::of(&new_name).is_some() {
+        return Err(unsupported("a table or a view cannot become temporary"));
+    }
+    let Ok(table) = catalog.table(&name) else {
+        let id = ViewId(catalog.relation_ids()[&*name]);
+        plain_view::check_rename(&name, &new_name, catalog)?;
+        return Ok(Statement::Declare(Declaration::RenameView { id, name, new_name }));
     };
+    plain_view::check_rename(&name, &new_name, catalog)?;
+    let renamed =
+        Table { spec: TableSpec { name: new_name, ..table.spec.clone() }, ..Table::clone(table) };
+    let views = materialized_following(table, &renamed, catalog)?;
+    Ok(statement(renamed, views, true, Vec::new()))
+}
+
+/// The name, the former text and the new text of each of a table's materialized views.
+fn materialized_following(
+    former: &Table,
+    altered: &Table,
+    catalog: &Catalog,
+) -> Result<Vec<(String, String, String)>> {
+    let rewrite = |view: &Arc<View>| {
+        Ok((view.name.clone(), view.select.clone(), rewritten(view, former, altered)?))
+    };
+    catalog.views_of(former.id).map(rewrite).collect()
+}
+
+/// The views that would mean something else, or nothing, without the columns that are dropped or given another type.
+fn users_of_dropped(
+    former: &Table,
+    altered: &Table,
+    catalog: &Catalog,
+    clock: Clock,
+) -> Vec<String> {
+    let (with, mut without) = (former.clone(), former.clone());
+    for (at, _) in
+        former.spec.shown().into_iter().filter(|(at, _)| altered.spec.rules(*at).is_dropped)
+    {
+        without.spec.columns[at].name = altered.spec.columns[at].name.clone();
+    }
+    if with == without {
+        return Vec::new();
+    }
+    let uses = |view: &&Arc<View>| {
+        meaning(&view.select, &with).ok() != meaning(&view.select, &without).ok()
+    };
+    let materialized = catalog.views_of(former.id).filter(uses).map(|view| view.name.clone());
+    [materialized.collect(), plain_view::planned_otherwise(catalog, [with, without], clock)]
+        .concat()
+}
+
+fn apply(operation: &Operation, draft: &mut Draft) -> Result<()> {
+    let position = |draft: &Draft, name: &Ident| ddl::column_position(&draft.spec, &name_of(name));
+    let is_key = |it: &ast::ColumnOptionDef| matches!(it.option, ast::ColumnOption::PrimaryKey(_));
     match operation {
-        Operation::AddColumn { if_not_exists, column_def, column_position: None, .. } => {
-            let column = ddl::column(column_def)?;
-            if is_taken(&column.name) {
-                return if *if_not_exists { Ok(()) } else { Err(taken(&column.name)) };
+        Operation::AddColumn { if_not_exists: true, column_def, .. }
+            if position(draft, &column_def.name).is_ok() => {}
+        Operation::AddColumn { column_def, .. } if column_def.options.iter().any(is_key) => {
+            return Err(unsupported(KEY_IS_FIXED));
+        }
+        Operation::AddColumn { column_def, column_position: None, .. } => {
+            draft.add_column(column_def, true)?;
+            draft.add_checks_of(column_def)?;
+        }
+        Operation::DropColumn { column_names, if_exists, .. } => {
+            for name in column_names {
+                match position(draft, name) {
+                    Err(_) if *if_exists => {}
+                    at => draft.drop_column(at?)?,
+                }
             }
-            if column_def
-                .options
-                .iter()
-                .any(|it| matches!(it.option, ast::ColumnOption::PrimaryKey(_)))
-            {
-                return Err(unsupported(KEY_IS_FIXED));
-            }
-            if !column.nullable {
-                let why = "the rows that are already saved have NULL there";
-                return Err(unsupported(format!("\"{}\" cannot be NOT NULL: {why}", column.name)));
-            }
-            spec.columns.push(column);
-            ddl::check_width(spec.columns.len())?;
+        }
+        Operation::AlterColumn { column_name, op } => {
+            draft.alter_column(position(draft, column_name)?, op)?
         }
         Operation::RenameColumn { old_column_name, new_column_name } => {
-            let at = ddl::column_position(spec, &name_of(old_column_name))?;
-            let name = checked_name(&name_of(new_column_name))?;
-            if is_taken(&name) {
-                return Err(taken(&name));
-            }
-            spec.columns[at].name = name;
+            draft.rename_column(old_column_name, new_column_name)?
         }
-        Operation::RenameTable { table_name: RenameTableNameKind::To(name) } => {
-            spec.name = relation_name(name)?;
-            if catalog.has_name(&spec.name) {
-                let message = format!("{:?} already exists", spec.name);
-                return Err(carry(Error::new(Code::AlreadyExists, message)));
-            }
+        Operation::AddConstraint { constraint: ast::TableConstraint::Check(check), not_valid } => {
+            draft.add_check(check, !not_valid)?
+        }
+        Operation::ValidateConstraint { name } => draft.validate(name_of(name))?,
+        Operation::DropConstraint { if_exists, name, .. }
+            if draft.spec.primary_key.iter().all(|key| key.name != name_of(name)) =>
+        {
+            draft.drop_check(&name_of(name), *if_exists)?
         }
         Operation::SetOptionsParens { options } => {
             for option in options {
                 match ddl::key_and_value(option)? {
-                    (key, value) if key == "retention" => ddl::set_option(spec, &key, &value)?,
+                    (key, value) if key == "retention" => {
+                        ddl::set_option(&mut draft.spec, &key, &value)?
+                    }
                     (key, _) => {
                         return Err(unsupported(format!(
                             "\"{key}\" cannot be changed: {WHAT_CAN_BE_DONE}"
@@ -110,7 +223,7 @@ fn apply(operation: &Operation, spec: &mut TableSpec, catalog: &Catalog) -> Resu
                     }
                 }
             }
-            ddl::check_options(spec)?;
+            ddl::check_options(&draft.spec)?;
         }
         Operation::AddConstraint { constraint: ast::TableConstraint::PrimaryKey(_), .. }
         | Operation::DropConstraint { .. } => return Err(unsupported(KEY_IS_FIXED)),
@@ -122,12 +235,14 @@ fn apply(operation: &Operation, spec: &mut TableSpec, catalog: &Catalog) -> Resu
 /// The plainest text that means over the altered table what the view meant over the former one.
 fn rewritten(view: &View, former: &Table, altered: &Table) -> Result<String> {
     let name = quoted_name(&altered.spec.name);
-    let as_before = as_before(&former.spec, &altered.spec);
+    let words = plain_view::words_of(&view.select)?;
+    let reading = |source| reading_from(&view.select, &[(former.spec.name.clone(), source)].into());
     let meant = meaning(&view.select, former)?;
     let candidates = [
         view.select.clone(),
-        reading_from(&view.select, &former.spec.name, &name)?,
-        reading_from(&view.select, &former.spec.name, &as_before)?,
+        reading(name)?,
+        reading(as_before(&former.spec, &altered.spec, |it| words.contains(it)))?,
+        reading(as_before(&former.spec, &altered.spec, |_| true))?,
     ];
     let means_the_same = |select: &String| meaning(select, altered).is_ok_and(|it| it == meant);
     candidates.into_iter().find(means_the_same).ok_or_else(|| cannot_follow(&view.name))
@@ -137,19 +252,22 @@ pub(crate) fn cannot_follow(view: &str) -> DataFusionError {
     bad_sql(format!("the view \"{view}\" cannot follow this change; drop it first"))
 }
 
-/// A table's name with its schema, so that it cannot be taken for that of a `WITH` query.
-pub(crate) fn full_name(table: &TableSpec) -> String {
-    format!("public.{}", quoted_name(&table.name))
-}
-
-/// A subquery that gives the former columns of an altered table.
-pub(crate) fn as_before(former: &TableSpec, altered: &TableSpec) -> String {
-    let pairs = former.columns.iter().zip(&altered.columns);
+/// A subquery that gives the former columns of an altered table, as far as they are needed.
+pub(crate) fn as_before(
+    former: &TableSpec,
+    altered: &TableSpec,
+    is_needed: impl Fn(&str) -> bool,
+) -> String {
+    let kept = former.shown().into_iter().filter(|(at, _)| !altered.rules(*at).is_dropped);
+    let (needed, others): (Vec<_>, Vec<_>) = kept.partition(|(_, it)| is_needed(&it.name));
+    let at_least_one = others.into_iter().take(usize::from(needed.is_empty()));
+    let pairs =
+        needed.into_iter().chain(at_least_one).map(|(at, former)| (former, &altered.columns[at]));
     let columns = pairs.map(|(former, altered)| match former.name == altered.name {
         true => quoted_name(&former.name),
         false => format!("{} AS {}", quoted_name(&altered.name), quoted_name(&former.name)),
     });
-    format!("(SELECT {} FROM {})", Vec::from_iter(columns).join(", "), full_name(altered))
+    format!("(SELECT {} FROM {})", Vec::from_iter(columns).join(", "), full_name(&altered.name))
 }
 
 /// A view's fragment, in which columns go by their positions, and the names of its own columns.
@@ -161,20 +279,24 @@ fn meaning(select: &str, table: &Table) -> Result<(Bytes, Vec<String>)> {
     Ok((ddl::view_fragment(plan)?.encode(table).map_err(carry)?, names))
 }
 
-/// A query with another source in the place of a table, under that table's name. Subqueries that only
-/// give names to columns are merged, so that the text does not grow with each rename.
-pub(crate) fn reading_from(select: &str, table: &str, source: &str) -> Result<String> {
+/// A query with other sources in the places of some tables, each under the name that the query has for it.
+/// Subqueries that only give names to columns are merged, so that the text does not grow with each rename.
+pub(crate) fn reading_from(select: &str, sources: &BTreeMap<String, String>) -> Result<String> {
     let mut query = syntax::parse_query(select)?;
-    let sample = syntax::parse_query(&format!("SELECT 1 FROM {source} AS source"))?;
-    let source = &sample.body.as_select().expect("it was written as a SELECT").from[0].relation;
+    let parsed = |(table, source): (&String, &String)| {
+        let sample = syntax::parse_query(&format!("SELECT 1 FROM {source} AS source"))?;
+        let from = &sample.body.as_select().expect("it was written as a SELECT").from;
+        Ok((table.clone(), from[0].relation.clone()))
+    };
+    let sources = sources.iter().map(parsed).collect::<Result<BTreeMap<_, _>>>()?;
     visit_sources(&mut query, |factor, relation| {
-        if relation == Some(table) {
-            let mut source = source.clone();
-            if let TableFactor::Table { alias: given, .. } = factor
+        if let Some(mut source) = relation.and_then(|it| sources.get(it)).cloned() {
+            if let TableFactor::Table { name, alias: given, .. } = factor
                 && let TableFactor::Table { alias: Some(alias), .. }
                 | TableFactor::Derived { alias: Some(alias), .. } = &mut source
             {
-                alias.name = Ident::with_quote('"', table);
+                alias.name =
+                    Ident::with_quote('"', syntax::parts_of(name).pop().unwrap_or_default());
                 *alias = given.take().unwrap_or_else(|| alias.clone());
             }
             *factor = source;

@@ -3,6 +3,7 @@
 //! Each part is planned and authorized as if the client had sent it, against the catalog that the
 //! earlier parts have made. So none of these needs a step of its own in the ledger.
 
+use arrow::datatypes::DataType;
 use datafusion::{
     error::Result,
     sql::sqlparser::ast::{self, CreateTableLikeKind, ObjectType},
@@ -11,8 +12,10 @@ use tallyfold_model::{Catalog, Right, time::SessionZone};
 
 use crate::{
     Clock, Planner, Statement,
-    ddl::relation_name,
+    ddl::{name_to_create, relation_name},
+    declare::rules::default_sql,
     error::{bad_sql, carry, unsupported},
+    full_name,
     names::Names,
     plain_view, quoted_name,
     syntax::{self, sql_of},
@@ -27,25 +30,43 @@ pub(crate) fn create_table(
     catalog: &Catalog,
     clock: Clock,
 ) -> Result<Statement> {
-    let name = relation_name(&create.name)?;
+    let name = name_to_create(&create.name, create.temporary, catalog)?;
     let (columns, insert): (Vec<_>, _) = match (create.query.take(), create.like.take()) {
         _ if create.if_not_exists && catalog.has_name(&name) => return Ok(Statement::Nothing),
-        (Some(query), None) if create.columns.is_empty() => {
+        (Some(mut query), None) if create.columns.is_empty() => {
+            // The new table may hide one that the query reads.
+            syntax::qualify(&mut query, catalog);
             let select = sql_of(&query);
-            require_types_of_columns(query.clone(), catalog, clock)?;
+            let own_types = own_types(query.clone(), catalog, clock)?;
             let columns = planner.select(query, catalog, clock)?.columns;
             let names = Vec::from_iter(columns.iter().map(|column| quoted_name(&column.name)));
             let insert =
-                format!("INSERT INTO {} ({}) {select}", quoted_name(&name), names.join(", "));
-            let typed =
-                names.iter().zip(&columns).map(|(name, it)| format!("{name} {}", it.type_name()));
-            (typed.collect(), Some(insert))
+                format!("INSERT INTO {} ({}) {select}", full_name(&name), names.join(", "));
+            let types = columns.iter().zip(own_types).map(|(column, own)| match own {
+                DataType::Null => "TEXT".into(),
+                _ if is_numeric(&own) => "NUMERIC".into(),
+                _ => column.type_name(),
+            });
+            (
+                names
+                    .iter()
+                    .zip(types)
+                    .map(|(name, of_type)| format!("{name} {of_type}"))
+                    .collect(),
+                Some(insert),
+            )
         }
         (None, Some(CreateTableLikeKind::Parenthesized(like))) if create.columns.is_empty() => {
-            let pattern = catalog.table(&relation_name(&like.name)?).map_err(carry)?;
-            let declared = pattern.spec.columns.iter().map(|it| {
-                let constraint = if it.nullable { "" } else { " NOT NULL" };
-                format!("{} {}{constraint}", quoted_name(&it.name), it.column_type)
+            let pattern = &catalog.table(&relation_name(&like.name, catalog)?).map_err(carry)?.spec;
+            let has_defaults = like.defaults == Some(ast::CreateTableLikeDefaults::Including);
+            let declared = pattern.shown().into_iter().map(|(at, column)| {
+                let constraint = if pattern.takes_null(at) { "" } else { " NOT NULL" };
+                let default = if has_defaults { default_sql(pattern, at) } else { "NULL".into() };
+                format!(
+                    "{} {}{constraint} DEFAULT {default}",
+                    quoted_name(&column.name),
+                    pattern.type_name(at)
+                )
             });
             (declared.collect(), None)
         }
@@ -65,20 +86,32 @@ pub(crate) fn create_table(
     Ok(Statement::Several(Right::Admin, parts.collect()))
 }
 
-/// Fails if a query has a value that a table's column could hold only with another meaning.
-fn require_types_of_columns(query: Box<ast::Query>, catalog: &Catalog, clock: Clock) -> Result<()> {
+/// The types that typing gives a query's columns. Fails if a table could hold one only with another meaning.
+fn own_types(query: Box<ast::Query>, catalog: &Catalog, clock: Clock) -> Result<Vec<DataType>> {
     let plan = Names::new(catalog, None, Some(clock)).plan(query)?;
-    for (position, own) in (1..).zip(typing::typed_with_kinds(plan, Some(clock))?.1) {
-        let advice = if is_numeric(&own) {
-            "is a NUMERIC without a scale; cast it to DECIMAL(p,s) or to DOUBLE PRECISION"
-        } else if is_wall_clock(&own) && clock.zone != SessionZone::UTC {
-            "is a wall-clock time, and a table holds instants; cast it to TIMESTAMPTZ or to DATE"
-        } else {
-            continue;
-        };
-        return Err(unsupported(format!("column {position} of the query {advice}")));
+    let types = typing::typed_with_kinds(plan, Some(clock))?.1;
+    match types.iter().position(is_wall_clock).filter(|_| clock.zone != SessionZone::UTC) {
+        Some(at) => Err(unsupported(format!(
+            "column {} of the query is a wall-clock time, and a table holds instants; cast it to TIMESTAMPTZ or to DATE",
+            at + 1
+        ))),
+        None => Ok(types),
     }
-    Ok(())
+}
+
+/// Drops some tables and views with all that reads them, and then runs some more statements.
+pub(crate) fn after_dropping(
+    names: &[String],
+    then: impl Iterator<Item = String>,
+    catalog: &Catalog,
+) -> Statement {
+    let mut order = Vec::new();
+    names.iter().for_each(|name| after_its_readers(name, catalog, &mut order));
+    // A materialized view may have gone with its table.
+    let drops = order.iter().map(|name| {
+        format!("DROP {} IF EXISTS {}", plain_view::kind_of(name, catalog), full_name(name))
+    });
+    Statement::Several(Right::Admin, drops.chain(then).collect())
 }
 
 /// A `DROP` of several, or one with `CASCADE`, which first drops the views that read them.
@@ -93,8 +126,8 @@ pub(crate) fn drop(
     let if_exists = if if_exists { " IF EXISTS" } else { "" };
     let purge = if purge { " PURGE" } else { "" };
     let parts = order.iter().filter_map(|name| match names.contains(name) {
-        true => Some(format!("DROP {kind}{if_exists} {}{purge}", quoted_name(name))),
-        false => cascade.then(|| format!("DROP VIEW {}", quoted_name(name))),
+        true => Some(format!("DROP {kind}{if_exists} {}{purge}", full_name(name))),
+        false => cascade.then(|| format!("DROP VIEW IF EXISTS {}", full_name(name))),
     });
     Statement::Several(Right::Admin, parts.collect())
 }
@@ -111,23 +144,11 @@ fn after_its_readers(name: &str, catalog: &Catalog, order: &mut Vec<String>) {
 }
 
 /// A `TRUNCATE` of several tables.
-pub(crate) fn truncate(targets: &[ast::TruncateTableTarget]) -> Result<Statement> {
-    let names = targets.iter().map(|target| relation_name(&target.name));
-    let parts = names.map(|name| Ok(format!("TRUNCATE {}", quoted_name(&name?))));
+pub(crate) fn truncate(
+    targets: &[ast::TruncateTableTarget],
+    catalog: &Catalog,
+) -> Result<Statement> {
+    let names = targets.iter().map(|target| relation_name(&target.name, catalog));
+    let parts = names.map(|name| Ok(format!("TRUNCATE {}", full_name(&name?))));
     Ok(Statement::Several(Right::Remove, parts.collect::<Result<_>>()?))
-}
-
-/// `ALTER TABLE … RENAME TO`, if it names a view. A view holds no rows, so it is made anew under that name.
-pub(crate) fn rename_view(alter: &ast::AlterTable, catalog: &Catalog) -> Result<Option<Statement>> {
-    use ast::{AlterTableOperation::RenameTable, RenameTableNameKind::To};
-    let [RenameTable { table_name: To(new) }] = &alter.operations[..] else { return Ok(None) };
-    let name = relation_name(&alter.name)?;
-    let (kind, select) = match (catalog.plain_views.get(&name), catalog.view(&name)) {
-        (Some(view), _) => (ObjectType::View, &view.select),
-        (_, Some(view)) => (ObjectType::MaterializedView, &view.select),
-        _ => return Ok(None),
-    };
-    let create = format!("CREATE {kind} {} AS {select}", quoted_name(&relation_name(new)?));
-    let drop = format!("DROP {kind} {}", quoted_name(&name));
-    Ok(Some(Statement::Several(Right::Admin, vec![create, drop])))
 }

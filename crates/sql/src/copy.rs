@@ -24,8 +24,8 @@ pub struct CopyStatement {
 pub enum CopyDirection {
     /// From the client into these columns of a table, or into all if none is listed.
     In {
-        /// The table.
-        table: String,
+        /// The parts of the table's name.
+        table: Vec<String>,
         /// The columns.
         columns: Vec<String>,
     },
@@ -302,13 +302,7 @@ impl Tokens<'_> {
             return Ok(CopyDirection::Out(format!("SELECT {columns} FROM {}", joined(&name, "."))));
         }
         self.expect("from")?;
-        match crate::ddl::in_public(&name) {
-            Some(table) => Ok(CopyDirection::In { table: table.clone(), columns }),
-            _ => Err(Error::new(
-                Code::UnknownTable,
-                format!("there is no table {}", joined(&name, ".")),
-            )),
-        }
+        Ok(CopyDirection::In { table: name, columns })
     }
 
     /// What follows the opening parenthesis of `(FORMAT csv, HEADER)`.

@@ -1,26 +1,28 @@
 //! `CREATE TABLE`, and what a materialized view may be.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use datafusion::{
     common::{ScalarValue, tree_node::TreeNodeRecursion},
     error::Result,
     logical_expr::{Expr, LogicalPlan},
     sql::sqlparser::ast::{
-        self, ColumnOption, CreateTableOptions, SqlOption,
-        helpers::stmt_create_table::CreateTableBuilder,
+        self, CreateTableOptions, SqlOption, helpers::stmt_create_table::CreateTableBuilder,
     },
 };
-use tallyfold_model::{Column, ColumnType, Expiry, Placement, TableSpec};
+use tallyfold_model::{
+    Catalog, ColumnType, Expiry, OnCommit, Placement, TableSpec, TemporarySchema,
+};
 
 use crate::{
-    Fragment,
+    Clock, Fragment,
     cut::cut,
-    error::{bad_sql, suggestion, unsupported},
+    declare::columns::{CONSTRAINTS, Draft},
+    error::{bad_sql, carry, suggestion, unsupported},
     expand::call_of,
     primary_key, scalar,
     syntax::{name_of, parts_of},
-    type_name, types,
+    types,
 };
 
 const MOST_COLUMNS: usize = 1600;
@@ -28,20 +30,29 @@ pub(crate) const LONGEST_NAME_BYTES: usize = 63;
 const OPTIONS: [&str; 6] =
     ["time_column", "cluster_by", "retention", "expiry", "placement", "version_column"];
 
-/// The name of a table or a view.
-pub(crate) fn relation_name(name: &ast::ObjectName) -> Result<String> {
-    let elsewhere = || {
-        unsupported(format!(
-            "{name} is not in \"public\", the only schema of the database \"tallyfold\""
-        ))
-    };
-    checked_name(in_public(&parts_of(name)).ok_or_else(elsewhere)?)
+/// The catalog's name for a table or a view, which need not exist.
+pub(crate) fn relation_name(name: &ast::ObjectName, catalog: &Catalog) -> Result<String> {
+    catalog.resolve(&parts_of(name)).map_err(carry)
 }
 
-/// The last part of a name, if the others are those of the one schema.
-pub(crate) fn in_public(parts: &[String]) -> Option<&String> {
-    let (name, place) = parts.split_last()?;
-    (place.is_empty() || place == ["public"] || place == ["tallyfold", "public"]).then_some(name)
+/// The same for one that is to be made.
+pub(crate) fn name_to_create(
+    name: &ast::ObjectName,
+    is_temporary: bool,
+    catalog: &Catalog,
+) -> Result<String> {
+    let name = catalog.name_to_create(&parts_of(name), is_temporary).map_err(carry)?;
+    checked_name(catalog.split(&name).1).map(|_| name)
+}
+
+/// A name that nobody has given, made as PostgreSQL would.
+pub(crate) fn free_name(stem: &str, suffix: &str, is_taken: impl Fn(&str) -> bool) -> String {
+    let endings =
+        [suffix.to_owned()].into_iter().chain((1..).map(|nth: u64| format!("{suffix}{nth}")));
+    let mut names = endings.map(|ending| {
+        format!("{}{ending}", &stem[..stem.floor_char_boundary(LONGEST_NAME_BYTES - ending.len())])
+    });
+    names.find(|name| !is_taken(name)).expect("the numbers do not end")
 }
 
 pub(crate) fn checked_name(name: &str) -> Result<String> {
@@ -52,25 +63,53 @@ pub(crate) fn checked_name(name: &str) -> Result<String> {
     Ok(name.to_owned())
 }
 
-pub(crate) fn table_spec(create: &ast::CreateTable) -> Result<TableSpec> {
+pub(crate) fn table_spec(
+    create: &ast::CreateTable,
+    catalog: &Catalog,
+    clock: Clock,
+) -> Result<TableSpec> {
     let understood = CreateTableBuilder::new(create.name.clone())
         .if_not_exists(create.if_not_exists)
+        .temporary(create.temporary)
+        .global(create.global)
+        .on_commit(create.on_commit)
         .columns(create.columns.clone())
         .constraints(create.constraints.clone())
         .table_options(create.table_options.clone());
     if understood.build().to_string() != create.to_string() {
         return Err(unsupported(
-            "CREATE TABLE takes columns, a PRIMARY KEY and WITH (options), and nothing else: no \
-             temporary tables or files",
+            "CREATE TABLE takes columns, constraints, WITH (options) and ON COMMIT, and nothing else",
         ));
     }
     check_width(create.columns.len())?;
-    let columns = create.columns.iter().map(column).collect::<Result<Vec<_>>>()?;
     let mut names = BTreeSet::new();
-    if let Some(twice) = columns.iter().find(|column| !names.insert(&column.name)) {
-        return Err(bad_sql(format!("there are two columns called \"{}\"", twice.name)));
+    if let Some(twice) =
+        create.columns.iter().map(|it| name_of(&it.name)).find(|name| !names.insert(name.clone()))
+    {
+        return Err(bad_sql(format!("there are two columns called \"{twice}\"")));
     }
-    let mut spec = TableSpec::plain(relation_name(&create.name)?, columns);
+    let name = name_to_create(&create.name, create.temporary, catalog)?;
+    if create.on_commit.is_some() && TemporarySchema::of(&name).is_none() {
+        return Err(bad_sql("only a temporary table has ON \"COMMIT\""));
+    }
+    let mut draft = Draft::of(TableSpec::plain(name, Vec::new()), clock);
+    create.columns.iter().try_for_each(|column| draft.add_column(column, false))?;
+    create.columns.iter().try_for_each(|column| draft.add_checks_of(column))?;
+    for constraint in &create.constraints {
+        match constraint {
+            ast::TableConstraint::Check(check) => draft.add_check(check, true)?,
+            ast::TableConstraint::PrimaryKey(_) => {}
+            other => {
+                return Err(unsupported(format!("a table cannot have {other}: {CONSTRAINTS}")));
+            }
+        }
+    }
+    let mut spec = draft.spec;
+    Arc::make_mut(&mut spec.declared).on_commit = match create.on_commit {
+        Some(ast::OnCommit::DeleteRows) => Some(OnCommit::DeleteRows),
+        Some(ast::OnCommit::Drop) => Some(OnCommit::Drop),
+        Some(ast::OnCommit::PreserveRows) | None => None,
+    };
     primary_key::declare(create, &mut spec)?;
     let options = match &create.table_options {
         CreateTableOptions::None => &[][..],
@@ -106,37 +145,16 @@ pub(crate) fn check_options(spec: &TableSpec) -> Result<()> {
 }
 
 pub(crate) fn column_position(spec: &TableSpec, name: &str) -> Result<usize> {
-    let names = || spec.columns.iter().map(|column| column.name.as_str());
-    let unknown = || bad_sql(format!("there is no column \"{name}\"{}", suggestion(name, names())));
-    names().position(|known| known == name).ok_or_else(unknown)
+    let found = spec.columns.iter().position(|column| column.name == name);
+    let unknown = || unknown_column(name, spec.shown().iter().map(|(_, it)| it.name.as_str()));
+    found.filter(|&at| !spec.rules(at).is_dropped).ok_or_else(unknown)
 }
 
-pub(crate) fn column(definition: &ast::ColumnDef) -> Result<Column> {
-    let name = checked_name(&name_of(&definition.name))?;
-    // A column holds instants, however its type is written.
-    let data_type = types::named(&definition.data_type)?;
-    let data_type = types::with_timestamps(&data_type, &types::TIMESTAMP);
-    let column_type = ColumnType::from_arrow(&data_type).ok_or_else(|| {
-        unsupported(format!("the column \"{name}\" cannot be stored as {}", type_name(&data_type)))
-    })?;
-    let mut nullable = true;
-    for option in &definition.options {
-        match &option.option {
-            ColumnOption::NotNull => nullable = false,
-            ColumnOption::Null => {}
-            ColumnOption::PrimaryKey(_) => nullable = false,
-            other => {
-                let rule = "the only constraints are PRIMARY KEY and NOT NULL";
-                return Err(unsupported(format!(
-                    "the column \"{name}\" cannot have {other}: {rule}"
-                )));
-            }
-        }
-    }
-    if !nullable && definition.options.iter().any(|it| it.option == ColumnOption::Null) {
-        return Err(bad_sql(format!("the column \"{name}\" cannot be both NULL and NOT NULL")));
-    }
-    Ok(Column { name, column_type, nullable })
+pub(crate) fn unknown_column<'a>(
+    name: &str,
+    known: impl Iterator<Item = &'a str>,
+) -> datafusion::error::DataFusionError {
+    bad_sql(format!("there is no column \"{name}\"{}", suggestion(name, known)))
 }
 
 pub(crate) fn key_and_value(option: &SqlOption) -> Result<(String, String)> {

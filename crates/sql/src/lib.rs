@@ -25,7 +25,7 @@
 //! says for how long a plan holds, and a `pipeline` stands in for step 7 where that is simple.
 //!
 //! Before the first step, `text` binds parameters, and `system` rewrites a query of the catalog. `write` makes
-//! queries of the statements that change rows.
+//! queries of the statements that change rows, and `declare` plans those that change the catalog.
 //!
 //! DataFusion's optimizer never sees a fragment, so nothing can reorder a sum or wrap an integer
 //! behind our back. This crate must not know about disks, the network, partitions or snapshots.
@@ -42,12 +42,14 @@ mod copy;
 mod cost;
 mod cut;
 mod ddl;
+mod declare;
 mod decorrelation;
 mod error;
 mod expand;
 mod fragment;
 mod insert;
 mod joins;
+mod layout;
 mod listed;
 mod lists;
 mod lookup;
@@ -96,10 +98,12 @@ pub use aggregate::statistic_of;
 pub use bindings::FormerColumns;
 pub use clock::Clock;
 pub use copy::{ColumnChoice, CopyDirection, CopyFormat, CopyHeader, CopyOptions, CopyStatement};
+pub use declare::rules::timed_defaults;
 pub use error::error_of;
 pub use fragment::{Fragment, GroupingSet, Measure, Shape, as_key};
 pub use insert::{InsertSource, InsertTokens, RepeatedInsert, Values, encode_rows, listed_columns};
 pub use joins::{InputSize, JoinInput, JoinLimits, JoinSite, JoinStatistics};
+pub use layout::stored_rows;
 pub use listed::{among, lists_exclude_each_other};
 pub use lookup::{
     SideBuilder, SidePool, SideStore, SideUse, SideVersion, SmallSide, is_several_matches,
@@ -107,6 +111,7 @@ pub use lookup::{
 };
 pub use names::table_of;
 pub use parts::{ExpressionParts, affine_columns};
+pub use plain_view::present_text;
 pub use planner::Planner;
 pub use program::Program;
 pub use pushdown::GroupPushdown;
@@ -123,10 +128,10 @@ pub use steps::run_whole;
 pub use stream::{RankFunction, RowStream, SortKey, Top, WindowPass};
 pub use subquery::{aggregates_its_matches, loses_unknowns};
 pub use syntax::sql_of;
-pub use system::{Fact, Signal, Subject, System, SystemQuery};
+pub use system::{Action, Fact, Signal, Subject, System, SystemQuery};
 pub use tallyfold_summary::{Moment, Numeric, Regression, Statistic};
 pub use text::{
-    LONG_TEXT_BYTES, bind, elements, has_returning, locate, mentions, parameter_count,
+    LONG_TEXT_BYTES, bind, elements, full_name, has_returning, locate, mentions, parameter_count,
     query_keyword, quoted, quoted_name, repeated_parameters, statements, token_places,
     with_statement_time, without_constants, words, writing_verb,
 };

@@ -5,7 +5,7 @@
 
 use std::{
     borrow::Cow,
-    cell::RefCell,
+    cell::{Cell, RefCell},
     collections::{BTreeMap, BTreeSet},
     sync::{Arc, LazyLock},
 };
@@ -33,12 +33,13 @@ use datafusion::{
         sqlparser::ast,
     },
 };
-use tallyfold_model::{Catalog, Code, Error, Table, time::SessionZone};
+use tallyfold_model::{Catalog, Code, Error, PUBLIC, Table, time::SessionZone};
 
 use crate::{
     Clock, Given, InputSize, aggregate,
     error::{bad_sql, carry, suggestion, unsupported},
     insert::with_uncommitted,
+    layout, present_text,
     recursion::WorkTable,
     relations::OpaqueRelations,
     scalar,
@@ -146,6 +147,8 @@ pub(crate) struct Names<'a> {
     pub(crate) catalog_of_views: Option<&'a Catalog>,
     /// The plain views that have been named. One that is still being planned has no source yet.
     plain_views: RefCell<BTreeMap<String, Option<Arc<dyn TableSource>>>>,
+    /// Whether the text at hand is that of a view, to which the search path does not apply.
+    is_in_view: Cell<bool>,
     relation_planners: [Arc<dyn RelationPlanner>; 1],
 }
 
@@ -163,7 +166,26 @@ impl<'a> Names<'a> {
             relations: RefCell::default(),
             catalog_of_views: None,
             plain_views: RefCell::default(),
+            is_in_view: Cell::new(false),
             relation_planners: [Arc::new(OpaqueRelations::default())],
+        }
+    }
+
+    /// Those for the text of a view.
+    pub(crate) fn of_view(catalog: &'a Catalog, clock: Option<Clock>) -> Self {
+        Self { is_in_view: Cell::new(true), ..Self::new(catalog, None, clock) }
+    }
+
+    /// The catalog's name for a table or a view. Any name will do for the database, as it does in a connection.
+    fn resolve(&self, parts: &[String]) -> tallyfold_model::Result<String> {
+        match &parts[parts.len().saturating_sub(2)..] {
+            [schema, name]
+                if [layout::STORED, layout::RAW].contains(&&**schema) && !self.is_in_view.get() =>
+            {
+                Ok(name.clone())
+            }
+            [name] if self.is_in_view.get() => self.catalog.resolve(&[PUBLIC.into(), name.clone()]),
+            parts => self.catalog.resolve(parts),
         }
     }
 
@@ -171,6 +193,9 @@ impl<'a> Names<'a> {
     pub(crate) fn plan(&self, mut query: Box<ast::Query>) -> Result<LogicalPlan> {
         if let Some(system) = self.system {
             system::rewrite(&mut query, self.catalog, system)?;
+        }
+        if !self.catalog.schemas.is_empty() || self.catalog.search_path.is_some() {
+            syntax::tell_namesakes_apart(&mut query, |parts| self.resolve(parts).ok())?;
         }
         let lookalikes = syntax::spell_out(&mut query, &|table| self.columns_of(table))?;
         let options = ParserOptions::new()
@@ -188,7 +213,11 @@ impl<'a> Names<'a> {
     }
 
     pub(crate) fn view(&self, select: &str) -> Result<Arc<dyn TableSource>> {
-        match (self.plan(syntax::parse_query(select)?), self.catalog_of_views) {
+        let query = syntax::parse_query(select)?;
+        let was_in_view = self.is_in_view.replace(true);
+        let plan = self.plan(query);
+        self.is_in_view.set(was_in_view);
+        match (plan, self.catalog_of_views) {
             (Err(_), Some(catalog)) => Names::new(catalog, None, self.clock).view(select),
             (plan, _) => Ok(Arc::new(Expanded(plan?))),
         }
@@ -246,11 +275,12 @@ impl ContextProvider for Names<'_> {
         if let Some(given) = Given::source(name.table(), self.catalog) {
             return given;
         }
-        let is_ours = name.schema().is_none_or(|schema| schema == "public");
-        if is_ours && self.catalog.has_name(name.table()) {
-            self.relations.borrow_mut().insert(name.table().to_owned());
+        let parts = name.to_vec();
+        let relation = self.resolve(&parts).map_err(carry)?;
+        if self.catalog.has_name(&relation) {
+            self.relations.borrow_mut().insert(relation.clone());
         }
-        if let (true, Ok(table)) = (is_ours, self.catalog.table(name.table())) {
+        if let Ok(table) = self.catalog.table(&relation) {
             // Every column may hold NULL, so that a plan never rests on there being none.
             let nullable =
                 |c: &tallyfold_model::Column| Field::new(&c.name, c.column_type.arrow(), true);
@@ -260,20 +290,25 @@ impl ContextProvider for Names<'_> {
                 schema: Arc::new(schema),
                 size: InputSize::default(),
             });
-            return match self.catalog.uncommitted.get(&table.id) {
-                Some(uncommitted) => Ok(Arc::new(Expanded(with_uncommitted(stored, uncommitted)?))),
-                None => Ok(stored),
+            let rows: Arc<dyn TableSource> = match self.catalog.uncommitted.get(&table.id) {
+                Some(uncommitted) => Arc::new(Expanded(with_uncommitted(stored, uncommitted)?)),
+                None => stored,
             };
+            if name.schema() == Some(layout::RAW) || layout::is_as_stored(&table.spec) {
+                return Ok(rows);
+            }
+            let shows_all = name.schema() == Some(layout::STORED);
+            return Ok(Arc::new(Expanded(layout::projected(rows, &table.spec, shows_all)?)));
         }
-        if let (true, Some(view)) = (is_ours, self.catalog.view(name.table())) {
+        if let Some(view) = self.catalog.view(&relation) {
             return self.marked_as_view(self.view(&view.select)?, true);
         }
-        if let (true, Some(view)) = (is_ours, self.catalog.plain_views.get(name.table())) {
-            return self.marked_as_view(self.plain_view(name.table(), &view.select)?, false);
+        if let Some(view) = self.catalog.plain_views.get(&relation) {
+            let source = self.plain_view(&relation, &present_text(view, self.catalog))?;
+            return self.marked_as_view(source, false);
         }
-        let tables = self.catalog.visible_tables().map(|table| table.spec.name.as_str());
-        let known = tables.chain(self.catalog.views.values().map(|view| view.name.as_str()));
-        let known = known.chain(self.catalog.plain_views.keys().map(String::as_str));
+        let known =
+            self.catalog.relation_names().filter(|it| !self.catalog.is_of_other_session(it));
         let message = format!("there is no table \"{name}\"{}", suggestion(name.table(), known));
         Err(carry(Error::new(Code::UnknownTable, message)))
     }

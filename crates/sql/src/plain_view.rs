@@ -1,33 +1,69 @@
 //! `CREATE VIEW`. The catalog keeps only the text of a plain view, and `names` plans that text
 //! wherever a query names the view.
 //!
-//! The names in that text must go on meaning what they did. So `ALTER TABLE` rewrites it, and what it
-//! reads cannot be dropped.
+//! The names in that text must go on meaning what they did. So a change to columns rewrites it, a rename is noted
+//! beside it, and what it reads cannot be dropped.
 
 use std::{collections::BTreeSet, sync::Arc};
 
 use arrow::datatypes::{DataType, FieldRef};
 use datafusion::{
+    common::tree_node::TreeNode,
     error::Result,
+    logical_expr::LogicalPlan,
     sql::sqlparser::{
         ast,
         tokenizer::{Span, Token},
     },
 };
-use tallyfold_model::{Catalog, Code, Error, PlainView, Table, TableSpec, ViewId};
+use tallyfold_model::{Catalog, Code, Error, PlainView, Table, TemporarySchema, ViewId};
 
 use crate::{
     Clock, Statement,
-    alter::{as_before, cannot_follow, full_name, reading_from},
-    ddl::relation_name,
+    alter::{as_before, cannot_follow, reading_from},
+    ddl::name_to_create,
     error::{bad_sql, carry, unsupported},
     names::Names,
-    planner::{check_view_in_zone, typed},
+    planner::{check_view_in_zone, guarded, typed},
     syntax::{self, name_of, shown_name, visit_sources},
     text::STATEMENT_TIME,
     types::canonical,
     typing,
 };
+
+/// Whether a view is kept as a plain one. So is a materialized view of a join, of views or of plain rows: it gives the
+/// same answers, and the gateways' caches keep the aggregates within it.
+pub(crate) fn is_plain(create: &ast::CreateView, catalog: &Catalog) -> bool {
+    let mut sources = Vec::new();
+    visit_sources(&mut create.query.clone(), |_, relation| {
+        sources.extend(relation.map(String::from))
+    });
+    let reads_one_table = matches!(&sources[..], [only] if catalog.table(only).is_ok());
+    let is_aggregate = |step: &LogicalPlan| {
+        Ok(matches!(step, LogicalPlan::Aggregate(_) | LogicalPlan::Distinct(_)))
+    };
+    let has_plain_rows = || {
+        let plan = Names::of_view(catalog, None).plan(create.query.clone());
+        plan.and_then(|plan| plan.exists(is_aggregate)).is_ok_and(|aggregates| !aggregates)
+    };
+    let has_no_options = create.options == ast::CreateTableOptions::None && !create.or_replace;
+    !create.materialized || has_no_options && (!reads_one_table || has_plain_rows())
+}
+
+/// The query of a view, with the names that its tables and views have now.
+pub fn present_text(view: &PlainView, catalog: &Catalog) -> String {
+    let source = |(written, now): (&String, &String)| {
+        (written.clone(), syntax::object_name(now, catalog).to_string())
+    };
+    let rewrite = || {
+        guarded(&view.select, || {
+            reading_from(&view.select, &view.renamed.iter().map(source).collect())
+        })
+        .ok()
+    };
+    // A text that cannot be parsed reads nothing.
+    (!view.renamed.is_empty()).then(rewrite).flatten().unwrap_or_else(|| view.select.clone())
+}
 
 /// Checks that the view could be read now, and that its columns have different names.
 pub(crate) fn create(
@@ -35,12 +71,16 @@ pub(crate) fn create(
     catalog: &Catalog,
     clock: Clock,
 ) -> Result<Statement> {
-    if create.temporary || create.or_alter || create.options != ast::CreateTableOptions::None {
+    if create.or_alter || create.options != ast::CreateTableOptions::None {
         return Err(unsupported(
             "a view is made by CREATE [OR REPLACE] VIEW name [(columns)] AS SELECT ...",
         ));
     }
-    let name = relation_name(&create.name)?;
+    let mut is_temporary = create.temporary;
+    visit_sources(&mut create.query.clone(), |_, read| {
+        is_temporary |= read.and_then(TemporarySchema::of).is_some()
+    });
+    let name = name_to_create(&create.name, is_temporary, catalog)?;
     let mut select = syntax::sql_of(&create.query);
 
     if words_of(&select)?.contains(STATEMENT_TIME) {
@@ -50,9 +90,9 @@ pub(crate) fn create(
     // The query is planned with the view in place, so that a cycle among views shows.
     let mut with_view = catalog.clone();
     if let Some(replaced) = with_view.plain_views.get_mut(&name).filter(|_| create.or_replace) {
-        *replaced = Arc::new(PlainView { id: ViewId(0), select: select.clone() });
+        *replaced = Arc::new(PlainView::new(ViewId(0), &*select));
     }
-    let names = Names::new(&with_view, None, Some(clock));
+    let names = Names::of_view(&with_view, Some(clock));
     let plan = typing::typed(names.plan(syntax::parse_query(&select)?)?, Some(clock))?;
     let fields = plan.schema().fields();
     check_view_in_zone(&select, catalog, clock, false)?;
@@ -83,6 +123,7 @@ pub(crate) fn create(
         select,
         reads: names.relations.take(),
         or_replace: create.or_replace,
+        is_materialized: create.materialized,
         if_not_exists: create.if_not_exists,
     })
 }
@@ -97,19 +138,18 @@ fn check_replacement(
 ) -> Result<()> {
     let Some(former) = catalog.plain_views.get(name) else { return Ok(()) };
     // A view that cannot be read has no meaning to keep.
-    let former = syntax::parse_query(&former.select).and_then(|it| typed(it, catalog, Some(clock)));
+    let former = syntax::parse_query(&present_text(former, catalog))
+        .and_then(|it| typed(it, catalog, Some(clock)));
     let Ok(former) = former else { return Ok(()) };
     let column =
         |field: &FieldRef| (shown_name(field.name()).to_owned(), canonical(field.data_type()));
     let added =
         columns.strip_prefix(&Vec::from_iter(former.schema().fields().iter().map(column))[..]);
     let mut after = catalog.clone();
-    after
-        .plain_views
-        .insert(name.into(), PlainView { id: ViewId(0), select: select.into() }.into());
-    for (reader, select) in readers(name, catalog) {
+    after.plain_views.insert(name.into(), PlainView::new(ViewId(0), select).into());
+    for (reader, ref select) in readers(name, catalog) {
         let words = words_of(select)?;
-        let takes_all = words.contains("natural") || select.replace("(*)", "").contains('*');
+        let takes_all = takes_all_columns(select, &words);
         let is_unseen = |(column, _): &(String, _)| !takes_all && !words.contains(column);
         let has_plan = |catalog| metadata(select, catalog, clock).is_some();
         if !added.is_some_and(|added| added.iter().all(is_unseen))
@@ -122,24 +162,73 @@ fn check_replacement(
 }
 
 /// The name and the text of each plain view that reads the table or the view with this name.
-fn readers<'a>(name: &'a str, catalog: &'a Catalog) -> impl Iterator<Item = (&'a str, &'a str)> {
-    let naming = catalog.plain_views_naming(name).map(|(reader, view)| (&**reader, &*view.select));
-    naming.filter(move |&(reader, select)| reader != name && reads(select, name))
+fn readers<'a>(name: &'a str, catalog: &'a Catalog) -> impl Iterator<Item = (&'a str, String)> {
+    let naming = catalog
+        .plain_views
+        .iter()
+        .filter(move |(reader, view)| *reader != name && view.may_read(name));
+    naming
+        .map(|(reader, view)| (&**reader, present_text(view, catalog)))
+        .filter(move |(_, select)| reads(select, name))
+}
+
+/// Refuses a rename that a view could not follow, as one with `public.t.*` cannot.
+pub(crate) fn check_rename(name: &str, new_name: &str, catalog: &Catalog) -> Result<()> {
+    let mut with_both = catalog.clone();
+    let synonym = PlainView::new(ViewId(0), format!("SELECT * FROM {}", crate::full_name(name)));
+    with_both.plain_views.insert(new_name.into(), synonym.into());
+    let has_plan = |select: &str| metadata(select, &with_both, 0.into()).is_some();
+    for (reader, select) in readers(name, catalog) {
+        if !has_plan(&reading_from(&select, &[(name.into(), crate::full_name(new_name))].into())?)
+            && has_plan(&select)
+        {
+            return Err(cannot_follow(reader));
+        }
+    }
+    Ok(())
+}
+
+/// The plain views that read a table, and whose plans differ between two declarations of it.
+pub(crate) fn planned_otherwise(
+    catalog: &Catalog,
+    tables: [Table; 2],
+    clock: Clock,
+) -> Vec<String> {
+    let name = tables[0].spec.name.clone();
+    let [before, after] = tables.map(|table| with_table(catalog, table));
+    let differs = |(_, select): &(&str, String)| {
+        metadata(select, &before, clock) != metadata(select, &after, clock)
+    };
+    readers(&name, catalog).filter(differs).map(|(reader, _)| reader.into()).collect()
+}
+
+/// What a `DROP` calls the table or view with this name.
+pub(crate) fn kind_of(name: &str, catalog: &Catalog) -> ast::ObjectType {
+    match catalog.plain_views.get(name) {
+        _ if catalog.table(name).is_ok() => ast::ObjectType::Table,
+        Some(view) if !view.is_materialized => ast::ObjectType::View,
+        _ => ast::ObjectType::MaterializedView,
+    }
+}
+
+/// Refuses something of another kind than the statement says. `VIEW` stands for a materialized one too.
+pub(crate) fn check_kind(kind: ast::ObjectType, name: &str, catalog: &Catalog) -> Result<()> {
+    let own = kind_of(name, catalog);
+    if !catalog.has_name(name)
+        || own == kind
+        || kind == ast::ObjectType::View && own != ast::ObjectType::Table
+    {
+        return Ok(());
+    }
+    let message = format!("\"{name}\" is not a {}", kind.to_string().to_lowercase());
+    Err(carry(Error::new(Code::UnknownTable, message)))
 }
 
 /// Refuses to drop what a plain view reads, or something of another kind than the statement says.
 pub(crate) fn check_drop(kind: ast::ObjectType, name: &str, catalog: &Catalog) -> Result<()> {
-    let is_table = catalog.table(name).is_ok();
-    let is_of_kind = match kind {
-        ast::ObjectType::Table => is_table,
-        ast::ObjectType::MaterializedView => catalog.view(name).is_some(),
-        _ => !is_table,
-    };
+    check_kind(kind, name, catalog)?;
     if !catalog.has_name(name) {
         return Ok(());
-    } else if !is_of_kind {
-        let message = format!("\"{name}\" is not a {}", kind.to_string().to_lowercase());
-        return Err(carry(Error::new(Code::UnknownTable, message)));
     }
     let Some((view, read)) = dependants(name, catalog).next() else { return Ok(()) };
     let advice = "drop or replace that view first, or write CASCADE";
@@ -168,8 +257,8 @@ pub(crate) fn following(
 ) -> Result<Vec<(String, String, String)>> {
     let mut texts = Vec::new();
     for (name, view) in catalog.plain_views_naming(&former.spec.name) {
-        let select = rewritten(&view.select, catalog, former, altered, clock);
-        texts.push((name.clone(), view.select.clone(), select.ok_or_else(|| cannot_follow(name))?));
+        let select = rewritten(&present_text(view, catalog), catalog, former, altered, clock);
+        texts.push((name.clone(), view.stamp(), select.ok_or_else(|| cannot_follow(name))?));
     }
     let mut after = with_table(catalog, altered.clone());
     for (name, _, select) in materialized.iter().chain(&texts) {
@@ -178,10 +267,11 @@ pub(crate) fn following(
         after
             .plain_views
             .entry(name.clone())
-            .and_modify(|view| Arc::make_mut(view).select = select.clone());
+            .and_modify(|view| Arc::make_mut(view).rewrite(select.clone()));
     }
-    for (name, was, is) in texts.iter().filter(|(_, was, is)| was != is) {
-        if metadata(was, catalog, clock).is_some() && metadata(is, &after, clock).is_none() {
+    for (name, _, is) in texts.iter().filter(|(_, stamp, is)| stamp != is) {
+        let was = present_text(&catalog.plain_views[name], catalog);
+        if metadata(&was, catalog, clock).is_some() && metadata(is, &after, clock).is_none() {
             return Err(cannot_follow(name));
         }
     }
@@ -202,8 +292,7 @@ fn rewritten(
     }
     let words = words_of(select).ok()?;
     let mut columns = former.spec.columns.iter().zip(&altered.spec.columns);
-    let spec = TableSpec { name: name.clone(), ..altered.spec.clone() };
-    let with_columns = with_table(catalog, Table { spec, ..altered.clone() });
+    let with_columns = with_table(catalog, altered.clone());
     // A new column may show in a `*`, or take a name that stood for a column of an outer query.
     // Of a view that has no plan just now, that cannot be ruled out.
     let is_planned_alike = || {
@@ -218,12 +307,19 @@ fn rewritten(
     let meets_columns = columns.any(|(was, is)| was.name != is.name && may_be_read(&was.name))
         || former.spec.columns != altered.spec.columns
             && (words.contains("natural") || !is_planned_alike());
-    let source = match meets_columns {
-        true => as_before(&former.spec, &altered.spec),
-        false if *name == altered.spec.name => return Some(select.into()),
-        false => full_name(&altered.spec),
-    };
-    reading_from(select, name, &source).ok()
+    let takes_all = takes_all_columns(select, &words);
+    match meets_columns {
+        true => reading_from(
+            select,
+            &[(
+                name.clone(),
+                as_before(&former.spec, &altered.spec, |it| takes_all || words.contains(it)),
+            )]
+            .into(),
+        )
+        .ok(),
+        false => Some(select.into()),
+    }
 }
 
 fn with_table(catalog: &Catalog, table: Table) -> Catalog {
@@ -234,9 +330,18 @@ fn with_table(catalog: &Catalog, table: Table) -> Catalog {
 
 /// A query's plan as text, in which each column has its table. `None` if it has no plan.
 fn metadata(select: &str, catalog: &Catalog, clock: Clock) -> Option<String> {
-    let names = Names::new(catalog, None, Some(clock));
+    let names = Names::of_view(catalog, Some(clock));
     let plan = names.plan(syntax::parse_query(select).ok()?).ok()?;
-    Some(plan.display_indent().to_string())
+    let text = plan.display_indent().to_string();
+    let steps = Vec::from_iter(text.lines().map(str::trim_start).chain([""]));
+    // The steps by which a table shows its columns tell nothing of what the query reads.
+    let scan = format!("TableScan: {}", crate::layout::STORED);
+    let others = steps.windows(2).filter(|pair| pair[1] != scan).map(|pair| pair[0]);
+    Some(
+        others
+            .filter(|step| !step.starts_with("TableScan:") && !step.starts_with("SubqueryAlias:"))
+            .collect(),
+    )
 }
 
 /// Whether a query reads the table or the view with this name.
@@ -247,8 +352,21 @@ fn reads(select: &str, name: &str) -> bool {
     is_read
 }
 
+/// Whether a query, which has these words, may read columns without naming them.
+fn takes_all_columns(select: &str, words: &BTreeSet<String>) -> bool {
+    let Ok(mut query) = syntax::parse_query(select) else { return true };
+    let mut goes_by_place = false;
+    visit_sources(&mut query, |factor, _| {
+        goes_by_place |= matches!(factor, ast::TableFactor::Table { alias: Some(it), args: None, .. } if !it.columns.is_empty());
+    });
+    let text = syntax::sql_of(&query);
+    goes_by_place
+        || words.contains("natural")
+        || [".*", "*,", "* FROM"].iter().any(|star| text.contains(star))
+}
+
 /// All the names and keywords in a text.
-fn words_of(select: &str) -> Result<BTreeSet<String>> {
+pub(crate) fn words_of(select: &str) -> Result<BTreeSet<String>> {
     let word = |token: Token| match token {
         Token::Word(word) => Some(name_of(&word.into_ident(Span::empty()))),
         _ => None,

@@ -1,7 +1,6 @@
 //! The door to this crate.
 
 use std::{
-    ops::ControlFlow,
     path::PathBuf,
     sync::{Arc, OnceLock},
 };
@@ -11,14 +10,15 @@ use datafusion::{
     logical_expr::{Expr, LogicalPlan},
     sql::sqlparser::ast,
 };
-use tallyfold_model::{Catalog, Result, Table, View, time::SessionZone};
+use tallyfold_model::{Catalog, Result, Table, TemporarySchema, View, time::SessionZone};
 use tallyfold_sandbox::Pool;
 
 use crate::{
-    Clock, FormerColumns, Fragment, Program, Query, SideStore, Statement, Subject, System, alter,
+    Clock, FormerColumns, Fragment, Program, Query, SideStore, Statement, Subject, System,
     bindings,
     clock::Readings,
-    compound, ddl,
+    ddl,
+    declare::{self, rules::CompiledChecks},
     error::unsupported,
     error_of,
     names::Names,
@@ -27,9 +27,7 @@ use crate::{
     session::{self, Session},
     syntax,
     types::{holds, is_wall_clock},
-    typing,
-    walk::walk_relations,
-    wire, write,
+    typing, wire, write,
 };
 
 /// Plans SQL on the calling thread, whatever that may cost. A node sends its clients' statements
@@ -40,6 +38,7 @@ pub struct Planner {
     session: OnceLock<Arc<Session>>,
     sandboxed: Arc<Sandboxed>,
     sides: Arc<SideStore>,
+    pub(crate) checks: CompiledChecks,
 }
 
 impl Default for Planner {
@@ -65,6 +64,7 @@ impl Planner {
             session: OnceLock::new(),
             sandboxed: Sandboxed::new(pool),
             sides: Arc::default(),
+            checks: CompiledChecks::default(),
         }
     }
 
@@ -90,7 +90,9 @@ impl Planner {
             Ok(statement) => self.statement(statement, catalog, clock),
             Err(error) => {
                 let name = syntax::parse_undrop(sql).ok_or(error)??;
-                Ok(Statement::UndropTable(ddl::relation_name(&name)?))
+                let is_dropped = |name: &str| catalog.dropped_table(name).is_some();
+                let name = catalog.resolve_among(&syntax::parts_of(&name), is_dropped);
+                name.map(Statement::UndropTable).map_err(crate::error::carry)
             }
         })
     }
@@ -130,12 +132,16 @@ impl Planner {
         let names = Names::new(catalog, Some(system), Some(clock));
         guarded(sql, || {
             let mut select = syntax::parse_query(sql)?;
-            // A tool that asks about keys in SQL which is not understood must still see its tables.
-            let query = self.query(select.clone(), &names).or_else(|error| {
-                crate::system::hide_keys(&mut select);
-                self.query(select, &Names::new(catalog, Some(system), Some(clock)))
-                    .map_err(|_| error)
-            })?;
+            let mut planned = self.query(select.clone(), &names);
+            // A tool that asks about keys or defaults in SQL which is not understood must still see its tables.
+            for lists in crate::system::DISPENSABLE {
+                planned = planned.or_else(|error| {
+                    crate::system::hide(&mut select, lists);
+                    self.query(select.clone(), &Names::new(catalog, Some(system), Some(clock)))
+                        .map_err(|_| error)
+                });
+            }
+            let query = planned?;
             match query.fragments.is_empty() {
                 true => Ok(query),
                 false => Err(unsupported("a query cannot read both a table and the system")),
@@ -159,7 +165,10 @@ impl Planner {
                 it if write::is_write(&it) => {
                     write::infer_parameters(it, catalog, clock, &mut types)
                 }
-                ast::Statement::Query(query) => parameters::infer(query, names, false, &mut types),
+                ast::Statement::Query(mut query) => {
+                    crate::system::take_signals(&mut query)?;
+                    parameters::infer(query, names, false, &mut types)
+                }
                 _ => Ok(()),
             };
             if guarded(sql, infer).is_ok() {
@@ -246,11 +255,13 @@ impl Planner {
 
     fn statement(
         &self,
-        statement: ast::Statement,
+        mut statement: ast::Statement,
         catalog: &Catalog,
         clock: Clock,
     ) -> datafusion::error::Result<Statement> {
-        use ast::ObjectType::{MaterializedView, Table, View};
+        if let ast::Statement::CreateView(create) = &mut statement {
+            syntax::qualify(&mut create.query, catalog);
+        }
         let query = |query| self.select(query, catalog, clock);
         Ok(match statement {
             it if write::is_write(&it) => write::plan(self, it, catalog, clock)?,
@@ -265,29 +276,7 @@ impl Planner {
                 let analyze = syntax::analyzes(&options.unwrap_or_default())? || analyze;
                 Statement::Explain { analyze, query: query(select)? }
             }
-            ast::Statement::CreateTable(create)
-                if create.query.is_some() || create.like.is_some() =>
-            {
-                compound::create_table(self, create, catalog, clock)?
-            }
-            // There are no statistics to gather.
-            ast::Statement::Analyze(analyze) => {
-                let name = analyze.table_name.as_ref().map(ddl::relation_name).transpose()?;
-                if let Some(unknown) = name.filter(|name| !catalog.has_name(name)) {
-                    catalog.table(&unknown).map_err(crate::error::carry)?;
-                }
-                Statement::Nothing
-            }
-            ast::Statement::CreateSchema {
-                schema_name: ast::SchemaName::Simple(name),
-                if_not_exists: true,
-                ..
-            } if syntax::parts_of(&name) == ["public"] => Statement::Nothing,
-            ast::Statement::CreateTable(create) => Statement::CreateTable {
-                spec: ddl::table_spec(&create)?,
-                if_not_exists: create.if_not_exists,
-            },
-            ast::Statement::CreateView(create) if !create.materialized => {
+            ast::Statement::CreateView(create) if plain_view::is_plain(&create, catalog) => {
                 plain_view::create(&create, catalog, clock)?
             }
             ast::Statement::CreateView(create) => {
@@ -300,79 +289,38 @@ impl Planner {
                         "a materialized view is made by CREATE MATERIALIZED VIEW name AS SELECT ...",
                     ));
                 }
-                let (name, select) =
-                    (ddl::relation_name(&create.name)?, syntax::sql_of(&create.query));
+                let (name, select) = (
+                    ddl::name_to_create(&create.name, false, catalog)?,
+                    syntax::sql_of(&create.query),
+                );
                 let query = syntax::parse_query(&select)?;
-                let names_view = |name: &ast::ObjectName| match syntax::parts_of(name).last() {
-                    Some(name) if catalog.has_name(name) && catalog.table(name).is_err() => {
-                        ControlFlow::Break(())
-                    }
-                    _ => ControlFlow::Continue(()),
-                };
-                if walk_relations(&query, names_view).is_break() {
-                    return Err(unsupported(
-                        "a materialized view must read a table, not another view",
-                    ));
-                }
                 check_view_in_zone(&select, catalog, clock, true)?;
                 let table = ddl::view_fragment(typed(query, catalog, None)?)?.table;
+                if [&name, &catalog.tables[&table].spec.name]
+                    .iter()
+                    .any(|it| TemporarySchema::of(it).is_some())
+                {
+                    return Err(unsupported(
+                        "a materialized view cannot be temporary, or read a table that is",
+                    ));
+                }
                 let alterations = catalog.tables[&table].history.alterations.len();
                 let if_not_exists = create.if_not_exists;
                 Statement::CreateView { name, table, alterations, select, if_not_exists }
             }
-            ast::Statement::AlterTable(alter) => match compound::rename_view(&alter, catalog)? {
-                Some(statement) => statement,
-                None => alter::plan(&alter, catalog, clock)?,
-            },
-            ast::Statement::Drop {
-                object_type: kind @ (Table | View | MaterializedView),
-                if_exists,
-                names,
-                purge,
-                cascade,
-                ..
-            } => {
-                let mut names =
-                    names.iter().map(ddl::relation_name).collect::<Result<Vec<_>, _>>()?;
-                if names.len() != 1 || cascade {
-                    return Ok(compound::drop(kind, &names, [if_exists, cascade, purge], catalog));
-                }
-                let name = names.remove(0);
-                plain_view::check_drop(kind, &name, catalog)?;
-                if kind == Table {
-                    Statement::DropTable { name, if_exists, purge }
-                } else {
-                    Statement::DropView { name, if_exists }
-                }
-            }
             ast::Statement::Truncate(statement) => write::plan_truncate(&statement, catalog)?,
-            other => {
-                let text = other.to_string();
-                let word = text.split(' ').next().unwrap_or_default();
-                return Err(unsupported(match word {
-                    "COPY" => format!(
-                        "\"{word}\" needs a connection to the PostgreSQL port: over HTTP, send rows as a batch"
-                    ),
-                    "BEGIN" | "START" | "COMMIT" | "END" | "ROLLBACK" | "SAVEPOINT" | "RELEASE" => {
-                        format!(
-                            "\"{word}\" needs a connection to the PostgreSQL port: over HTTP, each statement commits by itself"
-                        )
-                    }
-                    _ => format!(
-                        "this \"{word}\" is not supported: there are SELECT, EXPLAIN, INSERT, UPDATE, DELETE, MERGE, TRUNCATE, ALTER TABLE, UNDROP TABLE, and CREATE and DROP of a TABLE or a VIEW"
-                    ),
-                }));
-            }
+            other => declare::plan(self, other, catalog, clock)?,
         })
     }
 }
 
+/// The plan of a query that no search path applies to, such as that of a view.
 pub(crate) fn typed(
     query: Box<ast::Query>,
     catalog: &Catalog,
     clock: Option<Clock>,
 ) -> datafusion::error::Result<LogicalPlan> {
-    typing::typed(Names::new(catalog, None, clock).plan(query)?, clock)
+    typing::typed(Names::of_view(catalog, clock).plan(query)?, clock)
 }
 
 /// Refuses a view that would mean something else once it is stored, since its zone is not stored with it.

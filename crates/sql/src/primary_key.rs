@@ -7,9 +7,9 @@ use datafusion::{
 use tallyfold_model::{ColumnType, Placement, PrimaryKey, TableSpec};
 
 use crate::{
-    ddl::{LONGEST_NAME_BYTES, checked_name, column_position},
+    ddl::{checked_name, column_position, free_name},
     error::{bad_sql, unsupported},
-    syntax::name_of,
+    syntax::{name_of, parts_of},
 };
 
 /// PostgreSQL has the same limit.
@@ -27,9 +27,7 @@ pub(crate) fn declare(create: &ast::CreateTable, spec: &mut TableSpec) -> Result
     }
     for constraint in &create.constraints {
         let TableConstraint::PrimaryKey(key) = constraint else {
-            return Err(unsupported(format!(
-                "a table cannot have {constraint}: the only constraints are PRIMARY KEY and NOT NULL"
-            )));
+            continue;
         };
         let columns = key.columns.iter().map(|column| key_column(spec, column));
         keys.push((key.name.as_ref(), key, columns.collect::<Result<_>>()?));
@@ -60,8 +58,10 @@ pub(crate) fn declare(create: &ast::CreateTable, spec: &mut TableSpec) -> Result
         }
         column.nullable = false;
     }
-    let name =
-        name.map_or_else(|| Ok(default_name(&spec.name)), |it| checked_name(&name_of(it)))?;
+    let name = name.map_or_else(
+        || Ok(free_name(&parts_of(&create.name).pop().unwrap_or_default(), "_pkey", |_| false)),
+        |it| checked_name(&name_of(it)),
+    )?;
     spec.primary_key = Some(PrimaryKey { name, columns, version_column: None });
     Ok(())
 }
@@ -73,11 +73,6 @@ fn key_column(spec: &TableSpec, column: &ast::IndexColumn) -> Result<usize> {
         }
         _ => Err(bad_sql(format!("a PRIMARY KEY lists the names of columns, not {column}"))),
     }
-}
-
-fn default_name(table: &str) -> String {
-    const SUFFIX: &str = "_pkey";
-    format!("{}{SUFFIX}", &table[..table.floor_char_boundary(LONGEST_NAME_BYTES - SUFFIX.len())])
 }
 
 /// Makes a column the one whose greatest value wins.

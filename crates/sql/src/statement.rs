@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Right, TableId, TableSpec};
+use tallyfold_model::{Declaration, Right, TableId, TableSpec};
 
 use crate::{Query, Write};
 
@@ -38,7 +38,14 @@ pub enum Statement {
         spec: TableSpec,
         /// The name, the former query and the new query of each of its views.
         views: Vec<(String, String, String)>,
+        /// Whether only its name changes. Plain views are not listed then.
+        only_renames: bool,
+        /// What must follow in the same transaction, while nobody else changes the rows. A query among
+        /// these gives a row only to say what is wrong.
+        then: Vec<String>,
     },
+    /// A change to a schema, a comment, an index or the name of a view.
+    Declare(Declaration),
     /// A statement that stands for these, in one transaction, and the right that they take.
     Several(Right, Vec<String>),
     /// A statement that finds nothing to change.
@@ -68,6 +75,8 @@ pub enum Statement {
         reads: BTreeSet<String>,
         /// Whether it takes the place of a plain view of that name.
         or_replace: bool,
+        /// Whether it was declared `MATERIALIZED`.
+        is_materialized: bool,
         /// Whether a view of that name is no error.
         if_not_exists: bool,
     },

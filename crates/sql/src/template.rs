@@ -156,10 +156,11 @@ impl Taker<'_> {
         let ast::TableFactor::Table { name, args: None, .. } = relation else { return false };
         // The rows that a transaction has added are at the gateway, where no condition is filled in.
         let is_stored = |table: &Arc<Table>| !self.catalog.uncommitted.contains_key(&table.id);
-        let is_table = |name: &String| {
-            self.catalog.table(name).is_ok_and(is_stored) && !self.with_queries.contains(name)
-        };
-        joins.is_empty() && syntax::parts_of(name).last().is_some_and(is_table)
+        let parts = syntax::parts_of(name);
+        let is_table = |name: String| self.catalog.table(&name).is_ok_and(is_stored);
+        joins.is_empty()
+            && self.catalog.resolve(&parts).is_ok_and(is_table)
+            && parts.last().is_some_and(|last| !self.with_queries.contains(last))
     }
 }
 

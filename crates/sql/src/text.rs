@@ -150,6 +150,11 @@ pub fn quoted_name(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
 }
 
+/// What stands for the table or view with this name in the catalog, whatever the search path and the `WITH` queries are.
+pub fn full_name(relation: &str) -> String {
+    format!("public.{}", quoted_name(relation))
+}
+
 /// Which parameter `$n` is, counted from 0.
 pub(crate) fn parameter_at(name: &str) -> Option<usize> {
     Some(usize::from(name.strip_prefix('$')?.parse::<u16>().ok()?.checked_sub(1)?))

@@ -98,6 +98,9 @@ impl KnownTable {
 }
 
 fn spec_of(table: &Table) -> Result<TableSpec> {
+    if let Some(declaration) = &table.declaration {
+        return Ok(serde_json::from_value::<TableSpec>(declaration.clone())?.as_shown());
+    }
     let column = |TableColumn { name, sql_type, nullable }: &TableColumn| {
         let column_type = type_named(sql_type);
         let column_type = column_type.with_context(|| format!("unknown type {sql_type}"))?;

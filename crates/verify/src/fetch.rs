@@ -31,26 +31,34 @@ pub async fn catalog(client: &Client, planner: &Planner) -> Result<(Catalog, Ver
         let key =
             table.primary_key.iter().map(|key| Vec::from_iter(key.iter().map(|it| quoted(it))));
         columns.extend(key.map(|key| format!("PRIMARY KEY ({})", key.join(", "))));
-        let sql = format!("CREATE TABLE {} ({})", quoted(&table.name), columns.join(", "));
+        let sql = format!("CREATE TABLE t ({})", columns.join(", "));
         let Statement::CreateTable { mut spec, .. } = planner.plan(&sql, &catalog, 0)? else {
             bail!("the table {} is listed wrongly", table.name);
         };
+        spec.name = table.name.clone();
         if let Some(key) = &mut spec.primary_key {
             key.version_column =
                 table.columns.iter().position(|it| Some(&it.name) == table.version_column.as_ref());
         }
+        let spec = table.declaration.map_or(Ok(spec), serde_json::from_value)?;
         catalog.tables.insert(id, Arc::new(Table::new(id, Snapshot::EMPTY, spec)));
         for client::View { name, select } in table.views {
             let view = View { id: ViewId(catalog.views.len() as u32), name, table: id, select };
             catalog.views.insert(view.id, Arc::new(view));
         }
     }
-    let views = client.ask(&QueryRequest::new("SELECT viewname, definition FROM pg_views")).await?;
+    let of_views = "SELECT concat(nullif(schemaname, 'public') || '.', viewname), definition \
+        FROM (SELECT schemaname, viewname, definition FROM pg_views \
+        UNION ALL SELECT schemaname, matviewname, definition FROM pg_matviews) AS listed";
+    let views = client.ask(&QueryRequest::new(of_views)).await?;
     for row in &views.rows {
         let (name, select) =
             row[0].as_str().zip(row[1].as_str()).context("a view is listed wrongly")?;
-        let view = PlainView { id: ViewId(0), select: select.to_owned() };
-        catalog.plain_views.insert(name.to_owned(), Arc::new(view));
+        if catalog.view(name).is_none() {
+            catalog
+                .plain_views
+                .insert(name.to_owned(), Arc::new(PlainView::new(ViewId(0), select)));
+        }
     }
     Ok((catalog, versions))
 }

@@ -83,7 +83,14 @@ impl<'a> Gatherer<'a> {
         Ok(())
     }
 
-    pub fn finish(self) -> Result<Vec<ArrayRef>> {
+    pub fn finish(mut self) -> Result<Vec<ArrayRef>> {
+        for (&at, rules) in self.table.declared.columns.range(..self.pieces.len()) {
+            if rules.default.is_some() && !self.present.contains(&at) {
+                let mut defaults = ColumnBuilder::new(&self.table.columns[at]);
+                (0..self.rows).try_for_each(|_| defaults.push_absent(rules, &mut self.budget))?;
+                self.pieces[at].push(defaults.finish());
+            }
+        }
         let join = |(column, pieces): (&Column, Vec<ArrayRef>)| match &pieces[..] {
             [] if self.rows == 0 => Ok(new_empty_array(&column.column_type.arrow())),
             [] => Ok(new_null_array(&column.column_type.arrow(), self.rows)),

@@ -6,7 +6,7 @@ use arrow::array::{
     ArrayBuilder, ArrayRef, BooleanBuilder, Date32Builder, Decimal128Builder, Float64Builder,
     Int32Builder, Int64Builder, StringBuilder, TimestampMicrosecondBuilder,
 };
-use tallyfold_model::{Column, ColumnType, Error, Result};
+use tallyfold_model::{Column, ColumnDefault, ColumnRules, ColumnType, Error, Result};
 
 use super::{Budget, bad, not_utf8, place_of, text};
 
@@ -84,6 +84,14 @@ impl<'a> ColumnBuilder<'a> {
             Values::Timestamp(values) => values.append_null(),
         }
         Ok(())
+    }
+
+    /// Gives a row that leaves the column out its default, or NULL.
+    pub fn push_absent(&mut self, rules: &ColumnRules, budget: &mut Budget) -> Result<()> {
+        match &rules.default {
+            Some(ColumnDefault::Constant(value)) => self.push(value, budget),
+            _ => self.push_null(),
+        }
     }
 
     pub fn push_bytes(&mut self, value: &[u8], budget: &mut Budget) -> Result<()> {

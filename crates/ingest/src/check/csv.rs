@@ -84,7 +84,9 @@ impl<'a> Header<'a> {
             let width = self.present.len();
             return Err(bad(format_args!("it has more fields than the header's {width}")));
         }
-        self.absent.iter().try_for_each(|&at| builders[at].push_null())
+        self.absent
+            .iter()
+            .try_for_each(|&at| builders[at].push_absent(self.table.rules(at), budget))
     }
 }
 

@@ -3,8 +3,8 @@
 //! Four formats lead to one [`RecordBatch`] with exactly the table's schema, and equal values come
 //! out equal whichever format carried them. The rules are the same for all four:
 //!
-//! - Columns are matched by name, in any order. One that is left out is NULL, as in PostgreSQL's
-//!   `COPY`, and so an error if it is `NOT NULL`. An unknown or doubled name is an error.
+//! - Columns are matched by name, in any order. One that is left out has its default or else NULL, as in
+//!   PostgreSQL's `COPY`. An unknown or doubled name is an error.
 //! - A value that does not fit its column is an error that names the row and the column. Values are
 //!   rounded only where the type says so: to a decimal's scale, to a microsecond, to a double.
 //! - What a body unpacks to is bounded, and paid for before it is unpacked.
@@ -17,6 +17,7 @@ mod ndjson;
 mod numbers;
 mod parquet;
 mod parquet_claims;
+mod rules;
 mod text;
 mod thrift;
 
@@ -28,11 +29,12 @@ use std::{
 use arrow::array::{ArrayRef, RecordBatch};
 use bytes::Bytes;
 use tallyfold_host::job;
-use tallyfold_model::{Code, Column, Error, Result, TableSpec};
+use tallyfold_model::{Code, Column, ColumnDefault, Error, Result, TableSpec};
 
 use self::parquet::Int96;
 pub use self::{
-    csv::CsvRecords, parquet::require_one_parquet_file, text::timestamp as parse_timestamp,
+    csv::CsvRecords, parquet::require_one_parquet_file, rules::CheckEvaluator,
+    text::timestamp as parse_timestamp,
 };
 
 /// How a batch's rows are written.
@@ -89,7 +91,7 @@ pub fn check(
     // The Arrow and Parquet libraries answer some malformed input with a panic.
     let columns: Vec<ArrayRef> = catch_unwind(AssertUnwindSafe(read))
         .unwrap_or_else(|_| Err(bad(format_args!("the body is not well-formed {format:?}"))))?;
-    RecordBatch::try_new(table.arrow_schema(), columns).map_err(bad)
+    rules::finish(table, columns, 0)
 }
 
 /// Makes rows of `table` from columns that are named like its own, by the rules for an Arrow body.
@@ -99,7 +101,7 @@ pub fn conform(table: &TableSpec, rows: &RecordBatch, rows_before: usize) -> Res
         arrays::Gatherer::new(table, rows.schema_ref(), Budget::new(table, usize::MAX))?;
     gatherer.rows_before = rows_before;
     gatherer.push(rows)?;
-    RecordBatch::try_new(table.arrow_schema(), gatherer.finish()?).map_err(bad)
+    rules::finish(table, gatherer.finish()?, rows_before)
 }
 
 /// The memory that a body may still unpack to.
@@ -190,10 +192,17 @@ impl<'a> Matcher<'a> {
     fn finish(&mut self) -> Result<Vec<usize>> {
         let absent: Vec<_> = (0..self.named.len()).filter(|&at| !self.named[at]).collect();
         self.named.fill(false);
-        match absent.iter().map(|&at| &self.table.columns[at]).find(|column| !column.nullable) {
-            Some(column) => Err(bad("it is missing, and is NOT NULL").at(place_of(column))),
-            None => Ok(absent),
+        for &at in &absent {
+            let refusal = match self.table.rules(at).default {
+                None if !self.table.takes_null(at) => "it is missing, and is NOT NULL",
+                Some(ColumnDefault::Timed(_) | ColumnDefault::Serial) => {
+                    "it is missing, and its default is no constant, so a retry would have other rows"
+                }
+                _ => continue,
+            };
+            return Err(bad(refusal).at(place_of(&self.table.columns[at])));
         }
+        Ok(absent)
     }
 }
 

@@ -68,7 +68,9 @@ impl Rows<'_> {
             return Err(refusal);
         }
         parsed.map_err(not_json)?;
-        self.matcher.finish()?.into_iter().try_for_each(|at| self.builders[at].push_null())
+        self.matcher.finish()?.into_iter().try_for_each(|at| {
+            self.builders[at].push_absent(self.table.rules(at), &mut self.budget)
+        })
     }
 
     fn push_member(&mut self, name: &str, json: serde_json::Result<&RawValue>) -> Result<()> {

@@ -155,7 +155,8 @@ impl Intake {
             config: config.clone(),
             ledger,
             urls: Urls::start(host.clone(), net.clone(), config.url.clone()),
-            packer: Packer::new(host.clone(), config.unpacked_bytes, unpacking.clone()),
+            packer: Packer::new(host.clone(), config.unpacked_bytes, unpacking.clone())
+                .checking(config.checks.clone()),
             restorer: Packer::new(host.clone(), restored_bytes, unpacking),
             deltas: DeltaEncoder::new(
                 host.clone(),

@@ -13,7 +13,7 @@ use tallyfold_model::{BatchId, Code, Error, Result, Table};
 use tokio::time::timeout;
 
 use super::write::Parcel;
-use crate::{Format, check};
+use crate::{CheckEvaluator, Format, check};
 
 /// Each try has this many times the space of the last, so the failed ones add a third to the work.
 const GROWTH: usize = 4;
@@ -26,12 +26,23 @@ pub struct Packer {
     host: Host,
     largest_bytes: usize,
     budget: Budget,
+    checks: CheckEvaluator,
 }
 
 impl Packer {
     /// One batch's rows may take `largest_bytes`. If that is more than the budget, it goes alone.
     pub fn new(host: Host, largest_bytes: usize, budget: Budget) -> Self {
-        Self { host, largest_bytes: largest_bytes.min(i32::MAX as usize), budget }
+        Self {
+            host,
+            largest_bytes: largest_bytes.min(i32::MAX as usize),
+            budget,
+            checks: CheckEvaluator::default(),
+        }
+    }
+
+    /// The same for tables that have a `CHECK`.
+    pub fn checking(self, checks: CheckEvaluator) -> Self {
+        Self { checks, ..self }
     }
 
     /// The batch, and the space that its copy still takes.
@@ -47,9 +58,11 @@ impl Packer {
             limit_bytes = (limit_bytes * GROWTH).min(self.largest_bytes);
             let mut reservation = self.capacity_for(limit_bytes).await?;
             let (table, batch, body) = (table.clone(), batch.clone(), body.clone());
+            let CheckEvaluator(test) = self.checks.clone();
             // The job has the space, since it runs on even if the client has gone.
             let job = move || -> Result<_> {
                 let rows = check(&table.spec, format, &body, limit_bytes)?;
+                test(&table.spec, &rows)?;
                 let parcel = Parcel::of(&table, batch, rows)?;
                 if let Some(reservation) = &mut reservation {
                     reservation.shrink_to(parcel.heap_bytes());
@@ -95,6 +108,7 @@ mod tests {
             placement: Placement::Scattered,
             primary_key: None,
             expiry: Default::default(),
+            declared: Default::default(),
         };
         let table = Table::new(TableId(1), Snapshot(1), spec);
         let body = format!("c0\n{}", "7\n".repeat(rows)).into();

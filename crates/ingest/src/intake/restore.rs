@@ -77,6 +77,8 @@ impl Intake {
     ) -> Result<(Parcel, Option<Reservation>)> {
         // Columns that were added after the batch would be filled with NULL, only to be left out again.
         let mut narrow = table.clone();
+        // Rows that no longer count may break rules that came after them.
+        narrow.spec.declared = Arc::default();
         narrow.spec.columns.truncate(columns.max(table.original_width()));
         for (position, column) in narrow.spec.columns.iter_mut().enumerate() {
             column.name = position.to_string();

@@ -54,6 +54,7 @@ fn table(columns: &[(&str, ColumnType)]) -> TableSpec {
         placement: Default::default(),
         primary_key: None,
         expiry: Default::default(),
+        declared: Default::default(),
     }
 }
 

@@ -64,6 +64,7 @@ pub fn table_of(column: &str) -> TableSpec {
         placement: Placement::Scattered,
         primary_key: None,
         expiry: Default::default(),
+        declared: Default::default(),
     }
 }
 

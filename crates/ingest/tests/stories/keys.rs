@@ -310,7 +310,8 @@ async fn a_transaction_follows_a_hand_over_and_keeps_the_order_of_its_batches() 
     story.visit(7, &[3], 2..8).await;
     let commit = async |staged: &[Arc<tallyfold_ingest::StagedBatch>]| {
         let commits = staged.iter().flat_map(|it| it.commits().cloned()).collect();
-        let steps = Transaction::from(Step::Insert { id: table.id, name: "t".into() });
+        let steps =
+            Transaction::from(Step::Insert { id: table.id, name: "t".into(), tightenings: 0 });
         story.cluster.ledger(0).transact_with(steps, Staged { commits, ..Staged::default() }).await
     };
     assert_eq!(commit(&staged).await.unwrap_err().code, Code::SerializationFailure);

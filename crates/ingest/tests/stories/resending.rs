@@ -70,7 +70,7 @@ async fn a_replay_is_not_too_large_for_the_columns_that_were_added_since() {
     let mut spec = table_of("v");
     spec.columns.push(Column { name: "w".into(), nullable: true, ..spec.columns[0].clone() });
     let id = cluster.ledger(0).catalog().table("t").unwrap().id;
-    let alter = AlterTable { id, alterations: 0, spec, views: Vec::new() };
+    let alter = AlterTable { id, alterations: 0, spec, views: Vec::new(), only_renames: false };
     cluster.ledger(0).transact(Step::AlterTable(alter).into()).await.unwrap();
     seconds(1).await;
     assert!(cluster.save_csv(3, 0, &csv).await.unwrap().duplicate);
@@ -90,7 +90,8 @@ async fn alter(cluster: &Cluster, name: &str, columns: &[&str]) {
     let columns = columns.iter().map(column).collect();
     let spec = TableSpec { name: name.into(), columns, ..table.spec.clone() };
     let alterations = table.history.alterations.len();
-    let alter = AlterTable { id: table.id, alterations, spec, views: Vec::new() };
+    let alter =
+        AlterTable { id: table.id, alterations, spec, views: Vec::new(), only_renames: false };
     cluster.ledger(0).transact(Step::AlterTable(alter).into()).await.unwrap();
     seconds(1).await;
 }

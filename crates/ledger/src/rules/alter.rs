@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Alteration, Result, RetentionWatermark, Snapshot, TableId, TableSpec, View};
 
-use super::{catalog::Definitions, refusals::conflict};
+use super::{catalog::Definitions, declaration::follow_rename, refusals::conflict};
 
 /// A table's new declaration, with all that it was worked out from.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -17,8 +17,10 @@ pub struct AlterTable {
     /// Its declaration from now on. The columns that it had keep their positions and types.
     pub spec: TableSpec,
     /// The name, the former query and the new query of each of its materialized views, and then of each
-    /// plain view that [names](tallyfold_model::Catalog::plain_views_naming) it.
+    /// plain view that [names](tallyfold_model::Catalog::plain_views_naming) it, with its stamp for the former query.
     pub views: Vec<(String, String, String)>,
+    /// Whether only its name changes. Plain views then follow by themselves, and are not listed.
+    pub only_renames: bool,
 }
 
 impl Definitions {
@@ -28,17 +30,21 @@ impl Definitions {
         alter: AlterTable,
         now_micros: Option<i64>,
     ) -> Result<()> {
-        let AlterTable { id, alterations, spec, mut views } = alter;
+        let AlterTable { id, alterations, spec, mut views, only_renames } = alter;
         let mut table = self.require_unaltered(id, alterations, &spec.name)?.clone();
         let former_views = Vec::from_iter(self.catalog.views_of(id).cloned());
-        let former = former_views.iter().map(|view| (&view.name, &view.select));
-        let plain = self.catalog.plain_views_naming(&table.spec.name);
-        let former = former.chain(plain.map(|(name, view)| (name, &view.select)));
-        if !former.eq(views.iter().map(|(name, select, _)| (name, select))) {
+        let former = former_views.iter().map(|view| (&view.name, view.select.clone()));
+        let plain = self.catalog.plain_views_naming(&table.spec.name).filter(|_| !only_renames);
+        let former = former.chain(plain.map(|(name, view)| (name, view.stamp())));
+        if !former.eq(views.iter().map(|(name, select, _)| (name, select.clone()))) {
             return Err(conflict(format!("changed the views of {:?}", table.spec.name)));
         }
         if spec.name != table.spec.name {
             self.require_free(&spec.name)?;
+        }
+
+        if only_renames {
+            follow_rename(self.catalog_mut(at), &table.spec.name, &spec.name);
         }
 
         let alteration = Alteration::between(&table.spec, &spec, at, table.watermark);
@@ -55,7 +61,7 @@ impl Definitions {
         for (name, _, select) in views.split_off(former_views.len()) {
             // It means what it did, so it keeps its id.
             let plain_views = &mut self.catalog_mut(at).plain_views;
-            plain_views.entry(name).and_modify(|view| Arc::make_mut(view).select = select);
+            plain_views.entry(name).and_modify(|view| Arc::make_mut(view).rewrite(select));
         }
         for (view, (name, _, select)) in former_views.iter().zip(views) {
             if renames_columns {

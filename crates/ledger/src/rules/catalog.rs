@@ -8,7 +8,10 @@ use tallyfold_model::{
     TableSpec, View, ViewId,
 };
 
-use super::refusals::{conflict, dropped};
+use super::{
+    declaration::prune_notes,
+    refusals::{conflict, dropped},
+};
 
 /// Each worker and each sandbox is sent the whole catalog, in one message.
 const MOST_DECLARED_BYTES: usize = 64 << 20;
@@ -20,7 +23,7 @@ fn declared_bytes(catalog: &Catalog) -> usize {
     let views = catalog.views.values().chain(dropped_views).map(|view| view.select.len());
     let plain_views = catalog.plain_views.values().map(|view| view.select.len());
     let columns = tables().flat_map(|table| &table.spec.columns).map(|it| it.name.len() + 4);
-    views.chain(plain_views).chain(columns).sum()
+    views.chain(plain_views).chain(columns).sum::<usize>() + bytes_of_rules_and_notes(catalog)
 }
 
 /// About the memory that a node needs for a catalog, of which it has several copies. Whether a
@@ -42,7 +45,12 @@ fn memory_bytes(catalog: &Catalog, counts: fn(&Table) -> bool) -> u64 {
     }
     bytes += catalog.views.values().map(|view| of_view(&view.select)).sum::<usize>();
     bytes += catalog.plain_views.values().map(|view| of_view(&view.select)).sum::<usize>();
-    bytes as u64
+    (bytes + 2 * bytes_of_rules_and_notes(catalog)) as u64
+}
+
+fn bytes_of_rules_and_notes(catalog: &Catalog) -> usize {
+    let rules = catalog.tables.values().map(|table| table.spec.declared.bytes());
+    rules.chain(catalog.notes.values().map(|notes| notes.bytes())).sum()
 }
 
 /// The tables and views, and the ids that they have used up.
@@ -104,9 +112,17 @@ impl Definitions {
         at: Snapshot,
         name: String,
         select: String,
+        [or_replace, is_materialized]: [bool; 2],
     ) -> Result<()> {
-        let id = ViewId(self.id_for(&name)?);
-        self.catalog_mut(at).plain_views.insert(name, Arc::new(PlainView { id, select }));
+        let replaced = or_replace.then(|| self.catalog_mut(at).plain_views.remove(&name)).flatten();
+        self.require_free(&name)?;
+        let id = ViewId(self.next_id());
+        let catalog = self.catalog_mut(at);
+        let notes = replaced.and_then(|view| catalog.notes.remove(&view.id.0));
+        catalog.notes.extend(notes.map(|notes| (id.0, notes)));
+        catalog
+            .plain_views
+            .insert(name, Arc::new(PlainView { is_materialized, ..PlainView::new(id, select) }));
         Ok(())
     }
 
@@ -137,6 +153,7 @@ impl Definitions {
         let catalog = self.catalog_mut(at);
         catalog.last_ddl = at;
         catalog.names = names.into();
+        prune_notes(catalog);
     }
 
     /// Fails if the catalog is too large, unless it was no smaller before.

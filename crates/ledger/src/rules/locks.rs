@@ -16,6 +16,7 @@ use tallyfold_model::{Code, Error, Snapshot, TableId, TimeSpan};
 
 /// Every batch's commit looks through them all.
 const MOST_LOCKS: usize = 256;
+const ADVISORY: TableId = TableId(u32::MAX);
 
 /// The rows of one table that a write may concern.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +57,16 @@ pub struct Locks {
 }
 
 impl WriteSet {
+    /// What `pg_advisory_xact_lock` takes: one moment of a table that does not exist.
+    pub fn advisory(key: i64) -> Self {
+        Self::during(ADVISORY, Some(TimeSpan { first: key, last: key }))
+    }
+
+    /// Whether a lock is advisory. Its client holds it, so it lasts for as long as that client's session.
+    pub(crate) fn is_advisory(sets: &[Self]) -> bool {
+        sets.iter().any(|it| it.table == ADVISORY)
+    }
+
     /// Any rows at some times.
     pub fn during(table: TableId, times: Option<TimeSpan>) -> Self {
         Self { table, times: times.unwrap_or(TimeSpan::ALL), buckets: None }
@@ -115,6 +126,11 @@ impl Locks {
             self.waiting.push((id, writes));
         }
         is_free
+    }
+
+    /// Whether an advisory lock is free. Clients must leave half of all locks for the commits.
+    pub fn admit_advisory(&self, wanted: &WriteSet) -> bool {
+        self.held.len() < MOST_LOCKS / 2 && !self.exclude(wanted, None)
     }
 
     /// Whether a request has no place in the queue yet, and could get one.

@@ -29,6 +29,7 @@ mod claims;
 mod clock;
 mod command;
 mod commit;
+mod declaration;
 mod dependencies;
 mod epochs;
 mod fences;

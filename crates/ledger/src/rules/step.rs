@@ -3,7 +3,9 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Predicate, RetentionWatermark, Snapshot, TableId, TableSpec, ViewId};
+use tallyfold_model::{
+    Declaration, Predicate, RetentionWatermark, Snapshot, TableId, TableSpec, ViewId,
+};
 
 use super::{
     alter::AlterTable, dependencies::Dependencies, locks::CheckedWrites, offsets::Advance,
@@ -50,6 +52,8 @@ pub enum Step {
         select: String,
         /// Whether a plain view of that name gives way.
         or_replace: bool,
+        /// Whether it was declared `MATERIALIZED`.
+        is_materialized: bool,
     },
     /// Drops whichever plain view has this name. This is only read, from logs of format 3.
     DropPlainView(String),
@@ -72,12 +76,14 @@ pub enum Step {
     /// Changes the declaration of a table, which nobody else may have changed meanwhile.
     AlterTable(AlterTable),
     /// Stands where rows were inserted into a table, which must still have its name. Another
-    /// transaction may have altered it otherwise, since rows fit every later declaration of their table.
+    /// transaction may have altered it otherwise, as long as the rows are sure to fit.
     Insert {
         /// The table.
         id: TableId,
         /// Its name, for the error.
         name: String,
+        /// Its [tightenings](tallyfold_model::Declared::tightenings) when the first rows were checked.
+        tightenings: u32,
     },
     /// Changes nothing, but fails if a table's rows have changed since the transaction read them.
     Unchanged {
@@ -153,6 +159,10 @@ pub enum Step {
     CatalogWithin(u64),
     /// Changes nothing, but fails if others may have changed rows since the gateway has checked them.
     Checked(CheckedWrites),
+    /// Changes the catalog, and no table.
+    Declare(Declaration),
+    /// Changes nothing, but fails if the advisory lock with this id has been broken.
+    StillLocked(u64),
 }
 
 /// The rows that a `DELETE` has counted. No other transaction may have deleted any of them since.
@@ -201,6 +211,7 @@ impl Step {
                 | Self::CreateView { .. }
                 | Self::CreatePlainView { .. }
                 | Self::AlterTable(_)
+                | Self::Declare(Declaration::CreateSchema(_) | Declaration::Note { .. })
         )
     }
 
@@ -209,7 +220,7 @@ impl Step {
         match self {
             Self::DropTable { id, name }
             | Self::SoftDropTable { id, name, .. }
-            | Self::Insert { id, name }
+            | Self::Insert { id, name, .. }
             | Self::Truncate { id, name, .. }
             | Self::DeleteCounted(CountedRows { id, name, .. }) => Some((*id, name)),
             _ => None,

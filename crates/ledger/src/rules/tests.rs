@@ -162,6 +162,7 @@ fn spec(name: &str) -> TableSpec {
         placement: Placement::Packed,
         primary_key: None,
         expiry: Default::default(),
+        declared: Default::default(),
     }
 }
 
@@ -302,7 +303,7 @@ fn a_transaction_counts_all_its_batches_once_or_none() {
     };
     let with = |last: Commit| Change::Transact {
         steps: vec![
-            Step::Insert { id: TableId(0), name: "t".into() },
+            Step::Insert { id: TableId(0), name: "t".into(), tightenings: 0 },
             Step::CreateTable(spec("u")),
         ],
         staged: Staged { commits: vec![commit(0), last], ..Staged::default() },
@@ -326,8 +327,13 @@ fn a_batch_that_was_read_before_an_alter_is_stale() {
     let mut story = Story::new();
     assert_eq!(story.commit(1, 0, 7), Outcome::Saved(story.at));
     let saved = story.at;
-    let rename =
-        AlterTable { id: TableId(0), alterations: 0, spec: spec("old"), views: Vec::new() };
+    let rename = AlterTable {
+        id: TableId(0),
+        alterations: 0,
+        spec: spec("old"),
+        views: Vec::new(),
+        only_renames: false,
+    };
     story.change(transact(&[Step::AlterTable(rename.clone())])).unwrap();
     assert_eq!(story.commit(2, 1, 7), Outcome::Stale);
     assert_eq!(story.commit(1, 2, 7), Outcome::Duplicate(saved));
@@ -446,7 +452,7 @@ fn the_catalog_grows_only_as_far_as_it_can_be_sent() {
     let mut story = Story::new();
     let mut create = |name: &str, mebibytes: usize| {
         let (name, select) = (name.into(), "x".repeat(mebibytes << 20));
-        let step = Step::CreatePlainView { name, select, or_replace: true };
+        let step = Step::CreatePlainView { name, select, or_replace: true, is_materialized: false };
         story.change(transact(&[step])).err().map(|error| error.code)
     };
     assert_eq!(create("a", 40), None);

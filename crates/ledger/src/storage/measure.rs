@@ -281,6 +281,7 @@ fn sealed_history() {
             placement: Placement::Scattered,
             primary_key: None,
             expiry: Default::default(),
+            declared: Default::default(),
         };
         let scratch = TableSpec { name: "scratch".into(), ..spec.clone() };
         ledgers[0].transact(Step::CreateTable(spec).into()).await.unwrap();

@@ -61,6 +61,7 @@ impl Story {
             placement: Placement::Scattered,
             primary_key: None,
             expiry: Default::default(),
+            declared: Default::default(),
         };
         ledger.transact(Step::CreateTable(spec).into()).await.unwrap();
         let shard = Shard { table: TableId(0), partition: PartitionId(0) };

@@ -20,7 +20,13 @@ fn rename(ledger: &Ledger) -> Step {
     let table = catalog.table("t").unwrap();
     let (alterations, mut spec) = (table.history.alterations.len(), table.spec.clone());
     spec.columns[0].name = format!("x{alterations}");
-    Step::AlterTable(AlterTable { id: table.id, alterations, spec, views: Vec::new() })
+    Step::AlterTable(AlterTable {
+        id: table.id,
+        alterations,
+        spec,
+        views: Vec::new(),
+        only_renames: false,
+    })
 }
 
 #[tokio::test(start_paused = true)]
@@ -36,7 +42,12 @@ async fn nothing_is_declared_beyond_the_limit_even_at_once() {
     let (id, select) = (ledger.catalog().table("t").unwrap().id, "SELECT 1".to_string());
     let views = [
         Step::CreateView { name: "v".into(), table: id, alterations: 0, select: select.clone() },
-        Step::CreatePlainView { name: "v".into(), select, or_replace: false },
+        Step::CreatePlainView {
+            name: "v".into(),
+            select,
+            or_replace: false,
+            is_materialized: false,
+        },
     ];
     for view in views {
         assert_eq!(take(ledger, view).await, Some(Code::TooLarge));
@@ -94,12 +105,18 @@ async fn a_full_catalog_can_be_restored() {
         name: name.into(),
         select: "SELECT 1".into(),
         or_replace: false,
+        is_materialized: false,
     };
     assert_eq!(take(&ledger, view("restored_7")).await, None);
     for n in 0..tables {
         let id = ledger.catalog().table(&temporary(n)).unwrap().id;
-        let rename =
-            AlterTable { id, alterations: 0, spec: table(&format!("t{n}")), views: Vec::new() };
+        let rename = AlterTable {
+            id,
+            alterations: 0,
+            spec: table(&format!("t{n}")),
+            views: Vec::new(),
+            only_renames: false,
+        };
         assert_eq!(take(&ledger, Step::AlterTable(rename)).await, None);
     }
     assert_eq!(take(&ledger, view("v")).await, None);

@@ -23,7 +23,8 @@ impl Story {
         let table = self.cluster.ledger(0).catalog().table("r").unwrap().clone();
         let spec = TableSpec { retention: Some(ms(1000 * seconds)), ..table.spec.clone() };
         let alterations = table.history.alterations.len();
-        let alter = AlterTable { id: table.id, alterations, spec, views: Vec::new() };
+        let alter =
+            AlterTable { id: table.id, alterations, spec, views: Vec::new(), only_renames: false };
         self.altered = self.take(0, Step::AlterTable(alter)).await.unwrap();
     }
 

@@ -76,6 +76,7 @@ pub fn table(name: &str) -> TableSpec {
         placement: Placement::Packed,
         primary_key: None,
         expiry: Default::default(),
+        declared: Default::default(),
     }
 }
 

@@ -315,7 +315,7 @@ async fn batches_from_before_a_shorter_retention_expire_by_its_steps() {
     let ledger = story.cluster.ledger(0);
     let id = story.shard.table;
     let spec = TableSpec { retention: Some(ms(10_000)), ..table("s") };
-    let alter = AlterTable { id, alterations: 0, spec, views: Vec::new() };
+    let alter = AlterTable { id, alterations: 0, spec, views: Vec::new(), only_renames: false };
     soon(ledger.transact(Step::AlterTable(alter).into())).await.unwrap();
     for pause_ms in [10_000, 10_000, 10_000, 60_000, 130_000] {
         sleep(ms(pause_ms)).await;
@@ -598,7 +598,12 @@ async fn a_forgotten_table_whose_id_is_a_view_s_does_not_pass_for_a_dropped_one(
     let mut story = Story::new(None).await;
     story.save(0..3, |_| 0).await;
     let (ledger, name) = (story.cluster.ledger(0), String::from("v"));
-    let create = Step::CreatePlainView { name: name.clone(), select: "".into(), or_replace: false };
+    let create = Step::CreatePlainView {
+        name: name.clone(),
+        select: "".into(),
+        or_replace: false,
+        is_materialized: false,
+    };
     soon(ledger.transact(create.into())).await.unwrap();
     let id = ledger.catalog().plain_views[&name].id;
     let shard = Shard { table: TableId(id.0), ..story.shard };

@@ -11,8 +11,8 @@ use std::{
 use serde::Deserialize;
 use tallyfold_ledger::rules::{Answer, Offsets, Stamps, TableSeals};
 use tallyfold_model::{
-    self as model, Alteration, Hidden, NodeId, PartitionId, PlainView, RetentionWatermark,
-    Snapshot, Span, TableId, Token, TokenHash, View, ViewId, WriterId,
+    self as model, Alteration, Hidden, NodeId, PartitionId, RetentionWatermark, Snapshot, Span,
+    TableId, Token, TokenHash, View, ViewId, WriterId,
 };
 
 use crate::format4::{self, Homes, Layout, Loss, ShardStatus, TableSpec};
@@ -47,7 +47,7 @@ pub struct Catalog {
     pub version: Snapshot,
     pub tables: BTreeMap<TableId, Table>,
     pub views: BTreeMap<ViewId, Arc<View>>,
-    pub plain_views: BTreeMap<String, Arc<PlainView>>,
+    pub plain_views: BTreeMap<String, format4::PlainView>,
     /// Always empty on disk.
     pub _uncommitted: BTreeMap<TableId, ()>,
 }

@@ -93,7 +93,7 @@ fn amend_steps(
             // A table did not have to have kept its name.
             Step::DropTable { id, name }
             | Step::SoftDropTable { id, name, .. }
-            | Step::Insert { id, name } => {
+            | Step::Insert { id, name, .. } => {
                 table(*id).inspect(|table| name.clone_from(&table.spec.name));
             }
             // Plain views were neither compared nor rewritten.

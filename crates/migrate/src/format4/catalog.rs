@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use serde::Deserialize;
 use tallyfold_model::{
-    self as model, Column, History, NameHistory, Placement, PlainView, RetentionWatermark,
-    Snapshot, TableId, View, ViewId,
+    self as model, Column, History, NameHistory, Placement, RetentionWatermark, Snapshot, TableId,
+    View, ViewId,
 };
 
 use super::Loss;
@@ -17,9 +17,15 @@ pub struct Catalog {
     pub names: Arc<NameHistory>,
     pub tables: BTreeMap<TableId, Table>,
     pub views: BTreeMap<ViewId, Arc<View>>,
-    pub plain_views: BTreeMap<String, Arc<PlainView>>,
+    pub plain_views: BTreeMap<String, PlainView>,
     /// Always empty on disk.
     pub _uncommitted: BTreeMap<TableId, ()>,
+}
+
+#[derive(Deserialize)]
+pub struct PlainView {
+    pub id: ViewId,
+    select: String,
 }
 
 #[derive(Deserialize)]
@@ -54,7 +60,10 @@ impl From<Catalog> for model::Catalog {
     fn from(old: Catalog) -> Self {
         let Catalog { version, last_ddl, names, tables, views, plain_views, .. } = old;
         let tables = tables.into_iter().map(|(id, table)| (id, Arc::new(table.into()))).collect();
-        Self { version, last_ddl, names, tables, views, plain_views, uncommitted: BTreeMap::new() }
+        let plain =
+            |(name, PlainView { id, select })| (name, model::PlainView::new(id, select).into());
+        let plain_views = plain_views.into_iter().map(plain).collect();
+        Self { version, last_ddl, names, tables, views, plain_views, ..Self::default() }
     }
 }
 

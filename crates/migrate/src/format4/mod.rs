@@ -24,7 +24,7 @@ use tallyfold_ledger::storage::frame::{self, Salt};
 use tallyfold_model::TableId;
 
 pub use self::{
-    catalog::{Catalog, Table, TableSpec},
+    catalog::{Catalog, PlainView, Table, TableSpec},
     command::{Command, EVERYTHING, NOTHING},
     entry::Entry,
     homes::Homes,

@@ -107,15 +107,21 @@ impl From<Step> for rules::Step {
             }
             Step::DropView { id, name } => Self::DropView { id, name },
             Step::CreatePlainView { name, select, or_replace } => {
-                Self::CreatePlainView { name, select, or_replace }
+                Self::CreatePlainView { name, select, or_replace, is_materialized: false }
             }
             Step::DropPlainView(name) => Self::DropPlainView(name),
             Step::SoftDropTable { id, name, grace } => Self::SoftDropTable { id, name, grace },
             Step::UndropTable { id, name } => Self::UndropTable { id, name },
             Step::AlterTable { id, alterations, spec, views } => {
-                Self::AlterTable(rules::AlterTable { id, alterations, spec: spec.into(), views })
+                Self::AlterTable(rules::AlterTable {
+                    id,
+                    alterations,
+                    spec: spec.into(),
+                    views,
+                    only_renames: false,
+                })
             }
-            Step::Insert { id, name } => Self::Insert { id, name },
+            Step::Insert { id, name } => Self::Insert { id, name, tightenings: 0 },
             Step::Unchanged { id, name, since } => Self::Unchanged { id, name, since },
             Step::Delete { id, name, predicate } => {
                 Self::Delete { id, name, predicate: predicate.map(Into::into) }

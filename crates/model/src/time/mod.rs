@@ -39,3 +39,14 @@ pub fn midnight_of(year: i32, month: i32, day: i32) -> Option<i64> {
     let date = NaiveDate::from_ymd_opt(year, month.try_into().ok()?, day.try_into().ok()?)?;
     timestamp(i64::from(date.to_epoch_days()) * DAY)
 }
+
+/// A time of day, or the hours of an interval, as PostgreSQL writes them.
+pub fn clock_text(micros: i64) -> String {
+    let sign = if micros < 0 { "-" } else { "" };
+    let micros = micros.abs();
+    let [hours, minutes, seconds] =
+        [micros / HOUR, micros % HOUR / MINUTE, micros % MINUTE / SECOND];
+    let fraction = format!(".{:06}", micros % SECOND);
+    let fraction = fraction.trim_end_matches('0').trim_end_matches('.');
+    format!("{sign}{hours:02}:{minutes:02}:{seconds:02}{fraction}")
+}

@@ -80,7 +80,7 @@ struct Statement {
 /// A row of `system.sessions`.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SessionRow {
-    pid: i32,
+    pub(crate) pid: i32,
     gateway: String,
     token: Option<Arc<str>>,
     protocol: String,
@@ -175,6 +175,10 @@ impl Activity {
         let session = Session { row, cancel: Box::new(cancel), terminate: terminate.clone() };
         self.0.sessions.lock().insert(pid, session);
         ListedSession { activity: self.clone(), pid, terminate }
+    }
+
+    pub(crate) fn has_session(&self, pid: i32) -> bool {
+        self.0.sessions.lock().contains_key(&pid)
     }
 
     /// Lists a statement, and has its request note there what it runs.

@@ -43,7 +43,11 @@ impl Front {
             let table = catalog.table(&name)?;
             let staged = self.intake.stage_stream(table, &body).await;
             let staged = staged.map_err(|error| error.at(format_args!("table {name:?}")))?;
-            writes.steps.push(Step::Insert { id: table.id, name })?;
+            writes.steps.push(Step::Insert {
+                id: table.id,
+                name,
+                tightenings: table.spec.declared.tightenings,
+            })?;
             let rows =
                 writes.rows.entry(table.id).or_insert_with(|| PendingRows::new(table.clone()));
             rows.staged.push(Arc::new(staged));

@@ -108,3 +108,22 @@ pub(super) fn columns_at(rows: &RecordBatch, positions: &[usize]) -> Vec<ArrayRe
 pub(super) fn too_large(error: ArrowError) -> Error {
     Error::new(Code::TooLarge, format!("the rows make no batch: {error}"))
 }
+
+/// The rows with each column of a single row of defaults that they lack.
+pub(super) fn with_defaults(
+    rows: RecordBatch,
+    defaults: Option<&RecordBatch>,
+) -> Result<RecordBatch> {
+    let Some(defaults) = defaults else { return Ok(rows) };
+    let first = arrow::array::UInt32Array::from(vec![0; rows.num_rows()]);
+    let defaults = arrow::compute::take_record_batch(defaults, &first).map_err(too_large)?;
+    let [given, all] = [&rows, &defaults].map(|it| {
+        it.schema_ref()
+            .fields()
+            .iter()
+            .zip(it.columns())
+            .map(|(field, values)| (field.name(), values.clone(), true))
+    });
+    let lacking = all.filter(|(name, ..)| rows.column_by_name(name).is_none());
+    RecordBatch::try_from_iter_with_nullable(given.chain(lacking)).map_err(too_large)
+}

@@ -7,7 +7,7 @@ use futures::{
     Stream, StreamExt, TryStreamExt,
     stream::{self, FuturesOrdered},
 };
-use tallyfold_ingest::conform;
+use tallyfold_ingest::{CheckEvaluator, conform};
 use tallyfold_ledger::{Step, Transaction};
 use tallyfold_model::{Result, Right, Table};
 use tallyfold_query::QueryRequest;
@@ -25,11 +25,18 @@ const VALUES_A_SLICE: usize = 1 << 18;
 
 impl Front {
     /// The table that a `COPY` names, as its transaction sees it, if the client may add rows to it.
-    pub async fn table_to_write(&self, name: &str, request: &QueryRequest) -> Result<Arc<Table>> {
+    pub async fn table_to_write(
+        &self,
+        name: &[String],
+        request: &QueryRequest,
+    ) -> Result<Arc<Table>> {
         request.require_writable()?;
-        request.rights.require(Right::Write)?;
+        request.rights.require_somewhere(Right::Write)?;
         let committed = before(request.deadline(), self.catalog()).await?;
-        table_to_write(&*request.catalog(committed)?, name).cloned()
+        let catalog = request.catalog(committed)?;
+        let name = catalog.resolve(name)?;
+        request.rights.require_on(Right::Write, &name)?;
+        table_to_write(&catalog, &name).cloned()
     }
 
     /// Adds rows to a transaction, and says how many. Their columns are matched to the table's by
@@ -40,7 +47,7 @@ impl Front {
         &self,
         writes: &mut Writes,
         table: &Arc<Table>,
-        rows: impl Stream<Item = Result<RecordBatch>>,
+        rows: impl Stream<Item = Result<RecordBatch>> + Send,
         request: &QueryRequest,
     ) -> Result<u64> {
         Writer::new(self, writes, table, None, request).insert(rows).await
@@ -73,8 +80,12 @@ impl Front {
             if let Some(slice) = slice {
                 let owned = table.clone();
                 let bytes = batch_bytes(&slice);
-                let checked =
-                    self.host.bulk_of(bytes, move || conform(&owned.spec, &slice, count)).await?;
+                let CheckEvaluator(test) = self.checks.clone();
+                let check = move || {
+                    conform(&owned.spec, &slice, count)
+                        .and_then(|rows| test(&owned.spec, &rows).map(|()| rows))
+                };
+                let checked = self.host.bulk_of(bytes, check).await?;
                 count += checked.num_rows();
                 pending.bytes += batch_bytes(&checked);
                 pending.buffer.push(checked, &table.spec, &self.intake)?;
@@ -92,9 +103,13 @@ impl Front {
 
 impl Writes {
     /// The rows for a table, which from now on must not be dropped under the transaction.
-    fn pending_rows(&mut self, table: &Arc<Table>) -> Result<&mut PendingRows> {
+    pub(super) fn pending_rows(&mut self, table: &Arc<Table>) -> Result<&mut PendingRows> {
         if !self.rows.contains_key(&table.id) {
-            self.steps.push(Step::Insert { id: table.id, name: table.spec.name.clone() })?;
+            self.steps.push(Step::Insert {
+                id: table.id,
+                name: table.spec.name.clone(),
+                tightenings: table.spec.declared.tightenings,
+            })?;
         }
         let pending = self.rows.entry(table.id).or_insert_with(|| PendingRows::new(table.clone()));
         let is_reserved = Transaction::is_pending(table.id) && pending.table.id != table.id;

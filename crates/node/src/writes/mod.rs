@@ -24,6 +24,7 @@ mod reads;
 mod removal;
 mod repeated;
 mod retry;
+mod serial;
 mod statement;
 mod validation;
 
@@ -32,8 +33,10 @@ use std::{
     sync::Arc,
 };
 
+use arrow::array::AsArray;
+use futures::TryStreamExt;
 use tallyfold_ingest::StagedBatch;
-use tallyfold_ledger::{AlterTable, Step, Transaction, WriteSet};
+use tallyfold_ledger::{AlterTable, Lock, Step, Transaction, WriteSet};
 use tallyfold_model::{Code, Error, Result, Snapshot, Table, TableId, TimeSpan};
 use tallyfold_query::{Answer, QueryRequest};
 use tokio::time::Instant;
@@ -58,6 +61,8 @@ pub struct Writes {
     claimed: BTreeMap<TableId, Snapshot>,
     /// The most recent first.
     inserts: Vec<repeated::Kept>,
+    /// Its advisory locks, by their keys.
+    locks: BTreeMap<i64, Arc<Lock>>,
 }
 
 /// The rows that a transaction has added to one table.
@@ -91,6 +96,17 @@ impl Writes {
     /// Lets it commit only if some names still stand for what they did at a snapshot.
     pub fn require_same_names(&mut self, names: BTreeSet<String>, since: Snapshot) -> Result<()> {
         self.steps.require_same_names(names, since)
+    }
+
+    pub(crate) fn holds_lock(&self, key: i64) -> bool {
+        self.locks.contains_key(&key)
+    }
+
+    /// Keeps an advisory lock to its end, and lets it commit only if nobody has broken that.
+    pub(crate) fn hold_lock(&mut self, key: i64, lock: Lock) -> Result<()> {
+        self.steps.push(Step::StillLocked(lock.id()))?;
+        self.locks.insert(key, lock.into());
+        Ok(())
     }
 
     /// Takes note of a step that removes rows which nobody has read, from the only one of some tables.
@@ -131,12 +147,24 @@ impl Front {
         request: &QueryRequest,
         deadline: Instant,
     ) -> Result<()> {
+        let alters = matches!(answer.uncommitted, Some(Step::AlterTable(_)));
+        let as_of = request.as_of.filter(|_| !alters);
+        if let Some(Step::AlterTable(alter)) =
+            answer.uncommitted.as_ref().filter(|_| !answer.parts.is_empty())
+            && let Some(table) = self.ledger.catalog().tables.get(&alter.id)
+            && table.spec.declared.tightenings != alter.spec.declared.tightenings
+        {
+            // The statements that follow see to the rows, and would miss those that come later.
+            writes.require_unchanged(table, request.pinned.unwrap_or(answer.snapshot))?;
+        }
         self.add_change(writes, answer, request, deadline).await?;
         for sql in std::mem::take(&mut answer.parts) {
-            let part = self.within(writes, QueryRequest { sql, ..request.clone() });
+            let part = self.within(writes, QueryRequest { sql, as_of, ..request.clone() });
             *answer = before(deadline, Box::pin(self.gateway.ask(part.clone()))).await?;
-            self.add_change(writes, answer, &part, deadline).await?;
+            before(deadline, require_no_flaw(answer)).await?;
+            Box::pin(self.carry_out(answer, writes, &part, deadline)).await?;
         }
+        answer.rows_affected.take_if(|_| alters);
         Ok(())
     }
 
@@ -195,6 +223,18 @@ impl PendingRows {
         let intake = front.intake.clone();
         Ok(async move { intake.stage(&table, buffer.rows(&table.spec)?).await.map(Arc::new) })
     }
+}
+
+/// A query that follows an `ALTER TABLE` gives a row only to say what is wrong with the table's rows.
+async fn require_no_flaw(answer: &mut Answer) -> Result<()> {
+    while let Some(rows) = answer.rows.try_next().await? {
+        if let Some(flaw) = rows.column(0).as_string::<i32>().iter().flatten().next() {
+            return Err(Error::new(Code::BadRow, flaw));
+        }
+    }
+    (answer.columns, answer.cached, answer.is_read) = (Vec::new(), None, false);
+    answer.rows = Box::pin(futures::stream::empty());
+    Ok(())
 }
 
 fn too_many_batches() -> Error {

@@ -42,8 +42,20 @@ impl Front {
                 .await
                 .inspect(|it| writes.keep_plan(it, request))?,
         };
-        if has_changes(&answer) {
-            Box::pin(self.carry_out(&mut answer, writes, request, deadline)).await?;
+        while has_changes(&answer) {
+            let before = is_compound(&answer).then(|| writes.clone());
+            match (Box::pin(self.carry_out(&mut answer, writes, request, deadline)).await, before) {
+                (Err(Error { code: Code::SerializationFailure, .. }), Some(before))
+                    if request.pinned.is_none()
+                        && Instant::now() < deadline
+                        && writes.steps.applied_to(self.ledger.catalog()).is_err() =>
+                {
+                    *writes = before
+                }
+                (outcome, _) => return outcome.map(|()| answer),
+            }
+            self.pause().await;
+            answer = self.gateway.ask(request.clone()).await?;
         }
         Ok(answer)
     }
@@ -62,7 +74,8 @@ impl Front {
         let mut lock = None;
         while has_changes(&answer) {
             let is_keyed = answer.tables.iter().any(|it| it.is_keyed());
-            let reads = answer.write.as_ref().is_some_and(|it| is_keyed || it.verb != Verb::Insert);
+            let may_repeat = is_compound(&answer)
+                || answer.write.as_ref().is_some_and(|it| is_keyed || it.verb != Verb::Insert);
             let (began, mut writes) = (Instant::now(), Writes::default());
             let mut outcome = self.carry_out(&mut answer, &mut writes, request, deadline).await;
             let (sets, is_quick) = (writes.write_sets(), began.elapsed() < LONGEST_UNDER_LOCK);
@@ -72,7 +85,7 @@ impl Front {
             }
             match outcome {
                 Err(Error { code: Code::SerializationFailure, .. })
-                    if reads && request.pinned.is_none() && Instant::now() < deadline => {}
+                    if may_repeat && request.pinned.is_none() && Instant::now() < deadline => {}
                 outcome => return outcome.map(|()| answer),
             }
             drop(lock);
@@ -99,9 +112,14 @@ impl Front {
     }
 
     /// Waits for a random time, so that rivals do not meet again.
-    pub(super) async fn pause(&self) {
+    pub(crate) async fn pause(&self) {
         sleep(Duration::from_micros(self.host.random() % LONGEST_PAUSE.as_micros() as u64)).await;
     }
+}
+
+/// Whether a statement stands for several. If a rival changes the catalog between those, it begins again.
+fn is_compound(answer: &Answer) -> bool {
+    answer.uncommitted.is_none() && !answer.parts.is_empty()
 }
 
 /// Whether the gateway has left anything for its caller to do.

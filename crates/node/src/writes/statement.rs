@@ -14,13 +14,13 @@ use tallyfold_ledger::{Transaction, conflict};
 use tallyfold_model::{Code, Error, Result, Snapshot, Table};
 use tallyfold_query::{Answer, Overlay, QueryRequest};
 use tallyfold_sql::{
-    Given, InsertSource, OnConflict, Part, Returning, RowSet, Verb, Write, batch_bytes,
-    quoted_name, row_hashes, unnamed_rows,
+    Given, InsertSource, OnConflict, Part, Returning, RowSet, Verb, Write, batch_bytes, row_hashes,
+    stored_rows, timed_defaults, unnamed_rows,
 };
 
 use super::{
     Writes,
-    held::{HeldRows, columns_at, rows_where},
+    held::{HeldRows, columns_at, rows_where, with_defaults},
     insert::slices_of,
     key_states::KeyStates,
 };
@@ -146,8 +146,25 @@ impl<'a> Writer<'a> {
     }
 
     /// Adds rows whose columns are matched to the table's by name, and says how many.
-    pub async fn insert(&mut self, rows: impl Stream<Item = Result<RecordBatch>>) -> Result<u64> {
+    pub async fn insert(
+        &mut self,
+        rows: impl Stream<Item = Result<RecordBatch>> + Send,
+    ) -> Result<u64> {
         let table = self.table;
+        let defaults = match timed_defaults(&table.spec) {
+            Some(select) => {
+                self.query_given(&select, Overlay::default()).await?.rows.try_next().await?
+            }
+            None => None,
+        };
+        let rows = rows.map(move |rows| with_defaults(rows?, defaults.as_ref())).boxed();
+        let (front, mut id) = (self.front, table.id);
+        if table.spec.declared.serials().next().is_some() {
+            let pending = self.writes.pending_rows(table)?;
+            pending.reserve_id(front).await?;
+            id = pending.table.id;
+        }
+        let rows = rows.and_then(move |rows| front.numbered(rows, table, id)).boxed();
         if table.spec.primary_key.is_none() && self.write.is_none_or(|it| it.returning.is_none()) {
             self.count = self.front.buffer_rows(self.writes, table, rows, &self.request).await?;
             return Ok(self.count);
@@ -323,7 +340,7 @@ impl<'a> Writer<'a> {
         let listed = Arc::new(RowSet::new(&rows[..committed])?);
         let overlay =
             Overlay::default().among(self.table, &Vec::from_iter(0..committed), listed)?;
-        let select = format!("SELECT * FROM {}", quoted_name(&self.table.spec.name));
+        let select = format!("SELECT * FROM {}", stored_rows(&self.table.spec.name));
         let mut found = self.query_given(&select, overlay).await?.rows;
         let mut copies: HashMap<_, _> =
             row_hashes(rows)?.into_iter().map(|hash| (hash, 0)).collect();

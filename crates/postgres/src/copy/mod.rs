@@ -15,7 +15,7 @@ use pgwire::messages::{
     copy::{CopyDone, CopyInResponse, CopyOutResponse},
 };
 use tallyfold_host::aside;
-use tallyfold_model::{Code, Column, Error, time::SessionZone};
+use tallyfold_model::{Code, Column, Error, TableSpec, time::SessionZone};
 use tallyfold_query::Answer;
 use tallyfold_sql::{CopyFormat, CopyOptions};
 
@@ -42,11 +42,12 @@ fn formats(options: &CopyOptions, columns: usize) -> (i8, i16, Vec<i16>) {
 pub async fn begin_in(
     link: &mut Link,
     options: CopyOptions,
+    table: &TableSpec,
     columns: Vec<Column>,
     zone: SessionZone,
 ) -> Result<RowReader> {
     let (format, count, formats) = formats(&options, columns.len());
-    let reader = RowReader::new(options, columns)?.in_zone(zone.rules());
+    let reader = RowReader::new(options, columns)?.for_table(table, zone.rules());
     link.send(Backend::CopyInResponse(CopyInResponse::new(format, count, formats))).await?;
     link.flush().await.map(|()| reader)
 }

@@ -16,8 +16,8 @@ use arrow::{
 };
 use bytes::{Buf, BytesMut};
 use tallyfold_model::{
-    Code, Column, ColumnType, Error, Result,
-    time::{Zone, parse_instant_in},
+    Code, Column, ColumnType, Error, Result, TableSpec,
+    time::{DAY, Zone, clock_text, parse_instant_in},
 };
 use tallyfold_sql::{CopyFormat, CopyHeader, CopyOptions};
 
@@ -50,6 +50,8 @@ pub struct RowReader {
     rows_read: usize,
     /// The zone of a time that names none.
     zone: Zone,
+    /// The names of the columns that hold a `TIME` as text.
+    times: Vec<String>,
 }
 
 #[derive(PartialEq)]
@@ -74,11 +76,13 @@ impl RowReader {
             stage: if has_header { Stage::Header } else { Stage::Rows },
             rows_read: 0,
             zone: Zone::UTC,
+            times: Vec::new(),
         })
     }
 
-    pub(super) fn in_zone(self, zone: Zone) -> Self {
-        Self { zone, ..self }
+    pub(super) fn for_table(self, table: &TableSpec, zone: Zone) -> Self {
+        let times = table.shown().into_iter().filter(|(at, _)| table.rules(*at).is_time);
+        Self { zone, times: times.map(|(_, column)| column.name.clone()).collect(), ..self }
     }
 
     /// Rows after the end mark are an error, where PostgreSQL would drop them in silence.
@@ -113,7 +117,9 @@ impl RowReader {
 
         let finish = |(column, mut builder): (&Column, BinaryBuilder)| {
             let values = match self.options.format {
-                CopyFormat::Binary => typed(builder.finish(), column, rows_before)?,
+                CopyFormat::Binary => {
+                    typed(builder.finish(), column, self.times.contains(&column.name), rows_before)?
+                }
                 _ => Arc::new(builder.finish()),
             };
             Ok((column.name.clone(), values))
@@ -224,9 +230,19 @@ impl RowReader {
 }
 
 /// The values of a binary `COPY` in their column's type. A decimal becomes text, which has any scale.
-fn typed(values: BinaryArray, column: &Column, rows_before: usize) -> Result<ArrayRef> {
+fn typed(
+    values: BinaryArray,
+    column: &Column,
+    is_time: bool,
+    rows_before: usize,
+) -> Result<ArrayRef> {
     let cells = Cells { values: &values, column, rows_before };
     Ok(match column.column_type {
+        ColumnType::Text if is_time => Arc::new(cells.each::<_, StringArray>(|bytes| {
+            Some(i64::from_be_bytes(bytes.try_into().ok()?))
+                .filter(|it| (0..=DAY).contains(it))
+                .map(clock_text)
+        })?),
         ColumnType::Text => Arc::new(values),
         ColumnType::Boolean => Arc::new(
             cells.each::<_, BooleanArray>(|bytes| Some(<[u8; 1]>::try_from(bytes).ok()? != [0]))?,
@@ -234,9 +250,22 @@ fn typed(values: BinaryArray, column: &Column, rows_before: usize) -> Result<Arr
         ColumnType::Decimal { .. } => Arc::new(cells.each::<_, StringArray>(|mut bytes| {
             parameter::numeric(&mut bytes).filter(|_| bytes.is_empty())
         })?),
-        ColumnType::Int => cells.fixed::<Int32Type, _>(i32::from_be_bytes)?,
+        // A client may have declared a `SMALLINT` or a `REAL`.
+        ColumnType::Int => Arc::new(cells.each::<_, PrimitiveArray<Int32Type>>(|bytes| {
+            bytes
+                .try_into()
+                .map(i32::from_be_bytes)
+                .or(bytes.try_into().map(|it| i16::from_be_bytes(it).into()))
+                .ok()
+        })?),
         ColumnType::BigInt => cells.fixed::<Int64Type, _>(i64::from_be_bytes)?,
-        ColumnType::Double => cells.fixed::<Float64Type, _>(f64::from_be_bytes)?,
+        ColumnType::Double => Arc::new(cells.each::<_, PrimitiveArray<Float64Type>>(|bytes| {
+            bytes
+                .try_into()
+                .map(f64::from_be_bytes)
+                .or(bytes.try_into().map(|it| f32::from_be_bytes(it).into()))
+                .ok()
+        })?),
         ColumnType::Date => {
             cells.fixed::<Date32Type, _>(|it| i32::from_be_bytes(it).saturating_add(EPOCH_DAYS))?
         }

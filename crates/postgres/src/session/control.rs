@@ -152,6 +152,10 @@ impl Session {
     /// The transaction ends even if this fails: it is then implicit, and the error rolls it back.
     /// Gives a new completion for its only statement, if that had to be run again.
     async fn commit(&mut self, link: &mut Link, count: Count) -> Result<Option<Rows>> {
+        if self.temporary_schema.is_some() && !self.transaction.writes.is_empty() {
+            let ended = Box::pin(self.end_temporaries(link)).await;
+            ended.inspect_err(|_| self.transaction.status = TransactionStatus::Idle)?;
+        }
         let Transaction { statements_run, tables_read, .. } = &self.transaction;
         let is_lone = !self.transaction.is_explicit()
             && *statements_run == 1

@@ -26,15 +26,21 @@ impl Session {
         &mut self,
         link: &mut Link,
         sql: &str,
-        table: &str,
+        table: &[String],
         columns: &[String],
         options: CopyOptions,
     ) -> Result<u64> {
         let request = self.request(link, sql).await?;
         let front = &self.door.front;
         let table = self.cancel.or(link, front.table_to_write(table, &request)).await??;
-        let reader =
-            copy::begin_in(link, options, listed_columns(&table, columns)?, request.zone).await?;
+        let reader = copy::begin_in(
+            link,
+            options,
+            &table.spec,
+            listed_columns(&table, columns)?,
+            request.zone,
+        )
+        .await?;
         self.transaction.statements_run += 1;
 
         let mut failure = None;

@@ -5,6 +5,7 @@ mod copy;
 mod cursors;
 mod prepared;
 mod syntax;
+mod temporary;
 
 use std::sync::Arc;
 
@@ -30,8 +31,10 @@ const PROTOCOL: &str = "postgres";
 /// The first words of the statements that may have a `RETURNING`.
 const ROW_VERBS: &[&str] = &["insert", "update", "delete", "merge"];
 /// The first words of the statements that write.
-const WRITING_VERBS: &[&str] =
-    &["insert", "update", "delete", "merge", "truncate", "create", "alter", "drop", "undrop"];
+const WRITING_VERBS: &[&str] = &[
+    "insert", "update", "delete", "merge", "truncate", "create", "alter", "drop", "undrop",
+    "comment",
+];
 
 pub struct Session {
     door: Arc<Door>,
@@ -44,6 +47,7 @@ pub struct Session {
     last: Option<Facts>,
     pub transaction: Transaction,
     cadence: Cadence,
+    temporary_schema: Option<String>,
 }
 
 /// A statement's words. Of a query only the first matters here, and finding the rest takes long.
@@ -101,7 +105,18 @@ impl Session {
         let transaction = Transaction::implicit(&mut settings);
         let statements = Statements::default();
         let cadence = Cadence::default();
-        Self { door, pid, token, settings, statements, cancel, last: None, transaction, cadence }
+        Self {
+            door,
+            pid,
+            token,
+            settings,
+            statements,
+            cancel,
+            last: None,
+            transaction,
+            cadence,
+            temporary_schema: None,
+        }
     }
 
     /// About the memory that it keeps between requests. Its transaction's rows have a budget of their own.
@@ -139,6 +154,9 @@ impl Session {
         let words: Vec<_> = words.iter().map(String::as_str).collect();
         if let Some(control) = Control::parse(&words)? {
             return self.control(link, control).await;
+        }
+        if let ["create" | "discard", ..] = words[..] {
+            Box::pin(self.prepare_temporary(link, &words)).await?;
         }
         if let Some(rows) = self.command(&words)? {
             return Ok(rows);
@@ -268,7 +286,7 @@ impl Session {
         let session = self.last.as_ref().map(|last| last.session.clone());
         let transaction = Some(self.transaction.writes.steps().clone());
         let pinned = self.transaction.pinned;
-        Ok(QueryRequest {
+        self.with_temporary(QueryRequest {
             session,
             rights,
             token,
@@ -317,7 +335,7 @@ impl Session {
             }
             ["fetch", rest @ ..] => self.fetch(rest)?,
             ["close", name] => self.close_cursor(name)?,
-            // A session has none of these.
+            // Its temporary tables have been dropped by now, and it has none of the others.
             ["discard", "plans" | "sequences" | "temp" | "temporary"] | ["unlisten", _] => {
                 Rows::none(&words[0].to_uppercase())
             }
@@ -340,7 +358,14 @@ fn tag_of(words: &[&str]) -> String {
     let length = match words {
         ["insert" | "update" | "delete" | "merge" | "analyze", ..] => 1,
         ["truncate", ..] => return "TRUNCATE TABLE".into(),
-        ["create", "or", ..] => return "CREATE VIEW".into(),
+        ["comment", ..] => 1,
+        [
+            "create",
+            "or" | "replace" | "temp" | "temporary" | "local" | "global" | "unlogged" | "unique",
+            rest @ ..,
+        ] => {
+            return tag_of(&[&["create"], &rest[..rest.len().min(4)]].concat());
+        }
         [_, "materialized", ..] => 3,
         _ => 2,
     };

@@ -5,16 +5,19 @@
 //! has a right. Which *tables* a token may use needs no check here, since a statement is planned
 //! against [a catalog](super::QueryRequest::catalog) that has no others.
 
-use tallyfold_ledger::{Ledger, Step};
-use tallyfold_model::{Catalog, Result, Right, Rights};
+use tallyfold_ledger::{AlterTable, CountedRows, Ledger, Step};
+use tallyfold_model::{Catalog, Code, Declaration, Error, Result, Right, Rights};
 use tallyfold_sql::{Planned, PlannedQuery, Statement};
 
-pub fn authorize(rights: &Rights, planned: &Planned, catalog: &Catalog) -> Result<()> {
+pub fn authorize(
+    rights: &Rights,
+    planned: &Planned,
+    catalog: &Catalog,
+    committed: &Catalog,
+) -> Result<()> {
     match planned {
         Planned::Query(query) | Planned::Explain(query, _) => authorize_query(rights, query),
-        Planned::Change(statement) => {
-            rights_for(statement, catalog).into_iter().try_for_each(|it| rights.require(it))
-        }
+        Planned::Change(statement) => authorize_change(rights, statement, catalog, committed),
     }
 }
 
@@ -28,26 +31,32 @@ pub fn authorize_query(rights: &Rights, query: &PlannedQuery) -> Result<()> {
 
 /// Fails unless a client with these rights may commit the step.
 pub fn authorize_step(rights: &Rights, step: &Step) -> Result<()> {
-    rights.require(match step {
+    match step {
         Step::Unchanged { .. }
         | Step::SameNames { .. }
         | Step::SameDependencies(_)
         | Step::Checked(_)
-        | Step::NoLoss { .. } => Right::Read,
-        Step::Insert { .. } | Step::Advance { .. } => Right::Write,
-        Step::CreateTable(_)
-        | Step::SoftDropTable { .. }
-        | Step::UndropTable { .. }
-        | Step::AlterTable(_)
-        | Step::DropTable { .. }
-        | Step::CreateView { .. }
-        | Step::DropView { .. }
-        | Step::CreatePlainView { .. }
-        | Step::InheritWatermark { .. }
-        | Step::CatalogWithin(_)
-        | Step::DropPlainView(_) => Right::Admin,
-        Step::Delete { .. } | Step::DeleteCounted(_) | Step::Truncate { .. } => Right::Remove,
-    })
+        | Step::NoLoss { .. } => rights.require(Right::Read),
+        Step::StillLocked(_) => rights.require_somewhere(Right::Write),
+        Step::Insert { name, .. } | Step::Advance { name, .. } => {
+            rights.require_on(Right::Write, name)
+        }
+        Step::CreateTable(spec) | Step::AlterTable(AlterTable { spec, .. }) => {
+            rights.require_on(Right::Admin, &spec.name)
+        }
+        Step::Declare(declaration) => rights.require_on(Right::Admin, &declaration.subject()),
+        Step::SoftDropTable { name, .. }
+        | Step::UndropTable { name, .. }
+        | Step::DropTable { name, .. }
+        | Step::CreateView { name, .. }
+        | Step::DropView { name, .. }
+        | Step::CreatePlainView { name, .. }
+        | Step::DropPlainView(name) => rights.require_on(Right::Admin, name),
+        Step::InheritWatermark { .. } | Step::CatalogWithin(_) => rights.require(Right::Admin),
+        Step::Delete { name, .. }
+        | Step::DeleteCounted(CountedRows { name, .. })
+        | Step::Truncate { name, .. } => rights.require_on(Right::Remove, name),
+    }
 }
 
 /// Fails if a step gives a committed table a name by which a limited token would newly reach it.
@@ -65,19 +74,51 @@ pub fn check_renames(ledger: &Ledger, steps: &[Step]) -> Result<()> {
     Ok(())
 }
 
-fn rights_for(statement: &Statement, catalog: &Catalog) -> Vec<Right> {
-    vec![match statement {
-        Statement::Query(_) | Statement::Explain { .. } => Right::Read,
-        Statement::Several(right, _) => *right,
-        Statement::Write(write) => return write.rights(&catalog.tables[&write.table].spec),
-        Statement::Truncate(_) => Right::Remove,
-        Statement::CreateTable { .. }
-        | Statement::UndropTable(_)
-        | Statement::AlterTable { .. }
-        | Statement::Nothing
-        | Statement::DropTable { .. }
-        | Statement::CreateView { .. }
-        | Statement::DropView { .. }
-        | Statement::CreatePlainView { .. } => Right::Admin,
-    }]
+fn authorize_change(
+    rights: &Rights,
+    statement: &Statement,
+    catalog: &Catalog,
+    committed: &Catalog,
+) -> Result<()> {
+    let name_of = |table| &catalog.tables[table].spec.name;
+    let create = |name: &str| rights.require_on(Right::Admin, name);
+    // The statement was planned without the views that its token cannot see, and might break them.
+    let change = |name: &str| {
+        create(name)?;
+        let mut unseen =
+            committed.plain_views.iter().filter(|(view, _)| rights.require_table(view).is_err());
+        let id = unseen.clone().next().and_then(|_| catalog.noted_id(name));
+        let former = id.and_then(|id| committed.relation_ids().into_iter().find(|it| it.1 == id));
+        match former.is_some_and(|(former, _)| unseen.any(|(_, view)| view.may_read(former))) {
+            true => Err(Error::new(
+                Code::Forbidden,
+                format!("a view that this token is not for may read {name:?}"),
+            )),
+            false => Ok(()),
+        }
+    };
+    match statement {
+        Statement::Query(_) | Statement::Explain { .. } => rights.require(Right::Read),
+        // Each part is authorized by itself.
+        Statement::Several(right, _) => rights.require_somewhere(*right),
+        Statement::Nothing => rights.require_somewhere(Right::Admin),
+        Statement::Write(write) => {
+            let needed = write.rights(&catalog.tables[&write.table].spec);
+            needed.into_iter().try_for_each(|right| rights.require_on(right, name_of(&write.table)))
+        }
+        Statement::Truncate(id) => rights.require_on(Right::Remove, name_of(id)),
+        Statement::CreateTable { spec, .. } => create(&spec.name),
+        Statement::UndropTable(name) | Statement::CreateView { name, .. } => create(name),
+        Statement::AlterTable { id, spec, only_renames: true, .. } => {
+            create(name_of(id)).and_then(|()| create(&spec.name))
+        }
+        Statement::AlterTable { id, .. } => change(name_of(id)),
+        Statement::Declare(Declaration::RenameView { name, new_name, .. }) => {
+            create(name).and_then(|()| create(new_name))
+        }
+        Statement::Declare(declaration) => create(&declaration.subject()),
+        Statement::DropTable { name, .. }
+        | Statement::DropView { name, .. }
+        | Statement::CreatePlainView { name, .. } => change(name),
+    }
 }

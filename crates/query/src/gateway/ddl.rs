@@ -31,11 +31,22 @@ pub fn step_of(
             };
             Ok(is_free(name, *if_not_exists)?.then_some(step))
         }
-        Statement::CreatePlainView { name, select, or_replace, if_not_exists, .. } => {
-            let or_replace = *or_replace;
+        Statement::CreatePlainView {
+            name,
+            select,
+            or_replace,
+            is_materialized,
+            if_not_exists,
+            ..
+        } => {
+            let (or_replace, is_materialized) = (*or_replace, *is_materialized);
             let replaces = or_replace && catalog.plain_views.contains_key(name);
-            let step =
-                Step::CreatePlainView { name: name.clone(), select: select.clone(), or_replace };
+            let step = Step::CreatePlainView {
+                name: name.clone(),
+                select: select.clone(),
+                or_replace,
+                is_materialized,
+            };
             Ok((replaces || is_free(name, *if_not_exists)?).then_some(step))
         }
         Statement::DropView { name, .. } if catalog.plain_views.contains_key(name) => {
@@ -55,13 +66,15 @@ pub fn step_of(
                 Err(error) => Err(error),
             }
         }
+        Statement::Declare(declaration) => Ok(Some(Step::Declare(declaration.clone()))),
         Statement::UndropTable(name) => undrop(name, catalog).map(Some),
-        Statement::AlterTable { id, alterations, spec, views } => {
+        Statement::AlterTable { id, alterations, spec, views, only_renames, .. } => {
             Ok(Some(Step::AlterTable(AlterTable {
                 id: *id,
                 alterations: *alterations,
                 spec: spec.clone(),
                 views: views.clone(),
+                only_renames: *only_renames,
             })))
         }
         Statement::DropView { name, if_exists } => match catalog.view(name) {
@@ -79,13 +92,20 @@ pub fn step_of(
 }
 
 /// What a statement's checks of plain views rest on.
-pub fn dependencies_of(statement: &Statement, committed: &Catalog) -> Dependencies {
+pub fn dependencies_of(
+    statement: &Statement,
+    catalog: &Catalog,
+    committed: &Catalog,
+) -> Dependencies {
     match statement {
         Statement::CreatePlainView { name, reads, or_replace, .. } => {
             Dependencies::new(committed, reads, or_replace.then_some(name))
         }
         Statement::DropTable { name, .. } | Statement::DropView { name, .. } => {
-            Dependencies::new(committed, [], Some(name))
+            // Others know it by the name that it had before this transaction.
+            let id = catalog.noted_id(name);
+            let former = committed.relation_ids().into_iter().find(|it| Some(it.1) == id);
+            Dependencies::new(committed, [], Some(&former.map_or(name.clone(), |it| it.0.into())))
         }
         _ => Dependencies::default(),
     }

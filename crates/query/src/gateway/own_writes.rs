@@ -20,7 +20,7 @@ use tallyfold_ledger::{CountedRows, Transaction, conflict};
 use tallyfold_model::{
     Catalog, Code, Error, Result, Snapshot, Span, Table, TableId, TimeSpan, Uncommitted,
 };
-use tallyfold_sql::{PlannedQuery, RowSet, encode_rows, quoted_name};
+use tallyfold_sql::{PlannedQuery, RowSet, encode_rows, stored_rows};
 
 use super::{Gateway, Overlay, QueryRequest, Shared, statement::Statement, validity::Footprint};
 use crate::{region::Region, stream::Rows};
@@ -109,7 +109,7 @@ impl Gateway {
             timeout: request.timeout,
             token: request.token,
             is_looping: true,
-            ..QueryRequest::new(format!("SELECT {items} FROM {}", quoted_name(name)))
+            ..QueryRequest::new(format!("SELECT {items} FROM {}", stored_rows(name)))
         };
         let is_same =
             move |it: &Arc<Table>| it.id == table.id && it.spec.columns == table.spec.columns;

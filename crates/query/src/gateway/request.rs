@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tallyfold_host::{Queue, Work};
 use tallyfold_ledger::{Dependencies, Step, Transaction};
 use tallyfold_model::{
-    Catalog, Code, Error, PartitionId, Result, Right, Rights, Snapshot, Table, ZoneMap,
+    Catalog, Code, Error, PartitionId, Result, Right, Rights, SearchPath, Snapshot, Table, ZoneMap,
     time::SessionZone,
 };
 use tallyfold_sql::{Caveat, NamesRead, OutputColumn, Write};
@@ -58,6 +58,8 @@ pub struct QueryRequest {
     pub began_micros: Option<Arc<OnceLock<i64>>>,
     /// Its session's time zone.
     pub zone: SessionZone,
+    /// Where its session looks for names, unless that is only `public`.
+    pub search_path: Option<Arc<SearchPath>>,
     /// Where it notes what it begins to read. Even if it then fails, its error may tell of those rows.
     pub begun_reads: Option<Arc<Mutex<Vec<BegunRead>>>>,
     /// Where each query that is run for it notes its costs, as soon as it begins.
@@ -89,7 +91,11 @@ impl QueryRequest {
             Some(transaction) => transaction.applied_to(committed)?,
             None => committed,
         };
-        Ok(self.overlay.catalog(self.rights.visible(catalog)))
+        let mut catalog = self.overlay.catalog(self.rights.visible(catalog));
+        if self.search_path.is_some() {
+            Arc::make_mut(&mut catalog).search_path = self.search_path.clone();
+        }
+        Ok(catalog)
     }
 
     /// What `now()` stands for, if this is the time.
@@ -146,6 +152,7 @@ impl QueryRequest {
             transaction: None,
             began_micros: None,
             zone: SessionZone::UTC,
+            search_path: None,
             begun_reads: None,
             runs: None,
             is_read_only: false,

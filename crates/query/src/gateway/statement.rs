@@ -188,7 +188,7 @@ impl<'a> Statement<'a> {
         if matches!(planned, Planned::Change(_)) {
             self.request.require_writable()?;
         }
-        authorize(&self.request.rights, &planned, &self.catalog)?;
+        authorize(&self.request.rights, &planned, &self.catalog, &self.committed)?;
         if let Planned::Query(query) = &planned {
             self.keep_plan_of_lookup(query);
         }
@@ -223,12 +223,21 @@ impl<'a> Statement<'a> {
                 let stats = self.stats.clone();
                 Answer {
                     uncommitted,
-                    dependencies: super::ddl::dependencies_of(&change, &self.committed),
+                    dependencies: super::ddl::dependencies_of(
+                        &change,
+                        &self.catalog,
+                        &self.committed,
+                    ),
+                    parts: match change {
+                        tallyfold_sql::Statement::AlterTable { then, .. } => then,
+                        _ => Vec::new(),
+                    },
                     ..Answer::without_rows(self.newest(), session.to_string(), stats)
                 }
             }
         };
-        if let Some(step) = answer.uncommitted.take_if(|_| self.request.transaction.is_none()) {
+        let is_alone = self.request.transaction.is_none() && answer.parts.is_empty();
+        if let Some(step) = answer.uncommitted.take_if(|_| is_alone) {
             let mut change = Transaction::from(step);
             change.depend_on(std::mem::take(&mut answer.dependencies));
             answer.snapshot = Box::pin(self.commit(change)).await?;

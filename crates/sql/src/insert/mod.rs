@@ -16,7 +16,7 @@ use datafusion::{
     sql::sqlparser::ast::{self, Expr, SetExpr},
 };
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Catalog, Code, Column, ColumnType, Error, Table, time::SessionZone};
+use tallyfold_model::{Catalog, Code, Column, ColumnDefault, Error, Table, time::SessionZone};
 
 pub(crate) use self::uncommitted::with_uncommitted;
 pub use self::{
@@ -26,6 +26,7 @@ pub use self::{
 use crate::{
     Clock, OutputColumn, Planner,
     ddl::column_position,
+    declare::rules::{default_sql, type_in_casts},
     error::{bad_sql, carry},
     error_of,
     sandboxed::{read_batch, write_batch},
@@ -129,13 +130,14 @@ pub(crate) fn plan(
     clock: Clock,
 ) -> Result<(Vec<usize>, Values)> {
     let (columns, query) = parts(insert, table)?;
-    let values = plan_values(planner, columns, query, catalog, clock)?;
+    let values = plan_values(planner, table, columns, query, catalog, clock)?;
     let positions = values.columns.iter().map(|it| column_position(&table.spec, &it.name));
     Ok((positions.collect::<Result<_>>()?, values))
 }
 
 fn plan_values(
     planner: &Planner,
+    table: &Table,
     mut columns: Targets,
     mut query: Box<ast::Query>,
     catalog: &Catalog,
@@ -147,14 +149,16 @@ fn plan_values(
             return Err(bad_sql("all rows of \"VALUES\" must have the same length"));
         }
         columns.fit(width)?;
-        let cells = rows.iter_mut().flat_map(|row| row.iter_mut());
-        cells.filter(|cell| is_default(cell)).for_each(|it| *it = Expr::value(ast::Value::Null));
+        let cells = rows.iter_mut().flat_map(|row| row.iter_mut().zip(&columns.list));
+        for (cell, column) in cells.filter(|(cell, _)| is_default(cell)) {
+            *cell = default_of(table, &column.name)?;
+        }
         if let Some(arrays) = constants::evaluate(&rows, &columns.list, clock.zone)? {
             let rows =
                 named(&columns.list, arrays).and_then(|it| write_batch(&it)).map_err(carry)?;
             return Ok(Values { columns: columns.list, source: Source::Constants(rows.into()) });
         }
-        cast_cells(rows, &columns.list)?;
+        cast_cells(rows, table, &columns.list)?;
     }
 
     let select = syntax::sql_of(&query);
@@ -212,16 +216,16 @@ pub(crate) fn query_with_typed_parameters(
     };
     for row in rows {
         for (cell, column) in row.into_iter().map_while(|cell| cell).zip(&columns.list) {
-            type_parameter(cell, column)?;
+            type_parameter(cell, table, column)?;
         }
     }
     Ok(query)
 }
 
 /// Casts a value to its column's type, if it is a parameter.
-pub(crate) fn type_parameter(value: &mut Expr, column: &Column) -> Result<()> {
+pub(crate) fn type_parameter(value: &mut Expr, table: &Table, column: &Column) -> Result<()> {
     if matches!(value, Expr::Value(it) if matches!(it.value, ast::Value::Placeholder(_))) {
-        cast(value, &sql_type(column.column_type)?);
+        cast(value, &sql_type(table, column)?);
     }
     Ok(())
 }
@@ -255,14 +259,14 @@ impl Targets {
 
 fn parts(insert: ast::Insert, table: &Table) -> Result<(Targets, Box<ast::Query>)> {
     let names = Vec::from_iter(insert.columns.iter().map(|name| parts_of(name).join(".")));
-    let query = insert.source.map_or_else(|| syntax::parse_query("VALUES (NULL)"), Ok)?;
+    let query = insert.source.map_or_else(|| syntax::parse_query("VALUES (DEFAULT)"), Ok)?;
     Ok((Targets::of(table, &names)?, query))
 }
 
 /// The columns that an `INSERT` or a `COPY` lists, or all of them if it lists none.
 pub fn listed_columns(table: &Table, names: &[String]) -> tallyfold_model::Result<Vec<Column>> {
     if names.is_empty() {
-        return Ok(table.spec.columns.clone());
+        return Ok(table.spec.shown().into_iter().map(|(_, column)| column.clone()).collect());
     }
     let mut seen = BTreeSet::new();
     let find = |name: &String| match column_position(&table.spec, name)? {
@@ -284,13 +288,23 @@ fn plain_values(query: &mut ast::Query) -> Option<Vec<&mut Vec<Expr>>> {
     }
 }
 
+/// What `DEFAULT` stands for in the column with this name.
+pub(crate) fn default_of(table: &Table, name: &str) -> Result<Expr> {
+    let at = column_position(&table.spec, name)?;
+    match table.spec.rules(at).default {
+        // The gateway numbers the rows that have NULL in a serial column.
+        None | Some(ColumnDefault::Serial) => Ok(Expr::value(ast::Value::Null)),
+        Some(_) => syntax::parse_expr(&default_sql(&table.spec, at)),
+    }
+}
+
 pub(crate) fn is_default(cell: &Expr) -> bool {
     matches!(cell, Expr::Identifier(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case("default"))
 }
 
 /// In `INSERT` each value takes the type of its column, and not one that all the rows have in common.
-fn cast_cells(rows: Vec<&mut Vec<Expr>>, columns: &[Column]) -> Result<()> {
-    let types = columns.iter().map(|it| sql_type(it.column_type)).collect::<Result<Vec<_>>>()?;
+fn cast_cells(rows: Vec<&mut Vec<Expr>>, table: &Table, columns: &[Column]) -> Result<()> {
+    let types = columns.iter().map(|it| sql_type(table, it)).collect::<Result<Vec<_>>>()?;
     for row in rows {
         row.iter_mut().zip(&types).for_each(|(cell, to)| cast(cell, to));
     }
@@ -303,9 +317,8 @@ fn cast(cell: &mut Expr, to: &ast::DataType) {
     *cell = Expr::Cast { kind, expr, data_type: to.clone(), array: false, format: None };
 }
 
-/// A column holds instants, so an offset in a value counts.
-fn sql_type(of: ColumnType) -> Result<ast::DataType> {
-    let name = if of == ColumnType::Timestamp { "TIMESTAMPTZ".into() } else { of.to_string() };
+fn sql_type(table: &Table, column: &Column) -> Result<ast::DataType> {
+    let name = type_in_casts(&table.spec, column_position(&table.spec, &column.name)?);
     match syntax::parse_expr(&format!("NULL::{name}"))? {
         Expr::Cast { data_type, .. } => Ok(data_type),
         _ => Err(carry(Error::met_a_bug())),
@@ -313,7 +326,7 @@ fn sql_type(of: ColumnType) -> Result<ast::DataType> {
 }
 
 /// PostgreSQL's assignment casts, and text to any type, since a quoted constant has become text by now.
-fn check_assignable(from: &DataType, column: &Column) -> Result<()> {
+pub(crate) fn check_assignable(from: &DataType, column: &Column) -> Result<()> {
     let to = column.column_type.arrow();
     let is_time = |of: &DataType| matches!(of, DataType::Date32 | DataType::Timestamp(..));
     let is_assignable = matches!(from, DataType::Null | DataType::Utf8)

@@ -136,11 +136,22 @@ impl Sandboxed {
         let mut sandbox = self.pool.lease(None).await?;
         match call_with(&mut sandbox, &Request::Plan(source.clone()), &catalog).await? {
             (Reply::Change(statement), _) => {
-                if matches!(statement, Statement::CreateView { .. }) && is_over(sandbox.usage(), 1)
-                {
+                let is_planned_by_nodes = match &statement {
+                    Statement::CreateTable { spec, .. } => !spec.declared.checks.is_empty(),
+                    Statement::AlterTable { id, spec, .. } => {
+                        spec.declared.checks.keys().any(|it| {
+                            !catalog.catalog.tables[id].spec.declared.checks.contains_key(it)
+                        })
+                    }
+                    other => matches!(other, Statement::CreateView { .. }),
+                };
+                // A table's conditions are planned several times over, and so are its views.
+                let times =
+                    if matches!(statement, Statement::CreateView { .. }) { 1 } else { VIEW_GROWTH };
+                if is_planned_by_nodes && is_over(sandbox.usage(), times) {
                     return Err(Error::new(
                         Code::TooLarge,
-                        "the view takes too much time or memory to plan",
+                        "the view or CHECK takes too much time or memory to plan",
                     ));
                 }
                 drop(sandbox);
@@ -176,7 +187,10 @@ impl Sandboxed {
         for (name, _, select) in views.iter().filter(|(name, ..)| before.view(name).is_some()) {
             let source = Source {
                 number: self.numbers.fetch_add(1, Relaxed),
-                sql: format!("CREATE MATERIALIZED VIEW {} AS {select}", quoted_name(name)),
+                sql: format!(
+                    "CREATE MATERIALIZED VIEW {} AS {select}",
+                    quoted_name(before.split(name).1)
+                ),
                 catalog: catalog.number,
                 system: None,
                 clock: 0.into(),

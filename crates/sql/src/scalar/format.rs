@@ -40,7 +40,9 @@ pub fn as_text(values: &ArrayRef) -> Evaluated {
         DataType::Float64 => each::<Float64Type>(values, |x| Ok(double(x))),
         DataType::Date32 => each::<Date32Type>(values, text::date),
         from if *from == TIMESTAMP => each::<TimestampMicrosecondType>(values, text::wall_clock),
-        from if *from == TIME => each::<Time64MicrosecondType>(values, |x| Ok(text::clock(x))),
+        from if *from == TIME => {
+            each::<Time64MicrosecondType>(values, |x| Ok(tallyfold_model::time::clock_text(x)))
+        }
         from if *from == INTERVAL => {
             each::<IntervalMonthDayNanoType>(values, |x| Ok(interval::as_text(x)))
         }

@@ -11,14 +11,17 @@ mod bytes;
 mod cast;
 pub(crate) mod catalog;
 mod decimal;
+mod folds;
 mod format;
 mod math;
 mod nested;
+mod number_template;
 mod numeric;
 mod output;
 mod regex;
 mod sort_key;
 mod string;
+mod text_template;
 mod time;
 mod untyped;
 
@@ -46,6 +49,7 @@ pub(crate) use decimal::{
     shortened_operand,
 };
 pub use format::as_text;
+pub(crate) use number_template::places_of_template;
 pub use output::client_text;
 use output::output_text;
 use time::calendar;
@@ -96,6 +100,9 @@ static BUILTINS: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(|| {
         time::local::BUILTINS,
         time::fields::BUILTINS,
         arrays::BUILTINS,
+        number_template::BUILTINS,
+        text_template::BUILTINS,
+        folds::BUILTINS,
     ];
     let builtins = lists.into_iter().flatten();
     builtins.map(|builtin| Arc::new(ScalarUDF::from(Function(builtin)))).collect()

@@ -17,6 +17,10 @@ use crate::{
     walk::{Walk, walk_expressions},
 };
 
+/// The functions that give or take many rows, and that DataFusion is not told of.
+pub(crate) const OF_MANY_ROWS: [&str; 5] =
+    ["unnest", "generate_series", "bit_and", "bit_or", "bit_xor"];
+
 /// What a call stands for.
 pub(super) fn spell_out(function: Function) -> Result<Expr> {
     let name = parts_of(&function.name).concat();
@@ -42,6 +46,22 @@ pub(super) fn spell_out(function: Function) -> Result<Expr> {
                     .into_iter()
                     .map(|it| it.unwrap_or(number("0")))
                     .collect(),
+            )
+        }
+        // A status word has few values, and only an exclusive or cares how often each occurs.
+        ("bit_and" | "bit_or" | "bit_xor", [_]) => {
+            let mut values =
+                Function { name: vec![ast::Ident::new("array_agg")].into(), ..function.clone() };
+            if let FunctionArguments::List(list) = &mut values.args
+                && name != "bit_xor"
+                && function.over.is_none()
+            {
+                (list.duplicate_treatment, list.clauses) =
+                    (Some(ast::DuplicateTreatment::Distinct), Vec::new());
+            }
+            call(
+                "fold_bits",
+                vec![Expr::Function(values), Expr::value(Value::SingleQuotedString(name.clone()))],
             )
         }
         ("age", &[since]) => with(vec![call("current_date", Vec::new()), since.clone()]),

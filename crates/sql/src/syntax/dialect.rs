@@ -28,11 +28,12 @@ use crate::{
     walk::WalkMut,
 };
 
-const UNMERGEABLE: &str = "bit_and bit_or bit_xor json_agg jsonb_agg any_value first last";
+const UNMERGEABLE: &str = "json_agg jsonb_agg any_value first last";
 const UNREPEATABLE: &str = "random uuid gen_random_uuid clock_timestamp timeofday";
 
 pub(crate) fn spell_out(query: &mut Query, tables: Tables) -> Result<Lookalikes> {
     super::clauses::check(query)?;
+    super::outer_using::write_out(query, tables)?;
     let mut dialect = Dialect {
         scope: Scope::new(tables),
         inner_depth: 0,
@@ -165,7 +166,7 @@ fn marked_repeats(names: Vec<String>) -> Vec<ast::TableAliasColumnDef> {
     if seen.len() < names.len() { columns } else { Vec::new() }
 }
 
-fn alias_of(name: String) -> ast::TableAlias {
+pub(super) fn alias_of(name: String) -> ast::TableAlias {
     let name = Ident::with_quote('"', name);
     ast::TableAlias { explicit: true, name, columns: Vec::new(), at: None }
 }
@@ -484,7 +485,7 @@ fn checked(mut function: ast::Function) -> Result<ast::Function> {
     if matches!(&function.args, FunctionArguments::List(list) if list.args.iter().any(is_row)) {
         Err(unsupported(format!("\"{name}\" cannot take a table's *; give it a column")))
     } else if FUNCTIONS.names().any(|known| known == name)
-        || ["unnest", "generate_series"].contains(&&*name)
+        || super::calls::OF_MANY_ROWS.contains(&&*name)
     {
         Ok(function)
     } else if function.args == FunctionArguments::None {
@@ -534,7 +535,7 @@ fn narrowing(data_type: &ast::DataType) -> Option<(&'static str, Option<Expr>)> 
 }
 
 /// Whether it is `NUMERIC` with no digits given.
-fn is_any_numeric(data_type: &ast::DataType) -> bool {
+pub(crate) fn is_any_numeric(data_type: &ast::DataType) -> bool {
     use ast::DataType::{Dec, Decimal, Numeric};
     matches!(data_type, Numeric(digits) | Decimal(digits) | Dec(digits) if *digits == ExactNumberInfo::None)
 }

@@ -16,8 +16,7 @@ use datafusion::{
 use super::scope::Scope;
 use crate::{error::unsupported, walk::Walk};
 
-/// Writes `*` out if any join shares columns, and refuses the joins for which a bare name would
-/// be wrong.
+/// Writes `*` out if any join shares columns.
 pub(super) fn mend(select: &mut Select, scope: &Scope) -> Result<()> {
     let shares = shares_columns(&select.from)?;
     let star = select.projection.iter().position(|item| matches!(item, SelectItem::Wildcard(_)));
@@ -69,7 +68,6 @@ pub(super) fn constraint(join: &Join) -> Option<&JoinConstraint> {
 /// Whether any join is by `USING` or `NATURAL`.
 pub(super) fn shares_columns(from: &[TableWithJoins]) -> Result<bool> {
     use JoinConstraint::{Natural, Using};
-    use JoinOperator::{FullOuter, Left, LeftOuter, Right, RightOuter};
     let mut shares = false;
     let joins = || from.iter().flat_map(|item| &item.joins);
     for table in from.iter().map(|item| &item.relation).chain(joins().map(|join| &join.relation)) {
@@ -86,19 +84,8 @@ pub(super) fn shares_columns(from: &[TableWithJoins]) -> Result<bool> {
         }
     }
     for join in joins() {
-        match &join.join_operator {
-            Right(Using(_)) | RightOuter(Using(_)) | FullOuter(Using(_)) => {
-                let advice = "write ON a.key = b.key, and select coalesce(a.key, b.key)";
-                return Err(unsupported(format!(
-                    "a RIGHT or FULL join has no \"USING\": {advice}"
-                )));
-            }
-            Left(Natural) | LeftOuter(Natural) | Right(Natural) | RightOuter(Natural)
-            | FullOuter(Natural) => {
-                return Err(unsupported("an outer join cannot be \"NATURAL\": write ON"));
-            }
-            _ => shares |= matches!(constraint(join), Some(Using(_) | Natural)),
-        }
+        shares |= super::outer_using::is_misread(join)
+            || matches!(constraint(join), Some(Using(_) | Natural));
     }
     Ok(shares)
 }

@@ -14,10 +14,12 @@ mod keys;
 mod labels;
 mod limits;
 mod lookalikes;
+mod outer_using;
 mod precedence;
 mod print;
 mod recursion;
 mod rows;
+mod schemas;
 mod scope;
 mod sorting;
 mod sources;
@@ -26,6 +28,7 @@ mod windows;
 
 use std::{collections::BTreeMap, ops::ControlFlow};
 
+pub(crate) use calls::OF_MANY_ROWS;
 pub(crate) use clauses::analyzes;
 pub(crate) use columns::{name_columns, shown_name};
 use datafusion::{
@@ -38,12 +41,13 @@ use datafusion::{
         tokenizer::{Location, Token, TokenWithSpan, Tokenizer},
     },
 };
-pub(crate) use dialect::{call, number, spell_out};
+pub(crate) use dialect::{call, is_any_numeric, number, spell_out};
 pub(crate) use intervals::check_units;
 pub(crate) use labels::LABEL;
 pub(crate) use limits::{check_text, check_tree};
 pub use print::sql_of;
 pub(crate) use rows::{LISTED_ROWS, fields};
+pub(crate) use schemas::{object_name, qualify, tell_namesakes_apart};
 pub(crate) use sources::visit_sources;
 use tallyfold_model::Error;
 pub(crate) use tokens::NOTHING;
@@ -150,8 +154,7 @@ pub(crate) fn parse(sql: &str) -> Result<ast::Statement> {
     })?;
     match &statement {
         // These are refused with better words.
-        ast::Statement::CreateTable(it)
-            if it.temporary || it.query.is_some() || it.like.is_some() => {}
+        ast::Statement::CreateTable(it) if it.query.is_some() || it.like.is_some() => {}
         ast::Statement::CreateTable(_) | ast::Statement::AlterTable(_) => {
             check_keywords_kept(sql, &sql_of(&statement))?;
         }
@@ -175,6 +178,11 @@ fn check_keywords_kept(sql: &str, understood: &str) -> Result<()> {
     for word in keywords(sql)? {
         match kept.get_mut(&word.keyword) {
             Some(left @ 1..) => *left -= 1,
+            // These are respelt, and not skipped.
+            _ if matches!(
+                word.keyword,
+                Keyword::TEMP | Keyword::UNLOGGED | Keyword::MATERIALIZED | Keyword::VIEW
+            ) => {}
             _ => return Err(unsupported(format!("a table cannot be declared with \"{word}\""))),
         }
     }

@@ -7,7 +7,7 @@ use datafusion::sql::sqlparser::ast::{Query, TableFactor, VisitorMut};
 use super::{name_of, parts_of};
 use crate::walk::WalkMut;
 
-/// Visits each item, inner ones first, with the name of the table or view that it stands for, if any.
+/// Visits each item, inner ones first, with the name of the table or view that it stands for in a view, if any.
 pub(crate) fn visit_sources(query: &mut Query, visit: impl FnMut(&mut TableFactor, Option<&str>)) {
     let _ = query.walk_mut(&mut Sources { scopes: Vec::new(), visit });
 }
@@ -35,8 +35,8 @@ impl<F> Sources<F> {
         match &parts[..] {
             _ if hidden.any(|name| *name == whole) => None,
             [name] => Some(name.clone()),
-            [.., schema, name] if schema == "public" => Some(name.clone()),
-            _ => None,
+            [.., schema, name] => Some(tallyfold_model::name_in(schema, name)),
+            [] => None,
         }
     }
 }

@@ -113,6 +113,27 @@ pub(super) fn without_idle_words(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWit
         tokens[places[0]].token = Token::make_keyword("ANALYZE");
         idle.extend(&places[1..3 + usize::from(next == CONCURRENTLY)]);
     }
+    match keywords[..] {
+        // Every table is logged.
+        [CREATE, UNLOGGED, ..] => idle.push(places[1]),
+        [DROP, INDEX, CONCURRENTLY, _, ..] => idle.push(places[2]),
+        // `ALTER TABLE` renames a view too.
+        [ALTER, VIEW, .., RENAME, TO, _] | [ALTER, MATERIALIZED, VIEW, .., RENAME, TO, _] => {
+            tokens[places[1]].token = Token::make_keyword("TABLE");
+            idle.extend((keywords[1] == MATERIALIZED).then_some(places[2]));
+        }
+        [COMMENT, ON, .., IS, _] => {
+            let text = &mut tokens[places[places.len() - 1]].token;
+            if let Token::DollarQuotedString(quoted) = text {
+                *text = Token::SingleQuotedString(std::mem::take(&mut quoted.value));
+            }
+            // The check of texts that would be misprinted knows only those within expressions.
+            if let Token::SingleQuotedString(value) = text {
+                *text = Token::EscapedStringLiteral(std::mem::take(value));
+            }
+        }
+        _ => {}
+    }
     idle.into_iter().for_each(|at: usize| tokens[at].token = SPACE);
     tokens
 }

@@ -2,15 +2,14 @@
 -- In a function, $n stands for its nth argument, and listed(list, key) is a look-up in a list of lists.rs.
 
 CREATE VIEW pg_namespace AS
-SELECT oid, nspname, 10 AS nspowner
-FROM (VALUES (11, 'pg_catalog'), (2200, 'public'), (9000, 'system'), (13000, 'information_schema'))
-  AS listed (oid, nspname);
+SELECT id AS oid, name AS nspname, 10 AS nspowner FROM pg_catalog.namespaces;
 
 CREATE VIEW pg_class AS
 SELECT id AS oid, name AS relname, namespace AS relnamespace, kind AS relkind, 10 AS relowner,
-  0 AS reltype, 0 AS reloftype, 0 AS relam, 0 AS reltablespace, 0 AS reltoastrelid, 0 AS relchecks,
-  0 AS relpages, -1::FLOAT8 AS reltuples, 'p' AS relpersistence, 'd' AS relreplident,
-  has_key AS relhasindex, false AS relhasrules, false AS relhastriggers, false AS relhassubclass,
+  0 AS reltype, 0 AS reloftype, CASE kind WHEN 'i' THEN 403 ELSE 0 END AS relam,
+  0 AS reltablespace, 0 AS reltoastrelid, checks AS relchecks,
+  0 AS relpages, -1::FLOAT8 AS reltuples, persistence AS relpersistence, 'd' AS relreplident,
+  indexes > 0 AS relhasindex, false AS relhasrules, false AS relhastriggers, false AS relhassubclass,
   false AS relrowsecurity, false AS relforcerowsecurity, false AS relispartition,
   false AS relisshared, true AS relispopulated
 FROM pg_catalog.relations;
@@ -19,31 +18,55 @@ CREATE VIEW pg_attribute AS
 SELECT relation AS attrelid, number AS attnum, name AS attname, type_id AS atttypid, size AS attlen,
   modifier AS atttypmod, not_null AS attnotnull, 0 AS attndims, 0 AS attcollation,
   0 AS attinhcount, -1 AS attstattarget, 'p' AS attstorage, '' AS attcompression,
-  '' AS attidentity, '' AS attgenerated, false AS atthasdef, false AS attisdropped,
+  '' AS attidentity, '' AS attgenerated, default_value IS NOT NULL AS atthasdef, false AS attisdropped,
   true AS attislocal
 FROM pg_catalog.attributes;
 
+-- The kinds of keys: 0 is a check, 1 a primary key, 2 a unique index, and 3 a plain one.
 CREATE VIEW pg_constraint AS
-SELECT id AS oid, name AS conname, 2200 AS connamespace, 'p' AS contype, false AS condeferrable,
-  false AS condeferred, true AS convalidated, relation AS conrelid, 0 AS contypid, id AS conindid,
+SELECT id AS oid, name AS conname, to_regnamespace(quote_ident(schema_name)) AS connamespace,
+  CASE kind WHEN 0 THEN 'c' ELSE 'p' END AS contype, false AS condeferrable,
+  false AS condeferred, true AS convalidated, relation AS conrelid, 0 AS contypid, id * kind AS conindid,
   0 AS conparentid, 0 AS confrelid, ' ' AS confupdtype, ' ' AS confdeltype, ' ' AS confmatchtype,
-  true AS conislocal, 0 AS coninhcount, true AS connoinherit, attributes AS conkey,
+  true AS conislocal, 0 AS coninhcount, kind = 1 AS connoinherit, attributes AS conkey,
   NULL::INT[] AS confkey, NULL::TEXT AS conbin
-FROM pg_catalog.keys;
+FROM pg_catalog.keys WHERE kind <= 1;
 
 CREATE VIEW pg_index AS
 SELECT id AS indexrelid, relation AS indrelid, cardinality(attributes) AS indnatts,
-  cardinality(attributes) AS indnkeyatts, true AS indisunique, true AS indisprimary,
+  cardinality(attributes) AS indnkeyatts, kind <= 2 AS indisunique, kind = 1 AS indisprimary,
   false AS indisexclusion, true AS indimmediate, false AS indisclustered, true AS indisvalid,
   false AS indcheckxmin, true AS indisready, true AS indislive, false AS indisreplident,
   attributes AS indkey, zeros AS indcollation, zeros AS indclass, zeros AS indoption,
   NULL::TEXT AS indexprs, NULL::TEXT AS indpred, expanded AS indkey_expanded
-FROM pg_catalog.keys;
+FROM pg_catalog.keys WHERE kind >= 1;
 
 CREATE VIEW pg_indexes AS
-SELECT 'public' AS schemaname, table_name AS tablename, name AS indexname,
+SELECT schema_name AS schemaname, table_name AS tablename, name AS indexname,
   NULL::TEXT AS tablespace, pg_get_indexdef(id) AS indexdef
-FROM pg_catalog.keys;
+FROM pg_catalog.keys WHERE kind >= 1;
+
+CREATE VIEW pg_am AS SELECT 403 AS oid, 'btree' AS amname, 'i' AS amtype;
+
+CREATE VIEW pg_attrdef AS
+SELECT 0 AS oid, relation AS adrelid, number AS adnum, default_value AS adbin
+FROM pg_catalog.attributes WHERE default_value IS NOT NULL;
+
+CREATE VIEW pg_description AS
+SELECT id AS objoid, CASE WHEN listed('schema names', id::TEXT) IS NULL THEN 'pg_class'::REGCLASS
+  ELSE 'pg_namespace'::REGCLASS END AS classoid, number AS objsubid, comment AS description
+FROM pg_catalog.comments;
+
+-- A view's rule has that view's own id.
+CREATE VIEW pg_rewrite AS
+SELECT id AS oid, '_RETURN' AS rulename, id AS ev_class, '1' AS ev_type, 'O' AS ev_enabled, true AS is_instead
+FROM pg_catalog.relations WHERE definition <> '';
+
+CREATE VIEW pg_depend AS
+SELECT 'pg_rewrite'::REGCLASS::INT AS classid, reader AS objid, 0 AS objsubid,
+  'pg_class'::REGCLASS::INT AS refclassid, relation AS refobjid, 0 AS refobjsubid, deptype
+FROM (SELECT reader, relation, 'n' AS deptype FROM pg_catalog.dependencies
+      UNION ALL SELECT oid, ev_class, 'i' FROM pg_rewrite) AS listed;
 
 CREATE VIEW pg_type AS
 WITH plain (oid, name, size, category, array_oid) AS (VALUES
@@ -92,17 +115,27 @@ FROM system.sessions s LEFT JOIN
   ON q.pid = s.pid;
 
 CREATE VIEW pg_tables AS
-SELECT 'public' AS schemaname, name AS tablename, 'tallyfold' AS tableowner
+SELECT schema_name AS schemaname, name AS tablename, 'tallyfold' AS tableowner
 FROM pg_catalog.relations WHERE kind = 'r';
 
+CREATE VIEW pg_stat_user_tables AS
+SELECT id AS relid, schema_name AS schemaname, r.name AS relname, t.rows AS n_live_tup,
+  NULL::BIGINT AS n_dead_tup, NULL::BIGINT AS seq_scan, NULL::BIGINT AS idx_scan,
+  NULL::BIGINT AS n_tup_ins, NULL::BIGINT AS n_tup_upd, NULL::BIGINT AS n_tup_del,
+  NULL::TIMESTAMPTZ AS last_vacuum, NULL::TIMESTAMPTZ AS last_autovacuum,
+  NULL::TIMESTAMPTZ AS last_analyze, NULL::TIMESTAMPTZ AS last_autoanalyze
+FROM pg_catalog.relations r LEFT JOIN system.tables t
+  ON t.name = CASE schema_name WHEN 'public' THEN r.name ELSE schema_name || '.' || r.name END
+WHERE kind = 'r';
+
 CREATE VIEW pg_matviews AS
-SELECT 'public' AS schemaname, name AS matviewname, 'tallyfold' AS matviewowner,
+SELECT schema_name AS schemaname, name AS matviewname, 'tallyfold' AS matviewowner,
   true AS ispopulated, definition
 FROM pg_catalog.relations WHERE kind = 'm';
 
 CREATE VIEW pg_views AS
-SELECT 'public' AS schemaname, name AS viewname, 'tallyfold' AS viewowner, definition
-FROM pg_catalog.relations WHERE kind = 'v' AND namespace = 2200;
+SELECT schema_name AS schemaname, name AS viewname, 'tallyfold' AS viewowner, definition
+FROM pg_catalog.relations WHERE kind = 'v' AND schema_name <> 'system';
 
 CREATE VIEW information_schema.views AS
 SELECT 'tallyfold' AS table_catalog, schemaname AS table_schema, viewname AS table_name,
@@ -117,13 +150,13 @@ FROM pg_namespace;
 -- PostgreSQL leaves materialized views out of the next two, and so tools would never offer them.
 CREATE VIEW information_schema.tables AS
 SELECT 'tallyfold' AS table_catalog, nspname AS table_schema, name AS table_name,
-  CASE kind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END AS table_type,
+  CASE WHEN kind <> 'r' THEN 'VIEW' WHEN persistence = 't' THEN 'LOCAL TEMPORARY' ELSE 'BASE TABLE' END AS table_type,
   CASE kind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_insertable_into
 FROM pg_catalog.relations JOIN pg_namespace ON oid = namespace WHERE kind <> 'i';
 
 CREATE VIEW information_schema.columns AS
 SELECT 'tallyfold' AS table_catalog, nspname AS table_schema, r.name AS table_name,
-  a.name AS column_name, number AS ordinal_position, NULL::TEXT AS column_default,
+  a.name AS column_name, number AS ordinal_position, default_value AS column_default,
   CASE WHEN not_null THEN 'NO' ELSE 'YES' END AS is_nullable,
   format_type(type_id, -1) AS data_type, NULL::INT AS character_maximum_length,
   CASE WHEN modifier > 0 THEN (modifier - 4) / 65536 END AS numeric_precision,
@@ -133,14 +166,20 @@ FROM pg_catalog.attributes a JOIN pg_catalog.relations r ON id = relation
 ORDER BY relation, number;
 
 CREATE VIEW information_schema.table_constraints AS
-SELECT 'tallyfold' AS constraint_catalog, 'public' AS constraint_schema, name AS constraint_name,
-  'tallyfold' AS table_catalog, 'public' AS table_schema, table_name,
-  'PRIMARY KEY' AS constraint_type, 'NO' AS is_deferrable, 'NO' AS initially_deferred, 'YES' AS enforced
-FROM pg_catalog.keys;
+SELECT 'tallyfold' AS constraint_catalog, schema_name AS constraint_schema, name AS constraint_name,
+  'tallyfold' AS table_catalog, schema_name AS table_schema, table_name,
+  CASE kind WHEN 0 THEN 'CHECK' ELSE 'PRIMARY KEY' END AS constraint_type,
+  'NO' AS is_deferrable, 'NO' AS initially_deferred, 'YES' AS enforced
+FROM pg_catalog.keys WHERE kind <= 1;
+
+CREATE VIEW information_schema.check_constraints AS
+SELECT 'tallyfold' AS constraint_catalog, schema_name AS constraint_schema, name AS constraint_name,
+  '((' || condition || '))' AS check_clause
+FROM pg_catalog.keys WHERE kind = 0;
 
 CREATE VIEW information_schema.key_column_usage AS
-SELECT 'tallyfold' AS constraint_catalog, 'public' AS constraint_schema, name AS constraint_name,
-  'tallyfold' AS table_catalog, 'public' AS table_schema, table_name, column_name,
+SELECT 'tallyfold' AS constraint_catalog, schema_name AS constraint_schema, name AS constraint_name,
+  'tallyfold' AS table_catalog, schema_name AS table_schema, table_name, column_name,
   ordinal AS ordinal_position, NULL::INT AS position_in_unique_constraint
 FROM pg_catalog.key_columns;
 
@@ -156,25 +195,26 @@ CREATE FUNCTION format_type AS CASE
   WHEN $1 IS NOT NULL THEN coalesce(listed('type names', $1::TEXT), '???') END;
 CREATE FUNCTION pg_get_constraintdef AS listed('constraints', $1::TEXT);
 CREATE FUNCTION pg_get_indexdef AS listed('indexes', $1::TEXT || ' ' || $2::TEXT);
-CREATE FUNCTION pg_get_expr AS NULL::TEXT;
+CREATE FUNCTION pg_get_expr AS $1::TEXT;
 CREATE FUNCTION generate_subscripts AS generate_series(1, cardinality($1));
 CREATE FUNCTION array_upper AS array_length($1, $2);
 CREATE FUNCTION to_regtype AS listed('type ids',
   regexp_replace(lower(btrim($1)), '^"?pg_catalog"?\.|"| *\([0-9, ]*\)', '', 'g'))::INT;
 CREATE FUNCTION to_regclass AS listed('relation ids', "catalog name"($1))::INT;
+CREATE FUNCTION to_regnamespace AS listed('schema ids', (parse_ident($1))[1])::INT;
 CREATE FUNCTION pg_get_viewdef AS
   (SELECT max(definition) FROM pg_catalog.relations WHERE id = $1::REGCLASS::INT AND kind IN ('m', 'v'));
-CREATE FUNCTION pg_table_is_visible AS listed('relation names', $1::TEXT) !~ '^[a-z_]+\.';
+CREATE FUNCTION pg_table_is_visible AS cardinality(parse_ident(listed('relation names', $1::TEXT))) = 1;
 
 CREATE FUNCTION current_database AS 'tallyfold';
 CREATE FUNCTION current_catalog AS 'tallyfold';
-CREATE FUNCTION current_schema AS 'public';
+CREATE FUNCTION current_schema AS listed('own schemas', 'current');
 CREATE FUNCTION current_schemas AS ARRAY['public'];
 CREATE FUNCTION current_user AS current_setting('session_authorization');
 CREATE FUNCTION session_user AS current_setting('session_authorization');
 CREATE FUNCTION user AS current_setting('session_authorization');
 CREATE FUNCTION pg_backend_pid AS current_setting('backend_pid')::INT;
-CREATE FUNCTION pg_my_temp_schema AS 0;
+CREATE FUNCTION pg_my_temp_schema AS coalesce(to_regnamespace(listed('own schemas', 'temporary')), 0);
 CREATE FUNCTION pg_is_other_temp_schema AS false;
 CREATE FUNCTION pg_get_userbyid AS
   CASE WHEN $1 = 10 THEN 'tallyfold' ELSE 'unknown (OID=' || $1 || ')' END;
@@ -191,8 +231,8 @@ CREATE FUNCTION has_schema_privilege AS $2 ~* $3;
 CREATE FUNCTION has_database_privilege AS $2 ~* $3;
 
 CREATE FUNCTION pg_advisory_unlock_all AS NULL::TEXT;
-CREATE FUNCTION obj_description AS NULL::TEXT;
-CREATE FUNCTION col_description AS NULL::TEXT;
+CREATE FUNCTION obj_description AS listed('comments', $1::BIGINT::TEXT || ' 0');
+CREATE FUNCTION col_description AS listed('comments', $1::BIGINT::TEXT || ' ' || $2::TEXT);
 CREATE FUNCTION shobj_description AS NULL::TEXT;
 CREATE FUNCTION pg_get_partkeydef AS NULL::TEXT;
 CREATE FUNCTION pg_tablespace_location AS '';

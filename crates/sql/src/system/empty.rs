@@ -1,6 +1,6 @@
-//! Takes out of a query whatever reads a catalog table that is always empty.
+//! Takes out of a query whatever reads a catalog table that is empty.
 //!
-//! Most of what tools ask is about things that do not exist here: defaults, triggers,
+//! Most of what tools ask is about things that do not exist here: sequences, triggers,
 //! policies. That is also where their SQL is at its most exotic. But a `SELECT` from no rows gives
 //! none, whatever it would have computed, so only the names of its columns need to be understood.
 
@@ -10,29 +10,39 @@ use datafusion::sql::sqlparser::ast::{
     self, Expr, FunctionArguments, GroupByExpr, Ident, JoinOperator, Query, Select, SelectItem,
     SetExpr, TableFactor, Value, VisitorMut,
 };
+use tallyfold_model::Catalog;
 
 use crate::{
     syntax::{called, name_columns, name_of, number, parts_of},
     walk::{WalkMut, walk_expressions_mut},
 };
 
-const EMPTY: &str = "pg_aggregate pg_am pg_attrdef pg_auth_members pg_cast pg_collation \
-    pg_db_role_setting pg_depend pg_description pg_enum pg_event_trigger pg_extension \
+const EMPTY: &str = "pg_aggregate pg_auth_members pg_cast pg_collation \
+    pg_db_role_setting pg_enum pg_event_trigger pg_extension \
     pg_foreign_data_wrapper pg_foreign_server pg_foreign_table pg_get_keywords \
     pg_inherits pg_language pg_locks pg_opclass pg_operator pg_partitioned_table pg_policy pg_proc \
-    pg_publication pg_publication_namespace pg_publication_rel pg_range pg_rewrite pg_sequence \
+    pg_publication pg_publication_namespace pg_publication_rel pg_range pg_sequence \
     pg_sequences pg_shdescription pg_statistic_ext pg_trigger \
-    information_schema.check_constraints \
     information_schema.referential_constraints \
     information_schema.routines information_schema.sequences \
     information_schema.triggers";
 
-/// These have a row for each primary key, or for each of its columns.
-const OF_KEYS: &str =
-    "pg_constraint pg_index pg_indexes constraint_column_usage key_column_usage table_constraints";
+/// These have a row for each constraint or index, or for each of its columns.
+const OF_KEYS: &str = "pg_constraint pg_index pg_indexes check_constraints constraint_column_usage key_column_usage table_constraints";
+
+/// What a query that is not understood is tried without, one list after the other.
+pub(crate) const DISPENSABLE: [&str; 3] =
+    ["pg_depend pg_rewrite", "pg_am pg_attrdef pg_description", OF_KEYS];
 
 /// Columns that list options or privileges, of which there are none either.
 const NULL_COLUMNS: &str = "attacl attfdwoptions attoptions datacl nspacl relacl reloptions relpartbound spcacl spcoptions";
+
+/// The columns that tools read from a table which they join, without writing its name before them.
+const BARE_COLUMNS: [(&str, &str); 3] = [
+    ("pg_attrdef", "adbin adrelid"),
+    ("pg_collation", "collname collnamespace"),
+    ("pg_description", "description"),
+];
 
 const AGGREGATES: &str = "count sum min max avg bool_and bool_or array_agg string_agg json_agg";
 
@@ -44,33 +54,62 @@ pub(super) fn is_listed(name: &str) -> bool {
     names().any(|listed| listed == name.trim_start_matches("pg_catalog."))
 }
 
-pub(super) fn prune(query: &mut Query) {
-    let _ = query.walk_mut(&mut Pruner);
+pub(super) fn prune(query: &mut Query, catalog: &Catalog) {
+    let tables = || catalog.visible_tables().map(|table| &table.spec);
+    let has_checks = tables().any(|table| !table.declared.checks.is_empty());
+    let has_indexes = catalog.notes.values().any(|notes| !notes.indexes.is_empty());
+    let has_keys = has_checks || has_indexes || tables().any(|table| table.primary_key.is_some());
+    let lists = [
+        (OF_KEYS, has_keys),
+        ("pg_am", has_indexes),
+        (
+            "pg_attrdef",
+            tables().flat_map(|it| it.declared.columns.values()).any(|it| it.default.is_some()),
+        ),
+        ("pg_description", catalog.notes.values().any(|notes| !notes.comments.is_empty())),
+        ("pg_depend pg_rewrite", !catalog.views.is_empty() || !catalog.plain_views.is_empty()),
+    ];
+    lists.into_iter().filter(|(_, has_rows)| !has_rows).for_each(|(names, _)| hide(query, names));
+    let _ = query.walk_mut(&mut Pruner { has_checks, has_indexes });
 }
 
-/// Has a query read no primary key.
-pub(crate) fn hide_keys(query: &mut Query) {
-    let _ = query.walk_mut(&mut ReadAsEmpty(OF_KEYS.split(' ').map(String::from).collect(), true));
+/// Has a query find no rows in some of the catalog's lists.
+pub(crate) fn hide(query: &mut Query, names: &str) {
+    let _ = query.walk_mut(&mut ReadAsEmpty(names.split(' ').map(String::from).collect(), true));
 }
 
-/// Whether a condition asks for a constraint or an index that is no primary key, of which there is none.
-fn rules_out_keys(condition: &Expr) -> bool {
-    let is_column =
-        |expr: &Expr, name: &str| expr.to_string().to_lowercase().rsplit('.').next() == Some(name);
-    let is_other_kind = |kind: &Expr| super::respell::text_of(kind).is_some_and(|it| it != "p");
-    match condition {
-        Expr::Nested(inner) => rules_out_keys(inner),
-        Expr::BinaryOp { left, op: ast::BinaryOperator::And, right } => {
-            rules_out_keys(left) || rules_out_keys(right)
+#[derive(Clone, Copy)]
+struct Pruner {
+    has_checks: bool,
+    has_indexes: bool,
+}
+
+impl Pruner {
+    /// Whether a condition asks for a kind of constraint or index of which there is none.
+    fn rules_out_keys(self, condition: &Expr) -> bool {
+        let is_column = |expr: &Expr, name: &str| {
+            expr.to_string().to_lowercase().rsplit('.').next() == Some(name)
+        };
+        let is_other_kind = |kind: &Expr| {
+            super::respell::text_of(kind)
+                .is_some_and(|it| it != "p" && (it != "c" || !self.has_checks))
+        };
+        match condition {
+            Expr::Nested(inner) => self.rules_out_keys(inner),
+            Expr::BinaryOp { left, op: ast::BinaryOperator::And, right } => {
+                self.rules_out_keys(left) || self.rules_out_keys(right)
+            }
+            Expr::BinaryOp { left, op: ast::BinaryOperator::Eq, right } => {
+                is_column(left, "contype") && is_other_kind(right)
+            }
+            Expr::InList { expr, list, negated: false } => {
+                is_column(expr, "contype") && list.iter().all(is_other_kind)
+            }
+            Expr::UnaryOp { op: ast::UnaryOperator::Not, expr } => {
+                !self.has_indexes && is_column(expr, "indisprimary")
+            }
+            _ => false,
         }
-        Expr::BinaryOp { left, op: ast::BinaryOperator::Eq, right } => {
-            is_column(left, "contype") && is_other_kind(right)
-        }
-        Expr::InList { expr, list, negated: false } => {
-            is_column(expr, "contype") && list.iter().all(is_other_kind)
-        }
-        Expr::UnaryOp { op: ast::UnaryOperator::Not, expr } => is_column(expr, "indisprimary"),
-        _ => false,
     }
 }
 
@@ -173,8 +212,11 @@ fn drop_empty_joins(select: &mut Select) -> BTreeSet<String> {
     dropped
 }
 
-fn null_columns_of(tables: &BTreeSet<String>, within: &mut impl WalkMut) {
+fn null_columns_of(tables: &BTreeSet<String>, bare: &[&str], within: &mut impl WalkMut) {
     let _ = walk_expressions_mut(within, |expr| {
+        if matches!(expr, Expr::Identifier(name) if bare.contains(&&*name_of(name))) {
+            *expr = null();
+        }
         if let Expr::CompoundIdentifier(parts) = expr
             && let [.., table, _] = &parts[..]
             && tables.contains(&name_of(table))
@@ -202,23 +244,28 @@ fn name_every_column(items: &mut [SelectItem]) {
     }
 }
 
-fn prune_body(body: &mut SetExpr, order: &mut Option<ast::OrderBy>) {
+fn prune_body(body: &mut SetExpr, order: &mut Option<ast::OrderBy>, pruner: Pruner) {
     match body {
         SetExpr::Select(select)
             if select.from.iter().any(has_no_rows)
-                || select.selection.as_ref().is_some_and(rules_out_keys) =>
+                || select.selection.as_ref().is_some_and(|it| pruner.rules_out_keys(it)) =>
         {
             select_from_nothing(select);
             *order = None;
         }
         SetExpr::Select(select) => {
             let dropped = drop_empty_joins(select);
-            null_columns_of(&dropped, select);
-            null_columns_of(&dropped, order);
+            let left = String::from_iter(select.from.iter().map(ToString::to_string));
+            let gone = BARE_COLUMNS
+                .iter()
+                .filter(|(table, _)| !dropped.is_empty() && !left.contains(table));
+            let bare = Vec::from_iter(gone.flat_map(|(_, columns)| columns.split(' ')));
+            null_columns_of(&dropped, &bare, select);
+            null_columns_of(&dropped, &bare, order);
         }
         SetExpr::SetOperation { left, right, .. } => {
-            prune_body(left, &mut None);
-            prune_body(right, &mut None);
+            prune_body(left, &mut None, pruner);
+            prune_body(right, &mut None, pruner);
             if is_pruned(left) && is_pruned(right) {
                 (*body, *order) = ((**left).clone(), None);
             }
@@ -249,12 +296,12 @@ fn simplify(expr: &mut Expr) {
 }
 
 /// Takes out the queries of a `WITH` that give no rows, so that whatever reads them can be pruned too.
-fn drop_empty_with_queries(query: &mut Query) {
+fn drop_empty_with_queries(query: &mut Query, pruner: &mut Pruner) {
     let Some(mut with) = query.with.take_if(|with| !with.recursive) else { return };
     let mut dropped = ReadAsEmpty(BTreeSet::new(), false);
     with.cte_tables.retain_mut(|named| {
         let _ = named.query.walk_mut(&mut dropped);
-        prune(&mut named.query);
+        let _ = named.query.walk_mut(pruner);
         let is_empty = is_pruned(&named.query.body);
         dropped.0.extend(is_empty.then(|| name_of(&named.alias.name)));
         !is_empty
@@ -289,13 +336,11 @@ impl VisitorMut for ReadAsEmpty {
     }
 }
 
-struct Pruner;
-
 impl VisitorMut for Pruner {
     type Break = ();
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
-        drop_empty_with_queries(query);
+        drop_empty_with_queries(query, self);
         ControlFlow::Continue(())
     }
 
@@ -305,7 +350,7 @@ impl VisitorMut for Pruner {
     }
 
     fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
-        prune_body(&mut query.body, &mut query.order_by);
+        prune_body(&mut query.body, &mut query.order_by, *self);
         ControlFlow::Continue(())
     }
 

@@ -5,7 +5,7 @@
 use datafusion::sql::sqlparser::ast::{Expr, Value};
 use tallyfold_model::{Catalog, Right};
 
-use super::{System, keys::keys, tables};
+use super::{System, keys::keys, relations, tables};
 use crate::{
     scalar::catalog::{LOOK_UP, SEPARATOR},
     syntax,
@@ -62,20 +62,40 @@ pub(super) fn look_up(list: &str, key: Expr, catalog: &Catalog, system: &System)
         "relation names" => relations().map(|(name, id)| [id.to_string(), name]).collect(),
         // Of two entries for a key, the later counts. Only tables have rows of their own.
         "relation sizes" => (relations().map(|(_, id)| (id, 0)))
-            .chain(system.table_bytes.iter().map(|(&id, &bytes)| (tables::table_oid(id), bytes)))
+            .chain(system.table_bytes.iter().map(|(&id, &bytes)| (relations::oid(id.0), bytes)))
             .map(|(id, bytes)| [id.to_string(), bytes.to_string()])
             .collect(),
         "total sizes" => {
             let bytes: u64 = system.table_bytes.values().sum();
             ["1", "tallyfold", "1663", "pg_default"].map(|it| [it.into(), bytes.to_string()]).into()
         }
-        "constraints" => keys(catalog).map(|it| [it.oid.to_string(), it.as_constraint()]).collect(),
-        "indexes" => (keys(catalog))
+        "constraints" => {
+            keys(catalog).iter().map(|it| [it.oid.to_string(), it.as_constraint()]).collect()
+        }
+        "indexes" => (keys(catalog).into_iter())
             .flat_map(|it| {
                 let parts = [it.as_index()].into_iter().chain(it.column_names()).enumerate();
                 parts.map(move |(nth, text)| [format!("{} {nth}", it.oid), text])
             })
             .collect(),
+        "comments" => (relations::comments(catalog).into_iter())
+            .map(|(id, number, text)| [format!("{id} {number}"), text.into()])
+            .collect(),
+        "schema ids" => relations::schemas(catalog)
+            .iter()
+            .map(|(id, name)| [name.to_string(), id.to_string()])
+            .collect(),
+        "schema names" => relations::schemas(catalog)
+            .iter()
+            .map(|(id, name)| [id.to_string(), name.to_string()])
+            .collect(),
+        "own schemas" => {
+            let own = [
+                ("current", catalog.listed_schemas().first().copied()),
+                ("temporary", catalog.temporary_schema()),
+            ];
+            own.into_iter().filter_map(|(which, name)| Some([which.into(), name?.into()])).collect()
+        }
         "type ids" => named_types().map(|(name, id)| [name, id.to_string()]).collect(),
         "type names" => named_types().rev().map(|(name, id)| [id.to_string(), name]).collect(),
         "encodings" => {

@@ -11,6 +11,7 @@
 mod empty;
 mod keys;
 mod lists;
+mod relations;
 mod respell;
 mod signals;
 mod tables;
@@ -20,14 +21,19 @@ use std::{
     ops::ControlFlow,
 };
 
-pub(crate) use self::{empty::hide_keys, tables::source};
+pub(crate) use self::{
+    empty::{DISPENSABLE, hide},
+    relations::columns_of,
+    signals::take as take_signals,
+    tables::source,
+};
 use arrow::array::RecordBatch;
 use datafusion::{
     error::Result,
     sql::sqlparser::ast::{self, Expr, SelectItem, SetExpr, Visitor},
 };
 use serde::{Deserialize, Serialize};
-pub use signals::Signal;
+pub use signals::{Action, Signal};
 use tallyfold_model::{Right, TableId};
 
 use crate::{
@@ -155,8 +161,16 @@ fn qualified(parts: &[String]) -> Option<String> {
 }
 
 /// The functions that look up tables and views, beside those of sizes and of `regclass`.
-const READING_RELATIONS: [&str; 3] =
-    ["has_table_privilege", "pg_get_viewdef", "pg_table_is_visible"];
+const READING_RELATIONS: [&str; 8] = [
+    "col_description",
+    "current_schema",
+    "current_schemas",
+    "obj_description",
+    "to_regnamespace",
+    "has_table_privilege",
+    "pg_get_viewdef",
+    "pg_table_is_visible",
+];
 
 #[derive(Default)]
 struct Named {
@@ -231,21 +245,13 @@ fn take_facts(query: &mut ast::Query) -> Result<Vec<(String, Fact)>> {
     Ok(facts)
 }
 
-/// Whether the catalog's lists of constraints and indexes have any rows.
-fn has_keys(catalog: &tallyfold_model::Catalog) -> bool {
-    keys::keys(catalog).next().is_some()
-}
-
 /// A query about the system, in the SQL that the rest of this crate takes.
 pub(crate) fn rewrite(
     query: &mut ast::Query,
     catalog: &tallyfold_model::Catalog,
     system: &System,
 ) -> Result<()> {
-    if !has_keys(catalog) {
-        empty::hide_keys(query);
-    }
-    empty::prune(query);
+    empty::prune(query, catalog);
     respell::respell(query, catalog, system)?;
     syntax::check_tree(query)
 }

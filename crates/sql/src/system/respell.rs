@@ -59,17 +59,25 @@ pub(super) fn respell(query: &mut Query, catalog: &Catalog, system: &System) -> 
 }
 
 /// If the value is a `regclass` or a `regtype`, puts the name that PostgreSQL shows in the place of the id.
+/// The options of an index are shown as its `int2vector` is.
 fn show_name(value: &mut Expr) -> Result<()> {
     let of_type = match &mut *value {
         Expr::Nested(inner) => return show_name(inner),
         Expr::Cast { data_type, .. } => data_type.to_string(),
         Expr::Function(call) => call.name.to_string(),
+        Expr::CompoundIdentifier(parts)
+            if parts.last().is_some_and(|it| name_of(it) == "indoption") =>
+        {
+            let vector = format!("array_to_string({}, ' ')", sql_of(value));
+            return syntax::parse_expr(&vector).map(|text| *value = text);
+        }
         _ => return Ok(()),
     };
     let template = match of_type.to_lowercase().trim_start_matches("pg_catalog.") {
         "regclass" | "to_regclass" => {
             "CASE WHEN $1 = 0 THEN '-' ELSE coalesce(listed('relation names', $1::TEXT), $1::TEXT) END"
         }
+        "regnamespace" => "listed('schema names', $1::TEXT)",
         "regtype" | "to_regtype" => "format_type($1, -1)",
         _ => return Ok(()),
     };
@@ -157,6 +165,16 @@ fn aggregate_lookup(lookup: &mut Query) {
     let (ast::SetExpr::Select(select), None) = (&mut *lookup.body, &lookup.order_by) else {
         return;
     };
+    // A default that is found says as much, and DataFusion takes no condition on the outer row alone.
+    if select.from.iter().any(|from| from.relation.to_string().contains("pg_attrdef")) {
+        let _ = walk_expressions_mut(&mut select.selection, |expr| {
+            if matches!(expr, Expr::CompoundIdentifier(parts) if parts.last().is_some_and(|it| name_of(it) == "atthasdef"))
+            {
+                *expr = Expr::value(Value::Boolean(true));
+            }
+            ControlFlow::<()>::Continue(())
+        });
+    }
     let reads_catalog = select.from.iter().any(|from| from.relation.to_string().starts_with("pg_"));
     if reads_catalog
         && select.selection.is_some()
@@ -223,11 +241,17 @@ impl Respeller<'_> {
                 }
                 self.cast(*expr, &to)?
             }
-            // Tools take the search path apart with arrays, and it only ever holds `public`.
+            // Tools take the search path apart with arrays.
             Expr::InSubquery { expr, subquery, negated }
-                if subquery.to_string().contains("string_to_array('public', ',')") =>
+                if let Some((_, path)) =
+                    self.system.settings.iter().find(|it| it.0 == "search_path")
+                    && subquery
+                        .to_string()
+                        .contains(&format!("string_to_array({}, ',')", quoted(path))) =>
             {
-                Expr::InList { expr, list: vec![syntax::parse_expr("'public'")?], negated }
+                let listed = self.catalog.listed_schemas().into_iter().chain([""]);
+                let list = listed.map(|it| Expr::value(Value::SingleQuotedString(it.into())));
+                Expr::InList { expr, list: list.collect(), negated }
             }
             other => other,
         })
@@ -259,8 +283,13 @@ impl Respeller<'_> {
                 .written(&format!("unnest{}", list.replace("indkey", "indkey_expanded")), &[])
                 .map(Some);
         }
-        if name == "current_schemas" && arguments == ["(true)"] {
-            return self.written("ARRAY['pg_catalog', 'public']", &[]).map(Some);
+        if name == "current_schemas" {
+            let implicit = self.catalog.temporary_schema().into_iter().chain(["pg_catalog"]);
+            let all =
+                implicit.filter(|_| arguments == ["(true)"]).chain(self.catalog.listed_schemas());
+            return self
+                .written(&format!("ARRAY[{}]", Vec::from_iter(all.map(quoted)).join(", ")), &[])
+                .map(Some);
         }
         FUNCTIONS.get(name).map(|body| self.written(&format!("({body})"), &arguments)).transpose()
     }
@@ -282,6 +311,7 @@ impl Respeller<'_> {
                 "coalesce(to_regclass($1::TEXT)::BIGINT::TEXT, $1::TEXT)::BIGINT".into()
             }
             ("regproc", Some(_)) => "replace($1, 'pg_catalog.', '')".into(),
+            ("regnamespace", Some(_)) => "to_regnamespace($1)".into(),
             ("regtype", Some(_)) => "to_regtype($1)".into(),
             ("name" | "bpchar", _) => "$1::TEXT".into(),
             ("char", _) => "$1::VARCHAR(1)".into(),

@@ -1,28 +1,29 @@
 //! The rows behind the catalog: a few plain tables, and the views of `catalog.sql` over them.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use arrow::{
     array::{ArrayRef, BooleanArray, Int32Array, RecordBatch, StringArray},
-    datatypes::{DataType, Field},
+    datatypes::Field,
 };
 use datafusion::{common::TableReference, error::Result, logical_expr::TableSource};
-use tallyfold_model::{Catalog, Code, Error, TableId, ViewId};
+use tallyfold_model::{Catalog, Code, Error};
 
-use super::{System, empty, keys, qualified};
+use super::{
+    System, empty, keys, qualified,
+    relations::{self, Relation, columns_of, numbered},
+};
 use crate::{
     error::carry,
     names::{Names, in_memory},
     scalar::catalog::{quote_ident, shortest_name},
-    syntax::{self, shown_name},
+    syntax,
     types::{self, postgres_type},
-    typing,
 };
 
-/// PostgreSQL numbers users' objects from here. `catalog.sql` has the same three numbers.
-const FIRST_OID: u32 = 16384;
-const PUBLIC: i32 = 2200;
-const SYSTEM: i32 = 9000;
 /// The relations of the catalog itself are numbered from here. `pg_class` does not list them.
 const FIRST_OF_CATALOG: i32 = 10_000;
 
@@ -41,26 +42,22 @@ pub(super) fn exists(name: &str) -> bool {
     view(name).is_some()
 }
 
-// An id is the same at every gateway, and for as long as its table or view exists.
-pub(super) fn table_oid(table: TableId) -> i32 {
-    table.0.wrapping_mul(2).wrapping_add(FIRST_OID) as i32
-}
-
-fn view_oid(view: ViewId) -> i32 {
-    view.0.wrapping_mul(2).wrapping_add(FIRST_OID + 1) as i32
-}
-
-/// Every relation's [shortest name](shortest_name), with its id.
+/// Each [name](shortest_name) by which the session can call a relation, with its id. The last for an id is the one to show.
 pub(super) fn named_oids(
     catalog: &Catalog,
     system: &System,
 ) -> impl Iterator<Item = (String, i32)> {
-    let listed = listed(catalog, system).into_iter().map(|(id, schema, name, ..)| match schema {
-        SYSTEM => (format!("system.{name}"), id),
-        _ => (quote_ident(name), id),
-    });
     let of_catalog = definitions("CREATE VIEW ").map(|(name, _)| name).chain(empty::names());
-    Vec::from_iter(of_catalog.map(String::from).zip(FIRST_OF_CATALOG..).chain(listed)).into_iter()
+    let mut named = Vec::from_iter(of_catalog.map(String::from).zip(FIRST_OF_CATALOG..));
+    let all = relations::relations(catalog, system);
+    let keys = BTreeSet::from_iter(all.iter().map(Relation::key));
+    for relation in all {
+        let [schema, name] = [relation.schema, relation.name].map(quote_ident);
+        named.push((format!("{schema}.{name}"), relation.oid));
+        let found = catalog.resolve_among(&[relation.name.into()], |it| keys.contains(it));
+        named.extend((found == Ok(relation.key())).then_some((name, relation.oid)));
+    }
+    named.into_iter()
 }
 
 /// The id of the relation that a text names.
@@ -82,7 +79,24 @@ pub(crate) fn source(
     let rows = match (name.as_str(), view(&name), system.tables.iter().find(of_system)) {
         (_, Some(select), _) => return names.view(select).map(Some),
         (_, _, Some((_, rows))) => rows.clone(),
-        ("pg_catalog.relations", ..) => relations(names.catalog, system)?,
+        ("pg_catalog.relations", ..) => relation_rows(names.catalog, system)?,
+        ("pg_catalog.namespaces", ..) => {
+            let (ids, names): (Vec<_>, Vec<_>) =
+                relations::schemas(names.catalog).into_iter().unzip();
+            RecordBatch::try_from_iter([
+                ("id", numbers(ids.into_iter())),
+                ("name", texts(names.into_iter())),
+            ])?
+        }
+        ("pg_catalog.comments", ..) => {
+            let all = relations::comments(names.catalog);
+            RecordBatch::try_from_iter([
+                ("id", numbers(all.iter().map(|it| it.0))),
+                ("number", numbers(all.iter().map(|it| it.1))),
+                ("comment", texts(all.iter().map(|it| it.2))),
+            ])?
+        }
+        ("pg_catalog.dependencies", ..) => dependencies(names.catalog, system)?,
         ("pg_catalog.attributes", ..) => attributes(names, system)?,
         ("pg_catalog.keys", ..) => keys::key_rows(names.catalog)?,
         ("pg_catalog.key_columns", ..) => keys::column_rows(names.catalog)?,
@@ -103,80 +117,73 @@ pub(super) fn numbers(values: impl Iterator<Item = i32>) -> ArrayRef {
     Arc::new(Int32Array::from_iter_values(values))
 }
 
-/// The id, the schema, the name, the kind and the query of each relation in `pg_class`.
-fn listed<'a>(
-    catalog: &'a Catalog,
-    system: &'a System,
-) -> Vec<(i32, i32, &'a str, &'a str, &'a str)> {
-    let tables =
-        catalog.visible_tables().map(|it| (table_oid(it.id), PUBLIC, &*it.spec.name, "r", ""));
-    let views =
-        catalog.views.values().map(|it| (view_oid(it.id), PUBLIC, &*it.name, "m", &*it.select));
-    let plain_views = catalog
-        .plain_views
-        .iter()
-        .map(|(name, it)| (view_oid(it.id), PUBLIC, &**name, "v", &*it.select));
-    let ours =
-        (SYSTEM + 1..).zip(&system.tables).map(|(id, (name, _))| (id, SYSTEM, &**name, "v", ""));
-    let indexes = keys::keys(catalog).map(|it| (it.oid, PUBLIC, &*it.key.name, "i", ""));
-    indexes.chain(tables).chain(views).chain(plain_views).chain(ours).collect()
-}
-
-fn relations(catalog: &Catalog, system: &System) -> Result<RecordBatch> {
-    let all = listed(catalog, system);
-    let keyed = BTreeSet::from_iter(keys::keys(catalog).map(|it| table_oid(it.table.id)));
-    let has_key: BooleanArray = all.iter().map(|it| Some(keyed.contains(&it.0))).collect();
+fn relation_rows(catalog: &Catalog, system: &System) -> Result<RecordBatch> {
+    let all = relations::relations(catalog, system);
+    let schemas =
+        BTreeMap::from_iter(relations::schemas(catalog).into_iter().map(|(id, name)| (name, id)));
+    let mut counts = BTreeMap::<_, i32>::new();
+    for key in keys::keys(catalog) {
+        *counts.entry((key.relation, key.kind == keys::Kind::Check)).or_default() += 1;
+    }
+    let count = |of_checks| {
+        numbers(all.iter().map(|it| counts.get(&(it.oid, of_checks)).copied().unwrap_or(0)))
+    };
     Ok(RecordBatch::try_from_iter([
-        ("id", numbers(all.iter().map(|it| it.0))),
-        ("namespace", numbers(all.iter().map(|it| it.1))),
-        ("name", texts(all.iter().map(|it| it.2))),
-        ("kind", texts(all.iter().map(|it| it.3))),
-        ("definition", texts(all.iter().map(|it| it.4))),
-        ("has_key", Arc::new(has_key)),
+        ("id", numbers(all.iter().map(|it| it.oid))),
+        ("namespace", numbers(all.iter().map(|it| schemas[it.schema]))),
+        ("schema_name", texts(all.iter().map(|it| it.schema))),
+        ("name", texts(all.iter().map(|it| it.name))),
+        ("kind", texts(all.iter().map(|it| it.kind))),
+        ("definition", texts(all.iter().map(|it| &it.definition))),
+        ("persistence", texts(all.iter().map(|it| if it.is_temporary() { "t" } else { "p" }))),
+        ("indexes", count(false)),
+        ("checks", count(true)),
     ])?)
 }
 
+/// A row for each view and each table or view that its own text reads.
+fn dependencies(catalog: &Catalog, system: &System) -> Result<RecordBatch> {
+    let (ids, mut pairs) = (catalog.relation_ids(), BTreeSet::new());
+    for view in relations::relations(catalog, system) {
+        let Ok(mut query) = syntax::parse_query(&view.definition) else { continue };
+        syntax::visit_sources(&mut query, |_, read| {
+            pairs.extend(
+                read.and_then(|name| ids.get(name)).map(|&id| (view.oid, relations::oid(id))),
+            );
+        });
+    }
+    let [readers, read] = [0, 1].map(|nth| numbers(pairs.iter().map(|it| [it.0, it.1][nth])));
+    Ok(RecordBatch::try_from_iter([("reader", readers), ("relation", read)])?)
+}
+
 fn attributes(names: &Names, system: &System) -> Result<RecordBatch> {
-    let mut all: Vec<(i32, i32, Field)> = Vec::new();
-    let mut add = |relation, fields: Vec<Field>| {
-        all.extend((1..).zip(fields).map(|(number, field)| (relation, number, field)));
-    };
-    for table in names.catalog.visible_tables() {
-        let columns = table.spec.columns.iter();
-        let fields = columns.map(|it| Field::new(&it.name, it.column_type.arrow(), it.nullable));
-        add(table_oid(table.id), fields.collect());
+    let mut all = Vec::new();
+    for relation in
+        relations::relations(names.catalog, system).into_iter().filter(|it| it.kind != "i")
+    {
+        let of_system = system
+            .tables
+            .iter()
+            .find(|(name, _)| (relation.schema, relation.name) == ("system", name));
+        let shown = |it: &Arc<Field>| Field::new(it.name(), types::canonical(it.data_type()), true);
+        let columns = match of_system {
+            Some((_, rows)) => numbered(rows.schema().fields().iter().map(shown)),
+            None => columns_of(&relation.key(), names.catalog, names.clock),
+        };
+        all.extend(columns.into_iter().map(|column| (relation.oid, column)));
     }
-    let shown = |field: &Arc<Field>| {
-        Field::new(shown_name(field.name()), types::canonical(field.data_type()), true)
-    };
-    let columns_of = |select: &str| -> Result<Vec<Field>> {
-        let plan =
-            Names::new(names.catalog, None, names.clock).plan(syntax::parse_query(select)?)?;
-        let (plan, sql_types) = typing::typed_with_kinds(plan, names.clock)?;
-        let fields = plan.schema().fields().iter().map(shown).zip(sql_types);
-        Ok(fields
-            .map(|(field, sql_type)| field.with_data_type(crate::types::as_shown(&sql_type)))
-            .collect())
-    };
-    for view in names.catalog.views.values() {
-        add(view_oid(view.id), columns_of(&view.select)?);
-    }
-    for view in names.catalog.plain_views.values() {
-        // A view whose table has been dropped has no columns, and must not hide those of others.
-        add(view_oid(view.id), columns_of(&view.select).unwrap_or_default());
-    }
-    for (id, (_, rows)) in (SYSTEM + 1..).zip(&system.tables) {
-        add(id, rows.schema().fields().iter().map(shown).collect());
-    }
-    let types = || all.iter().map(|it| it.2.data_type()).map(|it: &DataType| postgres_type(it));
-    let not_null: BooleanArray = all.iter().map(|it| Some(!it.2.is_nullable())).collect();
+    let columns = || all.iter().map(|it| &it.1);
+    let types = || columns().map(|it| postgres_type(it.field.data_type()));
+    let not_null: BooleanArray = columns().map(|it| Some(!it.field.is_nullable())).collect();
+    let defaults: StringArray = columns().map(|it| it.default.as_ref()).collect();
     Ok(RecordBatch::try_from_iter([
         ("relation", numbers(all.iter().map(|it| it.0))),
-        ("number", numbers(all.iter().map(|it| it.1))),
-        ("name", texts(all.iter().map(|it| it.2.name()))),
+        ("number", numbers(columns().map(|it| it.number))),
+        ("name", texts(columns().map(|it| it.field.name()))),
         ("type_id", numbers(types().map(|it| it.oid as i32))),
         ("size", numbers(types().map(|it| it.bytes.into()))),
         ("modifier", numbers(types().map(|it| it.modifier))),
         ("not_null", Arc::new(not_null)),
+        ("default_value", Arc::new(defaults)),
     ])?)
 }

@@ -18,7 +18,9 @@ use crate::{
     error::{bad_sql, unsupported},
     names::FUNCTIONS,
     scalar,
-    types::{TIMESTAMP, common, decimal, digits, holds, is_numeric, type_name, wall_clock},
+    types::{
+        MOST_DIGITS, TIMESTAMP, common, decimal, digits, holds, is_numeric, type_name, wall_clock,
+    },
 };
 
 /// The type that a value has once `=` has compared it with another, which is the type of `nullif`.
@@ -32,6 +34,20 @@ fn compared_as(own: &DataType, other: &DataType) -> DataType {
 }
 
 impl Typer<'_> {
+    /// A numeric is rounded while it still has all its digits.
+    fn number_to_char(&self, mut args: Vec<Expr>, own: &DataType) -> Result<Expr> {
+        if is_numeric(own) {
+            let template = args[1].as_literal().and_then(|it| it.try_as_str().flatten());
+            let template = template.ok_or_else(|| {
+                unsupported("for a mean or a root, the template of \"to_char\" must be a constant")
+            })?;
+            let places = scalar::places_of_template(template)?.min(MOST_DIGITS.into());
+            args[0] =
+                self.convert(args[0].clone(), &DataType::Decimal128(MOST_DIGITS, places as i8))?;
+        }
+        self.call(scalar::call("number_to_char", args))
+    }
+
     pub(super) fn call(&self, call: Expr) -> Result<Expr> {
         let Expr::ScalarFunction(ScalarFunction { func, mut args }) = call else { return Ok(call) };
         let is_in_doubles = uses::asks_for_doubles(&func);
@@ -43,6 +59,11 @@ impl Typer<'_> {
             self.read_decimals(numbers);
         }
         let mut given = args.iter().map(|value| self.type_of(value)).collect::<Result<Vec<_>>>()?;
+        match (name, &given[..]) {
+            ("to_char", [own, _]) if own.is_numeric() => return self.number_to_char(args, own),
+            ("format", _) => return self.as_texts(&mut args, &given).map(|()| func.call(args)),
+            _ => {}
+        }
         if !is_in_doubles && let Some(call) = self.numeric_call(name, &args, &given)? {
             return Ok(call);
         }

@@ -38,14 +38,7 @@ impl Typer<'_> {
             ("sha224" | "sha256" | "sha384" | "sha512", [_]) if is_quoted(&args[0]) => {
                 args[0] = self.convert(args[0].clone(), &DataType::Binary)?;
             }
-            ("concat" | "concat_ws", _) => {
-                for (value, given) in args.iter_mut().zip(&given) {
-                    match given {
-                        DataType::Boolean => wrap(std::slice::from_mut(value), "output_text"),
-                        _ => *value = self.convert(std::mem::take(value), &DataType::Utf8)?,
-                    }
-                }
-            }
+            ("concat" | "concat_ws", _) => self.as_texts(&mut args, &given)?,
             // DataFusion counts a negative subscript from the end. It takes 0 to lie before the start.
             ("array_element" | "array_slice", [_, ..]) => wrap(&mut args[1..], "at_least_zero"),
             // DataFusion panics on a negative length.
@@ -67,6 +60,17 @@ impl Typer<'_> {
             matches!(func.name(), "gcd" | "lcm") && given == [DataType::Int32, DataType::Int32];
         let call = fold(self.by_datafusion(Expr::ScalarFunction(ScalarFunction { func, args }))?);
         if narrows { scalar::cast(call, &DataType::Int32) } else { self.canonical(call) }
+    }
+
+    /// Makes of each value the text that a client would be given.
+    pub(super) fn as_texts(&self, values: &mut [Expr], types: &[DataType]) -> Result<()> {
+        for (value, own) in values.iter_mut().zip(types) {
+            *value = match own {
+                DataType::Boolean => fold(scalar::call("output_text", vec![std::mem::take(value)])),
+                _ => self.convert(std::mem::take(value), &DataType::Utf8)?,
+            };
+        }
+        Ok(())
     }
 
     /// Types an operator that is not logic, arithmetic or a comparison.

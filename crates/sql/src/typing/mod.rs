@@ -12,6 +12,7 @@ mod erase;
 mod expr;
 mod functions;
 mod grouping_sets;
+mod interval_aggregates;
 mod intervals;
 mod listed;
 mod numeric;
@@ -42,6 +43,7 @@ use datafusion::{
 pub(crate) use erase::relabel;
 use expr::is_quoted;
 pub(crate) use expr::{PROPERTIES, Typer, compile, fold, guarded_logic, may_fail};
+pub(crate) use interval_aggregates::OF_INTERVALS;
 pub(crate) use numeric::is_costly;
 use tallyfold_model::time::SessionZone;
 pub(crate) use time::{are_wall_clock, reads_clock};
@@ -171,7 +173,7 @@ fn typed_within(
             pass.shares_integers.set(true);
         }
     }
-    typed_node(plan, clock)
+    interval_aggregates::taken_apart(&plan, clock)?.map_or_else(|| typed_node(plan, clock), Ok)
 }
 
 fn typed_node(mut node: LogicalPlan, clock: Option<Clock>) -> Result<LogicalPlan> {

@@ -14,9 +14,11 @@ use tallyfold_model::{Catalog, Table, TableId, TableSpec, Uncommitted};
 use crate::{
     error::carry,
     error_of,
+    layout::type_in_queries,
     names::in_memory,
     quoted_name,
     sandboxed::{read_batch, write_batch},
+    scalar::convert,
 };
 
 /// Each has the columns of the table that is written to, and some more.
@@ -37,8 +39,12 @@ impl Given {
     pub fn entry(
         self,
         table: &TableSpec,
-        columns: Vec<ArrayRef>,
+        mut columns: Vec<ArrayRef>,
     ) -> tallyfold_model::Result<(TableId, Arc<Uncommitted>)> {
+        for (&at, _) in table.declared.columns.iter().filter(|(_, rules)| rules.is_time) {
+            columns[at] = convert(&columns[at], &type_in_queries(table, at))
+                .map_err(|error| error_of(error.into()))?;
+        }
         let names = table.columns.iter().map(|it| it.name.clone()).chain((0..).map(extra_name));
         let rows = write_batch(&named_rows(names, columns)?)?;
         Ok((self.id(), Arc::new(Uncommitted { committed_width: None, rows })))

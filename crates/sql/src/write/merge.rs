@@ -116,8 +116,18 @@ fn action(action: &MergeAction, target: &Target) -> Result<Option<(Verb, Assignm
             let names = Vec::from_iter(columns.iter().map(|name| parts_of(name).join(".")));
             let mut columns = Targets::of(target.table, &names)?;
             columns.fit(row.len())?;
-            let names = columns.list.into_iter().map(|it| it.name);
-            Some((Verb::Insert, target.values_for(names.zip(row.iter().cloned()))?))
+            let spec = &target.table.spec;
+            let with_defaults =
+                spec.shown().into_iter().filter(|(at, _)| spec.rules(*at).default.is_some());
+            let omitted =
+                with_defaults.map(|(_, column)| column).filter(|it| !columns.list.contains(it));
+            let names = columns.list.iter().chain(omitted).map(|it| it.name.clone());
+            let default = ast::Expr::Identifier("DEFAULT".into());
+            Some((
+                Verb::Insert,
+                target
+                    .values_for(names.zip(row.iter().cloned().chain(std::iter::repeat(default))))?,
+            ))
         }
         _ => return Err(form()),
     })

@@ -37,7 +37,12 @@ pub use self::{
     given::{Given, unnamed_rows},
     returning::Returning,
 };
-pub(crate) use self::{given::named_rows, truncate::plan_truncate};
+pub(crate) use self::{
+    given::named_rows,
+    target::{require_one_for_each_row, visit_outside_subqueries},
+    truncate::plan_truncate,
+    update::find_subquery,
+};
 use self::{
     returning::ReturningDraft,
     target::{PartDraft, Target},

@@ -113,6 +113,7 @@ impl ReturningDraft {
         }
         let (rows, alias) = (Given::Returned.in_sql(), quoted_name(&target.alias));
         let select = format!("{} SELECT {} FROM {rows} AS {alias}", target.with, texts.join(", "));
+        let picks = picks.filter(|_| crate::layout::is_as_stored(&target.table.spec));
         Ok(Self { carried, select, picks })
     }
 
@@ -142,7 +143,7 @@ impl ReturningDraft {
 /// What `relation.*` stands for.
 fn columns_of(relation: &str, target: &Target, from: &str) -> Result<Vec<SelectItem>> {
     let names = if relation == target.alias {
-        target.table.spec.columns.iter().map(|it| it.name.clone()).collect()
+        target.table.spec.shown().iter().map(|(_, it)| it.name.clone()).collect()
     } else {
         let star = format!("{} SELECT {}.* {from}", target.with, quoted_name(relation));
         let plan = Names::new(target.catalog, None, None).plan(syntax::parse_query(&star)?)?;

@@ -7,15 +7,15 @@ use datafusion::{
     error::Result,
     sql::sqlparser::ast::{self, AssignmentTarget, Expr, Ident, SetExpr, TableFactor, VisitorMut},
 };
-use tallyfold_model::{Catalog, Column, Table};
+use tallyfold_model::{Catalog, Column, PUBLIC, Table};
 
 use super::{Part, Verb, table_to_write};
 use crate::{
     Clock, Planner, Values,
     ddl::{column_position, relation_name},
     error::{bad_sql, carry, unsupported},
-    insert::{is_default, type_parameter},
-    quoted_name,
+    insert::{default_of, is_default, type_parameter},
+    layout, quoted_name,
     syntax::{self, name_of, parts_of, sql_of},
     walk::{Walk, WalkMut, walk_expressions},
 };
@@ -52,7 +52,7 @@ impl<'a> Target<'a> {
                     && alias.as_ref().is_none_or(|it| it.columns.is_empty()) =>
             {
                 let target = Self::named(name, alias.as_ref().map(|it| &it.name), with, catalog)?;
-                Ok(if with.is_some() {
+                Ok(if with.is_some() || !layout::is_as_stored(&target.table.spec) {
                     target
                 } else {
                     Self { relation: sql_of(relation), ..target }
@@ -70,11 +70,13 @@ impl<'a> Target<'a> {
         with: Option<&ast::With>,
         catalog: &'a Catalog,
     ) -> Result<Self> {
-        let name = relation_name(name)?;
+        let alias = alias.map(name_of).or(parts_of(name).pop()).unwrap_or_default();
+        let name = relation_name(name, catalog)?;
         let table = table_to_write(catalog, &name).map_err(carry)?;
-        let alias = alias.map_or(name.clone(), name_of);
         // With its schema, it is not taken for a query of the `WITH` that has its name.
-        let relation = format!("public.{} AS {}", quoted_name(&name), quoted_name(&alias));
+        let schema = if layout::is_as_stored(&table.spec) { PUBLIC } else { layout::STORED };
+        let [schema, name, called] = [schema, &name, &alias].map(quoted_name);
+        let relation = format!("{schema}.{name} AS {called}");
         Ok(Self { catalog, table, alias, relation, with: with.map(sql_of).unwrap_or_default() })
     }
 
@@ -127,8 +129,12 @@ impl<'a> Target<'a> {
             if assignments.iter().any(|(earlier, _)| *earlier == at) {
                 return Err(bad_sql(format!("the column \"{name}\" is given twice")));
             }
-            if is_default(&value) {
-                value = Expr::value(ast::Value::Null);
+            if is_default(&value) && self.table.spec.declared.serials().any(|it| it == at) {
+                return Err(unsupported(format!(
+                    "only INSERT and COPY give the serial column \"{name}\" its next number"
+                )));
+            } else if is_default(&value) {
+                value = default_of(self.table, &name)?;
             }
             require_one_for_each_row(&mut value)?;
             assignments.push((at, value));
@@ -156,7 +162,7 @@ impl PartDraft {
             self.select(target, self.assignments.iter().map(|(_, it)| sql_of(it)), carried);
         let (values, carried_types) = match self.verb {
             // Its list of keys may be long, and it is planned anyhow when it runs.
-            Verb::Delete if carried.is_empty() => {
+            Verb::Delete if carried.is_empty() && layout::is_as_stored(&target.table.spec) => {
                 (Values::of_own_columns(select, columns), Vec::new())
             }
             _ => {
@@ -172,7 +178,7 @@ impl PartDraft {
     pub fn query_with_typed_parameters(&self, target: &Target) -> Result<Box<ast::Query>> {
         let mut values = Vec::new();
         for (at, mut value) in self.assignments.iter().cloned() {
-            type_parameter(&mut value, &target.table.spec.columns[at])?;
+            type_parameter(&mut value, target.table, &target.table.spec.columns[at])?;
             values.push(sql_of(&value));
         }
         syntax::parse_query(&self.select(target, values.into_iter(), &[]))
@@ -219,13 +225,13 @@ fn fields_of(row: &Expr) -> Option<Vec<Expr>> {
 }
 
 /// Refuses what would make a query give other rows than those that it is about.
-pub(super) fn require_one_for_each_row(value: &mut Expr) -> Result<()> {
+pub(crate) fn require_one_for_each_row(value: &mut Expr) -> Result<()> {
     let mut refused = None;
     visit_outside_subqueries(value, |expr| {
         if let Expr::Function(call) = expr
             && let Some(name) = parts_of(&call.name).pop()
             && (call.over.is_some()
-                || ["unnest", "generate_series"].contains(&&*name)
+                || syntax::OF_MANY_ROWS.contains(&&*name)
                 || crate::names::FUNCTIONS.aggregates.contains_key(&name))
         {
             refused = Some(name);
@@ -239,7 +245,7 @@ pub(super) fn require_one_for_each_row(value: &mut Expr) -> Result<()> {
 }
 
 /// Calls `visit` for each part of an expression that no subquery holds.
-pub(super) fn visit_outside_subqueries(value: &mut Expr, visit: impl FnMut(&mut Expr)) {
+pub(crate) fn visit_outside_subqueries(value: &mut impl WalkMut, visit: impl FnMut(&mut Expr)) {
     struct Outer<F> {
         depth: usize,
         visit: F,

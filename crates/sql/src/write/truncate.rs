@@ -10,7 +10,7 @@ use crate::{
     error::{carry, unsupported},
 };
 
-/// `CASCADE` and `RESTART IDENTITY` have nothing to do, since there are no foreign keys or sequences.
+/// `CASCADE` has nothing to do, since there are no foreign keys.
 pub(crate) fn plan_truncate(truncate: &ast::Truncate, catalog: &Catalog) -> Result<Statement> {
     let ast::Truncate { table_names, partitions: None, on_cluster: None, if_exists: false, .. } =
         truncate
@@ -18,8 +18,13 @@ pub(crate) fn plan_truncate(truncate: &ast::Truncate, catalog: &Catalog) -> Resu
         return Err(unsupported("\"TRUNCATE\" takes a table, and nothing else"));
     };
     let [target] = &table_names[..] else {
-        return crate::compound::truncate(table_names);
+        return crate::compound::truncate(table_names, catalog);
     };
-    let table = table_to_write(catalog, &relation_name(&target.name)?).map_err(carry)?;
+    let table = table_to_write(catalog, &relation_name(&target.name, catalog)?).map_err(carry)?;
+    if truncate.identity == Some(ast::TruncateIdentityOption::Restart)
+        && table.spec.declared.serials().next().is_some()
+    {
+        return Err(unsupported("the numbers of a serial column cannot \"RESTART\""));
+    }
     Ok(Statement::Truncate(table.id))
 }

@@ -118,7 +118,7 @@ impl Search {
     }
 }
 
-fn find_subquery(expr: &Expr) -> ControlFlow<()> {
+pub(crate) fn find_subquery(expr: &Expr) -> ControlFlow<()> {
     match expr {
         Expr::Subquery(_) | Expr::InSubquery { .. } | Expr::Exists { .. } => ControlFlow::Break(()),
         Expr::Function(call) if matches!(call.args, ast::FunctionArguments::Subquery(_)) => {

@@ -9,13 +9,14 @@ use tallyfold_sql::Statement;
 use crate::harness::{Database, NOW_MICROS};
 
 /// Each round leaves the names as it found them, except for a new column.
-const ROUND: [&str; 7] = [
+const ROUND: [&str; 8] = [
     "r RENAME kwh TO other",
     "r RENAME TO s",
     "s RENAME feeder TO spare, RENAME id TO feeder, RENAME spare TO id",
     "s RENAME other TO kwh",
     "s ADD COLUMN added_# INT",
-    "s RENAME TO r, RENAME id TO spare",
+    "s RENAME TO r",
+    "r RENAME id TO spare",
     "r RENAME feeder TO id, RENAME spare TO feeder",
 ];
 
@@ -23,23 +24,25 @@ fn set_text(catalog: &mut Catalog, name: &str, select: String) {
     match catalog.views.values_mut().find(|view| view.name == name) {
         Some(view) => Arc::make_mut(view).select = select,
         None => {
-            catalog.plain_views.insert(name.into(), PlainView { id: ViewId(3), select }.into());
+            catalog.plain_views.insert(name.into(), PlainView::new(ViewId(3), select).into());
         }
     }
 }
 
-/// Alters the table, and gives the length of the longest text of a view.
+/// Alters the table, and gives the length of all the views' texts.
 fn alter(database: &mut Database, change: &str) -> usize {
     let statement = database.plan(&format!("ALTER TABLE {change}"));
     let Ok(Statement::AlterTable { id, spec, views, .. }) = statement else {
         panic!("{change}: {statement:?}")
     };
-    Arc::make_mut(&mut database.table).spec = spec;
+    let former = std::mem::replace(&mut Arc::make_mut(&mut database.table).spec, spec);
     let catalog = Arc::make_mut(&mut database.catalog);
     catalog.tables.insert(id, database.table.clone());
-    let longest = views.iter().map(|(.., select)| select.len()).max();
     views.into_iter().for_each(|(name, _, select)| set_text(catalog, &name, select));
-    longest.unwrap()
+    let plain = catalog.plain_views.values_mut().map(Arc::make_mut);
+    plain.for_each(|view| view.follow(&former.name, &database.table.spec.name));
+    let plain = catalog.plain_views.values().map(|view| view.stamp().len());
+    plain.chain(catalog.views.values().map(|view| view.select.len())).sum()
 }
 
 /// The names of a view's columns, and its fragments, in which columns go by their positions.

@@ -201,8 +201,8 @@ fn no_option_of_a_table_or_a_column_is_ignored() {
     let database = Database::new();
     let options = "AUTO_INCREMENT; AUTOINCREMENT; ASC; DESC; ON UPDATE; GENERATED; AS; SRID; IDENTITY; \
         GENERATED ALWAYS AS; GENERATED ALWAYS AS IDENTITY; GENERATED ALWAYS AS (1) STORED; INVISIBLE; \
-        NULL NOT NULL; NOT NULL NULL; NULL AUTO_INCREMENT; DESC AS; DEFAULT 1; UNIQUE; NULL PRIMARY KEY; KEY; \
-        CHECK (a > 0); REFERENCES r; COLLATE \"C\"; CHARACTER SET utf8; COMMENT 'x'; UNSIGNED";
+        NULL NOT NULL; NOT NULL NULL; NULL AUTO_INCREMENT; DESC AS; DEFAULT 1 DEFAULT 2; UNIQUE; NULL PRIMARY KEY; KEY; \
+        CHECK (a > 0) NOT ENFORCED; REFERENCES r; COLLATE \"C\"; CHARACTER SET utf8; COMMENT 'x'; UNSIGNED";
     for option in options.split("; ") {
         for sql in [
             format!("CREATE TABLE fresh (a INT {option}, identity INT)"),

@@ -117,6 +117,7 @@ pub fn table() -> TableSpec {
         placement: Placement::Packed,
         primary_key: None,
         expiry: Default::default(),
+        declared: Default::default(),
     }
 }
 

@@ -1,8 +1,8 @@
 //! The statements that declare a backup's tables and views again.
 
-use tallyfold_backup::{TableManifest, ViewManifest};
-use tallyfold_model::{Column, Expiry, Placement};
-use tallyfold_sql::quoted;
+use tallyfold_backup::{Manifest, TableManifest, ViewManifest};
+use tallyfold_model::{Catalog, Column, Expiry, Placement, PlainView, ViewId};
+use tallyfold_sql::{present_text, quoted};
 
 pub fn identifier(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
@@ -70,4 +70,17 @@ pub fn table(table: &TableManifest, temporary: &str) -> Vec<String> {
 
 pub fn materialized_view(view: &ViewManifest) -> String {
     format!("CREATE MATERIALIZED VIEW {} AS {}", identifier(&view.name), view.select)
+}
+
+/// Writes the present names of their sources into the queries of a backup's plain views.
+pub fn write_out_renames(manifest: &mut Manifest) {
+    let schemas = manifest.schemas.iter().cloned().zip(0..).collect();
+    let catalog = Catalog { schemas, ..Catalog::default() };
+    for view in &mut manifest.plain_views {
+        let renamed = std::mem::take(&mut view.renamed);
+        view.select = present_text(
+            &PlainView { renamed, ..PlainView::new(ViewId(0), &*view.select) },
+            &catalog,
+        );
+    }
 }

@@ -20,8 +20,8 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use tallyfold_backup::{
-    BatchRecord, Destination, Location, Manifest, Part, PartFile, PartReader, TableManifest,
-    ViewManifest,
+    BatchRecord, Destination, Location, Manifest, Part, PartFile, PartReader, RestoredDeclaration,
+    TableManifest, ViewManifest,
 };
 use tallyfold_client::{Client, Failure};
 use tallyfold_ledger::IdentitySet;
@@ -71,7 +71,8 @@ pub async fn run(args: Args) -> Result<()> {
     let stored = source.read_manifest().await?.with_context(|| {
         format!("{location}/{} is missing: no backup was completed there", Manifest::FILE)
     })?;
-    let manifest = stored.manifest;
+    let mut manifest = stored.manifest;
+    declarations::write_out_renames(&mut manifest);
     let restore = Restore {
         admin: Admin::new(&args.connect),
         source: source.into(),
@@ -401,8 +402,16 @@ impl Restore {
         let marker = self.marker();
         self.execute(&format!("CREATE OR REPLACE VIEW {marker} AS SELECT '{ids}' AS ids")).await?;
 
+        for schema in &self.manifest.schemas {
+            self.declare(RestoredDeclaration::Schema(schema.clone())).await?;
+        }
         for table in tables {
             let temporary = self.temporary_name(table);
+            self.declare(RestoredDeclaration::Rules(
+                temporary.clone(),
+                table.spec.declared.clone(),
+            ))
+            .await?;
             let name = identifier(&table.spec.name);
             self.execute(&format!("ALTER TABLE {temporary} RENAME TO {name}")).await?;
         }
@@ -416,7 +425,17 @@ impl Restore {
             let made = self.admin.post("/v1/restore/view", view, TIMEOUT).await;
             made.with_context(|| format!("view {}", view.name))?;
         }
+        for (name, notes) in &self.manifest.notes {
+            for note in notes.each() {
+                self.declare(RestoredDeclaration::Note(name.clone(), note)).await?;
+            }
+        }
         self.execute(&format!("DROP VIEW {marker}")).await
+    }
+
+    async fn declare(&self, declaration: RestoredDeclaration) -> Result<()> {
+        self.admin.post("/v1/restore/declaration", &declaration, TIMEOUT).await?;
+        Ok(())
     }
 
     async fn execute(&self, sql: &str) -> Result<()> {

@@ -136,6 +136,7 @@ pub fn router(
         .route("/v1/backup/hold-erasure", post(backup::hold_erasure))
         .route("/v1/restore/batch", put(backup::restore_batch))
         .route("/v1/restore/batches", post(backup::restore_in_order))
+        .route("/v1/restore/declaration", post(backup::restore_declaration))
         .route("/v1/restore/table", post(backup::restore_table))
         .route("/v1/restore/view", post(backup::restore_view))
         .route("/v1/cluster", get(cluster::status))

@@ -122,11 +122,16 @@ pub async fn tables(
     let front = app.node.front()?.clone();
     let catalog = rights.visible(within(TIMEOUT, Error::NO_LEDGER, front.catalog()).await?);
     let _permit = app.replies.permit_to_list().await?;
-    let tables = Vec::from_iter(catalog.visible_tables().cloned());
+    let tables = Vec::from_iter(
+        catalog.visible_tables().filter(|it| !catalog.is_of_other_session(&it.spec.name)).cloned(),
+    );
     let tables = tables.into_iter().map(move |table| {
         let mut described = describe(&table, &catalog);
         if wanted.versions {
             described["version"] = table.version().into();
+            if table.spec.declared != Default::default() {
+                described["declaration"] = json!(table.spec);
+            }
             if let Some(newest) = front.newest_time_if_old(&table) {
                 described["old_times"] =
                     json!({"floor": table.watermark, "limit": table.limit, "newest": newest});
@@ -138,14 +143,14 @@ pub async fn tables(
 }
 
 fn describe(table: &Table, catalog: &Catalog) -> Value {
-    let column = |Column { name, column_type, nullable }: &Column| json!({"name": name, "type": column_type.to_string(), "nullable": nullable});
     let spec = &table.spec;
+    let column = |(at, Column { name, .. }): (usize, &Column)| json!({"name": name, "type": spec.type_name(at), "nullable": spec.takes_null(at)});
     let name_at = |position: Option<usize>| position.map(|at| &spec.columns[at].name);
     let views =
         catalog.views_of(table.id).map(|view| json!({"name": view.name, "select": view.select}));
     let mut described = json!({
         "name": spec.name,
-        "columns": Value::from_iter(spec.columns.iter().map(column)),
+        "columns": Value::from_iter(spec.shown().into_iter().map(column)),
         "time_column": name_at(spec.time_column),
         "cluster_by": name_at(spec.cluster_by),
         "views": Value::from_iter(views),

@@ -36,6 +36,9 @@ enum Action {
         /// The only tables that it may use, with their views [default: all]
         #[arg(long, value_delimiter = ',')]
         tables: Option<Vec<String>>,
+        /// The schemas in which it may do everything, as a tool such as dbt must
+        #[arg(long, value_delimiter = ',')]
+        schemas: Option<Vec<String>>,
         /// When it stops working, such as 2027-06-30T00:00:00Z [default: never]
         #[arg(long)]
         expires: Option<String>,
@@ -80,6 +83,8 @@ pub struct DescribedToken {
     #[serde(skip_serializing_if = "Option::is_none")]
     tables: Option<BTreeSet<String>>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    schemas: Option<BTreeSet<String>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     expires: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     priority: Option<Priority>,
@@ -101,6 +106,7 @@ impl From<&Token> for DescribedToken {
             name: name.clone(),
             rights: rights.listed(),
             tables,
+            schemas: rights.schemas().map(|owned| BTreeSet::clone(owned)),
             expires: expires.map(|time| time.to_rfc3339_opts(SecondsFormat::AutoSi, true)),
             priority: Some(priority).filter(|&it| it != Priority::default()),
             max_concurrent,
@@ -123,6 +129,7 @@ impl TryFrom<DescribedToken> for Token {
             max_bytes_moved,
         };
         let rights = Rights::new(&described.rights, described.tables)?.within(limits);
+        let rights = rights.owning(described.schemas.into_iter().flatten())?;
         Ok(Self { name: described.name, rights })
     }
 }
@@ -139,13 +146,17 @@ impl DescribedToken {
     fn line(&self) -> String {
         let rights = Vec::from_iter(self.rights.iter().map(Right::to_string)).join(",");
         let tables = self.tables.clone().map(|tables| Vec::from_iter(tables).join(","));
+        let schemas =
+            self.schemas.clone().map(|it| format!("schemas={}", Vec::from_iter(it).join(",")));
         let all = json!(self);
         let limits = ["expires", "priority", "max_concurrent", "max_time_ms", "max_bytes_moved"];
         let limits = limits.into_iter().filter_map(|name| {
             all.get(name).map(|value| format!("{name}={}", value.to_string().trim_matches('"')))
         });
-        Vec::from_iter([self.name.clone(), rights].into_iter().chain(tables).chain(limits))
-            .join("\t")
+        Vec::from_iter(
+            [self.name.clone(), rights].into_iter().chain(tables).chain(schemas).chain(limits),
+        )
+        .join("\t")
     }
 }
 
@@ -156,6 +167,7 @@ pub async fn run(args: Args) -> Result<()> {
             name,
             rights,
             tables,
+            schemas,
             expires,
             priority,
             max_concurrent,
@@ -163,7 +175,7 @@ pub async fn run(args: Args) -> Result<()> {
             max_bytes_moved,
         } => {
             let token = json!({
-                "name": name, "rights": rights, "tables": tables,
+                "name": name, "rights": rights, "tables": tables, "schemas": schemas,
                 "expires": expires, "priority": priority, "max_concurrent": max_concurrent,
                 "max_time_ms": max_time_ms, "max_bytes_moved": max_bytes_moved,
             });

@@ -171,6 +171,7 @@ async fn numbers_in(folder: &Path) -> Vec<i64> {
         placement: Placement::Packed,
         primary_key: None,
         expiry: Default::default(),
+        declared: Default::default(),
     };
     let schema = spec.arrow_schema();
     store.verify_by(Box::new(move |id| Some(Table::new(id, Snapshot::EMPTY, spec.clone()).into())));

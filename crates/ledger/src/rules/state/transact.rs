@@ -25,7 +25,7 @@ impl State {
         now_micros: Option<i64>,
         records: &mut impl Records,
     ) -> Result<()> {
-        steps.iter().try_for_each(|step| self.check_removal(at, step))?;
+        steps.iter().try_for_each(|step| self.check_step(at, step))?;
         self.require_checked(steps)?;
         let mut draft = self.clone();
         draft.take_steps(at, steps, &staged.reserved, now_micros)?;
@@ -102,7 +102,7 @@ impl State {
                         return Err(conflict(format!("changed the rows of {name:?}")));
                     }
                 }
-                Step::Checked(_) => {}
+                Step::Checked(_) | Step::StillLocked(_) => {}
                 Step::NoLoss { id, name, since } => {
                     if since < self.last_loss(id) {
                         return Err(conflict(format!("given up or corrected rows of {name:?}")));
@@ -120,8 +120,11 @@ impl State {
                         table.history.hidden.is_none() || table.dropped_views().is_some()
                     })?
                 }
-                Step::Insert { id, name } => {
-                    self.definitions.require_visible(TableId(resolve(id.0)), &name)?;
+                Step::Insert { id, name, tightenings } => {
+                    let table = self.definitions.require_visible(TableId(resolve(id.0)), &name)?;
+                    if table.spec.declared.tightenings != tightenings {
+                        return Err(conflict(format!("altered the table {name:?}")));
+                    }
                 }
                 Step::CreateView { name, table, alterations, select } => {
                     let table = self
@@ -158,13 +161,15 @@ impl State {
                         return Err(conflict(format!("dropped the view {name:?}")));
                     }
                 }
-                Step::CreatePlainView { name, select, or_replace } => {
-                    if or_replace {
-                        self.definitions.catalog_mut(at).plain_views.remove(&name);
-                    }
-                    self.definitions.require_free(&name)?;
-                    self.definitions.create_plain_view(at, name, select)?;
+                Step::CreatePlainView { name, select, or_replace, is_materialized } => {
+                    self.definitions.create_plain_view(
+                        at,
+                        name,
+                        select,
+                        [or_replace, is_materialized],
+                    )?;
                 }
+                Step::Declare(declaration) => self.definitions.declare(at, declaration, resolve)?,
                 Step::Advance { advance, name, alterations } => {
                     self.definitions.require_unaltered(advance.table, alterations, &name)?;
                     self.offsets.advance_once(at, advance, &self.definitions.catalog)?;
@@ -183,8 +188,8 @@ impl State {
         Ok(())
     }
 
-    /// Fails a truncation that would take other rows than its statement saw.
-    fn check_removal(&self, at: Snapshot, step: &Step) -> Result<()> {
+    /// Fails a truncation that would take other rows than its statement saw, and the holder of a broken lock.
+    fn check_step(&self, at: Snapshot, step: &Step) -> Result<()> {
         match step {
             // A truncation spares its own snapshot, which an earlier command of the entry may share.
             Step::Truncate { id, name, since }
@@ -193,6 +198,9 @@ impl State {
                 let mut error = conflict(format!("added rows to {name:?}"));
                 error.message += "; unlike TRUNCATE, DELETE can leave such rows where they are";
                 Err(error)
+            }
+            Step::StillLocked(id) if !self.locks.held.contains_key(id) => {
+                Err(conflict("broken an advisory lock, since its gateway was out of reach,".into()))
             }
             _ => Ok(()),
         }

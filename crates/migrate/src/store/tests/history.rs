@@ -77,6 +77,7 @@ fn history(
         placement: Placement::Packed,
         primary_key: None,
         expiry: Default::default(),
+        declared: Default::default(),
     };
     let batches = (1..=BATCHES).map(|serial| {
         // Some batches are empty, some are late, and some have no time.

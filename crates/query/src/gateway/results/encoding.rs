@@ -227,8 +227,11 @@ mod tests {
 
     #[tokio::test]
     async fn only_the_rows_that_differ_are_written_again() {
-        let key =
-            crate::gateway::results::Key { sql: "".into(), scope: None, zone: Default::default() };
+        let key = crate::gateway::results::Key {
+            sql: "".into(),
+            scope: Default::default(),
+            zone: Default::default(),
+        };
         let entry = Arc::new(Entry::new(key, Default::default()));
         let versions: [(&[Option<f64>], usize); 8] = [
             (&[Some(1.0), Some(2.0), Some(0.0)], 3),

@@ -22,7 +22,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use quick_cache::{Equivalent, Weighter, unsync::Cache};
-use tallyfold_model::{Right, TableScope, time::SessionZone};
+use tallyfold_model::{Right, SearchPath, TableScope, time::SessionZone};
 use tallyfold_sql::LONG_TEXT_BYTES;
 
 pub use self::encoding::{CachedRows, EncodedRows};
@@ -42,21 +42,29 @@ pub struct ResultCache {
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct Key {
     sql: Arc<str>,
-    scope: Option<TableScope>,
+    scope: Scope,
     zone: SessionZone,
+}
+
+/// What decides which tables the names in a text stand for.
+#[derive(Clone, Default, PartialEq, Eq, Hash)]
+struct Scope {
+    tables: Option<TableScope>,
+    schemas: Option<TableScope>,
+    search_path: Option<Arc<SearchPath>>,
 }
 
 /// Finds a [`Key`] without copying the text.
 #[derive(Hash)]
 struct KeyRef<'a> {
     sql: &'a str,
-    scope: Option<&'a TableScope>,
+    scope: &'a Scope,
     zone: SessionZone,
 }
 
 impl Equivalent<Key> for KeyRef<'_> {
     fn equivalent(&self, key: &Key) -> bool {
-        *self.sql == *key.sql && self.scope == key.scope.as_ref() && self.zone == key.zone
+        *self.sql == *key.sql && *self.scope == key.scope && self.zone == key.zone
     }
 }
 
@@ -95,12 +103,16 @@ impl ResultCache {
             return None;
         }
         request.rights.require(Right::Read).ok()?;
-        let scope = request.rights.scope();
+        let scope = Scope {
+            tables: request.rights.scope().cloned(),
+            schemas: request.rights.schemas().cloned(),
+            search_path: request.search_path.clone(),
+        };
         let mut entries = self.entries.lock();
-        if let Some(known) = entries.get(&KeyRef { sql, scope, zone: request.zone }) {
+        if let Some(known) = entries.get(&KeyRef { sql, scope: &scope, zone: request.zone }) {
             return Some(known.entry.clone());
         }
-        let key = Key { sql: sql.into(), scope: scope.cloned(), zone: request.zone };
+        let key = Key { sql: sql.into(), scope, zone: request.zone };
         let entry = Arc::new(Entry::new(key, Arc::downgrade(self)));
         entries.insert(entry.key.clone(), Weighed::now(&entry));
         Some(entry)

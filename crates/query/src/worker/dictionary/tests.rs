@@ -28,6 +28,7 @@ fn table() -> Table {
         placement: Placement::Packed,
         primary_key: None,
         expiry: Default::default(),
+        declared: Default::default(),
     };
     Table::new(SHARD.table, Snapshot::EMPTY, spec)
 }

@@ -5,7 +5,7 @@ use tallyfold_model::time::{self, digits};
 
 use super::{
     calendar::{DAY, HOUR, MINUTE, SECOND},
-    text, unit,
+    unit,
 };
 use crate::{
     error::{bad_value, overflow},
@@ -55,7 +55,7 @@ pub(crate) fn as_text(interval: Interval) -> String {
     }
     if nanoseconds != 0 || words.is_empty() {
         let sign = if follows_negative && nanoseconds > 0 { "+" } else { "" };
-        words.push(format!("{sign}{}", text::clock(nanoseconds / 1000)));
+        words.push(format!("{sign}{}", time::clock_text(nanoseconds / 1000)));
     }
     words.join(" ")
 }

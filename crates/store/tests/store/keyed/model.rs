@@ -71,6 +71,7 @@ impl Model {
                 columns: key.to_vec(),
                 version_column,
             }),
+            declared: Default::default(),
         };
         let table = Table::new(SHARD.table, Snapshot::EMPTY, spec);
         let (newest, batches, removals, deletions, serials) = Default::default();

@@ -1,0 +1,97 @@
+//! Carries out a [`Declaration`], unless another transaction has come between.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use tallyfold_model::{
+    Catalog, Declaration, Note, Notes, Result, Snapshot, Table, ViewId, name_in,
+};
+
+use super::{catalog::Definitions, refusals::conflict};
+
+impl Definitions {
+    /// `resolve` gives the id for which a pending one stands.
+    pub(super) fn declare(
+        &mut self,
+        at: Snapshot,
+        declaration: Declaration,
+        resolve: impl Fn(u32) -> u32,
+    ) -> Result<()> {
+        match declaration {
+            Declaration::CreateSchema(schema) => {
+                let id = self.next_id();
+                if self.catalog_mut(at).schemas.insert(schema.clone(), id).is_some() {
+                    return Err(conflict(format!("created the schema {schema:?}")));
+                }
+            }
+            Declaration::DropSchema(schema) => {
+                let catalog = self.catalog_mut(at);
+                if catalog.relation_names().any(|name| catalog.split(name).0 == schema)
+                    || catalog.schemas.remove(&schema).is_none()
+                {
+                    return Err(conflict(format!("changed the schema {schema:?}")));
+                }
+            }
+            Declaration::RenameView { id, name, new_name } => {
+                let id = self.require_holder(&name, resolve(id.0))?;
+                self.require_free(&new_name)?;
+                let catalog = self.catalog_mut(at);
+                catalog
+                    .views
+                    .entry(ViewId(id))
+                    .and_modify(|it| Arc::make_mut(it).name = new_name.clone());
+                let plain = catalog.plain_views.remove(&name);
+                catalog.plain_views.extend(plain.map(|view| (new_name.clone(), view)));
+                follow_rename(catalog, &name, &new_name);
+            }
+            Declaration::Note { id, name, note } => {
+                let id = self.require_holder(&name, resolve(id))?;
+                if let Note::Index(index, Some(_)) = &note
+                    && self
+                        .catalog
+                        .indexes()
+                        .contains_key(&name_in(self.catalog.split(&name).0, index))
+                {
+                    return Err(conflict(format!("created the index {index:?}")));
+                }
+                Arc::make_mut(self.catalog_mut(at).notes.entry(id).or_default()).apply(note);
+            }
+        }
+        Ok(())
+    }
+
+    fn require_holder(&self, name: &str, id: u32) -> Result<u32> {
+        let holder = self.catalog.noted_id(name).filter(|&it| it == id);
+        holder.ok_or_else(|| conflict(format!("changed what {name:?} stands for")))
+    }
+}
+
+/// Has the plain views go on reading a table or a view that is renamed.
+pub(super) fn follow_rename(catalog: &mut Catalog, former: &str, name: &str) {
+    let readers = catalog.plain_views.values_mut().filter(|view| view.may_read(former));
+    readers.for_each(|view| Arc::make_mut(view).follow(former, name));
+}
+
+/// Forgets the notes of all that has gone for good.
+pub(super) fn prune_notes(catalog: &mut Catalog) {
+    let Catalog { tables, views, plain_views, schemas, notes, .. } = catalog;
+    if notes.is_empty() {
+        return;
+    }
+    let dropped_views = tables.values().filter_map(|table| table.dropped_views()).flatten();
+    let views = views.values().chain(dropped_views).map(|view| view.id.0);
+    let others = plain_views.values().map(|view| view.id.0).chain(schemas.values().copied());
+    let alive = BTreeSet::from_iter(tables.keys().map(|id| id.0).chain(views).chain(others));
+    for Table { id, spec, .. } in tables.values().map(Arc::as_ref) {
+        let is_dropped = |at: &usize| spec.rules(*at).is_dropped;
+        if let Some(notes) =
+            notes.get_mut(&id.0).filter(|_| spec.declared.columns.keys().any(is_dropped))
+        {
+            let notes = Arc::make_mut(notes);
+            notes
+                .comments
+                .retain(|number, _| !number.checked_sub(1).is_some_and(|at| is_dropped(&at)));
+            notes.indexes.retain(|_, index| !index.columns.iter().any(is_dropped));
+        }
+    }
+    notes.retain(|id, notes| alive.contains(id) && **notes != Notes::default());
+}

@@ -1,0 +1,167 @@
+//! What a table's declaration says beyond how its rows are stored: defaults, constraints, and which columns are shown.
+//!
+//! All of it is carried out where rows come in, or where a query is planned. The stores know nothing of it. A dropped
+//! column keeps its position under a name that no client uses, and one that changes its type is dropped and added anew.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Column, TableSpec};
+
+/// The default declares nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Declared {
+    /// By position, for those columns that have any.
+    pub columns: BTreeMap<usize, ColumnRules>,
+    /// The condition of each `CHECK`, by its name. Text outlives any version of the planner.
+    pub checks: BTreeMap<String, String>,
+    /// The constant defaults that it has had before, by position. A batch that is sent again may have been saved by those.
+    pub former_defaults: Vec<BTreeMap<usize, String>>,
+    /// How often it was altered so that rows which fitted before may not fit any more.
+    pub tightenings: u32,
+    /// What each commit does to a temporary table.
+    pub on_commit: Option<OnCommit>,
+}
+
+/// What is declared of one column.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ColumnRules {
+    /// Its value in a row that leaves it out.
+    pub default: Option<ColumnDefault>,
+    /// Whether it became `NOT NULL` only later, so that stored rows which no longer count may have NULL.
+    pub is_required: bool,
+    /// Whether it is a `TIME`. That is stored as text, with one spelling for each value.
+    pub is_time: bool,
+    /// Whether it has been dropped.
+    pub is_dropped: bool,
+    /// The position of the dropped column in whose place it is shown.
+    pub place: Option<usize>,
+}
+
+/// A `DEFAULT`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ColumnDefault {
+    /// A value, as a CSV batch would spell it.
+    Constant(String),
+    /// An expression that reads the clock.
+    Timed(String),
+    /// The next number of a counter that the ledger keeps.
+    Serial,
+}
+
+/// `ON COMMIT`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OnCommit {
+    /// `DELETE ROWS`.
+    DeleteRows,
+    /// `DROP`.
+    Drop,
+}
+
+impl Declared {
+    /// About how long its texts are.
+    pub fn bytes(&self) -> usize {
+        let defaults = self.columns.values().flat_map(|rules| &rules.default);
+        let defaults = defaults.filter_map(|default| match default {
+            ColumnDefault::Constant(text) | ColumnDefault::Timed(text) => Some(text),
+            ColumnDefault::Serial => None,
+        });
+        let former = self.former_defaults.iter().flat_map(BTreeMap::values);
+        defaults
+            .chain(former)
+            .chain(self.checks.values())
+            .map(|text| size_of::<String>() + text.len())
+            .sum()
+    }
+
+    /// The positions of its `SERIAL` columns.
+    pub fn serials(&self) -> impl Iterator<Item = usize> {
+        self.columns
+            .iter()
+            .filter(|(_, rules)| rules.default == Some(ColumnDefault::Serial))
+            .map(|(&at, _)| at)
+    }
+
+    /// The defaults that are constants, by position.
+    pub fn constant_defaults(&self) -> BTreeMap<usize, String> {
+        let constant = |(&at, rules): (&usize, &ColumnRules)| match &rules.default {
+            Some(ColumnDefault::Constant(text)) => Some((at, text.clone())),
+            _ => None,
+        };
+        self.columns.iter().filter_map(constant).collect()
+    }
+}
+
+impl TableSpec {
+    /// What is declared of the column at a position.
+    pub fn rules(&self, at: usize) -> &ColumnRules {
+        const NONE: &ColumnRules = &ColumnRules {
+            default: None,
+            is_required: false,
+            is_time: false,
+            is_dropped: false,
+            place: None,
+        };
+        self.declared.columns.get(&at).unwrap_or(NONE)
+    }
+
+    /// Changes that.
+    pub fn change_rules(&mut self, at: usize, change: impl FnOnce(&mut ColumnRules)) {
+        let columns = &mut Arc::make_mut(&mut self.declared).columns;
+        change(columns.entry(at).or_default());
+        columns.retain(|_, rules| *rules != ColumnRules::default());
+    }
+
+    /// Whether a new row may have NULL in a column.
+    pub fn takes_null(&self, at: usize) -> bool {
+        self.columns[at].nullable && !self.rules(at).is_required
+    }
+
+    /// What SQL calls the type of a column.
+    pub fn type_name(&self, at: usize) -> String {
+        if self.rules(at).is_time {
+            "TIME".into()
+        } else {
+            self.columns[at].column_type.to_string()
+        }
+    }
+
+    /// The columns that clients see, in that order, with their positions.
+    pub fn shown(&self) -> Vec<(usize, &Column)> {
+        let mut shown = Vec::from_iter(self.columns.iter().enumerate());
+        shown.retain(|(at, _)| !self.rules(*at).is_dropped);
+        shown.sort_by_key(|(at, _)| self.rules(*at).place.unwrap_or(*at));
+        shown
+    }
+
+    /// A table with only those columns, which takes the same rows. It has no key and no options.
+    pub fn as_shown(&self) -> Self {
+        let shown = self.shown();
+        let mut spec = Self::plain(&self.name, shown.iter().map(|it| it.1.clone()).collect());
+        Arc::make_mut(&mut spec.declared).checks = self.declared.checks.clone();
+        for (nth, (at, _)) in shown.into_iter().enumerate() {
+            spec.change_rules(nth, |it| {
+                *it = ColumnRules { place: None, ..self.rules(at).clone() }
+            });
+        }
+        spec
+    }
+
+    /// The same columns under each of the other rules by which an earlier batch may have been read.
+    pub(crate) fn under_former_rules(&self) -> Vec<Self> {
+        let present = (self.declared.tightenings > 0).then(|| self.declared.constant_defaults());
+        let with = |defaults: &BTreeMap<usize, String>| {
+            let mut spec = self.clone();
+            Arc::make_mut(&mut spec.declared).checks.clear();
+            for at in 0..spec.columns.len() {
+                let default = defaults.get(&at).cloned().map(ColumnDefault::Constant);
+                spec.change_rules(at, |rules| {
+                    (rules.default, rules.is_required) = (default, false)
+                });
+            }
+            spec
+        };
+        present.iter().chain(self.declared.former_defaults.iter().rev()).map(with).collect()
+    }
+}

@@ -1,0 +1,74 @@
+//! A session's temporary tables. They are ordinary ones in a schema of its own, which its gateway drops once it has ended.
+
+use std::sync::Arc;
+
+use tallyfold_model::{OWN_TEMPORARY, OnCommit, PUBLIC, SearchPath};
+use tallyfold_query::QueryRequest;
+use tallyfold_sql::full_name;
+
+use super::Session;
+use crate::{link::Link, report::Result};
+
+impl Session {
+    /// Gives the session its schema once a statement may need one. Until then it shares the caches of all others.
+    pub(super) async fn prepare_temporary(
+        &mut self,
+        link: &mut Link,
+        words: &[&str],
+    ) -> Result<()> {
+        match words {
+            ["create", rest @ ..]
+                if rest
+                    .iter()
+                    .take(8)
+                    .any(|it| ["temp", "temporary", OWN_TEMPORARY].contains(it)) =>
+            {
+                self.temporary_schema = Some(self.door.front.temporary_schema(self.pid));
+            }
+            ["discard", "all"] if self.transaction.is_explicit() => {}
+            ["discard", "all" | "temp" | "temporary"] if !self.temporaries()?.is_empty() => {
+                let sql = format!("DROP SCHEMA {OWN_TEMPORARY} CASCADE");
+                self.ask(link, &sql, &sql).await?;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Lets a request find the session's temporary tables. A token that owns any schema owns this one too.
+    pub(super) fn with_temporary(&self, mut request: QueryRequest) -> Result<QueryRequest> {
+        if let Some(own) = &self.temporary_schema {
+            let usual = || SearchPath { schemas: vec![PUBLIC.into()], temporary: None }.into();
+            Arc::make_mut(request.search_path.get_or_insert_with(usual)).temporary =
+                Some(own.clone());
+            let owned = request.rights.schemas().map(|_| own.clone());
+            request.rights = request.rights.owning(owned)?;
+        }
+        Ok(request)
+    }
+
+    /// Carries out `ON COMMIT`, as the last thing in a transaction.
+    pub(super) async fn end_temporaries(&mut self, link: &mut Link) -> Result<()> {
+        for (name, on_commit) in self.temporaries()? {
+            let sql = match on_commit {
+                Some(OnCommit::Drop) => format!("DROP TABLE {} CASCADE", full_name(&name)),
+                Some(OnCommit::DeleteRows) => format!("TRUNCATE {}", full_name(&name)),
+                None => continue,
+            };
+            self.ask(link, &sql, &sql).await?;
+        }
+        Ok(())
+    }
+
+    /// The names of its temporary tables and views, as its transaction sees them.
+    fn temporaries(&self) -> Result<Vec<(String, Option<OnCommit>)>> {
+        let Some(own) = &self.temporary_schema else { return Ok(Vec::new()) };
+        let catalog = self.transaction.writes.steps().applied_to(self.door.front.last_catalog())?;
+        let names = catalog.relation_names().filter(|name| catalog.split(name).0 == own);
+        Ok(names
+            .map(|name| {
+                (name.into(), catalog.table(name).ok().and_then(|it| it.spec.declared.on_commit))
+            })
+            .collect())
+    }
+}

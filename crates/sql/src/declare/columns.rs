@@ -1,0 +1,360 @@
+//! A table's columns and constraints, as `CREATE TABLE` and `ALTER TABLE` change them one by one.
+//!
+//! No stored row is touched. Where existing rows need new values, or must be shown to keep a new rule, ordinary
+//! statements follow the change in its transaction.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use datafusion::{
+    error::Result,
+    sql::sqlparser::ast::{self, AlterColumnOperation, ColumnOption, DataType as Written},
+};
+use tallyfold_model::{Code, Column, ColumnDefault, ColumnRules, ColumnType, Error, TableSpec};
+
+use super::rules;
+use crate::{
+    Clock,
+    ddl::{check_width, checked_name, column_position, free_name},
+    error::{bad_sql, carry, unsupported},
+    full_name,
+    layout::STORED,
+    quoted, quoted_name,
+    syntax::{self, name_of, sql_of},
+    type_name, types,
+};
+
+pub(crate) const CONSTRAINTS: &str = "the only constraints are PRIMARY KEY, NOT NULL and CHECK";
+
+/// A declaration while a statement changes it.
+pub(crate) struct Draft {
+    pub spec: TableSpec,
+    clock: Clock,
+    /// The value that each existing row is to get in some columns, as SQL.
+    fills: BTreeMap<usize, String>,
+    /// The checks that existing rows must pass.
+    unproven_checks: BTreeSet<String>,
+    /// The columns in which they must have values.
+    unproven_columns: BTreeSet<usize>,
+    is_tightened: bool,
+}
+
+impl Draft {
+    pub fn of(spec: TableSpec, clock: Clock) -> Self {
+        let (fills, unproven_checks, unproven_columns) = Default::default();
+        Self { spec, clock, fills, unproven_checks, unproven_columns, is_tightened: false }
+    }
+
+    /// Adds a column without its `CHECK`s, which may name later ones. Rows from before a column
+    /// that `is_added` to a table have NULL there, even if they no longer count.
+    pub fn add_column(&mut self, definition: &ast::ColumnDef, is_added: bool) -> Result<()> {
+        let name = self.unused(&definition.name)?;
+        let serial = serial_type(definition);
+        if serial.is_some() && is_added {
+            return Err(unsupported(format!(
+                "\"{name}\" cannot be SERIAL, since it is added later"
+            )));
+        }
+        let (column_type, is_time) =
+            column_type(&name, serial.as_ref().unwrap_or(&definition.data_type))?;
+        let at = self.spec.columns.len();
+        self.spec.columns.push(Column {
+            name: name.clone(),
+            column_type,
+            nullable: serial.is_none(),
+        });
+        check_width(at + 1)?;
+        self.spec.change_rules(at, |it| {
+            (it.is_time, it.default) = (is_time, serial.as_ref().map(|_| ColumnDefault::Serial))
+        });
+        for option in &definition.options {
+            match &option.option {
+                ColumnOption::NotNull if is_added => self.require_values(at),
+                ColumnOption::NotNull | ColumnOption::PrimaryKey(_) => {
+                    self.spec.columns[at].nullable = false
+                }
+                ColumnOption::Default(value) if self.spec.rules(at).default.is_none() => {
+                    self.set_default(at, &sql_of(value))?
+                }
+                option if serial.is_some() && is_identity(option) => {}
+                ColumnOption::Null | ColumnOption::Check(_) => {}
+                other => {
+                    return Err(unsupported(format!(
+                        "the column \"{name}\" cannot have {other}: {CONSTRAINTS}"
+                    )));
+                }
+            }
+        }
+        if !self.spec.takes_null(at)
+            && definition.options.iter().any(|it| it.option == ColumnOption::Null)
+        {
+            return Err(bad_sql(format!("the column \"{name}\" cannot be both NULL and NOT NULL")));
+        }
+        self.fills.extend(self.spec.rules(at).default.as_ref().map(|_| (at, "DEFAULT".into())));
+        Ok(())
+    }
+
+    /// Adds the `CHECK`s that stand beside a column.
+    pub fn add_checks_of(&mut self, definition: &ast::ColumnDef) -> Result<()> {
+        definition.options.iter().try_for_each(|option| match &option.option {
+            ColumnOption::Check(check) => self.add_check(
+                &ast::CheckConstraint { name: option.name.clone(), ..check.clone() },
+                true,
+            ),
+            _ => Ok(()),
+        })
+    }
+
+    pub fn add_check(&mut self, check: &ast::CheckConstraint, is_validated: bool) -> Result<()> {
+        if check.enforced.is_some() {
+            return Err(unsupported("a CHECK is always \"ENFORCED\""));
+        }
+        let condition = rules::condition(&check.expr, &self.spec, self.clock)?;
+        let TableSpec { name: table, declared, primary_key, .. } = &self.spec;
+        let is_taken = |name: &str| {
+            declared.checks.contains_key(name) || primary_key.iter().any(|key| key.name == name)
+        };
+        let name = match check.name.as_ref().map(name_of) {
+            Some(name) if is_taken(&name) => {
+                return Err(carry(Error::new(
+                    Code::AlreadyExists,
+                    format!("the constraint {name:?} already exists"),
+                )));
+            }
+            Some(name) => checked_name(&name)?,
+            None => {
+                let table = table.split_once('.').map_or(&**table, |(_, name)| name);
+                let stem = match &Vec::from_iter(rules::columns_in(&condition)?)[..] {
+                    [only] => format!("{table}_{only}"),
+                    _ => table.into(),
+                };
+                free_name(&stem, "_check", is_taken)
+            }
+        };
+        Arc::make_mut(&mut self.spec.declared).checks.insert(name.clone(), condition);
+        self.is_tightened = true;
+        if is_validated { self.validate(name) } else { Ok(()) }
+    }
+
+    /// Has the existing rows held to a check.
+    pub fn validate(&mut self, check: String) -> Result<()> {
+        self.spec.declared.checks.get(&check).ok_or_else(|| unknown_constraint(&check))?;
+        self.unproven_checks.insert(check);
+        Ok(())
+    }
+
+    pub fn drop_check(&mut self, name: &str, if_exists: bool) -> Result<()> {
+        let dropped = Arc::make_mut(&mut self.spec.declared).checks.remove(name);
+        (if_exists || dropped.is_some()).then_some(()).ok_or_else(|| unknown_constraint(name))
+    }
+
+    pub fn rename_column(&mut self, former: &ast::Ident, name: &ast::Ident) -> Result<()> {
+        self.rename(column_position(&self.spec, &name_of(former))?, self.unused(name)?)
+    }
+
+    /// Its checks go with it.
+    pub fn drop_column(&mut self, at: usize) -> Result<()> {
+        self.hide(at)?;
+        let name = &self.spec.columns[at].name;
+        let checks = &mut Arc::make_mut(&mut self.spec.declared).checks;
+        checks
+            .retain(|_, condition| rules::columns_in(condition).is_ok_and(|it| !it.contains(name)));
+        self.fills.remove(&at);
+        check_width(self.spec.shown().len())
+    }
+
+    pub fn alter_column(&mut self, at: usize, operation: &AlterColumnOperation) -> Result<()> {
+        match operation {
+            AlterColumnOperation::SetDefault { value } => self.set_default(at, &sql_of(value))?,
+            AlterColumnOperation::DropDefault => self.set_default(at, "NULL")?,
+            AlterColumnOperation::SetNotNull => self.require_values(at),
+            AlterColumnOperation::DropNotNull => {
+                if self.spec.primary_key.iter().any(|key| key.columns.contains(&at)) {
+                    return Err(bad_sql("a column of the PRIMARY KEY cannot have \"NULL\""));
+                }
+                self.spec.columns[at].nullable = true;
+                self.spec.change_rules(at, |rules| rules.is_required = false);
+            }
+            AlterColumnOperation::SetDataType { data_type, using, .. } => {
+                self.retype(at, data_type, using.as_ref())?
+            }
+            AlterColumnOperation::AddGenerated { .. } => {
+                return Err(unsupported("no column is \"GENERATED\""));
+            }
+        }
+        Ok(())
+    }
+
+    /// The declaration of a table that was `former`, and the statements that must follow its change. A
+    /// query among those gives a row only to say what is wrong.
+    pub fn finish(self, former: &TableSpec) -> (TableSpec, Vec<String>) {
+        let Self { mut spec, fills, unproven_checks, unproven_columns, is_tightened, .. } = self;
+        let declared = Arc::make_mut(&mut spec.declared);
+        declared.tightenings += u32::from(is_tightened || !fills.is_empty());
+        let defaults = former.declared.constant_defaults();
+        let all_defaults = |it: &tallyfold_model::Declared| {
+            Vec::from_iter(
+                it.columns.iter().filter_map(|(&at, rules)| Some((at, rules.default.clone()?))),
+            )
+        };
+        if all_defaults(&former.declared) != all_defaults(declared)
+            && !declared.former_defaults.contains(&defaults)
+        {
+            declared.former_defaults.push(defaults);
+        }
+        let name = |at: usize| quoted_name(&spec.columns[at].name);
+        if !fills.is_empty() {
+            // Each row is written anew, and so is held to every rule.
+            let values =
+                Vec::from_iter(fills.iter().map(|(&at, value)| format!("{} = {value}", name(at))));
+            let update = format!("UPDATE {} SET {}", full_name(&spec.name), values.join(", "));
+            return (spec, vec![update]);
+        }
+        let nulls = unproven_columns.into_iter().filter(|&at| !spec.takes_null(at));
+        let nulls = nulls.map(|at| {
+            (
+                format!("{} cannot be NOT NULL: a row has NULL there", name(at)),
+                format!("{} IS NULL", name(at)),
+            )
+        });
+        let checks =
+            spec.declared.checks.iter().filter(|(name, _)| unproven_checks.contains(*name));
+        let checks = checks.map(|(name, condition)| {
+            (format!("a row breaks the CHECK {name:?}"), format!("NOT ({condition})"))
+        });
+        let rows = format!("{}.{}", quoted_name(STORED), quoted_name(&spec.name));
+        let probe = |(flaw, condition): (String, String)| {
+            format!("SELECT {} FROM {rows} WHERE {condition} LIMIT 1", quoted(&flaw))
+        };
+        let probes = nulls.chain(checks).map(probe).collect();
+        (spec, probes)
+    }
+
+    /// Another column takes the name, the place and the rules of this one, and is filled from it.
+    fn retype(&mut self, at: usize, to: &Written, using: Option<&ast::Expr>) -> Result<()> {
+        let (former, rules) = (self.spec.columns[at].clone(), self.spec.rules(at).clone());
+        let (column_type, is_time) = column_type(&former.name, to)?;
+        let is_same = (column_type, is_time) == (former.column_type, rules.is_time);
+        if self.fills.contains_key(&at) {
+            return Err(unsupported(format!(
+                "one statement cannot fill \"{}\" twice",
+                former.name
+            )));
+        } else if is_same {
+            self.fills.extend(using.map(|value| (at, sql_of(value))));
+            return Ok(());
+        }
+        let (takes_null, default) = (self.spec.takes_null(at), rules::default_sql(&self.spec, at));
+        let (new, checks) = (self.spec.columns.len(), self.spec.declared.checks.clone());
+        self.fills.insert(new, using.map_or_else(|| quoted_name(&former.name), sql_of));
+        self.hide(at)?;
+        self.spec.columns.push(Column { column_type, nullable: true, ..former });
+        let place = rules.place.or(Some(at));
+        self.spec.change_rules(new, |it| {
+            *it = ColumnRules { is_time, place, is_required: !takes_null, ..ColumnRules::default() }
+        });
+        self.set_default(new, &default)?;
+        for condition in checks.values() {
+            rules::condition(&syntax::parse_expr(condition)?, &self.spec, self.clock)?;
+        }
+        Arc::make_mut(&mut self.spec.declared).checks = checks;
+        check_width(new + 1)
+    }
+
+    fn hide(&mut self, at: usize) -> Result<()> {
+        let TableSpec { time_column, cluster_by, primary_key: key, columns, .. } = &self.spec;
+        let is_of_key =
+            key.iter().any(|key| key.columns.contains(&at) || key.version_column == Some(at));
+        if is_of_key || [time_column, cluster_by].contains(&&Some(at)) {
+            let role =
+                "the PRIMARY KEY, the version_column, the time_column and cluster_by are fixed";
+            return Err(unsupported(format!(
+                "\"{}\" cannot be dropped or given another type: {role}",
+                columns[at].name
+            )));
+        }
+        let name = free_name(&format!(".dropped.{}", at + 1), ".", |name| {
+            columns.iter().any(|it| it.name == name)
+        });
+        self.rename(at, name)?;
+        self.spec.columns[at].nullable = true;
+        self.spec.change_rules(at, |it| {
+            *it = ColumnRules { is_dropped: true, is_time: it.is_time, ..ColumnRules::default() }
+        });
+        Ok(())
+    }
+
+    fn rename(&mut self, at: usize, name: String) -> Result<()> {
+        let former = std::mem::replace(&mut self.spec.columns[at].name, name.clone());
+        let checks = Arc::make_mut(&mut self.spec.declared).checks.values_mut();
+        for text in checks.chain(self.fills.values_mut().filter(|value| *value != "DEFAULT")) {
+            *text = rules::with_column_renamed(text, &former, &name)?;
+        }
+        Ok(())
+    }
+
+    fn require_values(&mut self, at: usize) {
+        if self.spec.takes_null(at) {
+            self.spec.change_rules(at, |rules| rules.is_required = true);
+            self.unproven_columns.insert(at);
+            self.is_tightened = true;
+        }
+    }
+
+    fn set_default(&mut self, at: usize, value: &str) -> Result<()> {
+        let default = rules::default_of(value, &self.spec, at, self.clock)?;
+        self.spec.change_rules(at, |rules| rules.default = default);
+        Ok(())
+    }
+
+    fn unused(&self, name: &ast::Ident) -> Result<String> {
+        let name = checked_name(&name_of(name))?;
+        match self.spec.columns.iter().any(|column| column.name == name) {
+            true => Err(carry(Error::new(
+                Code::AlreadyExists,
+                format!("the column \"{name}\" already exists"),
+            ))),
+            false => Ok(name),
+        }
+    }
+}
+
+fn unknown_constraint(name: &str) -> datafusion::error::DataFusionError {
+    bad_sql(format!("there is no constraint \"{name}\""))
+}
+
+/// The integer type of a column that is declared to number its rows.
+fn serial_type(definition: &ast::ColumnDef) -> Option<Written> {
+    let is_integer = types::named(&definition.data_type).is_ok_and(|it| it.is_integer());
+    match definition.data_type.to_string().to_lowercase().as_str() {
+        "smallserial" | "serial2" | "serial" | "serial4" => Some(Written::Int(None)),
+        "bigserial" | "serial8" => Some(Written::BigInt(None)),
+        _ => (is_integer && definition.options.iter().any(|it| is_identity(&it.option)))
+            .then(|| definition.data_type.clone()),
+    }
+}
+
+fn is_identity(option: &ColumnOption) -> bool {
+    option.to_string() == "GENERATED BY DEFAULT AS IDENTITY"
+}
+
+/// How the values of a column with this type are stored.
+fn column_type(name: &str, written: &Written) -> Result<(ColumnType, bool)> {
+    let data_type = match written {
+        _ if syntax::is_any_numeric(written) => {
+            types::decimal(types::UNDECLARED_DIGITS.0, types::UNDECLARED_DIGITS.1)
+        }
+        // A column holds instants, however its type is written.
+        _ => types::with_timestamps(&types::named(written)?, &types::TIMESTAMP),
+    };
+    match ColumnType::from_arrow(&data_type) {
+        Some(column_type) => Ok((column_type, false)),
+        None if data_type == types::TIME => Ok((ColumnType::Text, true)),
+        None => Err(unsupported(format!(
+            "the column \"{name}\" cannot be stored as {}",
+            type_name(&data_type)
+        ))),
+    }
+}

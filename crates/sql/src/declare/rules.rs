@@ -1,0 +1,229 @@
+//! The SQL within a table's declaration: what a `DEFAULT` and a `CHECK` may be, and how rows are held to a `CHECK`.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    ops::ControlFlow,
+    sync::Arc,
+};
+
+use arrow::array::{Array, AsArray, RecordBatch};
+use datafusion::{
+    error::Result,
+    logical_expr::{lit, utils::conjunction},
+    sql::sqlparser::ast::{Expr, Ident},
+};
+use parking_lot::Mutex;
+use tallyfold_model::{
+    Catalog, Code, ColumnDefault, ColumnType, Error, Snapshot, Table, TableId, TableSpec,
+};
+
+use crate::{
+    Clock, Planner, Program,
+    ddl::view_fragment,
+    error::{bad_sql, carry, unsupported},
+    insert::check_assignable,
+    planner::{check_view_in_zone, guarded, typed},
+    program::Compiled,
+    quoted, quoted_name,
+    syntax::{self, name_of, sql_of},
+    walk::{walk_expressions, walk_expressions_mut},
+    write::{find_subquery, require_one_for_each_row, unnamed_rows},
+};
+
+/// Each node plans a table's conditions for itself, outside any sandbox.
+const LONGEST_CONDITIONS_BYTES: usize = 16 << 10;
+/// The conditions of so many tables are kept ready to run.
+const MOST_COMPILED: usize = 64;
+
+/// The `DEFAULT` that some SQL is for a column. NULL is the same as none.
+pub(super) fn default_of(
+    value: &str,
+    table: &TableSpec,
+    at: usize,
+    clock: Clock,
+) -> Result<Option<ColumnDefault>> {
+    require_plain(&mut syntax::parse_expr(value)?)?;
+    let column = &table.columns[at];
+    let plan = |value: &str, clock| {
+        typed(syntax::parse_query(&format!("SELECT {value}"))?, &Catalog::default(), clock)
+    };
+    check_assignable(plan(value, Some(clock))?.schema().field(0).data_type(), column)?;
+    let text = format!("CAST({value} AS {})::text", type_in_casts(table, at));
+    let planned = plan(&text, Some(clock))?;
+    if plan(&text, None).is_err() {
+        return Ok(Some(ColumnDefault::Timed(value.into())));
+    }
+    let one_row = unnamed_rows(vec![Arc::new(arrow::array::NullArray::new(1))]).map_err(carry)?;
+    let program = Compiled::new(&planned.expressions(), &datafusion::common::DFSchema::empty());
+    let values = program.and_then(|it| it.evaluate(&one_row)).map_err(carry)?.remove(0);
+    Ok(values
+        .is_valid(0)
+        .then(|| ColumnDefault::Constant(values.as_string::<i32>().value(0).into())))
+}
+
+/// What `DEFAULT` stands for in a column.
+pub(crate) fn default_sql(table: &TableSpec, at: usize) -> String {
+    let of_type = type_in_casts(table, at).to_lowercase();
+    match &table.rules(at).default {
+        None => "NULL".into(),
+        Some(ColumnDefault::Timed(value)) => value.clone(),
+        // Tools know a serial column by this text.
+        Some(ColumnDefault::Serial) => format!(
+            "nextval({}::regclass)",
+            quoted(&format!("{}_{}_seq", table.name, table.columns[at].name))
+        ),
+        Some(ColumnDefault::Constant(text)) => match table.columns[at].column_type {
+            ColumnType::Boolean
+            | ColumnType::Int
+            | ColumnType::BigInt
+            | ColumnType::Decimal { .. } => text.clone(),
+            _ => format!("{}::{of_type}", quoted(text)),
+        },
+    }
+}
+
+/// A query for the present values of those defaults that read the clock, each under its column's name, if there are any.
+pub fn timed_defaults(table: &TableSpec) -> Option<String> {
+    let timed = table.declared.columns.iter().filter_map(|(&at, rules)| {
+        let Some(ColumnDefault::Timed(value)) = &rules.default else { return None };
+        let as_stored = if rules.is_time { "::text" } else { "" };
+        Some(format!(
+            "CAST({value} AS {}){as_stored} AS {}",
+            type_in_casts(table, at),
+            quoted_name(&table.columns[at].name)
+        ))
+    });
+    let timed = Vec::from_iter(timed);
+    (!timed.is_empty()).then(|| format!("SELECT {}", timed.join(", ")))
+}
+
+/// A column holds instants, so an offset in a value counts.
+pub(crate) fn type_in_casts(table: &TableSpec, at: usize) -> String {
+    match table.columns[at].column_type {
+        ColumnType::Timestamp => "TIMESTAMPTZ".into(),
+        _ => table.type_name(at),
+    }
+}
+
+/// The text to keep of a `CHECK`, in which each column has its bare name.
+pub(super) fn condition(condition: &Expr, table: &TableSpec, clock: Clock) -> Result<String> {
+    let mut condition = condition.clone();
+    require_plain(&mut condition)?;
+    let own_name = |name: String| table.name == name || table.name.ends_with(&format!(".{name}"));
+    let _ = walk_expressions_mut(&mut condition, |expr| {
+        if let Expr::CompoundIdentifier(parts) = expr
+            && let [.., relation, column] = &parts[..]
+            && own_name(name_of(relation))
+        {
+            *expr = Expr::Identifier(column.clone());
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    let text = sql_of(&condition);
+    if table.declared.checks.values().chain([&text]).map(String::len).sum::<usize>()
+        > LONGEST_CONDITIONS_BYTES
+    {
+        return Err(bad_sql(format!(
+            "the CHECKs of a table may take {LONGEST_CONDITIONS_BYTES} bytes"
+        )));
+    }
+    let (select, catalog) = query_of_breaches(&text, table);
+    view_fragment(typed(syntax::parse_query(&select)?, &catalog, None)?)?;
+    check_view_in_zone(&select, &catalog, clock, true).map(|()| text)
+}
+
+fn require_plain(value: &mut Expr) -> Result<()> {
+    if walk_expressions(value, find_subquery).is_break() {
+        return Err(unsupported("a DEFAULT or a CHECK cannot have a subquery"));
+    }
+    require_one_for_each_row(value)
+}
+
+fn query_of_breaches(condition: &str, table: &TableSpec) -> (String, Catalog) {
+    let spec = TableSpec { name: "t".into(), ..table.clone() };
+    let tables = [(TableId(0), Arc::new(Table::new(TableId(0), Snapshot::EMPTY, spec)))].into();
+    (
+        format!("SELECT count(*) FROM t WHERE NOT ({condition})"),
+        Catalog { tables, ..Catalog::default() },
+    )
+}
+
+/// The names of the columns that a condition reads.
+pub(crate) fn columns_in(condition: &str) -> Result<BTreeSet<String>> {
+    let mut names = BTreeSet::new();
+    visit_columns(&mut syntax::parse_expr(condition)?, |column| names.extend([name_of(column)]));
+    Ok(names)
+}
+
+pub(super) fn with_column_renamed(value: &str, former: &str, name: &str) -> Result<String> {
+    let mut value = syntax::parse_expr(value)?;
+    require_plain(&mut value)?;
+    visit_columns(&mut value, |column| {
+        if name_of(column) == former {
+            *column = Ident::with_quote('"', name);
+        }
+    });
+    Ok(sql_of(&value))
+}
+
+fn visit_columns(value: &mut Expr, mut visit: impl FnMut(&mut Ident)) {
+    let _ = walk_expressions_mut(value, |expr| {
+        match expr {
+            Expr::Identifier(column) => visit(column),
+            Expr::CompoundIdentifier(parts) => parts.last_mut().into_iter().for_each(&mut visit),
+            _ => {}
+        }
+        ControlFlow::<()>::Continue(())
+    });
+}
+
+/// The conditions of the tables that were lately written to, the most recent first.
+#[derive(Default)]
+pub(crate) struct CompiledChecks(Mutex<VecDeque<(TableSpec, Arc<[Program]>)>>);
+
+impl Planner {
+    /// Fails if a row breaks one of its table's `CHECK`s. It may wait for a sandbox, so it is no job for a socket's thread.
+    pub fn check_rows(&self, table: &TableSpec, rows: &RecordBatch) -> tallyfold_model::Result<()> {
+        if table.declared.checks.is_empty() {
+            return Ok(());
+        }
+        for (name, program) in table.declared.checks.keys().zip(self.programs_of(table)?.iter()) {
+            let breaches = program.evaluate(rows).map_err(|error| match error.code {
+                Code::BadValue | Code::Overflow => {
+                    Error::new(Code::BadRow, format!("in the CHECK {name:?}: {error}"))
+                }
+                _ => error,
+            })?;
+            if let Some(row) = breaches[0].as_boolean().iter().position(|it| it == Some(true)) {
+                return Err(Error::new(
+                    Code::BadRow,
+                    format!("row {} breaks the CHECK {name:?}", row + 1),
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// For each check, what is true of the rows that break it.
+    fn programs_of(&self, table: &TableSpec) -> tallyfold_model::Result<Arc<[Program]>> {
+        if let Some((_, programs)) = self.checks.0.lock().iter().find(|(known, _)| known == table) {
+            return Ok(programs.clone());
+        }
+        let compile = |condition: &String| {
+            let (select, catalog) = query_of_breaches(condition, table);
+            let fragment = guarded(&select, || {
+                view_fragment(typed(syntax::parse_query(&select)?, &catalog, None)?)
+            })?;
+            self.compile(
+                &[conjunction(fragment.filter).unwrap_or(lit(true))],
+                &table.arrow_schema(),
+            )
+        };
+        let programs: Arc<[_]> =
+            table.declared.checks.values().map(compile).collect::<Result<_, _>>()?;
+        let mut compiled = self.checks.0.lock();
+        compiled.truncate(MOST_COMPILED - 1);
+        compiled.push_front((table.clone(), programs.clone()));
+        Ok(programs)
+    }
+}

@@ -1,0 +1,52 @@
+//! A table as a query sees it, where that differs from how it is stored: without its dropped columns, in
+//! its declared order, and with a `TIME` for the text that holds one.
+
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use datafusion::{
+    common::TableReference,
+    error::Result,
+    logical_expr::{LogicalPlan, LogicalPlanBuilder, TableSource, ident},
+};
+use tallyfold_model::TableSpec;
+
+use crate::{quoted_name, scalar, types};
+
+/// In this schema, each table goes by its name in the catalog and has all its columns, in their stored order.
+/// A write finds its rows there, since it must carry the values of dropped columns along.
+pub(crate) const STORED: &str = "\u{2}stored";
+/// The same, and each column has its stored type.
+pub(crate) const RAW: &str = "\u{2}raw";
+
+/// What a `FROM` names to read a table's rows exactly as they are stored, in any session.
+pub fn stored_rows(table: &str) -> String {
+    format!("{}.{}", quoted_name(RAW), quoted_name(table))
+}
+
+/// The type that queries see in a column.
+pub(crate) fn type_in_queries(table: &TableSpec, at: usize) -> DataType {
+    if table.rules(at).is_time { types::TIME } else { table.columns[at].column_type.arrow() }
+}
+
+/// Whether a query sees exactly the stored columns.
+pub(crate) fn is_as_stored(table: &TableSpec) -> bool {
+    table.declared.columns.values().all(|rules| !rules.is_dropped && !rules.is_time)
+}
+
+/// The stored rows as a query sees them. It sees the dropped columns too if it has asked for all.
+pub(crate) fn projected(
+    rows: Arc<dyn TableSource>,
+    table: &TableSpec,
+    shows_all: bool,
+) -> Result<LogicalPlan> {
+    let columns =
+        if shows_all { table.columns.iter().enumerate().collect() } else { table.shown() };
+    let values = columns.into_iter().map(|(at, column)| match type_in_queries(table, at) {
+        seen if seen == column.column_type.arrow() => Ok(ident(&column.name)),
+        seen => Ok(scalar::cast(ident(&column.name), &seen)?.alias(&column.name)),
+    });
+    LogicalPlanBuilder::scan(TableReference::bare(STORED), rows, None)?
+        .project(values.collect::<Result<Vec<_>>>()?)?
+        .build()
+}
