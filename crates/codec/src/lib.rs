@@ -15,6 +15,7 @@
 mod batch_rows;
 mod bins;
 mod block;
+mod coded;
 mod column;
 mod delta;
 mod digest;
@@ -40,6 +41,7 @@ pub use block::{
     BatchMetadata, Batches, Block, BlockReader, Damage, Level, MOST_BLOCK_ROWS, Storage, Total,
     Totals, hash_of_integer, hash_of_text,
 };
+pub use coded::{coded_text, spelled_out, words_and_codes};
 pub use delta::{Decoded, DeltaStream, NumberedRows};
 pub use digest::digest;
 pub use key_page::PlacedKey;

@@ -186,9 +186,13 @@ impl Allowance {
     }
 
     fn check(self, heap_bytes: usize) -> Result<()> {
-        let too_many = || Error::new(Code::TooLarge, "too many groups to be sent all at once");
-        (heap_bytes <= self.0).then_some(()).ok_or_else(too_many)
+        (heap_bytes <= self.0).then_some(()).ok_or_else(too_many_groups)
     }
+}
+
+/// The refusal after which a gateway shuffles.
+pub fn too_many_groups() -> Error {
+    Error::new(Code::TooLarge, "too many groups to be sent all at once")
 }
 
 #[cfg(test)]

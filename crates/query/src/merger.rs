@@ -15,7 +15,7 @@ use crate::{
     messages::{MergeSlice, Merged, Probe, Pull, Pulled},
     plan::Plan,
     tree::Tree,
-    tuning::shuffle::{BRIEF_BYTES, PULL_AGAIN_AFTER},
+    tuning::shuffle::{BRIEF_BYTES, PULL_AGAIN_AFTER, SLICES_PER_RUN},
 };
 
 impl Tree {
@@ -83,15 +83,26 @@ impl Tree {
         let expected = Coverage::try_from(whole.collect::<Vec<_>>())?;
         let (mut partial, memory) = (self.empty_partial(&plan)?, self.memory.clone());
         let bytes: usize = pulled.iter().map(|it| it.states.len()).sum();
+        let most_bytes = SLICES_PER_RUN * self.config.slice_bytes;
         let finish = move || {
             let pulled_bytes = pulled.iter().map(|it| it.states.len() as u32).collect();
-            for Pulled { coverage, states } in pulled {
-                partial = partial.absorb(&coverage, &states)?;
+            let all = pulled.iter().map(|it| (&it.coverage, &it.states[..]));
+            let merged = partial.absorb_range(all, most_bytes)?;
+            memory.check_slice(partial.heap_bytes())?;
+            for Pulled { coverage, states } in &pulled[merged..] {
+                partial = partial.absorb(coverage, states)?;
                 memory.check_slice(partial.heap_bytes())?;
             }
             let rows = partial.take_changes(&expected)?.rows;
             drop(partial);
-            Ok(Merged::Rows { rows: pack(plan.present(&rows)?)?, pulled_bytes })
+            let rows = match &rows[..] {
+                // No partition has finished a group, and open ones are finished in order.
+                [open] if plan.has_group_by() && plan.fragment.pushdown.is_open() => {
+                    plan.present_sorted(open.clone())?
+                }
+                _ => plan.present(&rows)?,
+            };
+            Ok(Merged::Rows { rows: pack(rows)?, pulled_bytes })
         };
         // The permits bound how many merge at once. In the background's queue they would have half the
         // cores, and share those with the slices that this node serves.

@@ -18,8 +18,8 @@ use tallyfold_summary::{Kind, States};
 use crate::{
     error::OrModelError,
     fold::{
-        CellTypes, Cells, Grouping, GroupingSets, Order, Pass, RowLimit, Selection, batch_of, best,
-        condition, expression,
+        CellTypes, Cells, Grouping, GroupingSets, Order, Pass, RowLayout, RowLimit, Selection,
+        batch_of, best, condition, expression,
     },
     pushdown::GroupPushdown,
     region::{Region, window},
@@ -60,6 +60,8 @@ pub struct GroupPlan {
     pub selection: Arc<Selection>,
     /// The same keys and arguments one by one, for tiles.
     pub inputs: Vec<Expression>,
+    /// The same once more, for rows that are sorted before they are folded.
+    pub rows: RowLayout,
     /// For each state, its [`crate::fold::Need::ranked_columns`].
     pub ranked_columns: Vec<Option<[usize; 2]>>,
     pub sets: GroupingSets,
@@ -137,6 +139,7 @@ impl Plan {
                     grouping,
                     types,
                     selection: selection.clone(),
+                    rows: RowLayout::new(&inputs, &selection),
                     inputs,
                     sets,
                     passes,
@@ -240,13 +243,18 @@ impl Plan {
                 }
                 None => rows,
             };
-            return if self.counts_last_key { self.count_runs(&sorted) } else { Ok(sorted) };
+            return self.present_sorted(sorted);
         }
         if rows.num_rows() > 0 {
             return batch_of(&self.output, rows.columns()[1..].to_vec(), rows.num_rows());
         }
         // Without `GROUP BY` there is one group, even of no rows.
         batch_of(&self.output, groups.of_nothing(1)?, 1)
+    }
+
+    /// The same from the needed groups of a `GROUP BY`, which are in that order already.
+    pub fn present_sorted(&self, groups: RecordBatch) -> Result<RecordBatch> {
+        if self.counts_last_key { self.count_runs(&groups) } else { Ok(groups) }
     }
 
     /// The groups that its grouping sets have if no row passes the filter, unless there are none.

@@ -4,7 +4,7 @@
 //! cost a bit or two each on the wire, and slices laid end to end are the result in key order. The
 //! cuts come from samples of the groups, weighted by size, so no skew of the keys can unbalance them.
 
-use std::iter;
+use std::{iter, ops::Range};
 
 use arrow::{
     array::ArrayRef,
@@ -36,6 +36,8 @@ pub struct Slice {
 }
 
 impl Slice {
+    pub const ALL: Self = Self { from: Bytes::new(), until: None };
+
     /// All keys, in order, in at most `count` slices of about equal weight.
     pub fn tile(samples: &[Sample], count: usize) -> Vec<Self> {
         let weighted = samples.iter().flat_map(|it| it.keys.iter().map(|key| (key, it.key_bytes)));
@@ -63,11 +65,25 @@ impl Slice {
         self.until.as_ref().is_some_and(|until| **until <= *key)
     }
 
-    /// The positions of the keys that lie in it.
-    pub fn pick(&self, keys: &[ArrayRef]) -> Result<Vec<usize>> {
-        let keys = sort_keys(keys)?;
-        let is_inside = |key| !self.starts_after(key) && !self.ends_before(key);
-        Ok((0..keys.num_rows()).filter(|&at| is_inside(keys.row(at).data())).collect())
+    /// Those of so many rising keys that lie in it. `key_at` gives one as a single row.
+    pub fn among(
+        &self,
+        count: usize,
+        key_at: impl Fn(usize) -> Result<Vec<ArrayRef>>,
+    ) -> Result<Range<usize>> {
+        let count_before = |cut: &Bytes| {
+            let mut unknown = 0..if cut.is_empty() { 0 } else { count };
+            while !unknown.is_empty() {
+                let middle = unknown.start.midpoint(unknown.end);
+                match *sort_keys(&key_at(middle)?)?.row(0).data() < **cut {
+                    true => unknown.start = middle + 1,
+                    false => unknown.end = middle,
+                }
+            }
+            Result::<_>::Ok(unknown.end)
+        };
+        let start = count_before(&self.from)?;
+        Ok(start..self.until.as_ref().map_or(Ok(count), count_before)?.max(start))
     }
 }
 
@@ -105,8 +121,8 @@ impl Sample {
         Ok(Self { key_bytes: step.try_into().unwrap_or(u32::MAX), keys })
     }
 
-    pub fn total_bytes(samples: &[Self]) -> u64 {
-        let bytes = samples.iter().map(|it| u64::from(it.key_bytes) * it.keys.len() as u64);
+    pub fn total_bytes<'a>(samples: impl IntoIterator<Item = &'a Self>) -> u64 {
+        let bytes = samples.into_iter().map(|it| u64::from(it.key_bytes) * it.keys.len() as u64);
         bytes.fold(0, u64::saturating_add)
     }
 }
@@ -129,7 +145,8 @@ mod tests {
         let samples =
             [3, 500, 777, 1200].map(|salt| Sample::draw(&sizes, 64, salt, column).unwrap());
         let all: Vec<usize> = (0..keys.len()).collect();
-        let pick = |slice: &Slice| slice.pick(&column(&all).unwrap()).unwrap();
+        let pick =
+            |slice: &Slice| Vec::from_iter(slice.among(keys.len(), |at| column(&[at])).unwrap());
         let picked: Vec<_> = Slice::tile(&samples, 20).iter().map(pick).collect();
         assert_eq!((picked.len(), picked.concat()), (20, all));
         for slice in picked {

@@ -250,6 +250,14 @@ pub mod shuffle {
     pub const BRIEF_BYTES: usize = 1 << 20;
     /// A pull that has no reply after this long may have been lost, though its holder answers probes.
     pub const PULL_AGAIN_AFTER: Duration = Duration::from_secs(4);
+    /// A table becomes a run at so many times `slice_bytes`. Larger runs are fewer, and each slice must
+    /// look into all of them.
+    pub const SLICES_PER_RUN: usize = 3;
+    /// The rows of groups that take more than this on average are folded, however few they are.
+    pub const LARGEST_SORTED_GROUP_BYTES: usize = 1024;
+    /// A gateway asks for a shuffle within a round trip of a refusal. A large scan that was cancelled for
+    /// any other reason goes on for this long in vain.
+    pub const LONGEST_UNCLAIMED: Duration = Duration::from_secs(1);
     /// With this many keys sampled from each run, slices differ in size by about a tenth.
     pub const KEYS_PER_SAMPLE: usize = 64;
     /// Any bytes will do as a cut, so a long key is sampled by its beginning.

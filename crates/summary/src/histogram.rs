@@ -105,29 +105,40 @@ impl<V: Value> Histogram<V> {
     #[inline]
     pub fn push(&mut self, values: &[Raw<'_, V>]) {
         self.expect_rows(values.len() as u64);
-        if values.len() > 2 && self.rows < WINDOW_FROM_ROWS && self.window.is_empty() {
-            self.outside.reserve(values.len());
+        if self.window.is_empty() {
+            self.outside.reserve(if values.len() > 2 { values.len() } else { 0 });
+            return values.iter().for_each(|&value| self.put_outside(value, 1));
         }
         // With the window in a local, the compiler keeps its place and length in registers.
         let mut window = mem::take(&mut self.window);
         let base = self.base;
-        let mut count = |value: Raw<'_, V>| {
-            let place = V::to_integer(value).map(|integer| integer.wrapping_sub(base) as usize);
-            match place.and_then(|place| window.get_mut(place)) {
-                Some(counter) => *counter += 1,
-                None => {
-                    std::hint::cold_path();
-                    self.put_outside(value, 1);
-                }
-            }
-        };
         // Eight values are loaded before any counter is stored, so that no load waits for a store.
         let (eights, rest) = values.as_chunks::<8>();
         for &eight in eights {
-            eight.into_iter().for_each(&mut count);
+            for value in eight {
+                self.count(&mut window, base, value);
+            }
         }
-        rest.iter().copied().for_each(count);
+        for &value in rest {
+            self.count(&mut window, base, value);
+        }
         self.window = window;
+    }
+
+    /// It is no closure, since the compiler may leave one as a call for each row.
+    #[inline(always)]
+    fn count(&mut self, window: &mut [u32], base: i64, value: Raw<'_, V>) {
+        let place = V::to_integer(value).map(|integer| integer.wrapping_sub(base) as usize);
+        match place.and_then(|place| window.get_mut(place)) {
+            Some(counter) => *counter += 1,
+            None => self.put_stray(value),
+        }
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn put_stray(&mut self, value: Raw<'_, V>) {
+        self.put_outside(value, 1);
     }
 
     /// Counts another histogram's values, and leaves settling to the caller.

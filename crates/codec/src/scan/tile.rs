@@ -38,6 +38,7 @@ pub struct Tile {
     /// The rows that are left of the stretch, once any have been taken.
     runs: Option<Runs>,
     rows_covered: usize,
+    rows_passed: usize,
     /// How many times it has been rewound.
     pass: usize,
 }
@@ -165,6 +166,7 @@ impl Tile {
             mask: None,
             runs: None,
             rows_covered,
+            rows_passed: 0,
             pass: 0,
         }))
     }
@@ -173,6 +175,11 @@ impl Tile {
     /// Only the first call counts them, and later ones give 0.
     pub fn take_rows_covered(&mut self) -> usize {
         std::mem::take(&mut self.rows_covered)
+    }
+
+    /// How many of its rows have been taken and have met the conditions, since the last call.
+    pub fn take_rows_passed(&mut self) -> usize {
+        std::mem::take(&mut self.rows_passed)
     }
 
     /// How many rows it has, whatever the conditions.
@@ -212,6 +219,12 @@ impl Tile {
     pub fn finish(&mut self) {
         self.runs = Some(Runs::default());
         self.cut.iter_mut().for_each(|(_, later)| later.clear());
+    }
+
+    /// Notes that all its rows have been taken as [these ticks](Self::whole_ticks).
+    pub fn finish_as(&mut self, ticks: &Entries) {
+        self.rows_passed += ticks.counts.iter().sum::<u32>() as usize;
+        self.finish();
     }
 
     /// Offers all its rows again, for a fold that goes over them several times. What has been
@@ -384,7 +397,7 @@ impl Tile {
         if self.runs.as_ref().is_some_and(Runs::is_empty) {
             self.begin_next_stretch();
         }
-        slice
+        slice.inspect(|slice| self.rows_passed += slice.rows())
     }
 
     /// Takes some rows, and returns values among which each of them has its own in a column.

@@ -1,17 +1,12 @@
 //! A table of groups: for each key, one state of each kind that the query needs.
 
-use arrow::{
-    array::{ArrayRef, UInt64Array},
-    compute::take_arrays,
-    datatypes::DataType,
-};
+use arrow::{array::ArrayRef, datatypes::DataType};
 use tallyfold_codec::{Evaluated, Reader, Writer};
 use tallyfold_host::job::spread;
 use tallyfold_model::Result;
 use tallyfold_summary::{Kind, States};
 
-use super::{Keys, Members, Tail, tail::pick_from};
-use crate::error::OrModelError;
+use super::{Groups, Keys, Members, Tail, concat_rows, tail::pick_from};
 
 /// So many groups are worth merging with a core for each column of states.
 const SPREAD_FROM_GROUPS: usize = 1 << 15;
@@ -38,6 +33,28 @@ impl StateColumn {
             Self::Members(members) => members.add(groups, values),
         }
         Ok(())
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        match self {
+            Self::Summaries(states) => states.heap_bytes(),
+            Self::Members(members) => members.heap_bytes(),
+        }
+    }
+
+    /// Adds to each of `sizes` the memory that its group takes.
+    fn add_sizes(&self, sizes: &mut [usize]) {
+        match self {
+            Self::Summaries(states) => states.add_sizes(sizes),
+            Self::Members(it) => (0..sizes.len()).for_each(|at| sizes[at] += it.bytes_of(at)),
+        }
+    }
+
+    fn grow(&mut self, groups: usize) {
+        match self {
+            Self::Summaries(states) => states.resize(groups),
+            Self::Members(members) => members.grow(groups),
+        }
     }
 
     /// # Panics
@@ -78,6 +95,39 @@ impl Cells {
         Self { tail: Some(Tail::default()), ..self }
     }
 
+    /// The same empty table, with a group that has seen no rows for each of some rising keys.
+    pub fn with_sorted_keys(self, keys: Vec<ArrayRef>) -> Self {
+        let mut cells = Self { keys: self.keys.with_sorted(keys), ..self };
+        cells.grow();
+        cells
+    }
+
+    /// The same empty table, with the groups of others. All keys of each come before those of the next.
+    pub fn joined(mut self, mut tables: Vec<Self>) -> Result<Self> {
+        tables.retain(|table| table.keys.len() > 0);
+        if tables.len() < 2 || !tables.iter().all(|table| table.keys.are_sorted()) {
+            return tables.into_iter().try_for_each(|table| self.absorb(table)).map(|()| self);
+        }
+        let keys = tables.iter().map(|table| table.keys.all_coded()).collect::<Result<Vec<_>>>()?;
+        let (mut joined, mut start) = (self.with_sorted_keys(concat_rows(&keys)?), 0);
+        for table in tables {
+            let groups = Vec::from_iter(start..start + table.keys.len());
+            start += groups.len();
+            joined.absorb_as(table, &groups)?;
+        }
+        Ok(joined)
+    }
+
+    /// What the states of one group take in an empty table, before they have seen a row.
+    pub fn empty_group_bytes(mut self) -> usize {
+        let mut bytes = [0];
+        for column in &mut self.states {
+            column.grow(1);
+            column.add_sizes(&mut bytes);
+        }
+        bytes[0]
+    }
+
     pub fn tail(&self) -> Option<&Tail> {
         self.tail.as_ref()
     }
@@ -111,10 +161,7 @@ impl Cells {
     }
 
     pub fn heap_bytes(&self) -> usize {
-        let states = self.states.iter().map(|column| match column {
-            StateColumn::Summaries(states) => states.heap_bytes(),
-            StateColumn::Members(members) => members.heap_bytes(),
-        });
+        let states = self.states.iter().map(StateColumn::heap_bytes);
         self.keys.heap_bytes() + states.sum::<usize>() + self.tail().map_or(0, Tail::heap_bytes)
     }
 
@@ -124,14 +171,7 @@ impl Cells {
             Some(bytes) => vec![bytes; self.keys.len()],
             None => (0..self.keys.len()).map(|group| self.keys.bytes_of(group)).collect(),
         };
-        for column in &self.states {
-            match column {
-                StateColumn::Summaries(states) => states.add_sizes(&mut sizes),
-                StateColumn::Members(it) => {
-                    (0..sizes.len()).for_each(|at| sizes[at] += it.bytes_of(at))
-                }
-            }
-        }
+        self.states.iter().for_each(|column| column.add_sizes(&mut sizes));
         if let Some(tail) = self.tail() {
             (0..sizes.len()).for_each(|group| sizes[group] += tail.bytes_of(group));
         }
@@ -151,15 +191,17 @@ impl Cells {
         })
     }
 
-    /// Merges in what [`Self::write`] wrote: those groups that `pick` chooses by their keys.
-    pub fn read(
-        &mut self,
-        types: &CellTypes,
-        input: &mut Reader,
-        pick: impl FnOnce(&[ArrayRef]) -> Result<Vec<usize>>,
-    ) -> Result<()> {
+    /// Merges in what [`Self::write`] wrote.
+    pub fn read(&mut self, types: &CellTypes, input: &mut Reader) -> Result<()> {
+        let Groups { keys, states } = self.decode(types, input)?;
+        let groups = self.number_coded(keys.iter().map(Evaluated::of_coded).collect())?;
+        self.merge_pairs(&states, &Vec::from_iter(groups.into_iter().enumerate()))
+    }
+
+    /// What a table like this one has [written](Self::write).
+    pub fn decode(&self, types: &CellTypes, input: &mut Reader) -> Result<Groups> {
         let count = input.count()?;
-        let keys = types.keys.iter().map(|key| input.column(key, count));
+        let keys = types.keys.iter().map(|key| input.coded_column(key, count));
         let keys = keys.collect::<Result<Vec<_>>>()?;
         let states = self.states.iter().zip(&types.states).map(|(like, (kind, of))| match like {
             StateColumn::Summaries(_) => {
@@ -167,9 +209,7 @@ impl Cells {
             }
             StateColumn::Members(_) => Members::read(count, input).map(StateColumn::Members),
         });
-        let (states, picked) = (states.collect::<Result<Vec<_>>>()?, pick(&keys)?);
-        let places = UInt64Array::from_iter_values(picked.iter().map(|&at| at as u64));
-        self.merge_under(&take_arrays(&keys, &places, None).or_model()?, &states, &picked).map(drop)
+        Ok(Groups { keys, states: states.collect::<Result<_>>()? })
     }
 
     /// The group of each row's key. Groups that are new have seen no rows.
@@ -183,10 +223,7 @@ impl Cells {
     }
 
     fn grow(&mut self) {
-        self.states.iter_mut().for_each(|column| match column {
-            StateColumn::Summaries(states) => states.resize(self.keys.len()),
-            StateColumn::Members(members) => members.grow(self.keys.len()),
-        });
+        self.states.iter_mut().for_each(|column| column.grow(self.keys.len()));
         self.tail.iter_mut().for_each(|tail| tail.grow(self.keys.len()));
     }
 
@@ -195,13 +232,25 @@ impl Cells {
     pub fn add(&mut self, columns: &[ArrayRef], sources: &[ArrayRef]) -> Result<Vec<usize>> {
         let (keys, arguments) = columns.split_at(columns.len() - self.states.len());
         let groups = self.number(keys)?;
+        self.add_to(&groups, arguments, sources.to_vec()).map(|()| groups)
+    }
+
+    /// The same for rows whose groups are known. Without `sources`, those groups are no longer small.
+    pub fn add_to(
+        &mut self,
+        groups: &[usize],
+        arguments: &[ArrayRef],
+        sources: Vec<ArrayRef>,
+    ) -> Result<()> {
         for (column, values) in self.states.iter_mut().zip(arguments) {
-            column.add(&groups, values)?;
+            column.add(groups, values)?;
         }
-        if self.count_in_tail(&groups, &vec![1; groups.len()]) {
-            self.keep_in_tail(&groups, pick_from(sources))?;
+        if sources.is_empty() {
+            self.tail.iter_mut().for_each(|tail| tail.make_hot(groups.iter().copied()));
+        } else if self.tail.is_some() && self.count_in_tail(groups, &vec![1; groups.len()]) {
+            self.keep_in_tail(groups, pick_from(sources))?;
         }
-        Ok(groups)
+        Ok(())
     }
 
     /// Notes that each of some groups has had so many more rows. If any of them is still small it
@@ -228,22 +277,30 @@ impl Cells {
         their_groups: &[usize],
     ) -> Result<Vec<usize>> {
         let our_groups = self.number(keys)?;
-        self.tail.iter_mut().for_each(|tail| tail.make_hot(&our_groups));
         let pairs: Vec<_> = their_groups.iter().copied().zip(our_groups.iter().copied()).collect();
+        self.merge_pairs(theirs, &pairs).map(|()| our_groups)
+    }
+
+    /// For each pair `(theirs, ours)`, merges that group of other states into this one of ours.
+    pub fn merge_pairs<'a>(
+        &mut self,
+        theirs: impl IntoIterator<Item = &'a StateColumn>,
+        pairs: &[(usize, usize)],
+    ) -> Result<()> {
+        self.tail.iter_mut().for_each(|tail| tail.make_hot(pairs.iter().map(|pair| pair.1)));
         let merge = |columns: (&mut StateColumn, &StateColumn)| match columns {
             (StateColumn::Members(ours), StateColumn::Members(theirs)) => {
                 pairs.iter().for_each(|&(from, into)| ours.include(into, theirs.of(from)));
                 Ok(())
             }
-            (StateColumn::Summaries(ours), theirs) => ours.merge(theirs.summaries(), &pairs),
+            (StateColumn::Summaries(ours), theirs) => ours.merge(theirs.summaries(), pairs),
             _ => unreachable!("members are merged only with members"),
         };
         let mut columns = self.states.iter_mut().zip(theirs);
         match pairs.len() < SPREAD_FROM_GROUPS {
-            true => columns.try_for_each(merge)?,
-            false => spread(columns, merge).into_iter().collect::<Result<()>>()?,
+            true => columns.try_for_each(merge),
+            false => spread(columns, merge).into_iter().collect(),
         }
-        Ok(our_groups)
     }
 
     /// Merges in another table of the same types, and says where each of its groups went.
@@ -281,11 +338,23 @@ impl Cells {
 
     /// As [`Self::merge`], but a group that is still small keeps the rows of both.
     pub fn absorb(&mut self, other: Self) -> Result<()> {
+        if self.keys.len() == 0 {
+            let most_rows = self.tail().map_or(0, Tail::most_rows);
+            let is_stricter = other.tail().is_some_and(|theirs| most_rows < theirs.most_rows());
+            *self = other;
+            return if is_stricter { self.limit_tail(most_rows) } else { Ok(()) };
+        }
+        let keys = other.keys.all_coded()?;
+        let groups = self.number_coded(keys.iter().map(Evaluated::of_coded).collect())?;
+        self.absorb_as(other, &groups)
+    }
+
+    /// The other's group i is our `groups[i]`.
+    fn absorb_as(&mut self, other: Self, groups: &[usize]) -> Result<()> {
         let tail = self.tail.take();
-        let groups = self.merge(&other)?;
+        self.merge_pairs(&other.states, &Vec::from_iter(groups.iter().copied().enumerate()))?;
         if let (Some(mut ours), Some(theirs)) = (tail, other.tail) {
-            ours.grow(self.keys.len());
-            ours.absorb(theirs, &groups)?;
+            ours.absorb(theirs, groups)?;
             self.tail = Some(ours);
         }
         Ok(())

@@ -8,7 +8,7 @@ use arrow::{
     datatypes::{DataType, Schema, SchemaRef},
 };
 use datafusion::logical_expr::Expr;
-use tallyfold_codec::{Reader, Slice, Writer};
+use tallyfold_codec::{Slice, Writer};
 use tallyfold_model::Result;
 use tallyfold_sql::{Planner, Program};
 
@@ -79,18 +79,14 @@ impl Selection {
         batch_of(&self.schema, columns, rows)
     }
 
-    /// Writes the columns of some input. No columns stand for no rows.
+    /// Writes the coded columns of some input. No columns stand for no rows.
     pub fn write_input(columns: &[ArrayRef], out: &mut Writer) -> Result<()> {
         out.varint(columns.first().map_or(0, |column| column.len()) as u64);
-        columns.iter().try_for_each(|column| out.column(column))
+        columns.iter().try_for_each(|column| out.coded_column(column))
     }
 
-    /// Reads that back.
-    pub fn read_input(&self, input: &mut Reader) -> Result<RecordBatch> {
-        let rows = input.count()?;
-        input.afford(rows, size_of::<i128>() * (self.reads.len() + self.types.len()))?;
-        let columns =
-            self.schema.fields().iter().map(|field| input.column(field.data_type(), rows));
-        self.input(columns.collect::<Result<_>>()?, rows)
+    /// The types of the columns that it reads.
+    pub fn input_types(&self) -> impl Iterator<Item = &DataType> {
+        self.schema.fields().iter().map(|field| field.data_type())
     }
 }

@@ -5,12 +5,13 @@
 //! finds the hot keys exactly, and more cheaply than a sketch would.
 
 use arrow::{
-    array::{Array, ArrayRef, UInt32Array},
-    compute::{interleave, take_arrays},
+    array::{ArrayRef, UInt32Array},
+    compute::take_arrays,
 };
 use hashbrown::HashMap;
 use tallyfold_model::Result;
 
+use super::{concat_rows, pick};
 use crate::error::OrModelError;
 
 /// The count of a group that has rows which were never seen here.
@@ -65,8 +66,8 @@ impl Tail {
     }
 
     /// For groups that have taken in states.
-    pub fn make_hot(&mut self, groups: &[usize]) {
-        groups.iter().for_each(|&group| self.counts[group] = HOT);
+    pub fn make_hot(&mut self, groups: impl Iterator<Item = usize>) {
+        groups.for_each(|group| self.counts[group] = HOT);
     }
 
     /// Whether any of some groups would still be small after so many more rows.
@@ -110,7 +111,7 @@ impl Tail {
         }
         for (columns, theirs) in other.kept {
             let kept =
-                self.keep(theirs.iter().map(|&group| groups[group as usize]), pick_again(columns))?;
+                self.keep(theirs.iter().map(|&group| groups[group as usize]), pick_from(columns))?;
             self.rows_until_review = self.rows_until_review.saturating_sub(kept);
         }
         Ok(())
@@ -121,7 +122,7 @@ impl Tail {
         (self.most_rows, self.kept_bytes) = (most_rows.min(self.most_rows), 0);
         let mut rows = 0;
         for (columns, groups) in std::mem::take(&mut self.kept) {
-            rows += self.keep(groups.iter().map(|&group| group as usize), pick_again(columns))?;
+            rows += self.keep(groups.iter().map(|&group| group as usize), pick_from(columns))?;
         }
         self.rows_until_review = rows.max(FIRST_REVIEW_ROWS);
         Ok(())
@@ -144,40 +145,43 @@ impl Tail {
         Ok(count)
     }
 
-    /// All the rows of some groups, none of them hot, one group after another.
+    /// All the rows of some groups, none of them hot, one group after another, as coded columns.
     pub fn rows_of(&self, groups: &[usize]) -> Result<Vec<ArrayRef>> {
         let (mut next, mut rows) = (vec![None; self.counts.len()], 0);
         for &group in groups {
             next[group] = Some(rows);
             rows += self.rows_in(group).expect("a hot group has no rows to give");
         }
-        let mut sources = vec![(0, 0); rows as usize];
-        for (batch, (_, groups)) in self.kept.iter().enumerate().take_while(|_| rows > 0) {
-            for (row, &group) in groups.iter().enumerate() {
+        let (mut places, mut parts) = (vec![0; rows as usize], Vec::new());
+        let mut taken = 0;
+        for (columns, groups) in &self.kept {
+            let mut own = Vec::with_capacity(groups.len().min(places.len()));
+            for (row, &group) in (0u32..).zip(groups) {
                 if let Some(place) = &mut next[group as usize] {
-                    sources[*place as usize] = (batch, row);
+                    places[*place as usize] = taken;
+                    own.push(row);
                     *place += 1;
+                    taken += 1;
                 }
             }
+            if !own.is_empty() {
+                parts.push(pick_all(columns, own)?);
+            }
         }
-        let column = |at: usize| {
-            let parts: Vec<&dyn Array> = self.kept.iter().map(|(it, _)| &*it[at]).collect();
-            interleave(&parts, &sources).or_model()
-        };
-        let columns = self.kept.first().filter(|_| rows > 0).map_or(0, |(it, _)| it.len());
-        (0..columns).map(column).collect()
+        let joined = if parts.len() == 1 { parts.remove(0) } else { concat_rows(&parts)? };
+        pick_all(&joined, places)
     }
 }
 
-/// Picks rows from columns that a tail has kept, which need no copy if all the rows stay.
-fn pick_again(columns: Vec<ArrayRef>) -> impl FnOnce(&[u32]) -> Result<Vec<ArrayRef>> {
+fn pick_all(columns: &[ArrayRef], rows: Vec<u32>) -> Result<Vec<ArrayRef>> {
+    let rows = UInt32Array::from(rows);
+    columns.iter().map(|column| pick(column, &rows)).collect()
+}
+
+/// Picks rows from some columns, which need no copy if all the rows stay.
+pub fn pick_from(columns: Vec<ArrayRef>) -> impl FnOnce(&[u32]) -> Result<Vec<ArrayRef>> {
     |rows| match columns.first().is_some_and(|column| column.len() == rows.len()) {
         true => Ok(columns),
-        false => pick_from(&columns)(rows),
+        false => take_arrays(&columns, &UInt32Array::from(rows.to_vec()), None).or_model(),
     }
-}
-
-/// Picks rows from some columns.
-pub fn pick_from(columns: &[ArrayRef]) -> impl FnOnce(&[u32]) -> Result<Vec<ArrayRef>> {
-    |rows| take_arrays(columns, &UInt32Array::from(rows.to_vec()), None).or_model()
 }

@@ -70,7 +70,7 @@ impl TextMeter {
         Self { copies, all_bytes: Cell::new(0), largest_bytes: Cell::new(0) }
     }
 
-    fn note(&self, values: &ArrayRef) -> Result<()> {
+    pub fn note(&self, values: &ArrayRef) -> Result<()> {
         if !values.data_type().is_primitive() {
             let bytes = values.to_data().get_slice_memory_size().unwrap_or(0);
             self.all_bytes.update(|all| all + bytes * self.copies);
@@ -121,7 +121,7 @@ impl TileFold<'_> {
             && let Some(ticks) = tile.whole_ticks()?.filter(|it| it.counts().len() <= most_groups)
             && self.add_ticks(cells, &keys, &ticks)?
         {
-            tile.finish();
+            tile.finish_as(&ticks);
             return Ok(());
         }
         if tile.is_untouched() {

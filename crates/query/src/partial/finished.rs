@@ -22,8 +22,9 @@ use tallyfold_summary::{Kind, States};
 
 use crate::{
     error::OrModelError,
-    fold::{Cells, Selection, StateColumn, batch_of},
+    fold::{Cells, Merge, RowFolding, Selection, StateColumn, batch_of},
     plan::GroupPlan,
+    slice::Slice,
 };
 
 fn travels_as_state((kind, input): &(Kind, DataType)) -> bool {
@@ -117,17 +118,20 @@ pub fn read(plan: &GroupPlan, mut input: Reader) -> Result<RecordBatch> {
         });
     }
     let mut rows = batch_of(&plan.finished, columns, count)?;
-    if input.remaining() > 0 {
-        let small = finish_rows(plan, &plan.selection.read_input(&mut input)?)?;
+    if input.remaining() > 0
+        && let Some(small) = plan.rows.read_sources(&mut input)?
+    {
+        let small = finish_rows(plan, small)?;
         rows = concat_batches(&plan.finished, [&rows, &small]).or_model()?;
     }
     input.finish().map(|()| rows)
 }
 
 /// The groups of which these are all the rows.
-fn finish_rows(plan: &GroupPlan, rows: &RecordBatch) -> Result<RecordBatch> {
-    let mut cells = Cells::new(&plan.types, |_| false)?;
-    cells.add(&plan.selection.apply(rows)?.columns, &[])?;
+fn finish_rows(plan: &GroupPlan, rows: Vec<ArrayRef>) -> Result<RecordBatch> {
+    let (empty, mut merge) = (Cells::new(&plan.types, |_| false)?, Merge::default());
+    merge.add_rows(rows);
+    let (cells, _) = merge.finish(empty, &RowFolding::plain(&plan.rows), &Slice::ALL)?;
     let groups: Vec<usize> = (0..cells.keys().len()).collect();
     let statistics =
         (0..plan.grouping.statistics.len()).map(|nth| statistic(plan, &cells, &groups, nth));

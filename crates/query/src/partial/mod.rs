@@ -76,6 +76,11 @@ fn absorb_groups(
     input: &mut Reader,
 ) -> Result<bool> {
     open.absorb(input)?;
+    absorb_finished(finished, input)
+}
+
+/// The same after the open groups.
+fn absorb_finished(finished: &mut Vec<Bytes>, input: &mut Reader) -> Result<bool> {
     while input.remaining() > 0 {
         match input.bytes()? {
             [] => return Ok(true),
@@ -178,6 +183,25 @@ impl Partial {
             }
         }
         input.finish().map(|()| self)
+    }
+
+    /// The same for an empty partial and the first of the partials of one range of a shuffle, all at one
+    /// stroke. It takes them until they have about so many bytes in memory, and says how many that was.
+    pub fn absorb_range<'a>(
+        &mut self,
+        partials: impl Iterator<Item = (&'a Coverage, &'a [u8])>,
+        most_bytes: usize,
+    ) -> Result<usize> {
+        let Body::Groups { open, finished, .. } = &mut self.body else { return Ok(0) };
+        let (coverages, mut inputs): (Vec<_>, Vec<_>) =
+            partials.map(|(it, bytes)| (it, Reader::with_limit(bytes, self.limit_bytes))).unzip();
+        let count = open.absorb_range(&mut inputs, most_bytes)?;
+        for (coverage, mut input) in coverages.into_iter().zip(inputs).take(count) {
+            self.coverage = self.coverage.join(coverage)?;
+            absorb_finished(finished, &mut input)?;
+            input.finish()?;
+        }
+        Ok(count)
     }
 
     /// Merges in a partial that was gathered later, and subtracts the rows that it says are removed.

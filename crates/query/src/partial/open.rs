@@ -16,8 +16,11 @@ use tallyfold_summary::States;
 
 use super::{Removals, Subsets};
 use crate::{
-    fold::{CellTypes, Cells, Doubts, Keys, Selection, StateColumn, batch_of},
+    fold::{
+        CellTypes, Cells, Doubts, Groups, Keys, Merge, RowFolding, Selection, StateColumn, batch_of,
+    },
     plan::GroupPlan,
+    slice::Slice,
 };
 
 /// A message begins with its number of groups, whose lowest bits say which other parts it has.
@@ -170,10 +173,10 @@ impl OpenGroups {
     /// Merges in what [`Outgoing::write`] wrote.
     pub fn absorb(&mut self, input: &mut Reader) -> Result<()> {
         let head = input.count()?;
-        if head & HAS_ROWS != 0 {
-            let selection = &self.plan.selection;
-            let rows = selection.apply(&selection.read_input(input)?)?;
-            let groups = self.cells.add(&rows.columns, &[])?;
+        if head & HAS_ROWS != 0
+            && let Some(rows) = self.plan.rows.read_sources(input)?
+        {
+            let groups = RowFolding::plain(&self.plan.rows).add(&mut self.cells, &rows)?;
             self.note(groups, vec![Vec::new(); self.tallies.len()]);
         }
         let mut numbers = Vec::new();
@@ -185,13 +188,53 @@ impl OpenGroups {
             numbers.extend_from_slice(&groups);
             self.note(groups, tallies);
         }
+        self.absorb_subsets(head, &numbers, input)
+    }
+
+    /// See [`super::Partial::absorb_range`].
+    pub fn absorb_range(&mut self, inputs: &mut [Reader], most_bytes: usize) -> Result<usize> {
+        let (plan, mut merge, mut outlines) = (self.plan.clone(), Merge::default(), Vec::new());
+        for input in inputs.iter_mut() {
+            let (head, mut pieces) = (input.count()?, Vec::new());
+            if head & HAS_ROWS != 0 {
+                plan.rows.read_sources(input)?.into_iter().for_each(|rows| merge.add_rows(rows));
+            }
+            for Incoming { keys, states, tallies } in
+                Incoming::read_all(&plan.types, head >> FLAG_BITS, input)?
+            {
+                pieces.push((keys[0].len(), tallies));
+                merge.add_groups(Groups { keys, states });
+            }
+            outlines.push((head, pieces));
+            if merge.heap_bytes() > most_bytes {
+                break;
+            }
+        }
+        let (empty, count) = (Cells::new(&plan.types, |_| false)?, outlines.len());
+        let numbers;
+        (self.cells, numbers) = merge.finish(empty, &RowFolding::plain(&plan.rows), &Slice::ALL)?;
+        let mut end = 0;
+        for ((head, pieces), input) in outlines.into_iter().zip(inputs) {
+            let start = end;
+            for (groups, tallies) in pieces {
+                self.note(numbers[end..][..groups].to_vec(), tallies);
+                end += groups;
+            }
+            self.absorb_subsets(head, &numbers[start..end], input)?;
+        }
+        self.changed = Vec::from_iter(0..self.len());
+        Ok(count)
+    }
+
+    /// `numbers` has our number of each group that the message has sent as states.
+    fn absorb_subsets(&mut self, head: usize, numbers: &[usize], input: &mut Reader) -> Result<()> {
         let columns = if head & HAS_SUBSETS != 0 { input.count()? } else { 0 };
         for _ in 0..columns {
             let subsets = Subsets::read(&self.plan.types, numbers.len(), input)?;
             let StateColumn::Summaries(states) = &mut self.cells.states_mut()[subsets.state] else {
                 unreachable!("members stay on their worker")
             };
-            subsets.merge_into(states, &numbers, input)?;
+            subsets.merge_into(states, numbers, input)?;
         }
         Ok(())
     }

@@ -89,7 +89,7 @@ impl Removals {
         let parts = input.u8()?;
         self.voids_all |= parts & VOIDS_ALL != 0;
         if parts & HAS_ROWS != 0 {
-            self.rows.read(types, input, |keys| Ok((0..keys[0].len()).collect()))?;
+            self.rows.read(types, input)?;
         }
         for (keys, bit) in [(&mut self.void, HAS_VOID), (&mut self.gone, HAS_GONE)] {
             if parts & bit != 0 {

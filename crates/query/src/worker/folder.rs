@@ -10,7 +10,7 @@ use tallyfold_summary::Kind;
 
 use super::{AggregationBypass, dictionary::KeyDictionary};
 use crate::{
-    fold::{Argument, Cells, Numbering, TEXT_BYTES_A_SLICE, TextMeter, TileFold},
+    fold::{Argument, Cells, Numbering, RowFolding, TEXT_BYTES_A_SLICE, Tail, TextMeter, TileFold},
     plan::{GroupPlan, Plan},
 };
 
@@ -46,6 +46,12 @@ impl Folder {
             cells.limit_tail(self.plan.types.states.iter().map(rows_of).sum::<u32>().max(1))?;
         }
         Ok(cells)
+    }
+
+    /// An empty table that keeps no more rows of a group than the other has come to.
+    pub fn empty_like(&self, other: &Cells) -> Result<Cells> {
+        let mut cells = self.empty()?;
+        cells.limit_tail(other.tail().map_or(0, Tail::most_rows)).map(|()| cells)
     }
 
     /// Whether the other's cells can be merged with this one's.
@@ -115,19 +121,23 @@ impl Folder {
         fold.add(cells, tile, most_rows)
     }
 
-    /// Folds rows that a tail had kept.
-    pub fn add_kept_rows(&self, cells: &mut Cells, passed: &RecordBatch) -> Result<()> {
-        cells.add(&self.inputs_of(passed)?, passed.columns()).map(drop)
+    /// Folds rows in the plan's layout.
+    pub fn add_rows(&self, cells: &mut Cells, rows: &[ArrayRef]) -> Result<()> {
+        let numbered = &|state, values| self.numbered(state, values);
+        RowFolding { layout: &self.plan.rows, numbered }.add(cells, rows).map(drop)
+    }
+
+    /// Some values as the state at this position takes them.
+    pub fn numbered(&self, state: usize, values: ArrayRef) -> Result<ArrayRef> {
+        self.dictionaries[state].as_ref().map_or(Ok(values.clone()), |it| it.numbers(&values))
     }
 
     /// What its cells take of some rows that have passed the filter: their keys, then their arguments.
     pub fn inputs_of(&self, passed: &RecordBatch) -> Result<Vec<ArrayRef>> {
         let mut columns = self.plan.selection.apply(passed)?.columns;
         let arguments = &mut columns[self.plan.types.keys.len()..];
-        for (values, dictionary) in arguments.iter_mut().zip(&self.dictionaries) {
-            if let Some(dictionary) = dictionary {
-                *values = dictionary.numbers(values)?;
-            }
+        for (state, values) in arguments.iter_mut().enumerate() {
+            *values = self.numbered(state, values.clone())?;
         }
         Ok(columns)
     }

@@ -12,33 +12,26 @@ use tallyfold_sql::widest_bytes;
 use super::{
     export::Export,
     scan::{Appetite, Fold},
-    spilled::GroupMemory,
 };
 use crate::{
-    fold::{Cells, FirstRows, Selected, Tail},
+    fold::{Cells, FirstRows, Selected},
     memory::{Grant, Memory},
     plan::Plan,
     tuning::worker::ROWS_AT_ONCE,
 };
 
+/// Adds rows to groups that must stay in one table, as those of a delta or a memo do.
 pub struct GroupsFold {
     pub export: Arc<Export>,
     pub cells: Cells,
-    /// A fork has none, unless it spills.
-    pub group_memory: Option<Arc<GroupMemory>>,
-    /// If so, it gives up as soon as its groups are too many to be sent.
-    pub sends_every_group: bool,
+    /// A fork has none.
+    pub grant: Option<Arc<Grant>>,
 }
 
 impl GroupsFold {
     fn fit(&mut self) -> Result<()> {
-        if self.group_memory.is_some() && self.sends_every_group {
-            self.export.check_groups(self.cells.keys().len())?;
-        }
         self.export.review(&mut self.cells)?;
-        self.group_memory
-            .as_ref()
-            .map_or(Ok(()), |group_memory| group_memory.fit(&mut self.cells, &self.export.folder))
+        self.grant.as_ref().map_or(Ok(()), |grant| grant.resize(self.cells.heap_bytes()))
     }
 }
 
@@ -48,28 +41,9 @@ impl Fold for GroupsFold {
         self.fit().map(|()| Appetite::More)
     }
 
-    fn fork(&self, full_bytes: usize) -> Result<Option<Self>> {
-        let group_memory = match self.group_memory.as_deref() {
-            Some(GroupMemory::InMemory { .. }) => None,
-            Some(on_disk) if let Some(own) = on_disk.for_fork(full_bytes) => Some(Arc::new(own)),
-            _ => return Ok(None),
-        };
-        let mut cells = self.export.folder.empty()?;
-        cells.limit_tail(self.cells.tail().map_or(0, Tail::most_rows))?;
-        Ok(Some(Self { export: self.export.clone(), cells, group_memory, ..*self }))
-    }
-
-    fn spills(&self) -> bool {
-        self.group_memory.as_ref().is_some_and(|it| it.has_spilled())
-    }
-
-    fn close(&mut self) -> Result<()> {
-        match &self.group_memory {
-            Some(group_memory) if group_memory.has_spilled() => {
-                group_memory.spill(&mut self.cells, &self.export.folder)
-            }
-            _ => Ok(()),
-        }
+    fn fork(&self, _: usize) -> Result<Option<Self>> {
+        let cells = self.export.folder.empty_like(&self.cells)?;
+        Ok(Some(Self { export: self.export.clone(), cells, grant: None }))
     }
 
     fn absorb(&mut self, fork: Self) -> Result<()> {

@@ -4,6 +4,7 @@
 //! and is made again from its rows or fetched again from the gateway. So any replica can take over a
 //! cached partial at any point.
 
+mod aggregation;
 mod aggregation_bypass;
 mod cursors;
 mod dictionary;
@@ -26,6 +27,7 @@ mod stored_sides;
 mod strays;
 mod summaries;
 mod venn;
+mod whole;
 
 use std::sync::Arc;
 
@@ -39,18 +41,19 @@ use tallyfold_store::{ShardReader, Store};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 pub(crate) use self::rollup::RollupPlan;
-pub use self::{aggregation_bypass::AggregationBypass, scan::ScanConfig, summaries::SummaryConfig};
 use self::{
+    aggregation::Unclaimed,
     cursors::Cursors,
     memos::Memos,
     piece::Folding,
     readiness::Readiness,
     scan::Scanner,
     sides::{ShardScan, SideShares, sides_for},
-    spilled::{GroupMemory, SpillStore},
+    spilled::SpillStore,
     strays::StrayLists,
     summaries::{Maintenance, ShardSummaries, Summaries},
 };
+pub use self::{aggregation_bypass::AggregationBypass, scan::ScanConfig, summaries::SummaryConfig};
 use crate::{
     Memory, QueryConfig,
     error::contained,
@@ -81,6 +84,7 @@ pub struct Worker {
     plans: Recent<(Origin, u32), Arc<Plan>>,
     strays: StrayLists,
     side_shares: SideShares,
+    unclaimed: Unclaimed,
     lot: SpillStore,
     cursors: Cursors,
     running: Semaphore,
@@ -114,6 +118,7 @@ impl Worker {
             plans: Recent::new(PLANS_BYTES),
             strays: StrayLists::new(net.clone(), follower.clone()),
             side_shares: SideShares::default(),
+            unclaimed: Unclaimed::default(),
             lot: SpillStore::default(),
             cursors: Cursors::default(),
             running: Semaphore::new(config.most_running),
@@ -276,20 +281,14 @@ impl Worker {
         Fold { task, piece, may_decline }: Fold,
     ) -> Result<Option<Folded>> {
         let _running = self.admit()?;
-        let group_memory = GroupMemory::InMemory(self.tree.memory.grant());
-        let folding = Folding { may_decline, ..self.folding(&task, piece, group_memory).await? };
+        let folding = Folding { may_decline, ..self.folding(&task, piece).await? };
         match folding.run(&task).await {
             Err(error) if may_decline && error.code == Code::Overloaded => Ok(None),
             folded => folded.map(Some),
         }
     }
 
-    async fn folding(
-        &self,
-        task: &Task,
-        piece: Piece,
-        group_memory: GroupMemory,
-    ) -> Result<Folding<'_>> {
+    async fn folding(&self, task: &Task, piece: Piece) -> Result<Folding<'_>> {
         let shard = Shard { table: task.table, partition: piece.partition };
         let terms = (task.watermark, task.erased);
         let reader = self.reader(terms, shard, piece.span.through, piece.batches).await?;
@@ -313,7 +312,9 @@ impl Worker {
             summaries: self.summaries(shard, &reader).await?,
             reader,
             piece,
-            group_memory: Arc::new(group_memory),
+            query: (task.origin, task.serial),
+            grant: Arc::new(self.tree.memory.grant()),
+            aggregation: None,
             notes: Vec::new(),
             rows_scanned: 0,
             is_unregistered: false,

@@ -9,22 +9,23 @@ use tallyfold_store::{Morsels, ShardReader};
 
 use super::{
     Worker,
+    aggregation::Aggregation,
     aggregation_bypass::Trials,
     export::{Export, Known},
     focus,
     folder::{Folder, rows_for},
     folds::{GroupsFold, RowsFold},
     revision::{Delta, Lack, Limit, Reviser},
-    rollup::{Gap, Taken},
-    spilled::GroupMemory,
+    rollup::Gap,
     strays::StraySet,
     summaries::ShardSummaries,
 };
 use crate::{
     effect::Effect,
     fold::{Cells, Doubts, FirstRows, RowLimit, identifying_column},
-    memory::Allowance,
-    messages::{Folded, Piece, Privacy, Task, Wording},
+    log::Serial,
+    memory::{Allowance, Grant},
+    messages::{Folded, Origin, Piece, Privacy, Task, Wording},
     partial::encode_rows,
     plan::{GroupPlan, Plan, Target},
     rounds::{Focus, Method},
@@ -42,7 +43,11 @@ pub struct Folding<'a> {
     pub reader: ShardReader,
     pub summaries: Arc<ShardSummaries>,
     pub piece: Piece,
-    pub group_memory: Arc<GroupMemory>,
+    pub query: (Origin, Serial),
+    /// For the groups of deltas and memos.
+    pub grant: Arc<Grant>,
+    /// The one that has given the fold of the whole piece.
+    pub aggregation: Option<Aggregation>,
     /// What it sends besides its groups.
     pub notes: Vec<Bytes>,
     pub rows_scanned: u64,
@@ -116,9 +121,14 @@ impl Folding<'_> {
         let (states, memo) = if let Wording::Focused(_, focus) = &task.fragment {
             let memo = self.caught_up(memo, &export).await?;
             let (focus, config) = (focus.clone(), self.worker.tree.config.clone());
+            let is_first_round = matches!(focus, Focus::Survey { .. } | Focus::Resume(..));
+            let fits_memo = memo.heap_bytes() <= config.cache_budget_bytes;
             let reply = move || (focus::reply(&export, &memo.cells, &focus, &config), memo);
             let (reply, memo) = host.compute(reply).await;
-            turn.put(memo);
+            match is_first_round && !fits_memo {
+                true => self.leave_for_next_call(memo.cells),
+                false => turn.put(memo),
+            }
             let (states, note) = reply?;
             self.notes.extend(note);
             return Ok(states);
@@ -133,7 +143,13 @@ impl Folding<'_> {
             drop(turn);
             if is_first {
                 let cells = self.whole(&export).await?;
-                return host.compute(move || export.all(&cells)).await;
+                let all = move || match export.all(&cells) {
+                    Err(error) if error.code == Code::TooLarge => (Err(error), Some(cells)),
+                    states => (states, None),
+                };
+                let (states, unsent) = host.compute(all).await;
+                unsent.into_iter().for_each(|cells| self.leave_for_next_call(cells));
+                return states;
             }
             let all = move |news| exporting.all(&news);
             return self.scan_then(&export, export.folder.empty()?, Gap::of(span), all).await;
@@ -243,32 +259,6 @@ impl Folding<'_> {
         Ok(Folder::new(groups, chosen))
     }
 
-    /// The fold of every batch up to the piece's end: from a rollup as far as one goes.
-    pub async fn whole(&mut self, export: &Arc<Export>) -> Result<Cells> {
-        let through = self.piece.span.through;
-        // Groups that have gone to the disk cannot be subtracted from.
-        let may_subtract = matches!(*self.group_memory, GroupMemory::InMemory(_));
-        let taken = self.summaries.take(&self.plan, &export.folder, &self.reader, may_subtract);
-        let Taken { mut cells, gaps, lack } = match taken.await {
-            Some(taken) => taken,
-            None => Taken {
-                cells: export.folder.empty()?,
-                gaps: vec![Gap { is_long: true, ..Gap::of(Span::through(through)) }],
-                lack: None,
-            },
-        };
-        let worker = self.worker;
-        let is_long = gaps.iter().any(|gap| gap.is_long);
-        let _admitted = is_long.then(|| worker.admit_scan(self.may_decline)).transpose()?;
-        for gap in gaps {
-            cells = self.scan(export, cells, gap).await?;
-        }
-        let Some(lack) = lack else { return Ok(cells) };
-        let delta = self.signed_delta(export, lack).await?;
-        let (mut cells, ..) = self.apply(export, cells, delta).await?;
-        self.group_memory.fit(&mut cells, &export.folder).map(|()| cells)
-    }
-
     pub(super) async fn signed_delta(&mut self, export: &Export, lack: Lack) -> Result<Delta> {
         let mut reviser = self.reviser(export);
         let delta = reviser.delta(lack).await;
@@ -319,12 +309,16 @@ impl Folding<'_> {
         &mut self,
         export: &Arc<Export>,
         cells: Cells,
-        Gap { span, times, is_long }: Gap,
+        gap: Gap,
         finish: impl FnOnce(Cells) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let rows = rows_for(&self.plan, &self.reader, span, times);
+        self.fold_rows(export, cells, self.rows_in(gap), finish).await
+    }
+
+    /// The span that the scan of a gap is scheduled as, and its rows.
+    pub(super) fn rows_in(&self, Gap { span, times, is_long }: Gap) -> (Span, Morsels) {
         let scheduled_as = if is_long { Span::through(span.through) } else { span };
-        self.fold_rows(export, cells, (scheduled_as, rows), finish).await
+        (scheduled_as, rows_for(&self.plan, &self.reader, span, times))
     }
 
     pub(super) async fn fold_rows<T: Send + 'static>(
@@ -334,11 +328,7 @@ impl Folding<'_> {
         (scheduled_as, rows): (Span, Morsels),
         finish: impl FnOnce(Cells) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let plan = &export.folder.plan;
-        let is_first = self.piece.span.after == Snapshot::EMPTY;
-        let sends_every_group = is_first && plan.pushdown.is_none() && plan.rounds.is_none();
-        let group_memory = Some(self.group_memory.clone());
-        let fold = GroupsFold { export: export.clone(), cells, group_memory, sends_every_group };
+        let fold = GroupsFold { export: export.clone(), cells, grant: Some(self.grant.clone()) };
         let (finished, rows) =
             self.worker.scanner.fold(scheduled_as, fold, rows, |it| finish(it.cells)).await?;
         self.rows_scanned += rows;

@@ -5,11 +5,13 @@
 //! a tile's text does, is looked up once for each word and not for each row, and keys are sorted as
 //! integers whatever their types.
 
+mod coded;
 mod column;
 mod index;
 mod integers;
 mod order;
 mod others;
+mod sorted;
 #[cfg(test)]
 mod tests;
 mod texts;
@@ -19,27 +21,51 @@ use arrow::{array::ArrayRef, datatypes::DataType};
 use tallyfold_codec::{Codes, Evaluated};
 use tallyfold_model::{Code, Error, Result};
 
-pub use self::order::Order;
-use self::{column::ColumnValues, index::ABSENT, tuples::Tuples};
+pub use self::{
+    coded::{SortedGroups, concat_ranked, pick},
+    order::Order,
+};
+use self::{column::ColumnValues, index::ABSENT, sorted::SortedKeys, tuples::Tuples};
 
 /// The keys seen so far, numbered in order of arrival. A key has one or more columns.
 pub struct Keys {
     columns: Vec<ColumnValues>,
     /// A key of one column has the number of its value, and needs none.
     tuples: Option<Tuples>,
+    /// If it has these, the other two are empty.
+    sorted: Option<Box<SortedKeys>>,
 }
 
 impl Keys {
     pub fn new(types: &[DataType]) -> Result<Self> {
         let columns = types.iter().map(ColumnValues::new).collect::<Result<_>>()?;
-        Ok(Self { columns, tuples: (types.len() != 1).then(|| Tuples::new(types.len())) })
+        let tuples = (types.len() != 1).then(|| Tuples::new(types.len()));
+        Ok(Self { columns, tuples, sorted: None })
+    }
+
+    /// Gives an empty table the keys in some coded columns, which must rise.
+    pub fn with_sorted(self, columns: Vec<ArrayRef>) -> Self {
+        Self { sorted: Some(Box::new(SortedKeys::new(columns))), ..self }
+    }
+
+    fn build_index(&mut self) -> Result<()> {
+        if let Some(sorted) = self.sorted.take() {
+            *self = sorted.into_indexed()?;
+        }
+        Ok(())
     }
 
     pub fn len(&self) -> usize {
+        if let Some(sorted) = &self.sorted {
+            return sorted.len();
+        }
         self.tuples.as_ref().map_or_else(|| self.columns[0].len(), Tuples::len)
     }
 
     pub fn heap_bytes(&self) -> usize {
+        if let Some(sorted) = &self.sorted {
+            return sorted.heap_bytes();
+        }
         let values: usize = self.columns.iter().map(ColumnValues::heap_bytes).sum();
         values + self.tuples.as_ref().map_or(0, Tuples::heap_bytes)
     }
@@ -52,8 +78,11 @@ impl Keys {
         PLACE_BYTES + self.columns.iter().enumerate().map(value_bytes).sum::<usize>()
     }
 
-    /// [`Self::bytes_of`] any key, if that is the same for all.
+    /// [`Self::bytes_of`] any key, if that is the same for all. Of sorted keys it is the mean.
     pub fn even_bytes(&self) -> Option<usize> {
+        if let Some(sorted) = &self.sorted {
+            return Some(sorted.heap_bytes() / sorted.len().max(1));
+        }
         (self.len() > 0 && self.columns.iter().all(ColumnValues::has_even_sizes))
             .then(|| self.bytes_of(0))
     }
@@ -65,6 +94,7 @@ impl Keys {
 
     /// The number of each row's key, adding those that are new.
     pub fn number(&mut self, columns: &[ArrayRef]) -> Result<Vec<usize>> {
+        self.build_index()?;
         let values = self.columns.iter_mut().zip(columns).map(|(ours, theirs)| ours.number(theirs));
         let values = values.collect::<Result<_>>()?;
         Ok(self.number_tuples(values))
@@ -72,6 +102,7 @@ impl Keys {
 
     /// The same for columns in dictionary form. Values that no row has are not added.
     pub fn number_coded(&mut self, columns: Vec<Evaluated>) -> Result<Vec<usize>> {
+        self.build_index()?;
         let number = |(ours, theirs): (&mut ColumnValues, Evaluated)| {
             let Evaluated { values, codes, count } = theirs.without_unused()?;
             let numbers = ours.number(&values)?;
@@ -119,6 +150,9 @@ impl Keys {
     }
 
     fn look_up(&self, columns: &[ArrayRef]) -> Result<Vec<u32>> {
+        if let Some(sorted) = &self.sorted {
+            return sorted.indexed()?.look_up(columns);
+        }
         let values = self.columns.iter().zip(columns).map(|(ours, theirs)| ours.search(theirs));
         let mut values = values.collect::<Result<Vec<_>>>()?;
         Ok(match &self.tuples {
@@ -129,6 +163,9 @@ impl Keys {
 
     /// The keys with these numbers, as columns.
     pub fn columns(&self, numbers: &[usize]) -> Result<Vec<ArrayRef>> {
+        if let Some(sorted) = &self.sorted {
+            return sorted.pick(numbers);
+        }
         let column = |(at, column): (usize, &ColumnValues)| {
             column.array(&Vec::from_iter(numbers.iter().map(|&number| self.value(number, at))))
         };
@@ -140,12 +177,27 @@ impl Keys {
         self.columns(&Vec::from_iter(0..self.len()))
     }
 
+    /// The same as coded columns.
+    pub fn all_coded(&self) -> Result<Vec<ArrayRef>> {
+        self.sorted.as_ref().map_or_else(|| self.all(), |sorted| Ok(sorted.columns.clone()))
+    }
+
+    /// Whether the keys are known to rise with their numbers.
+    pub fn are_sorted(&self) -> bool {
+        self.sorted.is_some()
+    }
+
     /// For each key, the result of a test on its value in one column. Each value is tested once.
     pub fn test_column(
         &self,
         column: usize,
         test: impl FnOnce(&ArrayRef) -> Result<Vec<bool>>,
     ) -> Result<Vec<bool>> {
+        if let Some(sorted) = &self.sorted {
+            let column = Evaluated::of_coded(&sorted.columns[column]);
+            let results = test(&column.values)?;
+            return Ok((0..column.count).map(|at| results[column.code(at) as usize]).collect());
+        }
         let values = &self.columns[column];
         let results = test(&values.array(&Vec::from_iter(0..values.len()))?)?;
         Ok((0..self.len()).map(|number| results[self.value(number, column)]).collect())
@@ -155,6 +207,7 @@ impl Keys {
     pub fn sort(&self, numbers: &mut [usize]) {
         match &self.tuples {
             _ if numbers.len() < 2 => {}
+            _ if self.are_sorted() => numbers.sort_unstable(),
             Some(tuples) => tuples.sort(numbers, &self.columns),
             None => self.columns[0].sort(numbers),
         }

@@ -9,7 +9,7 @@ use std::ops::Range;
 use arrow::{
     array::{Array, ArrayRef, AsArray},
     compute::{SortOptions, cast},
-    datatypes::{DataType, Decimal128Type, Float64Type, Int64Type},
+    datatypes::{DataType, Decimal128Type, Float64Type, Int32Type, Int64Type},
 };
 use tallyfold_model::Result;
 
@@ -19,9 +19,10 @@ use crate::error::OrModelError;
 /// Words that rise in no more stretches than this are merged.
 const FEW_RUNS: usize = 8;
 const RADIX_BITS: u32 = 11;
-/// A radix sort beats comparisons from so many words on, and up to so many passes.
+/// A radix sort beats comparisons from so many words on.
 const RADIX_FROM_WORDS: usize = 2048;
-const MOST_RADIX_PASSES: u32 = 4;
+/// It goes by so many more of their highest bits than it takes to count them, which leaves few ties.
+const SPARE_RADIX_BITS: u32 = 2;
 
 /// For each row a number that sorts as its value does, and has at most so many bits.
 pub struct Digits {
@@ -32,11 +33,15 @@ pub struct Digits {
 impl Digits {
     /// From any numbers. What all have in common at either end is dropped.
     pub(super) fn new(mut numbers: Vec<u64>) -> Self {
-        let least = numbers.iter().copied().min().unwrap_or(0);
-        let any = numbers.iter().fold(0, |any, number| any | (number - least));
-        let zeros = any.trailing_zeros() % u64::BITS;
+        let first = numbers.first().copied().unwrap_or(0);
+        let (mut least, mut greatest, mut varying) = (first, first, 0);
+        for &number in &numbers {
+            (least, greatest) = (least.min(number), greatest.max(number));
+            varying |= number ^ first;
+        }
+        let zeros = varying.trailing_zeros() % u64::BITS;
         numbers.iter_mut().for_each(|number| *number = (*number - least) >> zeros);
-        Self { numbers, bits: u64::BITS - (any >> zeros).leading_zeros() }
+        Self { numbers, bits: u64::BITS - ((greatest - least) >> zeros).leading_zeros() }
     }
 
     pub(super) fn of_integers(values: impl Iterator<Item = i64>) -> Self {
@@ -59,7 +64,13 @@ impl Digits {
         use DataType::{Boolean, Date32, Decimal128, Float64, Int32, Int64, Timestamp};
         let is_narrow = |value: &i128| i128::from(*value as i64) == *value;
         let mut digits = match column.data_type() {
-            Boolean | Int32 | Int64 | Date32 | Timestamp(..) => {
+            Boolean => Self::new(column.as_boolean().values().iter().map(u64::from).collect()),
+            Int32 | Date32 => {
+                let integers = cast(column, &Int32).or_model()?;
+                let integers = integers.as_primitive::<Int32Type>().values().iter();
+                Self::of_integers(integers.map(|&integer| integer.into()))
+            }
+            Int64 | Timestamp(..) => {
                 let integers = cast(column, &Int64).or_model()?;
                 Self::of_integers(integers.as_primitive::<Int64Type>().values().iter().copied())
             }
@@ -166,7 +177,7 @@ impl Order {
         for tie in std::mem::take(&mut self.ties) {
             let mut start = tie.start;
             let words = &mut self.words[tie];
-            sort_words(words, shift, bits);
+            sort_words(words, shift);
             for alike in words.chunk_by(|a, b| (a ^ b) >> shift == 0) {
                 self.ties.extend((alike.len() > 1).then_some(start..start + alike.len()));
                 start += alike.len();
@@ -180,6 +191,22 @@ impl Order {
         (!self.words.is_sorted()).then_some(self.words)
     }
 
+    /// The rows' positions in this order.
+    pub fn positions(&self) -> Vec<u32> {
+        self.words.iter().map(|&word| word as u32).collect()
+    }
+
+    /// Where each stretch of equal rows begins in this order, and where the last one ends.
+    pub fn starts(&self) -> Vec<u32> {
+        let (mut starts, mut next) = (Vec::with_capacity(self.words.len() + 1), 0);
+        for tie in &self.ties {
+            starts.extend(next..tie.start as u32 + 1);
+            next = tie.end as u32;
+        }
+        starts.extend(next..self.words.len() as u32 + 1);
+        starts
+    }
+
     pub(super) fn apply(self, items: &mut [usize]) {
         if let Some(positions) = self.into_positions() {
             let sorted = Vec::from_iter(positions.into_iter().map(|at| items[at as usize]));
@@ -188,17 +215,42 @@ impl Order {
     }
 }
 
-/// Sorts words whose lowest `shift` bits rise already, and which have `bits` more.
-fn sort_words(words: &mut [u64], shift: u32, bits: u32) {
-    let falls = words.array_windows().filter(|[word, next]| word > next).count();
-    let passes = bits.div_ceil(RADIX_BITS);
-    if falls == 0 {
-        return;
-    } else if falls < FEW_RUNS {
-        return words.sort();
-    } else if words.len() < RADIX_FROM_WORDS || passes > MOST_RADIX_PASSES {
+/// Sorts words whose lowest `shift` bits rise already among those that are otherwise equal.
+fn sort_words(words: &mut [u64], shift: u32) {
+    if words.len() < RADIX_FROM_WORDS {
         return words.sort_unstable();
     }
+    let (mut falls, mut fallen_bits) = (0, 0);
+    for [word, next] in words.array_windows() {
+        falls += usize::from(word > next);
+        fallen_bits |= if word > next { word ^ next } else { 0 };
+    }
+    if falls < FEW_RUNS {
+        return if falls > 0 {
+            words.sort()
+        };
+    }
+    // The bits above the highest that ever falls are in order, as a tile's meters are.
+    let mut sorted_from = fallen_bits.ilog2() + 1;
+    let varying = words[0] ^ words[words.len() - 1];
+    if varying.unbounded_shr(sorted_from) == 0 {
+        let wanted = (words.len().ilog2() + 1 + SPARE_RADIX_BITS).next_multiple_of(RADIX_BITS);
+        let bits = wanted.min(sorted_from - shift);
+        sorted_from -= bits;
+        sort_by_radix(words, sorted_from, bits);
+    }
+    if sorted_from > shift {
+        for alike in words.chunk_by_mut(|a, b| (a ^ b) >> sorted_from == 0) {
+            if alike.len() > 1 {
+                sort_words(alike, shift);
+            }
+        }
+    }
+}
+
+/// A stable sort by so many bits above the lowest `shift`.
+fn sort_by_radix(words: &mut [u64], shift: u32, bits: u32) {
+    let passes = bits.div_ceil(RADIX_BITS);
     let mut spare = vec![0; words.len()];
     let (mut from, mut into) = (&mut *words, &mut spare[..]);
     let pass_bits = bits.div_ceil(passes);

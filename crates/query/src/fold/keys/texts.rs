@@ -14,6 +14,8 @@ use super::index::{ABSENT, Index, fold, mix};
 use crate::error::OrModelError;
 
 const WORD_BYTES: usize = size_of::<u128>();
+/// So many long texts are sorted by comparing them.
+const FEW_TEXTS: usize = 8;
 
 /// A text, or NULL, which is all zeros.
 ///
@@ -217,10 +219,31 @@ impl Texts {
             Vec::from_iter(numbers.iter().map(|&it| (prefix(self.texts.words[it]), it)));
         sorted.sort_unstable_by_key(|&(prefix, _)| prefix);
         for tied in sorted.chunk_by_mut(|a, b| a.0 == b.0 && a.0 as u8 == Word::LONG) {
-            tied.sort_unstable_by_key(|&(_, number)| {
-                self.texts.long_text(self.texts.words[number])
-            });
+            self.sort_long(tied);
         }
         numbers.iter_mut().zip(sorted).for_each(|(place, (_, number))| *place = number);
+    }
+
+    /// Sorts long texts that begin alike, by one word of their bytes after another. So each text is visited
+    /// once for each word, and not for each comparison.
+    fn sort_long(&self, texts: &mut [(u128, usize)]) {
+        const STEP: usize = WORD_BYTES - 1;
+        let text = |number: usize| self.texts.long_text(self.texts.words[number]);
+        let mut waiting = vec![(texts, STEP)];
+        while let Some((texts, alike_bytes)) = waiting.pop() {
+            if texts.len() <= FEW_TEXTS {
+                texts.sort_unstable_by_key(|&(_, number)| &text(number)[alike_bytes..]);
+                continue;
+            }
+            for (word, number) in texts.iter_mut() {
+                let rest = &text(*number)[alike_bytes..];
+                *word = Word::of(rest, rest.len().min(STEP)).0.swap_bytes();
+            }
+            texts.sort_unstable_by_key(|&(word, _)| word);
+            let is_tie =
+                |it: &&mut [(u128, usize)]| it.len() > 1 && it[0].0 as u8 == WORD_BYTES as u8;
+            let ties = texts.chunk_by_mut(|a, b| a.0 == b.0).filter(is_tie);
+            waiting.extend(ties.map(|tied| (tied, alike_bytes + STEP)));
+        }
     }
 }

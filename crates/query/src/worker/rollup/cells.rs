@@ -102,7 +102,7 @@ impl PageCells {
         let mut page = Self::new(layout)?;
         let mut input = Reader::new(bytes);
         let types = &layout.view.groups.types;
-        page.cells.read(types, &mut input, |keys| Ok((0..keys[0].len()).collect()))?;
+        page.cells.read(types, &mut input)?;
         input.finish()?;
         page.index_new_keys(layout)?;
         Ok(page)

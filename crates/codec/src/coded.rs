@@ -1,0 +1,117 @@
+//! Text that stays a dictionary between the steps of a query.
+//!
+//! A *coded* column is either an ordinary array, or Arrow's dictionary of texts with its NULLs among the
+//! codes. To sort, pick and write its rows then moves four bytes for each, and hashes nothing. On the wire
+//! and on disk it is a column of text like any other.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{Array, ArrayRef, AsArray, DictionaryArray, Int32Array, StringArray},
+    buffer::NullBuffer,
+    datatypes::{DataType, Int32Type},
+};
+use tallyfold_model::Result;
+
+use crate::{
+    Codes, Evaluated, LARGEST_COLUMN_BYTES, Reader, Writer,
+    column::carrier_byte,
+    corrupt,
+    text::{most_words, spell_out},
+    unpacked::Values,
+};
+
+/// With so many words for each row, to find those in use costs more than to spell the rows out.
+const MOST_WORDS_PER_ROW: usize = 32;
+
+/// The words and the codes of a column, if it is a dictionary.
+pub fn words_and_codes(column: &dyn Array) -> Option<(&StringArray, &Int32Array)> {
+    let dictionary = column.as_dictionary_opt::<Int32Type>()?;
+    Some((dictionary.values().as_string_opt()?, dictionary.keys()))
+}
+
+/// The column in which each row has the word at its code. A word may be NULL.
+pub fn coded_text(words: ArrayRef, codes: Vec<u32>) -> Result<ArrayRef> {
+    let null_words = words.nulls().filter(|nulls| nulls.null_count() > 0);
+    let nulls = null_words
+        .map(|nulls| NullBuffer::from_iter(codes.iter().map(|&it| nulls.is_valid(it as usize))));
+    let codes = Vec::from_iter(codes.into_iter().map(|code| code as i32));
+    let codes = Int32Array::new(codes.into(), nulls);
+    Ok(Arc::new(DictionaryArray::try_new(codes, words).map_err(corrupt)?))
+}
+
+/// A coded column as an ordinary array.
+pub fn spelled_out(column: &ArrayRef) -> Result<ArrayRef> {
+    let Some((words, codes)) = words_and_codes(column) else { return Ok(column.clone()) };
+    let wide = Vec::from_iter(codes.values().iter().map(|&code| i64::from(code)));
+    Ok(Arc::new(spell_out(words, &wide, codes.nulls().cloned(), LARGEST_COLUMN_BYTES)?))
+}
+
+impl Evaluated {
+    /// The values of a coded column.
+    pub fn of_coded(column: &ArrayRef) -> Self {
+        let count = column.len();
+        match column.as_dictionary_opt::<Int32Type>() {
+            Some(dictionary) => {
+                let codes = dictionary.keys().values().iter().map(|&code| code as u32).collect();
+                Self { values: dictionary.values().clone(), codes: Codes::Each(codes), count }
+            }
+            None => Self { values: column.clone(), codes: Codes::Own, count },
+        }
+    }
+
+    /// One value for each entry, as a coded column.
+    pub fn into_coded(self) -> Result<ArrayRef> {
+        match self.codes {
+            _ if *self.values.data_type() != DataType::Utf8 => self.into_array(),
+            Codes::Own => Ok(self.values),
+            Codes::Same => coded_text(self.values, vec![0; self.count]),
+            Codes::Each(codes) => coded_text(self.values, codes),
+        }
+    }
+
+    /// The same with no word that no entry has.
+    pub fn into_compact(self) -> Result<ArrayRef> {
+        let is_text = *self.values.data_type() == DataType::Utf8;
+        match is_text && self.values.len() <= MOST_WORDS_PER_ROW * self.count {
+            true => self.without_unused()?.into_coded(),
+            false => self.into_array(),
+        }
+    }
+}
+
+impl Writer {
+    /// As [`Self::column`], for a coded column.
+    pub fn coded_column(&mut self, column: &ArrayRef) -> Result<()> {
+        let column = Evaluated::of_coded(column).into_compact()?;
+        match words_and_codes(&column) {
+            Some((words, codes))
+                if codes.null_count() == 0
+                    && !words.is_empty()
+                    && (self.is_unsent || words.len() <= most_words(codes.len())) =>
+            {
+                self.u8(carrier_byte(&DataType::Utf8));
+                self.coded_text(words, &Vec::from_iter(codes.values().iter().map(|&it| it.into())));
+                Ok(())
+            }
+            _ => self.column(&spelled_out(&column)?),
+        }
+    }
+}
+
+impl Reader<'_> {
+    /// As [`Self::column`], but text that was written as a dictionary stays one.
+    pub fn coded_column(&mut self, data_type: &DataType, rows: usize) -> Result<ArrayRef> {
+        let column = self.unpacked(data_type, rows)?;
+        let (Values::Words { words, codes }, DataType::Utf8) = (&column.values, data_type) else {
+            return column.whole();
+        };
+        let codes = codes.codes(None, words.len()).ok_or_else(|| corrupt("a code has no word"))?;
+        let longest = words.offsets().lengths().max().unwrap_or(0);
+        match self.afford(rows, longest) {
+            Ok(()) => coded_text(Arc::new(words.clone()), codes),
+            // Only its rows can show whether it keeps to the limit.
+            Err(_) => column.whole(),
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! Makes one table of some groups and some rows, by sorting their keys.
+//!
+//! This is how a range of keys is finished, both from a worker's runs and from the partitions of a shuffle.
+//! A range fits the cache, each state is made once from all its rows, and the groups come out in the order in
+//! which they are sent. No key of several columns is hashed.
+
+use std::ops::Range;
+
+use arrow::array::{ArrayRef, UInt32Array};
+use tallyfold_codec::{Evaluated, spelled_out};
+use tallyfold_model::Result;
+
+use super::{
+    Cells, RowLayout, StateColumn,
+    keys::{SortedGroups, concat_ranked, pick},
+};
+use crate::slice::Slice;
+
+/// The group of an entry whose key lies outside the range.
+const OUTSIDE: usize = usize::MAX;
+
+/// Some groups, as coded columns of keys and a state of each kind for each row of those.
+pub struct Groups {
+    pub keys: Vec<ArrayRef>,
+    pub states: Vec<StateColumn>,
+}
+
+/// What has yet to be merged.
+#[derive(Default)]
+pub struct Merge {
+    groups: Vec<Groups>,
+    /// Batches in a [`RowLayout`].
+    rows: Vec<Vec<ArrayRef>>,
+    heap_bytes: usize,
+}
+
+/// How rows become states.
+pub struct RowFolding<'a> {
+    pub layout: &'a RowLayout,
+    /// Given a state's position and its values, gives what the state keeps in their place.
+    pub numbered: &'a dyn Fn(usize, ArrayRef) -> Result<ArrayRef>,
+}
+
+impl<'a> RowFolding<'a> {
+    /// For states that keep values as they are.
+    pub fn plain(layout: &'a RowLayout) -> Self {
+        Self { layout, numbered: &|_, values| Ok(values) }
+    }
+
+    /// Folds rows into a table by hashing their keys, and says which group each went into.
+    pub fn add(&self, cells: &mut Cells, rows: &[ArrayRef]) -> Result<Vec<usize>> {
+        let keys = &self.layout.inputs[..self.layout.inputs.len() - cells.states().len()];
+        let groups =
+            cells.number_coded(keys.iter().map(|&at| Evaluated::of_coded(&rows[at])).collect())?;
+        self.add_to(cells, &groups, rows.len(), |at| Ok(rows[at].clone())).map(|()| groups)
+    }
+
+    /// Folds rows of so many columns into known groups. `column` is asked once for each that is needed.
+    fn add_to(
+        &self,
+        cells: &mut Cells,
+        groups: &[usize],
+        width: usize,
+        column: impl Fn(usize) -> Result<ArrayRef>,
+    ) -> Result<()> {
+        let RowLayout { inputs, sources, .. } = self.layout;
+        let mut known: Vec<Option<ArrayRef>> = vec![None; width];
+        let mut column = |&at: &usize| -> Result<ArrayRef> {
+            let values = known[at].take().map_or_else(|| column(at), Ok)?;
+            Ok(known[at].insert(values).clone())
+        };
+        let arguments = inputs[inputs.len() - cells.states().len()..].iter().enumerate();
+        let arguments = arguments.map(|(at, it)| (self.numbered)(at, spelled_out(&column(it)?)?));
+        let arguments = arguments.collect::<Result<Vec<_>>>()?;
+        let has_sources = cells.tail().is_some() && width == self.layout.types().len();
+        let sources = sources.iter().filter(|_| has_sources).map(column);
+        cells.add_to(groups, &arguments, sources.collect::<Result<_>>()?)
+    }
+}
+
+impl Merge {
+    pub fn add_groups(&mut self, groups: Groups) {
+        self.heap_bytes += columns_bytes(&groups.keys);
+        self.heap_bytes += groups.states.iter().map(StateColumn::heap_bytes).sum::<usize>();
+        self.groups.push(groups);
+    }
+
+    pub fn add_rows(&mut self, rows: Vec<ArrayRef>) {
+        self.heap_bytes += columns_bytes(&rows);
+        self.rows.push(rows);
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.heap_bytes
+    }
+
+    /// Fills an empty table with the keys that lie in a range. Also gives the number that each of the added
+    /// groups has there, in the order in which they were added.
+    pub fn finish(
+        self,
+        empty: Cells,
+        folding: &RowFolding,
+        range: &Slice,
+    ) -> Result<(Cells, Vec<usize>)> {
+        let Self { groups, rows, .. } = self;
+        if groups.is_empty() && rows.is_empty() {
+            return Ok((empty, Vec::new()));
+        }
+        let inputs = &folding.layout.inputs;
+        let key_places = &inputs[..inputs.len() - empty.states().len()];
+        let rows = concat_rows(&rows)?;
+        let keys = key_places.iter().enumerate().map(|(at, &place)| match groups.is_empty() {
+            true => Ok(rows[place].clone()),
+            false => concat_ranked(groups.iter().map(|it| &it.keys[at]).chain(rows.get(place))),
+        });
+        let keys = keys.collect::<Result<Vec<_>>>()?;
+        let sorted = SortedGroups::by(&keys)?;
+        let wanted = range.among(sorted.len(), |group| {
+            keys.iter().map(|key| spelled_out(&key.slice(sorted.head(group) as usize, 1))).collect()
+        })?;
+        let heads = UInt32Array::from_iter_values(wanted.clone().map(|group| sorted.head(group)));
+        let keys = keys.iter().map(|key| pick(key, &heads)).collect::<Result<Vec<_>>>()?;
+        let mut cells = empty.with_sorted_keys(keys.clone());
+
+        let Places { of_groups, rows: picked, of_rows } =
+            Places::of(&sorted, wanted, groups.iter().map(|it| it.keys[0].len()).sum());
+        let mut numbers = of_groups.iter().copied();
+        for Groups { keys, states } in groups {
+            let mut pairs = Vec::from_iter(numbers.by_ref().take(keys[0].len()).enumerate());
+            pairs.retain(|&(_, group)| group != OUTSIDE);
+            cells.merge_pairs(&states, &pairs)?;
+        }
+        if picked.is_empty() {
+            return Ok((cells, of_groups));
+        }
+        let is_row_a_group = picked.values() == heads.values();
+        let column = |place| match key_places.iter().position(|&it| it == place) {
+            Some(key) if is_row_a_group => Ok(keys[key].clone()),
+            _ => pick(&rows[place], &picked),
+        };
+        folding.add_to(&mut cells, &of_rows, rows.len(), column)?;
+        Ok((cells, of_groups))
+    }
+}
+
+/// Where the entries of a merge go. Groups come before rows among them.
+struct Places {
+    of_groups: Vec<usize>,
+    /// The rows in the order of their keys, and the group of each.
+    rows: UInt32Array,
+    of_rows: Vec<usize>,
+}
+
+impl Places {
+    fn of(sorted: &SortedGroups, wanted: Range<usize>, group_count: usize) -> Self {
+        let mut of_groups = vec![OUTSIDE; group_count];
+        let mut rows = Vec::with_capacity(sorted.rows.len() - group_count);
+        let mut of_rows = Vec::with_capacity(rows.capacity());
+        for (group, entries) in sorted.iter(wanted).enumerate() {
+            for &entry in entries {
+                match of_groups.get_mut(entry as usize) {
+                    Some(place) => *place = group,
+                    None => {
+                        rows.push(entry - group_count as u32);
+                        of_rows.push(group);
+                    }
+                }
+            }
+        }
+        Self { of_groups, rows: rows.into(), of_rows }
+    }
+}
+
+/// One batch of several in a [`RowLayout`]. It has the sources only if all of them do.
+pub fn concat_rows(batches: &[Vec<ArrayRef>]) -> Result<Vec<ArrayRef>> {
+    let width = batches.iter().map(Vec::len).min().unwrap_or(0);
+    (0..width).map(|at| concat_ranked(batches.iter().map(|batch| &batch[at]))).collect()
+}
+
+pub fn columns_bytes(columns: &[ArrayRef]) -> usize {
+    columns.iter().map(|column| column.get_buffer_memory_size()).sum()
+}

@@ -1,0 +1,153 @@
+//! One run: some groups or some rows in the order of their keys, encoded as pages.
+
+use std::ops::{Range, RangeInclusive};
+
+use arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
+use bytes::Bytes;
+use tallyfold_codec::{Reader, Writer, spelled_out, words_and_codes};
+use tallyfold_model::{Error, Result};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{
+    fold::{Cells, Merge, pick},
+    plan::GroupPlan,
+    slice::{Sample, Slice, shortened, sort_keys},
+    tuning::shuffle::{KEYS_PER_SAMPLE, SLICES_PER_RUN},
+};
+
+/// A range reads a page too many from each run, so pages get smaller as the runs get more.
+const PAGE_ENTRIES: RangeInclusive<usize> = 512..=8192;
+const PAGE_BYTES: usize = 1 << 20;
+/// What a group's place in a table takes.
+const PLACE_BYTES: usize = 8;
+
+pub struct Run {
+    pages: Vec<Page>,
+    /// How many columns of the plan's layout its rows have. `None` if it has groups.
+    row_width: Option<usize>,
+    pub sample: Sample,
+}
+
+pub struct Page {
+    /// Sort keys, shortened, or the pages of long keys would take as much memory as disk.
+    first: Bytes,
+    last: Bytes,
+    /// Where it lies among the bytes of its run.
+    pub place: Range<usize>,
+    checksum: u64,
+}
+
+/// What the pages and the sample of the next run are sized by.
+#[derive(Clone, Copy)]
+pub struct RunTerms {
+    pub earlier_runs: usize,
+    pub slice_bytes: usize,
+    pub salt: u64,
+}
+
+impl Run {
+    /// A run of some of a table's groups, which are listed in the order of their keys, and its bytes.
+    pub fn of_groups(cells: &Cells, groups: &[usize], terms: RunTerms) -> Result<(Self, Vec<u8>)> {
+        // The groups are measured in the order in which they lie in memory.
+        let by_number = cells.sizes();
+        let sizes = Vec::from_iter(groups.iter().map(|&group| by_number[group]));
+        let keys_at = |places: &[usize]| {
+            cells.keys().columns(&Vec::from_iter(places.iter().map(|&at| groups[at])))
+        };
+        Self::of(&sizes, None, terms, keys_at, |page, out| cells.write(&groups[page], out))
+    }
+
+    /// The same of rows in a plan's layout, each of which may come to take so many bytes of states.
+    pub fn of_rows(
+        plan: &GroupPlan,
+        rows: &[ArrayRef],
+        states_bytes: usize,
+        terms: RunTerms,
+    ) -> Result<(Self, Vec<u8>)> {
+        let mut sizes = vec![PLACE_BYTES + states_bytes; rows[0].len()];
+        rows.iter().for_each(|column| add_sizes(column, &mut sizes));
+        let keys_at = |places: &[usize]| {
+            let places = UInt32Array::from_iter_values(places.iter().map(|&at| at as u32));
+            let keys = plan.rows.inputs[..plan.types.keys.len()].iter();
+            keys.map(|&key| spelled_out(&pick(&rows[key], &places)?)).collect()
+        };
+        Self::of(&sizes, Some(rows.len()), terms, keys_at, |page, out| {
+            out.varint(page.len() as u64);
+            rows.iter().try_for_each(|it| out.coded_column(&it.slice(page.start, page.len())))
+        })
+    }
+
+    fn of(
+        sizes: &[usize],
+        row_width: Option<usize>,
+        RunTerms { earlier_runs, slice_bytes, salt }: RunTerms,
+        keys_at: impl Fn(&[usize]) -> Result<Vec<ArrayRef>>,
+        write: impl Fn(Range<usize>, &mut Writer) -> Result<()>,
+    ) -> Result<(Self, Vec<u8>)> {
+        // The first runs may be the only ones, and must then be enough to place all the cuts.
+        let sampled =
+            KEYS_PER_SAMPLE * sizes.iter().sum::<usize>() / (SLICES_PER_RUN * slice_bytes);
+        let sampled = sampled.clamp(KEYS_PER_SAMPLE >> earlier_runs.min(3), KEYS_PER_SAMPLE);
+        let sample = Sample::draw(sizes, sampled, salt, &keys_at)?;
+        let most_entries = (PAGE_ENTRIES.end() * 8 / (earlier_runs + 8)).max(*PAGE_ENTRIES.start());
+        let (mut pages, mut bytes, mut start) = (Vec::new(), Vec::new(), 0);
+        while start < sizes.len() {
+            let mut page_bytes = 0;
+            let has_space = |&&size: &&usize| {
+                page_bytes += size;
+                page_bytes - size < PAGE_BYTES
+            };
+            let end =
+                start + sizes[start..].iter().take(most_entries).take_while(has_space).count();
+            let mut out = Writer::unsent();
+            write(start..end, &mut out)?;
+            let (page, ends) = (out.into_bytes(), sort_keys(&keys_at(&[start, end - 1])?)?);
+            let [first, last] = [0, 1].map(|at| shortened(ends.row(at).data()));
+            let place = bytes.len()..bytes.len() + page.len();
+            pages.push(Page { first, last, place, checksum: xxh3_64(&page) });
+            bytes.extend(page);
+            start = end;
+        }
+        Ok((Self { pages, row_width, sample }, bytes))
+    }
+
+    /// Those of its pages that may have keys of a range.
+    pub fn pages_in<'a>(&'a self, range: &'a Slice) -> impl Iterator<Item = &'a Page> {
+        let first = self.pages.partition_point(|page| range.starts_after(&page.last));
+        self.pages[first..].iter().take_while(|page| !range.ends_before(&page.first))
+    }
+
+    /// Adds one of its pages to a merge. `like` is a table with the same kinds of states.
+    pub fn read(
+        &self,
+        (page, bytes): (&Page, &[u8]),
+        plan: &GroupPlan,
+        like: &Cells,
+        merge: &mut Merge,
+    ) -> Result<()> {
+        if xxh3_64(bytes) != page.checksum {
+            return Err(Error::corrupt("groups that were spilled have been damaged"));
+        }
+        let mut input = Reader::new(bytes);
+        let Some(width) = self.row_width else {
+            return like.decode(&plan.types, &mut input).map(|groups| merge.add_groups(groups));
+        };
+        let count = input.count()?;
+        let columns = plan.rows.types()[..width].iter().map(|of| input.coded_column(of, count));
+        columns.collect::<Result<_>>().map(|rows| merge.add_rows(rows))
+    }
+}
+
+/// Adds to each of `sizes` about what that row of a coded column takes once it is spelled out.
+fn add_sizes(column: &ArrayRef, sizes: &mut [usize]) {
+    if let Some((words, codes)) = words_and_codes(column) {
+        let lengths = codes.values().iter().map(|&code| words.value_length(code as usize));
+        sizes.iter_mut().zip(lengths).for_each(|(size, length)| *size += length as usize);
+    } else if let Some(texts) = column.as_string_opt::<i32>() {
+        sizes.iter_mut().zip(texts.offsets().lengths()).for_each(|(size, length)| *size += length);
+    } else {
+        let mean = || column.get_buffer_memory_size() / column.len().max(1);
+        let width = column.data_type().primitive_width().unwrap_or_else(mean);
+        sizes.iter_mut().for_each(|size| *size += width);
+    }
+}
