@@ -5,7 +5,7 @@
 //! multiples of a common step. Hourly timestamps in microseconds thus shrink to a start, a step and
 //! a constant. pco, which models the distribution, competes once the column is long enough to pay
 //! for its header and its tables. So do `bins`, in a column that will be scanned. A tile favours
-//! speed further, and may also number a few distinct values.
+//! speed further, and may also number a few distinct values or give `groups` widths of their own.
 
 use hashbrown::HashSet;
 use pco::{
@@ -19,6 +19,7 @@ use crate::{
     Reader, Writer,
     bins::{self, Binned},
     corrupt,
+    groups::{self, Grouped},
     lazy::Ints,
     packing::{self, Packed},
     survey::{self, Profile},
@@ -34,11 +35,13 @@ const MULTIPLES: u8 = 69;
 const PCO: u8 = 70;
 const BINS: u8 = 71;
 const DICTIONARY: u8 = 72;
+const GROUPS: u8 = 73;
 
 /// How many times over a column may be turned into simpler ones.
 const DEEPEST: u8 = 3;
 const GLANCES: usize = 8;
 const GLANCE_VALUES: usize = 16;
+const GROUPS_FROM_VALUES: usize = 256;
 const PCO_FROM_VALUES: usize = 64;
 const PCO_FROM_VALUES_FOR_SCANS: usize = 4096;
 /// Sixteen bins: nearly as small as pco's usual 256, and far faster to fit and to set up.
@@ -46,6 +49,8 @@ const PCO_LEVEL_FOR_SCANS: usize = 4;
 /// pco's time to choose its bins grows as their square, and a long column would get 256. This is 64.
 const PCO_LEVEL_FOR_LONG: usize = 6;
 const LONG_FROM_VALUES: usize = 2048;
+/// With so many values, setting up more bins costs a scan nothing.
+const VERY_LONG_FROM_VALUES: usize = 100_000;
 /// A long column is given to pco only if a sample of so many values shrinks by one part in so many.
 const SAMPLE_VALUES: usize = 2048;
 const LEAST_SAVING: usize = 32;
@@ -65,7 +70,7 @@ impl Writer {
         if self.for_tiles {
             self.try_dictionary(values, start);
             if !is_worth_modelling(values, self.len() - start) {
-                return;
+                return self.try_groups(values, start);
             }
         }
         if !self.for_tiles && is_near_entropy(values, self.len() - start) {
@@ -76,6 +81,7 @@ impl Writer {
         let little_bytes = if self.for_scans { values.len() / 8 } else { PCO_FROM_VALUES / 2 };
         if values.len() >= enough && self.len() - start > little_bytes {
             let level = match values.len() {
+                VERY_LONG_FROM_VALUES.. => PCO_LEVEL_FOR_LONG,
                 _ if self.for_scans => PCO_LEVEL_FOR_SCANS,
                 ..LONG_FROM_VALUES => DEFAULT_COMPRESSION_LEVEL,
                 _ => PCO_LEVEL_FOR_LONG,
@@ -112,14 +118,39 @@ impl Writer {
         self.keep_shorter(start, |writer| {
             writer.u8(DICTIONARY);
             writer.varint(distinct.len() as u64);
-            writer.plain_ints(&distinct, DEEPEST - 1);
-            writer.plain_ints(&Vec::from_iter(values.iter().map(rank)), DEEPEST - 1);
+            writer.inner_ints(&distinct);
+            writer.inner_ints(&Vec::from_iter(values.iter().map(rank)));
         });
+    }
+
+    /// Only a column that is bit-packed, and not narrow, is tried.
+    fn try_groups(&mut self, values: &[i64], start: usize) {
+        let bytes = self.len() - start;
+        if values.len() >= GROUPS_FROM_VALUES
+            && (10..=WIDEST).contains(&self.out[start])
+            && let Some(grouped) = groups::write(values, bytes - bytes / 8)
+        {
+            self.out.truncate(start);
+            self.u8(GROUPS);
+            self.raw(&grouped.out);
+        }
+    }
+
+    /// As [`Self::quick_ints`], for values of which a few may be far larger than the rest.
+    pub(crate) fn long_tailed_ints(&mut self, values: &[i64]) {
+        let start = self.len();
+        self.quick_ints(values);
+        self.try_groups(values, start);
     }
 
     /// As [`Self::ints`], but only in the codings that are fast to write and to read.
     pub fn quick_ints(&mut self, values: &[i64]) {
         self.plain_ints(values, DEEPEST);
+    }
+
+    /// A column within the coding of another.
+    pub(crate) fn inner_ints(&mut self, values: &[i64]) {
+        self.plain_ints(values, DEEPEST - 1);
     }
 
     /// A column of counts or positions, as [`Self::quick_ints`] writes it.
@@ -317,6 +348,11 @@ impl Reader<'_> {
                 return Ok(Ints::Packed(Packed::new(packed, count, base, width)));
             }
             RUNS if depth > 0 => return self.runs(count, depth - 1),
+            GROUPS if depth > 0 => {
+                let grouped =
+                    Grouped::read(self, count, |input, count| input.nested_ints(count, depth - 1))?;
+                return Ok(Ints::Grouped(grouped.into()));
+            }
             BINS => return Ok(Ints::Binned(Binned::read(self.bytes()?, count)?.into())),
             VARINTS => self.varints(count, unzigzag),
             NATURAL_VARINTS => self.varints(count, |value| value as i64),

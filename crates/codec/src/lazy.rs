@@ -3,7 +3,7 @@
 use arrow::{array::BooleanBufferBuilder, buffer::BooleanBuffer};
 use multiversion::multiversion;
 
-use crate::{bins::Binned, packing::Packed, unpacked::narrowed};
+use crate::{bins::Binned, groups::Grouped, packing::Packed, unpacked::narrowed};
 
 /// Some rows of a column, in any order and as often as they are named; or `None` for all.
 pub(crate) type Rows<'a> = Option<&'a [u32]>;
@@ -11,6 +11,7 @@ pub(crate) type Rows<'a> = Option<&'a [u32]>;
 pub(crate) enum Ints {
     Plain(Vec<i64>),
     Packed(Packed),
+    Grouped(Box<Grouped>),
     Binned(Box<Binned>),
     /// Each run's value, and the row before which it ends.
     Runs(Vec<(i64, usize)>),
@@ -33,6 +34,7 @@ impl Ints {
         match self {
             Self::Plain(values) => values.clone(),
             Self::Packed(packed) => packed.all(),
+            Self::Grouped(grouped) => grouped.range(0, grouped.len()),
             Self::Binned(binned) => (0..binned.len()).map(|row| binned.get(row)).collect(),
             Self::Dictionary { values, codes } => {
                 codes.iter().map(|&code| values[code as usize]).collect()
@@ -71,7 +73,7 @@ impl Ints {
         match self {
             Self::Packed(packed) => packed.is_constant(),
             Self::Plain(values) => values.len() == 1,
-            Self::Runs(_) | Self::Binned(_) | Self::Dictionary { .. } => false,
+            Self::Runs(_) | Self::Grouped(_) | Self::Binned(_) | Self::Dictionary { .. } => false,
         }
     }
 
@@ -89,16 +91,22 @@ impl Ints {
     /// The values of some rows.
     pub fn pick(&self, rows: Rows) -> Vec<i64> {
         let Some(rows) = rows else { return self.to_vec() };
-        if let (Self::Packed(packed), [first, ..]) = (self, rows)
-            && are_consecutive(rows)
-        {
-            return packed.range(*first as usize, rows.len());
+        let first = || rows.first().filter(|_| are_consecutive(rows)).map(|&row| row as usize);
+        match self {
+            Self::Packed(packed) if let Some(first) = first() => {
+                return packed.range(first, rows.len());
+            }
+            Self::Grouped(grouped) if let Some(first) = first() => {
+                return grouped.range(first, rows.len());
+            }
+            _ => {}
         }
         let rows = rows.iter().map(|&row| row as usize);
         match self {
             Self::Plain(values) => rows.map(|row| values[row]).collect(),
             Self::Packed(packed) if packed.is_constant() => vec![packed.get(0); rows.len()],
             Self::Packed(packed) => rows.map(|row| packed.get(row)).collect(),
+            Self::Grouped(grouped) => rows.map(|row| grouped.get(row)).collect(),
             Self::Binned(binned) => rows.map(|row| binned.get(row)).collect(),
             Self::Dictionary { values, codes } => {
                 rows.map(|row| values[codes[row] as usize]).collect()
@@ -144,6 +152,7 @@ mod tests {
         #[test]
         fn any_rows_are_picked_from_any_coding(
             seed: u64,
+            is_tile: bool,
             width in 0..=64u32,
             skew in prop::sample::select(vec![1, 2, 30]),
             run in prop::sample::select(vec![1, 1, 5, 900]),
@@ -154,7 +163,7 @@ mod tests {
                 let chance = xxhash_rust::xxh3::xxh3_64_with_seed(&(row / run).to_le_bytes(), seed);
                 (chance.unbounded_shr(64 - width) >> (chance % skew)).wrapping_sub(7) as i64
             }));
-            let mut out = Writer::for_scans();
+            let mut out = if is_tile { Writer::for_tiles() } else { Writer::for_scans() };
             out.ints(&values);
             let ints = Reader::new(&out.out).lazy_ints(values.len()).unwrap();
             let rows = Vec::from_iter(rows.iter().map(|row| row.index(values.len()) as u32));

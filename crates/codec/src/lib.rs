@@ -20,6 +20,7 @@ mod column;
 mod delta;
 mod digest;
 mod floats;
+mod groups;
 mod ints;
 mod ipc;
 mod key_page;
@@ -49,6 +50,7 @@ pub use prefetch::{PREFETCH_ROWS, prefetch};
 pub use scalars::{Reader, Writer};
 pub use scan::{Best, Buckets, Codes, Condition, Entries, Evaluated, Expression, Slice, Tile};
 pub use series::{LabelSearch, Labels, PageName, PagedDictionary, SeriesDictionary};
+pub use survey::common_start;
 pub use uniform::is_uniform;
 
 /// No column takes more memory than this once it is decoded.

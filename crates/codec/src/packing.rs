@@ -103,6 +103,12 @@ impl Bits {
     pub fn from(&self, bit: usize) -> u64 {
         word(&self.0, bit)
     }
+
+    pub fn unpack<T: Lane>(&self, stretches: &[Stretch]) -> Vec<T> {
+        let mut values = Vec::new();
+        unpack(&self.0, stretches, &mut values);
+        values
+    }
 }
 
 #[inline(always)]
@@ -147,9 +153,7 @@ impl Packed {
         assert!(first + count <= self.count, "the rows lie within their column");
         let width = self.width as u8;
         let stretch = Stretch { bit: first * self.width, count, width, base: self.base, unit: 1 };
-        let mut values = Vec::new();
-        unpack(&self.bits.0, &[stretch], &mut values);
-        values
+        self.bits.unpack(&[stretch])
     }
 
     /// All its values in half the memory, if they are seen to fit.
@@ -244,7 +248,8 @@ fn unpack_singly<T: Lane>(bytes: &[u8], stretch: &Stretch, out: &mut [T]) {
     }
 }
 
-fn mask(width: u8) -> u64 {
+#[inline(always)]
+pub fn mask(width: u8) -> u64 {
     u64::MAX.unbounded_shr(64 - u32::from(width))
 }
 

@@ -61,6 +61,23 @@ pub fn consecutive_runs(numbers: &[u32]) -> Vec<usize> {
     run_starts(numbers, |before, number| number == before.wrapping_add(1))
 }
 
+/// How many values are the same at the start of both.
+#[multiversion(targets = "simd")]
+pub fn common_start<T: PartialEq>(one: &[T], other: &[T]) -> usize {
+    let mut common = 0;
+    for (one, other) in one.chunks(32).zip(other.chunks(32)) {
+        let mut differences = 0u64;
+        for (lane, (one, other)) in one.iter().zip(other).enumerate() {
+            differences |= u64::from(one != other) << lane;
+        }
+        if differences != 0 {
+            return common + differences.trailing_zeros() as usize;
+        }
+        common += one.len().min(other.len());
+    }
+    common
+}
+
 /// The value that they all have, if there is one.
 pub fn only_value<T: Copy + PartialEq>(values: &[T]) -> Option<T> {
     let (&first, rest) = values.split_first()?;

@@ -36,6 +36,7 @@ mod reader;
 mod restore;
 mod runs;
 mod series;
+mod shuffle;
 mod ticks;
 mod totals;
 mod verification;

@@ -10,13 +10,14 @@ use std::ops::Range;
 use multiversion::multiversion;
 use tallyfold_model::Result;
 
-use super::MOST_BLOCK_ROWS;
+use super::{MOST_BLOCK_ROWS, shuffle};
 use crate::{Reader, Writer, corrupt};
 
 const BY_TICK: &[u8] = &[];
 const BY_SERIES: &[u8] = &[0];
 const LISTED: u8 = 1;
 const BY_TIME: u8 = 2;
+const SHUFFLED: u8 = 3;
 
 /// A row, a series and a tick each have a number of so many bits.
 const NUMBER_BITS: u32 = MOST_BLOCK_ROWS.ilog2();
@@ -57,7 +58,9 @@ pub fn sort(
         let mut listed = Writer::for_scans();
         listed.u8(LISTED);
         listed.counts(&positions);
-        part.bytes(&listed.out);
+        let mut shuffled = vec![SHUFFLED];
+        shuffle::write(&positions, &mut shuffled);
+        part.bytes(if shuffled.len() < listed.len() { &shuffled } else { &listed.out });
     }
     (sorted, if are_all_by_tick { Writer::new() } else { part })
 }
@@ -165,6 +168,7 @@ impl<'a> Order<'a> {
             [LISTED, listed @ ..] => {
                 positions = Reader::new(listed).counts(series.len(), series.len() - 1)?
             }
+            [SHUFFLED, choices @ ..] => positions = shuffle::read(choices, series.len())?,
             [BY_TIME, rest @ ..] if times.len() == series.len() => {
                 let mut input = Reader::new(rest);
                 input.count()?;

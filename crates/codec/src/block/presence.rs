@@ -1,9 +1,9 @@
 //! Which ticks each series of a tile has rows in.
 //!
 //! A series usually reports in every tick from its first to its last, but for a few. Then only that
-//! *band* and its gaps are stored. Otherwise the tick of each row is listed.
+//! *band* and its gaps are stored. Otherwise the tick of each row is listed, as a step from the last.
 
-use std::{borrow::Cow, ops::Range};
+use std::{borrow::Cow, hint::select_unpredictable, ops::Range};
 
 use tallyfold_model::Result;
 
@@ -11,18 +11,26 @@ use crate::{Reader, Writer, corrupt};
 
 const BANDS: u8 = 0;
 const LISTED: u8 = 1;
+/// The same, with each series' first tick apart. In a topic that may be any, and the steps are alike.
+const FIRSTS_AND_STEPS: u8 = 2;
+/// Fewer series than this do not pay for a column of their own.
+const FEWEST_FIRSTS: usize = 4096;
 
 /// `ticks` has the tick of each row, and `starts` the first row of each series and then the end.
 pub fn write(ticks: &[u32], starts: &[u32]) -> Writer {
     let runs = starts.array_windows().map(|&[start, end]| &ticks[start as usize..end as usize]);
     write_bands(runs.clone(), ticks.len() / 2).unwrap_or_else(|| {
-        let steps = runs.flat_map(|run| {
-            let later = run.array_windows().map(|[before, tick]| tick - before);
-            run.first().copied().into_iter().chain(later)
-        });
+        let are_apart = starts.len() > FEWEST_FIRSTS;
+        let (mut firsts, mut steps) = (Vec::new(), Vec::with_capacity(ticks.len()));
+        for run in runs {
+            if are_apart { &mut firsts } else { &mut steps }
+                .extend(run.first().copied().map(i64::from));
+            steps.extend(run.array_windows().map(|[before, tick]| i64::from(tick - before)));
+        }
         let mut out = Writer::for_scans();
-        out.u8(LISTED);
-        out.ints(&Vec::from_iter(steps.map(i64::from)));
+        out.u8(if are_apart { FIRSTS_AND_STEPS } else { LISTED });
+        out.ints(&firsts);
+        out.ints(&steps);
         out
     })
 }
@@ -67,7 +75,14 @@ impl Presence {
         let mut input = Reader::new(part);
         match input.u8()? {
             BANDS => Self::read_bands(&mut input, starts, ticks),
-            _ => Self::read_listed(&mut input, starts, ticks),
+            FIRSTS_AND_STEPS => {
+                Self::of_steps(read_apart(&mut input, starts, ticks)?, starts, ticks)
+            }
+            _ => Self::of_steps(
+                input.counts(starts[starts.len() - 1] as usize, ticks)?,
+                starts,
+                ticks,
+            ),
         }
     }
 
@@ -92,8 +107,7 @@ impl Presence {
         Ok(Self::Bands { firsts, lengths, gaps, gap_starts })
     }
 
-    fn read_listed(input: &mut Reader, starts: &[u32], ticks: usize) -> Result<Self> {
-        let mut listed = input.counts(starts[starts.len() - 1] as usize, ticks)?;
+    fn of_steps(mut listed: Vec<u32>, starts: &[u32], ticks: usize) -> Result<Self> {
         for &[start, end] in starts.array_windows() {
             let mut tick = 0u32;
             for step in &mut listed[start as usize..end as usize] {
@@ -165,6 +179,22 @@ impl Presence {
             }
         }
     }
+}
+
+/// The steps of all rows, from those of the series' first rows and those of the others.
+fn read_apart(input: &mut Reader, starts: &[u32], ticks: usize) -> Result<Vec<u32>> {
+    let rows = starts[starts.len() - 1] as usize;
+    let mut are_first = vec![false; rows + 1];
+    starts.iter().for_each(|&start| are_first[start as usize] = true);
+    let series = are_first[..rows].iter().filter(|&&is_first| is_first).count();
+    let both = [input.counts(series, ticks)?, input.counts(rows - series, ticks)?].concat();
+    let mut firsts = 0;
+    let step = |(row, &is_first): (usize, &bool)| {
+        let at = select_unpredictable(is_first, firsts, series + row - firsts);
+        firsts += usize::from(is_first);
+        both[at]
+    };
+    Ok(are_first[..rows].iter().enumerate().map(step).collect())
 }
 
 /// Appends consecutive numbers sixteen at a time, since most ranges are short and their ends cannot be foreseen.

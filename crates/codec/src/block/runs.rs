@@ -14,6 +14,7 @@ use tallyfold_model::Result;
 use super::codes::Encoded;
 use crate::{
     Reader, Writer, corrupt,
+    groups::{self, GROUP_VALUES},
     packing::{self, Stretch, WINDOW_BYTES},
     survey::common_step,
 };
@@ -21,7 +22,6 @@ use crate::{
 /// Differences between neighbours must save this many bits to be worth their slower decoding.
 const SMOOTH_BITS: u32 = 4;
 const GLANCES: usize = 64;
-const GROUP_ROWS: usize = 16;
 /// Groups must save one part in so many to be worth their slower decoding.
 const LEAST_GROUP_SAVING: usize = 11;
 
@@ -103,10 +103,8 @@ pub fn write(column: &Encoded, starts: &[u32], (least, greatest): Bounds) -> (Wr
     let groups = runs
         .clone()
         .zip(least)
-        .flat_map(|(rows, &base)| values[rows].chunks(GROUP_ROWS).map(move |it| (it, base)));
-    let width_of = |(group, base): (&[i64], i64)| {
-        packing::width(group.iter().fold(0, |bits, value| bits | value.wrapping_sub(base) as u64))
-    };
+        .flat_map(|(rows, &base)| values[rows].chunks(GROUP_VALUES).map(move |it| (it, base)));
+    let width_of = |(group, base)| groups::width(group, base);
     let grouped_bytes = |every: usize| {
         let sizes =
             groups.clone().step_by(every).map(|it| packing::packed_bytes(it.0.len(), width_of(it)));
@@ -114,7 +112,7 @@ pub fn write(column: &Encoded, starts: &[u32], (least, greatest): Bounds) -> (Wr
         every * sizes.map(|bytes| 2 * bytes + 1).sum::<usize>() / 2
     };
     let ungrouped = if has_units { divided } else { whole };
-    let has_groups = grouped_bytes((values.len() / (GROUP_ROWS << 10)) | 1)
+    let has_groups = grouped_bytes((values.len() / (GROUP_VALUES << 10)) | 1)
         < ungrouped - ungrouped / LEAST_GROUP_SAVING;
     if has_groups {
         let widths = Vec::from_iter(groups.clone().map(|group| u32::from(width_of(group))));
@@ -163,7 +161,7 @@ impl PackedRuns {
         let nulls = are_valid.map(|each| each.iter().map(|&is_valid| is_valid == 1).collect());
         let units = packing.has_units.then(|| input.counts(least.len(), usize::MAX)).transpose()?;
         let lengths = starts.array_windows().map(|&[start, end]| (end - start) as usize);
-        let count = || lengths.clone().map(|rows| rows.div_ceil(GROUP_ROWS)).sum();
+        let count = || lengths.clone().map(|rows| rows.div_ceil(GROUP_VALUES)).sum();
         let widths =
             packing.has_groups.then(|| input.counts(count(), u64::BITS as usize)).transpose()?;
         let bytes = part.slice(part.len() - input.remaining()..);
@@ -178,10 +176,10 @@ impl PackedRuns {
                 return Frame { base, unit, start, width };
             };
             let start = groups.len() as u32;
-            for first in (0..rows).step_by(GROUP_ROWS) {
+            for first in (0..rows).step_by(GROUP_VALUES) {
                 let width = widths[groups.len()] as u8;
                 groups.push((offset as u32, width));
-                offset += packing::packed_bytes(GROUP_ROWS.min(rows - first), width);
+                offset += packing::packed_bytes(GROUP_VALUES.min(rows - first), width);
             }
             Frame { base, unit, start, width: 0 }
         };
@@ -210,8 +208,8 @@ impl PackedRuns {
                 continue;
             }
             while !rows.is_empty() {
-                let (group, first) = (rows.start / GROUP_ROWS, rows.start % GROUP_ROWS);
-                let count = rows.len().min(GROUP_ROWS - first);
+                let (group, first) = (rows.start / GROUP_VALUES, rows.start % GROUP_VALUES);
+                let count = rows.len().min(GROUP_VALUES - first);
                 add(self.groups[start as usize + group], first, count);
                 rows.start += count;
             }

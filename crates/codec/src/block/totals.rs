@@ -281,7 +281,7 @@ impl StoredTotals {
     pub fn write(&self, body: &mut Body) -> TotalsParts {
         let mut add = |columns: &[&[i64]], counts: bool| {
             let mut out = Writer::for_scans();
-            columns.iter().for_each(|column| out.quick_ints(column));
+            columns.iter().for_each(|column| out.long_tailed_ints(column));
             if counts && self.has_nulls {
                 out.counts(&self.bounds.counts);
             }

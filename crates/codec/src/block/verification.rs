@@ -135,3 +135,44 @@ fn encloses(zone: &Zone, Encoded { codes, nulls }: &Encoded) -> bool {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{ArrayRef, Int64Array};
+    use bytes::Bytes;
+
+    use super::{super::head::Head, *};
+    use crate::{BatchMetadata, Block, Writer};
+
+    #[test]
+    fn a_wrong_total_under_a_good_checksum_is_found() {
+        let space = || Batches::new(vec![BatchMetadata { rows: 40, times: None }; 40]).unwrap();
+        let mut batches = space();
+        for batch in 0..40 {
+            let meters = (0..40).map(|row| row * 7_654_321 % 40_000_000).collect();
+            let readings = (0..40).map(|row| (batch * 40 + row) * 37 % 101).collect();
+            let columns =
+                [meters, readings].map(|it: Vec<i64>| Arc::new(Int64Array::from(it)) as ArrayRef);
+            let mut out = Writer::new();
+            out.columns(40, &columns).unwrap();
+            batches.fill_from_copy(batch as usize, &out.into_bytes()).unwrap();
+        }
+        let block = Block::write(&batches, 10_000).unwrap();
+        for which in 0..5 {
+            let (mut head, mut body) = (Head::read(&block.head).unwrap(), block.body.to_vec());
+            let column = &mut head.tiles[0].columns[1];
+            let (series, ticks) = (&mut column.by_series, &mut column.by_tick);
+            let parts = [
+                &mut series.sums,
+                &mut series.squares,
+                &mut ticks.bounds,
+                &mut ticks.sums,
+                &mut ticks.squares,
+            ];
+            body[parts[which].range.start + 12] ^= 1;
+            parts[which].checksum = crc32c::crc32c(&body[parts[which].range.clone()]);
+            let reader = BlockReader::untyped(&head.write(), Arc::new(Bytes::from(body))).unwrap();
+            assert_eq!(reader.read_back(&mut space()), Ok(false), "{which}");
+        }
+    }
+}

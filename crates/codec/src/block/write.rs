@@ -17,6 +17,7 @@ use crate::{Writer, column::carrier_byte, series::Comparable};
 
 /// A tile of one series has at most this many rows, so that its columns stay in the CPU's cache.
 const MOST_ROWS_WITHOUT_SERIES: usize = 1 << 16;
+const MANY_SERIES: usize = 1 << 14;
 /// Runs of this many rows are long enough for totals of any column.
 const LONG_RUN_ROWS: usize = 32;
 /// A column of text is spelled out while its tile is written, and then takes about this much at most.
@@ -130,7 +131,7 @@ impl<'a> Matrix<'a> {
             };
             let values = self.batches.gather(at, rows);
             keys.extend(key_hashes(at, column, &values).map(|hashes| (at, hashes)));
-            head.shared.push(body.add(plain(column, values)?));
+            head.shared.push(body.add(plain(self.writer_for_series(), column, values)?));
         }
         let own_times = self.time_column.filter(|&at| {
             self.levels[at] == Level::Row
@@ -157,6 +158,15 @@ impl<'a> Matrix<'a> {
             head.tiles.push(self.write_tile(&ticks, &rows, &mut body)?);
         }
         Ok(Block { head: head.write(), body: body.0.into(), keys })
+    }
+
+    /// Where series are many and have few rows each, their labels are worth the time of a better coding.
+    fn writer_for_series(&self) -> Writer {
+        let series = self.series.len();
+        match series >= MANY_SERIES && self.batches.rows() < series * LONG_RUN_ROWS {
+            true => Writer::for_scans(),
+            false => Writer::for_tiles(),
+        }
     }
 
     /// The mean length of a column's texts, if tiles store one for each row.
@@ -242,8 +252,7 @@ pub(super) fn starts_of(lengths: impl Iterator<Item = u32>) -> Vec<u32> {
     std::iter::once(0).chain(ends).collect()
 }
 
-fn plain(column: &CodeColumn, values: Encoded) -> Result<Writer> {
-    let mut out = Writer::for_tiles();
+fn plain(mut out: Writer, column: &CodeColumn, values: Encoded) -> Result<Writer> {
     out.column(&column.decode(values)?).map(|()| out)
 }
 
@@ -255,7 +264,11 @@ fn zone(values: &Encoded) -> Option<Zone> {
 
 fn write_plain(column: &CodeColumn, values: Encoded, body: &mut Body) -> Result<ColumnHead> {
     let zone = column.is_integer().then(|| zone(&values)).flatten();
-    Ok(ColumnHead { zone, values: body.add(plain(column, values)?), ..ColumnHead::default() })
+    Ok(ColumnHead {
+        zone,
+        values: body.add(plain(Writer::for_tiles(), column, values)?),
+        ..ColumnHead::default()
+    })
 }
 
 /// Writes an integer column that has a value for each row, with its totals.

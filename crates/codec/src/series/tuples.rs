@@ -8,6 +8,8 @@ use std::hash::BuildHasher;
 use hashbrown::{DefaultHashBuilder, HashTable};
 use multiversion::multiversion;
 
+use crate::common_start;
+
 /// The number of a tuple that is not known.
 pub(crate) const UNKNOWN: u32 = u32::MAX;
 
@@ -253,18 +255,6 @@ pub(crate) fn reserve_gently<T>(items: &mut Vec<T>, more: usize) {
 #[inline(always)]
 fn hash(hasher: &DefaultHashBuilder, key: &[u64]) -> u64 {
     key.iter().fold(0, |hash: u64, &word| hasher.hash_one(hash.rotate_left(23) ^ word))
-}
-
-/// How many words are the same at the start of both.
-#[multiversion(targets = "simd")]
-fn common_start(one: &[u64], other: &[u64]) -> usize {
-    let differs = |(one, other): (&[u64; 8], &[u64; 8])| {
-        (0..8).fold(0, |bits, at| bits | one[at] ^ other[at]) != 0
-    };
-    let mut eights = one.as_chunks().0.iter().zip(other.as_chunks().0);
-    let whole = eights.len();
-    let start = 8 * eights.position(differs).unwrap_or(whole);
-    start + one[start..].iter().zip(&other[start..]).take_while(|(one, other)| one == other).count()
 }
 
 #[multiversion(targets = "simd")]

@@ -11,7 +11,7 @@ use tallyfold_model::{Error, Result};
 use super::{
     Contents, OpenSegment, SegmentMetadata, UnitHash,
     index::{self, Index, UnitStorage},
-    key_index,
+    key_index::{self, Keys},
 };
 
 /// Units are gathered until they take this much, and then written.
@@ -39,8 +39,7 @@ pub struct SegmentWriter {
     draft: Arc<dyn File>,
     index: Index,
     units_written: usize,
-    /// Each hash of the key index, with its unit.
-    keys: Vec<(u64, u32)>,
+    keys: Keys,
     /// What follows the first `written_bytes` of the file. At first it is the space for the index.
     pending: Vec<u8>,
     written_bytes: u64,
@@ -70,7 +69,7 @@ impl SegmentWriter {
             pending: vec![0; index.write(index::framing(path)).len()],
             index,
             units_written: 0,
-            keys: Vec::new(),
+            keys: Keys::default(),
             written_bytes: 0,
             synced_bytes: 0,
         })
@@ -78,7 +77,7 @@ impl SegmentWriter {
 
     pub fn append(&mut self, unit: CodedUnit, hash: UnitHash) -> Result<()> {
         let start = self.pending.len();
-        let mut storage = UnitStorage::default();
+        let (mut storage, mut indexed) = (UnitStorage::default(), Vec::new());
         match unit {
             CodedUnit::Block(Block { head, body, keys }) => {
                 [&head[..], &body, &head].iter().for_each(|it| self.pending.extend_from_slice(it));
@@ -86,7 +85,7 @@ impl SegmentWriter {
                 storage.checksum = crc32c(&head);
                 for (column, hashes) in keys.into_iter().filter(|it| it.0 < u32::BITS as usize) {
                     storage.indexed_columns |= 1 << column;
-                    self.keys.extend(hashes.iter().map(|&hash| (hash, self.units_written as u32)));
+                    indexed.extend(hashes);
                 }
             }
             CodedUnit::Copies(copies) => {
@@ -96,6 +95,7 @@ impl SegmentWriter {
                 storage.checksum = crc32c(&self.pending[start..]);
             }
         }
+        self.keys.push_unit(indexed);
         storage.size_bytes = (self.pending.len() - start) as u32;
         let listed = &mut self.index.directory[self.units_written];
         listed.storage = storage;
@@ -113,7 +113,8 @@ impl SegmentWriter {
         before_naming: impl FnOnce(&str, &SegmentMetadata, &dyn File) -> Result<()>,
     ) -> Result<SegmentMetadata> {
         let framing = index::framing(&self.path);
-        let (buckets, key_index) = key_index::write(&self.keys, self.units_written);
+        let (buckets, key_index) =
+            key_index::write(&self.keys, self.written_bytes + self.pending.len() as u64);
         self.index.seal(&key_index);
         self.pending.extend_from_slice(&key_index);
         let index_bytes = self.index.write(framing).len();
