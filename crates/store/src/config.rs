@@ -14,6 +14,8 @@ pub struct StoreConfig {
     pub segment_batches: usize,
     /// or once they take this much,
     pub segment_bytes: u64,
+    /// or once they have this many rows,
+    pub segment_rows: u64,
     /// or, if they have stopped coming, once they take this much.
     pub quiet_segment_bytes: u64,
     /// Segments of about one size are merged once there are this many.
@@ -39,11 +41,22 @@ impl StoreConfig {
     pub fn within(memory_bytes: usize) -> Self {
         let usual = Self::default();
         let rows = Share::Compaction.of(memory_bytes) / CODING_BYTES_PER_ROW;
+        let block_rows = rows.clamp(usual.block_rows / 16, usual.block_rows);
         Self {
-            block_rows: rows.clamp(usual.block_rows / 16, usual.block_rows),
+            block_rows,
+            segment_rows: usual.segment_rows * block_rows as u64 / usual.block_rows as u64,
             blocks_at_once: (rows / usual.block_rows).clamp(1, usual.blocks_at_once),
             masks_budget_bytes: Share::Masks.of(memory_bytes),
             ..usual
+        }
+    }
+
+    /// The sizes during a [burst](crate::burst), when one flush does for a merge too.
+    pub(crate) fn for_burst(&self) -> Self {
+        Self {
+            segment_batches: self.segment_batches.saturating_mul(self.merge_fan_in),
+            segment_bytes: self.segment_bytes.saturating_mul(self.merge_fan_in as u64),
+            ..self.clone()
         }
     }
 
@@ -60,6 +73,7 @@ impl Default for StoreConfig {
             put_budget_bytes: Share::PUTS_BYTES,
             segment_batches: 2048,
             segment_bytes: 16 << 20,
+            segment_rows: 48 << 20,
             quiet_segment_bytes: 64 << 10,
             merge_fan_in: 16,
             block_rows: 1 << 20,

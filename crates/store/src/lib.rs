@@ -33,6 +33,7 @@ mod batch;
 mod batch_copy;
 mod blobs;
 mod blocks;
+mod burst;
 mod cache;
 mod compaction;
 mod config;

@@ -1,14 +1,24 @@
 //! A shard's tasks. One saves copies, in groups. Another reviews the quarantine, erases, flushes, compacts
 //! and frees the log. A keyed shard also has its [resolver](crate::resolver).
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use tallyfold_host::{File, Reservation, rest};
 use tallyfold_model::{Result, Snapshot};
-use tokio::sync::{mpsc, oneshot};
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::Instant,
+};
 
 use crate::{
     batch_copy::CopyHash,
+    burst::{Burst, Phase},
     compaction::write_units,
     config::StoreConfig,
     context::StoreContext,
@@ -25,6 +35,8 @@ use crate::{
 
 /// A busy shard looks for chores this often, and an idle one never.
 const REST: Duration = Duration::from_secs(1);
+/// The log grows in a burst only if the disk has so many times the space for that.
+const BURST_SLACK: u64 = 4;
 
 /// A copy that waits to be made durable.
 pub struct Put {
@@ -38,7 +50,8 @@ pub struct Put {
 
 /// Serves a shard until it is removed, and then deletes its files.
 pub async fn serve(shard: Arc<LocalShard>, peers: SharedPeers, puts: mpsc::UnboundedReceiver<Put>) {
-    tokio::join!(biased; save(&shard, puts), keep_up(&shard, peers), keep_resolved(&shard));
+    let saved_bytes = AtomicU64::new(0);
+    tokio::join!(biased; save(&shard, puts, &saved_bytes), keep_up(&shard, peers, &saved_bytes), keep_resolved(&shard));
     let folder = &shard.folder;
     let delete = || {
         let job = folder.clone();
@@ -59,13 +72,18 @@ pub async fn serve(shard: Arc<LocalShard>, peers: SharedPeers, puts: mpsc::Unbou
 }
 
 /// All copies that arrive during one fsync share the next.
-async fn save(shard: &Arc<LocalShard>, mut puts: mpsc::UnboundedReceiver<Put>) {
+async fn save(
+    shard: &Arc<LocalShard>,
+    mut puts: mpsc::UnboundedReceiver<Put>,
+    saved_bytes: &AtomicU64,
+) {
     let folder = &shard.folder;
     let mut group = Vec::new();
     while let Some(1..) = folder.removed.run_until_cancelled(puts.recv_many(&mut group, 4096)).await
     {
         let (copies, hashes): (Vec<_>, Vec<_>) =
             group.iter().map(|put| (put.copy.clone(), put.hash)).collect();
+        saved_bytes.fetch_add(copies.iter().map(|it| it.copy.bytes.len() as u64).sum(), Relaxed);
         let saved = shard.io(move |shard| shard.wal.append_verified(&copies, &hashes)).await;
         for Put { done, budget, .. } in group.drain(..) {
             drop(budget);
@@ -75,13 +93,14 @@ async fn save(shard: &Arc<LocalShard>, mut puts: mpsc::UnboundedReceiver<Put>) {
     }
 }
 
-async fn keep_up(shard: &Arc<LocalShard>, peers: SharedPeers) {
+async fn keep_up(shard: &Arc<LocalShard>, peers: SharedPeers, saved_bytes: &AtomicU64) {
     let folder = &shard.folder;
     let due = || async {
         folder.may_need_maintenance.notified().await;
         rest(REST).await;
     };
     let (mut was_failing, mut lull) = (false, Lull::default());
+    let (mut burst, mut stepped) = (Burst::default(), Instant::now());
     let mut config = staggered(folder);
     let mut quarantine = Quarantine::new(shard.clone());
     let mut eraser = Eraser::new(shard.clone(), peers);
@@ -93,7 +112,16 @@ async fn keep_up(shard: &Arc<LocalShard>, peers: SharedPeers) {
             false => folder.may_need_maintenance.notify_one(),
         }
         let reviewed = quarantine.review().await;
-        let outcome = do_chores(shard, &mut eraser, &mut config, is_quiet).await.and(reviewed);
+        let elapsed = std::mem::replace(&mut stepped, Instant::now()).elapsed();
+        let phase = burst.step(saved_bytes.swap(0, Relaxed), elapsed, is_quiet);
+        let usual = &folder.context.config;
+        let done = if phase != Phase::Outside && may_pack_once(shard).await {
+            let (large, has_ended) = (usual.for_burst(), phase == Phase::Ending);
+            do_chores(shard, &mut eraser, &mut large.clone(), &large, has_ended).await
+        } else {
+            do_chores(shard, &mut eraser, &mut config, usual, is_quiet).await
+        };
+        let outcome = done.and(reviewed);
         if let Err(error) = &outcome {
             if !was_failing {
                 tracing::warn!(
@@ -116,15 +144,24 @@ fn staggered(folder: &Folder) -> StoreConfig {
     StoreConfig { segment_bytes: config.segment_bytes - spared_bytes, ..config.clone() }
 }
 
-/// Erases, flushes and compacts until nothing is due.
+/// Whether a burst may fill the log. In a keyed shard each correction would have to search all that.
+async fn may_pack_once(shard: &Arc<LocalShard>) -> bool {
+    let has_space = |shard: &Arc<LocalShard>| {
+        let StoreContext { host, config, .. } = &*shard.folder.context;
+        host.free_bytes().is_ok_and(|free| free / BURST_SLACK >= config.for_burst().segment_bytes)
+    };
+    matches!(shard.folder.key_columns(), Ok(None)) && shard.io(has_space).await
+}
+
+/// Erases, flushes and compacts until nothing is due. The sizes of `config` give way to the `usual` ones.
 async fn do_chores(
     shard: &Arc<LocalShard>,
     eraser: &mut Eraser,
     config: &mut StoreConfig,
+    usual: &StoreConfig,
     is_quiet: bool,
 ) -> Result<()> {
     let folder = &shard.folder;
-    let usual = &folder.context.config;
     // An idle shard must give notice too. Should that fail, so does whatever stores rows next.
     if shard.notice.is_due() {
         let _ = shard.io(|shard| shard.notice.give()).await;

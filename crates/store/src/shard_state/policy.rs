@@ -3,7 +3,7 @@
 //! Segments are merged in tiers by size, and only with their neighbours in the order of commits. A
 //! *full* segment is never merged again. Late batches go into the newest segment like any others, so
 //! they never cause an old one to be rewritten. Under a steady load a row is written by its flush and
-//! by one merge, or by two if batches are small.
+//! by one merge, or by two if batches are small. In a [burst](crate::burst) it is written once.
 
 use std::sync::Arc;
 
@@ -55,8 +55,7 @@ impl ShardState {
 
     fn full_run(&self, gap: Span, config: &StoreConfig) -> Option<Span> {
         let mut after = gap.after;
-        let mut batches = 0;
-        let mut bytes = 0;
+        let (mut batches, mut bytes, mut rows) = (0, 0, 0);
         let mut loose = self.loose(gap).peekable();
         while let Some((batch, place)) = loose.next() {
             let through = batch.id.snapshot;
@@ -64,16 +63,18 @@ impl ShardState {
                 Some(place) if through > after => {
                     batches += 1;
                     bytes += u64::from(place.length);
+                    rows += u64::from(batch.rows);
                 }
                 _ => {
                     after = through;
-                    batches = 0;
-                    bytes = 0;
+                    (batches, bytes, rows) = (0, 0, 0);
                 }
             }
             let ends_snapshot = loose.peek().is_none_or(|(next, _)| next.id.snapshot > through);
-            if ends_snapshot && (batches >= config.segment_batches || bytes >= config.segment_bytes)
-            {
+            let is_full = batches >= config.segment_batches
+                || bytes >= config.segment_bytes
+                || rows >= config.segment_rows;
+            if ends_snapshot && is_full {
                 return Some(Span { after, through });
             }
         }

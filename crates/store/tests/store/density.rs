@@ -163,3 +163,29 @@ async fn texts_that_compress_well_and_outgrow_one_dictionary_still_make_blocks()
     let tiles = std::iter::from_fn(|| morsels.next_tile().unwrap()).count();
     assert!(tiles < BATCHES / 10, "{tiles} tiles");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_bulk_load_is_packed_once_and_a_slow_one_is_flushed_as_it_comes() {
+    let traffic = Traffic { collectors: 2, meters_each: 20_000, ..Traffic::LIVE };
+    let batches =
+        Vec::from_iter(traffic.batches().take(160).map(|(it, rows)| (it, copy_of(&rows))));
+    for (batches_a_second, is_bulk) in [(130, true), (16, false)] {
+        let machine = MemoryMachine::new(0);
+        let config = StoreConfig { segment_bytes: 4 << 20, ..StoreConfig::default() };
+        let store = open_store(Host::new(machine.clone()), config, table()).await;
+        for second in batches.chunks(batches_a_second) {
+            for (entry, copy) in second {
+                store.put(SHARD, entry.attempt, entry.digest, copy.clone()).await.unwrap();
+                store
+                    .follow(SHARD, Span::through(entry.snapshot), std::slice::from_ref(entry))
+                    .unwrap();
+            }
+            tokio::time::sleep(std::time::Duration::from_millis(1200)).await;
+        }
+        tokio::time::sleep(std::time::Duration::from_secs(30)).await;
+        let segments =
+            machine.image().files.keys().filter(|path| path.ends_with(".segment")).count();
+        assert!(if is_bulk { segments == 1 } else { segments >= 4 }, "{segments}");
+        assert!(machine.used_bytes() < 7 << 20, "the log has been freed");
+    }
+}

@@ -2,7 +2,7 @@
 
 use tallyfold_host::Disk;
 use tallyfold_model::Span;
-use tallyfold_store::Wanted;
+use tallyfold_store::{BatchCopy, CopyHash, Wanted};
 
 use crate::world::*;
 
@@ -32,6 +32,19 @@ async fn a_wrong_copy_in_the_log_is_lacking_from_its_first_scan() {
     world.check_claims().await.unwrap_err();
     rest().await;
     assert_eq!(world.store.lacking(SHARD, None, 9), [wrong]);
+    world.check_recovers().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_changes_between_its_verification_and_the_log_is_lacking_too() {
+    let mut world = World::of(APART, 0).await;
+    world.save(1).await;
+    let Copy { entry, bytes } = world.committed[0].clone();
+    let (wrong, hash) = (BatchCopy::whole(Copy::new(999).bytes), Some(CopyHash::of(&bytes)));
+    world.store.put_verified(SHARD, entry.attempt, entry.digest, wrong, hash).await.unwrap();
+    world.check_claims().await.unwrap_err();
+    rest().await;
+    assert_eq!(world.store.lacking(SHARD, None, 9), [Wanted::from(&entry)]);
     world.check_recovers().await;
 }
 
