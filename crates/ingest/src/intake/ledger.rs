@@ -108,7 +108,7 @@ impl LedgerClient {
     ) -> Result<Outcome> {
         match self {
             Self::Gateway { ledger, .. } => {
-                timing.arrival.scope(ledger.commit_with(parts, clause)).await
+                timing.arrival.scope(Box::pin(ledger.commit_with(parts, clause))).await
             }
             Self::Worker(worker) => worker.commit(parts, clause, timing).await,
         }

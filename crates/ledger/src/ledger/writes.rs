@@ -60,7 +60,8 @@ impl Ledger {
             match (parts.beside, clause) {
                 (Some(beside), _) => self.0.commit_rest(parts, beside).await,
                 (None, Some(Clause::Replaces(old))) => {
-                    self.removals(parts.table()).replace(parts, &old).await
+                    // Each future around this one would hold its kilobytes, and copy them.
+                    Box::pin(self.removals(parts.table()).replace(parts, &old)).await
                 }
                 (None, clause) => self.0.commit(parts, clause).await,
             }

@@ -41,7 +41,10 @@ pub trait Coder {
     }
 
     /// A byte of which nothing is known.
-    fn noise(&mut self, byte: u8) -> u8 {
+    fn noise(&mut self, byte: u8) -> u8;
+
+    /// The same a bit at a time, for an interval that is too narrow to be cut evenly.
+    fn noise_by_bits(&mut self, byte: u8) -> u8 {
         let bit = |place: u8| u8::from(self.bit(Odds::EVEN, byte >> place & 1 == 1)) << place;
         (0..8).map(bit).sum()
     }
@@ -63,8 +66,24 @@ impl Interval {
     }
 
     /// Keeps the bit's share, and hands over the leading bytes that this settles.
-    fn narrow(&mut self, divide: u32, bit: bool, mut settled: impl FnMut(u8)) {
+    fn narrow(&mut self, divide: u32, bit: bool, settled: impl FnMut(u8)) {
         (self.low, self.high) = if bit { (self.low, divide) } else { (divide + 1, self.high) };
+        self.settle(settled);
+    }
+
+    /// The size of each byte's share, unless that would be small.
+    fn share_of_a_byte(&self) -> Option<u32> {
+        Some((self.high - self.low) >> 8).filter(|&share| share >> 8 > 0)
+    }
+
+    /// The same as [`Self::narrow`] for a byte's share.
+    fn narrow_to_byte(&mut self, share: u32, byte: u8, settled: impl FnMut(u8)) {
+        self.low += share * u32::from(byte);
+        self.high = self.low + (share - 1);
+        self.settle(settled);
+    }
+
+    fn settle(&mut self, mut settled: impl FnMut(u8)) {
         while self.low >> 24 == self.high >> 24 {
             settled((self.low >> 24) as u8);
             (self.low, self.high) = (self.low << 8, self.high << 8 | 0xff);
@@ -105,6 +124,12 @@ impl Coder for Encoder<'_> {
         bit
     }
 
+    fn noise(&mut self, byte: u8) -> u8 {
+        let Some(share) = self.interval.share_of_a_byte() else { return self.noise_by_bits(byte) };
+        self.interval.narrow_to_byte(share, byte, |byte| self.out.push(byte));
+        byte
+    }
+
     fn filled_bytes(&self) -> usize {
         self.interval.filled_bytes
     }
@@ -130,14 +155,23 @@ impl<'a> Decoder<'a> {
     }
 }
 
+fn shift_in(value: &mut u32, ahead: &mut std::slice::Iter<u8>) {
+    *value = *value << 8 | u32::from(*ahead.next().unwrap_or(&0));
+}
+
 impl Coder for Decoder<'_> {
     fn bit(&mut self, odds: Odds, _: bool) -> bool {
         let divide = self.interval.divide(odds);
         let bit = self.value <= divide;
-        self.interval.narrow(divide, bit, |_| {
-            self.value = self.value << 8 | u32::from(*self.ahead.next().unwrap_or(&0));
-        });
+        self.interval.narrow(divide, bit, |_| shift_in(&mut self.value, &mut self.ahead));
         bit
+    }
+
+    fn noise(&mut self, _: u8) -> u8 {
+        let Some(share) = self.interval.share_of_a_byte() else { return self.noise_by_bits(0) };
+        let byte = (self.value.wrapping_sub(self.interval.low) / share) as u8;
+        self.interval.narrow_to_byte(share, byte, |_| shift_in(&mut self.value, &mut self.ahead));
+        byte
     }
 
     fn filled_bytes(&self) -> usize {

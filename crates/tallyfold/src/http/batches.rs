@@ -107,7 +107,8 @@ pub async fn save(
         upload.bytes.clone(),
     );
     let receipt =
-        within(TIMEOUT, "the batch may or may not be saved; send it again", saving).await?;
+        within(TIMEOUT, "the batch may or may not be saved; send it again", Box::pin(saving))
+            .await?;
     let home = intake.home_url(&table, &producer).await.and_then(|url| home::hint(&app.node, &url));
     let hint = home.and_then(|url| HeaderValue::from_str(&url).ok()).map(|url| [(HOME, url)]);
     Ok((hint, acknowledgement(receipt)).into_response())

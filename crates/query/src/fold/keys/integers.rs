@@ -4,14 +4,12 @@
 //! again in the order in which they were numbered, with a few left out. Reading on from the last one
 //! then finds the next, and spares the two cache misses of a large hash table.
 
-use std::iter;
-
 use arrow::{
     array::{Array, ArrayRef, AsArray, Int64Array},
     compute::cast,
     datatypes::{DataType, Int64Type},
 };
-use tallyfold_codec::PREFETCH_ROWS;
+use tallyfold_codec::{PREFETCH_ROWS, common_start};
 use tallyfold_model::Result;
 
 use super::{
@@ -118,9 +116,13 @@ impl Integers {
     fn follow(&self, values: &[i64]) -> Vec<u32> {
         let mut numbers = Vec::with_capacity(values.len());
         let mut trust = if self.len() < TRAIL_FROM_VALUES { 0 } else { 8 * MISS };
-        let mut last = 0;
+        // A value that was left out at first has a late number. After it, the rest go on from where they `left`.
+        let (mut last, mut left) = (0, 0);
         while let Some(&value) = values.get(numbers.len()).filter(|_| trust > 0) {
-            let near = (last..self.len()).take(1 + NEAR).find(|&number| self.is(number, value));
+            let near_to = |from: usize| {
+                (from..self.len()).take(1 + NEAR).find(|&number| self.is(number, value))
+            };
+            let near = near_to(last).or_else(|| near_to(std::mem::replace(&mut left, last)));
             trust = if near.is_some() { trust + 1 } else { trust.saturating_sub(MISS) };
             let number = near.map_or_else(|| self.find(value), |number| number as u32);
             numbers.push(number);
@@ -132,8 +134,7 @@ impl Integers {
                 } else {
                     self.len()
                 };
-                let pairs = iter::zip(&values[numbers.len()..], &self.values[after..end]);
-                let stretch = pairs.take_while(|(value, known)| value == known).count();
+                let stretch = common_start(&values[numbers.len()..], &self.values[after..end]);
                 numbers.extend(after as u32..(after + stretch) as u32);
                 trust += stretch;
                 last = number as usize + stretch;
