@@ -74,11 +74,14 @@ impl Tally {
 fn is_true_of(slice: &Slice, at: usize, column: &CodeColumn, values: &Encoded) -> Result<bool> {
     let (tile, zone) = (slice.tile(), &slice.tile().head().columns[at].zone);
     let stored = [Axis::Series, Axis::Tick].map(|axis| {
-        // The sums come along with the squares. A scan does without totals that it cannot read.
+        // The sums come along with the squares.
         let sums =
-            tile.totals(at, axis, Total::Squares).or_else(|| tile.totals(at, axis, Total::Sum));
-        Vec::from_iter(sums.into_iter().chain(tile.totals(at, axis, Total::Bounds)))
+            if tile.has_totals(at, axis, Total::Squares) { Total::Squares } else { Total::Sum };
+        let stored = [sums, Total::Bounds].into_iter().filter(|&it| tile.has_totals(at, axis, it));
+        stored.map(|wanted| tile.totals(at, axis, wanted)).collect::<Option<Vec<_>>>()
     });
+    let [Some(of_series), Some(of_ticks)] = stored else { return Ok(false) };
+    let stored = [of_series, of_ticks];
     if zone.as_ref().is_some_and(|zone| !column.is_integer() || !encloses(zone, values)) {
         return Ok(false);
     } else if stored.iter().all(Vec::is_empty) {
@@ -169,7 +172,7 @@ mod tests {
                 &mut ticks.sums,
                 &mut ticks.squares,
             ];
-            body[parts[which].range.start + 12] ^= 1;
+            body[parts[which].range.end - 2] ^= 1;
             parts[which].checksum = crc32c::crc32c(&body[parts[which].range.clone()]);
             let reader = BlockReader::untyped(&head.write(), Arc::new(Bytes::from(body))).unwrap();
             assert_eq!(reader.read_back(&mut space()), Ok(false), "{which}");
