@@ -7,7 +7,7 @@ use tallyfold_ingest::{Original, ask_holder};
 use tallyfold_ledger::{IdentitySet, Ledger, Step};
 use tallyfold_model::{
     Code, Entry, Error, Loss, NodeId, PartitionId, Result, RetentionWatermark, Shard, Snapshot,
-    Span, Table, TableId,
+    Span, StateSource, Table, TableId, ViewChange,
 };
 use tallyfold_net::Net;
 
@@ -79,6 +79,17 @@ pub enum PartReply {
     NoBatches,
 }
 
+/// A materialized view whose states a restore has put into a table.
+#[derive(Serialize, Deserialize)]
+pub struct RestoredStates {
+    /// The view.
+    pub view: ViewManifest,
+    /// That table.
+    pub states: TableId,
+    /// The view's definition, with the id that its table has in the new cluster.
+    pub source: StateSource,
+}
+
 /// Serves `tallyfold backup`, on a gateway. Cheap to clone.
 #[derive(Clone)]
 pub struct Backups {
@@ -116,7 +127,7 @@ impl Backups {
         let mut tables = Vec::new();
         let mut shards = Vec::new();
         // The youngest tables are the likeliest to be purged soon, so they go first.
-        for table in Vec::from_iter(catalog.visible_tables()).into_iter().rev() {
+        for table in Vec::from_iter(catalog.tables_in_use()).into_iter().rev() {
             let lost = |loss| LostRows::from(head.inherited(table.id, loss));
             let offsets = head.offsets(table.id);
             let kept_taken = self.ledger.identities_kept_taken(table.id).await?;
@@ -133,6 +144,7 @@ impl Backups {
                 losses: table.real_losses().map(lost).collect(),
                 kept_taken,
                 offsets: offsets.iter().map(|(name, offset)| (name.clone(), offset.next)).collect(),
+                states_of: table.state_source().cloned(),
                 parts: Vec::new(),
             });
             for status in statuses {
@@ -220,6 +232,27 @@ impl Backups {
             return Ok(());
         }
         let step = Step::CreatePlainView { name, select, or_replace: false, is_materialized };
+        self.ledger.transact(step.into()).await.map(drop)
+    }
+
+    /// Makes a restored table the state table of a view. It is safe to repeat.
+    pub async fn restore_states(
+        &self,
+        RestoredStates { view, states, source }: RestoredStates,
+    ) -> Result<()> {
+        self.ledger.newest().await?;
+        let catalog = self.ledger.catalog();
+        if catalog.states_named(&view.name).is_some_and(|it| it.id == states) {
+            return Ok(());
+        }
+        let table =
+            catalog.tables.get(&source.table).filter(|it| it.is_visible() && it.id != states);
+        let table = table
+            .ok_or_else(|| Error::new(Code::UnknownTable, "the view's table has been dropped"))?;
+        let (ViewManifest { name, select, .. }, alterations) =
+            (view, table.history.alterations.len());
+        let step =
+            Step::ChangeView(ViewChange::Attach { states, name, select, source, alterations });
         self.ledger.transact(step.into()).await.map(drop)
     }
 

@@ -37,7 +37,7 @@ mod worker;
 
 pub use declarations::RestoredDeclaration;
 pub use destination::{Destination, StoredFile, StoredManifest};
-pub use gateway::{Backups, Inventory, PartReply, PartRequest, ShardSize};
+pub use gateway::{Backups, Inventory, PartReply, PartRequest, RestoredStates, ShardSize};
 pub use location::Location;
 pub use manifest::{LostRows, Manifest, TableManifest, ViewManifest};
 pub use merge::MergedBatches;

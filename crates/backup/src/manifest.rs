@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tallyfold_ledger::{IdentitySet, OLD_BACKUP_NOTE};
 use tallyfold_model::{
-    Amount, Code, Error, InheritedLoss, Notes, Result, RetentionWatermark, Snapshot, Table,
-    TableId, TableSpec, ZoneMap,
+    Amount, Code, Error, InheritedLoss, Notes, Result, RetentionWatermark, Snapshot, StateSource,
+    Table, TableId, TableSpec, ZoneMap,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -65,6 +65,9 @@ pub struct TableManifest {
     pub kept_taken: IdentitySet,
     /// How far each producer that copies from a log, such as Kafka, had read it.
     pub offsets: BTreeMap<String, u64>,
+    /// Present if it is the state table of the materialized view of its name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub states_of: Option<StateSource>,
     /// Its files.
     pub parts: Vec<Part>,
 }

@@ -244,6 +244,9 @@ pub struct View {
     pub name: String,
     /// The query that it stands for.
     pub select: String,
+    /// Whether it has a retention of its own.
+    #[serde(default)]
+    pub outlives_rows: bool,
 }
 
 /// One batch of a snapshot.

@@ -6,6 +6,7 @@
 //! - The [`Replica`], on each worker, takes the copies, learns from the ledger which of them count,
 //!   and fetches those that it lacks.
 //! - The [`Fetcher`], on each gateway, gives a saved batch's rows back.
+//! - Rows that a view outlives are [folded](expiry) into batches of states before they expire.
 //! - The [`PlacementController`], on the ledger's leader, decides which workers keep which
 //!   partition, and when they erase removed rows.
 //!
@@ -17,6 +18,7 @@ mod check;
 mod controller;
 mod copies;
 mod dictionaries;
+mod expiry;
 mod fetcher;
 mod intake;
 mod permits;
@@ -39,6 +41,7 @@ pub use controller::{
 };
 pub use copies::ask_holder;
 pub use dictionaries::Dictionaries;
+pub use expiry::serve_folds;
 pub use fetcher::{CopyDecoder, Fetcher};
 pub use intake::{Intake, KeyedBatch, Original, Receipt, Restored, StagedBatch, with_token};
 pub use permits::{Permit, Permits};

@@ -41,6 +41,23 @@ impl Lock {
             && writes.iter().all(|it| self.writes.iter().any(|locked| locked.contains(it)))
     }
 
+    /// Keeps it from being taken for stale while some work goes on. `None` if it was broken all the same.
+    pub async fn held_during<T>(&mut self, work: impl Future<Output = T>) -> Option<T> {
+        let mut work = std::pin::pin!(work);
+        loop {
+            if let Ok(done) = timeout(LONGEST_LOCK / 3, &mut work).await {
+                return Some(done);
+            }
+            let next = self.ledger.0.host.random();
+            let renewal = Command::RenewLock(std::mem::replace(&mut self.id, next), next);
+            self.ledger
+                .submit_at_once(renewal)
+                .await
+                .ok()
+                .filter(|(_, it)| *it != Done::CheckAgain)?;
+        }
+    }
+
     /// Says that its transaction has committed, which has ended it.
     pub fn note_committed(mut self) {
         self.has_ended = true;
@@ -191,7 +208,7 @@ impl Ledger {
     }
 
     /// Others wait for as long as a lock lasts, so its commands wait for no tick.
-    async fn submit_at_once(&self, command: Command) -> Result<(Snapshot, Done)> {
+    pub(crate) async fn submit_at_once(&self, command: Command) -> Result<(Snapshot, Done)> {
         let (snapshot, mut answers) = Arrival::Awaited.scope(self.0.submit(vec![command])).await?;
         Ok((snapshot, answers.remove(0)?))
     }

@@ -69,6 +69,11 @@ fn is_worth_raising(table: &Table, limit: RetentionWatermark) -> bool {
         || limit.0.saturating_sub(table.limit.0) >= SHORTEST_KEYED_STEP_MICROS
 }
 
+/// Whether a table's retention should take a step at the time `now`.
+pub(crate) fn is_due(state: &State, table: &Table, now: i64) -> bool {
+    state.raised_limit(table, now).is_some_and(|limit| is_worth_raising(table, limit))
+}
+
 fn due_at(
     state: &State,
     Time { steady_micros, retention_micros }: Time,
@@ -79,9 +84,8 @@ fn due_at(
         if table.is_due_for_purge(steady_micros) {
             due.push(Command::Purge(table.id, steady_micros));
         } else if !is_held
-            && state
-                .raised_limit(table, retention_micros)
-                .is_some_and(|limit| is_worth_raising(table, limit))
+            && is_due(state, table, retention_micros)
+            && !state.must_fold(table.id, retention_micros)
         {
             due.push(Command::Expire(table.id, retention_micros));
         }

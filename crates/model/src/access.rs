@@ -184,7 +184,7 @@ impl Rights {
             return catalog;
         }
         let mut tables = catalog.tables.clone();
-        tables.retain(|_, table| self.reaches(&table.spec.name));
+        tables.retain(|_, table| self.reaches(&catalog.origin_of(table).spec.name));
         let mut views = catalog.views.clone();
         views.retain(|_, view| tables.contains_key(&view.table));
         // A plain view may read any table, so it has to be named. It then reads only visible ones.

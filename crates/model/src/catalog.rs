@@ -85,7 +85,7 @@ impl Table {
     pub fn dropped_views(&self) -> Option<&[Arc<View>]> {
         match &self.history.hidden.as_ref()?.reason {
             HiddenReason::Dropped(views) => Some(views),
-            HiddenReason::Reserved => None,
+            HiddenReason::Reserved | HiddenReason::States(_) => None,
         }
     }
 

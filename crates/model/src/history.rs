@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{RetentionWatermark, Snapshot, Span, TableSpec, View};
+use crate::{RetentionWatermark, Snapshot, Span, StateSource, TableSpec, View};
 
 /// The changes to one table. It is empty for a table that is as it was created.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +56,8 @@ pub enum HiddenReason {
     Dropped(Vec<Arc<View>>),
     /// An open transaction has created it, and needs a place for its rows before it commits.
     Reserved,
+    /// It is the state table of a materialized view. It is purged only if that view has been dropped.
+    States(StateSource),
 }
 
 impl Alteration {

@@ -34,7 +34,7 @@ use tallyfold_backup::{Backups, PartWorker};
 use tallyfold_host::{Host, Queue, Share};
 use tallyfold_ingest::{
     CheckEvaluator, Dictionaries, Fetcher, Intake, PlacementController, PredicateCompiler,
-    ProbeKeyErasure, Relay, Replica,
+    ProbeKeyErasure, Relay, Replica, serve_folds,
 };
 use tallyfold_ledger::{Follower, Ledger, Outdated, Storage};
 use tallyfold_model::{Code, Error, Member, Result, Rights, Snapshot, TokenHash};
@@ -219,7 +219,8 @@ impl Node {
             if let Some(front) = node.front.clone() {
                 host.spawn(front.keep_clearing_leftovers());
             }
-            if let Some(Front { gateway, controller, .. }) = node.front.clone() {
+            if let Some(Front { gateway, controller, intake, locker, .. }) = node.front.clone() {
+                intake.serve_expiries(locker);
                 net.serve(move |_, ProbeKeyErasure(table)| {
                     let (gateway, may_linger) =
                         (gateway.clone(), controller.may_have_quarantined(table));
@@ -284,7 +285,18 @@ impl Node {
                     compiler,
                 );
                 let _ = slot.set(replica);
-                Worker::start(host, net, store.clone(), follower.clone(), planner, query, memory);
+                let worker = Worker::start(
+                    host.clone(),
+                    net.clone(),
+                    store.clone(),
+                    follower.clone(),
+                    planner,
+                    query,
+                    memory,
+                );
+                serve_folds(host, &net, follower, move |rows, table| {
+                    worker.clone().fold_expiring(rows, table)
+                });
                 Ok(store)
             };
             match store_may_open {

@@ -19,7 +19,7 @@ use datafusion::{
 };
 use tallyfold_summary::Bound;
 
-use crate::{statistic_of, ties::is_tiebreaker};
+use crate::{state_tables::finished_statistic, statistic_of, ties::is_tiebreaker};
 
 /// How close a column's values are to the truth.
 #[derive(Clone, Copy, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
@@ -234,6 +234,9 @@ impl Scope {
                 let follows_rows = makes_a_list(&call.func) && is_unasked(&call.params.order_by);
                 inexact = self.doubts_total(follows_rows);
                 bound = statistic_of(&call.func).and_then(|statistic| statistic.bound());
+            }
+            Expr::ScalarFunction(call) => {
+                bound = finished_statistic(&call.func).and_then(|it| it.bound())
             }
             Expr::WindowFunction(window) => {
                 let mut heeds_order = true;

@@ -26,7 +26,7 @@ use crate::{
     error::{bad_sql, carry, unsupported},
     full_name, plain_view,
     planner::typed,
-    quoted_name,
+    quoted_name, state_tables,
     syntax::{self, name_of, visit_sources},
 };
 
@@ -43,6 +43,9 @@ pub(crate) fn plan(alter: &ast::AlterTable, catalog: &Catalog, clock: Clock) -> 
         && catalog.has_name(&name)
     {
         return rename(name, to, catalog);
+    }
+    if let Some(states) = catalog.states_named(&name) {
+        return state_tables::alter(states, &alter.operations, catalog);
     }
     let table = match catalog.table(&name) {
         Err(_) if alter.if_exists && !catalog.has_name(&name) => return Ok(Statement::Nothing),
@@ -70,6 +73,10 @@ pub(crate) fn plan(alter: &ast::AlterTable, catalog: &Catalog, clock: Clock) -> 
     }
     let altered = Table { spec, ..Table::clone(table) };
     let users = users_of_dropped(table, &altered, catalog, clock);
+    // Without the column, not even an `UNDROP` could bring its history back.
+    if let Some(view) = users.iter().find(|it| catalog.states_named(it).is_some()) {
+        return Err(cannot_follow(view));
+    }
     if let Some(view) = users.first() {
         let cascades = |it: &_| {
             matches!(
@@ -233,7 +240,7 @@ fn apply(operation: &Operation, draft: &mut Draft) -> Result<()> {
 }
 
 /// The plainest text that means over the altered table what the view meant over the former one.
-fn rewritten(view: &View, former: &Table, altered: &Table) -> Result<String> {
+pub(crate) fn rewritten(view: &View, former: &Table, altered: &Table) -> Result<String> {
     let name = quoted_name(&altered.spec.name);
     let words = plain_view::words_of(&view.select)?;
     let reading = |source| reading_from(&view.select, &[(former.spec.name.clone(), source)].into());

@@ -202,15 +202,7 @@ pub(crate) fn set_option(spec: &mut TableSpec, key: &str, value: &str) -> Result
             let (at, _) = find()?;
             primary_key::set_version_column(spec, at)?;
         }
-        "retention" if value.eq_ignore_ascii_case("forever") => spec.retention = None,
-        "retention" => {
-            let refuse = || {
-                bad_sql(format!(
-                    "\"{key}\" must be a time like '35 days', or 'forever', not '{value}'"
-                ))
-            };
-            spec.retention = Some(duration(value).ok_or_else(refuse)?);
-        }
+        "retention" => spec.retention = retention(value)?,
         "expiry" => {
             spec.expiry = match value.to_lowercase().as_str() {
                 "batch" if spec.primary_key.is_some() => {
@@ -242,8 +234,17 @@ pub(crate) fn set_option(spec: &mut TableSpec, key: &str, value: &str) -> Result
     Ok(())
 }
 
-/// A month counts as 31 days and a year as 366, so that nothing is dropped early.
-fn duration(text: &str) -> Option<Duration> {
+/// The value of the option `retention`. It is `None` for ever.
+pub(crate) fn retention(value: &str) -> Result<Option<Duration>> {
+    let refusal = || {
+        bad_sql(format!("\"retention\" must be a time like '35 days', or 'forever', not '{value}'"))
+    };
+    (!value.eq_ignore_ascii_case("forever"))
+        .then(|| duration(value).ok_or_else(refusal))
+        .transpose()
+}
+
+pub(crate) fn duration(text: &str) -> Option<Duration> {
     text.contains(char::is_alphabetic).then_some(())?;
     let interval =
         scalar::convert(&ScalarValue::from(text).to_array().ok()?, &types::INTERVAL).ok()?;
@@ -252,6 +253,11 @@ fn duration(text: &str) -> Option<Duration> {
     else {
         return None;
     };
+    longest(parts)
+}
+
+/// A month counts as 31 days and a year as 366, so that nothing is dropped early.
+pub(crate) fn longest(parts: arrow::datatypes::IntervalMonthDayNano) -> Option<Duration> {
     let (months, days) = (u64::try_from(parts.months).ok()?, u64::try_from(parts.days).ok()?);
     let days = months / 12 * 366 + months % 12 * 31 + days;
     let time = Duration::from_nanos(parts.nanoseconds.try_into().ok()?);

@@ -8,7 +8,7 @@
 //!    it from deducing anything about their rows.
 //! 3. `typing` gives every expression PostgreSQL's type and meaning, and folds constants.
 //! 4. `ties` makes each order total that picks or numbers rows. `lists` and `expand` turn `string_agg`, grouping
-//!    sets and `sum(DISTINCT x)` into plain aggregates.
+//!    sets and `sum(DISTINCT x)` into plain aggregates. `state_tables` adds the states that views have kept.
 //! 5. `accuracy` works out what each output column promises, and `joins` decides which side of each
 //!    join moves. The columns of a side that is broadcast become `lookup`s.
 //! 6. `cut` replaces all that reads a table's rows by a [`Fragment`], and `pushdown` tells that
@@ -76,6 +76,7 @@ mod series;
 mod session;
 mod shared_scans;
 mod size;
+mod state_tables;
 mod statement;
 mod steps;
 mod stream;

@@ -45,7 +45,7 @@ use crate::{
     scalar,
     seal::in_batches,
     series::series,
-    syntax,
+    state_tables, syntax,
     system::{self, System},
     types,
     typing::{Typer, VIEW_MARKS},
@@ -93,7 +93,10 @@ pub(crate) static FUNCTIONS: LazyLock<Functions> = LazyLock::new(|| {
     }
     let theirs =
         [array_agg::array_agg_udaf(), string_agg::string_agg_udaf(), grouping::grouping_udaf()];
-    let aggregates = aggregate::functions().chain(theirs).map(|f| (f.name().to_owned(), f));
+    let aggregates = aggregate::functions()
+        .chain(theirs)
+        .chain([state_tables::merged()])
+        .map(|f| (f.name().to_owned(), f));
     let windows = SessionStateDefaults::default_window_functions().into_iter();
     let mut planners: Vec<Arc<dyn ExprPlanner>> = vec![Arc::new(Postgres)];
     planners.extend(SessionStateDefaults::default_expr_planners());
@@ -258,6 +261,14 @@ impl<'a> Names<'a> {
     }
 }
 
+/// What a scan of a table reads.
+pub(crate) fn stored(table: &Arc<Table>) -> Arc<dyn TableSource> {
+    // Every column may hold NULL, so that a plan never rests on there being none.
+    let nullable = |c: &tallyfold_model::Column| Field::new(&c.name, c.column_type.arrow(), true);
+    let schema = Schema::new(table.spec.columns.iter().map(nullable).collect::<Vec<_>>());
+    Arc::new(Stored { table: table.clone(), schema: Arc::new(schema), size: InputSize::default() })
+}
+
 /// Rows that the gateway has at hand.
 pub(crate) fn in_memory(rows: RecordBatch) -> Result<Arc<dyn TableSource>> {
     let schema = rows.schema();
@@ -275,21 +286,19 @@ impl ContextProvider for Names<'_> {
         if let Some(given) = Given::source(name.table(), self.catalog) {
             return given;
         }
+        if let Some(states) = state_tables::named(name.table(), self.catalog) {
+            self.relations.borrow_mut().insert(states.spec.name.clone());
+            return Ok(stored(states));
+        }
         let parts = name.to_vec();
         let relation = self.resolve(&parts).map_err(carry)?;
         if self.catalog.has_name(&relation) {
             self.relations.borrow_mut().insert(relation.clone());
         }
-        if let Ok(table) = self.catalog.table(&relation) {
-            // Every column may hold NULL, so that a plan never rests on there being none.
-            let nullable =
-                |c: &tallyfold_model::Column| Field::new(&c.name, c.column_type.arrow(), true);
-            let schema = Schema::new(table.spec.columns.iter().map(nullable).collect::<Vec<_>>());
-            let stored = Arc::new(Stored {
-                table: table.clone(),
-                schema: Arc::new(schema),
-                size: InputSize::default(),
-            });
+        let states =
+            self.catalog.states_named(&relation).filter(|_| name.schema() == Some(layout::RAW));
+        if let Some(table) = states.or(self.catalog.table(&relation).ok()) {
+            let stored = stored(table);
             let rows: Arc<dyn TableSource> = match self.catalog.uncommitted.get(&table.id) {
                 Some(uncommitted) => Arc::new(Expanded(with_uncommitted(stored, uncommitted)?)),
                 None => stored,
@@ -301,7 +310,13 @@ impl ContextProvider for Names<'_> {
             return Ok(Arc::new(Expanded(layout::projected(rows, &table.spec, shows_all)?)));
         }
         if let Some(view) = self.catalog.view(&relation) {
-            return self.marked_as_view(self.view(&view.select)?, true);
+            let mut source = self.view(&view.select)?;
+            if let Some((states, plan)) =
+                self.catalog.states_of(view).zip(source.get_logical_plan())
+            {
+                source = Arc::new(Expanded(state_tables::marked(plan.into_owned(), states)?));
+            }
+            return self.marked_as_view(source, true);
         }
         if let Some(view) = self.catalog.plain_views.get(&relation) {
             let source = self.plain_view(&relation, &present_text(view, self.catalog))?;

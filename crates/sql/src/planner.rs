@@ -25,7 +25,7 @@ use crate::{
     parameter_count, parameters, plain_view,
     sandboxed::{Sandboxed, SqlService},
     session::{self, Session},
-    syntax,
+    state_tables, syntax,
     types::{holds, is_wall_clock},
     typing, wire, write,
 };
@@ -89,10 +89,20 @@ impl Planner {
         guarded(sql, || match syntax::parse(sql) {
             Ok(statement) => self.statement(statement, catalog, clock),
             Err(error) => {
-                let name = syntax::parse_undrop(sql).ok_or(error)??;
-                let is_dropped = |name: &str| catalog.dropped_table(name).is_some();
-                let name = catalog.resolve_among(&syntax::parts_of(&name), is_dropped);
-                name.map(Statement::UndropTable).map_err(crate::error::carry)
+                let (kind, name) = syntax::parse_undrop(sql).ok_or(error)??;
+                let is_table = kind == ast::ObjectType::Table;
+                let is_dropped = |name: &str| match is_table {
+                    true => catalog.dropped_table(name).is_some(),
+                    false => catalog.dropped_states(name).is_some(),
+                };
+                let name = catalog
+                    .resolve_among(&syntax::parts_of(&name), is_dropped)
+                    .map_err(crate::error::carry)?;
+                if is_table {
+                    Ok(Statement::UndropTable(name))
+                } else {
+                    state_tables::undrop(name, catalog)
+                }
             }
         })
     }
@@ -205,7 +215,12 @@ impl Planner {
         clock: impl Into<Clock>,
     ) -> Result<LogicalPlan> {
         let clock = clock.into();
-        guarded(sql, || typed(syntax::parse_query(sql)?, catalog, Some(clock)))
+        guarded(sql, || {
+            state_tables::with_states(
+                typed(syntax::parse_query(sql)?, catalog, Some(clock))?,
+                catalog,
+            )
+        })
     }
 
     /// What each partition keeps ready for a view.
@@ -215,6 +230,11 @@ impl Planner {
         guarded(&view.select, || {
             ddl::view_fragment(typed(syntax::parse_query(&view.select)?, &catalog, None)?)
         })
+    }
+
+    /// What makes the rows of a view's state table out of those of its table.
+    pub fn state_fragment(&self, states: &Table, table: &Table) -> Result<Fragment> {
+        guarded("", || Ok(state_tables::Layout::of(states, table)?.fragment()))
     }
 
     /// The inverse of [`Fragment::encode`].
@@ -231,7 +251,12 @@ impl Planner {
         let plan = names.plan(select)?;
         let readings = Readings::of(&plan, &names.evaluated.take(), names.clock)?;
         let (typed, sql_types) = typing::typed_with_kinds(plan, names.clock)?;
-        let mut query = Query::new(typed, readings, self.session().map_err(crate::error::carry)?)?;
+        let mut query = Query::new(
+            typed,
+            names.catalog,
+            readings,
+            self.session().map_err(crate::error::carry)?,
+        )?;
         for (column, sql_type) in query.columns.iter_mut().zip(sql_types) {
             if holds(&sql_type, is_wall_clock) {
                 column.sql_type = crate::types::as_shown(&sql_type);
@@ -280,13 +305,9 @@ impl Planner {
                 plain_view::create(&create, catalog, clock)?
             }
             ast::Statement::CreateView(create) => {
-                if create.or_replace
-                    || create.temporary
-                    || !create.columns.is_empty()
-                    || create.options != ast::CreateTableOptions::None
-                {
+                if create.or_replace || create.temporary || !create.columns.is_empty() {
                     return Err(unsupported(
-                        "a materialized view is made by CREATE MATERIALIZED VIEW name AS SELECT ...",
+                        "a materialized view is made by CREATE MATERIALIZED VIEW name [WITH (retention = ...)] AS SELECT ...",
                     ));
                 }
                 let (name, select) = (
@@ -306,8 +327,11 @@ impl Planner {
                 }
                 let alterations = catalog.tables[&table].history.alterations.len();
                 let if_not_exists = create.if_not_exists;
-                Statement::CreateView { name, table, alterations, select, if_not_exists }
+                let plain =
+                    Statement::CreateView { name, table, alterations, select, if_not_exists };
+                state_tables::create(plain, &create.options, catalog)?
             }
+
             ast::Statement::Truncate(statement) => write::plan_truncate(&statement, catalog)?,
             other => declare::plan(self, other, catalog, clock)?,
         })

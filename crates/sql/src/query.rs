@@ -21,7 +21,7 @@ use datafusion::{
     physical_plan::stream::RecordBatchStreamAdapter,
 };
 use futures::StreamExt;
-use tallyfold_model::Result;
+use tallyfold_model::{Catalog, Result};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::{
@@ -43,6 +43,7 @@ use crate::{
     pruning::pruned,
     scalar,
     session::{self, Session},
+    state_tables::{reads_states, with_states},
     syntax::shown_name,
     template::condition_name,
     ties::{break_ties, make_copies_agree},
@@ -119,10 +120,12 @@ pub struct Query {
 impl Query {
     pub(crate) fn new(
         typed: LogicalPlan,
+        catalog: &Catalog,
         readings: Readings,
         session: Arc<Session>,
     ) -> datafusion::error::Result<Self> {
-        let whole = guard_subqueries(expand(lists::as_statistics(break_ties(typed)?)?)?)?;
+        let expanded = expand(lists::as_statistics(break_ties(typed)?)?)?;
+        let whole = guard_subqueries(with_states(expanded, catalog)?)?;
         let mut plan = without_unread_columns(whole.clone())?;
         // An estimate that only breaks ties takes nothing from what a column promises.
         let promised = promises(&plan, &[], Doubt::Estimates)?;
@@ -344,7 +347,8 @@ impl fmt::Debug for Query {
 
 /// A view or a subquery may have measures that the query around it never reads.
 fn without_unread_columns(plan: LogicalPlan) -> datafusion::error::Result<LogicalPlan> {
-    let has_subquery = plan.exists(|step| Ok(matches!(step, LogicalPlan::SubqueryAlias(_))))?;
+    let has_subquery = plan
+        .exists(|step| Ok(matches!(step, LogicalPlan::SubqueryAlias(_)) || reads_states(step)))?;
     if has_subquery { pruned(plan) } else { Ok(plan) }
 }
 

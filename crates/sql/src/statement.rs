@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Declaration, Right, TableId, TableSpec};
+use tallyfold_model::{Declaration, Right, TableId, TableSpec, ViewChange};
 
 use crate::{Query, Write};
 
@@ -89,6 +89,8 @@ pub enum Statement {
     },
     /// `TRUNCATE`.
     Truncate(TableId),
+    /// A statement about a materialized view with a retention of its own.
+    ChangeView(Box<ViewChange>),
     // A plan stays in its sandbox. Serde numbers variants rightly only if the skipped ones come last.
     /// A query.
     #[serde(skip)]

@@ -46,6 +46,8 @@ pub struct ShardReader {
     as_of: Snapshot,
     /// Whether its scans give the rows of a keyed table that are superseded or have expired.
     gives_losers: bool,
+    /// See [`Self::split_at`].
+    expiring: Option<(RetentionWatermark, bool)>,
     last_removal: Snapshot,
     erasing: Snapshot,
     /// See [`Selection::erased`].
@@ -66,6 +68,7 @@ impl ShardReader {
             generation: shard_state.generation(),
             as_of: through,
             gives_losers: false,
+            expiring: None,
             last_removal: shard_state
                 .removals
                 .last_through(through)
@@ -121,6 +124,11 @@ impl ShardReader {
     pub fn under_newest_watermark(&self) -> Self {
         let watermark = self.shard.folder.shard_state.lock().watermark();
         Self { generation: Generation { watermark, ..self.generation }, ..self.clone() }
+    }
+
+    /// A reader of just the batches that would expire under a higher watermark, and one of the others.
+    pub fn split_at(&self, watermark: RetentionWatermark) -> [Self; 2] {
+        [true, false].map(|expire| Self { expiring: Some((watermark, expire)), ..self.clone() })
     }
 
     /// A snapshot since which no row has been removed, superseded or revived. It is the empty one if
@@ -329,6 +337,7 @@ impl ShardReader {
             as_of: Some(as_of),
             erased: self.erased,
             delta: not_at.map(Delta::new),
+            expiring: self.expiring,
             ..Selection::everything(span, self.watermark())
         };
         let mut select = || {

@@ -42,6 +42,8 @@ pub struct Selection {
     pub key: Option<Arc<KeyColumns>>,
     pub delta: Option<Delta>,
     pub listed: Option<Listed>,
+    /// If given, only the batches below this watermark count, or with `false` only the others.
+    pub expiring: Option<(RetentionWatermark, bool)>,
 }
 
 /// Narrows a read to the rows that do not count at another snapshot.
@@ -94,6 +96,7 @@ impl Selection {
             key: None,
             delta: None,
             listed: None,
+            expiring: None,
         }
     }
 
@@ -183,6 +186,7 @@ impl Selection {
         self.span.contains(batch.id.snapshot)
             && self.listed.as_ref().is_none_or(|listed| listed.leaves(batch.id.position()))
             && !self.watermark.is_above(batch.times)
+            && self.expiring.is_none_or(|(next, expire)| next.is_above(batch.times) == expire)
             && !is_given_up(&self.losses, batch)
             && !self.removed.has_whole(batch)
             && self.role_of(batch) != Role::None
@@ -221,6 +225,7 @@ impl Selection {
             && self.span.contains(unit.snapshots.1)
             && unit.zone_map.times.is_none_or(|times| self.watermark.0 <= times.first)
             && self.repaired.is_empty()
+            && self.expiring.is_none()
             && self.listed.as_ref().is_none_or(|listed| !listed.span.overlaps(span))
             && !self.losses.iter().any(|loss| loss.touches(span))
             && !self.removed.may_have_whole(span)
@@ -228,5 +233,9 @@ impl Selection {
 
     fn touches_zone_map(&self, zone_map: &ZoneMap) -> bool {
         self.touches(zone_map.times, &zone_map.keys)
+            && self
+                .expiring
+                .zip(zone_map.times)
+                .is_none_or(|((next, expire), times)| !expire || times.first < next.0)
     }
 }

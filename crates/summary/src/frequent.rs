@@ -22,6 +22,7 @@ use tallyfold_model::{Code, Error, Result};
 use crate::{
     Remainder, Statistic,
     count::{add_counts, count_array},
+    histogram::Histogram,
     statistic::top_k_fields,
     summary::Summary,
     value::{Probe, Raw, Value},
@@ -47,6 +48,14 @@ struct Counter {
 }
 
 impl<V: Value> Frequent<V> {
+    /// A state of some values that depends on them alone, and not on the order in which they came.
+    pub fn of_histogram(all: &Histogram<V>) -> Self {
+        let counter = |(value, seen)| (value, Counter { credit: seen, seen });
+        let mut state = Self::of(all.entries().into_iter().map(counter));
+        state.cut_if_due();
+        state
+    }
+
     fn of(counters: impl Iterator<Item = (V, Counter)>) -> Self {
         let counters: HashMap<_, _> = counters.collect();
         let value_bytes = counters.keys().map(|value| V::heap_bytes(value.raw())).sum();

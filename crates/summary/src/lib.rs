@@ -17,6 +17,7 @@
 //! | distinct sketch | ids, then coupons, then UltraLogLog registers | the same bits |
 //! | quantiles | a histogram, thinned once it is large | the same bound |
 //! | frequent | Misra-Gries counters | the same bound |
+//! | stored | any of those, read from a table's text | what that kind gives |
 //!
 //! This crate must not know about SQL, disks or the network.
 
@@ -39,6 +40,8 @@ mod quantiles;
 mod seed;
 mod states;
 mod statistic;
+mod stored;
+mod stored_columns;
 mod subtraction;
 mod sum;
 mod summary;

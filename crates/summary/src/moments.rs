@@ -23,8 +23,8 @@ use crate::{
 /// n, Σx and Σx².
 #[derive(Clone, Default)]
 pub struct Moments<T> {
-    sum: Sum<T>,
-    squares: T,
+    pub sum: Sum<T>,
+    pub squares: T,
 }
 
 impl<T: Total> Moments<T> {
@@ -124,6 +124,11 @@ impl<T: Total> Summary for Moments<T> {
             Statistic::Numeric(moment) => {
                 let totals = |it: &&Self| it.sum.totals(it.squares.to_dyadic(), input);
                 return numeric::finish(*moment, states.iter().map(totals));
+            }
+            Statistic::SumOfSquares => {
+                let squares = |it: &&Self| Sum { total: it.squares.clone(), ..it.sum.clone() };
+                let sums = Vec::from_iter(states.iter().map(squares));
+                return Sum::finish(&Vec::from_iter(&sums), &Statistic::Sum, &DataType::Int64);
             }
             _ => return Sum::finish(&Self::sums(states), statistic, input),
         };

@@ -57,6 +57,18 @@ pub struct Quantiles<V> {
 }
 
 impl<V: Value> Quantiles<V> {
+    /// The smallest state of some values that keeps the wire's half of the error unspent. It depends on
+    /// the values alone, and not on the order in which they came.
+    pub fn of_histogram(all: &Histogram<V>) -> Self {
+        let (rows, entries) = (all.rows(), all.entries());
+        let block_rows = rows / ROWS_PER_BLUR;
+        if block_rows < 2 || entries.len() as u64 <= rows / block_rows {
+            return Self { sample: Histogram::of(entries), ..Self::default() };
+        }
+        let sample = Histogram::of(thin(entries, rows, block_rows, 0));
+        Self { sample, blur_squared: square(block_rows), removed: None }
+    }
+
     #[inline]
     fn thin_if_due(&mut self) {
         let (counting, blur_squared) = (self.rows(), &mut self.blur_squared);
@@ -136,7 +148,9 @@ pub fn thin<V: Value>(
 ) -> Vec<Entry<V>> {
     // Draws come from the data: a run can be replayed, yet no two thinnings err in step.
     let mix = |seed, number: u64| xxh3_64_with_seed(&number.to_le_bytes(), seed);
-    let hashes = entries.iter().map(|(value, count)| mix(*count, V::id(value.raw()) as u64));
+    let hashes = entries
+        .iter()
+        .map(|(value, count)| mix(*count, V::id(value.raw(), crate::hash_seed()) as u64));
     let seed = mix(mix(salt, rows), hashes.fold(0, u64::wrapping_add));
     let (mut start, mut end, mut drawn) = (0, 1, 0);
     let mut rows_passed = 0u64;

@@ -28,6 +28,7 @@ use crate::{
     moments::Moments,
     pair,
     quantiles::Quantiles,
+    stored::{self, Stored},
     sum::Sum,
     summary::Summary,
     value::{Input, NARROW_DIGITS, Raw, Text, Value, for_value_type},
@@ -50,6 +51,7 @@ impl States {
         kind.check_input(input)?;
         let column = match *input {
             DataType::Struct(_) if kind.takes_pairs() => of_pairs(kind, pair::types(input)?),
+            DataType::Utf8 if kind == Kind::Stored => Column::<Stored>::boxed(),
             DataType::Utf8 => of_values::<Text>(kind),
             DataType::Float64 => of_numbers::<Doubles>(kind),
             DataType::Decimal128(digits, _) if digits > NARROW_DIGITS => {
@@ -227,10 +229,18 @@ impl States {
 
     /// The statistic of each of these groups, as a column of its [`Statistic::result_type`].
     pub fn finish(&self, statistic: &Statistic, groups: &[usize]) -> Result<ArrayRef> {
-        self.check(statistic.kind(), &self.input)?;
+        // Either sketch gives the estimate, though neither can be merged into the other.
+        if (self.kind, statistic) != (Kind::PortableSketch, &Statistic::ApproxCountDistinct) {
+            self.check(statistic.kind(), &self.input)?;
+        }
         statistic.result_type(&self.input)?;
         if let Statistic::State(kind) = statistic {
             return self.each_encoded(*kind, groups);
+        }
+        if let Statistic::Stored(kind) = *statistic
+            && kind != Kind::Stored
+        {
+            return stored::texts(self, kind, groups, self.each_encoded(kind, groups)?.as_binary());
         }
         let finish = |groups| self.column.finish(statistic, &self.input, groups);
         if groups.len() <= self.column.piece_groups() {
@@ -313,6 +323,7 @@ fn of_values<V: Value>(kind: Kind) -> Box<dyn AnyColumn> {
         Kind::Max => Column::<Max<V>>::boxed(),
         Kind::DistinctValues => Column::<DistinctValues<V>>::boxed(),
         Kind::DistinctSketch => Column::<DistinctSketch<V>>::boxed(),
+        Kind::PortableSketch => Column::<DistinctSketch<V, true>>::boxed(),
         Kind::Histogram => Column::<Histogram<V>>::boxed(),
         Kind::Quantiles => Column::<Quantiles<V>>::boxed(),
         Kind::Frequent => Column::<Frequent<V>>::boxed(),

@@ -71,6 +71,10 @@ pub enum Statistic {
     Numeric(Moment),
     /// The same of numerics, each of which is given as the pair that [`Numeric::split`] makes.
     OfNumerics(Moment),
+    /// The state itself, as a text that a table can keep for years. It is NULL if there are no values.
+    Stored(Kind),
+    /// The sum of the squares of the integers that the values are held as.
+    SumOfSquares,
 }
 
 /// The statistics of two variables, as the SQL standard defines them.
@@ -119,7 +123,8 @@ impl Statistic {
     /// The state that it is finished from.
     pub fn kind(&self) -> Kind {
         match self {
-            Self::State(kind) => *kind,
+            Self::State(kind) | Self::Stored(kind) => *kind,
+            Self::SumOfSquares => Kind::Moments,
             Self::Numeric(moment) => moment.usual().kind(),
             Self::Count => Kind::Count,
             Self::Sum | Self::Avg => Kind::Sum,
@@ -158,6 +163,11 @@ impl Statistic {
         self.kind().check_input(input)?;
         Ok(match self {
             Self::State(_) => DataType::Binary,
+            Self::Stored(_) => DataType::Utf8,
+            Self::SumOfSquares if input.is_floating() => {
+                return Err(Error::new(Code::BadSql, "the squares of doubles are no integers"));
+            }
+            Self::SumOfSquares => DataType::Decimal128(38, 0),
             Self::Count | Self::CountDistinct | Self::ApproxCountDistinct => DataType::Int64,
             Self::Numeric(_) if input.is_floating() => {
                 return Err(Error::new(Code::BadSql, "doubles have no decimal moments"));
@@ -241,6 +251,10 @@ pub enum Kind {
     List,
     /// Every distinct value with its sort key.
     DistinctList,
+    /// A [`Self::DistinctSketch`] whose hash is the same in every cluster, so that it can be restored.
+    PortableSketch,
+    /// The merge of [stored](Statistic::Stored) states, which it takes in as texts.
+    Stored,
 }
 
 impl Kind {
@@ -299,6 +313,9 @@ impl Kind {
     fn check_value(self, input: &DataType) -> Result<()> {
         use ColumnType::{BigInt, Decimal, Double, Int};
         let message = match (self, ColumnType::from_arrow(input)) {
+            (Self::Stored, other) if other != Some(ColumnType::Text) => {
+                "a stored state is a text".into()
+            }
             (Self::Count, _) | (_, Some(Int | BigInt | Decimal { .. } | Double)) => return Ok(()),
             (Self::Sum | Self::Moments | Self::Comoments, Some(other)) => {
                 format!("a number is needed, not {other}")

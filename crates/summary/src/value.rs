@@ -80,7 +80,7 @@ pub trait Value: Input + Ord + Hash + Clone + Default + Send + Sync {
     fn from_integer(integer: i64) -> Option<Self>;
 
     /// Stands for the value: the value itself where it fits, or else a hash.
-    fn id(raw: Self::Raw<'_>) -> i64;
+    fn id(raw: Self::Raw<'_>, seed: u64) -> i64;
 
     /// The memory that a kept value owns.
     fn heap_bytes(_raw: Self::Raw<'_>) -> usize {
@@ -197,7 +197,7 @@ impl Value for i64 {
         Some(integer)
     }
 
-    fn id(raw: i64) -> i64 {
+    fn id(raw: i64, _: u64) -> i64 {
         raw
     }
 
@@ -278,9 +278,8 @@ impl Value for i128 {
         Some(integer.into())
     }
 
-    fn id(raw: i128) -> i64 {
-        raw.try_into()
-            .unwrap_or_else(|_| xxh3_64_with_seed(&raw.to_le_bytes(), crate::hash_seed()) as i64)
+    fn id(raw: i128, seed: u64) -> i64 {
+        raw.try_into().unwrap_or_else(|_| xxh3_64_with_seed(&raw.to_le_bytes(), seed) as i64)
     }
 
     fn gap_from(&self, previous: &Self) -> Self {
@@ -341,8 +340,8 @@ impl Value for Text {
         None
     }
 
-    fn id(raw: &str) -> i64 {
-        xxh3_64_with_seed(raw.as_bytes(), crate::hash_seed()) as i64
+    fn id(raw: &str, seed: u64) -> i64 {
+        xxh3_64_with_seed(raw.as_bytes(), seed) as i64
     }
 
     fn heap_bytes(raw: &str) -> usize {

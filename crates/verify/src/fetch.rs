@@ -42,7 +42,7 @@ pub async fn catalog(client: &Client, planner: &Planner) -> Result<(Catalog, Ver
         }
         let spec = table.declaration.map_or(Ok(spec), serde_json::from_value)?;
         catalog.tables.insert(id, Arc::new(Table::new(id, Snapshot::EMPTY, spec)));
-        for client::View { name, select } in table.views {
+        for client::View { name, select, .. } in table.views {
             let view = View { id: ViewId(catalog.views.len() as u32), name, table: id, select };
             catalog.views.insert(view.id, Arc::new(view));
         }
@@ -61,6 +61,21 @@ pub async fn catalog(client: &Client, planner: &Planner) -> Result<(Catalog, Ver
         }
     }
     Ok((catalog, versions))
+}
+
+/// A view that the query reads and that outlives its rows, if there is one.
+pub async fn lasting_view(
+    client: &Client,
+    planner: &Planner,
+    catalog: &Catalog,
+    sql: &str,
+) -> Result<Option<String>> {
+    let views = client.tables().await?.into_iter().flat_map(|table| table.views);
+    Ok(views.filter(|view| view.outlives_rows).map(|view| view.name).find(|name| {
+        let mut without = catalog.clone();
+        without.views.retain(|_, view| view.name != *name);
+        planner.whole_plan(sql, &without, 0).is_err()
+    }))
 }
 
 /// What an answer that lacks what is `missing` still holds of a table's batch: all of it, which is `None`,

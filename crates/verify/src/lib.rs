@@ -126,7 +126,16 @@ async fn verify_by(
         "a view that reads the clock cannot be verified; write its query out"
     );
     let rows = fetch::rows(client, catalog, &recompute::tables(&plan)?, &answer).await?;
-    compare::judge(&answer, &plan, &rows, query.picked_by_estimate).await
+    let verdict = compare::judge(&answer, &plan, &rows, query.picked_by_estimate).await?;
+    if !verdict.holds()
+        && let Some(view) = fetch::lasting_view(client, planner, catalog, &sql).await?
+    {
+        let why = format!(
+            "the view {view} also counts rows that have expired, and the retained ones alone give another answer; ask about times that its table still has"
+        );
+        return Ok(Verdict { basis: verdict.basis, unchecked: vec![why], ..Verdict::default() });
+    }
+    Ok(verdict)
 }
 
 /// The query with `now()` written out, so that both machines answer the same query.

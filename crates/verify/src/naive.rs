@@ -227,7 +227,9 @@ impl Tally {
             (&Mode { descending }, _) => self.mode(descending),
             (&Regression(statistic), _) => self.regression(statistic)?,
             (ApproxTopK(_) | ArrayAgg | ArrayAggDistinct, _) => bail!("a list is not one value"),
-            (State(_), _) => bail!("no query as written asks for a state"),
+            (State(_) | Stored(_) | SumOfSquares, _) => {
+                bail!("no query as written asks for a state")
+            }
         })
     }
 

@@ -180,7 +180,7 @@ fn behind(replies: Replies, goal: Snapshot) -> impl Iterator<Item = NodeId> {
 
 pub async fn statuses(net: &Net, ledger: &Ledger) -> Vec<ErasureStatus> {
     let catalog = ledger.catalog();
-    let statuses = Vec::from_iter(catalog.visible_tables().map(|table| status(net, ledger, table)));
+    let statuses = Vec::from_iter(catalog.tables_in_use().map(|table| status(net, ledger, table)));
     join_all(statuses).await.into_iter().flatten().collect()
 }
 

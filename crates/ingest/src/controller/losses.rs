@@ -33,10 +33,16 @@ impl PlacementController {
     pub async fn lost(&self, name: &str) -> Result<(Arc<Table>, Vec<Lost>)> {
         self.ledger.newest().await?;
         let catalog = self.ledger.catalog();
-        let first =
-            catalog.table(name).or_else(|error| catalog.dropped_table(name).ok_or(error))?;
+        let hidden = catalog.states_named(name).or(catalog.dropped_table(name));
+        let namesake = || {
+            catalog.tables.values().find(|it| it.spec.name == name && it.state_source().is_some())
+        };
+        let first = catalog.table(name).or_else(|error| hidden.or_else(namesake).ok_or(error))?;
         let is_namesake = |it: &&Arc<Table>| it.spec.name == name && it.id != first.id;
-        let dropped = catalog.tables.values().filter(|table| table.dropped_views().is_some());
+        let dropped = catalog
+            .tables
+            .values()
+            .filter(|table| table.dropped_views().is_some() || table.state_source().is_some());
         for table in [first].into_iter().chain(Vec::from_iter(dropped.filter(is_namesake))) {
             let lost = self.lost_of(table).await?;
             if !lost.is_empty() {

@@ -77,6 +77,7 @@ impl PlacementController {
             ledger.hold_for_backup();
             Ok(())
         });
+        host.spawn(crate::expiry::keep_dispatching(host.clone(), net.clone(), ledger.clone()));
         let has_quarantined = config.has_quarantined;
         let controller = Self { net, ledger, has_quarantined, last_status: Arc::default() };
         controller.net.serve_with(

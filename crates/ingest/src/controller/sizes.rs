@@ -53,5 +53,5 @@ pub async fn of_tables(
         });
         Ok((table, sizes.sum::<Result<u64>>()?))
     };
-    catalog.visible_tables().map(|table| size_of(table.id)).collect()
+    catalog.tables_in_use().map(|table| size_of(table.id)).collect()
 }

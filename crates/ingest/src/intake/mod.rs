@@ -30,14 +30,14 @@ mod timetable;
 mod visitors;
 mod window;
 mod write;
-mod writer;
+pub(crate) mod writer;
 
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use parking_lot::RwLock;
 use tallyfold_host::{Budget, Host};
-use tallyfold_ledger::{Clause, Ledger, too_old};
+use tallyfold_ledger::{Clause, Ledger, Locker, too_old};
 use tallyfold_model::{BatchId, Code, Entry, Error, Result, Shard, Snapshot, Table};
 use tallyfold_net::Net;
 
@@ -53,7 +53,7 @@ pub use self::{
     restore_keyed::{KeyedBatch, Restored},
     stage::StagedBatch,
 };
-use crate::{Config, Dictionaries, Format, Relay, budget::admit};
+use crate::{Config, Dictionaries, Format, Relay, budget::admit, expiry::Coordinator};
 
 /// The name is in every ledger record of the producer's.
 const LONGEST_PRODUCER_BYTES: usize = 256;
@@ -126,6 +126,16 @@ impl Intake {
         relayed::serve(&net, &ledger, &writer);
         relayed_keys::serve(&net, &ledger);
         Self::start(config, host, net, LedgerClient::Gateway { ledger, writer }, dictionaries)
+    }
+
+    /// Has a gateway carry out the [expiries](crate::expiry) that the ledger's leader gives it.
+    pub fn serve_expiries(&self, locker: Locker) {
+        if let Shared { host, net, ledger: LedgerClient::Gateway { ledger, writer }, .. } = &*self.0
+        {
+            let (host, net, ledger, writer) =
+                (host.clone(), net.clone(), ledger.clone(), writer.clone());
+            Coordinator { host, net, ledger, writer, locker }.serve();
+        }
     }
 
     /// Starts taking batches on a worker that is no gateway.

@@ -120,6 +120,17 @@ impl Writer {
         Ok(serials.map(attempt).collect())
     }
 
+    /// Begins one attempt, and sets the names after it aside, so many in all. None is fenced while it lives.
+    pub async fn begin_run(self: &Arc<Self>, count: u64) -> Result<OpenAttempt> {
+        let name = Attempt { writer: self.id().await?, serial: self.open(count).start };
+        Ok(OpenAttempt {
+            name,
+            writer: Some(self.clone()),
+            _lease: None,
+            is_harmless: false.into(),
+        })
+    }
+
     pub async fn lease(self: Arc<Self>, worker: NodeId, count: u16) -> Result<Lease> {
         let writer = self.id().await?;
         let serials = self.open(count.max(1).into());

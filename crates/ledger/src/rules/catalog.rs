@@ -211,7 +211,7 @@ impl Definitions {
     }
 
     pub(super) fn require_visible(&self, id: TableId, name: &str) -> Result<&Table> {
-        let table = self.catalog.tables.get(&id).filter(|table| table.is_visible());
+        let table = self.catalog.tables.get(&id).filter(|table| self.catalog.is_in_use(table));
         table
             .map(Arc::as_ref)
             .ok_or_else(|| conflict(format!("dropped the table that {name:?} stands for")))

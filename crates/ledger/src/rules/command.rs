@@ -23,6 +23,7 @@ use super::{
     offsets::Advance,
     removals::ErasureStep,
     staged::Staged,
+    state::FoldedExpiry,
     step::Step,
     tallies::TtlBuckets,
     timeline_ids::{Appeal, TimelineId},
@@ -93,6 +94,10 @@ pub enum Command {
     Lock(u64, Vec<WriteSet>),
     Unlock(u64),
     Note(super::Moment),
+    /// Passes a lock from one number to another, so that nobody takes it for stale. The answer is
+    /// `CheckAgain` if it has been broken.
+    RenewLock(u64, u64),
+    ExpireFolded(FoldedExpiry),
 }
 
 /// A command that would do harm if it took effect twice.

@@ -34,6 +34,7 @@ impl Definitions {
             Declaration::RenameView { id, name, new_name } => {
                 let id = self.require_holder(&name, resolve(id.0))?;
                 self.require_free(&new_name)?;
+                self.rename_states(at, &name, &new_name);
                 let catalog = self.catalog_mut(at);
                 catalog
                     .views

@@ -15,7 +15,12 @@ use super::{catalog::Definitions, refusals::conflict};
 /// A transaction that creates a table and fills it must commit within this time.
 const RESERVED_FOR: Duration = Duration::from_secs(24 * 3600);
 
-fn hidden(reason: HiddenReason, since: Snapshot, now_micros: i64, kept: Duration) -> Arc<Hidden> {
+pub(super) fn hidden(
+    reason: HiddenReason,
+    since: Snapshot,
+    now_micros: i64,
+    kept: Duration,
+) -> Arc<Hidden> {
     let kept_micros = kept.as_micros().try_into().unwrap_or(i64::MAX);
     Arc::new(Hidden { reason, since, purge_at_micros: now_micros.saturating_add(kept_micros) })
 }
@@ -30,8 +35,7 @@ impl Definitions {
         grace: Duration,
     ) {
         let views = self.catalog.views_of(id).cloned().collect();
-        let last_number = self.catalog.tables.values().map(|it| it.history.drop_number).max();
-        let drop_number = last_number.map_or(0, |last| last + 1);
+        let drop_number = self.next_drop_number();
         let catalog = self.catalog_mut(at);
         catalog.views.retain(|_, view| view.table != id);
         catalog.tables.entry(id).and_modify(|table| {
@@ -39,6 +43,10 @@ impl Definitions {
             history.drop_number = drop_number;
             history.hidden = Some(hidden(HiddenReason::Dropped(views), at, now_micros, grace));
         });
+    }
+
+    pub(super) fn next_drop_number(&self) -> u64 {
+        self.catalog.tables.values().map(|it| it.history.drop_number + 1).max().unwrap_or(0)
     }
 
     pub(super) fn undrop(&mut self, at: Snapshot, id: TableId, name: &str) -> Result<()> {

@@ -150,6 +150,14 @@ impl Locks {
         self.waiting.retain(|(other, _)| *other != id);
     }
 
+    /// Says whether the lock is held under its new number.
+    pub(super) fn renew(&mut self, old: u64, new: u64) -> bool {
+        if let Some(writes) = self.held.remove(&old) {
+            self.held.insert(new, writes);
+        }
+        self.held.contains_key(&new)
+    }
+
     pub(super) fn note_checked(&mut self, at: Snapshot, writes: &WriteSet) {
         if self.last_checked.0 != at {
             self.last_checked = (at, Vec::new());

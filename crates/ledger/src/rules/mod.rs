@@ -48,6 +48,7 @@ mod refusals;
 mod removals;
 mod staged;
 mod state;
+mod state_tables;
 mod step;
 mod tallies;
 #[cfg(test)]
@@ -87,7 +88,7 @@ pub use refusals::{conflict, too_old};
 pub(crate) use refusals::{dropped, overtaken};
 pub use removals::{ErasureStep, RemovalHistory, Takings, has_capacity_for};
 pub use staged::{Staged, taken};
-pub use state::State;
+pub use state::{FoldedExpiry, State};
 pub use step::{CountedRows, FIRST_PENDING_ID, Step};
 pub use tallies::{Ages, ShardStatus, Tallies, Tally, TtlBuckets};
 pub(crate) use timeline_ids::forgotten;

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Declaration, Predicate, RetentionWatermark, Snapshot, TableId, TableSpec, ViewId,
+    Declaration, Predicate, RetentionWatermark, Snapshot, TableId, TableSpec, ViewChange, ViewId,
 };
 
 use super::{
@@ -163,6 +163,8 @@ pub enum Step {
     Declare(Declaration),
     /// Changes nothing, but fails if the advisory lock with this id has been broken.
     StillLocked(u64),
+    /// Makes, alters or drops a view that has a retention of its own.
+    ChangeView(ViewChange),
 }
 
 /// The rows that a `DELETE` has counted. No other transaction may have deleted any of them since.
@@ -187,7 +189,10 @@ impl Step {
             Self::CreateTable(spec) | Self::AlterTable(AlterTable { spec, .. }) => {
                 spec.retention.is_some()
             }
-            other => matches!(other, Self::SoftDropTable { .. }),
+            other => matches!(
+                other,
+                Self::SoftDropTable { .. } | Self::ChangeView(ViewChange::Drop { .. })
+            ),
         }
     }
 
@@ -212,6 +217,7 @@ impl Step {
                 | Self::CreatePlainView { .. }
                 | Self::AlterTable(_)
                 | Self::Declare(Declaration::CreateSchema(_) | Declaration::Note { .. })
+                | Self::ChangeView(ViewChange::Create { .. } | ViewChange::Alter { .. })
         )
     }
 

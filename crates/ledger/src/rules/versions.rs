@@ -87,7 +87,9 @@ impl Command {
             | Self::Keys(..)
             | Self::Lock(..)
             | Self::Unlock(..)
-            | Self::Note(..) => Version::FIRST,
+            | Self::Note(..)
+            | Self::RenewLock(..)
+            | Self::ExpireFolded(..) => Version::FIRST,
         }
     }
 }

@@ -289,11 +289,10 @@ impl<'a> Writer<'a> {
         // The query has been planned anew, perhaps under a later catalog than the statement.
         let table = self.table;
         let catalog = self.request.catalog(self.front.ledger.catalog())?;
-        if !catalog
-            .table(&table.spec.name)
-            .is_ok_and(|now| now.id == table.id && now.spec.columns == table.spec.columns)
-        {
-            return Err(conflict(format!("altered the table {:?}", table.spec.name)));
+        let name = &table.spec.name;
+        let now = catalog.states_named(name).or_else(|| catalog.table(name).ok());
+        if !now.is_some_and(|now| now.id == table.id && now.spec.columns == table.spec.columns) {
+            return Err(conflict(format!("altered the table {name:?}")));
         }
         Ok(converted(rows, move |it| part.changes(&table.spec, it)))
     }

@@ -18,6 +18,7 @@
 //! - `erasure::*` looks for erased values in summaries and key directories.
 //! - `subtraction::*` holds caches and views to a recomputation while rows are removed and corrected,
 //!   and holds that to budgets of rows and bytes.
+//! - `state_tables::*` holds views that outlive their rows to the same views of a table that keeps them.
 //! - `darkness::*` takes a partition away from under cached partials.
 //! - `dead_nodes::*` leaves sites and workers dead, and demands votes and `DELETE`s without them.
 //! - `losses::*` destroys every copy of some batches, and gives them up.
@@ -59,6 +60,7 @@ mod rounds;
 mod script;
 mod shortcuts;
 mod shuffles;
+mod state_tables;
 mod streams;
 mod subsets;
 mod subtraction;
@@ -98,6 +100,7 @@ fn main() {
         ("lookups", lookups::STORIES),
         ("results", results::STORIES),
         ("shuffles", shuffles::STORIES),
+        ("state_tables", state_tables::STORIES),
         ("streams", streams::STORIES),
         ("summaries", summaries::STORIES),
         ("tiles", tiles::STORIES),

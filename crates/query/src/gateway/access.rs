@@ -44,6 +44,7 @@ pub fn authorize_step(rights: &Rights, step: &Step) -> Result<()> {
         Step::CreateTable(spec) | Step::AlterTable(AlterTable { spec, .. }) => {
             rights.require_on(Right::Admin, &spec.name)
         }
+        Step::ChangeView(change) => rights.require_on(Right::Admin, change.name()),
         Step::Declare(declaration) => rights.require_on(Right::Admin, &declaration.subject()),
         Step::SoftDropTable { name, .. }
         | Step::UndropTable { name, .. }
@@ -116,6 +117,8 @@ fn authorize_change(
         Statement::Declare(Declaration::RenameView { name, new_name, .. }) => {
             create(name).and_then(|()| create(new_name))
         }
+        Statement::ChangeView(view) if view.gives_up_name() => change(view.name()),
+        Statement::ChangeView(view) => create(view.name()),
         Statement::Declare(declaration) => create(&declaration.subject()),
         Statement::DropTable { name, .. }
         | Statement::DropView { name, .. }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tallyfold_ledger::{AlterTable, Dependencies, Step};
-use tallyfold_model::{Catalog, Code, Error, Result};
+use tallyfold_model::{Catalog, Code, Error, Result, ViewChange};
 use tallyfold_sql::Statement;
 
 /// What a statement does to this catalog. `IF EXISTS` and `IF NOT EXISTS` may make that nothing.
@@ -51,6 +51,16 @@ pub fn step_of(
         }
         Statement::DropView { name, .. } if catalog.plain_views.contains_key(name) => {
             Ok(Some(Step::DropView { id: catalog.plain_views[name].id, name: name.clone() }))
+        }
+        Statement::ChangeView(change) => Ok(Some(Step::ChangeView(ViewChange::clone(change)))),
+        Statement::DropView { name, .. } if let Some(states) = catalog.states_named(name) => {
+            let (states, name) = (states.id, name.clone());
+            Ok(Some(Step::ChangeView(ViewChange::Drop {
+                states,
+                name,
+                was_dropped: false,
+                grace: undrop_grace,
+            })))
         }
         Statement::DropTable { name, if_exists, purge } => {
             let dropped = catalog.dropped_table(name).filter(|_| *purge);
@@ -106,6 +116,9 @@ pub fn dependencies_of(
             let id = catalog.noted_id(name);
             let former = committed.relation_ids().into_iter().find(|it| Some(it.1) == id);
             Dependencies::new(committed, [], Some(&former.map_or(name.clone(), |it| it.0.into())))
+        }
+        Statement::ChangeView(change) if change.gives_up_name() => {
+            Dependencies::new(committed, [], Some(&change.name().into()))
         }
         _ => Dependencies::default(),
     }

@@ -181,7 +181,7 @@ fn dropped(plan: &Plan) -> &'static str {
 fn rollup(gateway: &Shared, catalog: &Catalog, plan: &Plan) -> String {
     let spec = &plan.table.spec;
     let fitting = catalog.views_of(plan.table.id).filter_map(|view| {
-        let rollup = RollupPlan::new(&gateway.planner, view, &plan.table).ok()?;
+        let rollup = RollupPlan::new(&gateway.planner, view, &plan.table, catalog).ok()?;
         let (fit, _) = rollup.fit(&gateway.planner, plan, |(_, had), (_, need)| {
             let are_counts = had.counted_column(spec).and(need.counted_column(spec)).is_some();
             had.includes(need) || are_counts && had.argument == need.argument

@@ -8,6 +8,7 @@ mod aggregation;
 mod aggregation_bypass;
 mod cursors;
 mod dictionary;
+mod expiring;
 mod export;
 mod export_removals;
 mod focus;
@@ -103,7 +104,7 @@ impl Worker {
         planner: Arc<Planner>,
         config: QueryConfig,
         memory: Arc<Memory>,
-    ) {
+    ) -> Arc<Self> {
         let scanner = Scanner::new(host.clone(), config.scans);
         let worker = Arc::new(Self {
             readiness: Readiness::new(store.clone()),
@@ -160,7 +161,10 @@ impl Worker {
             opener.clone().open_rows(request).map(move |page| line.note(page))
         });
         serve_scheduled(&net, &host, move |request| reader.clone().next_rows(request));
-        net.serve(move |_, probe| std::future::ready(Ok(worker.pulse(probe))));
+        net.serve_with(worker.clone(), |worker, _, probe| {
+            std::future::ready(Ok(worker.pulse(probe)))
+        });
+        worker
     }
 
     async fn keep_house(self: Arc<Self>) {

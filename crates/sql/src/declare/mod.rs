@@ -15,7 +15,7 @@ use crate::{
     Clock, Planner, Statement, alter, compound,
     ddl::{self, relation_name},
     error::{carry, unsupported},
-    plain_view,
+    plain_view, state_tables,
     syntax::parts_of,
 };
 
@@ -76,7 +76,9 @@ pub(crate) fn plan(
             ..
         } => {
             let exists = |name: &str| {
-                catalog.has_name(name) || purge && catalog.dropped_table(name).is_some()
+                catalog.has_name(name)
+                    || purge
+                        && catalog.dropped_table(name).or(catalog.dropped_states(name)).is_some()
             };
             let names =
                 names.iter().map(|it| catalog.resolve_among(&parts_of(it), exists).map_err(carry));
@@ -89,6 +91,7 @@ pub(crate) fn plan(
             let purge = purge || TemporarySchema::of(&name).is_some();
             Ok(match kind {
                 Table => Statement::DropTable { name, if_exists, purge },
+                _ if purge && let Some(purging) = state_tables::purge(&name, catalog) => purging?,
                 _ => Statement::DropView { name, if_exists },
             })
         }

@@ -175,7 +175,10 @@ fn check_keywords_kept(sql: &str, understood: &str) -> Result<()> {
     };
     let mut kept = BTreeMap::<Keyword, usize>::new();
     keywords(understood)?.for_each(|word| *kept.entry(word.keyword).or_default() += 1);
-    for word in keywords(sql)? {
+    // `ALTER MATERIALIZED VIEW` is understood as `ALTER TABLE`.
+    let is_opening =
+        |it: &Keyword| matches!(it, Keyword::ALTER | Keyword::MATERIALIZED | Keyword::VIEW);
+    for word in keywords(sql)?.skip_while(|word| is_opening(&word.keyword)) {
         match kept.get_mut(&word.keyword) {
             Some(left @ 1..) => *left -= 1,
             // These are respelt, and not skipped.
@@ -190,15 +193,18 @@ fn check_keywords_kept(sql: &str, understood: &str) -> Result<()> {
 }
 
 /// The table that `sql` names, if it begins with `UNDROP`, a word that the parser does not know.
-pub(crate) fn parse_undrop(sql: &str) -> Option<Result<ast::ObjectName>> {
+pub(crate) fn parse_undrop(sql: &str) -> Option<Result<(ast::ObjectType, ast::ObjectName)>> {
     let mut parser =
         Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokenize(sql).ok()?);
     parser.next_token().to_string().eq_ignore_ascii_case("undrop").then_some(())?;
     let mut read = || {
-        parser.expect_keyword_is(Keyword::TABLE)?;
+        let kind = match parser.parse_keywords(&[Keyword::MATERIALIZED, Keyword::VIEW]) {
+            true => ast::ObjectType::MaterializedView,
+            false => parser.expect_keyword_is(Keyword::TABLE).map(|()| ast::ObjectType::Table)?,
+        };
         let name = parser.parse_object_name(false)?;
         while parser.consume_token(&Token::SemiColon) {}
-        parser.expect_token(&Token::EOF).map(|_| name)
+        parser.expect_token(&Token::EOF).map(|_| (kind, name))
     };
     Some(read().map_err(syntax_error))
 }

@@ -109,6 +109,10 @@ pub(super) fn without_idle_words(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWit
     if let [CREATE | REFRESH, .., WITH, DATA] = keywords[..] {
         idle.extend(&places[places.len() - 2..]);
     }
+    if let [Keyword::ALTER, MATERIALIZED, VIEW, ..] = keywords[..] {
+        tokens[places[1]].token = Token::make_keyword("TABLE");
+        idle.push(places[2]);
+    }
     if let [REFRESH, MATERIALIZED, VIEW, next, ..] = keywords[..] {
         tokens[places[0]].token = Token::make_keyword("ANALYZE");
         idle.extend(&places[1..3 + usize::from(next == CONCURRENTLY)]);

@@ -355,6 +355,11 @@ impl<'a> Typer<'a> {
             Expr::AggregateFunction(call) if aggregate::statistic_of(&call.func).is_some() => {
                 Ok(Expr::AggregateFunction(aggregate::resolve(call, self)?))
             }
+            Expr::AggregateFunction(ref call)
+                if call.func.name() == crate::state_tables::MERGED =>
+            {
+                Ok(expr)
+            }
             Expr::AggregateFunction(mut call) => {
                 let is_interval = |it: &Expr| self.type_of(it).is_ok_and(|it| holds_interval(&it));
                 if call.params.distinct && call.params.args.iter().any(is_interval) {

@@ -22,7 +22,9 @@ use datafusion::{
 };
 use tallyfold_summary::{Moment, Statistic};
 
-use crate::{aggregate, joins::outer_columns, scalar, subquery::lateral, syntax::LABEL};
+use crate::{
+    aggregate, joins::outer_columns, scalar, state_tables, subquery::lateral, syntax::LABEL,
+};
 
 pub(super) const COSTLY: [&str; 6] = ["sqrt", "exp", "ln", "log", "log10", "power"];
 
@@ -112,6 +114,8 @@ impl Inputs {
         use LogicalPlan::{Aggregate, Join, Projection, SubqueryAlias, Union, Unnest};
         match step {
             Projection(_) | Aggregate(_) | LogicalPlan::Distinct(Distinct::On(_)) => {}
+            // A view's states are stored, so its aggregates cannot vary with the query that reads them.
+            SubqueryAlias(_) if state_tables::is_mark(step) => {}
             SubqueryAlias(_) | Union(_) => self.0.iter_mut().for_each(|it| it.1 = uses.to_vec()),
             // The next round may do anything with the rows of this one.
             LogicalPlan::RecursiveQuery(_) => {

@@ -16,6 +16,7 @@ use crate::{
     error::{bad_sql, carry, unsupported},
     insert::{default_of, is_default, type_parameter},
     layout, quoted_name,
+    state_tables::internal_name,
     syntax::{self, name_of, parts_of, sql_of},
     walk::{Walk, WalkMut, walk_expressions},
 };
@@ -45,23 +46,28 @@ impl<'a> Target<'a> {
         with: Option<&ast::With>,
         catalog: &'a Catalog,
     ) -> Result<Self> {
-        match relation {
-            // A mistyped `WHERE (done)` would pass for an alias that names the columns.
-            TableFactor::Table { name, args: None, with_hints, alias, sample: None, .. }
-                if with_hints.is_empty()
-                    && alias.as_ref().is_none_or(|it| it.columns.is_empty()) =>
-            {
-                let target = Self::named(name, alias.as_ref().map(|it| &it.name), with, catalog)?;
-                Ok(if with.is_some() || !layout::is_as_stored(&target.table.spec) {
-                    target
-                } else {
-                    Self { relation: sql_of(relation), ..target }
-                })
-            }
-            _ => Err(unsupported(
-                "a statement writes to one table, which may have an alias, and nothing else",
-            )),
-        }
+        let (name, alias) = name_and_alias(relation)?;
+        let target = Self::named(name, alias, with, catalog)?;
+        Ok(if with.is_some() || !layout::is_as_stored(&target.table.spec) {
+            target
+        } else {
+            Self { relation: sql_of(relation), ..target }
+        })
+    }
+
+    /// The state table of the view that a statement names, if it names one that has any.
+    pub fn of_states(
+        relation: &TableFactor,
+        with: Option<&ast::With>,
+        catalog: &'a Catalog,
+    ) -> Result<Option<Self>> {
+        let (name, alias) = name_and_alias(relation)?;
+        Ok(catalog.states_named(&relation_name(name, catalog)?).map(|table| {
+            let alias = alias.map(name_of).or(parts_of(name).pop()).unwrap_or_default();
+            let relation =
+                format!("{} AS {}", quoted_name(&internal_name(table)), quoted_name(&alias));
+            Self { catalog, table, alias, relation, with: with.map(sql_of).unwrap_or_default() }
+        }))
     }
 
     pub fn named(
@@ -140,6 +146,20 @@ impl<'a> Target<'a> {
             assignments.push((at, value));
         }
         Ok(assignments)
+    }
+}
+
+fn name_and_alias(relation: &TableFactor) -> Result<(&ast::ObjectName, Option<&Ident>)> {
+    match relation {
+        // A mistyped `WHERE (done)` would pass for an alias that names the columns.
+        TableFactor::Table { name, args: None, with_hints, alias, sample: None, .. }
+            if with_hints.is_empty() && alias.as_ref().is_none_or(|it| it.columns.is_empty()) =>
+        {
+            Ok((name, alias.as_ref().map(|it| &it.name)))
+        }
+        _ => Err(unsupported(
+            "a statement writes to one table, which may have an alias, and nothing else",
+        )),
     }
 }
 

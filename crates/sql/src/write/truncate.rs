@@ -20,7 +20,11 @@ pub(crate) fn plan_truncate(truncate: &ast::Truncate, catalog: &Catalog) -> Resu
     let [target] = &table_names[..] else {
         return crate::compound::truncate(table_names, catalog);
     };
-    let table = table_to_write(catalog, &relation_name(&target.name, catalog)?).map_err(carry)?;
+    let name = relation_name(&target.name, catalog)?;
+    let table = catalog
+        .states_named(&name)
+        .map_or_else(|| table_to_write(catalog, &name), Ok)
+        .map_err(carry)?;
     if truncate.identity == Some(ast::TruncateIdentityOption::Restart)
         && table.spec.declared.serials().next().is_some()
     {

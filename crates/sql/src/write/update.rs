@@ -79,7 +79,13 @@ pub(super) fn draft_delete(
     if !tables.is_empty() || !order_by.is_empty() || !joins.is_empty() {
         return Err(form());
     }
-    let target = Target::of(relation, with.as_ref(), catalog)?;
+    let target = match Target::of_states(relation, with.as_ref(), catalog)? {
+        Some(_) if returning.is_some() => {
+            return Err(unsupported("a DELETE from a view has no \"RETURNING\""));
+        }
+        Some(states) => states,
+        None => Target::of(relation, with.as_ref(), catalog)?,
+    };
     let search = Search { others: using.unwrap_or_default(), condition: selection, returning };
     search.draft(Verb::Delete, target, Vec::new())
 }

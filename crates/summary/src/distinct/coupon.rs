@@ -10,7 +10,7 @@ use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::{Error, Result};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{hash_seed, wire};
+use crate::wire;
 
 const SLOT_BITS: u32 = 14;
 const LEVEL_BITS: u32 = 6;
@@ -26,8 +26,8 @@ pub struct Coupon(u32);
 impl Coupon {
     /// The coupon that a value draws. Stored states rest on this: the hash must never change.
     #[inline]
-    pub fn of(id: i64) -> Self {
-        let hash = xxh3_64_with_seed(&id.to_le_bytes(), hash_seed());
+    pub fn of(id: i64, seed: u64) -> Self {
+        let hash = xxh3_64_with_seed(&id.to_le_bytes(), seed);
         let level = (hash | 1 << (TOP_LEVEL - 1)).trailing_zeros() + 1;
         Self::new((hash >> (u64::BITS - SLOT_BITS)) as usize, level as usize)
     }

@@ -159,7 +159,7 @@ mod tests {
     fn merging_registers_is_the_same_as_adding_their_coupons() {
         let of = |ids: std::ops::Range<i64>| {
             let mut registers = Registers::default();
-            ids.for_each(|id| registers.add(Coupon::of(id)));
+            ids.for_each(|id| registers.add(Coupon::of(id, 0)));
             registers
         };
         for (split, end) in [(0, 5000), (3000, 9000), (100_000, 400_000)] {

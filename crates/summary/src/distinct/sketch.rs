@@ -50,24 +50,34 @@ pub fn expected_bits(values: u64, span: u64, may_estimate: bool) -> f64 {
     full_bits * (1.0 - (-coupon_bits / full_bits).exp())
 }
 
-/// A sketch of a set of values.
+/// A sketch of a set of values. A portable one hashes them with a fixed seed, and not with its cluster's.
 #[derive(Clone, Default)]
-pub struct DistinctSketch<V>(Form, PhantomData<V>);
+pub struct DistinctSketch<V, const IS_PORTABLE: bool = false>(Form<IS_PORTABLE>, PhantomData<V>);
 
 #[derive(Clone)]
-enum Form {
+enum Form<const IS_PORTABLE: bool> {
     Ids { ids: HashSet<i64>, least: i64, greatest: i64 },
     Coupons(HashSet<Coupon>),
     Registers(Registers),
 }
 
-impl Default for Form {
+impl<const IS_PORTABLE: bool> Default for Form<IS_PORTABLE> {
     fn default() -> Self {
         Self::Ids { ids: HashSet::new(), least: i64::MAX, greatest: i64::MIN }
     }
 }
 
-impl Form {
+impl<const IS_PORTABLE: bool> Form<IS_PORTABLE> {
+    #[inline]
+    fn seed() -> u64 {
+        if IS_PORTABLE { 0 } else { crate::hash_seed() }
+    }
+
+    #[inline]
+    fn draw(id: i64) -> Coupon {
+        Coupon::of(id, Self::seed())
+    }
+
     fn of_coupons(coupons: Vec<Coupon>) -> Self {
         let mut form = Self::Coupons(HashSet::with_capacity(coupons.len().min(MOST_COUPONS)));
         form.add_coupons(coupons.into_iter());
@@ -87,10 +97,10 @@ impl Form {
                 ids.len() >= most || !ids.insert(id)
             });
             let Some(last) = one_too_many else { return };
-            let drawn: Vec<_> = ids.iter().chain([&last]).map(|&id| Coupon::of(id)).collect();
+            let drawn: Vec<_> = ids.iter().chain([&last]).map(|&id| Self::draw(id)).collect();
             *self = Self::of_coupons(drawn);
         }
-        self.add_coupons(new.map(Coupon::of));
+        self.add_coupons(new.map(Self::draw));
     }
 
     /// The form must be past ids.
@@ -139,7 +149,7 @@ impl Form {
                 return self.add_ids(news.into_iter());
             }
             (Self::Ids { ids, .. }, _) => {
-                ids.iter().map(|&id| Coupon::of(id)).filter(lacks).collect()
+                ids.iter().map(|&id| Self::draw(id)).filter(lacks).collect()
             }
             (Self::Coupons(coupons), _) => coupons.iter().copied().filter(lacks).collect(),
             (Self::Registers(registers), Self::Registers(_)) => {
@@ -164,12 +174,12 @@ const IDS: i64 = 0;
 const COUPONS: i64 = 1;
 const REGISTERS: i64 = 2;
 
-impl<V: Value> Summary for DistinctSketch<V> {
+impl<V: Value, const IS_PORTABLE: bool> Summary for DistinctSketch<V, IS_PORTABLE> {
     type Input = V;
 
     #[inline]
     fn add(&mut self, values: &[Raw<'_, V>]) {
-        self.0.add_ids(values.iter().map(|&value| V::id(value)));
+        self.0.add_ids(values.iter().map(|&value| V::id(value, Form::<IS_PORTABLE>::seed())));
     }
 
     fn merge(&mut self, other: &Self) {
@@ -194,7 +204,8 @@ impl<V: Value> Summary for DistinctSketch<V> {
 
     fn coarsen(&mut self) {
         if let Form::Ids { ids, .. } = &self.0 {
-            self.0 = Form::of_coupons(ids.iter().map(|&id| Coupon::of(id)).collect());
+            self.0 =
+                Form::of_coupons(ids.iter().map(|&id| Form::<IS_PORTABLE>::draw(id)).collect());
         }
     }
 

@@ -1,5 +1,7 @@
 //! The statements that declare a backup's tables and views again.
 
+use std::time::Duration;
+
 use tallyfold_backup::{Manifest, TableManifest, ViewManifest};
 use tallyfold_model::{Catalog, Column, Expiry, Placement, PlainView, ViewId};
 use tallyfold_sql::{present_text, quoted};
@@ -29,15 +31,11 @@ pub fn table(table: &TableManifest, temporary: &str) -> Vec<String> {
         Placement::Packed => "packed",
         Placement::Scattered => "scattered",
     };
-    let retention = spec.retention.map(|time| {
-        let days = time.as_secs() / 86_400;
-        format!("{days} days {}.{:06} seconds", time.as_secs() % 86_400, time.subsec_micros())
-    });
     let options = [
         ("placement", Some(placement.to_owned())),
         ("time_column", spec.time_column.and_then(|at| first.get(at).cloned())),
         ("cluster_by", spec.cluster_by.and_then(|at| first.get(at).cloned())),
-        ("retention", retention),
+        ("retention", spec.retention.map(interval)),
         ("expiry", (spec.expiry == Expiry::Row).then(|| "row".to_owned())),
         ("version_column", key.and_then(|key| first.get(key.version_column?).cloned())),
     ];
@@ -83,4 +81,13 @@ pub fn write_out_renames(manifest: &mut Manifest) {
             &catalog,
         );
     }
+}
+
+fn interval(time: Duration) -> String {
+    let days = time.as_secs() / 86_400;
+    format!("{days} days {}.{:06} seconds", time.as_secs() % 86_400, time.subsec_micros())
+}
+
+pub fn retention(table: &str, time: Duration) -> String {
+    format!("ALTER TABLE {} SET (retention = '{}')", identifier(table), interval(time))
 }

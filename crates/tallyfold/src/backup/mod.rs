@@ -7,3 +7,4 @@ mod keyed;
 mod progress;
 pub mod restore;
 pub mod save;
+mod states;

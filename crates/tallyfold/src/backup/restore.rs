@@ -33,6 +33,7 @@ use super::{
     batch::Batch,
     declarations::{self, identifier},
     progress::Progress,
+    states::defer_retentions,
 };
 use crate::{
     connect,
@@ -77,6 +78,7 @@ pub async fn run(args: Args) -> Result<()> {
         admin: Admin::new(&args.connect),
         source: source.into(),
         id: manifest.checksum(),
+        deferred_retentions: defer_retentions(&mut manifest),
         manifest,
         jobs: args.jobs.into(),
         expired_rows: Cell::new(0),
@@ -107,7 +109,9 @@ pub async fn run(args: Args) -> Result<()> {
 pub(super) struct Restore {
     pub admin: Admin,
     pub source: Arc<Destination>,
-    manifest: Manifest,
+    pub manifest: Manifest,
+    /// See [`defer_retentions`].
+    deferred_retentions: Vec<(String, Duration)>,
     /// It is a part of every temporary name.
     id: String,
     jobs: usize,
@@ -405,7 +409,7 @@ impl Restore {
         for schema in &self.manifest.schemas {
             self.declare(RestoredDeclaration::Schema(schema.clone())).await?;
         }
-        for table in tables {
+        for table in tables.iter().filter(|table| table.states_of.is_none()) {
             let temporary = self.temporary_name(table);
             self.declare(RestoredDeclaration::Rules(
                 temporary.clone(),
@@ -414,6 +418,12 @@ impl Restore {
             .await?;
             let name = identifier(&table.spec.name);
             self.execute(&format!("ALTER TABLE {temporary} RENAME TO {name}")).await?;
+        }
+        for (table, &id) in tables.iter().zip(filled) {
+            if let Some(source) = &table.states_of {
+                self.attach(table, source, id).await?;
+                own.insert(table.spec.name.clone());
+            }
         }
         let renamed = self.admin.inventory().await?.manifest;
         ensure!(ids_in(&renamed, tables, |it| it.spec.name.clone())? == filled, DISTURBED);
@@ -429,6 +439,9 @@ impl Restore {
             for note in notes.each() {
                 self.declare(RestoredDeclaration::Note(name.clone(), note)).await?;
             }
+        }
+        for (table, retention) in &self.deferred_retentions {
+            self.execute(&declarations::retention(table, *retention)).await?;
         }
         self.execute(&format!("DROP VIEW {marker}")).await
     }

@@ -89,6 +89,12 @@ pub async fn restore_declaration(State(app): Shared, request: Request) -> Reply<
     Ok(Json(json!({})))
 }
 
+pub async fn restore_states(State(app): Shared, request: Request) -> Reply<Json<Value>> {
+    let restoring = app.node.front()?.backups.restore_states(app.uploads.json(request).await?);
+    within(TIMEOUT, Error::NO_LEDGER, restoring).await?;
+    Ok(Json(json!({})))
+}
+
 pub async fn restore_batch(
     State(app): Shared,
     Query(described): Query<Described>,

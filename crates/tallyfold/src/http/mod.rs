@@ -139,6 +139,7 @@ pub fn router(
         .route("/v1/restore/declaration", post(backup::restore_declaration))
         .route("/v1/restore/table", post(backup::restore_table))
         .route("/v1/restore/view", post(backup::restore_view))
+        .route("/v1/restore/states", post(backup::restore_states))
         .route("/v1/cluster", get(cluster::status))
         .route("/v1/cluster/init", post(cluster::init))
         .route("/v1/cluster/finalize", post(cluster::finalize))

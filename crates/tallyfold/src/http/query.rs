@@ -146,8 +146,14 @@ fn describe(table: &Table, catalog: &Catalog) -> Value {
     let spec = &table.spec;
     let column = |(at, Column { name, .. }): (usize, &Column)| json!({"name": name, "type": spec.type_name(at), "nullable": spec.takes_null(at)});
     let name_at = |position: Option<usize>| position.map(|at| &spec.columns[at].name);
-    let views =
-        catalog.views_of(table.id).map(|view| json!({"name": view.name, "select": view.select}));
+    let views = catalog.views_of(table.id).map(|view| {
+        let mut described = json!({"name": view.name, "select": view.select});
+        if let Some(source) = catalog.states_of(view).and_then(|it| it.state_source()) {
+            described["outlives_rows"] = true.into();
+            described["retention_s"] = source.retention.map(|it| it.as_secs()).into();
+        }
+        described
+    });
     let mut described = json!({
         "name": spec.name,
         "columns": Value::from_iter(spec.shown().into_iter().map(column)),

@@ -4,6 +4,7 @@ mod expiry;
 mod keys;
 mod mishaps;
 mod renames;
+mod states;
 
 use std::{
     collections::BTreeSet,

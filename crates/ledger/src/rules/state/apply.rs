@@ -127,7 +127,14 @@ impl State {
             Command::FenceWriter(writer) => {
                 Arc::make_mut(&mut self.fences).close(at, |open, _| open == writer);
             }
+            Command::Expire(table, now) if self.must_fold(table, now) => {}
             Command::Expire(table, now) => self.expire(at, table, now),
+            Command::ExpireFolded(expiry) => return Ok(self.expire_folded(at, expiry, records)),
+            Command::RenewLock(old, new) => {
+                if !Arc::make_mut(&mut self.locks).renew(old, new) {
+                    return Ok(Ok(Done::CheckAgain));
+                }
+            }
             Command::SplitWithLosses(split, losses) => self.split(at, split, losses),
             Command::Purge(table, now) => self.purge(at, table, now),
             Command::Anchor(anchor) => {
@@ -225,6 +232,9 @@ impl State {
     }
 
     pub(super) fn drop_table(&mut self, at: Snapshot, table: TableId) {
+        for states in self.definitions.catalog.clone().state_tables(table) {
+            self.drop_table(at, states.id);
+        }
         self.definitions.drop_table(at, table);
         self.shards.0.remove(&table);
         self.retracted.0.remove(&table);

@@ -59,6 +59,7 @@ impl State {
             let shard = Shard { table: id, partition: status.partition };
             self.ownership.call_search(table, KeySearch { shard, due: at, erasure: None });
         }
+        self.definitions.pass_losses_on(at, id, watermark);
         self.expire_below(at, id, watermark, limit);
         self.trim_expired_rows(at, id);
     }

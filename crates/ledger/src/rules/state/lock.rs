@@ -16,7 +16,8 @@ impl State {
     /// Whether a batch must wait for a lock, or for the next snapshot.
     pub(super) fn turns_away(&mut self, at: Snapshot, commit: &Commit) -> bool {
         let must_wait = self.written_by(commit).is_some_and(|it| self.locks.exclude(&it, None))
-            || self.follows_checked(at, commit);
+            || self.follows_checked(at, commit)
+            || self.adds_to_fold(commit);
         if must_wait {
             Arc::make_mut(&mut self.locks).last_refusals.insert(commit.shard.table, at);
         }
@@ -46,6 +47,7 @@ impl State {
         let mut unchecked =
             removed.chain(commits.iter().filter_map(|it| self.written_by(it))).filter(is_unchecked);
         checks(steps).any(|it| self.locks.exclude(&it.writes, it.lock))
+            || self.changes_fold(steps, commits)
             || unchecked.any(|it| self.locks.exclude(&it, None))
             || commits.iter().any(|commit| {
                 is_unchecked(&WriteSet::during(commit.shard.table, None))

@@ -4,6 +4,7 @@ mod apply;
 mod commit;
 mod erase;
 mod expire;
+mod fold;
 mod give_up;
 mod lock;
 mod retract;
@@ -14,6 +15,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Result, Shard, Snapshot, TableId};
 
+pub use self::fold::FoldedExpiry;
 use super::{
     answers::Answers,
     catalog::Definitions,

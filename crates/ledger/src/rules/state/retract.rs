@@ -63,6 +63,7 @@ impl State {
         let counts = |Retraction { shard, tombstone }: &Retraction| {
             self.tombstone_counts(*shard, tombstone)
                 && !self.locks.exclude(&WriteSet::during(table, tombstone.times), None)
+                && !self.is_being_folded(table, tombstone.times)
                 && self.removals.last_truncation(table) <= tombstone.saved_at
         };
         let is_other = |entry: &Entry| parts.iter().all(|it| it.tombstone.attempt != entry.attempt);

@@ -27,6 +27,7 @@ impl State {
     ) -> Result<()> {
         steps.iter().try_for_each(|step| self.check_step(at, step))?;
         self.require_checked(steps)?;
+        self.require_unfolded(steps)?;
         let mut draft = self.clone();
         draft.take_steps(at, steps, &staged.reserved, now_micros)?;
         draft.definitions.require_space(&self.definitions.catalog)?;
@@ -103,6 +104,15 @@ impl State {
                     }
                 }
                 Step::Checked(_) | Step::StillLocked(_) => {}
+                Step::ChangeView(change) => {
+                    let now_micros = self.time.start_of_grace(now_micros.unwrap_or(i64::MAX));
+                    let resolve = |id: TableId| TableId(resolve(id.0));
+                    if let Some(purged) =
+                        self.definitions.change_view(at, change, resolve, now_micros)?
+                    {
+                        self.drop_table(at, purged);
+                    }
+                }
                 Step::NoLoss { id, name, since } => {
                     if since < self.last_loss(id) {
                         return Err(conflict(format!("given up or corrected rows of {name:?}")));
@@ -117,7 +127,9 @@ impl State {
                 // Nobody can drop the tables that abandoned transactions have reserved.
                 Step::CatalogWithin(bytes) => {
                     self.definitions.require_memory(&before, bytes, |table| {
-                        table.history.hidden.is_none() || table.dropped_views().is_some()
+                        table.history.hidden.is_none()
+                            || table.dropped_views().is_some()
+                            || table.state_source().is_some()
                     })?
                 }
                 Step::Insert { id, name, tightenings } => {
@@ -150,6 +162,7 @@ impl State {
                 Step::DropView { id, name } => {
                     let id = ViewId(resolve(id.0));
                     if self.definitions.catalog.views.contains_key(&id) {
+                        self.definitions.require_stateless(id)?;
                         self.definitions.drop_view(at, id);
                     } else if self
                         .definitions
@@ -212,8 +225,12 @@ impl State {
 
     /// Whether a table has gained or lost rows since a snapshot, or has been dropped.
     fn has_changed(&self, id: TableId, since: Snapshot) -> bool {
-        self.was_written_since(id, since)
-            || since < self.ownership.rows_expired_at(id)
+        self.was_written_since(id, since) || self.has_expired_since(id, since)
+    }
+
+    /// Whether rows of a table may have expired since a snapshot.
+    pub(super) fn has_expired_since(&self, id: TableId, since: Snapshot) -> bool {
+        since < self.ownership.rows_expired_at(id)
             || self.statuses(id).is_ok_and(|mut all| all.any(|it| it.ages.last_expiry > since))
     }
 

@@ -167,7 +167,7 @@ fn shards_now(gateway: &Shared, table: TableId) -> Result<Vec<ShardStatus>> {
 fn counted_columns(gateway: &Shared, catalog: &Catalog) -> Vec<(Arc<Table>, usize)> {
     let of_view = |view: &Arc<View>| {
         let table = catalog.tables.get(&view.table)?;
-        let rollup = RollupPlan::new(&gateway.planner, view, table).ok()?;
+        let rollup = RollupPlan::new(&gateway.planner, view, table, catalog).ok()?;
         let columns = rollup.counted_columns().flatten();
         Some(Vec::from_iter(columns.map(|column| (table.clone(), column))))
     };

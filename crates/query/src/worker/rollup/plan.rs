@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tallyfold_model::{Code, Error, Result, Table, View};
+use tallyfold_model::{Catalog, Code, Error, Result, Table, View};
 use tallyfold_sql::{Planner, Shape};
 
 use crate::{
@@ -20,10 +20,22 @@ pub struct RollupPlan {
 }
 
 impl RollupPlan {
-    pub fn new(planner: &Planner, view: &View, table: &Arc<Table>) -> Result<Self> {
+    pub fn new(
+        planner: &Planner,
+        view: &View,
+        table: &Arc<Table>,
+        catalog: &Catalog,
+    ) -> Result<Self> {
         let no_groups = || Error::new(Code::Unsupported, "it has no groups");
         let mut fragment = planner.view_fragment(view, table)?;
-        let Shape::Groups { keys, .. } = &mut fragment.shape else { return Err(no_groups()) };
+        let Shape::Groups { keys, measures } = &mut fragment.shape else { return Err(no_groups()) };
+        // A query that names such a view asks for states that can be merged with the stored ones.
+        if let Some(states) = catalog.states_of(view)
+            && let Shape::Groups { measures: stored, .. } =
+                planner.state_fragment(states, table)?.shape
+        {
+            measures.extend(stored);
+        }
         let bucket = Bucket::among(keys, table);
         if let Some(bucket) = &bucket {
             keys.retain(|key| !bucket.decides(key));

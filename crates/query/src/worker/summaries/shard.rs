@@ -104,7 +104,7 @@ impl ShardSummaries {
             if self.rollups.lock().contains_key(&view.id) {
                 continue;
             }
-            let planning = async { RollupPlan::new(&self.context.planner, view, table) };
+            let planning = async { RollupPlan::new(&self.context.planner, view, table, catalog) };
             match contained(planning).await.flatten() {
                 Ok(plan) => {
                     let lineages = vec![None; plan.groups.grouping.needs.len()];
@@ -212,7 +212,9 @@ impl ShardSummaries {
         }
         for stored in &manifest.rollups {
             let view = catalog.views_of(table.id).find(|view| view.id == stored.view);
-            if let Some(layout) = view.and_then(|view| self.stored_layout(table, view, stored)) {
+            if let Some(layout) =
+                view.and_then(|view| self.stored_layout(catalog, table, view, stored))
+            {
                 self.install(layout).restore(stored, &has_file);
             }
         }
@@ -222,11 +224,12 @@ impl ShardSummaries {
     /// `None` if a dictionary that the stored cells are numbered by has been lost.
     fn stored_layout(
         &self,
+        catalog: &Catalog,
         table: &Arc<Table>,
         view: &View,
         stored: &StoredRollup,
     ) -> Option<Layout> {
-        let plan = RollupPlan::new(&self.context.planner, view, table).ok()?;
+        let plan = RollupPlan::new(&self.context.planner, view, table, catalog).ok()?;
         let lineage =
             |(state, column): (usize, Option<usize>)| match stored.is_numbered.get(state)? {
                 true => self.dictionaries.lineage(column?).map(Some),

@@ -1,0 +1,182 @@
+//! A gateway's share of an expiry: it has the rows folded, makes sure that they are still the same, and commits.
+//!
+//! The first fold holds nobody up. The gateway then takes a lock, and has those shards folded again whose
+//! expiring rows have changed meanwhile. So late batches and deletions wait for one fold at most, and no
+//! stream of them can keep rows from expiring.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
+use tallyfold_host::Host;
+use tallyfold_ledger::{Commit, Expiry, Ledger, Lock, Locker, ShardStatus};
+use tallyfold_model::{
+    Attempt, BatchId, Code, Error, Partition, PartitionId, Result, Shard, Table, TableId,
+};
+use tallyfold_net::Net;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{
+    Expire, LONGEST_FOLD,
+    replica::{Fold, Folded},
+};
+use crate::{
+    ask_holder,
+    intake::writer::{OpenAttempt, Writer},
+};
+
+/// Only the replicas know how many batches they will make, so each fold is given this many names.
+const MOST_BATCHES: u64 = 1 << 14;
+/// Once a quorum agrees, the last replica gets as long again and at least this long, since it would
+/// otherwise have to fetch the states.
+const LEAST_WAIT_FOR_THE_LAST: Duration = Duration::from_secs(1);
+const LOCK_RETRY: Duration = Duration::from_millis(10);
+
+/// Carries out expiries on a gateway.
+pub(crate) struct Coordinator {
+    pub host: Host,
+    pub net: Net,
+    pub ledger: Ledger,
+    pub writer: Arc<Writer>,
+    pub locker: Locker,
+}
+
+/// One shard's batches for one state table. Its replicas keep them for as long as this value lives.
+struct Staged {
+    attempts: OpenAttempt,
+    commits: Vec<Commit>,
+}
+
+impl Coordinator {
+    pub fn serve(self) {
+        let net = self.net.clone();
+        net.serve_with(Arc::new(self), |this, _, Expire(table, now)| async move {
+            this.expire(table, now).await
+        });
+    }
+
+    /// It also succeeds if it was overtaken, since the leader then finds the step still to be taken.
+    async fn expire(&self, table: TableId, now: i64) -> Result<()> {
+        self.ledger.newest().await?;
+        let Some(first) = self.look(table, now).await? else { return Ok(()) };
+        let mut staged =
+            BTreeMap::from_iter(self.fold(&first, Vec::from_iter(&first.shards)).await?);
+        let mut lock = self.lock(&first).await?;
+        let expiry = self.look(table, first.now).await?;
+        let Some(expiry) = expiry.filter(|it| it.is_same_step_as(&first)) else { return Ok(()) };
+        for partition in Vec::from_iter(staged.keys().copied()) {
+            let (ledger, first, expiry) = (self.ledger.clone(), first.clone(), expiry.clone());
+            if self.host.io(move || ledger.has_changed_between(&first, &expiry, partition)).await? {
+                staged.remove(&partition);
+            }
+        }
+        let changed =
+            Vec::from_iter(expiry.shards.iter().filter(|it| !staged.contains_key(&it.partition)));
+        let Some(again) = lock.held_during(self.fold(&expiry, changed)).await else {
+            return Ok(());
+        };
+        staged.extend(again?);
+        let commits = staged.values().flatten().flat_map(|it| it.commits.clone()).collect();
+        if self.ledger.expire_folded(&expiry, lock, commits).await? {
+            staged.values().flatten().for_each(|it| it.attempts.committed());
+        }
+        Ok(())
+    }
+
+    async fn look(&self, table: TableId, now: i64) -> Result<Option<Arc<Expiry>>> {
+        let ledger = self.ledger.clone();
+        Ok(self.host.io(move || ledger.next_expiry(table, now)).await?.map(Arc::new))
+    }
+
+    async fn lock(&self, expiry: &Expiry) -> Result<Lock> {
+        let mut request = self.locker.request();
+        loop {
+            if let Some(lock) = request.try_take(expiry.write_sets()).await? {
+                return Ok(lock);
+            }
+            sleep(LOCK_RETRY).await;
+        }
+    }
+
+    /// Has some shards folded side by side, each for one state table after another.
+    async fn fold(
+        &self,
+        expiry: &Expiry,
+        shards: Vec<&ShardStatus>,
+    ) -> Result<Vec<(PartitionId, Vec<Staged>)>> {
+        try_join_all(Vec::from_iter(
+            shards.into_iter().map(|status| self.fold_shard(expiry, status)),
+        ))
+        .await
+    }
+
+    async fn fold_shard(
+        &self,
+        expiry: &Expiry,
+        status: &ShardStatus,
+    ) -> Result<(PartitionId, Vec<Staged>)> {
+        let mut staged = Vec::new();
+        for table in &expiry.state_tables {
+            let place = format!("view {:?}, partition {}", table.spec.name, status.partition);
+            staged.push(self.stage(expiry, status, table).await.map_err(|error| error.at(place))?);
+        }
+        Ok((status.partition, staged))
+    }
+
+    async fn stage(&self, expiry: &Expiry, status: &ShardStatus, table: &Table) -> Result<Staged> {
+        let layout = self.ledger.layout();
+        let partition = layout.partitions.get(&status.partition);
+        let partition = partition.ok_or_else(|| Error::unavailable("it has no replicas"))?;
+        let attempts = self.writer.begin_run(MOST_BATCHES).await?;
+        let Attempt { writer, serial } = attempts.name;
+        let request = Fold {
+            rows: expiry.rows_in(status),
+            state_table: table.id,
+            since: partition
+                .epoch
+                .max(table.history.hidden.as_ref().map_or(table.created, |it| it.since)),
+            writer,
+            serials: serial..serial + MOST_BATCHES,
+        };
+        let commit = |(nth, Folded { digest, rows, zone_map }): (u64, _)| Commit {
+            shard: Shard { table: table.id, partition: status.partition },
+            epoch: partition.epoch,
+            // The store keeps a producer's batches together, and each step's nth has about the same keys.
+            // Limits never repeat, not even after a restore.
+            batch: BatchId {
+                producer: format!("p{}-{nth}", status.partition),
+                seq: expiry.limit.0 as u64 / 1_000_000,
+            },
+            attempt: Attempt { writer, serial: serial + nth },
+            digest,
+            rows,
+            zone_map,
+            route: None,
+        };
+        let batches = self.agreed(partition, &request).await?;
+        Ok(Staged { attempts, commits: (0..).zip(batches).map(commit).collect() })
+    }
+
+    /// The batches that a write quorum of a partition's replicas have made alike.
+    async fn agreed(&self, partition: &Partition, request: &Fold) -> Result<Vec<Folded>> {
+        let began = Instant::now();
+        let ask = |&replica| ask_holder(&self.net, replica, request, LONGEST_FOLD);
+        let mut replies = FuturesUnordered::from_iter(partition.replicas.iter().map(ask));
+        let mut failure = Error::new(Code::Internal, "its replicas have made different states");
+        let mut made = Vec::new();
+        while let Some(reply) = replies.next().await {
+            match reply {
+                Ok(batches)
+                    if made.iter().filter(|it| **it == batches).count() + 1
+                        >= partition.write_quorum() =>
+                {
+                    let _ = timeout(began.elapsed().max(LEAST_WAIT_FOR_THE_LAST), replies.count())
+                        .await;
+                    return Ok(batches);
+                }
+                Ok(batches) => made.push(batches),
+                Err(error) => failure = error,
+            }
+        }
+        Err(failure)
+    }
+}

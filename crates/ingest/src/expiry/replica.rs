@@ -1,0 +1,108 @@
+//! A replica's share of an expiry: it makes the states of its own rows durable, and says what they are.
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use arrow::array::RecordBatch;
+use futures::{TryStreamExt, stream::BoxStream};
+use serde::{Deserialize, Serialize};
+use tallyfold_host::Host;
+use tallyfold_ledger::{ExpiringRows, Follower};
+use tallyfold_model::{
+    Attempt, Code, Digest, Error, Result, Shard, Snapshot, Table, TableId, WriterId, ZoneMap,
+};
+use tallyfold_net::{Method, Net, Purpose, Request};
+use tokio::time::timeout;
+
+use crate::copies::{self, Form, Keep};
+
+const NEWS_TIMEOUT: Duration = Duration::from_secs(3);
+const KEEP_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Asks a replica to fold some rows into batches of a state table, and to keep those.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Fold {
+    pub rows: ExpiringRows,
+    pub state_table: TableId,
+    /// See [`Keep::since`].
+    pub since: Snapshot,
+    /// The batches' attempts are this writer's, and take these serials in order.
+    pub writer: WriterId,
+    pub serials: Range<u64>,
+}
+
+/// What a commit must know of a batch of states.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(super) struct Folded {
+    pub digest: Digest,
+    pub rows: u32,
+    pub zone_map: ZoneMap,
+}
+
+impl Request for Fold {
+    type Reply = Vec<Folded>;
+    const METHOD: Method = Method { id: 181, purpose: Purpose::Maintenance, cancellable: true };
+}
+
+struct Server<F> {
+    host: Host,
+    net: Net,
+    follower: Follower,
+    fold: F,
+}
+
+/// Has a worker take part in expiries. `fold` gives a state table's batches for some rows, which takes
+/// knowing SQL, and must give the same on every replica.
+pub fn serve_folds<F>(host: Host, net: &Net, follower: Follower, fold: F)
+where
+    F: Fn(ExpiringRows, Arc<Table>) -> BoxStream<'static, Result<RecordBatch>>
+        + Send
+        + Sync
+        + 'static,
+{
+    let server = Arc::new(Server { host, net: net.clone(), follower, fold });
+    net.serve_with(server, |server, _, request: Fold| async move { server.fold(request).await });
+}
+
+impl<F: Fn(ExpiringRows, Arc<Table>) -> BoxStream<'static, Result<RecordBatch>>> Server<F> {
+    async fn fold(&self, request: Fold) -> Result<Vec<Folded>> {
+        let Fold { rows, state_table, since, writer, mut serials } = request;
+        let table = timeout(NEWS_TIMEOUT, self.table(state_table, since)).await;
+        let table = table.map_err(|_| Error::unavailable("it is behind the ledger"))?;
+        let shard = Shard { table: state_table, ..rows.shard };
+        let (mut batches, mut kept) = ((self.fold)(rows, table.clone()), Vec::new());
+        while let Some(states) = batches.try_next().await? {
+            let too_many =
+                || Error::new(Code::TooLarge, "one step of the retention makes too many states");
+            let attempt = Attempt { writer, serial: serials.next().ok_or_else(too_many)? };
+            let table = table.clone();
+            let (folded, form) = self.host.bulk(move || pack(&table, &states)).await?;
+            let keep = Keep { shard, attempt, since, form, is_spare: false, leaves: None };
+            self.net.call(self.net.me(), &keep, KEEP_TIMEOUT).await?;
+            kept.push(folded);
+        }
+        Ok(kept)
+    }
+
+    async fn table(&self, id: TableId, since: Snapshot) -> Arc<Table> {
+        self.follower.expect(since);
+        loop {
+            let changed = self.follower.changed();
+            if let Some(table) = self.follower.catalog().tables.get(&id) {
+                return table.clone();
+            }
+            changed.await;
+        }
+    }
+}
+
+fn pack(table: &Table, states: &RecordBatch) -> Result<(Folded, Form)> {
+    let (digest, copy) = (tallyfold_codec::digest(states), copies::encode(states)?);
+    // No other node will decode this copy before the rows are gone.
+    copies::verify(table, &copy, digest)?;
+    let folded = Folded {
+        digest,
+        rows: states.num_rows() as u32,
+        zone_map: ZoneMap::of(&table.spec, states),
+    };
+    Ok((folded, Form::Whole { digest, copy }))
+}

@@ -1,0 +1,148 @@
+//! State tables, in which materialized views with a retention of their own outlive their rows.
+//!
+//! ```text
+//! the view  =  the fold of its table's rows  +  the merge of its state table's rows
+//! ```
+//!
+//! A state table is a hidden table under its view's name, with the view's keys and mergeable states.
+//! The one ledger entry that expires rows of the table also counts their states, so a row is always in
+//! just one of the two terms. In all other respects its batches are like any others.
+
+use std::{sync::Arc, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Catalog, HiddenReason, Table, TableId, TableSpec, View};
+
+/// What a state table is filled from. `ALTER TABLE` leaves this alone, so its columns keep their meaning.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StateSource {
+    /// The table whose expiring rows are folded into it.
+    pub table: TableId,
+    /// The view's query, as it was first written.
+    pub select: String,
+    /// How the table was declared then.
+    pub first_spec: Arc<TableSpec>,
+    /// The view's retention, unless that is for ever.
+    pub retention: Option<Duration>,
+    /// Whether the view has been dropped. Rows are still folded, so that it can be brought back whole.
+    pub is_dropped: bool,
+}
+
+/// A change to a view with a state table. The ledger's log stores these by position.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ViewChange {
+    /// Makes the view and its state table.
+    Create {
+        /// The state table, under the view's name.
+        spec: TableSpec,
+        /// The view's definition.
+        source: StateSource,
+        /// How often the view's table had been altered when the query was checked.
+        alterations: usize,
+    },
+    /// Makes a view around the states of a dropped one, or around a table that a restore has filled.
+    Attach {
+        /// That table.
+        states: TableId,
+        /// The view's name.
+        name: String,
+        /// Its query, by the present names.
+        select: String,
+        /// Its definition.
+        source: StateSource,
+        /// As for [`Self::Create`].
+        alterations: usize,
+    },
+    /// Gives the view another retention.
+    Alter {
+        /// Its state table.
+        states: TableId,
+        /// How often that had been altered before.
+        alterations: usize,
+
+        /// The state table's new declaration.
+        spec: TableSpec,
+        /// The view's new retention.
+        retention: Option<Duration>,
+    },
+    /// Drops the view.
+    Drop {
+        /// Its state table.
+        states: TableId,
+        /// Its name.
+        name: String,
+        /// Whether it is one that had been dropped already.
+        was_dropped: bool,
+        /// How long its states are kept.
+        grace: Duration,
+    },
+}
+
+impl ViewChange {
+    /// Whether the view ceases to have its name, so that no plain view may read it.
+    pub fn gives_up_name(&self) -> bool {
+        matches!(self, Self::Drop { was_dropped: false, .. })
+    }
+
+    /// The name by which the statement has called the view.
+    pub fn name(&self) -> &str {
+        match self {
+            Self::Create { spec, .. } | Self::Alter { spec, .. } => &spec.name,
+            Self::Attach { name, .. } | Self::Drop { name, .. } => name,
+        }
+    }
+}
+
+impl Table {
+    /// What it is filled from, if it is a state table.
+    pub fn state_source(&self) -> Option<&StateSource> {
+        let HiddenReason::States(source) = &self.history.hidden.as_ref()?.reason else {
+            return None;
+        };
+        Some(source)
+    }
+}
+
+impl Catalog {
+    /// The state tables that a table's expiring rows are folded into.
+    pub fn state_tables(&self, table: TableId) -> impl Iterator<Item = &Arc<Table>> {
+        self.tables
+            .values()
+            .filter(move |it| it.state_source().is_some_and(|source| source.table == table))
+    }
+
+    /// The state table of a view, if it has a retention of its own.
+    pub fn states_of(&self, view: &View) -> Option<&Arc<Table>> {
+        let is_in_use = |table: &Table| table.state_source().is_some_and(|it| !it.is_dropped);
+        self.state_tables(view.table).find(|it| it.spec.name == view.name && is_in_use(it))
+    }
+
+    /// The same by the view's name.
+    pub fn states_named(&self, name: &str) -> Option<&Arc<Table>> {
+        self.states_of(self.view(name)?)
+    }
+
+    /// The state table of the view that was dropped last under this name, if it can be brought back.
+    pub fn dropped_states(&self, name: &str) -> Option<&Arc<Table>> {
+        let dropped =
+            self.tables.values().filter(|it| it.state_source().is_some_and(|it| it.is_dropped));
+        dropped.filter(|it| it.spec.name == name).max_by_key(|it| it.history.drop_number)
+    }
+
+    /// Whether clients can read a table's rows, be it through a view.
+    pub fn is_in_use(&self, table: &Table) -> bool {
+        table.is_visible()
+            || self.states_named(&table.spec.name).is_some_and(|it| it.id == table.id)
+    }
+
+    /// The tables that are [in use](Self::is_in_use).
+    pub fn tables_in_use(&self) -> impl Iterator<Item = &Arc<Table>> {
+        self.tables.values().filter(|table| self.is_in_use(table))
+    }
+
+    /// The table whose rows a state table sums up, or any other table itself. Rights go by its name.
+    pub fn origin_of<'a>(&'a self, table: &'a Table) -> &'a Table {
+        table.state_source().and_then(|it| self.tables.get(&it.table)).map_or(table, Arc::as_ref)
+    }
+}

@@ -1,0 +1,61 @@
+//! Materialized views with a retention of their own, and their [state tables](tallyfold_model::StateSource).
+//!
+//! | module | does |
+//! | --- | --- |
+//! | `layout` | derives a state table's columns from its view's query |
+//! | `statements` | plans `CREATE`, `ALTER`, `DROP … PURGE` and `UNDROP` |
+//! | `groups` | finds how much of a query is only a filter or a coarser grouping of a view's groups |
+//! | `reading` | plans those groups as the merge of two aggregates, one of the rows and one of the states |
+//! | `functions` | `merged`, and the function that finishes merged states |
+
+mod functions;
+mod groups;
+mod layout;
+mod reading;
+mod statements;
+
+use std::sync::Arc;
+
+use datafusion::{
+    common::TableReference,
+    error::Result,
+    logical_expr::{LogicalPlan, SubqueryAlias},
+};
+use tallyfold_model::{Catalog, Table, TableId};
+
+pub(crate) use self::{
+    functions::{MERGED, finished_statistic, merged},
+    layout::Layout,
+    reading::with_states,
+    statements::{alter, create, purge, undrop},
+};
+
+/// No client can give a table a name that begins like this.
+const PREFIX: &str = "\u{2}states ";
+
+/// The name by which generated SQL reads a state table. As an alias it marks the plan of its view.
+pub(crate) fn internal_name(states: &Table) -> String {
+    format!("{PREFIX}{}", states.id)
+}
+
+/// The inverse of [`internal_name`].
+pub(crate) fn named<'a>(name: &str, catalog: &'a Catalog) -> Option<&'a Arc<Table>> {
+    let states = catalog.tables.get(&TableId(name.strip_prefix(PREFIX)?.parse().ok()?))?;
+    catalog.states_named(&states.spec.name).filter(|it| it.id == states.id)
+}
+
+/// The plan of a view, marked as having this state table.
+pub(crate) fn marked(view: LogicalPlan, states: &Table) -> Result<LogicalPlan> {
+    SubqueryAlias::try_new(view.into(), TableReference::bare(internal_name(states)))
+        .map(LogicalPlan::SubqueryAlias)
+}
+
+/// Whether [`marked`] has made a step.
+pub(crate) fn is_mark(step: &LogicalPlan) -> bool {
+    matches!(step, LogicalPlan::SubqueryAlias(it) if it.alias.table().starts_with(PREFIX))
+}
+
+/// Whether a step is the scan of a state table.
+pub(crate) fn reads_states(step: &LogicalPlan) -> bool {
+    matches!(step, LogicalPlan::TableScan(scan) if crate::table_of(scan).is_some_and(|it| it.state_source().is_some()))
+}

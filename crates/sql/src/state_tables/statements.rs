@@ -1,0 +1,130 @@
+//! The statements that make, alter, purge and bring back a view with a retention of its own.
+
+use std::time::Duration;
+
+use datafusion::{
+    error::Result,
+    sql::sqlparser::ast::{self, AlterTableOperation as Operation},
+};
+use tallyfold_model::{
+    Catalog, Code, Error, StateSource, Table, TableSpec, View, ViewChange, ViewId,
+};
+
+use super::{Layout, layout::former_table};
+use crate::{
+    Statement, ddl,
+    error::{bad_sql, carry, unsupported},
+};
+
+fn statement(change: ViewChange) -> Result<Statement> {
+    Ok(Statement::ChangeView(change.into()))
+}
+
+fn require_free(name: &str, catalog: &Catalog) -> Result<()> {
+    let taken = || carry(Error::new(Code::AlreadyExists, format!("{name:?} already exists")));
+    (!catalog.has_name(name)).then_some(()).ok_or_else(taken)
+}
+
+fn retention_in(options: &[ast::SqlOption]) -> Result<Option<Duration>> {
+    match options {
+        [only]
+            if let (key, value) = ddl::key_and_value(only)?
+                && key == "retention" =>
+        {
+            ddl::retention(&value)
+        }
+        _ => Err(bad_sql("the only option of a materialized view is \"retention\"")),
+    }
+}
+
+/// A group stays until the end of its bucket of time is as old as the view's retention.
+fn with_retention(spec: TableSpec, layout: &Layout, retention: Option<Duration>) -> TableSpec {
+    TableSpec { retention: retention.map(|it| it.saturating_add(layout.bucket)), ..spec }
+}
+
+/// Gives a planned `CREATE MATERIALIZED VIEW` its options, if it has any.
+pub(crate) fn create(
+    plain: Statement,
+    options: &ast::CreateTableOptions,
+    catalog: &Catalog,
+) -> Result<Statement> {
+    let retention = match options {
+        ast::CreateTableOptions::None => return Ok(plain),
+        ast::CreateTableOptions::With(options) => retention_in(options)?,
+        _ => return Err(bad_sql("options are written WITH (name = 'value', ...)")),
+    };
+    let Statement::CreateView { name, table, alterations, select, if_not_exists } = plain else {
+        return Err(carry(Error::met_a_bug()));
+    };
+    if if_not_exists && catalog.has_name(&name) {
+        return Ok(Statement::Nothing);
+    }
+    require_free(&name, catalog)?;
+    let first_spec = catalog.tables[&table].spec.clone().into();
+    let source = StateSource { table, select, first_spec, retention, is_dropped: false };
+    let layout = Layout::derive(&source, &catalog.tables[&table])?;
+    statement(ViewChange::Create {
+        spec: with_retention(layout.spec(name)?, &layout, retention),
+        source,
+        alterations,
+    })
+}
+
+/// `ALTER MATERIALIZED VIEW`, of the view with this state table.
+pub(crate) fn alter(
+    states: &Table,
+    operations: &[Operation],
+    catalog: &Catalog,
+) -> Result<Statement> {
+    let layout = Layout::of(states, catalog.origin_of(states))?;
+    let [Operation::SetOptionsParens { options }] = operations else {
+        return Err(unsupported(
+            "ALTER MATERIALIZED VIEW can RENAME TO, or SET (retention = '...')",
+        ));
+    };
+    let (retention, alterations) = (retention_in(options)?, states.history.alterations.len());
+    let spec = with_retention(states.spec.clone(), &layout, retention);
+    statement(ViewChange::Alter { states: states.id, alterations, spec, retention })
+}
+
+/// `DROP MATERIALIZED VIEW … PURGE`, if there are states under that name.
+pub(crate) fn purge(name: &str, catalog: &Catalog) -> Option<Result<Statement>> {
+    let was_dropped = !catalog.has_name(name);
+    let states =
+        if was_dropped { catalog.dropped_states(name) } else { catalog.states_named(name) }?.id;
+    Some(statement(ViewChange::Drop {
+        states,
+        name: name.into(),
+        was_dropped,
+        grace: Duration::ZERO,
+    }))
+}
+
+/// `UNDROP MATERIALIZED VIEW`.
+pub(crate) fn undrop(name: String, catalog: &Catalog) -> Result<Statement> {
+    let unknown = |message: String| carry(Error::new(Code::UnknownTable, message));
+    let found = catalog.dropped_states(&name).and_then(|it| Some((it, it.state_source()?.clone())));
+    let (states, source) = found.ok_or_else(|| {
+        unknown(format!(
+            "no view {name:?} with a retention has been dropped within its grace period"
+        ))
+    })?;
+    let table = catalog.origin_of(states);
+    if !table.is_visible() {
+        return Err(unknown(format!(
+            "the view's table {:?} has been dropped too; bring that back first",
+            table.spec.name
+        )));
+    }
+    require_free(&name, catalog)?;
+    let first =
+        View { id: ViewId(0), name: name.clone(), table: table.id, select: source.select.clone() };
+    let select = crate::alter::rewritten(&first, &former_table(&source, table), table)?;
+    statement(ViewChange::Attach {
+        states: states.id,
+        name,
+        select,
+        source,
+        alterations: table.history.alterations.len(),
+    })
+}

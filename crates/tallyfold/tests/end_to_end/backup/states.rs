@@ -1,0 +1,67 @@
+//! Views that outlive their rows, in a backup and before `tallyfold verify`.
+
+use serde_json::json;
+use tempfile::TempDir;
+
+use super::{back_up, restore};
+use crate::harness::{Cluster, eventually, text};
+
+const DAYS: &str = "SELECT day, n, kwh, spread FROM days ORDER BY 1";
+
+async fn set_day(cluster: &Cluster, day: u32) {
+    cluster
+        .client(0)
+        .set_time(format!("2020-02-{day:02}T12:00:00Z").parse().unwrap())
+        .await
+        .unwrap();
+}
+
+fn await_rows(cluster: &Cluster, rows: u32) {
+    eventually("rows have expired", || {
+        let counted = cluster.run(&["sql", "--format=csv", "-c", "SELECT count(*) FROM t"], b"");
+        text(&counted.stdout).ends_with(&format!("\n{rows}\n"))
+    });
+}
+
+/// Of three days, one has expired before the backup, and another expires before the restore.
+async fn restore_folds_what_has_expired(key: &str) {
+    let (old, new, folder) = (Cluster::start(1), Cluster::start(1), TempDir::new().unwrap());
+    set_day(&old, 1).await;
+    old.ask(&format!("CREATE TABLE t (meter TEXT, ts TIMESTAMP, wh INT{key}) WITH (time_column = 'ts', retention = '31 days')")).await;
+    old.ask("CREATE MATERIALIZED VIEW days WITH (retention = '10 years') AS SELECT ts::date AS day, count(*) AS n, \
+        sum(wh) AS kwh, var_pop(wh) AS spread, approx_count_distinct(meter) AS meters FROM t GROUP BY 1").await;
+    for day in 1..=3 {
+        old.ask(&format!("INSERT INTO t SELECT 'm' || n, '2020-01-0{day} 06:00', n * {day} FROM generate_series(1, 3000) AS n")).await;
+    }
+    old.ask("ALTER TABLE t RENAME wh TO energy").await;
+    let truth = old.rows(DAYS).await;
+    let verify = |cluster: &Cluster, sql| cluster.run(&["verify", sql], b"").status.code();
+    assert_eq!(verify(&old, "SELECT merged(spread) FROM days"), Some(0));
+    set_day(&old, 2).await;
+    await_rows(&old, 6000);
+    assert_eq!(verify(&old, DAYS), Some(3));
+    assert_eq!(verify(&old, "SELECT * FROM days WHERE day > '2020-01-01'"), Some(0));
+    assert!(back_up(&old, folder.path()).contains("days: 1 row"));
+
+    set_day(&new, 3).await;
+    restore(&new, folder.path()).unwrap();
+    assert_eq!(new.rows(DAYS).await, truth);
+    await_rows(&new, 3000);
+    assert_eq!(new.rows(DAYS).await, truth);
+    // Sketches from both clusters meet here, and would count each meter twice if their hashes differed.
+    let meters = new.rows("SELECT merged(meters) FROM days").await[0][0].as_i64().unwrap();
+    assert!((2940..=3060).contains(&meters), "{meters}");
+    set_day(&new, 9).await;
+    await_rows(&new, 0);
+    assert_eq!(new.rows("SELECT sum(n)::INT FROM days").await, json!([[9000]]));
+}
+
+#[tokio::test]
+async fn a_restore_folds_the_batches_that_have_expired() {
+    restore_folds_what_has_expired("").await;
+}
+
+#[tokio::test]
+async fn a_restore_folds_the_keyed_rows_that_have_expired() {
+    restore_folds_what_has_expired(", PRIMARY KEY (meter, ts)").await;
+}
