@@ -13,10 +13,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, UpdateVersion, path::Path};
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Code, Error, Result};
+use tallyfold_model::{Code, Error, Result, TableSpec};
 use tokio::time::sleep;
 
 use crate::{
@@ -40,6 +40,9 @@ pub struct StoredFile {
     /// Whether the manifest that the backup began from lists it.
     #[serde(default)]
     pub is_listed: bool,
+    /// Whether it is known to be as that manifest lists it, and to have the table's present columns.
+    #[serde(default)]
+    pub is_unchanged: bool,
 }
 
 /// A manifest as it was read.
@@ -53,6 +56,8 @@ pub struct StoredManifest {
 pub struct Destination {
     pub(crate) url: String,
     pub(crate) store: Arc<dyn ObjectStore>,
+    /// The same place, with more patience.
+    pub(crate) uploads: Arc<dyn ObjectStore>,
     pub(crate) prefix: Path,
 }
 
@@ -75,7 +80,7 @@ impl Destination {
         manifest: &Manifest,
     ) -> Result<usize> {
         // These are listed first, since a file that appears after the manifest may be the next backup's.
-        let mut unlisted = self.list(&self.prefix.clone().join(TABLES_FOLDER)).await?;
+        let (mut unlisted, mut etags) = self.list(&self.prefix.clone().join(TABLES_FOLDER)).await?;
         let leftovers = self.folder().map(|it| leftovers(&it.join(TABLES_FOLDER), manifest));
         let leftovers =
             leftovers.transpose().map_err(|why| refused(format!("{}: {why}", self.url)))?;
@@ -99,13 +104,17 @@ impl Destination {
             Some(previous) => PutMode::Update(previous.version.clone()),
             None => PutMode::Create,
         };
-        self.write_manifest(manifest, mode).await?;
+        etags.retain(|path, _| !unlisted.contains_key(path));
+        let etags = etags.into_iter().map(|(path, etag)| (path.into(), etag)).collect();
+        self.write_manifest(&Manifest { etags, ..manifest.clone() }, mode).await?;
         drop(lock);
 
-        for path in unlisted.keys() {
-            match self.store.delete(path).await {
-                Ok(()) | Err(object_store::Error::NotFound { .. }) => {}
-                Err(why) => return Err(self.failure(path, &why)),
+        let paths = Vec::from_iter(unlisted.keys().cloned().map(Ok));
+        let mut deletions = self.store.delete_stream(stream::iter(paths).boxed());
+        while let Some(outcome) = deletions.next().await {
+            match outcome {
+                Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
+                Err(why) => return Err(self.failure(&self.prefix, &why)),
             }
         }
         for file in leftovers.into_iter().flatten() {
@@ -121,10 +130,35 @@ impl Destination {
     async fn write_manifest(&self, manifest: &Manifest, mode: PutMode) -> Result<()> {
         use object_store::Error::{AlreadyExists, Precondition};
         let path = self.prefix.clone().join(Manifest::FILE);
-        match self.store.put_opts(&path, manifest.encode().into(), mode.into()).await {
-            Ok(_) => Ok(()),
-            Err(AlreadyExists { .. } | Precondition { .. }) => Err(self.overtaken()),
-            Err(why) => Err(self.failure(&path, &why)),
+        let Err(why) = self.uploads.put_opts(&path, manifest.encode().into(), mode.into()).await
+        else {
+            return Ok(());
+        };
+        // If an answer was lost, the next try has met this very manifest.
+        let is_stored = self
+            .read_manifest()
+            .await
+            .ok()
+            .flatten()
+            .is_some_and(|it| it.manifest.checksum() == manifest.checksum());
+        match why {
+            _ if is_stored && self.folder().is_none() => Ok(()),
+            AlreadyExists { .. } | Precondition { .. } => Err(self.overtaken()),
+            _ => Err(self.failure(&path, &why)),
+        }
+    }
+
+    pub(crate) async fn require_connection(&self) -> Result<()> {
+        use object_store::client::{HttpError, HttpErrorKind};
+        let path = self.prefix.clone().join(Manifest::FILE);
+        let Err(why) = self.store.get(&path).await else { return Ok(()) };
+        let mut causes =
+            std::iter::successors(std::error::Error::source(&why), |cause| cause.source());
+        match causes.any(|it| {
+            it.downcast_ref::<HttpError>().is_some_and(|it| it.kind() == HttpErrorKind::Connect)
+        }) {
+            true => Err(self.failure(&path, &why)),
+            false => Ok(()),
         }
     }
 
@@ -174,12 +208,41 @@ impl Destination {
 
     pub(crate) async fn write_part(&self, table: &str, file: PartFile, bytes: Bytes) -> Result<()> {
         let path = self.path_of(table, file);
-        self.store.put(&path, bytes.into()).await.map(drop).map_err(|why| self.failure(&path, &why))
+        self.uploads
+            .put(&path, bytes.into())
+            .await
+            .map(drop)
+            .map_err(|why| self.failure(&path, &why))
     }
 
-    /// The first file of each part of one table, in the order of their names.
-    pub async fn list_parts(&self, table: &str) -> Result<Vec<StoredFile>> {
-        let listed = self.list(&self.prefix.clone().join(TABLES_FOLDER).join(table)).await?;
+    /// The first file of each part of one table, in the order of their names. `previous` is the manifest that is there.
+    pub async fn list_parts(
+        &self,
+        spec: &TableSpec,
+        previous: Option<&Manifest>,
+    ) -> Result<Vec<StoredFile>> {
+        let table = spec.name.as_str();
+        let (mut listed, etags) =
+            self.list(&self.prefix.clone().join(TABLES_FOLDER).join(table)).await?;
+        for (previous, before) in
+            previous.iter().flat_map(|all| all.tables.iter().map(move |it| (all, it)))
+        {
+            let has_same_etag = |file| {
+                let path = self.path_of(table, file);
+                etags.get(&path).is_some_and(|etag| previous.etags.get(path.as_ref()) == Some(etag))
+            };
+            for part in before.parts.iter().filter(|_| before.spec.name == table) {
+                if let Some(file) = part
+                    .files()
+                    .next()
+                    .and_then(|first| listed.get_mut(&self.path_of(table, first)))
+                {
+                    file.is_listed = true;
+                    file.is_unchanged =
+                        before.spec.columns == spec.columns && part.files().all(has_same_etag);
+                }
+            }
+        }
         let is_first = |(path, StoredFile { name, bytes, .. }): &(Path, StoredFile)| {
             *path
                 == self
@@ -204,14 +267,31 @@ impl Destination {
     }
 
     /// Files that are not named as parts are someone else's, and are never touched.
-    async fn list(&self, folder: &Path) -> Result<BTreeMap<Path, StoredFile>> {
-        let parts = self.store.list(Some(folder)).try_filter_map(async |object| {
-            let name = object.location.filename().and_then(|name| name.parse().ok());
-            Ok(name.map(|name| {
-                (object.location, StoredFile { name, bytes: object.size, is_listed: false })
-            }))
-        });
-        parts.try_collect().await.map_err(|why| self.failure(folder, &why))
+    /// Also gives a bucket's ETags. Those of a folder say nothing of a file's contents.
+    async fn list(
+        &self,
+        folder: &Path,
+    ) -> Result<(BTreeMap<Path, StoredFile>, BTreeMap<Path, String>)> {
+        let (mut files, mut etags) = (BTreeMap::new(), BTreeMap::new());
+        let mut objects = self.store.list(Some(folder));
+        while let Some(object) =
+            objects.try_next().await.map_err(|why| self.failure(folder, &why))?
+        {
+            let Some(name) = object.location.filename().and_then(|name| name.parse().ok()) else {
+                continue;
+            };
+            etags.extend(
+                object
+                    .e_tag
+                    .filter(|_| self.folder().is_none())
+                    .map(|etag| (object.location.clone(), etag)),
+            );
+            files.insert(
+                object.location,
+                StoredFile { name, bytes: object.size, is_listed: false, is_unchanged: false },
+            );
+        }
+        Ok((files, etags))
     }
 
     async fn read(&self, path: &Path) -> Result<Option<(Bytes, UpdateVersion)>> {
@@ -283,6 +363,7 @@ mod tests {
         let destination = Location::of_argument(&url).unwrap().open().unwrap();
         let manifest = Manifest {
             schemas: Vec::new(),
+            etags: BTreeMap::new(),
             notes: Default::default(),
             cluster: 1,
             snapshot: Snapshot(3),

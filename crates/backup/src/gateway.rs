@@ -1,7 +1,5 @@
 //! A gateway's share of a backup: it describes a snapshot, and lists each part's batches for a worker.
 
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
 use tallyfold_ingest::{Original, ask_holder};
 use tallyfold_ledger::{IdentitySet, Ledger, Step};
@@ -12,8 +10,8 @@ use tallyfold_model::{
 use tallyfold_net::Net;
 
 use crate::{
-    Location, LostRows, Manifest, Part, Position, RestoredDeclaration, StoredFile, TableManifest,
-    ViewManifest, declarations,
+    Location, LostRows, Manifest, Part, PartName, Position, RestoredDeclaration, StoredFile,
+    TableManifest, ViewManifest, declarations,
     manifest::column_changes,
     worker::{ListedBatch, WritePart},
 };
@@ -25,8 +23,6 @@ const PART_BATCHES: usize = 8192;
 const PART_BYTES: usize = 32 << 20;
 /// A restore of a keyed table holds a part of each shard at once, which may take so much in all.
 const MERGED_BYTES: usize = 512 << 20;
-/// It allows for a queue at the worker, and for a slow upload.
-const PART_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// What there is to back up.
 #[derive(Serialize, Deserialize)]
@@ -77,6 +73,8 @@ pub enum PartReply {
     Kept(Part),
     /// No batch is left before the end of the existing files, or of the snapshot if there are none.
     NoBatches,
+    /// The part that the last manifest lists with this file is still right, and has not been read.
+    Unchanged(PartName),
 }
 
 /// A materialized view whose states a restore has put into a table.
@@ -165,6 +163,7 @@ impl Backups {
             cluster: self.ledger.cluster_id().await,
             snapshot: head.snapshot,
             generation: 0,
+            etags: Default::default(),
             tables,
             materialized_views: catalog
                 .views
@@ -288,7 +287,7 @@ impl Backups {
 
         let mut failure = Error::unavailable("it has no holder");
         for holder in self.holders(shard.partition) {
-            match ask_holder(&self.net, holder, &task, PART_TIMEOUT).await {
+            match ask_holder(&self.net, holder, &task, task.request.location.part_timeout()).await {
                 Ok(reply) => return Ok(reply),
                 Err(error) if error.code == Code::BadRequest => return Err(error.at(holder)),
                 Err(error) => failure = Error::unavailable(format!("{holder}: {}", error.message)),

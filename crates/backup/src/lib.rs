@@ -38,7 +38,7 @@ mod worker;
 pub use declarations::RestoredDeclaration;
 pub use destination::{Destination, StoredFile, StoredManifest};
 pub use gateway::{Backups, Inventory, PartReply, PartRequest, RestoredStates, ShardSize};
-pub use location::Location;
+pub use location::{LONGEST_PART, Location};
 pub use manifest::{LostRows, Manifest, TableManifest, ViewManifest};
 pub use merge::MergedBatches;
 pub use part::{Part, PartFile, PartName, Position};

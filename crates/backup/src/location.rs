@@ -3,10 +3,10 @@
 //! A worker gets its location from a client. So a location can name no file of the node, and cannot
 //! have the node's own credentials sent anywhere but to the node's own store.
 
-use std::{collections::BTreeMap, fmt, sync::Arc};
+use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 
 use object_store::{
-    ObjectStore,
+    ClientConfigKey, ObjectStore, RetryConfig,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
     local::LocalFileSystem,
     path::Path,
@@ -19,6 +19,14 @@ use crate::Destination;
 pub(crate) const S3_SCHEME: &str = "s3://";
 const ENDPOINTS: [AmazonS3ConfigKey; 2] =
     [AmazonS3ConfigKey::Endpoint, AmazonS3ConfigKey::S3Endpoint];
+
+/// A request is signed once, and S3 takes a signature for 15 minutes.
+const LONGEST_OUTAGE: Duration = Duration::from_secs(600);
+const LONGEST_SILENCE: &str = "60s";
+/// The library cannot tell a slow upload from a silent server. This lets the largest part go at 30 KB/s.
+const LONGEST_UPLOAD: &str = "20min";
+/// The longest that any worker is given for one part.
+pub const LONGEST_PART: Duration = Duration::from_secs(3600);
 
 /// The settings that the command passes on to workers. Those that name a file or a service of its own
 /// machine would be wrong elsewhere.
@@ -66,18 +74,33 @@ impl Location {
 
     /// It reads the disk, for the folder or for certificates, and so may block.
     pub fn open(&self) -> Result<Destination> {
+        self.open_within(LONGEST_OUTAGE)
+    }
+
+    /// Fails within seconds if nothing listens there. A wrong address should not be waited for as an outage is.
+    pub async fn require_reachable(&self) -> Result<()> {
+        self.open_within(Duration::from_secs(2))?.require_connection().await
+    }
+
+    /// How long a worker may take over one part, with its wait in a queue.
+    pub(crate) fn part_timeout(&self) -> Duration {
+        if self.url.starts_with(S3_SCHEME) { LONGEST_PART } else { Duration::from_secs(300) }
+    }
+
+    /// A bucket's requests are repeated for as long as `outage`.
+    fn open_within(&self, outage: Duration) -> Result<Destination> {
         let opened = match self.url.strip_prefix(S3_SCHEME) {
             Some(path) => {
                 let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
-                open_bucket(self.builder(AmazonS3Builder::from_env(), bucket)?, prefix)
+                open_bucket(self.builder(AmazonS3Builder::from_env(), bucket)?, prefix, outage)
             }
             None => LocalFileSystem::new_with_prefix(&self.url).map(|folder| {
-                let folder = folder.with_fsync(true).with_automatic_cleanup(true);
-                (Arc::new(folder) as _, Path::default())
+                let folder = Arc::new(folder.with_fsync(true).with_automatic_cleanup(true));
+                ([folder.clone() as _, folder as _], Path::default())
             }),
         };
-        let (store, prefix) = opened.map_err(|why| refused(format!("{self}: {why}")))?;
-        Ok(Destination { url: self.url.clone(), store, prefix })
+        let ([store, uploads], prefix) = opened.map_err(|why| refused(format!("{self}: {why}")))?;
+        Ok(Destination { url: self.url.clone(), store, uploads, prefix })
     }
 
     /// `own` has the settings of this process, which fill in for those that the location lacks.
@@ -120,10 +143,12 @@ fn check_label(what: &str, text: &str, signs: &str) -> Result<()> {
     }
 }
 
+/// Gives a client for all but uploads, and one for those.
 fn open_bucket(
     mut builder: AmazonS3Builder,
     prefix: &str,
-) -> object_store::Result<(Arc<dyn ObjectStore>, Path)> {
+    outage: Duration,
+) -> object_store::Result<([Arc<dyn ObjectStore>; 2], Path)> {
     // It fails only if a provider has been installed before.
     #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds anywhere")]
     tokio_rustls::rustls::crypto::ring::default_provider().install_default().ok();
@@ -132,7 +157,18 @@ fn open_bucket(
     if ENDPOINTS.iter().any(is_plain) {
         builder = builder.with_allow_http(true);
     }
-    Ok((Arc::new(builder.build()?), Path::parse(prefix)?))
+    let retry = RetryConfig {
+        max_retries: u32::MAX as usize,
+        retry_timeout: outage,
+        ..RetryConfig::default()
+    };
+    let uploads = builder
+        .with_retry(retry)
+        .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), LONGEST_UPLOAD);
+    let others = uploads
+        .clone()
+        .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::ReadTimeout), LONGEST_SILENCE);
+    Ok(([Arc::new(others.build()?), Arc::new(uploads.build()?)], Path::parse(prefix)?))
 }
 
 impl fmt::Display for Location {

@@ -33,6 +33,9 @@ pub struct Manifest {
     pub materialized_views: Vec<ViewManifest>,
     /// The plain views, oldest first.
     pub plain_views: Vec<ViewManifest>,
+    /// What a bucket has said of each file's contents, by the file's path. One that it still says the same of is not read again.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub etags: BTreeMap<String, String>,
     /// The schemas other than `public`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub schemas: Vec<String>,

@@ -91,8 +91,8 @@ impl PartWorker {
 
         let location = request.location.clone();
         let destination = self.host.io(move || location.open()).await?;
-        if let Some(part) = self.part_to_keep(&task, &reader, &destination).await? {
-            return Ok(PartReply::Kept(part));
+        if let Some(reply) = self.part_to_keep(&task, &reader, &destination).await? {
+            return Ok(reply);
         }
         let files = self.encode(&task, &reader).await?;
         let finishing = task.clone();
@@ -110,15 +110,18 @@ impl PartWorker {
         task: &Arc<WritePart>,
         reader: &ShardReader,
         destination: &Destination,
-    ) -> Result<Option<Part>> {
+    ) -> Result<Option<PartReply>> {
         let request = &task.request;
         if request.existing.is_empty() {
             return Ok(None);
         }
         let fingerprint = task.fingerprint(&self.remains(task, reader).await?);
         for &file in request.existing.iter().filter(|it| it.name.fingerprint == fingerprint) {
+            if file.is_unchanged {
+                return Ok(Some(PartReply::Unchanged(file.name)));
+            }
             match task.sound_part(file, destination).await {
-                Ok(Some(part)) => return Ok(Some(part)),
+                Ok(Some(part)) => return Ok(Some(PartReply::Kept(part))),
                 Err(error) if error.code != Code::Corrupt => return Err(error),
                 _ => {}
             }

@@ -71,7 +71,8 @@ impl Credentials {
     }
 }
 
-fn builder() -> ClientBuilder {
+/// The start of any HTTP client of this program.
+pub fn builder() -> ClientBuilder {
     // Fails only if it has been done before.
     #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds anywhere")]
     tokio_rustls::rustls::crypto::ring::default_provider().install_default().ok();

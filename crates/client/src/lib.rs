@@ -14,7 +14,7 @@ mod messages;
 mod metrics;
 
 pub use client::{Client, escaped};
-pub use credentials::Credentials;
+pub use credentials::{Credentials, builder};
 pub use failure::{Failure, Refusal};
 pub use gateways::{Gateways, Tried};
 pub use messages::*;

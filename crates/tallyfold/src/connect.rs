@@ -73,7 +73,7 @@ impl Connection {
 }
 
 /// What a tool knows of a table whose rows it reads by itself.
-#[derive(PartialEq)]
+#[derive(Clone, PartialEq)]
 pub struct KnownTable {
     /// As much of its declaration as checking rows needs.
     pub spec: TableSpec,

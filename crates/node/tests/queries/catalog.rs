@@ -85,6 +85,13 @@ async fn rival_views() -> Result<()> {
         .await?;
         cluster.ask(&numbered(rival), None).await?;
         let outcome = cluster.nth_front(0).commit(writes, &QueryRequest::new("COMMIT")).await;
+        if open.contains("RENAME TO") {
+            // The view was there first, and follows the table to its new name.
+            outcome?;
+            cluster.ask(&numbered("SELECT a, b FROM new#"), None).await?;
+            ensure!(cluster.ask(&numbered("DROP TABLE u#"), None).await.is_err());
+            continue;
+        }
         let code = outcome.err().map(|error| error.code);
         ensure!(code == clash.then_some(Code::SerializationFailure), "{open}; {rival}: {code:?}");
     }

@@ -68,6 +68,7 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let began = Instant::now();
     let location = Location::of_argument(&args.from)?;
+    location.require_reachable().await?;
     let source = location.open()?;
     let stored = source.read_manifest().await?.with_context(|| {
         format!("{location}/{} is missing: no backup was completed there", Manifest::FILE)

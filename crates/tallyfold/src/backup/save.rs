@@ -2,7 +2,7 @@
 
 use std::{
     cell::Cell,
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     time::{Duration, Instant},
 };
 
@@ -10,8 +10,8 @@ use anyhow::{Context, Result, anyhow, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::HumanBytes;
 use tallyfold_backup::{
-    Destination, Inventory, Location, Manifest, Part, PartReply, PartRequest, Position, StoredFile,
-    StoredManifest, TableManifest,
+    Destination, Inventory, Location, Manifest, Part, PartName, PartReply, PartRequest, Position,
+    StoredFile, StoredManifest, TableManifest,
 };
 use tallyfold_client::Failure;
 use tallyfold_model::{Code, Shard, Snapshot};
@@ -21,7 +21,7 @@ use super::{admin::Admin, progress::Progress};
 use crate::{connect, shell::show::count};
 
 /// A gateway may try three holders in turn.
-const PART_TIMEOUT: Duration = Duration::from_secs(960);
+const PART_TIMEOUT: Duration = tallyfold_backup::LONGEST_PART.saturating_mul(4);
 /// An erasure, a loss, a correction or an expiry ends a snapshot's backup. The next try keeps all that it did not change.
 const MOST_SNAPSHOTS: usize = 10;
 const HOLD_TIMEOUT: Duration = Duration::from_secs(3);
@@ -35,6 +35,9 @@ pub struct Args {
     /// How many parts are written at once, in all of the cluster
     #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u16).range(1..))]
     jobs: u16,
+    /// Download and check each file that is kept, even if its ETag in the bucket is unchanged
+    #[arg(long)]
+    read_all: bool,
     #[command(flatten)]
     connect: connect::Args,
 }
@@ -48,6 +51,7 @@ pub async fn run(args: Args) -> Result<()> {
         std::fs::create_dir_all(&args.to).context(args.to.clone())?;
     }
     let location = Location::of_argument(&args.to)?;
+    location.require_reachable().await?;
     let destination = location.open()?;
     let previous = destination.read_manifest().await.map_err(|error| match error.code {
         Code::Corrupt => anyhow!(
@@ -56,11 +60,14 @@ pub async fn run(args: Args) -> Result<()> {
         ),
         _ => error.into(),
     })?;
+    let parts = previous.iter().flat_map(|it| &it.manifest.tables).flat_map(|table| &table.parts);
     let backup = Backup {
+        previous_parts: parts.map(|part| (part.file, part.clone())).collect(),
         admin,
         location,
         destination,
         previous,
+        reads_all: args.read_all,
         written_files: Cell::new(0),
         written_bytes: Cell::new(0),
     };
@@ -89,6 +96,9 @@ struct Backup {
     destination: Destination,
     /// The manifest that the destination had at the start.
     previous: Option<StoredManifest>,
+    /// Its parts, by their first files. Such a name has a checksum of all that the part holds.
+    previous_parts: BTreeMap<PartName, Part>,
+    reads_all: bool,
     written_files: Cell<u64>,
     written_bytes: Cell<u64>,
 }
@@ -176,13 +186,10 @@ impl Backup {
 
     /// What the destination has of one table, in the order of the names.
     async fn existing(&self, table: &TableManifest, snapshot: Snapshot) -> Result<Vec<StoredFile>> {
-        let name = &table.spec.name;
-        let before = self.previous.iter().flat_map(|it| &it.manifest.tables);
-        let listed = before.filter(|it| it.spec.name == *name).flat_map(|it| &it.parts);
-        let listed = BTreeSet::from_iter(listed.map(|part| part.file));
-        let mut files = self.destination.list_parts(name).await?;
+        let previous = self.previous.as_ref().map(|it| &it.manifest);
+        let mut files = self.destination.list_parts(&table.spec, previous).await?;
         files.retain(|file| file.name.through.snapshot <= snapshot);
-        files.iter_mut().for_each(|file| file.is_listed = listed.contains(&file.name));
+        files.iter_mut().for_each(|file| file.is_unchanged &= !self.reads_all);
         Ok(files)
     }
 
@@ -201,14 +208,21 @@ impl Backup {
                 self.written_files.update(|files| files + 1);
                 self.written_bytes.update(|bytes| bytes + part.bytes);
             }
-            request.after = match (reply, request.existing.first()) {
+            let part = match (reply, request.existing.first()) {
                 (PartReply::NoBatches, None) => return Ok(parts),
-                (PartReply::NoBatches, Some(expired)) => expired.name.through,
-                (PartReply::Written(part) | PartReply::Kept(part), _) => {
-                    progress.advance(part.file.rows);
-                    parts.push_mut(part).file.through
+                (PartReply::NoBatches, Some(expired)) => {
+                    request.after = expired.name.through;
+                    continue;
                 }
+                (PartReply::Written(part) | PartReply::Kept(part), _) => part,
+                (PartReply::Unchanged(name), _) => self
+                    .previous_parts
+                    .get(&name)
+                    .context("a worker has kept an unlisted file")?
+                    .clone(),
             };
+            progress.advance(part.file.rows);
+            request.after = parts.push_mut(part).file.through;
         }
     }
 

@@ -17,7 +17,7 @@ use tallyfold_model::{BatchId, Code, Error, RetentionWatermark};
 use super::{Reply, Shared, TIMEOUT, batches::acknowledgement, within};
 
 /// Three holders may be tried in turn.
-const PART_TIMEOUT: Duration = Duration::from_secs(930);
+const PART_TIMEOUT: Duration = tallyfold_backup::LONGEST_PART.saturating_mul(3);
 
 pub async fn inventory(State(app): Shared) -> Reply<Json<Inventory>> {
     Ok(Json(within(TIMEOUT, Error::NO_LEDGER, app.node.front()?.backups.inventory()).await?))

@@ -4,15 +4,28 @@
 //! log elsewhere. Records of one line each are read as one body, which is much faster. If that fails,
 //! they are split until each bad record stands alone.
 
-use std::borrow::Cow;
+use std::{
+    borrow::Cow,
+    ops::Range,
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::Arc,
+};
 
 use anyhow::{Context, Result, ensure};
 use arrow::{array::RecordBatch, compute::concat_batches};
 use krafka::ConsumerRecord;
 use serde_json::value::RawValue;
-use tallyfold_ingest::{Format, check};
+use tallyfold_ingest::{Format, check, conform};
 use tallyfold_model::Error;
+use tallyfold_sql::Planner;
+use tokio::task::spawn_blocking;
 
+use super::{
+    avro,
+    json::Rewriter,
+    mapping::Mapping,
+    registry::{Registry, Schemas},
+};
 use crate::connect::KnownTable;
 
 /// Some records that do not read as one body are split into so many parts.
@@ -26,9 +39,13 @@ pub enum RecordFormat {
     Json,
     /// One or more rows, with no header
     Csv,
+    /// JSON in Kafka Connect's envelope of a schema and a payload
+    Connect,
+    /// Avro, with the id of its schema in a registry
+    Avro,
 }
 
-#[derive(PartialEq)]
+#[derive(Clone)]
 pub struct Decoder {
     pub table: KnownTable,
     format: RecordFormat,
@@ -36,6 +53,10 @@ pub struct Decoder {
     header: String,
     /// The header's names, if they were taken from the table because the fields go by place.
     by_place: Vec<String>,
+    mapping: Mapping,
+    registry: Option<Arc<Registry>>,
+    /// It holds rows to the table's `CHECK`s.
+    planner: Arc<Planner>,
 }
 
 pub struct Decoded {
@@ -54,20 +75,39 @@ impl Decoder {
         table: KnownTable,
         format: RecordFormat,
         columns: Option<Vec<String>>,
+        mapping: Mapping,
+        registry: Option<Registry>,
     ) -> Result<Self> {
         ensure!(columns.is_none() || format == RecordFormat::Csv, "--columns is only for CSV");
+        ensure!(
+            mapping == Mapping::default() || format != RecordFormat::Csv,
+            "a CSV record has no named fields to map"
+        );
+        ensure!(
+            registry.is_none() || format == RecordFormat::Avro,
+            "--schema-registry is only for --format avro"
+        );
         let goes_by_place = format == RecordFormat::Csv && columns.is_none();
         let all = table.spec.columns.iter().map(|column| column.name.clone());
         let by_place = Vec::from_iter(all.filter(|_| goes_by_place));
         let quoted = |name: &String| format!("\"{}\"", name.replace('"', "\"\""));
         let header = match format {
-            RecordFormat::Json => String::new(),
+            RecordFormat::Json | RecordFormat::Connect | RecordFormat::Avro => String::new(),
             RecordFormat::Csv => {
                 Vec::from_iter(columns.as_ref().unwrap_or(&by_place).iter().map(quoted)).join(",")
                     + "\n"
             }
         };
-        Self { table, format, header, by_place }.checked()
+        Self {
+            table,
+            format,
+            header,
+            by_place,
+            mapping,
+            registry: registry.map(Arc::new),
+            planner: Arc::default(),
+        }
+        .checked()
     }
 
     /// The same for a table whose columns may have changed.
@@ -77,51 +117,55 @@ impl Decoder {
             !pairs.any(|(now, was)| now.name != *was && self.by_place.contains(&now.name)),
             "the table's columns have swapped names; say which field is which with --columns"
         );
-        Self {
-            table,
-            format: self.format,
-            header: self.header.clone(),
-            by_place: self.by_place.clone(),
-        }
-        .checked()
+        Self { table, ..self.clone() }.checked()
     }
 
-    /// A header that does not fit is no record's fault.
+    /// A header or a mapping that does not fit is no record's fault.
     fn checked(self) -> Result<Self> {
-        self.read([]).context("the columns of the records do not fit the table")?;
+        self.mapping.check(&self.table.spec)?;
+        self.read_body([]).context("the columns of the records do not fit the table")?;
         Ok(self)
     }
 
-    /// Every record must have a value. Gives nothing if their rows together would take too much memory.
-    pub fn decode(&self, records: &[ConsumerRecord]) -> Result<Option<Decoded>> {
+    /// Decodes some of these records, each of which must have a value. Gives nothing if their rows together would
+    /// take too much memory.
+    pub async fn decode(
+        self: Arc<Self>,
+        all: Arc<Vec<ConsumerRecord>>,
+        positions: Range<usize>,
+    ) -> Result<Option<Decoded>> {
+        let schemas = match &self.registry {
+            Some(registry) => registry.schemas_of(&all[positions.clone()]).await?,
+            None => Schemas::new(),
+        };
+        spawn_blocking(move || self.decode_by(&schemas, &all[positions])).await?
+    }
+
+    fn decode_by(&self, schemas: &Schemas, records: &[ConsumerRecord]) -> Result<Option<Decoded>> {
         let mut rejects = Vec::new();
-        let rows = self.rows_of(records, &mut rejects)?;
+        let rows = self.rows_of(schemas, records, &mut rejects)?;
         Ok(rows.map(|rows| Decoded { rows, rejects }))
     }
 
     fn rows_of(
         &self,
+        schemas: &Schemas,
         records: &[ConsumerRecord],
         rejects: &mut Vec<Reject>,
     ) -> Result<Option<RecordBatch>> {
         let schema = self.table.spec.arrow_schema();
-        if let [record] = records {
-            return Ok(Some(self.read_alone(text_of(record)).unwrap_or_else(|why| {
+        match (self.read(schemas, records), records) {
+            (Ok(rows), _) => return Ok(Some(rows)),
+            (Err(why), [record]) => {
                 rejects.push(Reject { record: record.clone(), why });
-                RecordBatch::new_empty(schema)
-            })));
-        }
-        // A line gives at most one row, and fewer if an open quote has swallowed its neighbour.
-        if !records.iter().any(|record| text_of(record).contains(&b'\n'))
-            && let Ok(rows) = self.read(records.iter().map(text_of))
-            && rows.num_rows() == records.len()
-        {
-            return Ok(Some(rows));
+                return Ok(Some(RecordBatch::new_empty(schema)));
+            }
+            (Err(_), _) => {}
         }
         let mut parts = Vec::new();
         let mut bytes = 0;
         for part in records.chunks(records.len().div_ceil(PARTS)) {
-            let Some(rows) = self.rows_of(part, rejects)? else { return Ok(None) };
+            let Some(rows) = self.rows_of(schemas, part, rejects)? else { return Ok(None) };
             bytes += tallyfold_sql::batch_bytes(&rows);
             if bytes > LARGEST_ROWS_BYTES {
                 return Ok(None);
@@ -131,27 +175,88 @@ impl Decoder {
         Ok(Some(concat_batches(&schema, &parts)?))
     }
 
-    fn read_alone(&self, text: &[u8]) -> Result<RecordBatch, String> {
-        let text = match self.format {
-            RecordFormat::Json => as_lines(text).map_or(Cow::Borrowed(text), Cow::Owned),
-            RecordFormat::Csv => Cow::Borrowed(text),
+    /// The rows of all these records, or why they cannot be read together.
+    fn read(&self, schemas: &Schemas, records: &[ConsumerRecord]) -> Result<RecordBatch, String> {
+        let read = || match self.format {
+            RecordFormat::Avro => self.read_avro(schemas, records),
+            RecordFormat::Json | RecordFormat::Csv if self.mapping == Mapping::default() => {
+                self.read_plain(records)
+            }
+            _ => self.read_mapped(records),
         };
-        self.read([&*text]).map_err(|Error { message, .. }| match message.split_once("): ") {
-            Some((_row_and_line, why)) if !text.contains(&b'\n') => why.into(),
-            _ => message,
-        })
+        // A library may answer a malformed record with a panic.
+        let rows = catch_unwind(AssertUnwindSafe(read)).map_err(|_| "it is malformed")??;
+        self.planner
+            .check_rows(&self.table.spec, &rows)
+            .map(|()| rows)
+            .map_err(|error| error.message)
     }
 
-    fn read<'a>(&self, texts: impl IntoIterator<Item = &'a [u8]>) -> Result<RecordBatch, Error> {
+    fn read_plain(&self, records: &[ConsumerRecord]) -> Result<RecordBatch, String> {
+        let texts = || records.iter().map(|record| self.text_of(record));
+        if let [record] = records {
+            let text = self.text_of(record);
+            let text = as_lines(text)
+                .filter(|_| self.format == RecordFormat::Json)
+                .map_or(Cow::Borrowed(text), Cow::Owned);
+            return self.read_body([&*text]).map_err(|error| reason(error, !text.contains(&b'\n')));
+        }
+        // A line gives at most one row, and fewer if an open quote has swallowed its neighbour.
+        let rows = (!texts().any(|text| text.contains(&b'\n')))
+            .then(|| self.read_body(texts()).ok())
+            .flatten();
+        rows.filter(|rows| rows.num_rows() == records.len())
+            .ok_or_else(|| "they are not one row each".into())
+    }
+
+    fn read_mapped(&self, records: &[ConsumerRecord]) -> Result<RecordBatch, String> {
+        let has_envelope = self.format == RecordFormat::Connect;
+        let rewriter = Rewriter { table: &self.table.spec, mapping: &self.mapping, has_envelope };
+        let lines = records
+            .iter()
+            .map(|it| rewriter.lines(it, self.text_of(it)))
+            .collect::<Result<String, _>>()?;
+        self.read_body([lines.as_bytes()])
+            .map_err(|error| reason(error, lines.lines().nth(1).is_none()))
+    }
+
+    fn read_avro(
+        &self,
+        schemas: &Schemas,
+        records: &[ConsumerRecord],
+    ) -> Result<RecordBatch, String> {
+        let (table, mut parts) = (&self.table.spec, Vec::new());
+        for alike in records.chunk_by(|one, next| avro::schema_id(one) == avro::schema_id(next)) {
+            let id =
+                avro::schema_id(&alike[0]).ok_or("it does not begin with the id of a schema")?;
+            let schema =
+                schemas.get(&id).ok_or_else(|| format!("the registry has no Avro schema {id}"))?;
+            let rows = avro::rows(alike, (id, schema), table, &self.mapping)?;
+            parts.push(conform(table, &rows, 0).map_err(|error| error.message)?);
+        }
+        concat_batches(&table.arrow_schema(), &parts).map_err(|error| error.to_string())
+    }
+
+    /// A record's value, without the line break that many producers put at its end. JSON describes itself, so the id
+    /// of a registered schema is passed over.
+    fn text_of<'a>(&self, record: &'a ConsumerRecord) -> &'a [u8] {
+        let value = record.value.as_deref().unwrap_or_default();
+        let value = avro::framed(value)
+            .filter(|_| self.format != RecordFormat::Csv)
+            .map_or(value, |(_, rest)| rest);
+        value.strip_suffix(b"\n").unwrap_or(value)
+    }
+
+    fn read_body<'a>(
+        &self,
+        texts: impl IntoIterator<Item = &'a [u8]>,
+    ) -> Result<RecordBatch, Error> {
         let mut body = self.header.clone().into_bytes();
         for text in texts {
             body.extend_from_slice(text);
             body.push(b'\n');
         }
-        let format = match self.format {
-            RecordFormat::Json => Format::Ndjson,
-            RecordFormat::Csv => Format::Csv,
-        };
+        let format = if self.format == RecordFormat::Csv { Format::Csv } else { Format::Ndjson };
         check(&self.table.spec, format, &body.into(), LARGEST_ROWS_BYTES)
     }
 }
@@ -167,10 +272,12 @@ fn as_lines(text: &[u8]) -> Option<Vec<u8>> {
     Some(Vec::from_iter(lines).join("\n").into_bytes())
 }
 
-/// A record's value, without the line break that many producers put at its end.
-fn text_of(record: &ConsumerRecord) -> &[u8] {
-    let value = record.value.as_deref().unwrap_or_default();
-    value.strip_suffix(b"\n").unwrap_or(value)
+/// An error's message, which need not say where in a single line it was found.
+fn reason(Error { message, .. }: Error, is_one_line: bool) -> String {
+    match message.split_once("): ") {
+        Some((_row_and_line, why)) if is_one_line => why.into(),
+        _ => message,
+    }
 }
 
 #[cfg(test)]
@@ -188,6 +295,8 @@ mod tests {
             KnownTable { spec, version: String::new(), has_times: false, is_keyed: false },
             format,
             columns,
+            Mapping::default(),
+            None,
         )
     }
 
@@ -202,7 +311,8 @@ mod tests {
             let mut saved: Vec<i32> = Vec::new();
             let mut rejected = Vec::new();
             for batch in records.chunks(length) {
-                let Decoded { rows, rejects } = decoder.decode(batch).unwrap().unwrap();
+                let Decoded { rows, rejects } =
+                    decoder.decode_by(&Schemas::new(), batch).unwrap().unwrap();
                 saved.extend(rows.column(0).as_primitive::<Int32Type>().values());
                 rejected.extend(rejects.iter().map(|reject| reject.record.offset));
             }

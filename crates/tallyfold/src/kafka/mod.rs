@@ -13,17 +13,21 @@
 //! ```
 //!
 //! Left out: consumer groups, since two consumers of one partition are safe and `--partitions` shares
-//! the work; Avro and Protobuf; and a record's key, headers and timestamp as columns.
+//! the work; Protobuf; and a record's headers as columns.
 
+mod avro;
 mod cluster;
 mod dead_letters;
 mod decoder;
-mod old_offsets;
+mod json;
+mod mapping;
 mod progress;
 mod reader;
+mod registry;
 mod scan;
 mod security;
 mod topic;
+mod unguarded;
 mod writer;
 
 use std::{net::SocketAddr, pin::pin, sync::Arc, time::Duration};
@@ -73,6 +77,10 @@ pub struct Args {
     #[arg(long, value_name = "HOST:PORT")]
     metrics: Option<SocketAddr>,
     #[command(flatten)]
+    mapping: mapping::Mapping,
+    #[command(flatten)]
+    registry: registry::Args,
+    #[command(flatten)]
     reading: reader::Args,
     #[command(flatten)]
     security: security::Args,
@@ -100,7 +108,8 @@ async fn consume(args: Args) -> Result<()> {
     let cluster = Arc::new(Cluster::new(&args.connect));
     let spec = cluster.table(&args.table).await?;
     let spec = spec.with_context(|| format!("there is no table {:?}", args.table))?;
-    let decoder = Decoder::new(spec, args.format, args.columns)?;
+    let registry = registry::Registry::new(args.registry)?;
+    let decoder = Arc::new(Decoder::new(spec, args.format, args.columns, args.mapping, registry)?);
     if let Some(table) = &args.dead_letter_table {
         ensure!(*table != args.table, "the dead letters need a table of their own");
         dead_letters::create(&cluster, table).await?;
@@ -109,16 +118,17 @@ async fn consume(args: Args) -> Result<()> {
     let name = args.name.unwrap_or_else(|| format!("kafka:{}", args.topic));
     let topic = Topic::connect(&args.brokers, args.security.config()?, args.topic, name).await?;
     let topic = Arc::new(topic);
-    old_offsets::check(&cluster, &topic, &decoder, &args.reading).await?;
+    unguarded::check(&cluster, &topic, &decoder, &args.reading).await?;
     let writer = Writer {
         cluster: cluster.clone(),
         topic: topic.clone(),
         table: args.table.clone(),
-        decoder: Arc::new(decoder).into(),
+        decoder: decoder.into(),
         dead_letter_table: args.dead_letter_table,
         epochs: Mutex::default(),
         progress: progress.clone(),
     };
+    let linger = Duration::from_millis(args.reading.linger_ms);
     let reader = Reader::new(args.reading, topic.clone(), cluster, args.table, progress.clone());
 
     // One round is read while the one before it is saved. What was read before an error is saved too.
@@ -126,7 +136,7 @@ async fn consume(args: Args) -> Result<()> {
     let reading = tokio::spawn(async move { reader.await?.run(rounds).await });
     tokio::select! {
         outcome = writer.run(to_save) => outcome?,
-        never = progress.watch(&topic) => match never {},
+        never = progress.watch(&topic, linger) => match never {},
     }
     progress.report();
     reading.await?

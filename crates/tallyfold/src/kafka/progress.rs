@@ -23,6 +23,9 @@ const REPORT_EVERY: Duration = Duration::from_secs(30);
 /// Brokers that take longer than this to list their offsets count as out of reach.
 const BROKERS_PATIENCE: Duration = Duration::from_secs(5);
 
+/// A partition that has records to read, and saves none for so much longer than a round, is reported.
+const STALL: Duration = Duration::from_secs(15);
+
 /// What has become of a record.
 #[derive(Clone, Copy)]
 pub enum Fate {
@@ -84,7 +87,8 @@ impl Progress {
 
     /// Keeps the partitions' ends current. It asks for them itself, so that the lag still grows while
     /// nothing can be saved and the reader has stopped fetching.
-    pub async fn watch(&self, topic: &Topic) -> Infallible {
+    pub async fn watch(&self, topic: &Topic, linger: Duration) -> Infallible {
+        let mut waiting = BTreeMap::new();
         let mut reported = Instant::now();
         loop {
             sleep(LOOK_EVERY).await;
@@ -98,11 +102,40 @@ impl Progress {
             for (partition, end) in ends.into_iter().flatten() {
                 self.partitions.lock().entry(partition).or_default().end = Some(end);
             }
+            let stalled = self.stalled(&mut waiting, linger + STALL);
+            if !stalled.is_empty() {
+                // The library does not pass on a broker's refusal to serve a partition.
+                tracing::warn!(
+                    "the partitions {stalled:?} of {:?} have records, and none is being saved; if the cluster is well, \
+                    see that Kafka's user may Read the topic",
+                    topic.name
+                );
+            }
             if reported.elapsed() >= REPORT_EVERY {
                 reported = Instant::now();
                 self.report();
             }
         }
+    }
+
+    /// The partitions that have lagged at one offset for so long. `waiting` has when each began to, or was last reported.
+    fn stalled(
+        &self,
+        waiting: &mut BTreeMap<(Partition, u64), Instant>,
+        patience: Duration,
+    ) -> Vec<Partition> {
+        let partitions = self.partitions.lock();
+        let lagging = partitions
+            .iter()
+            .filter(|(_, it)| it.lag() > Some(0))
+            .map(|(&partition, it)| (partition, it.saved));
+        *waiting = lagging
+            .map(|key| (key, waiting.get(&key).copied().unwrap_or_else(Instant::now)))
+            .collect();
+        waiting
+            .extract_if(.., |_, since| since.elapsed() > patience)
+            .map(|((partition, _), _)| partition)
+            .collect()
     }
 
     /// Logs the totals since the start.

@@ -34,9 +34,11 @@ use super::{
 
 /// A round ends early once its records take so much memory. Three rounds may exist at once.
 const ROUND_BYTES: usize = 64 << 20;
-const FETCH_BYTES: i32 = 16 << 20;
-const PARTITION_FETCH_BYTES: i32 = 4 << 20;
-/// Bounds what a highly compressed fetch is unpacked to.
+/// What one poll fetches from all brokers together. The library throws away what it has no space to unpack, and fetches
+/// that again. So this must not hold more than [`MOST_UNPACKED_RECORDS`], even at the 8 bytes of a compressed reading.
+const FETCH_BYTES: i32 = 4 << 20;
+const PARTITION_FETCH_BYTES: i32 = 1 << 20;
+const MOST_UNPACKED_RECORDS: i32 = FETCH_BYTES / 8;
 const MOST_RECORDS_IN_A_POLL: i32 = 131_072;
 /// A fetch waits this long for records. Requests for offsets wait behind it on the same connection.
 pub const POLL_WAIT: Duration = Duration::from_millis(100);
@@ -49,7 +51,7 @@ pub const UNREADABLE: &str = "undecodable record batch";
 pub struct Args {
     /// How long records are gathered into one batch
     #[arg(long, default_value = "1000", value_name = "MS")]
-    linger_ms: u64,
+    pub linger_ms: u64,
     /// Read only these partitions, to share a topic among consumers [default: all, and new ones]
     #[arg(long, value_delimiter = ',')]
     pub partitions: Option<Vec<Partition>>,
@@ -94,19 +96,22 @@ pub struct Reader {
     checking: BTreeSet<Partition>,
     /// How many partitions the topic had when the table first read it.
     first_partitions: Option<u64>,
+    /// How many it had at the last look.
+    all_partitions: usize,
 }
 
 /// One that reads committed records from where it is told to.
 pub async fn consumer_of(topic: &Topic) -> Result<Consumer> {
+    let of_each_broker = FETCH_BYTES / topic.leaders;
     let consumer = (topic.kafka.consumer_without_group())
         .isolation_level(IsolationLevel::ReadCommitted)
         .auto_offset_reset(AutoOffsetReset::None)
         .enable_auto_commit(false)
         .metrics_push(false)
-        .fetch_max_bytes(FETCH_BYTES)
-        .max_partition_fetch_bytes(PARTITION_FETCH_BYTES)
+        .fetch_max_bytes(of_each_broker)
+        .max_partition_fetch_bytes(PARTITION_FETCH_BYTES.min(of_each_broker))
         .max_poll_records(MOST_RECORDS_IN_A_POLL)
-        .max_buffered_records(MOST_RECORDS_IN_A_POLL)
+        .max_buffered_records(MOST_UNPACKED_RECORDS - MOST_RECORDS_IN_A_POLL)
         .build()
         .await?;
     Ok(consumer)
@@ -132,6 +137,7 @@ impl Reader {
             chunks: BTreeMap::new(),
             checking: BTreeSet::new(),
             first_partitions: None,
+            all_partitions: 0,
         })
     }
 
@@ -265,6 +271,13 @@ impl Reader {
         };
         self.topic.check_id(described.topic_id)?;
         let all = Vec::from_iter(described.partitions.into_keys());
+        let known = std::mem::replace(&mut self.all_partitions, all.len());
+        if self.args.partitions.is_some() && (1..all.len()).contains(&known) {
+            tracing::warn!(
+                "{name:?} has grown to {} partitions; see that some consumer's --partitions has each",
+                all.len()
+            );
+        }
         let wanted = self.args.partitions.clone().unwrap_or_else(|| all.clone());
         let new = Vec::from_iter(wanted.into_iter().filter(|it| !self.chunks.contains_key(it)));
         if let Some(unknown) = new.iter().find(|partition| !all.contains(partition)) {
@@ -290,7 +303,7 @@ impl Reader {
     async fn note_first_partitions(&self, present: u64) -> Result<u64> {
         let Self { cluster, table, topic, .. } = self;
         let known = cluster.offsets(table).await?;
-        // An earlier version kept no such number, but an offset for each partition that it had read.
+        // A table that has offsets but no such number has read the partitions up to the last of those.
         let read = (0..present).rfind(|&it| known.contains_key(&topic.producer(it as Partition)));
         let count = read.map_or(present, |last| last + 1);
         cluster.advance(table, &topic.partitions_producer(), &(0..count)).await?;

@@ -52,11 +52,7 @@ impl Args {
     fn login(&self) -> Result<AuthConfig> {
         let Some(mechanism) = self.kafka_sasl else { return Ok(AuthConfig::plaintext()) };
         let user = self.kafka_user.clone().unwrap_or_default();
-        let mut password = self.kafka_password.clone().unwrap_or_default();
-        if let Some(path) = password.strip_prefix('@') {
-            let text = std::fs::read_to_string(path).with_context(|| path.to_owned())?;
-            password = text.trim_end_matches(['\r', '\n']).into();
-        }
+        let password = secret(self.kafka_password.clone().unwrap_or_default())?;
         Ok(match mechanism {
             Mechanism::Plain => AuthConfig::sasl_plain(user, password),
             Mechanism::ScramSha256 => AuthConfig::sasl_scram_sha256(user, password),
@@ -77,4 +73,11 @@ impl Args {
             None => tls,
         })
     }
+}
+
+/// A flag's value, or the line in the file that it names after an `@`.
+pub fn secret(flag: String) -> Result<String> {
+    let Some(path) = flag.strip_prefix('@') else { return Ok(flag) };
+    let text = std::fs::read_to_string(path).with_context(|| path.to_owned())?;
+    Ok(text.trim_end_matches(['\r', '\n']).into())
 }

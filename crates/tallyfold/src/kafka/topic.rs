@@ -1,6 +1,9 @@
 //! What the brokers say about a topic: its identity, its partitions, and where their logs begin and end.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use krafka::{
@@ -24,6 +27,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct Topic {
     pub kafka: Kafka,
     pub name: String,
+    /// How many brokers led its partitions at the start.
+    pub leaders: i32,
     /// A topic that is deleted and made again has another id, and its offsets mean other records.
     id: [u8; 16],
     /// How the names of its producers begin.
@@ -59,8 +64,11 @@ impl Topic {
             false => error.is_retriable(),
         };
         let what = format!("topic {name:?}");
-        let id = persist(&what, describe, may_pass).await.context(what)?.topic_id;
-        Ok(Self { kafka, name, id, consumer_name })
+        let described = persist(&what, describe, may_pass).await.context(what)?;
+        let leaders = BTreeSet::from_iter(described.partitions.iter().map(|it| it.leader))
+            .len()
+            .max(1) as i32;
+        Ok(Self { kafka, name, leaders, id: described.topic_id, consumer_name })
     }
 
     /// The producer under which a table keeps the batches and the offset of one partition.

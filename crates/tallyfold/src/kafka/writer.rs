@@ -8,7 +8,7 @@ use futures::{StreamExt, stream};
 use krafka::ConsumerRecord;
 use parking_lot::Mutex;
 use tallyfold_client::{Failure, arrow_stream};
-use tokio::{sync::mpsc, task::spawn_blocking};
+use tokio::sync::mpsc;
 
 use super::{
     Partition,
@@ -130,7 +130,9 @@ impl Writer {
     async fn save_cut(&self, cut: &Cut) -> Result<Next> {
         let decoder = self.decoder.lock().clone();
         let records = cut.positions.len();
-        let Some(Decoded { mut rows, mut rejects }) = cut.decode(decoder.clone()).await? else {
+        let Some(Decoded { mut rows, mut rejects }) =
+            decoder.clone().decode(cut.all.clone(), cut.positions.clone()).await?
+        else {
             return Ok(Next::CutAtMost(records / 2));
         };
         let mut form = Form::USUAL;
@@ -218,6 +220,7 @@ impl Writer {
         ensure!(
             offset > bad.offset as u64,
             "offset {}: {why}\nThe partition is saved up to this record. To go on, change the table, \
+             say how to read it with --field, --epoch or --ignore-extra-fields, \
              or put bad records aside with --dead-letter-table",
             bad.offset,
         );
@@ -245,7 +248,7 @@ impl Writer {
     async fn table_has_changed(&self, used: &Decoder) -> Result<bool> {
         let spec = self.cluster.table(&self.table).await?;
         let current = used.for_table(spec.context("the table has been dropped or renamed")?)?;
-        let has_changed = current != *used;
+        let has_changed = current.table != used.table;
         if has_changed {
             *self.decoder.lock() = Arc::new(current);
         }
@@ -256,11 +259,5 @@ impl Writer {
 impl Cut {
     fn records(&self) -> &[ConsumerRecord] {
         &self.all[self.positions.clone()]
-    }
-
-    async fn decode(&self, decoder: Arc<Decoder>) -> Result<Option<Decoded>> {
-        let all = self.all.clone();
-        let positions = self.positions.clone();
-        spawn_blocking(move || decoder.decode(&all[positions])).await?
     }
 }

@@ -33,7 +33,10 @@ use tallyfold_client::Gateways;
 use tallyfold_model::BatchId;
 use tokio::time::Instant;
 
-pub use self::identity::{LISTING_TIMEOUT, was_saved_with};
+pub use self::{
+    dialect::column_named,
+    identity::{LISTING_TIMEOUT, was_saved_with},
+};
 use self::{
     forgotten::Forgotten,
     identity::{Saved, Source},

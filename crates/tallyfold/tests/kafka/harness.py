@@ -7,6 +7,14 @@ from confluent_kafka import Consumer as Reader, KafkaError, Producer, TopicParti
 from confluent_kafka.admin import NewTopic
 
 
+def same(actual, expected):
+    assert actual == expected, f"expected {expected!r:.2000}, not {actual!r:.2000}"
+
+
+def says(error, words):
+    assert words in (error or ""), f"expected an error with {words!r}, not {error!r}"
+
+
 def eventually(what, observe, expected=True, seconds=120):
     deadline = time.monotonic() + seconds
     while (seen := observe()) != expected:

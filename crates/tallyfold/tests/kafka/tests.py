@@ -1,26 +1,19 @@
 """`tallyfold kafka` between three brokers and three nodes. Name some tests to run only those."""
 
-import json, os, random, signal, struct, subprocess, sys, threading, time, traceback
+import functools, json, os, random, signal, struct, subprocess, sys, threading, time, traceback
 from concurrent.futures import ThreadPoolExecutor
 
+import records
 from brokers import PASSWORD, USER, Brokers
 from cluster import BINARY, Cluster
 from confluent_kafka import Consumer as Librdkafka, TopicPartition
 from confluent_kafka.admin import AdminClient, NewPartitions
-from harness import Consumer, Pipe, eventually
+from harness import Consumer, Pipe, eventually, same, says
 from relay import REFUSED, UNANSWERED, relay
 
 
 def pipe(name, *arguments, **options):
     return Pipe(brokers, cluster, name, *arguments, **options)
-
-
-def same(actual, expected):
-    assert actual == expected, f"expected {expected!r:.2000}, not {actual!r:.2000}"
-
-
-def says(error, words):
-    assert words in (error or ""), f"expected an error with {words!r}, not {error!r}"
 
 
 def json_in_every_compression():
@@ -481,6 +474,7 @@ SIDE_BY_SIDE = [
     a_restored_table_goes_on_from_the_offsets_of_its_backup,
     a_token_that_may_only_write_its_tables_will_do,
     tls_and_sasl,
+    *(functools.wraps(test)(functools.partial(test, pipe)) for test in records.TESTS),
 ]
 ALONE = [
     offsets_that_kafka_has_filled_anew_are_not_passed_over,

@@ -1,10 +1,10 @@
-//! Checks the offsets that have no leader epoch, as an earlier version or an operator has left them.
+//! Checks the offsets that have no leader epoch, such as those that an operator has set.
 //!
 //! Kafka loses only the end of a log, and only a later leader than the first fills it anew. If that has
 //! reached saved offsets, it has other records where the partition's last batch was read, and they do
 //! not hash to that batch's digest. A record for which neither vouches may never have been saved.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use arrow::{array::RecordBatch, compute::concat_batches};
@@ -29,7 +29,7 @@ const MOST_OFFSETS: u64 = 1 << 18;
 pub async fn check(
     cluster: &Cluster,
     topic: &Topic,
-    decoder: &Decoder,
+    decoder: &Arc<Decoder>,
     args: &reader::Args,
 ) -> Result<()> {
     let table = &decoder.table.spec.name;
@@ -91,7 +91,7 @@ pub async fn check(
 /// still give its rows. It fails if they give others.
 async fn compare_last_batch(
     topic: &Topic,
-    decoder: &Decoder,
+    decoder: &Arc<Decoder>,
     partition: Partition,
     kept: Range<u64>,
     by_seq: &[Identity],
@@ -121,7 +121,7 @@ async fn compare_last_batch(
 /// The last so many rows of a range of offsets, if it still has that many.
 async fn last_rows(
     topic: &Topic,
-    decoder: &Decoder,
+    decoder: &Arc<Decoder>,
     partition: Partition,
     offsets: Range<u64>,
     count: usize,
@@ -134,7 +134,10 @@ async fn last_rows(
         if records.is_empty() {
             continue;
         }
-        let Some(Decoded { rows, .. }) = decoder.decode(&records)? else { return Ok(None) };
+        let all = 0..records.len();
+        let Some(Decoded { rows, .. }) = decoder.clone().decode(records.into(), all).await? else {
+            return Ok(None);
+        };
         let both = concat_batches(&schema, [&last, &rows])?;
         let kept = count.min(both.num_rows());
         last = both.slice(both.num_rows() - kept, kept);

@@ -1,0 +1,149 @@
+//! Which of a record's fields fills which column, whatever the record's format.
+
+use anyhow::{Result, ensure};
+use arrow::datatypes::TimeUnit;
+use jiff::Timestamp;
+use krafka::ConsumerRecord;
+use tallyfold_model::{Column, TableSpec};
+
+use crate::load::column_named;
+
+#[derive(Clone, Default, PartialEq, clap::Args)]
+#[group(skip)]
+pub struct Mapping {
+    /// Fill a column from a field of another name, such as meterId or reading.kwh, or from @key, @timestamp,
+    /// @partition or @offset; may be repeated
+    #[arg(long = "field", value_name = "COLUMN=FIELD", value_parser = field_named)]
+    pub fields: Vec<(String, Source)>,
+    /// The row is this field of the record, such as after
+    #[arg(long, value_name = "FIELD", value_delimiter = '.')]
+    pub root: Vec<String>,
+    /// Pass over the fields that fill no column, instead of taking their records for bad
+    #[arg(long)]
+    pub ignore_extra_fields: bool,
+    /// A number for a TIMESTAMP column counts these since 1970
+    #[arg(long, value_name = "UNIT")]
+    pub epoch: Option<EpochUnit>,
+}
+
+/// Where a column's value comes from.
+#[derive(Clone, PartialEq)]
+pub enum Source {
+    /// A field, within those before it.
+    Path(Vec<String>),
+    Kafka(Attribute),
+}
+
+/// What Kafka knows of a record beside its value.
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum Attribute {
+    Key,
+    Timestamp,
+    Partition,
+    Offset,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum EpochUnit {
+    S,
+    Ms,
+    Us,
+    Ns,
+}
+
+pub fn field_named(flag: &str) -> Result<(String, Source), String> {
+    let (column, field) = flag.split_once('=').ok_or("write COLUMN=FIELD")?;
+    let attribute =
+        field.strip_prefix('@').and_then(|it| clap::ValueEnum::from_str(it, false).ok());
+    // A leading point is for a field that is called like one of those.
+    let path =
+        || Source::Path(field.trim_start_matches('.').split('.').map(String::from).collect());
+    Ok((column.into(), attribute.map_or_else(path, Source::Kafka)))
+}
+
+impl Mapping {
+    /// Fails unless each column that it names is the table's, and is named once.
+    pub fn check(&self, table: &TableSpec) -> Result<()> {
+        for (at, (name, _)) in self.fields.iter().enumerate() {
+            ensure!(
+                column_named(table, name).is_some(),
+                "--field: the table has no column {name:?}"
+            );
+            ensure!(
+                self.fields[..at].iter().all(|it| it.0 != *name),
+                "--field: {name:?} is given twice"
+            );
+        }
+        Ok(())
+    }
+
+    /// The columns that a row with these fields fills, each with its source.
+    pub fn columns<'t, 'f>(
+        &self,
+        table: &'t TableSpec,
+        fields: impl Iterator<Item = &'f str>,
+    ) -> Result<Vec<(&'t Column, Source)>, String> {
+        let named = self
+            .fields
+            .iter()
+            .filter_map(|(name, source)| Some((column_named(table, name)?, source.clone())));
+        let mut columns = Vec::from_iter(named);
+        let (mapped, mut is_used) = (columns.len(), false);
+        for field in fields {
+            let is_mapped = columns[..mapped]
+                .iter()
+                .any(|it| matches!(&it.1, Source::Path(path) if path[0] == field));
+            let column = column_named(table, field)
+                .filter(|it| columns[..mapped].iter().all(|(other, _)| other != it));
+            is_used |= is_mapped || column.is_some();
+            match column {
+                Some(column) => columns.push((column, Source::Path(vec![field.into()]))),
+                None if is_mapped || self.ignore_extra_fields => {}
+                None => return Err(format!("the field {field:?} fills no column")),
+            }
+        }
+        // Otherwise a wrong --root would save a row of NULLs for each record.
+        if is_used { Ok(columns) } else { Err("none of its fields fills a column".into()) }
+    }
+}
+
+impl Attribute {
+    /// Its value for a record, as a CSV batch would spell it.
+    pub fn text(self, record: &ConsumerRecord) -> Result<Option<String>, String> {
+        Ok(match self {
+            Self::Key => {
+                let text = |key: &[u8]| {
+                    str::from_utf8(key).ok().filter(|it| !it.contains('\0')).map(String::from)
+                };
+                record
+                    .key
+                    .as_deref()
+                    .map(|key| text(key).ok_or("its key is not text"))
+                    .transpose()?
+            }
+            Self::Timestamp => Timestamp::from_millisecond(record.timestamp)
+                .ok()
+                .filter(|_| record.timestamp >= 0)
+                .map(|it| it.to_string()),
+            Self::Partition => Some(record.partition.to_string()),
+            Self::Offset => Some(record.offset.to_string()),
+        })
+    }
+}
+
+impl EpochUnit {
+    pub fn arrow(self) -> TimeUnit {
+        [TimeUnit::Second, TimeUnit::Millisecond, TimeUnit::Microsecond, TimeUnit::Nanosecond]
+            [self as usize]
+    }
+
+    /// The instant for a number of these, which may have a fraction or an exponent.
+    pub fn instant(self, number: &str) -> Option<Timestamp> {
+        use arrow::{compute::kernels::cast_utils::parse_decimal, datatypes::Decimal128Type};
+        number.parse::<f64>().ok().filter(|it| it.abs() < 1e21)?;
+        Timestamp::from_nanosecond(
+            parse_decimal::<Decimal128Type>(number, 38, 9 - 3 * self as i8).ok()?,
+        )
+        .ok()
+    }
+}
