@@ -279,8 +279,21 @@ pub struct LocateSide(pub Origin, pub SideVersion);
 /// The rows that a streamed fragment gives for these pieces.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct StoredSide {
+    /// What it has in common with the same rows of other snapshots.
+    pub family: SideVersion,
     pub task: Task,
     pub pieces: Vec<Piece>,
+}
+
+/// From a worker to another: how have a stored side's rows changed in this piece's span?
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ListSideChanges(pub Task, pub Piece);
+
+/// The rows that have begun to count, and those that have ceased to, each as a run of batches.
+#[derive(Serialize, Deserialize)]
+pub struct SideChanges {
+    pub began: Bytes,
+    pub ceased: Bytes,
 }
 
 /// From a worker to a gateway: the calls by which it has fetched some of such a side.
@@ -428,6 +441,7 @@ scheduled! {
     67: DirectoryRefresh => Listed,
     84: OpenRows => RowPage,
     85: NextRows => Option<RowPage>,
+    241: ListSideChanges => Option<SideChanges>,
     90: SpillGroups => SpillMetadata,
     91: Keep => (),
     92: Pull => Pulled,

@@ -7,10 +7,10 @@ use std::{
 
 use arrow::{
     array::{RecordBatch, RecordBatchOptions},
-    datatypes::SchemaRef,
+    datatypes::{DataType, SchemaRef},
 };
 use bytes::Bytes;
-use tallyfold_codec::{BlockReader, Condition, Reader, Slice};
+use tallyfold_codec::{BlockReader, Condition, Reader, Slice, Tile};
 use tallyfold_model::{Error, KeySet, Result, Span, TimeSpan};
 
 use crate::{
@@ -163,7 +163,9 @@ impl Request {
         if !unit.is_block() {
             let copies = batches.iter().zip(source.copies(unit)?);
             let taken = copies.filter(|(batch, _)| selection.takes_stored(batch));
-            return taken.map(|(batch, copy)| self.open_copy(batch, copy)).collect();
+            return taken
+                .filter_map(|(batch, copy)| self.open_copy(batch, copy).transpose())
+                .collect();
         }
         let (head, body) = source.block(unit)?;
         let reader = BlockReader::new(&head, body, &self.schema, &self.columns_with(filters)?)?;
@@ -190,22 +192,46 @@ impl Request {
         if must_look && self.narrowed(batch, place)?.is_none() {
             return Ok(None);
         }
-        self.open_copy(batch, self.shard.wal.read_verified(batch, place)?.bytes).map(Some)
+        self.open_copy(batch, self.shard.wal.read_verified(batch, place)?.bytes)
     }
 
-    fn open_copy(&self, batch: &Batch, copy: Bytes) -> Result<OpenBlock> {
+    /// Whether a large copy lacks the values that some condition names. To open it whole would unpack
+    /// its texts, for their sizes.
+    fn lacks_named_values(&self, copy: &Bytes, rows: usize) -> Result<bool> {
+        const LARGE_ROWS: usize = 4096;
+        let is_text = |&column: &usize| *self.schema.field(column).data_type() == DataType::Utf8;
+        let named = self.conditions.iter().find(|it| it.key_hashes.is_some());
+        let Some(named) = named.filter(|_| rows > LARGE_ROWS && self.columns.iter().any(is_text))
+        else {
+            return Ok(false);
+        };
+        let block = BlockReader::of_copy(copy.clone(), rows, &self.schema, named.test.columns())?;
+        for mut tile in Tile::all_of(&block, None, std::slice::from_ref(named))? {
+            while !tile.is_finished() {
+                if tile.next_slice(usize::MAX)?.rows() > 0 {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    fn open_copy(&self, batch: &Batch, copy: Bytes) -> Result<Option<OpenBlock>> {
         // Erasure may have left it fewer rows than the ledger lists.
         let rows = Reader::new(&copy).row_count()?.min(batch.rows as usize);
+        if self.lacks_named_values(&copy, rows)? {
+            return Ok(None);
+        }
         let filters =
             Vec::from_iter(self.selection.filters().filter(|it| it.touches_batch(batch)).cloned());
         let is_plain = self.reads_every_row(batch.span(), &filters);
-        Ok(OpenBlock {
+        Ok(Some(OpenBlock {
             reader: BlockReader::of_copy(copy, rows, &self.schema, &self.columns_with(&filters)?)?,
             id: BlockId::Copy(batch.id.position(), rows),
             batches: (!is_plain).then(|| vec![(batch.id, self.selection.role_of(batch))]),
             filters,
             times: batch.times,
-        })
+        }))
     }
 
     /// Whether no mask is needed for the batches that it takes of a span.

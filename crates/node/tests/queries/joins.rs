@@ -15,6 +15,8 @@ use crate::{
 };
 
 pub const STORIES: &[(&str, Story)] = &[
+    ("a_changed_customer_moves_only_itself", || changed_customers().boxed_local()),
+    ("two_large_tables_join_in_passes", || in_passes().boxed_local()),
     ("a_side_travels_once_for_each_version", || once_for_each_version().boxed_local()),
     ("a_partition_gets_only_its_own_keys", || own_keys().boxed_local()),
     ("a_large_side_goes_from_worker_to_worker", || worker_to_worker().boxed_local()),
@@ -201,6 +203,70 @@ async fn worker_to_worker() -> Result<()> {
     utility.0.ask("INSERT INTO customers VALUES (5, 4)", None).await?;
     let refusal = utility.0.ask(BY_SEGMENT, None).await.err().context("it is not refused")?;
     ensure!(refusal.code == Code::Unsupported, "{refusal}");
+    Ok(())
+}
+
+async fn changed_customers() -> Result<()> {
+    const WITH_SPACE_FOR_NAMES: Setup = Setup {
+        tune: |it| {
+            (PARTITIONED.tune)(it);
+            it.query.joins.budget_bytes = 200_000;
+        },
+        ..PARTITIONED
+    };
+    let utility = Utility::start(&WITH_SPACE_FOR_NAMES).await?;
+    for (table, key) in [("unkeyed", ""), ("keyed", "PRIMARY KEY")] {
+        let columns = format!("meter BIGINT {key}, segment INT, name TEXT");
+        utility.0.ask(&format!("CREATE TABLE {table} ({columns})"), None).await?;
+        let named = "SELECT meter, segment, md5(meter::TEXT) FROM customers";
+        utility.0.ask(&format!("INSERT INTO {table} {named}"), None).await?;
+        let joined = format!("readings JOIN {table} USING (meter) WHERE segment < 100");
+        let sql = format!("SELECT sum(segment), max(name) FROM {joined}");
+        let (_, first) = utility.ask(&sql).await?;
+        let mut total: u64 = (0..METERS).map(tariff).sum();
+        for (change, gained, lost) in [
+            ("INSERT INTO {} VALUES (999999, 1)", 0, 0),
+            ("UPDATE {} SET segment = 50 WHERE meter = 7", 50, tariff(7)),
+            ("UPDATE {} SET segment = 100 WHERE meter = 7", 0, 50),
+            ("DELETE FROM {} WHERE meter IN (8, 3999)", 0, tariff(8) + tariff(3999)),
+            ("INSERT INTO {} VALUES (8, 70)", 70, 0),
+        ] {
+            utility.0.ask(&change.replace("{}", table), None).await?;
+            total = total + gained - lost;
+            let (rows, bytes) = utility.ask(&sql).await?;
+            ensure!(
+                rows[0][0] == (total * HOURS).to_string(),
+                "{rows:?} in {table} after {change}"
+            );
+            ensure!(bytes < first / 10, "{bytes} bytes after {change}, and {first} at first");
+        }
+    }
+    Ok(())
+}
+
+async fn in_passes() -> Result<()> {
+    let utility = Utility::start(&PARTITIONED).await?;
+    let copy = "SELECT meter, ts, wh + 1 AS wh FROM readings WHERE meter % 10 > 0";
+    utility
+        .0
+        .ask(&format!("CREATE TABLE forecasts WITH (time_column = 'ts') AS {copy}"), None)
+        .await?;
+    let joined = |kind| {
+        format!("FROM readings r {kind} JOIN forecasts f ON f.ts = r.ts AND f.meter = r.meter")
+    };
+    let (all, matched) = (METERS * HOURS, METERS * HOURS / 10 * 9);
+    for (kind, rows) in [("INNER", matched), ("LEFT", all)] {
+        let sql = format!("SELECT count(*), sum(f.wh - r.wh) {}", joined(kind));
+        let (plan, _) = utility.ask(&format!("EXPLAIN {sql}")).await?;
+        ensure!(plan[0][0].contains(" passes"), "{plan:?}");
+        let (answer, bytes) = utility.ask(&sql).await?;
+        ensure!(
+            answer == [[rows.to_string(), matched.to_string()]] && bytes > matched,
+            "{answer:?}"
+        );
+    }
+    let sql = format!("SELECT r.meter, f.wh - r.wh {} ORDER BY r.ts, 1 LIMIT 2", joined("INNER"));
+    ensure!(utility.ask(&sql).await?.0 == [["1", "1"], ["2", "1"]]);
     Ok(())
 }
 

@@ -22,6 +22,7 @@ mod readiness;
 mod revision;
 mod rollup;
 mod scan;
+mod side_changes;
 mod sides;
 mod spilled;
 mod stored_sides;
@@ -155,7 +156,8 @@ impl Worker {
         });
         serve_scheduled(&net, &host, move |request| server.clone().pull(request));
         serve_scheduled(&net, &host, move |request| slicer.clone().merge_slice(request));
-        let [opener, reader] = [(); 2].map(|()| worker.clone());
+        let [opener, reader, lister] = [(); 3].map(|()| worker.clone());
+        serve_scheduled(&net, &host, move |request| lister.clone().side_changes(request));
         serve_scheduled(&net, &host, move |request: OpenRows| {
             let mut line = opener.log.begin(request.task.query(), "sort", None);
             opener.clone().open_rows(request).map(move |page| line.note(page))

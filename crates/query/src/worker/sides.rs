@@ -3,11 +3,17 @@
 //! Of a long side, a worker asks only for the keys that its shard holds, which its key dictionary
 //! knows, and later for those that have come since. A lookup checks that its key was asked for, so a
 //! mistake here would fail a query, and never change an answer.
+//!
+//! When a stored side has changed, its new share is made from the last one and the rows that differ.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use arrow::{
-    array::ArrayRef,
+    array::{ArrayRef, BooleanArray, RecordBatch},
+    compute::filter_record_batch,
     datatypes::{Field, Schema, SchemaRef},
 };
 use bytes::Bytes;
@@ -15,15 +21,16 @@ use futures::TryStreamExt;
 use roaring::RoaringBitmap;
 use tallyfold_codec::Reader;
 use tallyfold_model::{Code, Error, Result, Shard, Snapshot};
-use tallyfold_sql::{SideBuilder, SideUse, SideVersion, SmallSide, sides_of};
+use tallyfold_sql::{SideBuilder, SideStore, SideUse, SideVersion, SmallSide, sides_of};
 use tallyfold_store::ShardReader;
 use tokio::{sync::Mutex, time::timeout};
 
 use super::{Worker, stored_sides::Fetch};
 use crate::{
+    error::OrModelError,
     fingerprint,
     fold::identifying_column,
-    messages::{FetchSide, Origin, SidePage},
+    messages::{FetchSide, Origin, Piece, SideChanges, SidePage},
     plan::Plan,
     recent::Recent,
     tuning::{
@@ -33,7 +40,11 @@ use crate::{
 };
 
 /// What a worker has asked for of each side. One fold at a time may fetch more of it.
-pub struct SideShares(Recent<SideVersion, Arc<Mutex<Share>>>);
+pub struct SideShares {
+    by_version: Recent<SideVersion, Arc<Mutex<Share>>>,
+    /// For each family of stored sides, the version that was last fetched, and its pieces.
+    latest: Recent<SideVersion, (SideVersion, Arc<[Piece]>)>,
+}
 
 #[derive(Clone, Default)]
 struct Share {
@@ -45,17 +56,29 @@ struct Share {
     through: BTreeMap<(Shard, usize), Snapshot>,
 }
 
+impl Share {
+    /// The copy that it describes, or else a whole one.
+    fn side_in(&self, store: &SideStore, version: SideVersion) -> Option<Arc<SmallSide>> {
+        store.get(version).filter(|it| it.is_whole() || self.edition == Some(it.edition()))
+    }
+}
+
 impl Default for SideShares {
     fn default() -> Self {
-        Self(Recent::new(MOST_SIDES))
+        Self { by_version: Recent::new(MOST_SIDES), latest: Recent::new(MOST_SIDES) }
     }
 }
 
 impl SideShares {
+    fn note_latest(&self, version: SideVersion, fetch: &Fetch) {
+        let side = fetch.side();
+        self.latest.put(side.family, (version, side.pieces[..].into()), 1);
+    }
+
     fn of(&self, version: SideVersion) -> Arc<Mutex<Share>> {
-        self.0.get(&version).unwrap_or_else(|| {
+        self.by_version.get(&version).unwrap_or_else(|| {
             let share = Arc::default();
-            self.0.put(version, Arc::clone(&share), 1);
+            self.by_version.put(version, Arc::clone(&share), 1);
             share
         })
     }
@@ -111,12 +134,15 @@ async fn side_for(scan: &ShardScan<'_>, used: &SideUse) -> Result<Arc<SmallSide>
 
     let share = worker.side_shares.of(used.version);
     let mut share = share.lock().await;
-    let held =
-        store.get(used.version).filter(|it| it.is_whole() || share.edition == Some(it.edition()));
+    let mut held = share.side_in(store, used.version);
+    if held.is_none() {
+        *share = Share::default();
+        if used.version.is_stored {
+            held = inherited(scan, used, &mut share).await?;
+        }
+    }
     if let Some(whole) = held.as_ref().filter(|side| side.is_whole()) {
         return Ok(whole.clone());
-    } else if held.is_none() {
-        *share = Share::default();
     }
     let mut lacking = None;
     if let Some((keys, column)) = own_keys {
@@ -127,7 +153,7 @@ async fn side_for(scan: &ShardScan<'_>, used: &SideUse) -> Result<Arc<SmallSide>
             return Ok(held.clone());
         }
         let list = move || keys.narrow_fingerprints(known.unwrap_or(Snapshot::EMPTY));
-        lacking = worker.tree.host.compute(list).await?.map(|new| new - &share.keys);
+        lacking = Some(worker.tree.host.compute(list).await? - &share.keys);
     }
 
     let side = match held {
@@ -138,7 +164,8 @@ async fn side_for(scan: &ShardScan<'_>, used: &SideUse) -> Result<Arc<SmallSide>
             let covered = lacking.as_ref().map(|lacking| lacking | &share.keys);
             let finish = move || match covered {
                 Some(covered) => {
-                    let mut earlier = held.iter().flat_map(|held| batches_of(held));
+                    let mut earlier =
+                        held.iter().flat_map(|held| batches_of(held, BTreeSet::new()));
                     earlier.try_for_each(|columns| side.push(&columns?))?;
                     Ok(covering(side.finish()?, covered))
                 }
@@ -156,11 +183,73 @@ async fn side_for(scan: &ShardScan<'_>, used: &SideUse) -> Result<Arc<SmallSide>
     Ok(side)
 }
 
+/// The share of a stored side that has the keys of the last one, if that is here and little has changed.
+async fn inherited(
+    &ShardScan { worker, origin, .. }: &ShardScan<'_>,
+    used: &SideUse,
+    share: &mut Share,
+) -> Result<Option<Arc<SmallSide>>> {
+    let (store, shares) = (worker.planner.sides(), &worker.side_shares);
+    let fetch = Fetch::begin(worker, origin, used.version).await?;
+    let Some((version, pieces)) = shares.latest.get(&fetch.side().family) else { return Ok(None) };
+    // Two folds must not wait for each other's shares.
+    let last = shares.of(version).try_lock().map(|last| last.clone()).unwrap_or_default();
+    let Some(old) = last.side_in(store, version) else { return Ok(None) };
+    let changes = fetch.changes_since(&pieces).await?;
+    fetch.report().await;
+    let Some(changes) = changes else { return Ok(None) };
+    let own = used.clone();
+    let apply = move || changed(&old, &last.keys, &changes, &own).map(|side| (side, last));
+    let (side, last) = worker.tree.host.compute(apply).await?;
+    let side = store.insert(side, &worker.tree.memory.sides)?;
+    *share = Share { edition: Some(side.edition()), ..last };
+    shares.note_latest(used.version, &fetch);
+    Ok(Some(side))
+}
+
+/// A side after some changes. Unless it is whole, it has only the keys with these fingerprints.
+fn changed(
+    old: &SmallSide,
+    keys: &RoaringBitmap,
+    changes: &[SideChanges],
+    used: &SideUse,
+) -> Result<SmallSide> {
+    let (schema, mut gone, mut added) = (schema_of(used), BTreeSet::new(), Vec::new());
+    for SideChanges { began, ceased } in changes {
+        for rows in decoded(ceased, &schema) {
+            old.find_equal(rows?.columns(), &mut gone)?;
+        }
+        for rows in decoded(began, &schema) {
+            let rows = rows?;
+            let are_own = fingerprint::of_column(rows.column(0));
+            let are_own = are_own.map(|key| Some(old.is_whole() || keys.contains(key)));
+            added.push(filter_record_batch(&rows, &BooleanArray::from_iter(are_own)).or_model()?);
+        }
+    }
+    if gone.is_empty() && added.iter().all(|rows| rows.num_rows() == 0) {
+        return Ok(old.renamed(used.version));
+    }
+    let mut side = SideBuilder::new(&used.types, used.keys, Some(used.version))?;
+    batches_of(old, gone).try_for_each(|columns| side.push(&columns?))?;
+    added.iter().try_for_each(|rows| side.push(rows.columns()))?;
+    let side = side.finish()?;
+    Ok(if old.is_whole() { side } else { covering(side, keys.clone()) })
+}
+
+fn schema_of(used: &SideUse) -> SchemaRef {
+    let fields = used.types.iter().map(|data_type| Field::new("", data_type.clone(), true));
+    Arc::new(Schema::new(Vec::from_iter(fields)))
+}
+
+fn decoded(rows: &[u8], schema: &SchemaRef) -> impl Iterator<Item = Result<RecordBatch>> {
+    let mut input = Reader::new(rows);
+    std::iter::from_fn(move || (input.remaining() > 0).then(|| input.rows(schema, None)))
+}
+
 /// The rows with some first keys, or else all.
 async fn fetch(scan: &ShardScan<'_>, used: &SideUse, keys: Option<Bytes>) -> Result<SideBuilder> {
     let ShardScan { worker, origin, .. } = *scan;
-    let fields = used.types.iter().map(|data_type| Field::new("", data_type.clone(), true));
-    let schema = Arc::new(Schema::new(Vec::from_iter(fields)));
+    let schema = schema_of(used);
     let mut side = SideBuilder::new(&used.types, used.keys, Some(used.version))?;
     if used.version.is_stored {
         let fetch = Fetch::begin(worker, origin, used.version).await?;
@@ -169,6 +258,7 @@ async fn fetch(scan: &ShardScan<'_>, used: &SideUse, keys: Option<Bytes>) -> Res
             side = extended(worker, side, &schema, rows).await?;
         }
         fetch.report().await;
+        worker.side_shares.note_latest(used.version, &fetch);
         return Ok(side);
     }
     let mut request = FetchSide { origin, version: used.version, keys, from: None };
@@ -192,10 +282,7 @@ async fn extended(
 ) -> Result<SideBuilder> {
     let schema = schema.clone();
     let decode = move || -> Result<_> {
-        let mut page = Reader::new(&rows);
-        while page.remaining() > 0 {
-            side.push(page.rows(&schema, None)?.columns())?;
-        }
+        decoded(&rows, &schema).try_for_each(|rows| side.push(rows?.columns()))?;
         Ok(side)
     };
     let side = worker.tree.host.compute(decode).await?;
@@ -207,10 +294,15 @@ async fn extended(
     Ok(side)
 }
 
-fn batches_of(side: &SmallSide) -> impl Iterator<Item = Result<Vec<ArrayRef>>> {
+/// Its rows, but for some.
+fn batches_of(
+    side: &SmallSide,
+    gone: BTreeSet<u32>,
+) -> impl Iterator<Item = Result<Vec<ArrayRef>>> {
     let starts = (0..side.rows()).step_by(SLICE_ROWS);
-    starts.map(|start| {
-        side.take(&Vec::from_iter(start as u32..side.rows().min(start + SLICE_ROWS) as u32))
+    starts.map(move |start| {
+        let rows = start as u32..side.rows().min(start + SLICE_ROWS) as u32;
+        side.take(&Vec::from_iter(rows.filter(|row| !gone.contains(row))))
     })
 }
 

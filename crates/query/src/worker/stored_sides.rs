@@ -2,9 +2,9 @@
 //!
 //! A share is read through an ordinary cursor. So if its replica fails, another goes on at the same offset.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
-use arrow::array::BooleanArray;
+use arrow::array::{BooleanArray, BooleanBufferBuilder};
 use bytes::Bytes;
 use futures::{
     StreamExt, TryStreamExt,
@@ -21,8 +21,8 @@ use super::Worker;
 use crate::{
     fingerprint,
     messages::{
-        Consumer, Edge, FetchedSide, LocateSide, NextRows, OpenRows, Origin, Probe, RowPage, Share,
-        StoredSide,
+        Consumer, Edge, FetchedSide, ListSideChanges, LocateSide, NextRows, OpenRows, Origin,
+        Piece, Probe, RowPage, Share, SideChanges, StoredSide,
     },
     tuning::{
         joins::{PAGE_TIMEOUT, PARTITIONS_AT_ONCE},
@@ -48,6 +48,35 @@ impl<'a> Fetch<'a> {
         let start = worker.tree.host.random() as usize % side.pieces.len().max(1);
         side.pieces.rotate_left(start);
         Ok(Self { worker, gateway, version, side, edges: Mutex::default() })
+    }
+
+    pub fn side(&self) -> &StoredSide {
+        &self.side
+    }
+
+    /// What leads to this side from an earlier one of its family, unless some partition cannot tell.
+    pub async fn changes_since(&self, earlier: &[Piece]) -> Result<Option<Vec<SideChanges>>> {
+        let mut ends =
+            BTreeMap::from_iter(earlier.iter().map(|it| (it.partition, it.span.through)));
+        let mut pieces = self.side.pieces.clone();
+        for Piece { partition, span, .. } in &mut pieces {
+            span.after = ends.remove(partition).unwrap_or_default();
+        }
+        if !ends.is_empty() || pieces.iter().any(|it| it.span.through < it.span.after) {
+            return Ok(None);
+        }
+        let layout = &self.worker.follower.layout();
+        let calls = pieces.into_iter().filter(|it| !it.span.is_empty()).map(|piece| async move {
+            let (task, through) = (self.side.task.clone(), piece.span.through);
+            let shard = Shard { table: task.table, partition: piece.partition };
+            let request = ListSideChanges(task, piece);
+            let (changes, edge) =
+                self.worker.tree.ask_holder(layout, shard, through, &request).await?;
+            self.edges.lock().push(edge);
+            Result::<_>::Ok(changes)
+        });
+        let replies = stream::iter(Vec::from_iter(calls)).buffer_unordered(PARTITIONS_AT_ONCE);
+        Ok(replies.try_collect::<Vec<_>>().await?.into_iter().collect())
     }
 
     /// The encoded rows whose first column has one of some fingerprints, or else all rows.
@@ -127,9 +156,17 @@ impl WantedKeys {
     pub fn new(key: Expression, is_integer: bool, encoded: &[u8]) -> Result<Self> {
         let fingerprints = Arc::new(RoaringBitmap::from_iter(fingerprint::decode(encoded)?));
         let (wanted, integers) = (fingerprints.clone(), key.as_column().filter(|_| is_integer));
+        // Most rows are not wanted, and one bit tells that sooner than a search of the set does.
+        let bits = (32 * wanted.len() as usize).next_power_of_two();
+        let mut may_be_wanted = BooleanBufferBuilder::new(bits);
+        may_be_wanted.append_n(bits, false);
+        wanted.iter().for_each(|it| may_be_wanted.set_bit(it as usize & (bits - 1), true));
+        let may_be_wanted = may_be_wanted.finish();
+        let is_wanted =
+            move |it: u32| may_be_wanted.value(it as usize & (bits - 1)) && wanted.contains(it);
         let test = Expression::new(key.columns().to_vec(), move |columns, rows| {
             let keys = key.apply(columns, rows)?;
-            let are_wanted = fingerprint::of_column(&keys).map(|it| wanted.contains(it));
+            let are_wanted = fingerprint::of_column(&keys).map(&is_wanted);
             Ok(Arc::new(BooleanArray::from(Vec::from_iter(are_wanted))))
         });
         Ok(Self { fingerprints, integers, condition: Condition::new(test) })

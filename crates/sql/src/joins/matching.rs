@@ -70,8 +70,9 @@ impl Matching {
         // A partition is sent only its own values of the first key, if that is a plain column.
         keys.sort_by_key(|(argument, _)| match argument {
             Expr::OuterReferenceColumn(field, _) if field.data_type().is_integer() => 0,
-            Expr::OuterReferenceColumn(..) => 1,
-            _ => 2,
+            Expr::OuterReferenceColumn(field, _) if !field.data_type().is_temporal() => 1,
+            Expr::OuterReferenceColumn(..) => 2,
+            _ => 3,
         });
         let count = keys.len();
         let (arguments, columns) = keys.into_iter().unzip();

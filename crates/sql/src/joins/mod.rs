@@ -8,7 +8,8 @@
 //! | *at the gateway* | is read whole | is first aggregated by all that the join needs of it, or else streams |
 //!
 //! A side that is a large table's own rows does not pass through the gateway. Each worker fetches the rows
-//! for its own keys from the workers that store them, so no node holds it whole.
+//! for its own keys from the workers that store them, so no node holds it whole. If even that share
+//! would be too large, the join runs in several passes.
 //!
 //! A lookup gives one value for a row, so it cannot join a row to several. A query that meets such
 //! a row is planned again, with its joins at the gateway.

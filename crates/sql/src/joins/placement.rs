@@ -9,14 +9,16 @@ use datafusion::{
     },
     error::Result,
     logical_expr::{
-        BinaryExpr, Distinct, Expr, Join, JoinType, LogicalPlan, Operator, lit, utils::merge_schema,
+        BinaryExpr, Distinct, Expr, Join, JoinType, LogicalPlan, Operator, Projection, Union, lit,
+        utils::merge_schema,
     },
 };
 
 use super::{
     JoinSite, JoinStatistics,
     expressions::{
-        as_correlated, columns_of, conjuncts, filtered, has_subquery, reads_only, without_copies,
+        as_correlated, as_own, columns_of, conjuncts, filtered, has_subquery, reads_only,
+        without_copies,
     },
     gather, has_rows, is_in_place, is_rows,
     matching::Matching,
@@ -29,6 +31,7 @@ use crate::{
     cut::position,
     error::unsupported,
     lookup::{Output, Side, SideRole},
+    scalar,
     typing::renamed,
 };
 
@@ -181,13 +184,17 @@ impl<'a> Placer<'a> {
             && is_rows(&second)
             && !is_padded[0]
             && self.statistics.site != Some(JoinSite::Gateway)
-            && side.is_best_fetched_by(&rows, &self.statistics.limits)
+            && let Some(passes) = match side.is_best_fetched_by(&rows, &self.statistics.limits) {
+                true => Some(1),
+                false => side.passes_for(&rows, &self.statistics.limits),
+            }
             && matching(&first, &second, on.clone())?.keys > 0
         {
+            let manner = if passes > 1 { format!(" in {passes} passes") } else { String::new() };
             self.steps.push(format!(
-                "PartitionedJoin: each partition of {rows} fetches its keys of {side}; if a row has several matches: GatewayJoin"
+                "PartitionedJoin: each partition of {rows} fetches its keys of {side}{manner}; if a row has several matches: GatewayJoin"
             ));
-            return self.broadcast(first, second, on, is_padded[1], true);
+            return self.in_passes(passes as i32, [first, second], on, is_padded[1]);
         }
         check_movable(&rows, &side, &self.statistics.limits)?;
         if is_rows(&first)
@@ -216,6 +223,38 @@ impl<'a> Placer<'a> {
             true => join_of(second, first, on, [is_padded[1], is_padded[0]]),
             false => join_of(first, second, on, is_padded),
         }
+    }
+
+    /// A partitioned join, as the union of one for each range of the first key's hash. They run in turn,
+    /// so that a worker holds its share of only one.
+    fn in_passes(
+        &mut self,
+        passes: i32,
+        [rows, side]: [LogicalPlan; 2],
+        on: Vec<Expr>,
+        keeps_unmatched: bool,
+    ) -> Result<LogicalPlan> {
+        if passes == 1 {
+            return self.broadcast(rows, side, on, keeps_unmatched, true);
+        }
+        let Matching { arguments, columns, .. } = matching(&rows, &side, on.clone())?;
+        let (names, argument) = (rows.schema().join(side.schema())?, as_own(arguments[0].clone())?);
+        // A union drops the tables' names, which may be all that tells two columns apart.
+        let apart =
+            Vec::from_iter(columns_of(&names).into_iter().map(|it| it.alias(self.new_name())));
+        let mut joins = Vec::new();
+        for pass in 0..passes {
+            let own = |plan: &LogicalPlan, key: &Expr| {
+                let range = scalar::call("key_range", vec![key.clone(), lit(passes)]);
+                filtered(plan.clone(), vec![range.eq(lit(pass))])
+            };
+            let (rows, side) = (own(&rows, &argument)?, own(&side, &columns[0])?);
+            let joined = self.broadcast(rows, side, on.clone(), keeps_unmatched, true)?;
+            let joined = Projection::try_new(apart.clone(), Arc::new(joined))?;
+            joins.push(Arc::new(gather(LogicalPlan::Projection(joined))?));
+        }
+        let all = LogicalPlan::Union(Union::try_new(joins)?);
+        renamed(columns_of(all.schema()), Arc::new(all), &names)
     }
 
     /// A large table without the rows whose keys a small one lacks, if that is worth sending them for.

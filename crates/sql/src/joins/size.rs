@@ -24,6 +24,9 @@ const LISTED_KEY_BYTES: u64 = 3;
 /// With its texts and its index, a side may well take so many times its estimate.
 const MOST_UNDERESTIMATE: u64 = 3;
 
+/// Each pass of a join reads the keys of both tables again.
+const MOST_PASSES: u64 = 32;
+
 /// One scan of a table in a query that has joins.
 #[derive(Clone, Debug)]
 pub struct JoinInput {
@@ -182,6 +185,16 @@ impl Estimate {
             && count >= limits.own_keys_from_rows
             && self.describes_keys_of(rows)
             && (is_cheap || bytes.saturating_mul(MOST_UNDERESTIMATE) > limits.budget_bytes)
+    }
+
+    /// In how many passes the workers of some rows can fetch their shares of this table, if neither may
+    /// move whole. The most passes do only if the partitions want different keys.
+    pub(super) fn passes_for(&self, rows: &Self, limits: &JoinLimits) -> Option<u64> {
+        let bytes = self.size.bytes.saturating_mul(MOST_UNDERESTIMATE);
+        let passes = bytes.div_ceil(limits.budget_bytes.max(1));
+        let may_fit = passes <= MOST_PASSES.saturating_mul(rows.size.partitions);
+        (may_fit && check_movable(self, rows, limits).is_err())
+            .then(|| passes.clamp(1, MOST_PASSES))
     }
 }
 

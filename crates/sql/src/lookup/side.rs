@@ -1,5 +1,7 @@
 //! The rows of a small side, indexed by their keys.
 
+use std::{collections::BTreeSet, sync::Arc};
+
 use arrow::{
     array::{Array, ArrayRef, UInt32Array},
     compute::take,
@@ -14,6 +16,7 @@ use super::{
     failed,
     index::{Index, NONE},
 };
+use crate::row_hashes;
 
 /// Names the contents of a small side, whichever gateway read them and in whatever order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -34,9 +37,10 @@ impl SideVersion {
 }
 
 /// Says whether the rows with all of these first keys are present.
-type KeyTest = Box<dyn Fn(&dyn Array) -> bool + Send + Sync>;
+type KeyTest = Arc<dyn Fn(&dyn Array) -> bool + Send + Sync>;
 
 /// All the rows of a small side, or those with some of the first keys.
+#[derive(Clone)]
 pub struct SmallSide {
     version: SideVersion,
     /// Tells it from other copies of that version on this node, whose rows may be in another order.
@@ -44,8 +48,8 @@ pub struct SmallSide {
     rows: usize,
     keys: Vec<ArrayRef>,
     /// The keys, and then the others.
-    pub(super) columns: Vec<SideColumn>,
-    pub(super) index: Index,
+    pub(super) columns: Arc<[SideColumn]>,
+    pub(super) index: Arc<Index>,
     /// `None` if it is whole.
     is_covered: Option<KeyTest>,
 }
@@ -64,7 +68,7 @@ impl SmallSide {
             version,
             edition: 0,
             rows,
-            index: Index::new(&keys, rows).map_err(failed)?,
+            index: Index::new(&keys, rows).map_err(failed)?.into(),
             columns: keys.iter().cloned().map(SideColumn::plain).chain(others).collect(),
             keys,
             is_covered: None,
@@ -73,7 +77,25 @@ impl SmallSide {
 
     /// Marks it as having only the rows whose first key is covered. A lookup of any other key fails.
     pub fn covering(self, is_covered: impl Fn(&dyn Array) -> bool + Send + Sync + 'static) -> Self {
-        Self { is_covered: Some(Box::new(is_covered)), ..self }
+        Self { is_covered: Some(Arc::new(is_covered)), ..self }
+    }
+
+    /// The same rows, as all that another version has of them.
+    pub fn renamed(&self, version: SideVersion) -> Self {
+        Self { version, ..self.clone() }
+    }
+
+    /// Adds to `found` one more of its rows for each of some others that equals it in every column.
+    pub fn find_equal(&self, others: &[ArrayRef], found: &mut BTreeSet<u32>) -> Result<()> {
+        let heads =
+            self.index.heads(&others[..self.keys.len()], others[0].len()).map_err(failed)?;
+        for (mut row, hash) in heads.into_iter().zip(row_hashes(others)?) {
+            while row != NONE && !(row_hashes(&self.take(&[row])?)? == [hash] && found.insert(row))
+            {
+                row = self.index.next(row);
+            }
+        }
+        Ok(())
     }
 
     /// Which side it is, or is a part of.

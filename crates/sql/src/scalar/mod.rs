@@ -13,6 +13,7 @@ pub(crate) mod catalog;
 mod decimal;
 mod folds;
 mod format;
+mod key_range;
 mod math;
 mod nested;
 mod number_template;
@@ -103,6 +104,7 @@ static BUILTINS: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(|| {
         number_template::BUILTINS,
         text_template::BUILTINS,
         folds::BUILTINS,
+        key_range::BUILTINS,
     ];
     let builtins = lists.into_iter().flatten();
     builtins.map(|builtin| Arc::new(ScalarUDF::from(Function(builtin)))).collect()

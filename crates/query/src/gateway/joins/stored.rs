@@ -27,9 +27,7 @@ pub fn stored_side(
     };
     let (gateway, table) = (run.gateway, run.table_of(fragment)?);
     let Shape::Stream(stream) = &fragment.shape else { return Ok(None) };
-    // Rows expire without a change of their shard's snapshot, which is what names them here.
-    let is_plain =
-        stream.passes.is_empty() && stream.top.is_none() && table.spec.retention.is_none();
+    let is_plain = stream.passes.is_empty() && stream.top.is_none();
     if !is_plain || !sides_of(fragment).is_empty() {
         return Ok(None);
     }
@@ -46,7 +44,10 @@ pub fn stored_side(
     let mut scope = Scope::of(gateway, &plan, run.snapshot, &run.left_out)?;
     scope.directories.clear();
     let pieces = scope.pieces(&Default::default());
-    let description = postcard::to_stdvec(&(metadata.keys, &plan.encoded, &pieces));
+    // Rows expire or are given up without a change of their shard's snapshot.
+    let family = postcard::to_stdvec(&(metadata.keys, &plan.encoded, table.generation()));
+    let family = SideVersion::of_stored(&family.expect("it is plain data"), 0);
+    let description = postcard::to_stdvec(&(family, &pieces));
     let rows = scope.asked.iter().map(|shard| shard.rows).sum();
     let version = SideVersion::of_stored(&description.expect("it is plain data"), rows);
     let task = Task {
@@ -60,7 +61,7 @@ pub fn stored_side(
         privacy: Privacy::Alone,
         extensions: Vec::new(),
     };
-    gateway.sides.stored.put(version, StoredSide { task, pieces }, 1);
+    gateway.sides.stored.put(version, StoredSide { family, task, pieces }, 1);
     run.note_reused(fragment)?;
     run.assumed_unchanged.push(Footprint::of(&table, fragment));
     Ok(Some(version))

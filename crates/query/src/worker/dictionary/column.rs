@@ -125,14 +125,11 @@ impl ColumnKeys {
         Ok(Listed::Values(Values { through, held, fingerprints, next }))
     }
 
-    /// The narrow fingerprints of all those keys, unless they are not worth listing.
-    pub fn narrow_fingerprints(&self, after: Snapshot) -> Result<Option<RoaringBitmap>> {
-        let state = self.state.read();
-        let new = state.is_worth_listing().then(|| state.arrived_after(after, true)).transpose()?;
-        Ok(new.map(|mut new| {
-            new.sort_unstable();
-            new.into_iter().map(fingerprint::narrow).collect()
-        }))
+    /// The narrow fingerprints of all those keys.
+    pub fn narrow_fingerprints(&self, after: Snapshot) -> Result<RoaringBitmap> {
+        let mut new = self.state.read().arrived_after(after, true)?;
+        new.sort_unstable();
+        Ok(new.into_iter().map(fingerprint::narrow).collect())
     }
 
     /// Reads what it lacks of the batches through a snapshot, under the reader's watermark. It goes
