@@ -51,16 +51,21 @@ impl Ledger {
 
     /// At least the keys that have been handed over after a snapshot, each with every owner. That holds
     /// through the snapshot that is returned, which is as far as this replica has ever come.
+    /// Those that have one owner for all times from `since` on are left out.
     pub async fn handed_over(
         &self,
         table: TableId,
         after: Snapshot,
+        since: Option<i64>,
     ) -> Result<(Vec<PlacedKey>, Snapshot)> {
         let read = move |view: &Arc<View>| {
             view.head.state.definitions.table(table).ok_or_else(|| dropped(table))?;
             let mut keys = Vec::new();
             view.handed_over(table, after, |key, owners| {
-                keys.extend(owners.tenures().map(|(_, owner)| (key.0, owner)));
+                // Its earlier owners are listed too, since they get later times back if a later one vacates it.
+                if since < Some(owners.last().0) {
+                    keys.extend(owners.tenures().map(|(_, owner)| (key.0, owner)));
+                }
             })?;
             Ok((keys, view.head.snapshot()))
         };

@@ -94,6 +94,8 @@ pub struct Proof {
     pub column: usize,
     pub directory: u32,
     pub fingerprinting: Fingerprinting,
+    /// Given if the directory lists only the rows from this time on, and the query reads no others.
+    pub since: Option<i64>,
 }
 
 /// One partition's part in a query, as the caller's ledger has it.
@@ -216,6 +218,8 @@ pub struct WantedValues {
     pub is_trial: bool,
     /// The least fingerprint.
     pub from: u64,
+    /// See [`Proof::since`].
+    pub since: Option<i64>,
 }
 
 /// The reply to a [`DirectoryRefresh`].

@@ -189,6 +189,13 @@ pub mod directory {
     pub const LEAST_SHARE_OF_ROWS: f64 = 0.2;
     /// So few strays cost nothing to list, whatever share of the values they are.
     pub const FEW_STRAYS: u64 = 1000;
+    /// With more than one stray in so many values, a directory of only the recent rows is tried.
+    /// Meters that merely roam stay below that.
+    pub const MANY_STRAYS_ONE_IN: u64 = 32;
+    /// Each try may cost a directory refresh, and begins a cached partial again.
+    pub const RECENT_TRIES_IN_A_PAUSE: u32 = 4;
+    /// A sliding window that reaches back past a move is tried again after this long.
+    pub const RECENT_PAUSE: Duration = Duration::from_secs(900);
     /// A register is stale once the partitions no longer hold one in this many of its values.
     pub const STALE_AT_ONE_IN: u64 = 8;
     /// The pause between directory refreshes while they find new values.

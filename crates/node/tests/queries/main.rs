@@ -9,6 +9,7 @@
 //! - `crowds::*` does the same for crowds that read the clock, or differ in one constant.
 //! - `windows::*` extends cached windows in every shape, and counts the rows that a window covers.
 //! - `lookups::*` counts the partitions that one meter's history asks.
+//! - `moves::*` moves half the meters to another partition, and holds later windows to a budget.
 //! - `results::*` tries to get a stale or a wrong answer from the result cache.
 //! - `shuffles::*` gives large results hot keys, dying nodes and clients that go away.
 //! - `streams::*` does the same for streamed rows, and counts what windows and first rows move.
@@ -52,6 +53,7 @@ mod leader_loss;
 mod lookups;
 mod losses;
 mod medley;
+mod moves;
 mod random;
 mod removals;
 mod repeats;
@@ -98,6 +100,7 @@ fn main() {
         ("crowds", crowds::STORIES),
         ("windows", windows::STORIES),
         ("lookups", lookups::STORIES),
+        ("moves", moves::STORIES),
         ("results", results::STORIES),
         ("shuffles", shuffles::STORIES),
         ("state_tables", state_tables::STORIES),

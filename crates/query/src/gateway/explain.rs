@@ -209,7 +209,7 @@ fn window_places(plan: &Plan, scope: &Scope) -> String {
 
 /// What a directory does not prove.
 fn exceptions(directory: &Directory) -> String {
-    match directory.register.lock().counts() {
+    let exceptions = match directory.register.lock().counts() {
         (0, _) if directory.is_by_claims() => "since each key has one owner at a time".into(),
         (_, strays) if directory.is_by_claims() => {
             format!("but for the {strays} that changed hands")
@@ -218,7 +218,8 @@ fn exceptions(directory: &Directory) -> String {
         (values, strays) => {
             format!("but for {strays} of {values} values that are in several partitions")
         }
-    }
+    };
+    exceptions + directory.subject.since.map_or("", |_| " (by a directory of recent rows)")
 }
 
 fn locality(plan: &Arc<Plan>, scope: &Scope) -> String {

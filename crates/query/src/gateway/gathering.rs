@@ -75,6 +75,8 @@ pub struct Gathering {
     is_anew: bool,
     /// The newest snapshot that it has been taken towards.
     pub furthest: Snapshot,
+    /// The earliest time in any of its extensions so far. Its directories must reach back to that.
+    extended_to: i64,
 }
 
 impl Gathering {
@@ -90,6 +92,7 @@ impl Gathering {
             expected: Coverage::default(),
             is_anew: true,
             furthest: Snapshot::EMPTY,
+            extended_to: i64::MAX,
         })
     }
 
@@ -129,12 +132,15 @@ impl Gathering {
         let Fanout { gateway, snapshot, left_out, .. } = *fanout;
         assert!(self.furthest <= snapshot, "a partial cannot give batches back");
         self.furthest = snapshot;
+        self.extended_to =
+            extensions.iter().flatten().map(|it| it.first).fold(self.extended_to, i64::min);
         self.notes.clear();
         let mut registers_all = false;
         loop {
             // To drop a partition would begin the partial again, and all rounds must ask the same ones.
             let is_kept = |partition| self.focus.is_some() || self.held.contains_key(&partition);
-            let scope = Scope::keeping(gateway, &self.plan, snapshot, left_out, is_kept)?;
+            let scope =
+                Scope::keeping(gateway, &self.plan, snapshot, left_out, self.extended_to, is_kept)?;
             let is_asked = |held: &PartitionId| {
                 scope.asked.binary_search_by_key(held, |it| it.partition).is_ok()
             };

@@ -42,15 +42,17 @@ impl Scope {
         at: Snapshot,
         left_out: &BTreeSet<PartitionId>,
     ) -> Result<Self> {
-        Self::keeping(gateway, plan, at, left_out, |_| false)
+        Self::keeping(gateway, plan, at, left_out, i64::MAX, |_| false)
     }
 
     /// The same, with some partitions even if they are known to lack the keys that the plan names.
+    /// Its window may be extended back to the time `extended_to`.
     pub fn keeping(
         gateway: &Shared,
         plan: &Plan,
         at: Snapshot,
         left_out: &BTreeSet<PartitionId>,
+        extended_to: i64,
         is_kept: impl Fn(PartitionId) -> bool,
     ) -> Result<Self> {
         let all = gateway.shards(&plan.table, at)?;
@@ -61,12 +63,17 @@ impl Scope {
                 && (holders.may_include(shard.partition) || is_kept(shard.partition))
         });
         let asked: Vec<_> = asked.cloned().collect();
-        let directories =
-            if asked.len() > 1 { gateway.directories.for_plan(plan, &all) } else { Vec::new() };
+        let earliest = plan.region.times.map(|times| times.first.min(extended_to));
+        let directories = if asked.len() > 1 {
+            gateway.directories.for_plan(plan, &all, earliest)
+        } else {
+            Vec::new()
+        };
         Ok(Self { all, asked, directories })
     }
 
     /// Has the partitions that are due register their values, and returns those out of reach.
+    /// After `Conflict` the scope must be made again.
     pub async fn refresh_directory(
         &self,
         Shared { tree, ledger, directories, .. }: &Shared,
@@ -79,6 +86,7 @@ impl Scope {
                 .iter()
                 .filter(|it| is_due(directory, it.partition) || directory.is_told_by_ledger(it))
                 .collect();
+            let had_many_strays = directory.has_many_strays();
             let unreached = directory
                 .refresh_directory(tree, ledger, &due, stats)
                 .await
@@ -89,6 +97,8 @@ impl Scope {
                 })?;
             if !unreached.is_empty() {
                 return Ok(unreached);
+            } else if !had_many_strays && directory.has_many_strays() {
+                return Err(Error::new(Code::Conflict, "a recent directory may prove more"));
             }
         }
         Ok(Vec::new())
@@ -143,6 +153,7 @@ impl Scope {
             column: it.subject.column,
             directory: it.id,
             fingerprinting: it.subject.fingerprinting,
+            since: it.subject.since,
         };
         match self.asked.len() {
             1 => Privacy::Alone,

@@ -368,7 +368,9 @@ impl Worker {
         check_unerased()?;
         let table = self.table_in(&self.follower.catalog(), shard.table)?;
         let summaries = self.summaries(shard, &reader).await?;
-        let Some(keys) = summaries.dictionaries.keys(&table, column, &reader).await? else {
+        let Some(keys) =
+            summaries.dictionaries.keys_since(&table, column, wanted.since, &reader).await?
+        else {
             return Ok(Listed::TooMany);
         };
         let mut listed = self.tree.host.compute(move || keys.list(span.after, wanted)).await?;

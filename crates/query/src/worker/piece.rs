@@ -225,8 +225,12 @@ impl Folding<'_> {
         for ((proof, listing), strays) in proofs.iter().zip(&self.piece.listings).zip(&self.strays)
         {
             if listing.registered < self.piece.span.through {
-                let keys =
-                    self.summaries.dictionaries.keys(&plan.table, proof.column, &self.reader);
+                let keys = self.summaries.dictionaries.keys_since(
+                    &plan.table,
+                    proof.column,
+                    proof.since,
+                    &self.reader,
+                );
                 self.is_unregistered |= needed(keys.await?)?.grew_after(listing.registered);
             }
             let column = Some(proof.column);

@@ -13,23 +13,23 @@ use tallyfold_model::{Code, Error, Placement, Result, Snapshot, Table, TableId};
 use tallyfold_summary::Kind;
 use tokio::time::Instant;
 
-use super::{Directory, Setback, Subject, run::RunStore, total_rows};
+use super::{Directory, Setback, Subject, recent::Tries, run::RunStore, total_rows};
 use crate::{
     fingerprint::{self, Fingerprinting},
     fold::identifying_column,
     messages::Strays,
     plan::Plan,
-    tuning::directory::{DISK_PAUSE, LEAST_SHARE_OF_ROWS, MOST_DIRECTORIES_PER_QUERY},
+    tuning::directory::{DISK_PAUSE, FEW_STRAYS, LEAST_SHARE_OF_ROWS, MOST_DIRECTORIES_PER_QUERY},
 };
 
 /// All of one gateway's directories.
 pub struct Directories {
     host: Host,
-    ledger: Ledger,
+    pub(super) ledger: Ledger,
     memory: Budget,
     /// See [`RunStore::open_names`].
     open_names: Arc<Mutex<Vec<Weak<String>>>>,
-    kept: Mutex<Kept>,
+    pub(super) kept: Mutex<Kept>,
     /// For each table, the last removal whose keys have been erased. Whoever writes a checkpoint holds it.
     pub(super) erased: tokio::sync::Mutex<BTreeMap<TableId, Snapshot>>,
     /// Lookups have one directory made at a time.
@@ -37,26 +37,35 @@ pub struct Directories {
 }
 
 #[derive(Default)]
-struct Kept {
-    by_column: BTreeMap<(TableId, usize), Slot>,
-    made: u32,
+pub(super) struct Kept {
+    /// By table, column and [`Subject::since`].
+    pub by_column: BTreeMap<(TableId, usize, Option<i64>), Slot>,
+    pub made: u32,
+    pub tries: BTreeMap<(TableId, usize), Tries>,
     last_damage: Option<Instant>,
 }
 
-enum Slot {
+pub(super) enum Slot {
     InUse(Arc<Directory>),
     GivenUp(Subject, Retry),
 }
 
 /// When a directory that was given up is tried again.
-enum Retry {
+pub(super) enum Retry {
     /// Once the table has so many rows.
     AtRows(u64),
     At(Instant),
 }
 
 impl Slot {
-    fn directory(&self) -> Option<&Arc<Directory>> {
+    pub fn subject(&self) -> Subject {
+        match self {
+            Self::InUse(directory) => directory.subject,
+            Self::GivenUp(subject, _) => *subject,
+        }
+    }
+
+    pub fn directory(&self) -> Option<&Arc<Directory>> {
         match self {
             Self::InUse(directory) => Some(directory),
             Self::GivenUp(..) => None,
@@ -92,7 +101,13 @@ impl Directories {
     }
 
     /// The directories that could spare a query some bytes. `shards` are all of its table's.
-    pub fn for_plan(&self, plan: &Plan, shards: &[ShardStatus]) -> Vec<Arc<Directory>> {
+    /// If `earliest` is given, no row before that time is read.
+    pub fn for_plan(
+        &self,
+        plan: &Plan,
+        shards: &[ShardStatus],
+        earliest: Option<i64>,
+    ) -> Vec<Arc<Directory>> {
         let table = &plan.table;
         let share = |shard: &ShardStatus| plan.region.rows_in(shard) / shard.rows as f64;
         let is_broad = shards.iter().any(|shard| share(shard) >= LEAST_SHARE_OF_ROWS);
@@ -109,9 +124,10 @@ impl Directories {
         let counts = grouping.into_iter().flat_map(|grouping| &grouping.needs).filter_map(|need| {
             Some((need.counted_column(&table.spec)?, is_broad && need.kind == Kind::DistinctValues))
         });
-        let wanted = keys
-            .chain(counts)
-            .filter_map(|(column, may_make)| self.get(table, column, shards, may_make));
+        let wanted = keys.chain(counts).filter_map(|(column, may_make)| {
+            let recent = earliest.and_then(|earliest| self.recent(table, column, shards, earliest));
+            recent.or_else(|| self.get(table, column, shards, may_make))
+        });
         let by_id: BTreeMap<_, _> =
             wanted.take(MOST_DIRECTORIES_PER_QUERY).map(|it| (it.id, it)).collect();
         by_id.into_values().collect()
@@ -129,7 +145,8 @@ impl Directories {
         let is_void = |slot: &Slot| {
             slot.directory().is_some_and(|it| it.subject.last_correction < last_correction)
         };
-        let directory = match by_column.get(&(table.id, column)).filter(|slot| !is_void(slot)) {
+        let directory = match by_column.get(&(table.id, column, None)).filter(|slot| !is_void(slot))
+        {
             Some(Slot::InUse(directory)) if may_make || directory.is_filled.load(Relaxed) => {
                 directory.clone()
             }
@@ -148,13 +165,15 @@ impl Directories {
                     is_cluster_by: Some(column) == table.spec.cluster_by,
                     last_correction,
                     is_trial: false,
+                    since: None,
+                    tolerated_strays: FEW_STRAYS,
                 };
                 *made += 1;
                 let directory = Directory::new(*made, subject, self.run_store(subject));
                 if slot.is_some() {
                     directory.ignore_disk();
                 }
-                by_column.insert((table.id, column), Slot::InUse(directory.clone()));
+                by_column.insert((table.id, column, None), Slot::InUse(directory.clone()));
                 directory
             }
         };
@@ -162,7 +181,7 @@ impl Directories {
         Some(directory)
     }
 
-    fn run_store(&self, subject: Subject) -> RunStore {
+    pub(super) fn run_store(&self, subject: Subject) -> RunStore {
         let ledger = self.ledger.clone();
         RunStore {
             host: self.host.clone(),
@@ -184,7 +203,7 @@ impl Directories {
 
     /// Whether a column's directory is filled, or has been given up for now.
     pub(super) fn has_tried(&self, table: TableId, column: usize, shards: &[ShardStatus]) -> bool {
-        self.kept.lock().by_column.get(&(table, column)).is_some_and(|slot| match slot {
+        self.kept.lock().by_column.get(&(table, column, None)).is_some_and(|slot| match slot {
             Slot::InUse(directory) => directory.is_filled.load(Relaxed),
             Slot::GivenUp(_, retry) => !retry.is_due(shards),
         })
@@ -234,13 +253,13 @@ impl Directories {
     /// Does nothing if the directory has been replaced or given up meanwhile.
     fn set_slot(&self, of: &Directory, new: Slot) -> bool {
         let by_column = &mut self.kept.lock().by_column;
-        let slot = by_column.get_mut(&(of.subject.table, of.subject.column));
+        let slot = by_column.get_mut(&(of.subject.table, of.subject.column, of.subject.since));
         let slot = slot.filter(|slot| slot.directory().is_some_and(|it| it.id == of.id));
         slot.map(|slot| *slot = new).is_some()
     }
 
     pub fn retain(&self, exists: impl Fn(TableId) -> bool) {
-        self.kept.lock().by_column.retain(|&(table, _), _| exists(table));
+        self.kept.lock().by_column.retain(|&(table, ..), _| exists(table));
     }
 
     /// A worker's request for its list.

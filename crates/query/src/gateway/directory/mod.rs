@@ -17,6 +17,7 @@
 mod all;
 pub mod maintenance;
 mod merge;
+mod recent;
 mod refresh;
 mod register;
 mod run;
@@ -49,6 +50,10 @@ pub struct Subject {
     last_correction: Option<Snapshot>,
     /// Whether it lists only a sample of the values, to find out if all are worth listing.
     is_trial: bool,
+    /// Given if it is a [`recent`] directory, which lists only the rows from this time on.
+    pub since: Option<i64>,
+    /// So many strays are not [many](Directory::has_many_strays), whatever share of the values they are.
+    tolerated_strays: u64,
 }
 
 pub struct Directory {
@@ -84,7 +89,7 @@ impl Directory {
             register: Register::new(runs.memory.empty_reservation()).into(),
             runs,
             inbox: Arc::default(),
-            stored: OnceCell::new(),
+            stored: OnceCell::new_with(subject.since.map(|_| Mutex::default())),
             is_filled: AtomicBool::new(false),
             setback: OnceLock::new(),
         })

@@ -17,6 +17,7 @@ use super::{
 };
 use crate::{
     error::contained,
+    fingerprint::SAMPLED_ONE_IN,
     gateway::Stats,
     tree::Tree,
     tuning::directory::{BRIEF_KEYS, MOST_TRIED, TRIAL_FROM_ROWS},
@@ -76,8 +77,12 @@ impl Directory {
         sources: Sources<'_>,
         shards: &[&ShardStatus],
     ) -> Result<Unreached> {
-        let trial =
-            Self::new(self.id, Subject { is_trial: true, ..self.subject }, self.runs.clone());
+        let tolerated_strays = self.subject.tolerated_strays / SAMPLED_ONE_IN;
+        let trial = Self::new(
+            self.id,
+            Subject { is_trial: true, tolerated_strays, ..self.subject },
+            self.runs.clone(),
+        );
         let some = shards.iter().step_by(shards.len().div_ceil(MOST_TRIED)).copied();
         let (some, inbox) = (Vec::from_iter(some), trial.inbox.clone().lock_owned().await);
         let outcome = match sources.ask(&trial, &inbox, &some).await {
@@ -105,6 +110,8 @@ impl Directory {
             register.take_in(std::mem::take(&mut inbox.arrivals.lock()), merged);
             let pays =
                 directory.is_by_claims() || register.is_worthwhile(directory.subject.is_trial);
+            drop(register);
+            let pays = pays && (directory.subject.since.is_none() || !directory.has_many_strays());
             pays.then_some(inbox).ok_or_else(not_worthwhile)
         };
         self.work_on_runs(is_brief, job).await

@@ -72,10 +72,10 @@ impl Sources<'_> {
         inbox: &Inbox,
         shards: Vec<ShardStatus>,
     ) -> Result<()> {
-        let Subject { table, fingerprinting, .. } = directory.subject;
+        let Subject { table, fingerprinting, since, .. } = directory.subject;
         let (mut keys, mut hand_overs) = (Vec::new(), directory.register.lock().hand_overs);
         if directory.is_by_claims() {
-            (keys, hand_overs) = self.ledger.handed_over(table, hand_overs).await?;
+            (keys, hand_overs) = self.ledger.handed_over(table, hand_overs, since).await?;
         }
         let mut reports = Vec::new();
         for ShardStatus { partition, changed, zone_map, .. } in shards {
@@ -126,7 +126,7 @@ impl Sources<'_> {
         inbox: &Inbox,
         &ShardStatus { partition, changed, batches, .. }: &ShardStatus,
     ) -> Result<()> {
-        let Subject { table, column, fingerprinting, is_trial, .. } = directory.subject;
+        let Subject { table, column, fingerprinting, is_trial, since, .. } = directory.subject;
         let shard = Shard { table, partition };
         let watermark = self.ledger.catalog().tables.get(&table).map(|it| RowWatermark::of(it));
         let mut after = directory.register.lock().registered(partition);
@@ -139,7 +139,7 @@ impl Sources<'_> {
                 span: Span { after, through: changed },
                 batches,
                 watermark: watermark.unwrap_or_default(),
-                wanted: WantedValues { fingerprinting, is_trial, from },
+                wanted: WantedValues { fingerprinting, is_trial, from, since },
             };
             let layout = self.ledger.layout();
             let (listed, edge) = self.tree.ask_holder(&layout, shard, changed, &request).await?;

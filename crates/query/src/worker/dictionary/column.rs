@@ -10,6 +10,7 @@ use std::{
 
 use parking_lot::{Mutex, RwLock};
 use roaring::RoaringBitmap;
+use tallyfold_codec::Condition;
 use tallyfold_model::{
     Error, KeySet, Result, RetentionWatermark, Shard, Snapshot, Span, Table, TimeSpan,
 };
@@ -41,6 +42,8 @@ pub struct ColumnKeys {
     context: Arc<Context>,
     shard: Shard,
     column: usize,
+    /// Given if it has only the rows from this time on, and borrows its dictionary.
+    pub(super) since: Option<i64>,
     pub(super) state: RwLock<State>,
     /// Whether it has ever caught up with the shard.
     pub(super) is_built: AtomicBool,
@@ -60,6 +63,8 @@ pub struct State {
     pub counted_bytes: usize,
     /// The rows that it has read since it was last stored.
     pub unsaved_rows: u64,
+    /// The [recent](super::recent) keys that share the dictionary, the last used first.
+    pub recent: Vec<Arc<ColumnKeys>>,
 }
 
 impl State {
@@ -81,11 +86,26 @@ impl State {
 
 impl ColumnKeys {
     pub(super) fn new(context: Arc<Context>, shard: Shard, column: usize, state: State) -> Self {
+        Self::of_rows(context, shard, column, None, state)
+    }
+
+    pub(super) fn of_rows_since(&self, since: i64, state: State) -> Self {
+        Self::of_rows(self.context.clone(), self.shard, self.column, Some(since), state)
+    }
+
+    fn of_rows(
+        context: Arc<Context>,
+        shard: Shard,
+        column: usize,
+        since: Option<i64>,
+        state: State,
+    ) -> Self {
         let stride = Stride::default().into();
         let keys = Self {
             context,
             shard,
             column,
+            since,
             state: state.into(),
             is_built: false.into(),
             last_used: Instant::now().into(),
@@ -238,7 +258,9 @@ impl ColumnKeys {
             self.state.write().presence.refill(slots, through, remaining, rows);
         }
         self.forget_at_one_in(u64::MAX).await?;
-        self.state.write().erasing = reader.erasing();
+        let mut state = self.state.write();
+        state.erasing = reader.erasing();
+        state.recent.clear();
         Ok(())
     }
 
@@ -253,10 +275,13 @@ impl ColumnKeys {
             let all = dictionary.len() as u64;
             all > held.len() && (all - held.len()).saturating_mul(one_in) >= all
         };
-        if let Some(dictionary) = dictionary.filter(has_much_expired) {
+        if let Some(dictionary) =
+            dictionary.filter(|_| self.since.is_none()).filter(has_much_expired)
+        {
             let smaller = self.context.host.compute(move || dictionary.retaining(&held)).await?;
             let mut state = self.state.write();
             state.dictionary = Some(Arc::new(smaller));
+            state.recent.clear();
             self.count_memory(&mut state);
         }
         Ok(())
@@ -271,9 +296,19 @@ impl ColumnKeys {
     ) -> Result<(Seen, u64)> {
         let timed = table.spec.time_column.zip(table.spec.retention);
         let columns = [self.column].into_iter().chain(timed.map(|(column, _)| column)).collect();
+        // Every replica must take just the same rows, or one might take a key for listed that another left out.
+        let recent =
+            table.spec.time_column.zip(self.since.map(|first| TimeSpan { first, ..TimeSpan::ALL }));
+        let is_recent = recent.map(|(at, times)| {
+            Condition::during(&table.spec.columns[at].column_type.arrow(), at, times)
+        });
+        let times = times.into_iter().chain(recent.map(|it| it.1)).reduce(TimeSpan::intersection);
         let scan = Scan { span: step.span, times, keys: KeySet::Any, columns };
-        let rows =
-            reader.with_unerased_rows().scan_where(scan, &table.spec.arrow_schema(), Vec::new());
+        let rows = reader.with_unerased_rows().scan_where(
+            scan,
+            &table.spec.arrow_schema(),
+            Vec::from_iter(is_recent),
+        );
         let fold = KeyScan {
             dictionary: self.dictionary(),
             column: self.column,
@@ -289,11 +324,18 @@ impl ColumnKeys {
     fn limit_bytes(&self) -> usize {
         let state = self.state.read();
         let others = self.context.dictionaries_bytes.load(Relaxed) - state.counted_bytes;
-        self.context.dictionaries_budget_bytes.saturating_sub(others + state.presence.heap_bytes())
+        let mut budget = self.context.dictionaries_budget_bytes;
+        if self.since.is_some() {
+            // Its dictionary is among the others, and those must keep some space to grow.
+            let borrowed = state.dictionary.as_ref().map_or(0, |it| it.heap_bytes());
+            budget = budget - budget / 8 + borrowed;
+        }
+        budget.saturating_sub(others + state.presence.heap_bytes())
     }
 
     fn count_memory(&self, state: &mut State) {
-        let dictionary_bytes = state.dictionary.as_ref().map_or(0, |it| it.heap_bytes());
+        let own = state.dictionary.as_ref().filter(|_| self.since.is_none());
+        let dictionary_bytes = own.map_or(0, |it| it.heap_bytes());
         let bytes = dictionary_bytes + state.presence.heap_bytes();
         let more = bytes.wrapping_sub(std::mem::replace(&mut state.counted_bytes, bytes));
         self.context.dictionaries_bytes.fetch_add(more, Relaxed);

@@ -12,6 +12,7 @@ mod column;
 mod key_scan;
 mod numbering;
 mod presence;
+mod recent;
 mod search;
 mod stored;
 #[cfg(test)]
