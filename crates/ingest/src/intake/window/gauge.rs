@@ -85,7 +85,8 @@ impl Gauge {
     fn end_period(&self, readings: &mut Readings) {
         let Readings { best, narrowed, period, quickest, most_in_demand } = *readings;
         let width = self.places.width();
-        let is_queueing = quickest > best + self.slack;
+        // Between far sites, another leader or gateway may double a batch's round trips. That is no queue.
+        let is_queueing = quickest > best + self.slack.max(best);
         let wanted = match is_queueing {
             true => width.min(most_in_demand) * 2 / 3,
             false if narrowed.is_some_and(|at| at.elapsed() < CAUTION) => width + width.div_ceil(8),
@@ -100,5 +101,28 @@ impl Gauge {
             quickest: Duration::MAX,
             most_in_demand: 0,
         };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The width of a full window, after its batches have taken one time and then another.
+    async fn width_after(before_ms: u64, after_ms: u64) -> usize {
+        let gauge = Gauge::new(4, 8, Duration::from_millis(30));
+        gauge.note_possible(Duration::from_millis(before_ms));
+        for _ in 0..10 {
+            let (_all, began) = (gauge.places.try_enter(gauge.places.width()), Instant::now());
+            tokio::time::sleep(Duration::from_millis(after_ms)).await;
+            gauge.note(began, 0);
+        }
+        gauge.places.width()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_queue_narrows_it_and_a_farther_leader_does_not() {
+        assert_eq!([width_after(5, 45).await, width_after(65, 200).await], [4, 4]);
+        assert!(width_after(65, 105).await > 100);
     }
 }
