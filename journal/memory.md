@@ -45,7 +45,7 @@ A worker looked at its budget for groups only between batches, so 600 sketches f
 ## One type for budgets
 
 Ten places counted memory with a semaphore or a counter of their own, in bytes, KiB or MiB, and the fractions of `memory_bytes` were written in six files.
-Now there is one [`Budget`](../crates/host/src/budget/mod.rs), and one table of [shares](../crates/host/src/share.rs). No share changed then.
+Now there is one [`Budget`](../crates/host/src/budget/mod.rs), and one table of shares, which [has since gone](scheduler.md#memory). No share changed then.
 
 | memory | how it is kept | when it is full |
 | --- | --- | --- |

@@ -15,7 +15,6 @@ pub mod note;
 mod queue;
 mod reserve;
 mod rest;
-mod share;
 mod space;
 mod starvation;
 mod work;
@@ -30,14 +29,13 @@ use tokio_util::sync::CancellationToken;
 
 pub use aside::{MOST_ASIDE, aside};
 pub use backlog::{Admitted, Backlog};
-pub use budget::{Budget, Reservation};
+pub use budget::{Budget, Reservation, limit_of_a_use};
 pub use disk::{Disk, File};
 pub use local::LocalMachine;
 pub use memory::{DiskImage, MemoryMachine};
 pub use queue::{Demand, Place, Queue};
 pub use reserve::Reserve;
 pub use rest::{REST_STEP, begin_rests, end_of_rest, rest};
-pub use share::Share;
 pub use work::{Class, Turn, Work};
 
 /// The most bytes of rows that a job in [`Lane::Brief`] handles.
@@ -112,12 +110,12 @@ impl Host {
         }
     }
 
-    /// The same for a node that has only so much memory for its requests.
+    /// The same for a node that has only so much memory.
     pub fn with_pool(self, pool_bytes: usize) -> Self {
         Self { memory: Budget::new(pool_bytes), ..self }
     }
 
-    /// The pool from which all requests have their memory.
+    /// The pool from which all requests and caches have their memory.
     pub fn memory(&self) -> &Budget {
         &self.memory
     }

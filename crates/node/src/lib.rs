@@ -31,7 +31,7 @@ use std::sync::Arc;
 
 use futures::{FutureExt, future::BoxFuture};
 use tallyfold_backup::{Backups, PartWorker};
-use tallyfold_host::{Host, Queue, Share};
+use tallyfold_host::{Host, Queue};
 use tallyfold_ingest::{
     CheckEvaluator, Dictionaries, Fetcher, Intake, PlacementController, PredicateCompiler,
     ProbeKeyErasure, Relay, Replica, serve_folds,
@@ -39,9 +39,7 @@ use tallyfold_ingest::{
 use tallyfold_ledger::{Follower, Ledger, Outdated, Storage};
 use tallyfold_model::{Code, Error, Member, Result, Rights, Snapshot, TokenHash};
 use tallyfold_net::Net;
-use tallyfold_query::{
-    DEFAULT_MEMORY_BYTES, Gateway, Memory, QueryConfig, Worker, compile_predicate,
-};
+use tallyfold_query::{Gateway, Memory, QueryConfig, Worker, compile_predicate};
 use tallyfold_sql::Planner;
 use tallyfold_store::{Store, StoreConfig};
 use tokio::{sync::SetOnce, task::unconstrained};
@@ -85,7 +83,7 @@ impl Config {
     pub fn new(me: Member, seeds: Vec<String>, storage: Storage) -> Self {
         let ledger = tallyfold_ledger::Config::new(me, seeds);
         let (store, ingest, query, planner) = Default::default();
-        let long_texts_bytes = Share::LongTexts.of(DEFAULT_MEMORY_BYTES);
+        let long_texts_bytes = 32 << 20;
         Self {
             ledger,
             storage,
@@ -97,6 +95,17 @@ impl Config {
             quarantine: Vec::new(),
             store_may_open: None,
         }
+    }
+
+    /// The memory that its roles count for themselves. Any worker may come to keep the ledger.
+    fn own_memory_bytes(&self) -> usize {
+        let Self { ledger, store, ingest, query, .. } = self;
+        let of_ledger = (ledger.catalog_bytes.unwrap_or(0) + ledger.new_claims_bytes) as usize;
+        let of_store = if ledger.me.roles.worker { store.own_memory_bytes() } else { 0 };
+        of_ledger
+            + of_store
+            + ingest.delta_contexts_budget_bytes
+            + query.own_memory_bytes(ledger.me.roles)
     }
 }
 
@@ -130,6 +139,7 @@ impl Node {
     }
 
     async fn start_roles(config: Config, host: Host, net: Net) -> Result<Self> {
+        host.memory().set_aside(config.own_memory_bytes());
         let Config {
             ledger: mut ledger_config,
             long_texts_bytes,

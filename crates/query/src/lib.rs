@@ -51,7 +51,8 @@ pub use memory::Memory;
 pub use messages::Edge;
 pub use predicate::{compile_predicate, predicate_among};
 pub use rounds::RoundsConfig;
-use tallyfold_host::Share;
+use tallyfold_host::limit_of_a_use;
+use tallyfold_model::Roles;
 pub use tallyfold_sql::{JoinLimits, JoinSite};
 pub use worker::{AggregationBypass, ScanConfig, SummaryConfig, Worker};
 
@@ -91,31 +92,44 @@ pub struct QueryConfig {
 }
 
 impl QueryConfig {
-    /// The limits for a node with this much memory, which they share out among them.
+    /// The limits for a node with this much memory.
     pub fn within(memory_bytes: usize) -> Self {
-        let of = |share: Share| share.of(memory_bytes);
+        let use_bytes = limit_of_a_use(memory_bytes);
+        let groups_bytes = 3 * use_bytes;
         Self {
             fan_in: 64,
             most_running: 256,
-            groups_budget_bytes: of(Share::Groups),
-            gather_bytes: of(Share::Groups) / 2,
+            groups_budget_bytes: groups_bytes,
+            gather_bytes: groups_bytes / 2,
             // A larger one would keep a core from other work for too long.
-            slice_bytes: (of(Share::Groups) / 18).min(16 << 20),
+            slice_bytes: (groups_bytes / 18).min(16 << 20),
             aggregation_bypass: AggregationBypass::default(),
-            rollups_budget_bytes: of(Share::Rollups),
-            dictionaries_budget_bytes: of(Share::Dictionaries),
-            directories_budget_bytes: of(Share::Directories),
-            cache_budget_bytes: of(Share::Cache),
+            rollups_budget_bytes: memory_bytes / 64 * 3,
+            dictionaries_budget_bytes: memory_bytes / 32,
+            directories_budget_bytes: memory_bytes / 16,
+            cache_budget_bytes: memory_bytes / 64,
             joins: JoinLimits {
-                small_bytes: of(Share::JoinSides) as u64 / 4,
-                budget_bytes: 3 * of(Share::JoinSides) as u64,
+                small_bytes: use_bytes as u64 / 4,
+                budget_bytes: 3 * use_bytes as u64,
                 own_keys_from_rows: 20_000,
             },
             join_site: None,
             rounds: RoundsConfig::default(),
-            scans: ScanConfig::with_budgets(of(Share::Forks), of(Share::Tiles)),
+            scans: ScanConfig::with_budgets(memory_bytes / 64, use_bytes),
             summaries: SummaryConfig::default(),
         }
+    }
+
+    /// The memory that the queries of a node with these roles count for themselves, outside any budget of
+    /// its pool: their caches, the steps of shuffles, and what the sides of joins do not borrow.
+    pub fn own_memory_bytes(&self, roles: Roles) -> usize {
+        let of_gateway = self.cache_budget_bytes + self.directories_budget_bytes;
+        let of_worker = self.cache_budget_bytes
+            + self.rollups_budget_bytes
+            + self.dictionaries_budget_bytes
+            + self.scans.forks_budget_bytes;
+        let of_either = self.groups_budget_bytes / 2 + self.joins.budget_bytes as usize / 3;
+        usize::from(roles.gateway) * of_gateway + usize::from(roles.worker) * of_worker + of_either
     }
 }
 

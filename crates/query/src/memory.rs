@@ -216,7 +216,7 @@ mod tests {
     #[test]
     fn groups_borrow_what_other_uses_leave() {
         let config = QueryConfig::within(1 << 30);
-        let node = Budget::new(tallyfold_host::Share::pool_bytes(1 << 30));
+        let node = Budget::new(1 << 30);
         let grant = Memory::within(&node, &config).grant();
         grant.resize(config.groups_budget_bytes).unwrap();
         let mut others = node.empty_reservation();
@@ -238,7 +238,7 @@ mod tests {
     #[test]
     fn the_sides_of_joins_may_take_three_sixteenths_of_an_idle_node() {
         let Memory { sides, .. } = &*Memory::new(&QueryConfig::within(1 << 30));
-        assert_eq!(sides.own_bytes, tallyfold_host::Share::JoinSides.of(1 << 30));
+        assert_eq!(sides.own_bytes, 64 << 20);
         assert_eq!(sides.budget_bytes, 192 << 20);
         assert!(sides.budget_bytes - sides.own_bytes <= sides.lender_bytes);
     }
@@ -247,7 +247,7 @@ mod tests {
     async fn the_largest_row_of_a_batch_goes_alone() {
         for node_bytes in [256 << 20, 1 << 30, 4 << 30] {
             let memory = Memory::new(&QueryConfig::within(node_bytes));
-            let row_bytes = tallyfold_host::Share::Unpacking.of(node_bytes);
+            let row_bytes = tallyfold_host::limit_of_a_use(node_bytes);
             memory.check_computed(row_bytes).unwrap();
             assert!(memory.check_computed(row_bytes + LARGE_ROW_BYTES + 1).is_err());
             let first = memory.reserve_for_answer(row_bytes, ROW_COPIES).await;

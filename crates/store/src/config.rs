@@ -1,7 +1,5 @@
 //! The sizes by which a store flushes, merges and ships.
 
-use tallyfold_host::Share;
-
 /// About the memory that a row of a narrow table takes while its block is coded.
 const CODING_BYTES_PER_ROW: usize = 128;
 
@@ -40,13 +38,13 @@ impl StoreConfig {
     /// The sizes for a node with this much memory.
     pub fn within(memory_bytes: usize) -> Self {
         let usual = Self::default();
-        let rows = Share::Compaction.of(memory_bytes) / CODING_BYTES_PER_ROW;
+        let rows = memory_bytes / 32 / CODING_BYTES_PER_ROW;
         let block_rows = rows.clamp(usual.block_rows / 16, usual.block_rows);
         Self {
             block_rows,
             segment_rows: usual.segment_rows * block_rows as u64 / usual.block_rows as u64,
             blocks_at_once: (rows / usual.block_rows).clamp(1, usual.blocks_at_once),
-            masks_budget_bytes: Share::Masks.of(memory_bytes),
+            masks_budget_bytes: memory_bytes / 64,
             ..usual
         }
     }
@@ -60,6 +58,11 @@ impl StoreConfig {
         }
     }
 
+    /// The memory that a store counts for itself: its masks, and the rows that a compaction codes.
+    pub fn own_memory_bytes(&self) -> usize {
+        self.masks_budget_bytes + self.blocks_at_once * self.block_rows * CODING_BYTES_PER_ROW
+    }
+
     /// What each file of a log counts as dead. Every incarnation and every failed write begins one,
     /// so some eight of them are made to bring on a rewrite.
     pub(crate) fn clutter_bytes(&self) -> u64 {
@@ -70,7 +73,7 @@ impl StoreConfig {
 impl Default for StoreConfig {
     fn default() -> Self {
         Self {
-            put_budget_bytes: Share::PUTS_BYTES,
+            put_budget_bytes: 64 << 20,
             segment_batches: 2048,
             segment_bytes: 16 << 20,
             segment_rows: 48 << 20,

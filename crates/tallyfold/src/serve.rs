@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::future::{FutureExt, OptionFuture, join};
-use tallyfold_host::{Host, LocalMachine, MOST_ASIDE, Share, job};
+use tallyfold_host::{Host, LocalMachine, MOST_ASIDE, job, limit_of_a_use};
 use tallyfold_ledger::Storage;
 use tallyfold_migrate::Migration;
 use tallyfold_model::{Member, NodeId};
@@ -110,9 +110,6 @@ async fn serve(settings: &Settings) -> Result<()> {
         }
         tracing::warn!("no seeds were given: on its own, this node keeps one copy of the data");
     }
-    for name in settings.beyond_their_shares() {
-        tracing::warn!("{name} is more than its share, so the node may outgrow memory_bytes");
-    }
     if settings.insecure {
         tracing::warn!("insecure: whoever can reach this node may read and delete everything");
     }
@@ -129,17 +126,18 @@ async fn serve(settings: &Settings) -> Result<()> {
     );
     let server =
         http::Server::start(clients, guard.tls(b"http/1.1"), router, settings.memory_bytes);
+    if settings.pool_bytes() > settings.memory_bytes || host.memory().is_overdrawn() {
+        tracing::warn!(
+            "batches or caches are allowed so much that the node may outgrow memory_bytes"
+        );
+    }
     tracing::info!("{} serves HTTP at {} and peers at {}", me.id, settings.http, settings.peer);
     let closing = CancellationToken::new();
     let mut pg_server = None;
     if let Some(listener) = pg_clients {
         tracing::info!("{} serves PostgreSQL's clients at {}", me.id, listener.local_addr()?);
-        let door = door(
-            node.front()?.clone(),
-            guard,
-            migration,
-            Share::Sessions.of(settings.memory_bytes),
-        );
+        let door =
+            door(node.front()?.clone(), guard, migration, limit_of_a_use(settings.memory_bytes));
         pg_server = Some(tokio::spawn(tallyfold_postgres::serve(listener, door, closing.clone())));
     }
 
@@ -177,12 +175,12 @@ fn config(settings: &Settings, me: Member, sandboxes: Arc<Pool>) -> Config {
     config.ingest.largest_batch_bytes = settings.max_batch_bytes();
     config.ingest.budget_bytes = settings.upload_budget_bytes();
     config.ingest.unpacked_bytes = settings.unpacked_bytes();
-    config.ingest.delta_contexts_budget_bytes = Share::DeltaContexts.of(settings.memory_bytes);
+    config.ingest.delta_contexts_budget_bytes = settings.memory_bytes / 256 * 5;
     config.ledger.tick = Duration::from_millis(settings.ledger_tick_ms);
     config.ledger.reserved_bytes = Some(tallyfold_ledger::Config::USUAL_RESERVED_BYTES);
     config.ledger.undrop_grace = Duration::from_millis(settings.undrop_grace_ms);
-    config.ledger.catalog_bytes = Some(Share::Catalog.of(settings.memory_bytes) as u64);
-    config.ledger.new_claims_bytes = Share::Directories.of(settings.memory_bytes) as u64 / 2;
+    config.ledger.catalog_bytes = Some(settings.memory_bytes as u64 / 32);
+    config.ledger.new_claims_bytes = settings.memory_bytes as u64 / 32;
     config.ledger.detailed_batches = settings.detailed_batches;
     config.ledger.epoch_batches = settings.epoch_batches.get();
     config.ledger.seal_without_after = Duration::from_millis(settings.replace_after_ms);
@@ -191,7 +189,7 @@ fn config(settings: &Settings, me: Member, sandboxes: Arc<Pool>) -> Config {
     config.ingest.repair_bytes_per_second = settings.repair_bytes_per_second;
     config.store = StoreConfig::within(settings.memory_bytes);
     config.query = settings.query();
-    config.long_texts_bytes = Share::LongTexts.of(settings.memory_bytes);
+    config.long_texts_bytes = config.long_texts_bytes.min(settings.memory_bytes / 32);
     config.planner = Planner::with_sandboxes(sandboxes);
     config
 }

@@ -4,7 +4,7 @@ use std::{net::SocketAddr, num::NonZeroU64, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use tallyfold_host::Share;
+use tallyfold_host::limit_of_a_use;
 use tallyfold_ingest::Config as IngestConfig;
 use tallyfold_model::{Member, Regions, Roles};
 use tallyfold_query::{AggregationBypass, DEFAULT_MEMORY_BYTES, QueryConfig};
@@ -248,29 +248,28 @@ impl Settings {
         Ok(settings)
     }
 
-    /// Unless it is given, a small node takes only batches that fit its shares.
+    /// Unless it is given, a small node takes only batches that fit its budgets.
     pub fn max_batch_bytes(&self) -> usize {
-        let share = Share::Uploads.of(self.memory_bytes);
+        let share = limit_of_a_use(self.memory_bytes);
         self.max_batch_bytes.unwrap_or(share.min(IngestConfig::USUAL_BATCH_BYTES))
     }
 
     pub fn upload_budget_bytes(&self) -> usize {
-        let share = Share::Uploads.of(self.memory_bytes);
+        let share = limit_of_a_use(self.memory_bytes);
         self.upload_budget_bytes.unwrap_or(self.max_batch_bytes().max(share))
     }
 
     /// The most memory that the rows of a new batch may take.
     pub fn unpacked_bytes(&self) -> usize {
-        self.max_batch_bytes().max(Share::Unpacking.of(self.memory_bytes))
+        self.max_batch_bytes().max(limit_of_a_use(self.memory_bytes))
     }
 
-    /// The memory for all requests. What batches are given beyond their shares comes on top, or it would
-    /// leave nothing to borrow. Bodies, copies and staged rows each have the upload budget or a part of it.
+    /// The node's pool. What batches are given beyond the usual limit comes on top, or it would leave
+    /// nothing to borrow. Bodies, copies and staged rows each have the upload budget or a part of it.
     pub fn pool_bytes(&self) -> usize {
-        let beyond = |bytes: usize, share: Share| bytes.saturating_sub(share.of(self.memory_bytes));
-        let of_uploads = beyond(self.upload_budget_bytes(), Share::Uploads).saturating_mul(4);
-        let of_batches = of_uploads.saturating_add(beyond(self.unpacked_bytes(), Share::Unpacking));
-        Share::pool_bytes(self.memory_bytes).saturating_add(of_batches)
+        let beyond = |bytes: usize| bytes.saturating_sub(limit_of_a_use(self.memory_bytes));
+        let of_uploads = beyond(self.upload_budget_bytes()).saturating_mul(4);
+        self.memory_bytes.saturating_add(of_uploads).saturating_add(beyond(self.unpacked_bytes()))
     }
 
     /// The largest body of a restored batch, which a node with the usual limit may have confirmed.
@@ -278,34 +277,19 @@ impl Settings {
         2 * self.unpacked_bytes().max(IngestConfig::USUAL_BATCH_BYTES)
     }
 
-    /// The settings by which an operator has given a use more than its share.
-    pub fn beyond_their_shares(&self) -> Vec<&'static str> {
-        let given = [
-            ("max_batch_bytes", self.max_batch_bytes, Share::Unpacking),
-            ("upload_budget_bytes", self.upload_budget_bytes, Share::Uploads),
-            ("rollups_budget_bytes", self.rollups_budget_bytes, Share::Rollups),
-            ("dictionaries_budget_bytes", self.dictionaries_budget_bytes, Share::Dictionaries),
-            ("cache_budget_bytes", self.cache_budget_bytes, Share::Cache),
-        ];
-        let beyond = given
-            .into_iter()
-            .filter(|(_, bytes, share)| *bytes > Some(share.of(self.memory_bytes)));
-        beyond.map(|(name, ..)| name).collect()
-    }
-
     pub fn query(&self) -> QueryConfig {
-        let shares = QueryConfig::within(self.memory_bytes);
+        let usual = QueryConfig::within(self.memory_bytes);
         QueryConfig {
             fan_in: self.fan_in,
             aggregation_bypass: self.passing,
-            gather_bytes: self.gather_bytes.unwrap_or(shares.gather_bytes),
-            slice_bytes: self.slice_bytes.unwrap_or(shares.slice_bytes),
-            rollups_budget_bytes: self.rollups_budget_bytes.unwrap_or(shares.rollups_budget_bytes),
+            gather_bytes: self.gather_bytes.unwrap_or(usual.gather_bytes),
+            slice_bytes: self.slice_bytes.unwrap_or(usual.slice_bytes),
+            rollups_budget_bytes: self.rollups_budget_bytes.unwrap_or(usual.rollups_budget_bytes),
             dictionaries_budget_bytes: self
                 .dictionaries_budget_bytes
-                .unwrap_or(shares.dictionaries_budget_bytes),
-            cache_budget_bytes: self.cache_budget_bytes.unwrap_or(shares.cache_budget_bytes),
-            ..shares
+                .unwrap_or(usual.dictionaries_budget_bytes),
+            cache_budget_bytes: self.cache_budget_bytes.unwrap_or(usual.cache_budget_bytes),
+            ..usual
         }
     }
 
@@ -374,18 +358,18 @@ mod tests {
     }
 
     #[test]
-    fn the_largest_batch_fits_the_shares_unless_an_operator_says_otherwise() {
+    fn the_largest_batch_fits_the_budgets_unless_an_operator_says_otherwise() {
         for (mib, body_mib, rows_mib) in [(256, 16, 16), (1024, 64, 64), (4096, 64, 256)] {
             let settings = Settings { memory_bytes: mib << 20, ..Settings::default() };
             assert_eq!(settings.max_batch_bytes(), body_mib << 20);
             assert_eq!(settings.unpacked_bytes(), rows_mib << 20);
-            assert_eq!(settings.upload_budget_bytes(), Share::Uploads.of(mib << 20));
+            assert_eq!(settings.upload_budget_bytes(), limit_of_a_use(mib << 20));
             assert!(settings.restored_body_bytes() >= 128 << 20);
-            assert!(settings.beyond_their_shares().is_empty());
+            assert_eq!(settings.pool_bytes(), mib << 20);
 
             let raised = Settings { max_batch_bytes: Some(512 << 20), ..settings };
             assert_eq!(raised.unpacked_bytes(), 512 << 20);
-            assert_eq!(raised.beyond_their_shares(), ["max_batch_bytes"]);
+            assert!(raised.pool_bytes() > mib << 20);
         }
     }
 

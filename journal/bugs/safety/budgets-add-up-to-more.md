@@ -3,7 +3,7 @@
 **Showed.** A node of 256 MiB held 390 MiB while clients filled five budgets at once: 2 unread fetches, 30 sessions with long statements, 30 connections with unread answers,
 16 unfinished bodies, and 4 Parquet files that each unpack to 55 MB. Nothing was lost, but a limit from outside would have ended the node.
 
-**Cause.** Each budget held, but the [shares](../../../crates/host/src/share.rs) added up to 2.1 times `memory_bytes`, and some were taken twice or had a fixed size.
+**Cause.** Each budget held, but the shares added up to 2.1 times `memory_bytes`, and some were taken twice or had a fixed size.
 On a node of under 1 GiB, `max_batch_bytes` also raised those of bodies and of unpacking, to three quarters of 256 MiB.
 
 **Fix.** The shares add up to at most `memory_bytes`, counting each as often as a node with all roles takes it. There is [no common limit](../../memory.md#how-the-shares-came-to-fit), so nothing can deadlock.

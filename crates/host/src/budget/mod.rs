@@ -11,6 +11,7 @@
 //! Whoever frees space hands it to those who wait, whose own tasks may be busy with something else.
 
 mod line;
+mod pool;
 #[cfg(test)]
 mod tests;
 
@@ -20,6 +21,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use self::line::{Client, Line, Position, Waiter};
+pub use self::pool::limit_of_a_use;
 use crate::Turn;
 
 /// A cheap handle on the memory for one use, or on one client's portion of that.
@@ -74,11 +76,6 @@ impl Budget {
         held.set(guaranteed_bytes);
         child.books.lock().loan = Some(Loan { guaranteed_bytes, held });
         child
-    }
-
-    /// A [child](Self::child) that can count on half of its size.
-    pub fn for_use(&self, most_bytes: usize) -> Self {
-        self.child(most_bytes / 2, most_bytes)
     }
 
     /// Whether it holds more than its size, or has borrowed what the pool above it does not have.

@@ -109,3 +109,14 @@ fn a_use_borrows_what_is_spare_and_never_what_another_is_guaranteed() {
     drop((first, second));
     assert_eq!(node.reserved_bytes(), 0);
 }
+
+#[test]
+fn a_larger_cache_leaves_a_use_less_to_borrow_but_all_of_its_guarantee() {
+    for (cache_bytes, expected_bytes) in [(0, 40), (70, 30), (200, 20)] {
+        let pool = Budget::new(100);
+        pool.set_aside(cache_bytes);
+        let budget = pool.for_use(40);
+        let held = Vec::from_iter(std::iter::from_fn(|| budget.try_reserve(1)));
+        assert_eq!(held.len(), expected_bytes);
+    }
+}

@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, fmt, io, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use tallyfold_host::{Budget, Share};
+use tallyfold_host::Budget;
 use tallyfold_model::{Error, NodeId, Result};
 use tokio::{
     net::{TcpListener, TcpStream},
@@ -40,6 +40,8 @@ const OPENING: Duration = Duration::from_secs(5);
 const LONGEST_STALL: Duration = Duration::from_secs(60);
 /// An unused connection is closed after this long, or twice that.
 const LONGEST_IDLE: Duration = Duration::from_secs(600);
+/// For the large messages that are arriving. Any confirmed batch must fit, on any node.
+const INBOX_BYTES: usize = 512 << 20;
 const MAX_ACCEPTED: usize = 8192;
 /// Besides those, for connections that have yet to greet. Each may hold about 85 KiB.
 const MAX_ARRIVING: usize = 1024;
@@ -118,7 +120,7 @@ impl Pool {
             .into(),
             endpoint,
             tls,
-            inbox_budget: Budget::new(Share::INBOX_BYTES),
+            inbox_budget: Budget::new(INBOX_BYTES),
             links: Mutex::default(),
             seeds: Mutex::default(),
             quiet_until: Instant::now().into(),

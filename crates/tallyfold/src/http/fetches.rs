@@ -11,7 +11,7 @@ use arrow::{
 };
 use bytes::Bytes;
 use futures::{Stream, stream};
-use tallyfold_host::{Budget, Host, Reservation, Share};
+use tallyfold_host::{Budget, Host, Reservation, limit_of_a_use};
 use tallyfold_ingest::{Permit, Permits};
 use tallyfold_model::{Code, Error, Result};
 use tallyfold_sql::batch_bytes;
@@ -38,7 +38,7 @@ pub struct Fetched {
 impl Fetches {
     pub fn within(memory: &Budget, memory_bytes: usize) -> Self {
         let permits = Permits::new(memory_bytes / MEMORY_FOR_A_PERMIT_BYTES);
-        Self { permits, budget: memory.for_use(Share::Fetches.of(memory_bytes)) }
+        Self { permits, budget: memory.for_use(limit_of_a_use(memory_bytes)) }
     }
 
     pub fn permit(&self) -> Permit<'_> {

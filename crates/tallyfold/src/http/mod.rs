@@ -28,7 +28,7 @@ use axum::{
     routing::{get, post, put},
 };
 use futures::FutureExt;
-use tallyfold_host::{Budget, Share};
+use tallyfold_host::{Budget, limit_of_a_use};
 use tallyfold_migrate::Migration;
 use tallyfold_model::{Code, Error, Result, Right};
 use tallyfold_net::{Net, Visitor};
@@ -53,6 +53,8 @@ use crate::{security::Guard, settings::Settings};
 
 /// The time allowed to a request that sets none of its own, once its body has arrived.
 const TIMEOUT: Duration = Duration::from_secs(30);
+/// Enough for the bodies of all requests other than batches, on any node.
+const MOST_QUERIES_BYTES: usize = 64 << 20;
 
 /// What the handlers share.
 struct App {
@@ -84,7 +86,7 @@ pub fn router(
     draining: CancellationToken,
 ) -> Router {
     let memory = &node.host().memory().clone();
-    let queries_bytes = Share::Queries.of(settings.memory_bytes);
+    let queries_bytes = (limit_of_a_use(settings.memory_bytes) / 2).min(MOST_QUERIES_BYTES);
     let uploads = Uploads::new(
         memory,
         settings.max_batch_bytes(),

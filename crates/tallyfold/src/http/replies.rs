@@ -19,7 +19,7 @@ use axum::{
 use bytes::Bytes;
 use hyper::body::{Frame, SizeHint};
 use parking_lot::Mutex;
-use tallyfold_host::{Budget, Place, Queue, Reservation, Share};
+use tallyfold_host::{Budget, Place, Queue, Reservation, limit_of_a_use};
 use tallyfold_model::{Code, Error, Result};
 use tallyfold_net::Visitor;
 use tokio::time::{Instant, timeout};
@@ -55,7 +55,7 @@ impl Replies {
         let listings = Queue::new((memory_bytes / MEMORY_FOR_A_LISTING_BYTES).max(8));
         Self {
             listings,
-            budget: memory.for_use(Share::Replies.of(memory_bytes)),
+            budget: memory.for_use(limit_of_a_use(memory_bytes)),
             unread: Arc::default(),
         }
     }
