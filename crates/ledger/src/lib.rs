@@ -71,3 +71,4 @@ pub use sealing::{Inventory, Lost, Quarantined, TakeInventory};
 pub use storage::IdentitySet;
 pub use tails::Tail;
 pub use ticks::{TOKEN_RECHECK, unless_revoked};
+pub use version_marker::check_folder_version;

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tallyfold_host::Host;
-use tallyfold_model::{Error, Result, Version};
+use tallyfold_model::{Error, Result, Version, VersionRange};
 use tallyfold_net::{Net, Versions};
 use tokio::time::sleep;
 
@@ -14,6 +14,11 @@ use crate::cluster::HIGH_WATER_MARK_FOLDER as FOLDER;
 
 const SUFFIX: &str = ".version";
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+/// Fails if this binary does not understand the version of a node's folder. Blocks.
+pub fn check_folder_version(host: &Host) -> Result<()> {
+    newest_marked(host)?.map_or(Ok(()), |marked| VersionRange::SUPPORTED.require(marked))
+}
 
 /// Activates the folder's version, and fails if this binary does not understand it. Blocks.
 pub(crate) fn load(host: &Host, net: &Net) -> Result<()> {

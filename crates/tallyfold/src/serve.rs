@@ -70,6 +70,8 @@ async fn serve(settings: &Settings) -> Result<()> {
     let machine = machine.with_context(|| format!("opening {}", folder.display()))?;
     let host = Host::new(machine).with_pool(settings.pool_bytes());
     lock(folder).await?;
+    // This comes before the ports open, or a binary that is refused would reset its first clients.
+    tallyfold_ledger::check_folder_version(&host)?;
     claim(&host, me.id).with_context(|| format!("cannot use {}", folder.display()))?;
     delete_sorts(&host).await.context("deleting the sorts of an earlier process")?;
     let (peers, clients) =
