@@ -89,7 +89,10 @@ impl LedgerClient {
     ) -> Result<Option<Placed>> {
         match self {
             Self::Gateway { ledger, .. } => ledger.home(table, request).await,
-            Self::Worker(worker) => worker.home(table, producer, keys, request).await,
+            Self::Worker(worker) => match worker.remembered_home(table, producer, keys) {
+                None => worker.place(table, request).await,
+                home => Ok(home),
+            },
         }
     }
 

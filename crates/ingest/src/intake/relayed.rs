@@ -280,21 +280,17 @@ impl Relayed {
         self.relay.change(&Retract(table, batch.clone(), token())).await
     }
 
-    pub async fn home(
-        &self,
-        table: TableId,
-        producer: &str,
-        keys: &KeySet,
-        request: HomeRequest,
-    ) -> Result<Option<Placed>> {
-        let remembered = match self.producer(table, producer) {
+    /// The home of a batch with these `cluster_by` values, if this worker can tell without a call.
+    pub fn remembered_home(&self, table: TableId, producer: &str, keys: &KeySet) -> Option<Placed> {
+        let partition = match self.producer(table, producer) {
             Some(known) => known.home.filter(|_| known.keys == *keys),
             None => self.partition_with_rows_of(table, producer),
         };
-        match remembered {
-            Some(partition) => Ok(Some(Placed { partition, is_pooled: false })),
-            None => self.relay.call(&Place(table, request)).await,
-        }
+        Some(Placed { partition: partition?, is_pooled: false })
+    }
+
+    pub async fn place(&self, table: TableId, request: HomeRequest) -> Result<Option<Placed>> {
+        self.relay.call(&Place(table, request)).await
     }
 
     pub fn home_of_producer(&self, table: TableId, producer: &str) -> Option<PartitionId> {
