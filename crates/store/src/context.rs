@@ -40,6 +40,8 @@ pub struct StoreContext {
     pub recent_keys: Allowance,
     pub recent_marks: Allowance,
     pub kept_rows: Allowance,
+    /// What lookups may keep of the keys in the logs.
+    pub logged_keys: Allowance,
 }
 
 impl StoreContext {
@@ -50,7 +52,8 @@ impl StoreContext {
             newest_times: Allowance::new(budget_bytes / 8 * 3),
             recent_keys: Allowance::new(budget_bytes / 8),
             kept_rows: Allowance::new(budget_bytes / 16),
-            recent_marks: Allowance::new(budget_bytes / 8),
+            recent_marks: Allowance::new(budget_bytes / 32 * 3),
+            logged_keys: Allowance::new(budget_bytes / 32),
             host,
             config,
             tables: Default::default(),

@@ -9,7 +9,7 @@ use std::{
 };
 
 use arrow::{array::BooleanArray, buffer::BooleanBuffer};
-use hashbrown::{DefaultHashBuilder, HashTable};
+use hashbrown::{DefaultHashBuilder, HashMap, HashTable};
 use tallyfold_codec::{Condition, Expression, Tile};
 use tallyfold_model::Result;
 
@@ -126,9 +126,14 @@ impl KeyLookup {
                 wanted,
             );
         };
-        let mut hits = Vec::new();
+        // Each producer of a block has a tick for a time, and mostly the same keys are wanted of all.
+        let (mut hits, mut matches) = (Vec::new(), HashMap::new());
         for (tick, (keys, batch)) in by_tick.into_iter().zip(batches).enumerate() {
-            for (series, key) in index.matches(keys) {
+            if keys.is_empty() {
+                continue;
+            }
+            let known = matches.entry(keys.as_ptr_range());
+            for &mut (series, key) in known.or_insert_with(|| index.matches(keys)) {
                 hits.extend(tile.cell(series, tick)?.map(|row| Hit { row, batch, key }));
             }
         }

@@ -49,6 +49,7 @@ mod kept_rows;
 mod key;
 mod key_lookup;
 mod log;
+mod logged_keys;
 mod lull;
 mod maintenance;
 mod mark;

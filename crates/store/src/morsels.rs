@@ -8,13 +8,14 @@ use std::{collections::VecDeque, sync::Arc};
 
 use parking_lot::Mutex;
 use tallyfold_codec::Tile;
-use tallyfold_model::{Error, Result};
+use tallyfold_model::{Error, Result, Snapshot};
 
 use crate::{
     batch::Batch,
     blocks::{Request, UnitToRead},
     kept_rows,
     log::Place,
+    logged_keys::named_values,
     masks::UnmaskedTile,
     segment_handle::Segment,
     shard::Selected,
@@ -28,6 +29,8 @@ enum Morsel {
     PassedOver(Vec<(Batch, Place)>),
     /// The superseded rows that a delta has in memory.
     Kept,
+    /// A column whose values in the log are to be indexed, for later lookups.
+    Unindexed(usize),
     Unmasked(Box<UnmaskedTile>),
     Tile(Box<Tile>),
     Failure(Error),
@@ -57,6 +60,11 @@ impl Morsels {
         let rest = (!passed_over.is_empty()).then_some(Morsel::PassedOver(passed_over));
         let has_kept_rows = request.selection.delta.iter().any(|it| !it.changed.kept.is_empty());
         let rest = rest.into_iter().chain(has_kept_rows.then_some(Morsel::Kept));
+        let is_of_all_history =
+            request.selection.delta.is_none() && request.selection.span.after == Snapshot::EMPTY;
+        let named =
+            named_values(&request.conditions, &request.schema).filter(|_| is_of_all_history);
+        let rest = rest.chain(named.map(|(column, _)| Morsel::Unindexed(column)));
         let queue = segments.into_iter().map(Morsel::Segment).chain(logged).chain(rest).collect();
         Self::of(Some(Arc::new(request)), queue)
     }
@@ -68,6 +76,7 @@ impl Morsels {
             Morsel::Tile(tile) => tile.rows() as u64,
             Morsel::Unit(_)
             | Morsel::Kept
+            | Morsel::Unindexed(_)
             | Morsel::Unmasked(_)
             | Morsel::PassedOver(_)
             | Morsel::Failure(_) => 0,
@@ -114,6 +123,12 @@ impl Morsels {
                 Morsel::Kept => {
                     let tiles = kept_rows::tiles_of(request())?.into_iter();
                     self.put_first(tiles.map(|tile| Morsel::Tile(tile.into())).collect());
+                    continue;
+                }
+                Morsel::Unindexed(column) => {
+                    let Request { shard, schema, selection, .. } = &**request();
+                    // The scan has its rows, whatever is amiss with those that it did not need.
+                    shard.index_logged_keys(column, schema, selection).ok();
                     continue;
                 }
                 Morsel::Unmasked(tile) => match tile.masked()? {

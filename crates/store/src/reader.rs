@@ -14,6 +14,7 @@ use crate::{
     blobs::Blobs,
     blocks::{Request, rows_of},
     key::fingerprints,
+    logged_keys::named_values,
     morsels::Morsels,
     removed::Filter,
     selection::{Delta, Selection},
@@ -338,6 +339,10 @@ impl ShardReader {
             erased: self.erased,
             delta: not_at.map(Delta::new),
             expiring: self.expiring,
+            listed: named_values(&conditions, schema)
+                .filter(|_| not_at.is_none() && span.after == Snapshot::EMPTY)
+                .filter_map(|named| shard.logged_keys.candidates(named, self.generation.last_loss))
+                .min_by_key(|listed| listed.batches.len()),
             ..Selection::everything(span, self.watermark())
         };
         let mut select = || {

@@ -10,6 +10,7 @@ use crate::{
     batch_copy::BatchCopy,
     folder::Folder,
     log::Place,
+    logged_keys::LoggedKeys,
     notice::Notice,
     removed::Locations,
     segment_handle::Segment,
@@ -27,6 +28,7 @@ pub struct LocalShard {
     pub notice: Arc<Notice>,
     pub wal: Arc<Wal>,
     pub segments: SegmentSet,
+    pub logged_keys: LoggedKeys,
 }
 
 /// Where the batches of a selection lie.
@@ -44,7 +46,8 @@ impl LocalShard {
         let notice = Arc::new(Notice::new(folder.clone()));
         let wal = Arc::new(Wal::new(folder.clone(), notice.clone()));
         let segments = SegmentSet::new(folder.clone(), wal.clone(), notice.clone());
-        Arc::new(Self { folder, notice, wal, segments })
+        let logged_keys = LoggedKeys::new(folder.context.logged_keys.clone());
+        Arc::new(Self { folder, notice, wal, segments, logged_keys })
     }
 
     /// Runs a job on a thread that may block.

@@ -11,6 +11,10 @@ use crate::batch::Batch;
 const ENOUGH_SHARE: usize = 8;
 /// and no further cluster key once it has this share.
 const ENOUGH_SHARE_FOR_A_KEY: usize = 64;
+/// To find one series is to decode something of each in its block, and each row says which of all the
+/// producers' ticks it has. So a block takes no more producers than this, once it has the share below.
+const MOST_PRODUCERS: usize = 64;
+const ENOUGH_SHARE_FOR_MANY: usize = 256;
 
 /// The units, each as the positions of its batches, by producer and then by time.
 pub fn units(batches: &[Batch], weights: &[u32], block_rows: usize) -> Vec<Vec<u32>> {
@@ -26,11 +30,16 @@ pub fn units(batches: &[Batch], weights: &[u32], block_rows: usize) -> Vec<Vec<u
     order.sort_by_key(|at| (source(at), batches[*at as usize].times.map(|times| times.first)));
 
     let mut units: Vec<Vec<u32>> = Vec::new();
-    let mut filled = 0;
+    let (mut filled, mut producers) = (0, 0);
     for own in order.chunk_by(|a, b| source(a) == source(b)) {
         let own_weight: usize = own.iter().map(weight).sum();
         let is_same_key = units.last().is_some_and(|unit| key(&unit[0]) == key(&own[0]));
-        let enough = block_rows / if is_same_key { ENOUGH_SHARE } else { ENOUGH_SHARE_FOR_A_KEY };
+        let enough = block_rows
+            / match is_same_key {
+                _ if producers >= MOST_PRODUCERS => ENOUGH_SHARE_FOR_MANY,
+                true => ENOUGH_SHARE,
+                false => ENOUGH_SHARE_FOR_A_KEY,
+            };
         let mut is_closed =
             units.is_empty() || filled >= enough || filled + own_weight > block_rows;
         // A producer that needs several blocks gets blocks of about one size.
@@ -38,12 +47,13 @@ pub fn units(batches: &[Batch], weights: &[u32], block_rows: usize) -> Vec<Vec<u
         for at in own {
             if is_closed || filled + weight(at) > block_rows {
                 units.push(Vec::new());
-                filled = 0;
+                (filled, producers) = (0, 0);
             }
             units.last_mut().expect("a unit has been begun").push(*at);
             filled += weight(at);
             is_closed = own_weight > block_rows && filled >= even_weight;
         }
+        producers += 1;
     }
     units.extend((!empty.is_empty()).then_some(empty));
     units

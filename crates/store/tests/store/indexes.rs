@@ -164,6 +164,30 @@ async fn no_change_to_the_totals_spoils_a_sum() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_second_lookup_opens_only_the_logged_batches_that_have_its_key() {
+    let mut world = World::of(APART, 0).await;
+    let mut spared = 0;
+    for saved in 1..=24_usize {
+        world.save(1).await;
+        let reader = reader(&world).unwrap();
+        for district in [0, 1, 2, 0] {
+            let batches = (0..saved).filter(|serial| serial % 3 == district).count();
+            assert_eq!(rows_of(&reader, format!("d{district}")), Ok(batches * ROWS as usize));
+        }
+        let read_bytes = world.machine.read_bytes();
+        assert_eq!(rows_of(&reader, "none".into()), Ok(0));
+        if world.files(".segment").is_empty() {
+            assert_eq!(world.machine.read_bytes(), read_bytes);
+            spared += 1;
+        }
+        if saved % 10 == 0 {
+            rest().await;
+        }
+    }
+    assert!(spared > 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_change_to_a_key_index_hides_a_row() {
     let (mut world, disk, path) = flushed(PAGED, 16).await;
     // The key index follows the units.
