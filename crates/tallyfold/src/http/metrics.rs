@@ -79,7 +79,8 @@ fn classic(page: &str) -> String {
 
 fn node(registry: &mut Registry, node: &Node) {
     let (info, me) = (Family::<Labels, Gauge>::default(), node.me());
-    info.get_or_create(&vec![("id", me.id.to_string()), ("site", me.site.clone())]).set(1);
+    let region = ("region", node.region().to_owned());
+    info.get_or_create(&vec![("id", me.id.to_string()), ("site", me.site.clone()), region]).set(1);
     registry.register("node_info", "Who this node is", info);
     if let Ok(ledger) = node.ledger() {
         let applied = ConstGauge::new(ledger.applied().0 as i64);

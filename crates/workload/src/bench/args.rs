@@ -21,8 +21,9 @@ pub struct Args {
     /// The size of the cluster, the data and the load
     #[arg(long, default_value = "tiny")]
     pub scale: Scale,
-    /// How the meters behave
-    #[arg(long, default_value = "plain")]
+    /// How the meters behave [default: plain, or corrected at the scales regional and national]
+    #[arg(long, default_value = "plain", hide_default_value = true)]
+    #[arg(default_value_ifs = REGIONAL_SCALES.map(|scale| ("scale", scale, "corrected")))]
     pub variant: Variant,
     /// Replay real readings: a CSV file with the columns meter_id and kwh, each meter's in the order of time
     #[arg(long, value_name = "FILE")]
@@ -175,6 +176,7 @@ pub struct Args {
     pub fault_run: crate::faults::Args,
 }
 
+const REGIONAL_SCALES: [&str; 2] = ["regional", "national"];
 const LOAD: &str = "Another load";
 const CLUSTER: &str = "The cluster";
 const TEAM: &str = "Clients on several machines";
@@ -196,6 +198,8 @@ pub enum Phase {
     Ingest,
     /// Readings, with the rollup
     Rollup,
+    /// Everything but the lookups, whose cost is then the difference
+    Dashboards,
     /// Readings and queries: the benchmark's main figure
     Everything,
     /// Everything, and in the middle third 48-hour-old readings at twice the usual rate
@@ -288,9 +292,10 @@ impl Args {
     pub(super) fn cluster_spec(&self, usual_nodes: usize) -> std::io::Result<Spec> {
         let name = format!("tallyfold-bench-{}", std::process::id());
         let settings = self.set.iter().map(|setting| format!("--set={setting}"));
-        let Size { sites, gateways_a_site, .. } = self.scale.size();
+        let Size { sites, regions, gateways_a_site, .. } = self.scale.size();
         let gateways = format!("--gateways={}", sites * gateways_a_site);
         let options = settings.chain((gateways_a_site > 1).then_some(gateways));
+        let options = options.chain((regions > 1).then(|| format!("--regions={regions}")));
         Ok(Spec {
             binary: self.binary.clone().map_or_else(std::env::current_exe, Ok)?,
             dir: self.dir.clone().unwrap_or_else(|| std::env::temp_dir().join(name)),
@@ -326,6 +331,10 @@ impl Args {
             self.lookups_per_s,
             self.history_hours,
         ];
-        rates == [None; 3] && counts == [None; 5] && self.replaced_percent.is_none()
+        let has_its_variant = !self.scale.has_regions() || self.variant == Variant::Corrected;
+        has_its_variant
+            && rates == [None; 3]
+            && counts == [None; 5]
+            && self.replaced_percent.is_none()
     }
 }

@@ -21,7 +21,7 @@ use super::query::{Mix, Query};
 use super::record::{Kept, Record};
 use crate::meters::{Feed, now_s};
 
-/// How many of a stream's requests may be out at once.
+/// How many of a stream's requests may be out at once, unless more fall due in half a second.
 const IN_FLIGHT: usize = 512;
 
 /// A closed loop may be sent a gigabyte of answers a second. All are checked for staleness, and one
@@ -84,7 +84,7 @@ impl Driver {
         rate: f64,
         period: Range<Instant>,
     ) -> Vec<Timing> {
-        let turns = Arc::new(Semaphore::new(IN_FLIGHT));
+        let turns = Arc::new(Semaphore::new(IN_FLIGHT.max(rate as usize / 2)));
         let (mut requests, mut timings) = (JoinSet::new(), Vec::new());
         let count = ((period.end - period.start).as_secs_f64() * rate).round() as u64;
         for number in 0..count {

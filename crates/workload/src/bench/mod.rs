@@ -120,10 +120,13 @@ async fn benchmark(args: &Args, team: &mut Team) -> Result<Report> {
     if !team.is_first() {
         target.probe = Probe::new(&[], None);
     }
-    let size = Size { nodes: target.node_count, ..fleet.size() };
+    let regions = target.gateways_by_region().await?;
+    let size = Size { nodes: target.node_count, regions: regions.len(), ..fleet.size() };
     let schedule =
         Schedule::new(fleet.clone(), own_seed, args.hot_spot_moves).for_share(team.share);
-    let feed = Feed::new(schedule, args.load_gateways(target.gateways.clone()), &args.table);
+    let gateways = args.load_gateways(target.gateways.clone());
+    let regions = regions.into_iter().map(|it| args.load_gateways(it)).collect();
+    let feed = Feed::in_regions(schedule, gateways, regions, &args.table);
     let driver = Arc::new(Driver {
         feed: feed.clone(),
         mix: Mix::new(own_seed).into(),
@@ -142,6 +145,8 @@ async fn benchmark(args: &Args, team: &mut Team) -> Result<Report> {
     let began = Instant::now();
     run.load_history().await?;
     let history = History::of(&driver.record.lock().batches, began.elapsed());
+
+    eprintln!("loaded in {:.0} s", history.seconds);
 
     for &phase in &args.phases {
         eprintln!("{}", phase.name());

@@ -62,9 +62,6 @@ impl<'a> Run<'a> {
         if let Some(path) = &args.values {
             notes.push(format!("The readings were replayed from {}.", path.display()));
         }
-        if matches!(args.scale, Scale::Regional | Scale::National) {
-            notes.push("The sites had no regions.".into());
-        }
         if team.share.count > 1 {
             notes.push(format!("{} processes shared the load.", team.share.count));
         }
@@ -101,6 +98,7 @@ impl<'a> Run<'a> {
                 return Ok(());
             }
             Phase::Ingest | Phase::Rollup => Vec::from_iter([readings].into_iter().chain(edits)),
+            Phase::Dashboards => everything.filter(|&(it, _)| it != Source::Lookups).collect(),
             Phase::Everything => everything.chain(self.prepare_corrections().await?).collect(),
             Phase::Backfill => everything.chain([backfill]).collect(),
             Phase::CatchUp => {

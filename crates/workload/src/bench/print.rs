@@ -36,6 +36,7 @@ impl Display for Report {
             None => writeln!(f, ".")?,
         }
         self.unit_costs(f)?;
+        self.lookup_costs(f)?;
         self.peaks(f)?;
         self.notes.iter().try_for_each(|note| writeln!(f, "{note}"))?;
 
@@ -150,9 +151,8 @@ impl Report {
 
     /// What each phase adds to the one before it, for each reading or query that it adds.
     fn unit_costs(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let find = |phase| self.phases.iter().rfind(|measured| measured.phase == phase);
         let [Some(idle), Some(rollup), Some(all)] =
-            [Phase::Idle, Phase::Rollup, Phase::Everything].map(find)
+            [Phase::Idle, Phase::Rollup, Phase::Everything].map(|phase| self.last(phase))
         else {
             return Ok(());
         };
@@ -163,6 +163,18 @@ impl Report {
         let reading = (rollup.usage.bytes_per_s - idle.usage.bytes_per_s) / rollup.readings_per_s;
         let query = (all.usage.bytes_per_s - rollup.usage.bytes_per_s) / all.queries_per_s;
         writeln!(f, "A reading moves {reading:.1} B, and a query {}.", bytes(query))
+    }
+
+    /// What the lookups add to the other load.
+    fn lookup_costs(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let phases = self.last(Phase::Dashboards).zip(self.last(Phase::Everything));
+        let Some((without, with)) = phases.filter(|_| self.size.lookups_per_s > 0.0) else {
+            return Ok(());
+        };
+        let per_s = with.queries_per_s - without.queries_per_s;
+        let each = bytes((with.usage.bytes_per_s - without.usage.bytes_per_s) / per_s);
+        let cpu_ms = (with.usage.cores.total - without.usage.cores.total) / per_s * 1e3;
+        writeln!(f, "A lookup moves {each}, and takes {cpu_ms:.2} ms of CPU.")
     }
 
     fn peaks(&self, f: &mut Formatter<'_>) -> fmt::Result {

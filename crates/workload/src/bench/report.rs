@@ -136,19 +136,26 @@ pub struct Verdict {
 }
 
 impl Report {
+    /// The last time that a phase was measured.
+    pub fn last(&self, phase: Phase) -> Option<&Measured> {
+        self.phases.iter().rfind(|measured| measured.phase == phase)
+    }
+
     pub fn verdict(&self) -> Verdict {
         let mut objections = self.check.broken.clone();
         for ColdQuery { kind, failure, .. } in &self.first_askings {
             objections.extend(failure.iter().map(|why| format!("{kind:?} first asked: {why}")));
         }
-        if !self.options.is_standard_load() || self.size.nodes != self.options.scale.size().nodes {
-            objections.push("the load or the number of nodes is not the scale's".into());
+        let shape = |size: Size| (size.nodes, size.regions);
+        if !self.options.is_standard_load() || shape(self.size) != shape(self.options.scale.size())
+        {
+            objections.push("the load or the number of nodes or regions is not the scale's".into());
         }
         if self.options.fault_run.round_trip_ms > 0 {
             objections.push("relays stood between the nodes, so only its times are true".into());
         }
 
-        let main = self.phases.iter().rfind(|measured| measured.phase == Phase::Everything);
+        let main = self.last(Phase::Everything);
         match main {
             None => objections.push("the phase `everything` was not run".into()),
             Some(Measured { latency, usage, .. }) => {

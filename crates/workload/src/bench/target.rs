@@ -10,7 +10,7 @@ use tokio::task::block_in_place;
 
 use super::Args;
 use super::dashboard::{Address, Protocol};
-use super::usage::{Kernel, Probe, Spread};
+use super::usage::{INFO, Kernel, Probe, Spread};
 use crate::cluster::{DiskUsage, LocalCluster, Node, nodes_in};
 use crate::faults::Relays;
 
@@ -77,6 +77,17 @@ impl Target {
             _started: started,
             _relays: None,
         })
+    }
+
+    /// The gateways of each region, as they say themselves.
+    pub async fn gateways_by_region(&self) -> Result<Vec<Vec<Client>>> {
+        let mut regions = BTreeMap::<_, Vec<_>>::new();
+        for gateway in &self.gateways {
+            let metrics = gateway.metrics().await.context("asking a gateway for its region")?;
+            let region = metrics.by(INFO, "region").into_keys().next();
+            regions.entry(region).or_default().push(gateway.clone());
+        }
+        Ok(regions.into_values().collect())
     }
 
     /// Where dashboards that speak this protocol can connect.

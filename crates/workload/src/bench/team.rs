@@ -20,8 +20,8 @@ use crate::meters::Share;
 /// How far apart the processes may be started.
 const START_WITHIN: Duration = Duration::from_secs(120);
 
-/// The largest message is the record of all batches, which at the national scale has about 200 MB.
-const MOST_MESSAGE_BYTES: usize = 1 << 30;
+/// The largest message is the record of all batches, which at the national scale has about 2 GB.
+const MOST_MESSAGE_BYTES: usize = u32::MAX as usize;
 
 /// The options that make a run one of several.
 #[derive(Clone, Debug, clap::Args)]

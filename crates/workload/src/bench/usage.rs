@@ -28,7 +28,7 @@ const CPU: &str = "process_cpu_seconds_total";
 const SANDBOX_CPU: &str = "tallyfold_sandbox_cpu_seconds_total";
 const MEMORY: &str = "process_resident_memory_bytes";
 const SANDBOX_MEMORY: &str = "tallyfold_sandbox_memory_bytes";
-const INFO: &str = "tallyfold_node_info";
+pub const INFO: &str = "tallyfold_node_info";
 
 /// What some sockets have sent.
 #[derive(Clone, Copy, Debug, Default)]

@@ -47,14 +47,37 @@ pub struct Feed {
     fleet: Arc<Fleet>,
     schedule: Mutex<Schedule>,
     gateways: Gateways,
+    /// For each district the gateways of its region, if the cluster has several regions.
+    by_district: Vec<Arc<Gateways>>,
     table: String,
 }
 
 impl Feed {
     /// Nothing is sent yet.
     pub fn new(schedule: Schedule, gateways: Gateways, table: &str) -> Arc<Self> {
-        let fleet = schedule.fleet().clone();
-        Arc::new(Self { fleet, schedule: schedule.into(), gateways, table: table.into() })
+        Self::in_regions(schedule, gateways, Vec::new(), table)
+    }
+
+    /// The same, given the gateways of each region too. A collector sends only to those of its own.
+    pub fn in_regions(
+        schedule: Schedule,
+        gateways: Gateways,
+        regions: Vec<Gateways>,
+        table: &str,
+    ) -> Arc<Self> {
+        let (fleet, mut by_district) = (schedule.fleet().clone(), Vec::new());
+        if regions.len() > 1 {
+            let regions = Vec::from_iter(regions.into_iter().map(Arc::new));
+            let own = fleet.regions_of_districts(regions.len());
+            by_district.extend(own.into_iter().map(|region| regions[region].clone()));
+        }
+        Arc::new(Self {
+            fleet,
+            schedule: schedule.into(),
+            gateways,
+            by_district,
+            table: table.into(),
+        })
     }
 
     /// Where the next batch comes from.
@@ -146,7 +169,7 @@ impl Feed {
             let feed = self.clone();
             tokio::spawn(async move { feed.send(delivery, UNHURRIED, |_| ()).await })
         };
-        let sent = deliveries.map(send).buffer_unordered(IN_FLIGHT);
+        let sent = deliveries.map(send).buffer_unordered(IN_FLIGHT * self.fleet.size().regions);
         sent.map(|sent| sent.expect("sending a batch does not panic"))
     }
 
@@ -163,13 +186,15 @@ impl Feed {
         let rows = table.num_rows() as u64;
         drop(table);
         let producer = batch.producer_name();
+        let own = batch.district.and_then(|district| self.by_district.get(usize::from(district)));
+        let gateways = own.map_or(&self.gateways, |own| own);
         let put = async || {
             let table = &self.table;
             let seq = batch.seq.into();
             let Some(replaced) = replaces else {
-                return self.gateways.put(table, &producer, seq, &body, timeout).await;
+                return gateways.put(table, &producer, seq, &body, timeout).await;
             };
-            self.gateways.replace(table, &producer, (seq, replaced.into()), &body, timeout).await
+            gateways.replace(table, &producer, (seq, replaced.into()), &body, timeout).await
         };
 
         let first = put().await;

@@ -31,6 +31,8 @@ pub struct Size {
     pub nodes: usize,
     /// The sites that they lie in.
     pub sites: usize,
+    /// The regions that those form.
+    pub regions: usize,
     /// How many nodes of each site are gateways.
     pub gateways_a_site: usize,
     /// Producers of batches.
@@ -87,6 +89,11 @@ impl Size {
 }
 
 impl Scale {
+    /// Whether it is that of a national fleet, or of a part of one.
+    pub fn has_regions(self) -> bool {
+        matches!(self, Self::Regional | Self::National)
+    }
+
     /// The numbers behind the name.
     pub fn size(self) -> Size {
         let (nodes, collectors, meters_each, feeders, history_hours, queries_per_s) = match self {
@@ -101,6 +108,7 @@ impl Scale {
         let utility = Size {
             nodes,
             sites: 3,
+            regions: 1,
             gateways_a_site: 1,
             collectors,
             meters_each,
@@ -114,11 +122,12 @@ impl Scale {
             queries_per_s,
             lookups_per_s: 0.0,
         };
-        if !matches!(self, Self::Regional | Self::National) {
+        if !self.has_regions() {
             return utility;
         }
         Size {
             sites: 9,
+            regions: 3,
             gateways_a_site: 2,
             ids: (10_u64.pow(13), 10_u64.pow(14) - 1),
             read_every_s: 300,

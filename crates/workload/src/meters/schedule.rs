@@ -112,7 +112,12 @@ impl Schedule {
     /// What is left of the history up to `now_s`, in the order in which it arrives.
     pub fn history(&mut self, now_s: i64) -> Vec<Delivery> {
         let is_bundled = !matches!(self.fleet.variant(), Variant::Scattered | Variant::Kafka);
-        let most_rounds = if is_bundled { 12 } else { 1 };
+        // A collector that reports seldom sends at least two batches. Only the second goes to its home, which
+        // would otherwise first meet it while the run is measured.
+        let size = self.fleet.size();
+        let half = i64::from(size.history_hours) * HOUR_S / HISTORY_STEP_S / 2;
+        let bundle = if size.rounds_a_batch > 1 { half.min(12) } else { 12 };
+        let most_rounds = if is_bundled { bundle } else { 1 };
         let step_s = HISTORY_STEP_S / i64::from(self.batches_a_round());
         let mut arrivals = Vec::new();
         while self.next_history_s <= now_s {

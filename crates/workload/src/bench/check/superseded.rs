@@ -3,10 +3,15 @@
 //! A meter has one collector at any time, so all versions of a reading belong to one *round*: a
 //! collector and a time. Most rounds are written once. The others are replayed row by row.
 
+use std::ops::Range;
+
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 use crate::meters::{Batch, Fleet, Reading};
+
+/// The rounds of so many take about a gigabyte.
+const COLLECTORS_AT_ONCE: u32 = 250_000;
 
 enum Write<'a> {
     /// The usual rows of a batch.
@@ -17,15 +22,30 @@ enum Write<'a> {
 /// For each batch with its corrections, in the ledger's order, the rows that stop counting with it.
 /// Those may be its own.
 pub fn superseded(fleet: &Fleet, batches: &[(&Batch, &[Reading])]) -> Vec<Vec<Reading>> {
+    let mut by_batch = vec![Vec::new(); batches.len()];
+    for first in (0..fleet.size().collectors).step_by(COLLECTORS_AT_ONCE as usize) {
+        for (nth, row) in losers(fleet, batches, first..first + COLLECTORS_AT_ONCE) {
+            by_batch[nth].push(row);
+        }
+    }
+    by_batch
+}
+
+/// The superseded rows of some collectors, each with the place of the batch that replaces it.
+fn losers(
+    fleet: &Fleet,
+    batches: &[(&Batch, &[Reading])],
+    collectors: Range<u32>,
+) -> Vec<(usize, Reading)> {
     let mut rounds = FxHashMap::<(u32, i64), Vec<(usize, Write)>>::default();
     for (nth, &(batch, corrections)) in batches.iter().enumerate() {
-        for time_s in batch.rounds.times_s() {
-            rounds.entry((batch.producer, time_s)).or_default().push((nth, Write::Round(batch)));
-        }
-        for &row in corrections {
+        let usual = batch.rounds.times_s().map(|it| ((batch.producer, it), Write::Round(batch)));
+        let corrected = corrections.iter().map(|&row| {
             let time_s = row.time_ms / 1_000;
-            let writes = rounds.entry((fleet.collector_at(row.meter, time_s), time_s));
-            writes.or_default().push((nth, Write::Correction(row)));
+            ((fleet.collector_at(row.meter, time_s), time_s), Write::Correction(row))
+        });
+        for (round, write) in usual.chain(corrected).filter(|it| collectors.contains(&it.0.0)) {
+            rounds.entry(round).or_default().push((nth, write));
         }
     }
 
@@ -42,9 +62,5 @@ pub fn superseded(fleet: &Fleet, batches: &[(&Batch, &[Reading])]) -> Vec<Vec<Re
         losers
     };
     let contested = rounds.into_par_iter().filter(|(_, writes)| writes.len() > 1);
-    let mut by_batch = vec![Vec::new(); batches.len()];
-    for (nth, row) in contested.flat_map_iter(replay).collect::<Vec<_>>() {
-        by_batch[nth].push(row);
-    }
-    by_batch
+    contested.flat_map_iter(replay).collect()
 }

@@ -123,6 +123,18 @@ impl Fleet {
         self.collectors[collector as usize].district
     }
 
+    /// For each district, in which of so many regions it lies. They have about as many collectors each.
+    pub fn regions_of_districts(&self, regions: usize) -> Vec<usize> {
+        let (mut sizes, mut loads) = (vec![0; DISTRICTS.into()], vec![0_u32; regions]);
+        self.collectors.iter().for_each(|it| sizes[usize::from(it.district)] += 1);
+        let place = |size: u32| {
+            let emptiest = (0..regions).min_by_key(|&region| loads[region]).unwrap_or_default();
+            loads[emptiest] += size;
+            emptiest
+        };
+        sizes.into_iter().map(place).collect()
+    }
+
     /// The topic that carries the readings, in the variant that has one.
     pub fn topic(&self) -> Option<Topic> {
         self.topic
