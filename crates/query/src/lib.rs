@@ -44,7 +44,7 @@ mod worker;
 
 pub use gateway::{
     Answer, BegunRead, CachedRows, EncodedRows, Gateway, Missing, OnUnreachable, Overlay, OwnRows,
-    QueryRequest, Stats, authorize_step, check_renames, shape_of,
+    QueryRequest, RefreshSharing, Stats, authorize_step, check_renames, shape_of,
 };
 pub use log::QueryId;
 pub use memory::Memory;
@@ -79,6 +79,8 @@ pub struct QueryConfig {
     pub directories_budget_bytes: usize,
     /// The most memory that cached partials take, on a gateway and on a worker. 0 keeps none.
     pub cache_budget_bytes: usize,
+    /// Which gateways share the refreshes of cached partials.
+    pub refresh_sharing: RefreshSharing,
     /// When a `LIMIT`, a `HAVING` or an exact percentile is answered in rounds.
     pub rounds: RoundsConfig,
     /// How much a join may move.
@@ -113,6 +115,7 @@ impl QueryConfig {
                 budget_bytes: 3 * use_bytes as u64,
                 own_keys_from_rows: 20_000,
             },
+            refresh_sharing: RefreshSharing::default(),
             join_site: None,
             rounds: RoundsConfig::default(),
             scans: ScanConfig::with_budgets(memory_bytes / 64, use_bytes),

@@ -319,6 +319,40 @@ pub mod tree {
     /// The deltas of a cached partial are small and seldom of the same groups. A merger would cost
     /// them a hop and spare them little, so their fan-in is so many times wider.
     pub const DELTA_FAN_IN_FACTOR: usize = 4;
+    /// Fewer pieces than this in another site are asked for one by one.
+    pub const FEWEST_PIECES_OF_A_SITE: usize = 3;
+}
+
+pub mod sharing {
+    use super::*;
+
+    /// Whether sharing pays is judged by so many refreshes.
+    pub const REFRESHES_AVERAGED: u32 = 16;
+    /// Refreshes that are further apart than this seldom fall on the same beat as another gateway's.
+    pub const LONGEST_GAP: Duration = Duration::from_millis(500);
+    /// A refresh that calls fewer workers is as cheap as one that calls a hub.
+    pub const FEWEST_CALLS: f32 = 2.5;
+    /// The headers of a request, its reply and the acknowledgement of that.
+    pub const CALL_BYTES: u64 = 3 * 52;
+    /// A hub compares a whole sheet for each request, which for this many values takes a millisecond.
+    pub const MOST_VALUES: usize = 1 << 19;
+    /// No other thread is woken to compare or to copy so many.
+    pub const BRIEF_VALUES: usize = 1 << 15;
+    /// No column of a patch takes more memory than this.
+    pub const LARGEST_COLUMN_BYTES: usize = 64 << 20;
+    /// Of two gateways that are in touch, the second has a snapshot this soon after the first.
+    pub const LEDGER_LAG: Duration = Duration::from_millis(250);
+    /// A hub is pinged this often while its reply is awaited.
+    pub const PING_EVERY: Duration = Duration::from_millis(150);
+    /// A hub that takes longer may be waiting for workers that this gateway can do without.
+    pub const LONGEST_WAIT: Duration = Duration::from_secs(1);
+    /// An entry that was declined, or has left its hub, asks again after a time between these two.
+    pub const SHORTEST_REST: Duration = Duration::from_secs(2);
+    pub const LONGEST_REST: Duration = Duration::from_secs(120);
+    /// A hub forgets a gateway that has not asked for this long.
+    pub const COMPANY_WITHIN: Duration = Duration::from_secs(10);
+    /// How long a hub tries to fill an entry that only others want.
+    pub const LONGEST_FILL: Duration = Duration::from_secs(60);
 }
 
 pub mod hedge {

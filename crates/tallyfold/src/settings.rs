@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tallyfold_host::limit_of_a_use;
 use tallyfold_ingest::Config as IngestConfig;
 use tallyfold_model::{Member, Regions, Roles};
-use tallyfold_query::{AggregationBypass, DEFAULT_MEMORY_BYTES, QueryConfig};
+use tallyfold_query::{AggregationBypass, DEFAULT_MEMORY_BYTES, QueryConfig, RefreshSharing};
 
 /// The flags of `tallyfold node`.
 #[derive(clap::Args, Serialize)]
@@ -140,6 +140,8 @@ pub struct Settings {
     pub drain_ms: u64,
     /// The most partials that this node merges for one query.
     pub fan_in: usize,
+    /// Which gateways share the refreshes of dashboards.
+    share_refreshes: RefreshSharing,
     /// This and the next four are explained in [`QueryConfig`].
     gather_bytes: Option<usize>,
     slice_bytes: Option<usize>,
@@ -195,6 +197,7 @@ impl Default for Settings {
             replace_after_ms: ingest.replace_after.as_millis() as u64,
             repair_bytes_per_second: ingest.repair_bytes_per_second,
             fan_in: query.fan_in,
+            share_refreshes: query.refresh_sharing,
             gather_bytes: None,
             slice_bytes: None,
             passing: query.aggregation_bypass,
@@ -281,6 +284,7 @@ impl Settings {
         let usual = QueryConfig::within(self.memory_bytes);
         QueryConfig {
             fan_in: self.fan_in,
+            refresh_sharing: self.share_refreshes,
             aggregation_bypass: self.passing,
             gather_bytes: self.gather_bytes.unwrap_or(usual.gather_bytes),
             slice_bytes: self.slice_bytes.unwrap_or(usual.slice_bytes),

@@ -60,6 +60,7 @@ mod repeats;
 mod results;
 mod rounds;
 mod script;
+mod sharing;
 mod shortcuts;
 mod shuffles;
 mod state_tables;
@@ -94,6 +95,7 @@ fn main() {
     }
     for (module, stories) in [
         ("shortcuts", shortcuts::STORIES),
+        ("sharing", sharing::STORIES),
         ("subsets", subsets::STORIES),
         ("rounds", rounds::STORIES),
         ("repeats", repeats::STORIES),

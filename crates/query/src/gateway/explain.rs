@@ -178,7 +178,12 @@ fn dropped(plan: &Plan) -> &'static str {
     }
 }
 
-fn rollup(gateway: &Shared, catalog: &Catalog, plan: &Plan) -> String {
+/// The name of the view that serves a plan best, after the number of buckets that its window cuts.
+pub fn best_view<'a>(
+    gateway: &Shared,
+    catalog: &'a Catalog,
+    plan: &Plan,
+) -> Option<(usize, &'a String)> {
     let spec = &plan.table.spec;
     let fitting = catalog.views_of(plan.table.id).filter_map(|view| {
         let rollup = RollupPlan::new(&gateway.planner, view, &plan.table, catalog).ok()?;
@@ -188,7 +193,11 @@ fn rollup(gateway: &Shared, catalog: &Catalog, plan: &Plan) -> String {
         })?;
         Some((fit.edges.len(), &view.name))
     });
-    match fitting.min() {
+    fitting.min()
+}
+
+fn rollup(gateway: &Shared, catalog: &Catalog, plan: &Plan) -> String {
+    match best_view(gateway, catalog, plan) {
         Some((0, name)) => name.clone(),
         Some((_, name)) => format!("{name}, with a scan where the window cuts a bucket"),
         None => "none fits, so rows are scanned".into(),

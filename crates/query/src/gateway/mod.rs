@@ -39,14 +39,20 @@ use tallyfold_sql::Planner;
 use tokio::sync::{oneshot, watch};
 
 pub use self::access::{authorize_step, check_renames};
+pub use self::cache::RefreshSharing;
 pub use self::overlay::Overlay;
 pub use self::own_writes::OwnRows;
 pub use self::request::{Answer, BegunRead, Missing, OnUnreachable, QueryRequest, Stats};
 pub use self::results::{CachedRows, EncodedRows};
 pub use self::scans::shape_of;
 use self::{
-    cache::Cache, clock::SharedClock, directory::Directories, joins::SideVersions,
-    lookups::Lookups, results::ResultCache, scans::Scans,
+    cache::{Cache, Hub},
+    clock::SharedClock,
+    directory::Directories,
+    joins::SideVersions,
+    lookups::Lookups,
+    results::ResultCache,
+    scans::Scans,
 };
 use crate::{
     Memory, QueryConfig,
@@ -62,6 +68,7 @@ pub struct Gateway(Arc<Shared>);
 
 struct Shared {
     origin: Origin,
+    net: Net,
     ledger: Ledger,
     tree: Tree,
     planner: Arc<Planner>,
@@ -70,6 +77,7 @@ struct Shared {
     directories: Directories,
     is_warm: watch::Sender<bool>,
     cache: Cache,
+    hub: Hub,
     sides: SideVersions,
     lookups: Lookups,
     results: Arc<ResultCache>,
@@ -107,11 +115,14 @@ impl Gateway {
             // So that ids differ from those of its last incarnation.
             asked: AtomicU32::new(host.random() as u32),
             cache: Cache::new(config.cache_budget_bytes - results_bytes),
+            hub: Hub::new(&host, 2 * config.cache_budget_bytes),
+            net: net.clone(),
             tree: Tree::new(host.clone(), net.clone(), config, memory),
             ledger,
             planner,
         });
         host.spawn(directory::maintenance::run(shared.clone()));
+        cache::serve_subscribers(&net, &shared);
         let [lister, recaller] = [(); 2].map(|()| shared.clone());
         net.serve(move |_, request: Strays| {
             std::future::ready(

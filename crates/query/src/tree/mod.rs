@@ -1,14 +1,14 @@
 //! The merge tree.
 //!
 //! No tree is planned ahead. A node that is given more pieces than its fan-in cuts them into that
-//! many shares, and hands each to a worker that holds one of the share's pieces. That worker does
+//! many `shares`, and hands each to a worker that holds one of the share's pieces. That worker does
 //! the same. Whatever a share comes back without, the node then fetches for itself, so a merger
-//! that dies costs only its own share. It also keeps for itself the pieces whose nearest holder it
-//! has doubts about, which each merger would otherwise have to find out anew.
+//! that dies costs only its own share.
 
 mod replies;
+mod shares;
 
-use std::{borrow::Cow, collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -19,17 +19,15 @@ use tallyfold_net::Net;
 use tokio_util::sync::CancellationToken;
 
 use self::replies::Replies;
+pub use self::shares::levels;
 use crate::{
     Memory, QueryConfig,
     hedge::{Hedger, Ranking},
-    messages::{Edge, Fold, Folded, Health, Merge, Piece, Probe, Task, Wording},
+    messages::{Edge, Fold, Folded, Merge, Piece, Probe, Task, Wording},
     partial::Partial,
     plan::Plan,
     scheduled::Call,
-    tuning::{
-        gateway::BRIEF_BYTES,
-        tree::{DELTA_FAN_IN_FACTOR, MERGERS_TRIED},
-    },
+    tuning::{gateway::BRIEF_BYTES, tree::MERGERS_TRIED},
 };
 
 /// One node's part in the trees of all queries.
@@ -81,13 +79,12 @@ impl Tree {
         cutoff: &CancellationToken,
     ) -> Result<Gathered> {
         let mut partial = self.empty_partial(plan)?;
+        let shares = self.shares(plan, task, layout, pieces);
         let ask = |share| {
             let reply = cutoff.run_until_cancelled(self.ask(task, layout, share));
             reply.map(move |reply| (reply.unwrap_or_else(|| Err(cut_off())), share)).boxed()
         };
-        let fan_in = self.fan_in(task);
-        let (kept, rest) = self.keep_doubted(task, layout, pieces, fan_in);
-        let shares = kept.chunks(1).chain(rest.chunks(share_size(rest.len(), fan_in)));
+        let shares = shares.iter().map(Vec::as_slice);
         let (mut replies, grant) = (Replies::new(shares, ask), Arc::new(self.memory.grant()));
         // All that have come are merged in one job. A refresh has many small replies, and on a busy
         // machine going to another thread and back for each would take far longer than merging them.
@@ -108,35 +105,6 @@ impl Tree {
         Ok(replies.finish(partial))
     }
 
-    fn fan_in(&self, task: &Task) -> usize {
-        let factor = if let Wording::Numbered(_) = task.fragment { DELTA_FAN_IN_FACTOR } else { 1 };
-        self.config.fan_in.saturating_mul(factor)
-    }
-
-    /// The pieces that no merger should be given, and the rest.
-    fn keep_doubted<'a>(
-        &self,
-        task: &Task,
-        layout: &Layout,
-        pieces: &'a [Piece],
-        fan_in: usize,
-    ) -> (Vec<Piece>, Cow<'a, [Piece]>) {
-        if pieces.len() <= fan_in {
-            return (Vec::new(), pieces.into());
-        }
-        let (mut kept, mut rest) = (Vec::new(), Vec::new());
-        for piece in pieces {
-            let is_in_doubt = |&node: &NodeId| {
-                layout.site(node) == layout.site(self.hedger.me())
-                    && self.hedger.health(node, probe_of(task, piece)) < Health::Fit
-            };
-            let is_kept =
-                kept.len() < fan_in && replicas(layout, piece.partition).iter().any(is_in_doubt);
-            if is_kept { &mut kept } else { &mut rest }.push(piece.clone());
-        }
-        (kept, rest.into())
-    }
-
     async fn ask(&self, task: &Task, layout: &Layout, share: &[Piece]) -> Result<Folded> {
         match share {
             [piece] => self.fold(task, layout, piece).await,
@@ -147,7 +115,7 @@ impl Tree {
     /// Hands a share to a worker that would be asked for one of its pieces anyway.
     async fn merge(&self, task: &Task, layout: &Layout, share: &[Piece]) -> Result<Folded> {
         let best = |piece: &Piece| {
-            let replicas = replicas(layout, piece.partition);
+            let replicas = &self.nearest_first(layout, piece.partition);
             self.hedger.rank(layout, replicas, probe_of(task, piece)).nodes.first().copied()
         };
         let others = share.iter().filter_map(best).filter(|&node| node != self.hedger.me());
@@ -198,7 +166,7 @@ impl Tree {
 
     /// In the order to ask them. A former replica gets no new batches, so it is the last resort.
     fn holders(&self, layout: &Layout, partition: PartitionId, probe: Probe) -> Ranking {
-        let mut holders = self.hedger.rank(layout, replicas(layout, partition), probe);
+        let mut holders = self.hedger.rank(layout, &self.nearest_first(layout, partition), probe);
         holders.nodes.extend(layout.partitions.get(&partition).iter().flat_map(|it| &it.leaving));
         holders
     }
@@ -221,10 +189,6 @@ pub fn cut_off() -> Error {
     Error::new(Code::Timeout, "it was not waited for")
 }
 
-fn replicas(layout: &Layout, partition: PartitionId) -> &[NodeId] {
-    layout.partitions.get(&partition).map_or(&[], |partition| &partition.replicas)
-}
-
 fn probe_of(task: &Task, piece: &Piece) -> Probe {
     Probe(Some((Shard { table: task.table, partition: piece.partition }, piece.span.through)))
 }
@@ -232,34 +196,4 @@ fn probe_of(task: &Task, piece: &Piece) -> Probe {
 pub fn wire_bytes(message: &impl Serialize) -> u64 {
     let size = postcard::ser_flavors::Size::default();
     postcard::serialize_with_flavor(message, size).map_or(0, |bytes: usize| bytes as u64)
-}
-
-/// The smallest power of the fan-in that cuts the pieces into no more shares than the fan-in. Full
-/// subtrees need the fewest mergers, and each merger carries its bytes once more.
-fn share_size(pieces: usize, fan_in: usize) -> usize {
-    let mut size = 1;
-    while size * fan_in.max(2) < pieces {
-        size *= fan_in.max(2);
-    }
-    size
-}
-
-/// How many calls deep the tree over so many pieces is.
-pub fn levels(pieces: usize, fan_in: usize) -> u32 {
-    share_size(pieces, fan_in).ilog(fan_in.max(2)) + 1
-}
-
-#[cfg(test)]
-mod tests {
-    use super::share_size;
-
-    #[test]
-    fn no_node_hears_from_more_than_its_fan_in() {
-        for fan_in in [2, 3, 16] {
-            for pieces in 2..2000_usize {
-                let size = share_size(pieces, fan_in);
-                assert!(size < pieces && pieces.div_ceil(size) <= fan_in);
-            }
-        }
-    }
 }

@@ -68,6 +68,8 @@ impl CachedPartial {
 #[derive(Clone)]
 pub enum Method {
     Deltas,
+    /// The same, but never through another gateway.
+    OwnDeltas,
     /// The history is used if the entry has none of its own.
     Rounds(Option<Arc<History>>),
 }
@@ -191,7 +193,7 @@ impl Entry {
         if request.is_own {
             usage.last_own_read = usage.last_read;
         }
-        partial.takes_deltas |= matches!(request.method, Method::Deltas);
+        partial.takes_deltas |= !matches!(request.method, Method::Rounds(_));
         if !request.extension.is_empty() {
             let extensions = Arc::make_mut(&mut partial.extensions);
             extensions.push_front(request.extension.clone());

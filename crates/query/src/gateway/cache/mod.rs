@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | key | A fragment, its window and the partitions left out: see [`Key`]. |
 //! | validity | A result serves any snapshot that the ledger shows to have the same rows in its footprint. |
-//! | single flight | One task refreshes an entry for all the queries that wait: see `refresh`. |
+//! | single flight | One task refreshes an entry for all the queries that wait: see `refresh`. One gateway does it for the others: see `shared`. |
 //! | budget | `cache_budget_bytes`. Entries that were read only once go first, then the least recently used. |
 //!
 //! Nothing is pushed, so an entry that nobody reads costs nothing but memory. Which entry serves a
@@ -14,6 +14,7 @@ mod compiled;
 mod entry;
 mod key;
 mod refresh;
+mod shared;
 mod sheet;
 
 use std::{
@@ -32,6 +33,7 @@ pub use self::{
     compiled::{Compiled, CompiledFragments},
     entry::{CachedPartial, Method, Request, Served},
     key::{Definition, Key},
+    shared::{Hub, RefreshSharing, serve as serve_subscribers},
     sheet::{Projection, Sheet},
 };
 use crate::tuning::cache::{

@@ -13,6 +13,7 @@ use tokio_util::sync::CancellationToken;
 use super::{
     Method, Request, Served, Sheet,
     entry::{Entry, Waiter},
+    shared::Subscriber,
 };
 use crate::{
     error::contained,
@@ -34,6 +35,7 @@ pub struct Refresher {
     merged: Option<(Gathering, Keys)>,
     /// How long the next refresh may take, if that is longer than the shortest patience.
     patience: Duration,
+    subscriber: Subscriber,
 }
 
 /// One refresh, and the queries that it is for.
@@ -62,7 +64,10 @@ impl Refresher {
             };
             let refresh = async {
                 if let Some(mut flight) = self.board(&entry, &gateway, queue) {
-                    let outcome = self.fly(&entry, &gateway, &mut flight).await;
+                    let outcome = match self.through_hub(&entry, &gateway, &mut flight).await {
+                        Some(sheet) => Ok((sheet, Vec::new())),
+                        None => self.fly(&entry, &gateway, &mut flight).await,
+                    };
                     let outcome = self.record(&entry, &gateway, flight.snapshot, outcome);
                     flight.land(outcome);
                 }
@@ -77,7 +82,8 @@ impl Refresher {
     /// Answers the waiters that need no refresh, and chooses a snapshot for the others. Those that
     /// cannot use that snapshot go back into the queue.
     fn board(&self, entry: &Entry, gateway: &Shared, queue: Vec<Waiter>) -> Option<Flight> {
-        let furthest = self.merged.as_ref().map_or(Snapshot::EMPTY, |(it, _)| it.furthest);
+        let furthest =
+            self.merged.as_ref().map_or(self.subscriber.furthest(), |(it, _)| it.furthest);
         let newest = queue.iter().map(|it| it.request.point.snapshot).max()?;
         let newest = newest.max(gateway.ledger.applied()).max(furthest);
         let mut snapshot = newest;
@@ -116,6 +122,36 @@ impl Refresher {
         (!flight.waiters.is_empty()).then_some(flight)
     }
 
+    /// Has another gateway run the refresh, if that pays and it will. The flight then takes that one's
+    /// snapshot, and loses the waiters that cannot use it.
+    async fn through_hub(
+        &mut self,
+        entry: &Entry,
+        gateway: &Shared,
+        flight: &mut Flight,
+    ) -> Option<Arc<Sheet>> {
+        let requests = || flight.waiters.iter().map(|(waiter, _)| &waiter.request);
+        let is_plain =
+            |it: &Request| it.extension.is_empty() && matches!(it.method, Method::Deltas);
+        if !requests().all(is_plain) {
+            self.subscriber.leave();
+            return None;
+        }
+        let point = (flight.snapshot, requests().all(|it| it.point.may_advance));
+        let stats = &flight.waiters[0].0.request.stats;
+        let refresh = self.subscriber.refresh((gateway, entry), point, stats);
+        let (snapshot, sheet) = stats.work().run(refresh).await?;
+        (self.merged, flight.snapshot) = (None, snapshot);
+        for (waiter, _) in mem::take(&mut flight.waiters) {
+            match entry.serves_as(gateway, &waiter.request, snapshot) {
+                Ok(Some(named)) => flight.take_on(waiter, named),
+                Ok(None) => drop(waiter.reply.send(Err(Stop::GaveUp))),
+                Err(error) => drop(waiter.reply.send(Err(error.into()))),
+            }
+        }
+        Some(sheet)
+    }
+
     /// Runs a refresh, and cuts it off if it is overdue: it may be waiting for a call that was lost.
     async fn fly(
         &mut self,
@@ -125,7 +161,7 @@ impl Refresher {
     ) -> Attempt<Refreshed> {
         // Rounds must not replace a sheet whose rows the merged states have numbered.
         let wants_deltas = self.merged.is_some()
-            || flight.waiters.iter().any(|(it, _)| matches!(it.request.method, Method::Deltas));
+            || flight.waiters.iter().any(|(it, _)| !matches!(it.request.method, Method::Rounds(_)));
         let Waiter { request, reply: oldest } = &mut flight.waiters[0].0;
         let partial = entry.state.lock().partial.clone();
         let history = match &request.method {
@@ -166,12 +202,13 @@ impl Refresher {
                 None => self.by_deltas(entry, &fanout, &flight.extensions).await,
             }
         };
-        let began = Instant::now();
+        let (began, calls_before) = (Instant::now(), request.stats.costs().edges.len());
         let outcome = tokio::select! {
             biased;
             outcome = request.stats.work().run(refresh) => outcome,
             never = watch => never,
         };
+        self.subscriber.note_own_refresh(&request.stats.costs().edges[calls_before..]);
         // The workers may only be slow, so the next refresh has twice as long as this one took.
         self.patience = LONGEST_PATIENCE.min(2 * began.elapsed());
         outcome

@@ -30,6 +30,25 @@ pub struct Sheet {
 }
 
 impl Sheet {
+    pub fn new(rows: RecordBatch, definition: &Definition) -> Result<Self> {
+        let keys = rows.columns()[..definition.groups.types.keys.len()].to_vec();
+        Ok(Self { page: Arc::new(definition.shape.page(keys, 0)?), rows })
+    }
+
+    /// The same groups in the same order, with other statistics.
+    pub fn with_same_keys(&self, rows: RecordBatch) -> Self {
+        Self { rows, page: self.page.clone() }
+    }
+
+    /// Whether its first groups are those of another sheet, given how many columns are keys.
+    pub fn begins_with_keys_of(&self, other: &Self, key_columns: usize) -> bool {
+        let rows = other.rows.num_rows();
+        let is_same =
+            |column| *other.rows.column(column) == self.rows.column(column).slice(0, rows);
+        Arc::ptr_eq(&self.page, &other.page)
+            || rows <= self.rows.num_rows() && (0..key_columns).all(is_same)
+    }
+
     /// The sheet that `changes` make of an earlier one. `keys` numbers that one's rows.
     pub fn patched(
         earlier: Option<&Self>,
@@ -65,12 +84,10 @@ impl Sheet {
         }
         let batches: Vec<_> = changes.iter().chain(earlier.map(|sheet| &sheet.rows)).collect();
         let rows = interleave_record_batch(&batches, &sources).or_model()?;
-        let page =
-            match earlier.filter(|it| !has_lost_groups && it.rows.num_rows() == rows.num_rows()) {
-                Some(earlier) => earlier.page.clone(),
-                None => Arc::new(definition.shape.page(rows.columns()[..key_columns].to_vec(), 0)?),
-            };
-        Ok(Self { rows, page })
+        match earlier.filter(|it| !has_lost_groups && it.rows.num_rows() == rows.num_rows()) {
+            Some(earlier) => Ok(earlier.with_same_keys(rows)),
+            None => Self::new(rows, definition),
+        }
     }
 
     /// The groups that `changes`, which name no group twice, would leave. The sheet stays as it is.
@@ -188,7 +205,7 @@ impl Projection {
     }
 }
 
-fn measures(plan: &Plan) -> &[Measure] {
+pub fn measures(plan: &Plan) -> &[Measure] {
     match &plan.fragment.shape {
         Shape::Groups { measures, .. } => measures,
         Shape::Rows { .. } | Shape::Stream(_) => &[],

@@ -1,0 +1,142 @@
+//! Gateways that show the same dashboards share their refreshes, and answer as they would alone.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::{FutureExt, TryStreamExt, future::try_join_all};
+use tallyfold_model::NodeId;
+use tallyfold_query::QueryRequest;
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    Story,
+    cluster::{Cluster, Setup},
+};
+
+pub const STORIES: &[(&str, Story)] = &[
+    ("a_site_shares_through_every_kind_of_change", || changes().boxed_local()),
+    ("sites_share_only_what_a_view_serves_and_outlive_their_hub", || sites().boxed_local()),
+    ("the_partials_of_another_site_cross_as_one", || far_partitions().boxed_local()),
+];
+
+const ONE_SITE: Setup = Setup { name: "sharing", nodes: 9, sites: 1, tune: |_| {} };
+const THREE_SITES: Setup = Setup { name: "sharing", nodes: 18, sites: 3, tune: |_| {} };
+const SIX_SITES: Setup = Setup { name: "sharing", nodes: 24, sites: 6, tune: |_| {} };
+const HUB: NodeId = NodeId(0);
+const PRODUCERS: u64 = 12;
+const DASHBOARD: &str = "SELECT district, count(*), sum(kwh), avg(kwh), var_samp(kwh), max(note), \
+                         avg(volts), count(DISTINCT meter) FROM r GROUP BY 1";
+
+struct Fleet {
+    cluster: Cluster,
+    rounds: u64,
+}
+
+impl Fleet {
+    async fn start(setup: &'static Setup, options: &str) -> Result<Self> {
+        let cluster = Cluster::start(setup).await;
+        let columns = "meter BIGINT, district TEXT, kwh DECIMAL(9, 3), volts DOUBLE, note TEXT";
+        cluster.ask(&format!("CREATE TABLE r ({columns}) {options}"), None).await?;
+        Ok(Self { cluster, rounds: 0 })
+    }
+
+    /// Each producer sends a row. Now and then that begins a group, or ends a statistic's NULL.
+    async fn report(&mut self, gateway: usize) -> Result<()> {
+        self.rounds += 1;
+        let (cluster, round) = (&self.cluster, self.rounds);
+        let save = async |producer: u64| {
+            let (district, wh) = ((producer + round / 8) % 20, (producer + 3) * round * 37 % 1000);
+            let rest = if round % 5 == 0 { format!("2{round}.1,n{round}") } else { ",".into() };
+            let csv =
+                format!("meter,district,kwh,volts,note\n{producer},d{district},0.{wh},{rest}");
+            let batch = tallyfold_model::BatchId { producer: format!("p{producer}"), seq: round };
+            cluster
+                .intake(gateway)
+                .save("r", batch, tallyfold_ingest::Format::Csv, csv.into())
+                .await
+        };
+        try_join_all((0..PRODUCERS).map(save)).await?;
+        sleep(Duration::from_millis(200)).await;
+        Ok(())
+    }
+
+    /// Whom each of some gateways asks for the dashboard, after new rows have come.
+    async fn asked_by(&mut self, gateways: &[usize]) -> Result<Vec<Vec<NodeId>>> {
+        self.report(gateways[0]).await?;
+        let ask = async |&gateway: &usize| {
+            let answer = self.cluster.gateway(gateway).ask(QueryRequest::new(DASHBOARD)).await?;
+            answer.rows.try_collect::<Vec<_>>().await?;
+            anyhow::Ok(answer.stats.tree().iter().map(|call| call.child).collect())
+        };
+        try_join_all(gateways.iter().map(ask)).await
+    }
+
+    /// Whether the last of some gateways comes to ask only one node within so many rounds.
+    async fn comes_to_ask(&mut self, hub: NodeId, gateways: &[usize], rounds: u32) -> Result<bool> {
+        for _ in 0..rounds {
+            if self.asked_by(gateways).await?.last().is_some_and(|asked| *asked == [hub]) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    async fn check(&self, gateways: &[usize]) -> Result<()> {
+        for &gateway in gateways {
+            let got = self.cluster.put_at(gateway, QueryRequest::new(DASHBOARD)).await?;
+            let afresh = QueryRequest { cache: false, ..QueryRequest::new(DASHBOARD) };
+            let due = self.cluster.put_at(gateway, afresh).await?;
+            ensure!(got.rows == due.rows, "{:?} is not {:?}", got.rows, due.rows);
+        }
+        Ok(())
+    }
+}
+
+async fn changes() -> Result<()> {
+    let mut fleet = Fleet::start(&ONE_SITE, "").await?;
+    ensure!(!fleet.comes_to_ask(HUB, &[2], 25).await?, "it has nobody to share with");
+    ensure!(fleet.comes_to_ask(HUB, &[1, 2], 80).await?);
+    for change in [
+        "INSERT INTO r VALUES (1, NULL, NULL, 'NaN', NULL)",
+        "DELETE FROM r WHERE district = 'd9'",
+        "UPDATE r SET kwh = NULL WHERE district = 'd10'",
+        "TRUNCATE r",
+    ] {
+        fleet.cluster.ask(change, None).await?;
+        fleet.check(&[2]).await?;
+        fleet.asked_by(&[1, 2]).await?;
+        fleet.check(&[1, 2]).await?;
+    }
+    ensure!(fleet.comes_to_ask(HUB, &[1, 2], 1).await?, "it has shared all along");
+    Ok(())
+}
+
+async fn sites() -> Result<()> {
+    let mut fleet = Fleet::start(&THREE_SITES, "").await?;
+    ensure!(!fleet.comes_to_ask(HUB, &[0, 1, 2], 25).await?);
+    fleet.cluster.ask(&format!("CREATE MATERIALIZED VIEW v AS {DASHBOARD}"), None).await?;
+    ensure!(fleet.comes_to_ask(HUB, &[0, 1, 2], 80).await?);
+    fleet.check(&[1, 2]).await?;
+
+    fleet.cluster.kill(HUB);
+    fleet.report(1).await?;
+    let began = Instant::now();
+    fleet.check(&[1, 2]).await?;
+    ensure!(began.elapsed() < Duration::from_secs(1), "it took {:?}", began.elapsed());
+    ensure!(fleet.comes_to_ask(NodeId(1), &[1, 2], 80).await?);
+    fleet.check(&[1, 2]).await
+}
+
+async fn far_partitions() -> Result<()> {
+    let mut fleet = Fleet::start(&SIX_SITES, "WITH (placement = 'scattered')").await?;
+    for _ in 0..4 {
+        fleet.report(0).await?;
+    }
+    let request = QueryRequest::new("SELECT sum(kwh) FROM r");
+    let answer = fleet.cluster.gateway(0).ask(request).await?;
+    answer.rows.try_collect::<Vec<_>>().await?;
+    let (calls, layout) = (answer.stats.tree(), fleet.cluster.layout());
+    let crossing = calls.iter().filter(|it| layout.site(it.parent) != layout.site(it.child));
+    ensure!(calls.len() > 8 && crossing.count() == 1, "{calls:?}");
+    Ok(())
+}

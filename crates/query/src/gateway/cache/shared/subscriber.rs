@@ -1,0 +1,216 @@
+//! When an entry of the cache is refreshed through a hub, and by which.
+
+use std::{sync::Arc, time::Duration};
+
+use tallyfold_model::{Member, NodeId, Snapshot};
+use tallyfold_sql::sides_of;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{Base, Patched, Ping, RefreshSharing, SharedRefresh, digest_of, patch};
+use crate::{
+    gateway::{
+        Shared, Stats,
+        cache::{Sheet, entry::Entry},
+        explain::best_view,
+    },
+    messages::Edge,
+    scheduled::Scheduled,
+    tree::wire_bytes,
+    tuning::{
+        hedge::{OVERDUE, SHORT_SILENCE},
+        sharing::{
+            BRIEF_VALUES, CALL_BYTES, FEWEST_CALLS, LEDGER_LAG, LONGEST_GAP, LONGEST_REST,
+            LONGEST_WAIT, MOST_VALUES, PING_EVERY, REFRESHES_AVERAGED, SHORTEST_REST,
+        },
+    },
+};
+
+/// One entry's part in sharing.
+#[derive(Default)]
+pub struct Subscriber {
+    own: Traffic,
+    current: Option<Subscription>,
+    /// How many it has had, or asked for.
+    subscriptions: u32,
+    /// It asks no hub before then.
+    rests_until: Option<Instant>,
+    rest: Duration,
+}
+
+struct Subscription {
+    hub: NodeId,
+    began: Instant,
+    snapshot: Snapshot,
+    sheet: Arc<Sheet>,
+    traffic: Traffic,
+}
+
+/// Moving averages over the last refreshes.
+#[derive(Clone, Copy, Default)]
+struct Traffic {
+    refreshes: u32,
+    last: Option<Instant>,
+    gap_seconds: f32,
+    calls: f32,
+    bytes: f32,
+}
+
+impl Traffic {
+    /// The first refresh brings all groups, and is left out.
+    fn note(&mut self, calls: &[Edge]) {
+        let Some(last) = self.last.replace(Instant::now()) else { return };
+        self.refreshes = REFRESHES_AVERAGED.min(self.refreshes + 1);
+        let sent = calls.iter().filter(|call| call.parent != call.child);
+        let bytes: u64 = sent.clone().map(|call| call.bytes + CALL_BYTES).sum();
+        let average = |mean: &mut f32, value: f32| *mean += (value - *mean) / self.refreshes as f32;
+        average(&mut self.gap_seconds, last.elapsed().as_secs_f32());
+        average(&mut self.calls, sent.count() as f32);
+        average(&mut self.bytes, bytes as f32);
+    }
+
+    fn is_known(&self) -> bool {
+        self.refreshes == REFRESHES_AVERAGED
+    }
+}
+
+impl Subscriber {
+    /// Takes note of the calls of a refresh that has asked the workers.
+    pub fn note_own_refresh(&mut self, calls: &[Edge]) {
+        self.own.note(calls);
+    }
+
+    /// The snapshot that the hub has reached, as far as is known.
+    pub fn furthest(&self) -> Snapshot {
+        self.current.as_ref().map_or(Snapshot::EMPTY, |it| it.snapshot)
+    }
+
+    /// Keeps away from hubs for a while. The entry must then be gathered anew, so the sooner that
+    /// happens again, the longer it keeps away.
+    pub fn leave(&mut self) {
+        if let Some(ended) = self.current.take() {
+            let has_paid = ended.began.elapsed() > LONGEST_REST;
+            self.rest = if has_paid { SHORTEST_REST } else { 2 * self.rest };
+            self.own = Traffic::default();
+        }
+        self.rest = self.rest.clamp(SHORTEST_REST, LONGEST_REST);
+        self.rests_until = Some(Instant::now() + self.rest);
+    }
+
+    /// The entry's groups at a snapshot or a later one, if a hub gives them.
+    pub(in crate::gateway::cache) async fn refresh(
+        &mut self,
+        (gateway, entry): (&Shared, &Entry),
+        (snapshot, may_advance): (Snapshot, bool),
+        stats: &Stats,
+    ) -> Option<(Snapshot, Arc<Sheet>)> {
+        let plan = &entry.definition.plan;
+        let (hub, base) = match &self.current {
+            Some(current) => (current.hub, Base::Sheet(current.snapshot)),
+            None => {
+                let hub = self.choose_hub(gateway, entry)?;
+                self.subscriptions += 1;
+                let (table, fragment) = (plan.table.id, plan.encoded.clone());
+                (hub, Base::Nothing { table, table_digest: digest_of(&plan.table), fragment })
+            }
+        };
+        let request = SharedRefresh {
+            origin: gateway.origin,
+            number: entry.number,
+            subscription: self.subscriptions,
+            base,
+            snapshot,
+            may_advance,
+        };
+        let is_dearer =
+            |it: &Subscription| it.traffic.is_known() && it.traffic.bytes > self.own.bytes;
+        let refreshed = match self.current.as_ref().is_some_and(is_dearer) {
+            true => None,
+            false => self.ask(gateway, entry, (hub, request), stats).await,
+        };
+        if refreshed.is_none() {
+            self.leave();
+        }
+        refreshed
+    }
+
+    /// Only refreshes that come on nearly every beat can coincide with those of other gateways.
+    fn choose_hub(&mut self, gateway: &Shared, entry: &Entry) -> Option<NodeId> {
+        let is_busy = self.own.is_known()
+            && self.own.gap_seconds <= LONGEST_GAP.as_secs_f32()
+            && self.own.calls >= FEWEST_CALLS;
+        if !is_busy || self.rests_until > Some(Instant::now()) {
+            return None;
+        }
+        self.rests_until = Some(Instant::now() + SHORTEST_REST);
+
+        let (plan, sharing) = (&entry.definition.plan, gateway.tree.config.refresh_sharing);
+        let values = entry.state.lock().partial.sheet.as_ref()?.values();
+        // Workers fetch the sides of joins from the gateway that asks them.
+        let can_be_shared = sharing != RefreshSharing::Off
+            && values <= MOST_VALUES
+            && entry.definition.key.left_out.is_empty()
+            && sides_of(&plan.fragment).is_empty();
+        can_be_shared.then_some(())?;
+        let may_be_far = sharing == RefreshSharing::Cluster
+            && best_view(gateway, &gateway.ledger.catalog(), plan).is_some();
+        let (layout, me) = (gateway.ledger.layout(), gateway.origin.gateway);
+        let is_fit = |it: &&Member| {
+            it.roles.gateway
+                && !it.retiring
+                && (may_be_far || layout.site(me) == Some(&it.site))
+                && !gateway.net.is_suspect(it.id)
+        };
+        layout.members.values().find(is_fit).map(|hub| hub.id).filter(|&hub| hub != me)
+    }
+
+    async fn ask(
+        &mut self,
+        gateway: &Shared,
+        entry: &Entry,
+        (hub, request): (NodeId, SharedRefresh),
+        stats: &Stats,
+    ) -> Option<(Snapshot, Arc<Sheet>)> {
+        let Shared { net, ledger, tree, .. } = gateway;
+        let (asked, request) = (request.snapshot, Scheduled::new(request, &tree.host));
+        let silence = async {
+            sleep(PING_EVERY).await;
+            while net.call(hub, &Ping, ledger.stretched(SHORT_SILENCE)).await.is_ok() {
+                sleep(PING_EVERY).await;
+            }
+            net.suspect(hub);
+        };
+        // The ledger may find out sooner, if the hub was its leader.
+        let suspicion = async {
+            while !net.is_suspect(hub) {
+                sleep(OVERDUE).await;
+            }
+        };
+        let reply = tokio::select! {
+            biased;
+            reply = net.call(hub, &request, ledger.stretched(LONGEST_WAIT)) => reply.ok()?.pay(),
+            () = silence => return None,
+            () = suspicion => return None,
+        };
+        let bytes = wire_bytes(&request) + wire_bytes(&reply);
+        let call = Edge { level: 1, parent: net.me(), child: hub, bytes };
+        stats.costs().note_round(vec![call], 0, 0);
+
+        let Patched { lead, patch } = reply?;
+        let snapshot = Snapshot(asked.0.checked_add(lead)?);
+        timeout(ledger.stretched(LEDGER_LAG), ledger.reached(snapshot)).await.ok()?;
+        gateway.check_generation(&entry.definition.plan.table).ok()?;
+        let earlier = self.current.as_ref().map(|it| it.sheet.clone());
+        let is_brief = earlier.as_ref().is_some_and(|it| it.values() <= BRIEF_VALUES);
+        let definition = entry.definition.clone();
+        let apply = move || patch::apply(&definition, earlier.as_deref(), &patch);
+        let sheet = Arc::new(tree.host.compute_unless(is_brief, apply).await.ok()?);
+
+        let (began, mut traffic) = match &self.current {
+            Some(current) => (current.began, current.traffic),
+            None => (Instant::now(), Traffic::default()),
+        };
+        traffic.note(&[call]);
+        self.current = Some(Subscription { hub, began, snapshot, sheet: sheet.clone(), traffic });
+        Some((snapshot, sheet))
+    }
+}
