@@ -27,6 +27,9 @@ const WATCHED_TICKS: u32 = 5;
 /// It is, if at most one in so many of their requests came by itself. Of a fixed load three in eight
 /// seem to. To ask for none would let a trickle of batches hold up any number of waiting clients.
 const REQUESTS_PER_UNPROMPTED: usize = 6;
+/// The few requests of a lightly loaded gateway often all seem prompt, and every other gateway joins in its
+/// trial. So once a trial has failed on a long beat, the next takes so many more prompt requests.
+const EVIDENCE_AFTER_A_FAILURE: usize = 20;
 /// So many beats pass before all senders have heard of a longer one.
 const SETTLING_BEATS: u32 = 3;
 /// Bypass is judged after every so many beats, and must have doubled the requests.
@@ -194,6 +197,8 @@ impl GroupCommit {
         self.period.note_unprompted(now, if was_held && self.bypass.is_none() { own } else { 0 });
         self.tally.unprompted += self.unprompted.drain(..).len();
         let per_second = self.tally.per_second(now);
+        let has_failed = !self.rest.is_zero() && self.tick() > SHORT;
+        let needed = REQUESTS_PER_UNPROMPTED * self.tally.unprompted;
         match &self.bypass {
             Some(_) if now - self.tally.since < self.tick() * TRIAL_BEATS => return,
             Some(bypass) if now >= bypass.until => self.bypass = None,
@@ -204,7 +209,8 @@ impl GroupCommit {
             }
             None if !was_held || now < self.rest_until => {}
             None if self.tally.ticks < WATCHED_TICKS => return,
-            None if self.tally.requests < REQUESTS_PER_UNPROMPTED * self.tally.unprompted => {}
+            None if self.tally.requests < needed => {}
+            None if has_failed && self.tally.requests < needed + EVIDENCE_AFTER_A_FAILURE => return,
             None => self.bypass = Some(Bypass { until: now + LONGEST_BYPASS, to_beat: per_second }),
         }
         self.tally = Tally::from(now);
@@ -226,6 +232,23 @@ mod tests {
             group_commit.note_tick(answered + tick * 3 / 4, prompt + unprompted, true);
             group_commit.is_bypassing(answered + tick)
         })
+    }
+
+    #[test]
+    fn a_light_load_that_comes_by_chance_is_seldom_taken_for_clients_that_wait() {
+        use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+        let (tick, start) = (Duration::from_millis(100), Instant::now());
+        let mut group_commit = GroupCommit::new(tick, start);
+        group_commit.align(Beat::new(start, tick));
+        let (mut random, mut bypassed) = (Xoshiro256PlusPlus::seed_from_u64(0), 0);
+        for answered in (0..10_000).map(|beat| start + tick * beat) {
+            group_commit.note_answer(answered);
+            (0..2)
+                .for_each(|_| group_commit.note_request(answered + tick.mul_f64(random.random())));
+            group_commit.note_tick(answered + tick, 2, true);
+            bypassed += u32::from(group_commit.is_bypassing(answered + tick));
+        }
+        assert!(bypassed < 10, "{bypassed} of 10,000 beats");
     }
 
     #[test]
