@@ -27,6 +27,11 @@ impl Allowance {
         let all_bytes = self.all_bytes.fetch_sub(before, Relaxed) - before;
         all_bytes > self.limit_bytes && bytes > self.limit_bytes / LEAST_SHARE
     }
+
+    /// The reverse, for holders that are too many to have a least share each.
+    pub fn has_room_for(&mut self, bytes: usize) -> bool {
+        !self.is_exceeded_by(bytes) && self.all_bytes.load(Relaxed) <= self.limit_bytes
+    }
 }
 
 impl Clone for Allowance {

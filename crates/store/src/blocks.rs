@@ -78,7 +78,9 @@ impl StoredSegment {
         let folder = &self.source.folder;
         let subject = (folder.shard, Subject::Batches(self.fingerprint));
         let batches = folder.context.cache.get_or_make(subject, || {
-            let contents = self.source.contents()?;
+            // A file that is kept open must not keep the whole list too.
+            let source = Source::open(folder, &self.source.segment)?;
+            let contents = source.contents()?;
             let count = contents.stored_order.len();
             let stored = contents.stored(0..count).map(|(batch, _)| batch.clone()).collect();
             let mut places = vec![0; count];
@@ -106,7 +108,10 @@ impl Request {
     /// The units that neither their zone maps nor the key index rule out.
     pub fn units_of(&self, segment: &Arc<Segment>) -> Result<Vec<UnitToRead>> {
         let Self { shard, selection, .. } = self;
-        let source = Source::open(&shard.folder, segment)?;
+        let source = match self.conditions.iter().any(|it| it.key_hashes.is_some()) {
+            true => Source::open_for_lookup(&shard.folder, segment)?,
+            false => Source::open(&shard.folder, segment)?,
+        };
         // The file that has just been opened may already do without rows that this scan needs.
         if selection.is_overtaken_by(shard.folder.shard_state.lock().removals.erasing()) {
             return Err(shard.folder.overtaken());

@@ -40,8 +40,8 @@ pub struct StoreContext {
     pub recent_keys: Allowance,
     pub recent_marks: Allowance,
     pub kept_rows: Allowance,
-    /// What lookups may keep of the keys in the logs.
-    pub logged_keys: Allowance,
+    /// What lookups may keep: filters of the keys in the logs, and open segments.
+    pub lookups: Allowance,
 }
 
 impl StoreContext {
@@ -52,8 +52,8 @@ impl StoreContext {
             newest_times: Allowance::new(budget_bytes / 8 * 3),
             recent_keys: Allowance::new(budget_bytes / 8),
             kept_rows: Allowance::new(budget_bytes / 16),
-            recent_marks: Allowance::new(budget_bytes / 32 * 3),
-            logged_keys: Allowance::new(budget_bytes / 32),
+            recent_marks: Allowance::new(budget_bytes / 16),
+            lookups: Allowance::new(budget_bytes / 16),
             host,
             config,
             tables: Default::default(),

@@ -146,10 +146,19 @@ impl Masks {
         let Some(columns) = &self.request.selection.key else { return Ok(Vec::new()) };
         let batches = self.block.batches.as_deref().unwrap_or_default();
         let mut wanted = vec![None; self.marks.len()];
+        // A lookup reads one series, and the marks of the others would mask nothing.
+        let conditions = self.request.conditions.iter();
+        let range = conditions
+            .filter(|it| columns.integer.is_some_and(|column| it.test.columns() == [column]))
+            .find_map(|it| it.range.as_ref());
+        let is_read = |key: &Key| range.is_none_or(|it| it.contains(&(key.series.low as i64)));
         for &batch in tile.batches() {
             if let Some(marks) = &self.marks[batch as usize] {
-                wanted[batch as usize]
-                    .get_or_insert_with(|| keys(batches[batch as usize].0.position(), marks));
+                wanted[batch as usize].get_or_insert_with(|| {
+                    let mut keys = keys(batches[batch as usize].0.position(), marks);
+                    keys.retain(is_read);
+                    keys
+                });
             }
         }
         self.lookup.find(tile, columns, |batch| wanted[batch].as_deref().unwrap_or_default())

@@ -10,6 +10,7 @@ use tallyfold_host::{File, Host};
 use tallyfold_model::{Result, RetentionWatermark, Snapshot, Span};
 
 use crate::{
+    allowance::Allowance,
     batch::Batch,
     parity::Page,
     segment::{Contents, OpenSegment, SUFFIX, SegmentMetadata},
@@ -23,6 +24,7 @@ pub struct Segment {
     counted: Mutex<Option<(Snapshot, RetentionWatermark, u64)>>,
     /// Its file, once it is about to be replaced, for the scans that began before.
     kept_open: OnceLock<Arc<dyn File>>,
+    pub open_for_lookups: Mutex<Option<KeptOpen>>,
     /// The units that have been [verified](crate::source) in this incarnation.
     pub verified_units: Mutex<BTreeSet<usize>>,
     /// Whether its key index has been compared with its seal in this incarnation.
@@ -33,6 +35,13 @@ pub struct Segment {
     pub bad_pages: Mutex<Vec<Page>>,
 }
 
+/// See [`crate::source::Source::open_for_lookup`].
+pub struct KeptOpen {
+    pub open: Arc<OpenSegment>,
+    pub uses: u32,
+    pub _allowance: Allowance,
+}
+
 impl Segment {
     pub fn new(path: String, metadata: SegmentMetadata) -> Self {
         Self {
@@ -40,6 +49,7 @@ impl Segment {
             metadata,
             counted: Default::default(),
             kept_open: Default::default(),
+            open_for_lookups: Default::default(),
             verified_units: Default::default(),
             is_key_index_hashed: Default::default(),
             corrupt: Default::default(),

@@ -46,7 +46,7 @@ impl LocalShard {
         let notice = Arc::new(Notice::new(folder.clone()));
         let wal = Arc::new(Wal::new(folder.clone(), notice.clone()));
         let segments = SegmentSet::new(folder.clone(), wal.clone(), notice.clone());
-        let logged_keys = LoggedKeys::new(folder.context.logged_keys.clone());
+        let logged_keys = LoggedKeys::new(folder.context.lookups.clone());
         Arc::new(Self { folder, notice, wal, segments, logged_keys })
     }
 

@@ -19,19 +19,47 @@ use crate::{
     batch_copy::BatchCopy,
     folder::Folder,
     segment::{Contents, OpenSegment, UnitReader, WatchedUnit},
-    segment_handle::Segment,
+    segment_handle::{KeptOpen, Segment},
 };
+
+/// A file that has been removed or replaced behind the node's back is noticed after so many lookups.
+const LOOKUPS_AN_OPENING: u32 = 256;
+/// What a file that is kept open is taken to weigh, which also bounds their number.
+const OPEN_FILE_BYTES: usize = 32 << 10;
+const OPEN_UNIT_BYTES: usize = 512;
 
 pub struct Source {
     pub folder: Arc<Folder>,
     pub segment: Arc<Segment>,
-    pub open: OpenSegment,
+    pub open: Arc<OpenSegment>,
 }
 
 impl Source {
     pub fn open(folder: &Arc<Folder>, segment: &Arc<Segment>) -> Result<Arc<Self>> {
         let open = segment.open(&folder.context.host)?.ok_or_else(|| lose(folder, segment))?;
-        Ok(Arc::new(Self { folder: folder.clone(), segment: segment.clone(), open }))
+        Ok(Arc::new(Self { folder: folder.clone(), segment: segment.clone(), open: open.into() }))
+    }
+
+    /// The same for a lookup, which would spend longer on the segment's directory than on its rows. So the
+    /// file stays open for the next few, while there is memory for that and no doubt about it.
+    pub fn open_for_lookup(folder: &Arc<Folder>, segment: &Arc<Segment>) -> Result<Arc<Self>> {
+        let is_sound = folder.shard_state.lock().is_sound(segment);
+        let mut kept = segment.open_for_lookups.lock();
+        kept.take_if(|it| !is_sound || it.uses == LOOKUPS_AN_OPENING);
+        if let Some(KeptOpen { open, uses, .. }) = &mut *kept {
+            *uses += 1;
+            let (folder, segment, open) = (folder.clone(), segment.clone(), open.clone());
+            return Ok(Arc::new(Self { folder, segment, open }));
+        }
+        drop(kept);
+        let (source, mut allowance) =
+            (Self::open(folder, segment)?, folder.context.lookups.clone());
+        let bytes = OPEN_FILE_BYTES + source.units()?.len() * OPEN_UNIT_BYTES;
+        if is_sound && allowance.has_room_for(bytes) {
+            let kept = KeptOpen { open: source.open.clone(), uses: 0, _allowance: allowance };
+            *segment.open_for_lookups.lock() = Some(kept);
+        }
+        Ok(source)
     }
 
     pub fn units(&self) -> Result<&[UnitReader]> {
