@@ -9,6 +9,7 @@ use tokio::task::block_in_place;
 use super::{
     World, code, is_passing,
     judge::{Flight, Upheld, judge},
+    parts::parts_of,
     querier::Protocol,
     tables::{Identity, Incarnation, Listing},
 };
@@ -21,8 +22,8 @@ use crate::faults::{
 /// How many of a table's listings are kept for `as_of` to choose from.
 const LISTINGS_KEPT: usize = 200;
 
-/// The batches that a session's answers have covered.
-pub type Session = BTreeSet<Identity>;
+/// The batches that a session's answers have covered, each with the partition of a part.
+pub type Session = BTreeSet<(Identity, u64)>;
 
 /// A request, and what was known when it left.
 pub struct Asked {
@@ -119,11 +120,8 @@ impl World {
         };
         let batches: Vec<Batch> = listing.iter().map(|(_, batch)| batch.clone()).collect();
         check_coverage(as_of, on_unreachable.unwrap_or(OnUnreachable::Wait), answer)?;
-        if asked.table.key.is_some() && !answer.complete {
-            self.count("not judged: a listing does not tell which rows each part has");
-            return Ok(());
-        }
-        check_gaps(answer, &batches, true, |it| {
+        let parts = Vec::from_iter(listing.iter().filter(|_| !answer.complete).flat_map(parts_of));
+        check_gaps(answer, &parts, true, |it| {
             as_of.is_some() && asked.table.has_expired(&it.rows)
         })?;
         let Some(batches) = self.undeleted(&asked.table, batches, answer.snapshot).await else {
@@ -133,6 +131,11 @@ impl World {
         if as_of.is_none() {
             check_session(session, answer, &listing)?;
         }
+        let covered = self.covered((&asked.table, asked.gateway), &listing, batches, answer);
+        let Some(batches) = covered.await? else {
+            self.count("not judged: a part could no longer be fetched");
+            return Ok(());
+        };
 
         match asked.judge(&asked.query, answer, &batches) {
             Ok(Some(Upheld { query, errors })) => {
@@ -168,6 +171,7 @@ impl World {
             (asked.table.retention.is_some(), "right, under retention"),
             (asked.table.has_removals_by(answer.snapshot), "right, after removals"),
             (asked.table.key.is_some(), "right, over a keyed table"),
+            (asked.table.key.is_some() && !answer.complete, "right, over a part of a keyed table"),
             (reads_clock, "right, with now()"),
             (answer.rows.is_empty(), "right, and empty"),
         ];
@@ -246,13 +250,14 @@ impl World {
             Ok(listed) => listed,
         };
         let mut listing = Vec::new();
-        for client::Listed { producer, seq, snapshot, partition, .. } in listed {
-            let identity = (producer, seq);
+        let mut identities = BTreeSet::new();
+        for listed @ client::Listed { seq, snapshot, partition, .. } in listed {
+            let identity = (listed.producer.clone(), seq);
             let rows = self.catalog.lock().sent.get(&identity).cloned();
             let rows = rows.ok_or((Promise::Durable, "a batch that was never sent".into()))?;
-            listing.push((identity, Batch { snapshot, partition, rows }));
+            listing.push((listed, Batch { snapshot, partition, rows }));
+            identities.insert(identity);
         }
-        let identities = BTreeSet::from_iter(listing.iter().map(|(identity, _)| identity));
         // The listing is the cluster's own word, so it is held against the receipts.
         for saved in table.saved.lock().iter().filter(|saved| saved.snapshot <= snapshot) {
             let identity = &saved.identity;
@@ -281,11 +286,14 @@ fn check_session(
     answer: &Answer,
     listing: &Listing,
 ) -> Result<(), Complaint> {
-    for (identity, batch) in listing.iter() {
-        if !batch.is_in(&answer.missing) {
-            session.insert(identity.clone());
-        } else if session.contains(identity) {
-            return Err((Promise::Monotonic, format!("the session has seen {identity:?} before")));
+    for (listed, batch) in listing.iter() {
+        for partition in listed.parts.iter().map(|part| part.partition).chain([batch.partition]) {
+            let part = ((listed.producer.clone(), listed.seq), partition);
+            if !(Batch { partition, ..batch.clone() }).is_in(&answer.missing) {
+                session.insert(part);
+            } else if session.contains(&part) {
+                return Err((Promise::Monotonic, format!("the session has seen {part:?} before")));
+            }
         }
     }
     Ok(())

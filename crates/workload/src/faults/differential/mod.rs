@@ -16,6 +16,7 @@ mod check;
 mod family;
 mod judge;
 mod keyed;
+mod parts;
 mod querier;
 mod removals;
 mod tables;

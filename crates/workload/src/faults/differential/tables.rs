@@ -14,7 +14,9 @@ use parking_lot::Mutex;
 use rand::{RngExt, seq::SliceRandom};
 use tallyfold_client::{self as client, Failure, Receipt};
 
-use super::{Chance, PATIENCE, World, family::Family, now, pick, removals::Removals};
+use super::{
+    Chance, PATIENCE, World, family::Family, now, parts::PartKeys, pick, removals::Removals,
+};
 use crate::faults::{
     Promise,
     check::Batch,
@@ -30,7 +32,7 @@ const ROWS: std::ops::Range<u64> = 4_000..40_000;
 /// A batch's producer and number.
 pub type Identity = (String, u64);
 /// The batches that a table holds at one snapshot, in the ledger's order.
-pub type Listing = Arc<[(Identity, Batch)]>;
+pub type Listing = Arc<[(client::Listed, Batch)]>;
 
 #[derive(Default)]
 pub struct Catalog {
@@ -52,6 +54,8 @@ pub struct Incarnation {
     pub saved: Mutex<Vec<Saved>>,
     /// The listings of some snapshots, which outlive the expiry of their batches here.
     pub listings: Mutex<BTreeMap<u64, Listing>>,
+    /// The keys of the parts that have been fetched, by batch and partition, each with that snapshot.
+    pub parts: Mutex<HashMap<(Identity, u64), (u64, PartKeys)>>,
     /// `None` if nothing is ever removed from it.
     pub removals: Option<Mutex<Removals>>,
 }
@@ -111,6 +115,7 @@ impl Incarnation {
             tick: pick(chance, &[1, 1, SECOND, 20 * SECOND, 15 * MINUTE]),
             saved: Mutex::default(),
             listings: Mutex::default(),
+            parts: Mutex::default(),
             removals: chance.random_ratio(3, 4).then(Mutex::default),
         }
     }
