@@ -11,6 +11,7 @@
 //!
 //! This crate must not know how batches are saved, nor which protocol a client speaks.
 
+mod cache_budget;
 mod cell_shape;
 mod checkpoint;
 mod effect;

@@ -56,6 +56,12 @@ impl<K: Ord + Clone, V> Recent<K, V> {
         self.shrink_to(self.most_weight);
     }
 
+    /// What the entries weigh that have been used within so long.
+    pub fn weight_within(&self, age: Duration) -> usize {
+        let (entries, now) = (self.entries.lock(), Instant::now());
+        entries.values().filter(|entry| now - entry.used < age).map(|entry| entry.weight).sum()
+    }
+
     /// Forgets the least recently used entries until the rest weigh no more than this.
     pub fn shrink_to(&self, most_weight: usize) {
         let mut entries = self.entries.lock();

@@ -44,6 +44,8 @@ pub mod cache {
     pub const MOST_ENTRIES: usize = 1024;
     /// A dashboard's fragment has a few hundred bytes. A longer one is not cached.
     pub const LONGEST_FRAGMENT_BYTES: usize = 8 << 10;
+    /// The entries in use may borrow so many times a cache's own budget.
+    pub const MOST_BORROWED_FACTOR: usize = 3;
     /// Compiled fragments take this part of the cache's budget.
     pub const COMPILED_AT_ONE_IN: usize = 8;
     /// A compiled fragment remembers how it is answered from so many partials, or that it is not.

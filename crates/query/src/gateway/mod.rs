@@ -114,7 +114,7 @@ impl Gateway {
             log: Log::new(),
             // So that ids differ from those of its last incarnation.
             asked: AtomicU32::new(host.random() as u32),
-            cache: Cache::new(config.cache_budget_bytes - results_bytes),
+            cache: Cache::new(config.cache_budget_bytes - results_bytes, &memory),
             hub: Hub::new(&host, 2 * config.cache_budget_bytes),
             net: net.clone(),
             tree: Tree::new(host.clone(), net.clone(), config, memory),

@@ -15,11 +15,16 @@ use tallyfold_model::{Shard, Snapshot};
 use tokio::sync::OwnedMutexGuard;
 
 use super::memo::Memo;
-use crate::{recent::Recent, tuning::worker::PLAN_EXPANSION};
+use crate::{
+    cache_budget::CacheBudget,
+    recent::Recent,
+    tuning::{cache::POPULAR_FOR, worker::PLAN_EXPANSION},
+};
 
 type Lock = tokio::sync::Mutex<()>;
 
 pub struct Memos {
+    budget: CacheBudget,
     /// By shard, fragment and snapshot.
     kept: Recent<(Shard, Bytes, Snapshot), Memo>,
     turns: Mutex<BTreeMap<(Shard, Bytes), Weak<Lock>>>,
@@ -34,8 +39,8 @@ pub struct Turn<'a> {
 }
 
 impl Memos {
-    pub fn new(budget_bytes: usize) -> Self {
-        Self { kept: Recent::new(budget_bytes), turns: Mutex::default() }
+    pub fn new(budget: CacheBudget) -> Self {
+        Self { kept: Recent::new(budget.most_bytes()), budget, turns: Mutex::default() }
     }
 
     pub async fn turn(&self, shard: Shard, fragment: Bytes) -> Turn<'_> {
@@ -53,7 +58,12 @@ impl Memos {
 
     pub fn forget_idle(&self) {
         self.kept.forget_idle();
+        self.enforce_budget();
         self.turns.lock().retain(|_, lock| lock.strong_count() > 0);
+    }
+
+    fn enforce_budget(&self) {
+        self.kept.shrink_to(self.budget.limit_for(self.kept.weight_within(POPULAR_FOR)));
     }
 }
 
@@ -66,6 +76,7 @@ impl Turn<'_> {
     pub fn put(self, memo: Memo) {
         let weight = memo.heap_bytes() + PLAN_EXPANSION * self.fragment.len();
         self.memos.kept.put(self.key(memo.through), memo, weight);
+        self.memos.enforce_budget();
     }
 
     fn key(&self, through: Snapshot) -> (Shard, Bytes, Snapshot) {

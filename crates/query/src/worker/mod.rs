@@ -58,6 +58,7 @@ use self::{
 pub use self::{aggregation_bypass::AggregationBypass, scan::ScanConfig, summaries::SummaryConfig};
 use crate::{
     Memory, QueryConfig,
+    cache_budget::CacheBudget,
     error::contained,
     log::Log,
     merger::write_rows,
@@ -116,7 +117,7 @@ impl Worker {
                 planner.clone(),
                 &config,
             ),
-            memos: Memos::new(config.cache_budget_bytes),
+            memos: Memos::new(CacheBudget::new(config.cache_budget_bytes, &memory)),
             plans: Recent::new(PLANS_BYTES),
             strays: StrayLists::new(net.clone(), follower.clone()),
             side_shares: SideShares::default(),

@@ -19,7 +19,7 @@ use crate::{
         rounds::History,
         validity::{Footprint, ReadPoint},
     },
-    tuning::cache::{EXTENSIONS_REMEMBERED, POPULAR_FOR},
+    tuning::cache::{EXTENSIONS_REMEMBERED, IDLE_IF_READ_ONCE, POPULAR_FOR},
 };
 
 /// What the planner knows of an entry.
@@ -113,7 +113,7 @@ pub(super) struct State {
     /// `None` while it runs in its task.
     pub refresher: Option<Box<Refresher>>,
     pub heap_bytes: usize,
-    usage: Usage,
+    pub usage: Usage,
 }
 
 pub(super) struct Waiter {
@@ -127,6 +127,12 @@ pub(super) struct Usage {
     pub reads: u64,
     pub last_read: Instant,
     last_own_read: Instant,
+}
+
+impl Usage {
+    pub fn is_in_use(&self, now: Instant) -> bool {
+        self.reads > 1 && now - self.last_read < IDLE_IF_READ_ONCE
+    }
 }
 
 impl Entry {

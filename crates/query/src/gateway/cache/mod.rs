@@ -5,7 +5,7 @@
 //! | key | A fragment, its window and the partitions left out: see [`Key`]. |
 //! | validity | A result serves any snapshot that the ledger shows to have the same rows in its footprint. |
 //! | single flight | One task refreshes an entry for all the queries that wait: see `refresh`. One gateway does it for the others: see `shared`. |
-//! | budget | `cache_budget_bytes`. Entries that were read only once go first, then the least recently used. |
+//! | budget | `cache_budget_bytes`, and a loan for those in use. Entries that were read only once go first, then the least recently used. |
 //!
 //! Nothing is pushed, so an entry that nobody reads costs nothing but memory. Which entry serves a
 //! query is not decided here, but by the planner.
@@ -36,13 +36,17 @@ pub use self::{
     shared::{Hub, RefreshSharing, serve as serve_subscribers},
     sheet::{Projection, Sheet},
 };
-use crate::tuning::cache::{
-    COMPILED_AT_ONE_IN, IDLE, IDLE_IF_READ_ONCE, MOST_ENTRIES, OLDEST, SWEEP_EVERY,
+use crate::{
+    Memory,
+    cache_budget::CacheBudget,
+    tuning::cache::{
+        COMPILED_AT_ONE_IN, IDLE, IDLE_IF_READ_ONCE, MOST_ENTRIES, OLDEST, POPULAR_FOR, SWEEP_EVERY,
+    },
 };
 
 pub struct Cache {
     pub fragments: Arc<CompiledFragments>,
-    budget_bytes: usize,
+    budget: CacheBudget,
     entries: Mutex<Entries>,
 }
 
@@ -56,7 +60,7 @@ struct Entries {
 }
 
 impl Cache {
-    pub fn new(budget_bytes: usize) -> Self {
+    pub fn new(budget_bytes: usize, memory: &Arc<Memory>) -> Self {
         let entries = Entries {
             kept: Vec::new(),
             by_number: BTreeMap::new(),
@@ -65,11 +69,12 @@ impl Cache {
         };
         let fragments_bytes = budget_bytes / COMPILED_AT_ONE_IN;
         let fragments = Arc::new(CompiledFragments::new(fragments_bytes));
-        Self { fragments, budget_bytes: budget_bytes - fragments_bytes, entries: entries.into() }
+        let budget = CacheBudget::new(budget_bytes - fragments_bytes, memory);
+        Self { fragments, budget, entries: entries.into() }
     }
 
     pub fn is_enabled(&self) -> bool {
-        self.budget_bytes > 0
+        self.budget.most_bytes() > 0
     }
 
     /// What the planner may choose among, oldest first.
@@ -81,7 +86,7 @@ impl Cache {
         let now = Instant::now();
         let mut entries = self.entries.lock();
         if now - entries.swept >= SWEEP_EVERY {
-            entries.evict(self.budget_bytes);
+            entries.evict(&self.budget);
         }
         let is_wanted = |key: &Key| key.table == *table && key.left_out == *left_out;
         let wanted = entries.kept.iter().filter(|entry| is_wanted(&entry.definition.key));
@@ -95,7 +100,7 @@ impl Cache {
             return entry.clone();
         }
         if entries.kept.len() >= MOST_ENTRIES {
-            entries.evict(self.budget_bytes);
+            entries.evict(&self.budget);
         }
         entries.made = entries.made.wrapping_add(1);
         let entry = Arc::new(Entry::new(entries.made, definition.clone()));
@@ -114,23 +119,37 @@ impl Cache {
     /// To be called when an entry has grown.
     fn enforce_budget(&self) {
         let mut entries = self.entries.lock();
-        if entries.kept.iter().map(|entry| entry.heap_bytes()).sum::<usize>() > self.budget_bytes {
-            entries.evict(self.budget_bytes);
+        let limit_bytes = entries.limit_bytes(&self.budget, Instant::now());
+        if entries.kept.iter().map(|entry| entry.heap_bytes()).sum::<usize>() > limit_bytes {
+            entries.evict(&self.budget);
         }
     }
 }
 
 impl Entries {
+    fn limit_bytes(&self, budget: &CacheBudget, now: Instant) -> usize {
+        let (mut in_use_bytes, mut newcomer_bytes) = (0, 0);
+        for entry in &self.kept {
+            match entry.usage() {
+                usage if usage.is_in_use(now) => in_use_bytes += entry.heap_bytes(),
+                // Without space for it, no new entry would live to be read again.
+                usage if now - usage.last_read < POPULAR_FOR => {
+                    newcomer_bytes = entry.heap_bytes().max(newcomer_bytes);
+                }
+                _ => {}
+            }
+        }
+        budget.limit_for(in_use_bytes + newcomer_bytes)
+    }
+
     /// Leaves space for an eighth more entries, so that a full cache is not sorted for each new
     /// one.
-    fn evict(&mut self, budget_bytes: usize) {
+    fn evict(&mut self, budget: &CacheBudget) {
         let now = Instant::now();
+        let mut free_bytes = self.limit_bytes(budget, now);
         let mut ranked = Vec::from_iter(self.kept.drain(..).map(|it| (it.usage(), it)));
         // The entries that a sliding window has left behind must not keep out its next one.
-        ranked.sort_by_key(|(usage, _)| {
-            Reverse((usage.reads > 1 && now - usage.last_read < IDLE_IF_READ_ONCE, usage.last_read))
-        });
-        let mut free_bytes = budget_bytes;
+        ranked.sort_by_key(|(usage, _)| Reverse((usage.is_in_use(now), usage.last_read)));
         for (usage, entry) in ranked {
             let idle = if usage.reads > 1 { IDLE } else { IDLE_IF_READ_ONCE };
             let is_fresh = now - usage.last_read <= idle && now - usage.made <= OLDEST;

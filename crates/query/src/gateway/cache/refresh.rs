@@ -293,6 +293,8 @@ impl Refresher {
             + self.merged.as_ref().map_or(0, |(it, keys)| it.heap_bytes() + keys.heap_bytes())
             + state.partial.sheet.as_ref().map_or(0, |sheet| sheet.heap_bytes())
             + state.partial.history.as_ref().map_or(0, |history| history.heap_bytes());
+        // Its waiters read it only now. Else the longer a fill took, the surer it would be evicted.
+        state.usage.last_read = Instant::now();
         drop(state);
         gateway.cache.enforce_budget();
 
