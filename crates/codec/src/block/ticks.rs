@@ -2,6 +2,9 @@
 //!
 //! Stored totals serve a query only if it wants the whole tile in one group. Windows and buckets begin
 //! at whole hours and days, so tiles do too. Hours with few rows, as late batches make them, are pooled.
+//!
+//! A batch may also correct a few rows of other times. Each such *sparse* tick would be a gap in the band of
+//! all its producer's series, so those ticks have tiles of their own, after the others.
 
 use super::Batches;
 use crate::series::Comparable;
@@ -11,22 +14,25 @@ const HOUR_MICROS: i64 = 3_600_000_000;
 const PERIODS_MICROS: [i64; 3] = [HOUR_MICROS, 24 * HOUR_MICROS, 32 * 24 * HOUR_MICROS];
 /// Times with fewer rows than this each are not worth ticks of their own.
 const FEWEST_ROWS_PER_TICK: usize = 8;
+/// A tick is sparse if another of its batch has over so many times its rows.
+const SPARSE_ONE_IN: u32 = 8;
 /// A period gets a tile of its own if it has this many rows, and this many for each series.
 const THICK_ROWS: usize = 8192;
 const THICK_ROWS_PER_SERIES: usize = 32;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Tick {
     pub batch: u32,
     /// The time of its rows, or of the earliest if they differ.
     pub time: i64,
     /// Whether its rows lie in more than one hour.
     pub is_straddling: bool,
+    pub is_sparse: bool,
     pub rows: u32,
     pub first_row: u32,
 }
 
-/// The ticks of a block, ordered by batch and then by time.
+/// The ticks of a block, ordered by batch, then with the sparse ones last, and then by time.
 pub struct Ticks {
     pub all: Vec<Tick>,
     pub of_row: Vec<u32>,
@@ -43,7 +49,15 @@ impl Ticks {
             let last = metadata.times.map_or(time, |times| times.last);
             let is_straddling = time.div_euclid(HOUR_MICROS) != last.div_euclid(HOUR_MICROS);
             let first_row = rows.start as u32;
-            ticks.all.push(Tick { batch, time, is_straddling, rows: rows.len() as u32, first_row });
+            let count = rows.len() as u32;
+            ticks.all.push(Tick {
+                batch,
+                time,
+                is_straddling,
+                is_sparse: false,
+                rows: count,
+                first_row,
+            });
             ticks.of_row.resize(rows.end, batch);
         }
         ticks
@@ -70,7 +84,7 @@ impl Ticks {
             if distinct.len() > 1 && (first + distinct.len()) * FEWEST_ROWS_PER_TICK > rows.end {
                 return None;
             }
-            let empty = |&time| Tick { batch, time, is_straddling: false, rows: 0, first_row: 0 };
+            let empty = |&time| Tick { batch, time, ..Tick::default() };
             ticks.all.extend(distinct.iter().map(empty));
             for (time, count) in runs {
                 let tick = first + distinct.partition_point(|&other| other < time);
@@ -82,7 +96,24 @@ impl Ticks {
                 ticks.of_row.resize(row + count, tick as u32);
             }
         }
+        ticks.put_sparse_ones_last();
         Some(ticks)
+    }
+
+    /// A reader takes each batch's ticks to be in the order of their tiles.
+    fn put_sparse_ones_last(&mut self) {
+        for own in self.all.chunk_by_mut(|a, b| a.batch == b.batch) {
+            let most_rows = own.iter().map(|tick| tick.rows).max().unwrap_or(0);
+            own.iter_mut().for_each(|tick| tick.is_sparse = tick.rows * SPARSE_ONE_IN < most_rows);
+        }
+        if self.all.iter().any(|tick| tick.is_sparse) {
+            let mut sorted = Vec::from_iter(self.all.drain(..).enumerate());
+            sorted.sort_by_key(|(_, tick)| (tick.batch, tick.is_sparse));
+            let mut places = vec![0; sorted.len()];
+            (0..).zip(&sorted).for_each(|(place, (old, _))| places[*old] = place);
+            self.of_row.iter_mut().for_each(|tick| *tick = places[*tick as usize]);
+            self.all.extend(sorted.into_iter().map(|(_, tick)| tick));
+        }
     }
 
     /// The tiles, each as its ticks in rising order. Only a tile of one tick has over `most_rows`.
@@ -92,7 +123,7 @@ impl Ticks {
         let is_apart = |tick: &Tick| tick.is_straddling && series > 1;
         by_time.sort_by_key(|&tick| {
             let tick = &self.all[tick as usize];
-            (tick.time.div_euclid(HOUR_MICROS), is_apart(tick), tick.time)
+            (tick.is_sparse, tick.time.div_euclid(HOUR_MICROS), is_apart(tick), tick.time)
         });
         // Where a block is too short for any period to be thick, its main period still stands alone.
         let thick_rows = (series * THICK_ROWS_PER_SERIES).min(self.of_row.len() / 3);
@@ -103,7 +134,9 @@ impl Ticks {
             most_rows,
         };
         let mut tiles = Vec::new();
-        cutter.by_period(&by_time, &PERIODS_MICROS, &mut tiles);
+        let dense = by_time.partition_point(|&tick| !self.all[tick as usize].is_sparse);
+        cutter.by_period(&by_time[..dense], &PERIODS_MICROS, &mut tiles);
+        cutter.by_period(&by_time[dense..], &PERIODS_MICROS, &mut tiles);
         tiles.iter_mut().for_each(|tile| tile.sort_unstable());
         tiles
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
+use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray};
 use tallyfold_codec::{Block, BlockReader, Expression, Level, Tile, Total};
 
 use crate::readings::*;
@@ -174,4 +174,24 @@ fn the_lines_of_an_order_are_not_a_series_unless_it_comes_back() {
         let tile = tiles(&Vec::from_iter((0..40).map(batch))).remove(0);
         assert_eq!([0, 1].map(|column| tile.level(&Expression::column(column))), [level; 2]);
     }
+}
+
+#[test]
+fn a_few_rows_of_other_times_lie_in_a_tile_of_their_own() {
+    let batch = |round: i64| {
+        let corrections = (1..4).map(|nth| (round * nth % 100, round - 7 * nth));
+        let rows = Vec::from_iter(corrections.chain((0..100).map(|meter| (meter, round))));
+        let columns: [ArrayRef; 3] = [
+            Arc::new(Int64Array::from_iter_values(
+                rows.iter().map(|(meter, _)| meter * meter * 7919),
+            )),
+            Arc::new(TimestampMicrosecondArray::from_iter_values(rows.iter().map(|row| row.1))),
+            Arc::new(Int64Array::from_iter_values(
+                rows.iter().map(|row| (row.0 + 3) * round % 997),
+            )),
+        ];
+        RecordBatch::try_from_iter_with_nullable(columns.map(|column| ("", column, true))).unwrap()
+    };
+    let tiles = tiles(&Vec::from_iter((100..150).map(batch)));
+    assert_eq!(Vec::from_iter(tiles.iter().map(Tile::rows)), [5000, 150]);
 }
