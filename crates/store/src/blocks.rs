@@ -240,7 +240,7 @@ impl Request {
     }
 
     /// Whether no mask is needed for the batches that it takes of a span.
-    fn reads_every_row(&self, span: Span, filters: &[Arc<Filter>]) -> bool {
+    pub fn reads_every_row(&self, span: Span, filters: &[Arc<Filter>]) -> bool {
         let Selection { delta, key, .. } = &self.selection;
         !self.names_batches
             && filters.is_empty()
@@ -250,7 +250,7 @@ impl Request {
     }
 
     /// All the columns that are read from rows to which these deletions apply.
-    fn columns_with(&self, filters: &[Arc<Filter>]) -> Result<Vec<usize>> {
+    pub fn columns_with(&self, filters: &[Arc<Filter>]) -> Result<Vec<usize>> {
         let mut columns = BTreeSet::from_iter(self.columns.iter().copied());
         let mut add = |conditions: &[Condition]| {
             columns.extend(conditions.iter().flat_map(|condition| condition.test.columns()));

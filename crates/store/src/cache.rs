@@ -19,6 +19,8 @@ pub enum BlockId {
     Unit(u64, usize),
     /// The copy of a batch. Erasure only takes rows away, so their number says which are left.
     Copy(Position, usize),
+    /// The [run](crate::coalesced) of the log with this hash.
+    Run(u128),
 }
 
 /// A deletion's snapshot, and its place among those of that snapshot.
@@ -37,6 +39,10 @@ pub enum Subject {
     Series(BlockId),
     /// The page of the superseded list that has this hash.
     Page(u64),
+    /// How often the run of the log with this hash has been scanned without a block.
+    Scans(u128),
+    /// Its block.
+    Run(u128),
 }
 
 type Key = (Shard, Subject);
@@ -72,6 +78,10 @@ impl Cache {
         let value = Arc::new(value);
         self.0.lock().insert(key, (value.clone(), bytes));
         Ok(value)
+    }
+
+    pub fn has(&self, key: &Key) -> bool {
+        self.0.lock().contains_key(key)
     }
 
     pub fn clear(&self) {

@@ -93,8 +93,8 @@ impl KeyLookup {
         Self { folder: folder.clone(), block, series: OnceLock::new() }
     }
 
-    /// The rows, in order, whatever the tile's conditions. `wanted` gives the sorted keys that are looked
-    /// for in the batch at a place of the block.
+    /// The rows, in order, of which some may fail the tile's conditions. `wanted` gives the sorted keys that
+    /// are looked for in the batch at a place of the block.
     pub fn find<'a>(
         &self,
         tile: &Tile,
@@ -102,7 +102,8 @@ impl KeyLookup {
         wanted: impl Fn(usize) -> &'a [Key],
     ) -> Result<Vec<Hit>> {
         let batches = Vec::from_iter(tile.batches().iter().map(|&batch| batch as usize));
-        let mut by_tick = Vec::from_iter(batches.iter().map(|&batch| wanted(batch)));
+        let keys_of = |(&batch, is_wanted)| if is_wanted { wanted(batch) } else { &[][..] };
+        let mut by_tick = Vec::from_iter(batches.iter().zip(tile.are_ticks_wanted()).map(keys_of));
         if by_tick.iter().all(|keys| keys.is_empty()) {
             return Ok(Vec::new());
         }

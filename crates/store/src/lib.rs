@@ -35,6 +35,7 @@ mod blobs;
 mod blocks;
 mod burst;
 mod cache;
+mod coalesced;
 mod compaction;
 mod config;
 mod context;

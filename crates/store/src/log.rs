@@ -83,6 +83,11 @@ impl PartialEq for Place {
 }
 
 impl Place {
+    /// No other place of its shard has the same.
+    pub fn name(&self) -> (&str, u64, u32) {
+        (&self.file.path, self.offset, self.length)
+    }
+
     /// Whether the copy has the rows that were saved, if that has been tried in this incarnation.
     pub fn is_right(&self) -> Option<bool> {
         self.file.verdicts.lock().get(&self.offset).copied()

@@ -3,7 +3,7 @@
 //! A deletion's predicate is tried on a tile once, and its rows are cached. Superseded rows are looked up
 //! by their keys. Either way the tile is given a mask, and its reader sees only the rows that count.
 
-use std::{ops::Range, sync::Arc};
+use std::{cell::OnceCell, ops::Range, sync::Arc};
 
 use arrow::{array::ArrayRef, datatypes::Field};
 use hashbrown::HashSet;
@@ -145,23 +145,21 @@ impl Masks {
     ) -> Result<Vec<Hit>> {
         let Some(columns) = &self.request.selection.key else { return Ok(Vec::new()) };
         let batches = self.block.batches.as_deref().unwrap_or_default();
-        let mut wanted = vec![None; self.marks.len()];
         // A lookup reads one series, and the marks of the others would mask nothing.
         let conditions = self.request.conditions.iter();
         let range = conditions
             .filter(|it| columns.integer.is_some_and(|column| it.test.columns() == [column]))
             .find_map(|it| it.range.as_ref());
         let is_read = |key: &Key| range.is_none_or(|it| it.contains(&(key.series.low as i64)));
-        for &batch in tile.batches() {
-            if let Some(marks) = &self.marks[batch as usize] {
-                wanted[batch as usize].get_or_insert_with(|| {
-                    let mut keys = keys(batches[batch as usize].0.position(), marks);
-                    keys.retain(is_read);
-                    keys
-                });
-            }
-        }
-        self.lookup.find(tile, columns, |batch| wanted[batch].as_deref().unwrap_or_default())
+        let wanted = vec![OnceCell::new(); self.marks.len()];
+        self.lookup.find(tile, columns, |batch| match &self.marks[batch] {
+            Some(marks) => wanted[batch].get_or_init(|| {
+                let mut keys = keys(batches[batch].0.position(), marks);
+                keys.retain(is_read);
+                keys
+            }),
+            None => &[],
+        })
     }
 
     /// All the rows with a key that their batch repeats, but for one winner of each.

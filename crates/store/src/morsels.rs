@@ -13,6 +13,7 @@ use tallyfold_model::{Error, Result, Snapshot};
 use crate::{
     batch::Batch,
     blocks::{Request, UnitToRead},
+    coalesced::{Run, take_runs},
     kept_rows,
     log::Place,
     logged_keys::named_values,
@@ -25,6 +26,7 @@ enum Morsel {
     Segment(Arc<Segment>),
     Unit(UnitToRead),
     Logged(Batch, Place),
+    Run(Run),
     /// Batches in the log, which are read only if their entries verify to have hidden some rows.
     PassedOver(Vec<(Batch, Place)>),
     /// The superseded rows that a delta has in memory.
@@ -55,8 +57,13 @@ impl FromIterator<Result<Tile>> for Morsels {
 
 impl Morsels {
     pub(crate) fn new(request: Request, selected: Selected) -> Self {
-        let Selected { segments, logged, passed_over } = selected;
+        let Selected { segments, mut logged, passed_over } = selected;
+        // A scan of only the newest batches is not repeated.
+        let selection = &request.selection;
+        let is_whole = selection.span.after == Snapshot::EMPTY && selection.delta.is_none();
+        let runs = if is_whole { take_runs(&mut logged) } else { Vec::new() };
         let logged = logged.into_iter().map(|(batch, place)| Morsel::Logged(batch, place));
+        let logged = runs.into_iter().map(Morsel::Run).chain(logged);
         let rest = (!passed_over.is_empty()).then_some(Morsel::PassedOver(passed_over));
         let has_kept_rows = request.selection.delta.iter().any(|it| !it.changed.kept.is_empty());
         let rest = rest.into_iter().chain(has_kept_rows.then_some(Morsel::Kept));
@@ -73,6 +80,7 @@ impl Morsels {
         let rows = queue.iter().map(|morsel| match morsel {
             Morsel::Segment(segment) => segment.metadata.weight,
             Morsel::Logged(batch, _) => batch.rows.into(),
+            Morsel::Run(run) => run.iter().map(|(batch, _)| u64::from(batch.rows)).sum(),
             Morsel::Tile(tile) => tile.rows() as u64,
             Morsel::Unit(_)
             | Morsel::Kept
@@ -141,6 +149,11 @@ impl Morsels {
                             self.put_first(vec![Morsel::Logged(batch, place)]);
                         }
                     }
+                    continue;
+                }
+                Morsel::Run(ref run) if let Some(block) = request().open_run(run)? => vec![block],
+                Morsel::Run(run) => {
+                    self.put_first(run.into_iter().map(|it| Morsel::Logged(it.0, it.1)).collect());
                     continue;
                 }
                 Morsel::Unit(ref unit) => request().open_unit(unit)?,

@@ -204,6 +204,13 @@ impl Tile {
         WORK_PER_VISIT + self.reader.take_work()
     }
 
+    /// For each tick, whether it may have rows that meet the conditions.
+    pub fn are_ticks_wanted(&self) -> Vec<bool> {
+        let mut are_wanted = vec![self.stretch.ticks.is_none(); self.reader.head().batches.len()];
+        self.stretch.ticks.iter().flatten().for_each(|&tick| are_wanted[tick as usize] = true);
+        are_wanted
+    }
+
     /// How many series it has at most.
     pub fn series(&self) -> usize {
         self.stretch.series.as_ref().map_or(self.reader.block.head.series, |series| series.len())

@@ -9,7 +9,10 @@
 mod input;
 mod member;
 
-pub use self::member::NARROW_BYTES;
+pub use self::{
+    input::{Input, decode},
+    member::NARROW_BYTES,
+};
 
 use std::{
     collections::{BTreeMap, btree_map::Entry},
@@ -23,7 +26,7 @@ use tallyfold_codec::{BatchMetadata, BatchRows, Batches, Block, BlockReader, Rea
 use tallyfold_model::{Error, Result, RetentionWatermark, Span, ZoneMap};
 
 use self::{
-    input::{Input, copies_of, decode},
+    input::copies_of,
     member::{Member, Origin, by_columns},
 };
 use crate::{

@@ -133,3 +133,34 @@ async fn a_superseded_row_is_subtracted_without_a_read() {
     );
     assert_eq!(replica.machine.read_bytes(), before);
 }
+
+#[tokio::test(start_paused = true)]
+async fn small_batches_that_are_scanned_again_and_again_are_not_read_again() {
+    let config = StoreConfig {
+        segment_batches: 1000,
+        quiet_segment_bytes: u64::MAX,
+        ..StoreConfig::default()
+    };
+    let (mut model, replica) = corrected(20, 400, config).await;
+    let (reader, schema) =
+        (replica.reader(&model, model.newest).await.unwrap(), model.table.spec.arrow_schema());
+    let span = Span::through(model.newest);
+    let read_bytes = [(); 4].map(|()| {
+        let before = replica.machine.read_bytes();
+        let scan = Scan { span, times: None, keys: KeySet::Any, columns: vec![VALUE] };
+        values(reader.scan_where(scan, &schema, Vec::new())).unwrap();
+        replica.machine.read_bytes() - before
+    });
+    assert!(read_bytes[3] < read_bytes[1] / 3, "{read_bytes:?}");
+
+    model.newest.0 += 1;
+    model.delete(Some(7), Snapshot(200));
+    model.newest.0 += 1;
+    model.retract(100);
+    replica.feed(&model);
+    for _ in 0..3 {
+        replica.check(&model, Span { after: Snapshot(390), through: model.newest }).await.unwrap();
+    }
+    model.order_erasure();
+    replica.check_recovers(&model, &replica).await;
+}

@@ -1,0 +1,134 @@
+//! Reads runs of small batches in the log as one block, once scans come back to them. All that is here blocks.
+//!
+//! To open a batch and set up its filter takes ten times as long as to scan 200 rows, and the log may hold
+//! thousands. The block is only cached, so the log stays what it is for all other readers. A run ends
+//! where a batch's hash says so, which gives scans with other windows mostly the same runs.
+
+use std::{
+    hash::Hash,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+};
+
+use bytes::Bytes;
+use tallyfold_codec::{BatchMetadata, BatchRows, Batches, Block, BlockReader, Reader};
+use tallyfold_model::{Result, Span, TimeSpan};
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64_with_seed};
+
+use crate::{
+    batch::Batch,
+    batch_copy::{BatchCopy, are_right},
+    blocks::{OpenBlock, Request},
+    cache::{BlockId, Subject},
+    compaction::{Input, decode},
+    index_verification::read_back,
+    log::Place,
+};
+
+/// A larger copy has enough rows to be worth opening by itself.
+const SMALL_BYTES: u32 = 4 << 10;
+const SMALL_ROWS: u32 = 1024;
+const SMALL_TEXT_BYTES: usize = 64 << 10;
+/// The newest run is unfinished, and is read batch by batch. So they must not be long.
+const USUAL_BATCHES: u64 = 48;
+const FEWEST_BATCHES: usize = 4;
+const MOST_BATCHES: usize = 128;
+/// Making a block costs about as much as so many scans of its batches.
+const SCANS_WORTH_A_BLOCK: u32 = 2;
+
+/// Some batches of the log, in the ledger's order.
+pub type Run = Vec<(Batch, Place)>;
+
+/// Takes the finished runs out of the batches that a scan reads from the log.
+pub fn take_runs(logged: &mut Run) -> Vec<Run> {
+    let is_small = |(batch, place): &mut (Batch, Place)| {
+        place.length <= SMALL_BYTES && (1..=SMALL_ROWS).contains(&batch.rows)
+    };
+    let (mut runs, mut run) = (Vec::new(), Run::new());
+    for (batch, place) in logged.extract_if(.., is_small) {
+        let lot = xxh3_64_with_seed(&batch.id.snapshot.0.to_le_bytes(), batch.id.attempt.serial);
+        run.push((batch, place));
+        if run.len() >= FEWEST_BATCHES && lot.is_multiple_of(USUAL_BATCHES)
+            || run.len() == MOST_BATCHES
+        {
+            runs.push(std::mem::take(&mut run));
+        }
+    }
+    logged.append(&mut run);
+    runs
+}
+
+impl Request {
+    /// A run as one block, unless its batches are to be read one by one.
+    pub fn open_run(&self, run: &Run) -> Result<Option<OpenBlock>> {
+        // An erasure or a repair puts a batch in another place, so the places name the rows.
+        let mut hasher = Xxh3Default::new();
+        run.iter().for_each(|(batch, place)| (batch.id.position(), place.name()).hash(&mut hasher));
+        let (folder, id) = (&self.shard.folder, hasher.digest128());
+        let (cache, shard) = (&folder.context.cache, folder.shard);
+        if !cache.has(&(shard, Subject::Run(id))) {
+            let scans =
+                cache.get_or_make((shard, Subject::Scans(id)), || Ok((AtomicU32::new(0), 0)))?;
+            // A block that is always evicted is made ever more seldom.
+            let scans = scans.fetch_add(1, Relaxed);
+            if scans < SCANS_WORTH_A_BLOCK || !scans.is_power_of_two() {
+                return Ok(None);
+            }
+        }
+        let block = cache.get_or_make((shard, Subject::Run(id)), || {
+            let block = self.block_of(run)?;
+            let bytes = block.as_ref().map_or(0, |(head, body)| head.len() + body.len());
+            Ok((block, bytes))
+        })?;
+        let Some((head, body)) = &*block else { return Ok(None) };
+
+        let batches = || run.iter().map(|(batch, _)| batch);
+        let filters =
+            self.selection.filters().filter(|it| batches().any(|own| it.touches_batch(own)));
+        let filters = Vec::from_iter(filters.cloned());
+        let span = Span { after: run[0].0.span().after, ..run[run.len() - 1].0.span() };
+        let roles = || batches().map(|it| (it.id, self.selection.role_of(it))).collect();
+        let columns = self.columns_with(&filters)?;
+        Ok(Some(OpenBlock {
+            reader: BlockReader::new(head, Arc::new(body.clone()), &self.schema, &columns)?,
+            id: BlockId::Run(id),
+            batches: (!self.reads_every_row(span, &filters)).then(roles),
+            filters,
+            times: batches().filter_map(|batch| batch.times).reduce(TimeSpan::hull),
+        }))
+    }
+
+    /// The head and the body, unless the batches cannot share a block, or do not come back from it.
+    fn block_of(&self, run: &Run) -> Result<Option<(Vec<u8>, Bytes)>> {
+        let (mut metadata, mut inputs, mut digests) = (Vec::new(), Vec::new(), Vec::new());
+        for (batch, place) in run {
+            let BatchCopy { bytes: copy, trimmed } = self.shard.wal.read_verified(batch, place)?;
+            let rows = Reader::new(&copy).row_count()?;
+            if rows == 0 || Reader::new(&copy).text_bytes()? > SMALL_TEXT_BYTES {
+                return Ok(None);
+            }
+            metadata.push(BatchMetadata { rows, times: batch.times });
+            inputs.push(Input::Copy(copy));
+            digests.push((batch.id.digest, trimmed));
+        }
+        let (folder, table) = (&self.shard.folder, self.shard.folder.table()?);
+        let write_and_verify = || -> Result<_> {
+            let block =
+                Block::write(&decode(&metadata, &inputs)?, folder.context.config.tile_rows)?;
+            let mut restored = Batches::new(metadata)?;
+            if !read_back(&block, &mut restored)? {
+                return Ok(None);
+            }
+            for (nth, (digest, trimmed)) in digests.iter().enumerate() {
+                if !are_right(&table, *digest, trimmed.as_ref(), &BatchRows::Among(&restored, nth))?
+                {
+                    return Ok(None);
+                }
+            }
+            Ok(Some((block.head, Bytes::copy_from_slice(&block.body))))
+        };
+        Ok(write_and_verify().unwrap_or(None))
+    }
+}
