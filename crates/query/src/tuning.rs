@@ -136,6 +136,8 @@ pub mod worker {
     pub const ROWS_AT_ONCE: usize = 8192;
     /// A longer list of values would cost more to compile than it spares a scan for some groups.
     pub const MOST_LISTED_VALUES: usize = 1024;
+    /// The two halves of a delta of this size are compared in microseconds.
+    pub const BRIEF_DELTA_BYTES: usize = 64 << 10;
     /// About what a memo takes besides its cells.
     pub const MEMO_BYTES: usize = 4 << 10;
     /// A memo's compiled fragment takes about so many times the bytes of its wire form.

@@ -4,6 +4,7 @@
 //! what is added. So nothing can be counted twice, and nothing can be finished that has a gap,
 //! or a group that a removal has made void.
 
+pub mod edits;
 pub mod finished;
 mod open;
 mod removals;
@@ -61,6 +62,7 @@ pub fn encode_groups(open: &Outgoing, finished: &[Bytes]) -> Result<Bytes> {
 
 /// The same groups, followed by what has been removed. An empty list of finished groups, which no
 /// worker writes, marks the place, so that a reply without removals pays nothing for them.
+/// Any [`edits`] are appended to that.
 pub fn with_removals(groups: &[u8], removals: &Removals) -> Result<Bytes> {
     let mut out = Writer::new();
     out.raw(groups);
@@ -174,6 +176,11 @@ impl Partial {
                     let mut all =
                         removals.take().map_or_else(|| Removals::new(plan).map(Box::new), Ok)?;
                     all.absorb(&plan.types, &mut input)?;
+                    if input.remaining() > 0 {
+                        let [added, removed] = edits::read(plan, &mut input)?;
+                        open.merge_cells(&added)?;
+                        all.rows.merge(&removed)?;
+                    }
                     *removals = Some(all);
                 }
             }

@@ -250,6 +250,13 @@ impl OpenGroups {
         Ok(())
     }
 
+    /// Merges in groups that leave all tallies as they are.
+    pub fn merge_cells(&mut self, cells: &Cells) -> Result<()> {
+        let groups = self.cells.merge(cells)?;
+        self.note(groups, vec![Vec::new(); self.tallies.len()]);
+        Ok(())
+    }
+
     /// Takes out removed rows, and gives the keys of the groups that had no others.
     pub fn subtract(&mut self, removals: &Removals) -> Result<Vec<ArrayRef>> {
         let groups = self.cells.number(&removals.rows.keys().all()?)?;

@@ -3,7 +3,7 @@
 //! | a group that has lost rows is | and the caller is sent |
 //! | --- | --- |
 //! | finished | its new statistics, like any that has changed; or its key, if it is *gone* |
-//! | open | the states of the removed rows, which it subtracts |
+//! | open | the states of the removed rows, or a few as [edits](super::edits), which it subtracts |
 //! | open, and an extreme or a value of a set has left | its key: the group is *void* |
 //!
 //! The caller has only the merge of all partitions' states, so it gathers a void group again from all.

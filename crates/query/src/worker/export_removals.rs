@@ -1,5 +1,6 @@
 //! From the groups of the rows that a shard has lost to the [`Removals`] that a caller needs.
 
+use arrow::{array::ArrayRef, compute::concat};
 use bytes::Bytes;
 use tallyfold_codec::Writer;
 use tallyfold_model::Result;
@@ -9,8 +10,9 @@ use super::{
     revision::Delta,
 };
 use crate::{
+    error::OrModelError,
     fold::{Cells, StateColumn},
-    partial::{Removals, encode_no_groups, finished, with_removals},
+    partial::{Removals, edits, encode_no_groups, finished, with_removals},
 };
 
 impl Export {
@@ -43,8 +45,9 @@ impl Export {
         }
         self.check_groups(open.len())?;
         let Some(whole) = whole else {
+            let edits = self.take_edits(&mut added, &removed, &mut open)?;
             self.copy_subtractable(&removed, &open, None, &mut removals.rows)?;
-            return with_any(self.all(&added)?, &removals);
+            return with_any(self.all(&added)?, &removals, &edits);
         };
 
         let places = whole.keys().search(&removed.keys().all()?)?;
@@ -56,13 +59,15 @@ impl Export {
             places[group].is_none() || self.has_lost_a_value(&removed, group)
         };
         removals.void.number(&keys_of(open.extract_if(.., is_void).collect())?)?;
+        // A finished group is sent anew, and so is the tally of an open one that has lost a member.
+        let recounted = open.iter().copied().filter(|&group| has_set_values(&removed, group));
+        let resent = private.into_iter().chain(recounted).filter(|&group| places[group].is_some());
+        let resent = keys_of(resent.collect())?;
+        let edits = self.take_edits(&mut added, &removed, &mut open)?;
         let in_whole = Vec::from_iter(open.iter().filter_map(|&group| places[group]));
         self.copy_subtractable(&removed, &open, Some((whole, &in_whole)), &mut removals.rows)?;
 
-        // A finished group is sent anew, and so is an open one's tally.
-        let has_tallies = !self.known.counts.is_empty();
-        let resent = private.into_iter().chain(open.into_iter().filter(|_| has_tallies));
-        added.number(&keys_of(resent.filter(|&group| places[group].is_some()).collect())?)?;
+        added.number(&resent)?;
         let mut groups = self.changes(added, whole, known)?;
         // Under a pushdown each list of finished groups replaces the last, even if it is empty.
         if plan.pushdown.is_some() && removals.gone.len() > 0 {
@@ -74,7 +79,37 @@ impl Export {
                 groups = out.into_bytes().into();
             }
         }
-        with_any(groups, &removals)
+        with_any(groups, &removals, &edits)
+    }
+
+    /// Writes the groups that can travel as [`edits`], and takes them out of `added` and out of the
+    /// `open` groups of `removed`.
+    fn take_edits(
+        &self,
+        added: &mut Cells,
+        removed: &Cells,
+        open: &mut Vec<usize>,
+    ) -> Result<Vec<u8>> {
+        let plan = &self.folder.plan;
+        let most_rows = if edits::suit(plan) { edits::MOST_ROWS_A_GROUP } else { 0 };
+        let lost = Vec::from_iter(open.extract_if(.., |group| removed.is_small(*group, most_rows)));
+        if lost.is_empty() {
+            return added.limit_tail(0).map(|()| Vec::new());
+        }
+        let mut gained = self.open_groups(added)?;
+        gained.retain(|&group| added.is_small(group, most_rows) && !has_set_values(added, group));
+        let (new_rows, mut rows) = (added.rows_of(&gained)?, removed.rows_of(&lost)?);
+        for (new, old) in new_rows.iter().zip(&mut rows) {
+            *old = concat(&[new, old]).or_model()?;
+        }
+        let mut rest = Cells::new(&plan.types, |state| self.folder.dictionaries[state].is_some())?;
+        rest.merge_some(added, &added.others(&gained))?;
+        *added = rest;
+
+        let count = |rows: &[ArrayRef]| rows.first().map_or(0, |column| column.len());
+        let (all, mut out) = (count(&rows), Writer::new());
+        let inputs = plan.selection.apply(&plan.selection.input(rows, all)?)?.columns;
+        edits::write(plan, &inputs, count(&new_rows), &mut out).map(|()| out.into_bytes())
     }
 
     /// Whether the caller has been sent an extreme or a value of a set that only removed rows had.
@@ -119,6 +154,15 @@ impl Export {
     }
 }
 
-fn with_any(groups: Bytes, removals: &Removals) -> Result<Bytes> {
-    if removals.is_empty() { Ok(groups) } else { with_removals(&groups, removals) }
+/// Whether a group has an extreme, or a value of a set.
+fn has_set_values(cells: &Cells, group: usize) -> bool {
+    let is_subtractable = |column: &StateColumn| matches!(column, StateColumn::Summaries(it) if !it.kind().ignores_repeats());
+    cells.states().iter().any(|column| !is_subtractable(column) && column.has_values(group))
+}
+
+fn with_any(groups: Bytes, removals: &Removals, edits: &[u8]) -> Result<Bytes> {
+    if removals.is_empty() && edits.is_empty() {
+        return Ok(groups);
+    }
+    Ok([&with_removals(&groups, removals)?, edits].concat().into())
 }

@@ -26,7 +26,7 @@ use crate::{
     log::Serial,
     memory::{Allowance, Grant},
     messages::{Folded, Origin, Piece, Privacy, Task, Wording},
-    partial::encode_rows,
+    partial::{edits, encode_rows},
     plan::{GroupPlan, Plan, Target},
     rounds::{Focus, Method},
     tuning::rounds::ROWS_WORTH_NARROWING,
@@ -133,7 +133,8 @@ impl Folding<'_> {
             self.notes.extend(note);
             return Ok(states);
         } else if effect.has_stale_rows() {
-            let delta = self.signed_delta(&export, Lack::of(span)).await?;
+            let lack = Lack { most_kept_rows: edits::MOST_ROWS_A_GROUP, ..Lack::of(span) };
+            let delta = self.signed_delta(&export, lack).await?;
             let has_removed = delta.removed.keys().len() > 0;
             if !(wants_memo || has_removed && export.needs_whole_for_removals()) {
                 return host.compute(move || export.signed_changes(delta, None, None)).await;

@@ -31,6 +31,7 @@ use crate::{
     memory::Grant,
     plan::Plan,
     region::Region,
+    tuning::worker::BRIEF_DELTA_BYTES,
 };
 
 /// What the removals between a snapshot and a reader's mean for a plan's rows in a region.
@@ -58,12 +59,21 @@ pub struct Lack {
     pub times: Option<TimeSpan>,
     /// Only the older rows that pass this are as they were then. The others are up to date.
     pub outdated: Option<Condition>,
+    /// The groups of at most so many rows keep those too.
+    pub most_kept_rows: u32,
 }
 
 impl Lack {
     /// What the groups of one snapshot lack of another, with removals between them.
     pub fn of(span: Span) -> Self {
-        Self { span, scheduled_as: span, since: Some(span.after), times: None, outdated: None }
+        Self {
+            span,
+            scheduled_as: span,
+            since: Some(span.after),
+            times: None,
+            outdated: None,
+            most_kept_rows: 0,
+        }
     }
 }
 
@@ -95,10 +105,16 @@ pub struct Reviser<'a> {
 
 impl Reviser<'_> {
     pub async fn delta(&mut self, lack: Lack) -> Result<Delta> {
-        let Lack { span, scheduled_as, since, times, outdated } = lack;
+        let Lack { span, scheduled_as, since, times, outdated, most_kept_rows } = lack;
         let (plan, reader, schema) = (self.plan, self.reader, self.plan.table.spec.arrow_schema());
         let times = plan.region.times.into_iter().chain(times).reduce(TimeSpan::intersection);
-        let (mut added, mut removed) = (self.empty()?, self.empty()?);
+        let empty = || {
+            let folder =
+                Folder { aggregation_bypass: AggregationBypass::Always, ..self.folder.clone() };
+            let mut cells = folder.empty()?;
+            cells.limit_tail(most_kept_rows).map(|()| cells)
+        };
+        let (mut added, mut removed) = (empty()?, empty()?);
         if !span.is_empty() {
             let (scan, conditions) = scan_of(plan, span, times);
             let rows = reader.scan_where(scan, &schema, conditions);
@@ -119,8 +135,9 @@ impl Reviser<'_> {
         if removed.keys().len() == 0 {
             return Ok(Delta { added, removed });
         }
+        let is_brief = added.heap_bytes() + removed.heap_bytes() <= BRIEF_DELTA_BYTES;
         let discard = move || removed.discard_known(&added).map(|()| Delta { added, removed });
-        self.host.compute(discard).await
+        self.host.compute_unless(is_brief, discard).await
     }
 
     /// Applies a delta to the groups that it is for, which then have the batches through a snapshot.

@@ -21,6 +21,8 @@ use crate::{
 
 pub const STORIES: &[(&str, Story)] = &[
     ("a_refresh_after_a_removal_moves_what_has_changed", || refreshes().boxed_local()),
+    ("a_correction_travels_as_its_two_values", || correction().boxed_local()),
+    ("a_partial_in_use_is_kept_although_the_cache_is_full", || full_cache().boxed_local()),
     ("a_delete_of_no_row_leaves_no_trace", || no_row().boxed_local()),
     ("a_deletion_travels_once_and_only_to_its_partition", || feed().boxed_local()),
     ("gateways_in_one_site_share_a_memo", || shared_memo().boxed_local()),
@@ -31,6 +33,7 @@ pub const STORIES: &[(&str, Story)] = &[
 
 const WIDE: Setup = Setup { name: "wide", nodes: 12, sites: 3, tune: |_| {} };
 const ONE_SITE: Setup = Setup { name: "one_site", nodes: 3, sites: 1, tune: |_| {} };
+const CRAMPED: Setup = Setup { tune: |it| it.query.cache_budget_bytes = 256 << 10, ..WIDE };
 const ERASING: Setup =
     Setup { tune: |it| it.ingest.erase_within = Duration::from_secs(60), ..WIDE };
 
@@ -87,6 +90,42 @@ async fn refreshes() -> Result<()> {
     catch_up().await;
     let (_, rows) = cost(&cluster, 1, &by_hour).await?;
     ensure!(rows == 0, "{rows} rows");
+    Ok(())
+}
+
+async fn correction() -> Result<()> {
+    let cluster = Cluster::start(&WIDE).await;
+    let table = "CREATE TABLE t (meter INT, ts TIMESTAMP, wh INT, PRIMARY KEY (meter, ts)) \
+                 WITH (time_column = 'ts')";
+    cluster.ask(table, None).await?;
+    for producer in 0..PRODUCERS {
+        cluster.save("t", &format!("p{producer}"), 0, &batch(producer, 0..HOURS)).await?;
+    }
+    let sql = format!("SELECT date_trunc('hour', ts), {STATS} FROM t GROUP BY 1 ORDER BY 1");
+    let mut costs = Vec::new();
+    for (seq, hours) in (1..).zip([1, 1, 1, HOURS]) {
+        let rows =
+            (0..hours).map(|hour| format!("\n{},2026-12-31 {hour:02}:00:00,5000{hour}", 340 + seq));
+        cluster.save("t", "p3", seq, &format!("meter,ts,wh{}", String::from_iter(rows))).await?;
+        costs.push(cost(&cluster, 0, &sql).await?.0);
+    }
+    ensure!(costs[2] > 0 && costs[3] <= costs[2] + 8 * HOURS, "{costs:?} B");
+
+    let kept = cluster.put_at(0, QueryRequest::new(&sql)).await?.rows;
+    let fresh = cluster.put_at(1, QueryRequest::new(&sql)).await?.rows;
+    ensure!(kept.len() == fresh.len() && kept.iter().zip(&fresh).all(|(a, b)| a[..5] == b[..5]));
+    Ok(())
+}
+
+async fn full_cache() -> Result<()> {
+    let cluster = with_readings(&CRAMPED).await?;
+    let sql = "SELECT wh % 2000, count(*), var_samp(wh) FROM t GROUP BY 1";
+    let mut costs = Vec::new();
+    for seq in 1..6 {
+        cluster.save("t", "p0", seq, "meter,ts,wh\n1,2026-12-31 01:00:00,7").await?;
+        costs.push(cost(&cluster, 0, sql).await?.0);
+    }
+    ensure!(costs[4] * 20 < costs[0], "{costs:?} B");
     Ok(())
 }
 

@@ -231,13 +231,7 @@ impl Rollup {
         reviser: &mut Reviser<'_>,
     ) -> Result<Update> {
         let Task { step, times, from, to, .. } = task;
-        let lack = Lack {
-            span: step.span,
-            scheduled_as: step.scheduled_as(),
-            since,
-            times,
-            outdated: None,
-        };
+        let lack = Lack { scheduled_as: step.scheduled_as(), since, times, ..Lack::of(step.span) };
         let Delta { added, removed } = reviser.delta(lack).await?;
         let (host, rollup) = (&self.context.host, self.clone());
         let sort = move || -> Result<_> {
