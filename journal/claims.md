@@ -3,7 +3,7 @@
 **The problem.** A shard decides by itself which of a key's rows counts. That is right only if it has them all, and until now a batch could go anywhere: to its producer's home, or to any partition while that was away.
 A hash of the key would bring them together, but every batch would then lie in every partition. Deltas, `cluster_by` and finishing per-meter queries on the spot all rest on a collector's rows staying together.
 
-So a [directory](../crates/ledger/src/storage/directory.rs) in the ledger says which partition *owns* each series (the key less its time), from which time. [Parts](parts.md) says what becomes of a batch with several owners.
+So a [directory](../crates/ledger/src/storage/directory/mod.rs) in the ledger says which partition *owns* each series (the key less its time), from which time. [Parts](parts.md) says what becomes of a batch with several owners.
 
 ## Claiming
 
@@ -21,6 +21,8 @@ Each shard counts its *cessions*, which are the times it gave keys up. A commit 
 The sender then fetches the keys that were ceded (the last 64 cessions are listed), and commits the same copies again if its split is unchanged. The check is one comparison, and reads no key.
 
 ## The directory
+
+This was its first form, which [packed pages](key-pages.md) have replaced.
 
 It has 2^20 fixed pages for each table, by the fingerprint's high bits, in the index that the ledger already keeps on disk. A page needs only the low 28 bits and an owner. There is no cap, and the cache of that index is the budget.
 By calculation a key takes 6 to 7 bytes of a page, about 8 in all at five million keys, and a page has 1.5 KB at 250 million.

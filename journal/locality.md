@@ -28,7 +28,7 @@ Asking "is the directory complete?" before each query would double the calls. So
 if it were, and a worker says in its reply if it holds a value that the directory has not seen. Only
 then is there a census and a second round. In the steady state that never happens.
 
-The directory holds 32-bit fingerprints, in roaring bitmaps. A collision only makes two private values
+The directory first held 32-bit fingerprints, in roaring bitmaps; it now has [pages on disk](key-pages.md). A collision only makes two private values
 look like one stray, so text keys need no special care. The same mechanism serves `cluster_by`, where
 the ledger supplies the values and no census is needed.
 

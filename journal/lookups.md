@@ -20,8 +20,7 @@ A profile of one partition, where an average lookup took 4.1 ms, gave:
 that has not changed since it last registered. An uncached lookup first refreshes the others, and lookups of one tick share that refresh. A partition that does not register within 250 ms is simply asked.
 A removed row stays in a directory until it is erased, so a look back is routed as safely as the present.
 
-After 16 new keys a directory is made in the background, if a sample says that it fits the cache's budget. At 17 B a long key, 40 million need a budget of 680 MB.
-Such a table stays unrouted until a view or a `GROUP BY` makes the directory, or until directories are paged like the claims.
+After 16 new keys a directory is made in the background. It lies in [pages on disk](key-pages.md), so a table of any size is routed.
 
 **Telling lookups from dashboards.** Both name one key. Dashboards repeat theirs, and are served best from one partial that is grouped by the column. So a gateway keeps, for each column,
 a moving share of the queries whose key is new. From a quarter on, they pass over both caches.
@@ -53,3 +52,18 @@ These are single runs on a machine with a load of 15 to 160, which inflates CPU.
 
 The three hops to a compute thread on the gateway's side looked like the next gain. The profile has no futex calls at all, so they cost nothing.
 What is left is flat: the kernel 26%, opening and scanning the segments 19%, compiling twice 5%, and writing times as text 3%.
+
+## Among thousands of small producers
+
+A partition of the regional scale has 15,000 producers of 50 meters, and is keyed and corrected. There a lookup took 16 ms.
+
+| what it spent its time on | now |
+| --- | --- |
+| Opening each of the log's thousands of batches | A lookup leaves a Bloom filter of each for the next. |
+| Each series of a block, which could have thousands of producers | A block takes at most 64. With both, a lookup took 6.3 ms at a load of 200. |
+| Of that, 21% on parsing a segment's directories again | Segments stay open, within an allowance. |
+| 11% on the masks of other meters' corrections | Only the named series are masked. |
+
+What is left of that profile: the search for superseded rows 13%, opening tiles 6%, compiling twice 6%, folding 5%, and a flat quarter in the gateway and HTTP.
+
+In a table without a key, each tick's lookups first refresh the directory from every partition that has changed. By calculation that is 3.6 KB a lookup on 200 busy partitions. Claims need no refresh.

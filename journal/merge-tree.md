@@ -29,6 +29,7 @@ view, with no rule for each pair.
 A node with more pieces than its fan-in hands out shares, and fetches for itself whatever a share
 comes back without. Coverage makes that safe: the reply says what it holds, and a piece cannot be
 merged twice. A planned tree would need repairing when a merger dies; this one has nothing to repair.
+A gateway first cuts its pieces [by site](shared-refreshes.md).
 
 ## Hedging on evidence
 

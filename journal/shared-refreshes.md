@@ -1,0 +1,42 @@
+# Many gateways, and many sites
+
+## The problem
+
+Behind a load balancer every gateway caches the same partials, and each asked every changed partition on every beat. Twelve gateways in three sites moved 1.9 times the bytes of three.
+With nine sites most partitions have no replica in a gateway's own, so each of their partials crossed by itself: 1.7 times the bytes. The aim for both was 1.5.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Pass a whole query on to one gateway | An answer is far larger than what has changed in it. Not built. |
+| Pass on the merged delta of states | Each gateway would still keep the sketches and finish the groups. Not built. |
+| One gateway in each site refreshes, and sends the others the finished groups that have changed | Built: `share_refreshes = site`. |
+| **One in the cluster does, if a view serves the partial** | Chosen. Without a view, the other sites would have to scan the whole window once the hub's site was lost, so that stays by site. |
+| All workers of a site follow the ledger through its first gateway | Built, and taken out before it was committed. With that gateway frozen, requests waited 0.8 to 2.0 s, against a limit of 0.7. |
+
+A subscriber learns from its own ledger how fresh an answer must be, so a hub can delay it but not make it stale. If the hub falls silent or declines, it asks the workers again.
+
+Finished groups looked too large at first, since any change to a double takes six bytes. But a mean and a variance follow from the count, the sum and Σx², which grow only a little.
+A [patch](../crates/query/src/gateway/cache/shared/patch.rs) sends those, and how far each double is from what follows. Seven statistics take about 10 B instead of 30.
+
+**Merging by site.** Three or more pieces of another site go to one merger there. Groups that are finished where they are stored do not, since a merger could only carry them once more.
+
+## What each gains
+
+`cluster up --nodes 27 --sites S --gateways G`, and then `bench --cluster DIR --scale small --history-hours 3 --phases everything --warm-up-seconds 12 --seconds 20`.
+These are KB/s in all, and of those between sites, from single runs on a machine with a load of 120 to 230. Sites had no delay between them.
+
+| | 3 sites, 3 gateways | 3 sites, 12 gateways | 9 sites, 9 gateways |
+| --- | --- | --- | --- |
+| before | 174; 102 | 334; 138 | 292; 251 |
+| three regions, and merging by site | 170; 102 | 336; 143 | 272; 198 |
+| and a hub in each site | | 275; 157 | |
+| and one hub | 163; 106 | 245 and 280; 168 and 191 | 204; 162 |
+
+The payload of queries with twelve gateways fell from 52 to 24 KB/s. The p99 of a dashboard stayed between 130 and 175 ms.
+The two runs with twelve differ by [false trials of bypass](bugs/ledger/light-load-begins-trials-of-bypass.md).
+
+**One hub moves more bytes between sites** than none does, if each site has all partitions, and adds a round trip between them. Where that matters more than all bytes, choose `site`.
+
+What is left grows with the gateways because each has a copy of the ledger: 44 KB/s for twelve against 21 for three, and their headers.
