@@ -317,7 +317,7 @@ class Alter(Writing):
         self.assertEqual([row[0] for row in self.rows()], [0])
 
     def test_what_cannot_be_done_is_refused(self):
-        for change in ["ADD x INT NOT NULL", "ADD x INT DEFAULT 1", "DROP COLUMN i", "ALTER i TYPE BIGINT",
+        for change in ["ADD x SERIAL", "ADD x INT UNIQUE", "DROP COLUMN ts", "ALTER ts TYPE DATE",
                        "SET (cluster_by = 'name')", "ADD PRIMARY KEY (n)"]:
             self.assertRaises(errors.FeatureNotSupported, self.db.execute, f"ALTER TABLE {self.t} ADD y INT, {change}")
         self.assertRaises(errors.DuplicateColumn, self.db.execute, f"ALTER TABLE {self.t} RENAME n TO i")

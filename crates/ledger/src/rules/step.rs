@@ -165,6 +165,13 @@ pub enum Step {
     StillLocked(u64),
     /// Makes, alters or drops a view that has a retention of its own.
     ChangeView(ViewChange),
+    /// Like [`Self::DropView`], but does nothing if the view is gone, as when two cascades have both reached it.
+    DropViewIfExists {
+        /// The view.
+        id: ViewId,
+        /// Its name.
+        name: String,
+    },
 }
 
 /// The rows that a `DELETE` has counted. No other transaction may have deleted any of them since.

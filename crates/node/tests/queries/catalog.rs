@@ -68,6 +68,8 @@ async fn rival_views() -> Result<()> {
             "CREATE OR REPLACE VIEW w# AS SELECT a FROM v#",
             true,
         ),
+        ("DROP VIEW v#", "DROP VIEW v#", true),
+        ("DROP VIEW IF EXISTS v#", "DROP VIEW IF EXISTS v#", false),
         (over_view, "DROP TABLE t#", false),
         ("CREATE VIEW new# AS SELECT 1 AS v#0", "DROP VIEW v#", false),
         (over_table, "CREATE OR REPLACE VIEW v# AS SELECT a FROM t#", false),

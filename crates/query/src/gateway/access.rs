@@ -51,6 +51,7 @@ pub fn authorize_step(rights: &Rights, step: &Step) -> Result<()> {
         | Step::DropTable { name, .. }
         | Step::CreateView { name, .. }
         | Step::DropView { name, .. }
+        | Step::DropViewIfExists { name, .. }
         | Step::CreatePlainView { name, .. }
         | Step::DropPlainView(name) => rights.require_on(Right::Admin, name),
         Step::InheritWatermark { .. } | Step::CatalogWithin(_) => rights.require(Right::Admin),

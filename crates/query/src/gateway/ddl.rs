@@ -49,8 +49,15 @@ pub fn step_of(
             };
             Ok((replaces || is_free(name, *if_not_exists)?).then_some(step))
         }
-        Statement::DropView { name, .. } if catalog.plain_views.contains_key(name) => {
-            Ok(Some(Step::DropView { id: catalog.plain_views[name].id, name: name.clone() }))
+        Statement::DropView { name, if_exists }
+            if let Some(view) = catalog.plain_views.get(name) =>
+        {
+            let (id, name) = (view.id, name.clone());
+            Ok(Some(if *if_exists {
+                Step::DropViewIfExists { id, name }
+            } else {
+                Step::DropView { id, name }
+            }))
         }
         Statement::ChangeView(change) => Ok(Some(Step::ChangeView(ViewChange::clone(change)))),
         Statement::DropView { name, .. } if let Some(states) = catalog.states_named(name) => {

@@ -22,13 +22,19 @@ use super::{
 };
 use crate::{
     error::bad_value,
-    types::{INTERVAL, TIME, TIMESTAMP},
+    types::{INTERVAL, TIME, TIMESTAMP, is_numeric},
 };
 
 pub(super) const BUILTINS: &[Builtin] = &[
     Builtin {
         name: "to_char",
-        types: |given, _| takes(given, &[TIMESTAMP, Utf8], Utf8),
+        types: |given, _| match given {
+            // Typing makes it a `number_to_char`.
+            [number, _] if number.is_numeric() || is_numeric(number) => {
+                takes(given, &[number.clone(), Utf8], Utf8)
+            }
+            _ => takes(given, &[TIMESTAMP, Utf8], Utf8),
+        },
         kernel: to_char,
     },
     Builtin { name: "row_key", types: |given, _| Some((given.to_vec(), Utf8)), kernel: row_key },

@@ -60,7 +60,9 @@ impl Typer<'_> {
         }
         let mut given = args.iter().map(|value| self.type_of(value)).collect::<Result<Vec<_>>>()?;
         match (name, &given[..]) {
-            ("to_char", [own, _]) if own.is_numeric() => return self.number_to_char(args, own),
+            ("to_char", [own, _]) if own.is_numeric() || is_numeric(own) => {
+                return self.number_to_char(args, own);
+            }
             ("format", _) => return self.as_texts(&mut args, &given).map(|()| func.call(args)),
             _ => {}
         }

@@ -1,7 +1,7 @@
 //! `sum`, `avg`, `min` and `max` of intervals, made of aggregates that workers can fold.
 //!
 //! Months, days and microseconds are summed apart, as PostgreSQL does. An extreme is the text of the interval with
-//! the least or the greatest length.
+//! the least or the greatest length. The same goes for `min` and `max` of a `TIME`, whose texts sort as it does.
 
 use std::sync::Arc;
 
@@ -12,7 +12,13 @@ use datafusion::{
 };
 
 use super::{Typer, renamed, typed_node};
-use crate::{Clock, error::unsupported, names::FUNCTIONS, scalar, types::INTERVAL};
+use crate::{
+    Clock,
+    error::unsupported,
+    names::FUNCTIONS,
+    scalar,
+    types::{INTERVAL, TIME},
+};
 
 /// The aggregates that take an interval and give one.
 pub(crate) const OF_INTERVALS: [&str; 4] = ["sum", "avg", "min", "max"];
@@ -39,7 +45,9 @@ pub(super) fn taken_apart(step: &LogicalPlan, clock: Option<Clock>) -> Result<Op
             parts.push(like(call, function, arguments).alias(&name));
             ident(name)
         };
-        columns[at] = if let "min" | "max" = function {
+        columns[at] = if *step.schema().field(at).data_type() == TIME {
+            scalar::cast(part(function, vec![scalar::cast(value, &DataType::Utf8)?]), &TIME)?
+        } else if let "min" | "max" = function {
             let text = scalar::cast(value.clone(), &DataType::Utf8)?;
             scalar::cast(part(&format!("arg_{function}"), vec![text, value]), &INTERVAL)?
         } else {
@@ -72,7 +80,7 @@ fn of_interval(
     typer: &Typer,
 ) -> Result<Option<(&'static str, Expr)>> {
     let (name, arguments, is_distinct) = match call {
-        _ if !matches!(result, DataType::Interval(_)) => return Ok(None),
+        _ if !matches!(result, DataType::Interval(_) | DataType::Time64(_)) => return Ok(None),
         Expr::Alias(named) => return of_interval(&named.expr, result, typer),
         Expr::AggregateFunction(it) => (it.func.name(), &it.params.args, it.params.distinct),
         Expr::WindowFunction(it) => (it.fun.name(), &it.params.args, it.params.distinct),
@@ -88,7 +96,8 @@ fn of_interval(
             "\"{function}\" takes no DISTINCT intervals; give it extract(epoch FROM ...)"
         )));
     }
-    Ok((typer.type_of(&typer.typed(value.clone())?)? == INTERVAL)
+    Ok([INTERVAL, TIME]
+        .contains(&typer.type_of(&typer.typed(value.clone())?)?)
         .then(|| (function, value.clone())))
 }
 

@@ -159,7 +159,8 @@ impl State {
                     let id = self.definitions.require_visible(TableId(resolve(id.0)), &name)?.id;
                     self.delete(at, id, None)?;
                 }
-                Step::DropView { id, name } => {
+                Step::DropViewIfExists { id, name } if self.is_gone(resolve(id.0), &name) => {}
+                Step::DropView { id, name } | Step::DropViewIfExists { id, name } => {
                     let id = ViewId(resolve(id.0));
                     if self.definitions.catalog.views.contains_key(&id) {
                         self.definitions.require_stateless(id)?;
@@ -199,6 +200,12 @@ impl State {
             }
         }
         Ok(())
+    }
+
+    /// Whether a plain view has been dropped, and nothing has taken its name.
+    fn is_gone(&self, id: u32, name: &str) -> bool {
+        let catalog = &self.definitions.catalog;
+        !catalog.has_name(name) && catalog.plain_views.values().all(|view| view.id.0 != id)
     }
 
     /// Fails a truncation that would take other rows than its statement saw, and the holder of a broken lock.
