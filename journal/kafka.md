@@ -65,3 +65,18 @@ A second's lag is the gathering of a batch. Each run saved its last reading with
 
 The fault test fails within seconds if the ledger takes a batch that begins below the offset. When a broker is frozen, and not killed, *all* partitions wait for up to 10 s,
 since the library fetches from all brokers in one round.
+
+## Records as they come
+
+A mapped or enveloped JSON record is rewritten as the lines of a batch, and Avro is decoded by `arrow-avro` and conformed as an Arrow batch is. So the rules for values are still a batch's, and plain JSON takes the old path.
+`apache-avro` would have changed the features of Arrow's libraries. Neither new path was timed.
+
+- Avro has no lengths, so a value that is cut short would go on in the next record. Each record must be exactly one value.
+- Only the registry's own code for an unknown id makes a record bad. An outage is waited for, and any other refusal stops the consumer: a wrong address must not turn a topic into dead letters.
+- A record none of whose fields fills a column is bad. Otherwise a wrong `--root` with `--ignore-extra-fields` would save rows of NULL.
+- Keyed tables needed no change. A tombstone deletes nothing, since a table may have only 1,024 removals waiting.
+
+krafka throws away what it has no space to unpack, and fetched 44 MB of a topic of 13. A poll now fetches 4 MiB from all brokers together, with space for that at 8 bytes a record, and stays under one and a half times the topic.
+It also hides a broker's refusal to serve a partition, so the consumer warns of one that lags at one offset for 15 s.
+
+`rdkafka` was weighed again, on paper. It has neither fault, but still needs OpenSSL's headers or Perl for TLS and SCRAM. Both faults took a few lines, and the lock file holds krafka still, so it stays.

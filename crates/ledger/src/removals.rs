@@ -113,12 +113,19 @@ impl TableRemovals {
         self.node.linearizable_read(Lane::Regular).await?;
         loop {
             match self.fate(batch, replacement).await? {
+                Fate::Counts(parts) if self.was_rewritten(&parts) => return Err(rewritten(batch)),
                 Fate::Counts(parts) => _ = self.submit(Command::Retract(parts)).await?,
                 Fate::Retracted(tombstone) => return Ok(tombstone.snapshot),
                 Fate::Truncated(snapshot) => return Ok(snapshot),
                 Fate::Unknown => return Err(unknown(batch)),
             }
         }
+    }
+
+    fn was_rewritten(&self, parts: &[Retraction]) -> bool {
+        self.node.state(|state| {
+            parts.iter().any(|it| state.was_rewritten_since(self.table, it.tombstone.saved_at))
+        })
     }
 
     /// Commits a batch and retracts another in one snapshot, or does neither.
@@ -140,6 +147,9 @@ impl TableRemovals {
                     if matches!(self.node.after_loss(&parts).await?, AfterLoss::Decided(_)) =>
                 {
                     conflict(format!("batch {batch} was already saved, and then removed"))
+                }
+                (None, Fate::Counts(retractions)) if self.was_rewritten(&retractions) => {
+                    rewritten(replaced)
                 }
                 (None, Fate::Counts(retractions)) => {
                     let replace = Command::Replace { parts: parts.clone(), checked, retractions };
@@ -322,6 +332,12 @@ fn unknown(batch: &BatchId) -> Error {
 
 fn already_removed(batch: &BatchId, snapshot: Snapshot) -> Error {
     conflict(format!("batch {batch} was already replaced or removed, at snapshot {snapshot}"))
+}
+
+fn rewritten(batch: &BatchId) -> Error {
+    conflict(format!(
+        "an ALTER TABLE has rewritten the rows of batch {batch}; correct them with UPDATE or DELETE"
+    ))
 }
 
 fn conflict(message: String) -> Error {

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Column, TableSpec};
+use crate::{Column, Snapshot, Table, TableSpec};
 
 /// The default declares nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +22,9 @@ pub struct Declared {
     pub tightenings: u32,
     /// What each commit does to a temporary table.
     pub on_commit: Option<OnCommit>,
+    /// The position of the last column that was filled, when it was added, by writing every row anew.
+    #[serde(default)]
+    pub last_filled: Option<usize>,
 }
 
 /// What is declared of one column.
@@ -90,6 +93,14 @@ impl Declared {
             _ => None,
         };
         self.columns.iter().filter_map(constant).collect()
+    }
+}
+
+impl Table {
+    /// Whether an `ALTER TABLE` has moved the rows of a batch that was saved then to batches of its own.
+    pub fn was_rewritten_since(&self, saved_at: Snapshot) -> bool {
+        let mut later = self.history.alterations.iter().filter(|it| it.snapshot >= saved_at);
+        self.spec.declared.last_filled.is_some_and(|at| later.any(|it| it.former_width <= at))
     }
 }
 

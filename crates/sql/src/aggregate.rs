@@ -332,6 +332,7 @@ impl AggregateUDFImpl for Summarise {
             {
                 Ok(interval)
             }
+            (_, Some(time @ DataType::Time64(_))) if matches!(name, "min" | "max") => Ok(time),
             (kind, Some(DataType::Interval(_))) if kind != Kind::Count => Err(unsupported(
                 format!("\"{name}\" does not take an INTERVAL; give it extract(epoch FROM ...)"),
             )),

@@ -71,7 +71,7 @@ pub(crate) fn table_spec(
     let understood = CreateTableBuilder::new(create.name.clone())
         .if_not_exists(create.if_not_exists)
         .temporary(create.temporary)
-        .global(create.global)
+        .global(create.global.filter(|_| create.temporary))
         .on_commit(create.on_commit)
         .columns(create.columns.clone())
         .constraints(create.constraints.clone())

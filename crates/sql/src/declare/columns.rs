@@ -193,6 +193,7 @@ impl Draft {
         let Self { mut spec, fills, unproven_checks, unproven_columns, is_tightened, .. } = self;
         let declared = Arc::make_mut(&mut spec.declared);
         declared.tightenings += u32::from(is_tightened || !fills.is_empty());
+        declared.last_filled = declared.last_filled.max(fills.keys().copied().max());
         let defaults = former.declared.constant_defaults();
         let all_defaults = |it: &tallyfold_model::Declared| {
             Vec::from_iter(
@@ -242,8 +243,7 @@ impl Draft {
                 "one statement cannot fill \"{}\" twice",
                 former.name
             )));
-        } else if is_same {
-            self.fills.extend(using.map(|value| (at, sql_of(value))));
+        } else if is_same && using.is_none() {
             return Ok(());
         }
         let (takes_null, default) = (self.spec.takes_null(at), rules::default_sql(&self.spec, at));

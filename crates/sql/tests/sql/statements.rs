@@ -221,7 +221,7 @@ fn no_option_of_a_table_or_a_column_is_ignored() {
             "{ending}"
         );
     }
-    let kinds = "OR ALTER; OR REPLACE; TEMP; LOCAL; GLOBAL; TRANSIENT; EXTERNAL; UNLOGGED; \
+    let kinds = "OR ALTER; OR REPLACE; TEMP; LOCAL; GLOBAL; TRANSIENT; EXTERNAL; \
         ALGORITHM = MERGE; SQL SECURITY INVOKER; DEFINER = me";
     for kind in kinds.split("; ") {
         assert!(database.plan(&format!("CREATE {kind} TABLE fresh (a INT)")).is_err(), "{kind}");

@@ -65,12 +65,18 @@ impl State {
                 && !self.locks.exclude(&WriteSet::during(table, tombstone.times), None)
                 && !self.is_being_folded(table, tombstone.times)
                 && self.removals.last_truncation(table) <= tombstone.saved_at
+                && !self.was_rewritten_since(table, tombstone.saved_at)
         };
         let is_other = |entry: &Entry| parts.iter().all(|it| it.tombstone.attempt != entry.attempt);
         let is_keyed = self.definitions.table(table).is_some_and(|it| it.is_keyed());
         Ok(parts.iter().all(counts)
             && !self.is_retracted(table, batch, records)?
             && !(is_keyed && self.find_open_where(table, batch, is_other, records)?.is_some()))
+    }
+
+    /// Such a batch no longer holds its rows, so a tombstone would not remove them.
+    pub(crate) fn was_rewritten_since(&self, table: TableId, saved_at: Snapshot) -> bool {
+        self.definitions.table(table).is_some_and(|it| it.was_rewritten_since(saved_at))
     }
 
     pub(super) fn is_retracted(

@@ -1,0 +1,33 @@
+"""P28: a batch whose rows an ALTER TABLE has rewritten is not said to be retracted, also after a restore. Later batches can be."""
+import itertools
+
+from _tools import tool
+from lab import Cluster, case, demand
+
+CHANGES = ("ALTER wh TYPE BIGINT", "ALTER wh TYPE INT USING abs(wh)", "ADD source TEXT DEFAULT 'meter'")
+
+
+@case
+def _():
+    with Cluster(1) as c:
+        tables = list(enumerate(itertools.product(CHANGES, ("", "PRIMARY KEY"))))
+        for nth, (change, key) in tables:
+            c.sql(f"CREATE TABLE t{nth} (meter INT {key}, wh INT)")
+            c.save(f"t{nth}", "p", 1, "meter,wh\n1,1\n")
+            c.sql(f"ALTER TABLE t{nth} {change}")
+            c.save(f"t{nth}", "p", 2, "meter,wh\n2,20\n")
+            c.save(f"t{nth}", "p", 3, "meter,wh\n3,300\n")
+            c.sql(f"ALTER TABLE t{nth} ADD note TEXT")
+
+        def check(later, due):
+            for nth, what in tables:
+                batches = f"/v1/tables/t{nth}/batches/p"
+                seen = [c.call("DELETE", f"{batches}/1")[0], c.call("PUT", f"{batches}/9?replaces=p/1", "meter,wh\n9,9\n", content_type="text/csv")[0],
+                        c.call("DELETE", f"{batches}/{later}")[0], c.rows(f"SELECT sum(wh)::INT FROM t{nth}")[0][0]]
+                demand(seen == [409, 409, 200, due], f"{seen} after {what}")
+
+        check(2, 301)
+        demand(tool(c, "backup", "--to", c.folder / "copy")[0] == 0, "the backup failed")
+        c.sql("DROP TABLE " + ", ".join(f"t{nth}" for nth, _ in tables))
+        demand(tool(c, "restore", "--from", c.folder / "copy")[0] == 0, "the restore failed")
+        check(3, 1)
