@@ -133,7 +133,8 @@ impl Merge {
         if picked.is_empty() {
             return Ok((cells, of_groups));
         }
-        let is_row_a_group = picked.values() == heads.values();
+        // The heads are positions among groups and rows, so only without groups are they those of rows.
+        let is_row_a_group = of_groups.is_empty() && picked.values() == heads.values();
         let column = |place| match key_places.iter().position(|&it| it == place) {
             Some(key) if is_row_a_group => Ok(keys[key].clone()),
             _ => pick(&rows[place], &picked),
@@ -179,4 +180,50 @@ pub fn concat_rows(batches: &[Vec<ArrayRef>]) -> Result<Vec<ArrayRef>> {
 
 pub fn columns_bytes(columns: &[ArrayRef]) -> usize {
     columns.iter().map(|column| column.get_buffer_memory_size()).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::{
+        array::Int64Array,
+        datatypes::{DataType::Int64, Field, Schema},
+    };
+    use datafusion::logical_expr::ident;
+    use tallyfold_codec::Expression;
+    use tallyfold_sql::Planner;
+    use tallyfold_summary::{Kind, Statistic};
+
+    use super::*;
+    use crate::fold::{CellTypes, Selection};
+
+    /// `SELECT k, sum(k)`, for every way to give each of three keys a state or none, and up to two rows.
+    #[test]
+    fn an_argument_that_is_also_the_key_keeps_its_own_rows_values() {
+        let (schema, inputs) =
+            (Schema::new(vec![Field::new("k", Int64, true)]), [ident("k"), ident("k")]);
+        let selection = Selection::compile(&Planner::default(), &schema, &[], &inputs).unwrap();
+        let layout = RowLayout::new(&[0, 0].map(Expression::column), &selection);
+        let types = CellTypes { keys: vec![Int64], states: vec![(Kind::Sum, Int64)] };
+        let empty = || Cells::new(&types, |_| false).unwrap();
+        let sums = |cells: &Cells| {
+            cells.states()[0].summaries().finish(&Statistic::Sum, &cells.keys().sorted()).unwrap()
+        };
+        let keys = |choice: usize, base: usize| -> ArrayRef {
+            let each = (0..3).flat_map(|key| vec![10i64.pow(key); choice / base.pow(key) % base]);
+            Arc::new(Int64Array::from_iter_values(each))
+        };
+        for (grouped, plain) in (1..8).flat_map(|it| (1..27).map(move |rows| (it, rows))) {
+            let (grouped, plain) = (keys(grouped, 2), keys(plain, 3));
+            let (mut hashed, mut merge) = (empty(), Merge::default());
+            hashed.add(&[grouped.clone(), grouped.clone()], &[]).unwrap();
+            let states = vec![StateColumn::Summaries(hashed.states()[0].summaries().clone())];
+            merge.add_groups(Groups { keys: vec![grouped], states });
+            hashed.add(&[plain.clone(), plain.clone()], &[]).unwrap();
+            merge.add_rows(vec![plain]);
+            let merged = merge.finish(empty(), &RowFolding::plain(&layout), &Slice::ALL).unwrap().0;
+            assert_eq!(&sums(&merged), &sums(&hashed));
+        }
+    }
 }
