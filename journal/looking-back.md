@@ -20,7 +20,8 @@ Retractions leave their gaps at once. A table keeps 512 gaps, and then joins the
 
 The gateway's check alone would be wrong: a worker may have heard of a later erasure, and would leave out rows that nobody has vouched for. So each task names the last erasure that the gateway has checked, and a worker that is further on refuses.
 
-The list of superseded rows may have been rebuilt without the erased rows. It is still right at the old snapshot for each key that had no erased row then, since marks only relate rows of one key. A gap therefore spans all times unless the time is in the key.
+The list of superseded rows may have been rebuilt without the erased rows. It is still right at the old snapshot for each key that had no erased row then, since marks only relate rows of one key. So a keyed retraction's gap spans all its shard's `cluster_by` values, and all times unless the time is in the key.
+The first version kept only the predicate's `cluster_by` values, so one erased meter barred every district. An independent check found that.
 
 Rollups and earlier memos are not used past an erasure, so such a query scans. The erased key is not kept, so one erased meter bars every query over its times and its district, also one that names another meter. `verify` fetches every batch, so any gap of its snapshot bars it.
 
@@ -32,6 +33,8 @@ The ledger's own time cannot be moved by a wall clock, but stands still in an ou
 Those can be wrong too. Each note has the steady time beside it, and a minute that has notes of two steady times is refused. Clocks that were all wrong and never showed that time again cannot be noticed.
 
 ## Rows from the future
+
+An independent check found that the first version confirmed rows which the watermark had passed on their way, without counting them as expired: 238 of 65,869. A commit with hidden rows now names the watermark's last rise.
 
 Keyed tables already hid expired rows one by one, and `expiry = 'row'` gives unkeyed tables the same. Hiding frees no disk, since a batch is proven by its digest and so is rewritten only by the agreement of an erasure.
 Trimming every batch that lies across the watermark would rewrite all segments under corrections, which touch all of history. So the ledger notes only the batches with a row that is over a day ahead, and eight times in a retention gives their partitions a deletion of all expired rows. It stops a day after the last such batch's other rows are gone.

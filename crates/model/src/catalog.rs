@@ -22,6 +22,8 @@ pub struct Table {
     pub spec: TableSpec,
     /// The batches below this have expired. It lies just past the last that did.
     pub watermark: RetentionWatermark,
+    /// The snapshot at which retention last raised that.
+    pub last_rise: Snapshot,
     /// How far its retention has come: it has no batch below this, and takes none. A longer
     /// retention lowers it, but never below the watermark, since the identities of expired batches
     /// are forgotten.
@@ -40,6 +42,7 @@ impl Table {
             created,
             spec,
             watermark: RetentionWatermark::NONE,
+            last_rise: Snapshot::EMPTY,
             limit: RetentionWatermark::NONE,
             losses: Vec::new(),
             history: History::default(),
@@ -152,6 +155,14 @@ impl Table {
             alteration.former_names.iter().for_each(|(column, former)| names[*column] = former);
         }
         names
+    }
+
+    /// If its watermark hides some rows of a batch with these times, the snapshot since which it has hidden
+    /// just those. Otherwise the empty one.
+    pub fn hides_rows_since(&self, times: Option<TimeSpan>) -> Snapshot {
+        let hides =
+            self.spec.expires_by_row() && times.is_some_and(|it| it.first < self.watermark.0);
+        if hides { self.last_rise } else { Snapshot::EMPTY }
     }
 
     /// Which of its batches have left every snapshot, in all its shards.

@@ -129,21 +129,19 @@ impl Deletion {
 }
 
 /// The rows that a `DELETE` has been found to take.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Taken {
     /// The first snapshot that held any of them.
     pub first_saved: Snapshot,
-    /// Their times.
-    pub times: TimeSpan,
+    /// What they span.
+    pub rows: ZoneMap,
 }
 
 impl Taken {
     /// These and some others.
-    pub fn hull(self, other: Self) -> Self {
-        Self {
-            first_saved: self.first_saved.min(other.first_saved),
-            times: self.times.hull(other.times),
-        }
+    pub fn hull(mut self, other: Self) -> Self {
+        self.rows.include(&other.rows);
+        Self { first_saved: self.first_saved.min(other.first_saved), ..self }
     }
 }
 

@@ -1,6 +1,7 @@
 //! Finds out which earlier snapshots a `DELETE` has taken rows from, before they are erased.
 
-use tallyfold_model::{Result, Snapshot, Span, Table, Taken, TimeSpan};
+use tallyfold_codec::Slice;
+use tallyfold_model::{KeySet, Result, Snapshot, Span, Table, TableSpec, Taken, TimeSpan, ZoneMap};
 
 use crate::{reader::ShardReader, removed::Filter};
 
@@ -8,24 +9,18 @@ impl ShardReader {
     /// `None` if the deletion has taken no row. It blocks.
     pub(crate) fn taken_by(&self, filter: &Filter, table: &Table) -> Result<Option<Taken>> {
         let (spec, schema) = (&table.spec, table.spec.arrow_schema());
-        // A row that a deleted one had superseded has its time only if that is in the key.
-        let time_column = if table.is_keyed() { spec.key_time_column() } else { spec.time_column };
-        // The times of a span's deleted rows, or those of the first few.
-        let times_in = |span: Span, wants_all: bool| {
-            let rows = self.deleted_rows(filter, span, &schema, Vec::from_iter(time_column));
-            let mut all = None::<TimeSpan>;
+        // A zone map of a span's deleted rows, or of the first few.
+        let rows_in = |span: Span, wants_all: bool| {
+            let columns = spec.time_column.into_iter().chain(spec.cluster_by).collect();
+            let rows = self.deleted_rows(filter, span, &schema, columns);
+            let mut all = None::<ZoneMap>;
             while (wants_all || all.is_none())
                 && let Some(mut tile) = rows.next_tile()?
             {
                 let slice = tile.next_slice(usize::MAX)?;
                 if slice.rows() > 0 {
-                    let column = time_column.map(|at| slice.column(at, None)).transpose()?;
-                    let times =
-                        column.filter(|it| it.null_count() == 0).and_then(|it| TimeSpan::of(&it));
-                    let times = times.unwrap_or(TimeSpan::ALL);
-                    all = Some(all.map_or(times, |all| all.hull(times)));
+                    all.get_or_insert_default().include(&zone_map_of(&slice, spec)?);
                 }
-                drop(slice);
                 if !tile.is_finished() {
                     rows.put_back(tile);
                 }
@@ -33,14 +28,24 @@ impl ShardReader {
             Result::<_>::Ok(all)
         };
         let mut rest = Span::through(filter.through());
-        let Some(times) = times_in(rest, true)? else { return Ok(None) };
+        let Some(rows) = rows_in(rest, true)? else { return Ok(None) };
         while rest.after < rest.through.previous() {
             let middle = Snapshot(rest.after.0.midpoint(rest.through.0));
-            match times_in(Span { through: middle, ..rest }, false)? {
+            match rows_in(Span { through: middle, ..rest }, false)? {
                 Some(_) => rest.through = middle,
                 None => rest.after = middle,
             }
         }
-        Ok(Some(Taken { first_saved: rest.through, times }))
+        Ok(Some(Taken { first_saved: rest.through, rows }))
     }
+}
+
+/// One row without a time makes them all times.
+fn zone_map_of(slice: &Slice, spec: &TableSpec) -> Result<ZoneMap> {
+    let column = |at: Option<usize>| at.map(|at| slice.column(at, None)).transpose();
+    let times = column(spec.time_column)?.filter(|it| it.null_count() == 0);
+    Ok(ZoneMap {
+        times: times.and_then(|it| TimeSpan::of(&it)).or(Some(TimeSpan::ALL)),
+        keys: column(spec.cluster_by)?.map_or(KeySet::Any, |it| KeySet::of(&it)),
+    })
 }

@@ -25,6 +25,7 @@ async fn verdict(sql: &str, rows: Value) -> String {
     let stored = [("t".into(), vec![RecordBatch::try_new(spec.arrow_schema(), columns).unwrap()])];
     let table = Arc::new(Table {
         losses: Vec::new(),
+        last_rise: Default::default(),
         history: Default::default(),
         id: TableId(0),
         created: Snapshot::EMPTY,

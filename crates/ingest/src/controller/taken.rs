@@ -52,7 +52,7 @@ pub async fn survey(
         };
         for (deletion, taken) in deletions.into_iter().zip(all) {
             takings.entry(deletion).and_modify(|known| {
-                *known = known.iter().copied().chain(taken).reduce(Taken::hull)
+                *known = known.take().into_iter().chain(taken).reduce(Taken::hull)
             });
         }
     }

@@ -95,7 +95,7 @@ impl<'a> Copier<'a> {
     }
 
     async fn route(&self, keys: &Arc<RowKeys>) -> Result<Vec<Share>> {
-        let Self { intake, table, parcel, limit, .. } = *self;
+        let (Self { intake, table, parcel, .. }, limit) = (self, self.latest.limit);
         if limit.is_above(parcel.zone_map.times) {
             return Err(too_old(table));
         }

@@ -5,7 +5,7 @@
 
 use std::{borrow::Cow, collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, RecordBatch};
 use bytes::Bytes;
 use futures::future::join_all;
 use tallyfold_ledger::{Clause, Commit, Outcome, Parts, Route};
@@ -43,6 +43,8 @@ pub struct Parcel {
     pub keys: Option<Arc<RowKeys>>,
     /// Present if such a batch is restored without some of the rows that were sent.
     pub within: Option<Arc<Within>>,
+    /// Present for a whole batch whose rows expire by their own times.
+    pub times: Option<ArrayRef>,
     /// See [`Receipt::expired_rows`].
     pub expired_rows: u32,
 }
@@ -52,17 +54,15 @@ impl Parcel {
     pub fn of(table: &Table, batch: BatchId, rows: RecordBatch) -> Result<Self> {
         let keys = table.is_keyed().then(|| RowKeys::of(table, &rows)).transpose()?;
         let times = table.spec.row_expiry_column().map(|at| rows.column(at).clone());
-        let parcel = Self { keys: keys.map(Arc::new), ..Self::unkeyed(table, batch, rows)? };
-        // Without a key they are stored all the same, and only the watermark hides them.
-        let hidden = times.filter(|_| !table.is_keyed() && parcel.begins_below(table.watermark));
-        let hidden = hidden.map_or(0, |times| table.watermark.spares(&times).false_count() as u32);
-        Ok(Self { expired_rows: hidden + parcel.rows_below(table.limit), ..parcel })
+        let parcel = Self { keys: keys.map(Arc::new), times, ..Self::unkeyed(table, batch, rows)? };
+        Ok(Self { expired_rows: parcel.rows_expired_in(table), ..parcel })
     }
 
-    /// How many of its rows a keyed table with this limit leaves out.
-    fn rows_below(&self, limit: RetentionWatermark) -> u32 {
-        let keys = self.keys.iter().filter(|_| self.begins_below(limit));
-        keys.flat_map(|keys| keys.times.iter()).filter(|&&time| time < limit.0).count() as u32
+    /// A keyed table leaves those out. Any other stores them, and its watermark hides them.
+    fn rows_expired_in(&self, table: &Table) -> u32 {
+        let least = if table.is_keyed() { table.limit } else { table.watermark };
+        let times = self.times.as_ref().filter(|_| self.begins_below(least));
+        times.map_or(0, |times| least.spares(times).false_count() as u32)
     }
 
     pub fn begins_below(&self, limit: RetentionWatermark) -> bool {
@@ -83,6 +83,7 @@ impl Parcel {
             copy: copies::encode(&rows)?,
             keys: None,
             within: None,
+            times: None,
             expired_rows: 0,
         })
     }
@@ -123,8 +124,8 @@ pub struct Copier<'a> {
     pub(super) intake: &'a Shared,
     pub table: &'a Arc<Table>,
     pub parcel: &'a Parcel,
-    /// The table's, as it was last heard of.
-    pub limit: RetentionWatermark,
+    /// The table with its retention as that was last heard of.
+    pub latest: Arc<Table>,
     /// Given if only these rows are to be saved.
     pub rest: Option<Rest>,
     /// How the last try has divided a batch of a keyed table.
@@ -151,7 +152,7 @@ impl<'a> Copier<'a> {
             intake,
             table,
             parcel,
-            limit: table.limit,
+            latest: table.clone(),
             rest: None,
             shares: Vec::new(),
             reserved: Vec::new(),
@@ -254,7 +255,8 @@ impl<'a> Copier<'a> {
             return Err(Error::unavailable("this node had not heard of them"));
         };
         let shard = Shard { table: table.id, partition: id };
-        let epoch = self.epoch_for_commit(partition)?;
+        let hiding = self.latest.hides_rows_since(parcel.zone_map.times);
+        let epoch = self.epoch_for_commit(partition, hiding)?;
 
         let since = epoch.max(table.created);
         let slot = self.slot.filter(|_| tries == 0);
@@ -287,7 +289,7 @@ impl<'a> Copier<'a> {
 
     /// See [`Commit::epoch`]. The partition must have been looked up before the call, so that its
     /// epoch cannot vouch for an `ALTER` that the batch was read without.
-    fn epoch_for_commit(&self, partition: &Partition) -> Result<Snapshot> {
+    fn epoch_for_commit(&self, partition: &Partition, hiding: Snapshot) -> Result<Snapshot> {
         if self.transfer == Transfer::Staged {
             return Ok(partition.epoch);
         }
@@ -296,7 +298,7 @@ impl<'a> Copier<'a> {
             Some(now) if now.history.last_altered() != altered => {
                 Err(Error::new(Code::SerializationFailure, "the table has been altered meanwhile"))
             }
-            _ => Ok(partition.epoch.max(altered)),
+            _ => Ok(partition.epoch.max(altered).max(hiding)),
         }
     }
 
@@ -357,15 +359,15 @@ impl Shared {
                         self.note_visitors(table, &parcel.batch.producer, keys, &copier.shares)
                             .await;
                     }
-                    let expired_rows = parcel.rows_below(copier.limit).max(parcel.expired_rows);
+                    let expired_rows = parcel.rows_expired_in(&copier.latest);
                     return Ok(Receipt { expired_rows, ..Receipt::new(snapshot, parcel, false) });
                 }
                 Outcome::Duplicate(snapshot) => return Ok(Receipt::new(snapshot, parcel, true)),
                 Outcome::Conflict => return Err(conflict(&parcel.batch)),
                 Outcome::Stale => {
                     self.ledger.newest().await?;
-                    let now = self.ledger.catalog().tables.get(&table.id).map(|now| now.limit);
-                    copier.limit = now.unwrap_or(copier.limit);
+                    let now = self.ledger.catalog().tables.get(&table.id).cloned();
+                    copier.latest = now.unwrap_or(copier.latest);
                 }
                 Outcome::Fenced => self.ledger.was_fenced(copies.parts.first.attempt).await,
                 Outcome::Misrouted(at) => {

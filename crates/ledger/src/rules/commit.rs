@@ -11,7 +11,8 @@ pub struct Commit {
     /// Where the copies are.
     pub shard: Shard,
     /// The partition's own `epoch` when its replicas were chosen. For a single batch, it is the
-    /// snapshot of the table's last `ALTER` before the batch was read, if that is later.
+    /// snapshot of the table's last `ALTER` before the batch was read, if that is later, or the one
+    /// since which the table [hides](tallyfold_model::Table::hides_rows_since) some of its rows.
     pub epoch: Snapshot,
     /// The batch's identity.
     pub batch: BatchId,

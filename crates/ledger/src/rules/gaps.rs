@@ -4,6 +4,8 @@
 //! [`Gap`]: the snapshots that held the rows, and their times. A table has only so many gaps, and the two
 //! that are most alike then become one. That refuses more, and never less.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{ClusterKey, KeySet, Snapshot, TableSpec, TimeSpan, ZoneMap};
 
@@ -46,23 +48,24 @@ impl Gap {
 
 /// The gaps of one table, in about the order of their removals.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Gaps(Vec<Gap>);
+pub struct Gaps(Vec<Arc<Gap>>);
 
 impl Gaps {
     pub fn add(&mut self, gap: Gap) {
-        self.0.push(gap);
+        self.0.push(Arc::new(gap));
         if self.0.len() > MOST_GAPS {
-            let growth = |[a, b]: &[Gap; 2]| a.area_with(b) - a.area_with(a).max(b.area_with(b));
+            let growth =
+                |[a, b]: &[Arc<Gap>; 2]| a.area_with(b) - a.area_with(a).max(b.area_with(b));
             let pairs = self.0.array_windows().map(growth).enumerate();
             let (at, _) = pairs.min_by(|a, b| a.1.total_cmp(&b.1)).expect("there are several");
             let later = self.0.remove(at + 1);
-            self.0[at].include(&later);
+            Arc::make_mut(&mut self.0[at]).include(&later);
         }
     }
 
     /// Those that a snapshot has, once the removals through `erasing` are erased.
     pub fn of(&self, at: Snapshot, erasing: Snapshot) -> impl Iterator<Item = &Gap> {
-        self.0.iter().filter(move |gap| {
+        self.0.iter().map(Arc::as_ref).filter(move |gap| {
             gap.first_removed <= erasing
                 && (gap.first_saved..gap.last_removed.min(erasing)).contains(&at)
         })
@@ -70,9 +73,9 @@ impl Gaps {
 
     /// Leaves no trace of some `cluster_by` values.
     pub(super) fn forget_keys(&mut self, is_erased: impl Fn(&ClusterKey) -> bool) {
-        for Gap { rows, .. } in &mut self.0 {
-            if rows.keys.values().is_some_and(|keys| keys.iter().any(&is_erased)) {
-                rows.keys = KeySet::Any;
+        for gap in &mut self.0 {
+            if gap.rows.keys.values().is_some_and(|keys| keys.iter().any(&is_erased)) {
+                Arc::make_mut(gap).rows.keys = KeySet::Any;
             }
         }
     }

@@ -7,7 +7,8 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Code, Deletion, Error, Predicate, Removals, Result, Snapshot, Span, TableId, Taken, ZoneMap,
+    Code, Deletion, Error, Predicate, Removals, Result, Snapshot, Span, Table, TableId, Taken,
+    ZoneMap,
 };
 
 use super::{
@@ -93,24 +94,26 @@ impl RemovalHistory {
     pub(super) fn begin(
         &mut self,
         at: Snapshot,
-        table: TableId,
+        table: &Table,
         through: Snapshot,
         found: &Takings,
     ) {
-        let removals = self.of_mut(at, table);
-        let due = removals.deletions_in(Span { after: removals.erasing, through });
-        let gaps = Vec::from_iter(due.filter_map(|deletion| {
-            let (first_saved, rows) = match (&deletion.predicate, found.get(&deletion.snapshot)) {
-                (Some(_), Some(&taken)) => (
-                    taken?.first_saved,
-                    ZoneMap { times: Some(taken?.times), ..deletion.zone_map() },
-                ),
-                _ => (Snapshot::EMPTY, deletion.zone_map()),
+        let (removals, mut gaps) = (self.of_mut(at, table.id), Vec::new());
+        for deletion in removals.deletions_in(Span { after: removals.erasing, through }) {
+            let since = |first_saved, rows| Gap::new(first_saved, deletion.snapshot, rows);
+            let Some(taken) = deletion.predicate.as_ref().and(found.get(&deletion.snapshot)) else {
+                gaps.push(since(Snapshot::EMPTY, deletion.zone_map()));
+                continue;
             };
-            Some(Gap::new(first_saved, deletion.snapshot, rows))
-        }));
+            gaps.extend(taken.clone().map(|Taken { first_saved, rows }| since(first_saved, rows)));
+            // Those rows may have outranked versions that came while it ran, and which it has spared.
+            let first_spared = Snapshot(deletion.through.0 + 1);
+            if table.is_keyed() && taken.is_some() && first_spared < deletion.snapshot {
+                gaps.push(since(first_spared, deletion.zone_map()));
+            }
+        }
         (removals.scheduled, removals.erasing, removals.erasing_since) = (None, through, at);
-        gaps.into_iter().for_each(|gap| self.note_gap(table, gap));
+        gaps.into_iter().for_each(|gap| self.note_gap(table.id, gap));
     }
 
     /// The last snapshot at which a table was truncated.

@@ -70,6 +70,6 @@ impl From<Catalog> for model::Catalog {
 impl From<Table> for model::Table {
     fn from(Table { id, created, spec, watermark, limit, losses, history }: Table) -> Self {
         let losses = losses.into_iter().map(Into::into).collect();
-        Self { id, created, spec: spec.into(), watermark, limit, losses, history }
+        Self { watermark, limit, losses, history, ..Self::new(id, created, spec.into()) }
     }
 }

@@ -272,7 +272,7 @@ pub struct Missing {
     pub batches: u64,
     /// How many rows they were saved with.
     pub rows: u64,
-    /// Whether a `DELETE` may have taken some of those. The ledger cannot know how many.
+    /// Whether some of those may be deleted, superseded or expired. The ledger cannot know how many.
     pub may_have_fewer_rows: bool,
     /// The times and `cluster_by` values that they lie within.
     pub zone_map: Arc<ZoneMap>,

@@ -292,7 +292,8 @@ impl<'a> Run<'a> {
                     after: Snapshot::EMPTY,
                     batches: shard.batches - removed.batches,
                     rows: shard.rows.saturating_sub(removed.rows),
-                    may_have_fewer_rows: has_deleted,
+                    may_have_fewer_rows: has_deleted
+                        || self.catalog.tables[table].spec.expires_by_row(),
                     zone_map: shard.zone_map,
                 });
             }

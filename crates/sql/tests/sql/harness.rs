@@ -67,6 +67,7 @@ impl Database {
         let rows = RecordBatch::try_new(schema.clone(), columns.collect()).unwrap();
         let table = Arc::new(Table {
             losses: Vec::new(),
+            last_rise: Default::default(),
             history: Default::default(),
             id: TableId(1),
             created: Snapshot(1),

@@ -77,8 +77,8 @@ impl Store {
         let Ok(only_search) = search.try_lock_owned() else { return Ok(None) };
         let (table, (done, outcome)) = (local.folder.table()?, oneshot::channel());
         let taken_by = move |filter: &Arc<Filter>| match filter.taken.get() {
-            Some(&known) => Ok(known),
-            None => reader.taken_by(filter, &table).inspect(|&it| _ = filter.taken.set(it)),
+            Some(known) => Ok(known.clone()),
+            None => reader.taken_by(filter, &table).inspect(|it| _ = filter.taken.set(it.clone())),
         };
         let search = move |_: &_| {
             let _only_search = only_search;

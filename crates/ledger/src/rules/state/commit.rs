@@ -60,7 +60,9 @@ impl State {
     /// Why some copies cannot count, whatever their identity is.
     fn refusal_of(&self, at: Snapshot, table: &Table, commit: &Commit) -> Option<Outcome> {
         let partition = self.membership.layout.partitions.get(&commit.shard.partition);
-        let epoch = partition.map(|now| now.epoch.max(table.history.last_altered()));
+        let changed =
+            table.history.last_altered().max(table.hides_rows_since(commit.zone_map.times));
+        let epoch = partition.map(|now| now.epoch.max(changed));
         // Its sender must leave those rows out, so that its reply can say how many they are.
         let has_expired_rows = table.is_keyed()
             && commit.zone_map.times.is_some_and(|times| times.first < table.limit.0);

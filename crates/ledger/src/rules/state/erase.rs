@@ -51,10 +51,15 @@ impl State {
             }
             // A worker that is away must not keep the others from erasing later removals.
             ErasureStep::Begin(through) if scheduled == Some(through) => {
-                self.removals.begin(at, table, through, &Takings::new());
+                self.removals.begin(
+                    at,
+                    &self.definitions.catalog.tables[&table],
+                    through,
+                    &Takings::new(),
+                );
             }
             ErasureStep::BeginKnowing(through, found) if scheduled == Some(through) => {
-                self.removals.begin(at, table, through, &found);
+                self.removals.begin(at, &self.definitions.catalog.tables[&table], through, &found);
             }
             ErasureStep::Finish { through, layout }
             | ErasureStep::FinishAtHolders { through, layout }

@@ -88,11 +88,11 @@ impl State {
         watermark: RetentionWatermark,
         limit: RetentionWatermark,
     ) {
-        let table = Arc::new(Table {
-            watermark,
-            limit,
-            ..Table::clone(&self.definitions.catalog.tables[&id])
-        });
+        let mut table = Table::clone(&self.definitions.catalog.tables[&id]);
+        if table.watermark < watermark {
+            table.last_rise = at;
+        }
+        let table = Arc::new(Table { watermark, limit, ..table });
         self.definitions.catalog_mut(at).tables.insert(id, table);
         let statuses = self.shards.0.get_mut(&id).into_iter().chain(self.retracted.0.get_mut(&id));
         for status in statuses.flat_map(|statuses| Arc::make_mut(statuses).values_mut()) {

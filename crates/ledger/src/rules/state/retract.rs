@@ -4,7 +4,7 @@
 //! batches, with tallies of their own, and readers take the one off the other. They are never sealed,
 //! since a removal must outlast every worker's disk.
 
-use tallyfold_model::{BatchId, Entry, Result, Shard, Snapshot, TableId, Tombstone};
+use tallyfold_model::{BatchId, Entry, Result, Shard, Snapshot, Span, TableId, Tombstone};
 
 use super::State;
 use crate::rules::{
@@ -96,7 +96,12 @@ impl State {
             self.removals.of_mut(at, shard.table).tombstones_after = Some(at.previous());
         }
         let table = &self.definitions.catalog.tables[&shard.table];
-        let rows = with_rivals(&table.spec, tombstone.zone_map());
+        let mut rows = with_rivals(&table.spec, tombstone.zone_map());
+        if let Some(status) = self.shards.of(shard).filter(|_| table.spec.cluster_by.is_some()) {
+            let own = Span { after: tombstone.saved_at.previous(), through: tombstone.saved_at };
+            rows.keys =
+                status.key_spans.during(if table.is_keyed() { Span::through(at) } else { own });
+        }
         self.removals.note_gap(table.id, Gap::new(tombstone.saved_at, at, rows));
         let record =
             self.retracted.of_mut(shard).count(table, Tombstone { snapshot: at, ..tombstone });

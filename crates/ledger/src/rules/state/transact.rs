@@ -287,7 +287,16 @@ impl State {
             else {
                 continue;
             };
-            if table.limit.is_above(commit.zone_map.times) {
+            // A row that never counts would be missing from the views that outlive their rows.
+            let has_expired_rows = table.spec.expires_by_row()
+                && commit
+                    .zone_map
+                    .times
+                    .is_some_and(|it| it.first < table.watermark.0 || it.last < table.limit.0);
+            if has_expired_rows && self.definitions.catalog.state_tables(table.id).next().is_some()
+            {
+                return Err(too_old(&table));
+            } else if table.limit.is_above(commit.zone_map.times) {
                 // The rows of a keyed table expire one by one, and so spoil no others.
                 if table.is_keyed() {
                     continue;
