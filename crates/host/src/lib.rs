@@ -17,6 +17,7 @@ mod reserve;
 mod rest;
 mod space;
 mod starvation;
+mod warm_threads;
 mod work;
 
 use std::{

@@ -26,6 +26,7 @@ use crate::{
     job::{MOST_WAITING, Running},
     space::DiskSpace,
     starvation::Starvation,
+    warm_threads::WarmThreads,
 };
 
 /// About a thirtieth of another thread's share of a core.
@@ -58,6 +59,8 @@ pub struct LocalMachine {
     background_width: usize,
     waiting: Queue,
     starvation: Starvation,
+    /// Those of the usual priority, and those that give way.
+    warm_threads: [WarmThreads; 2],
     /// Only for its threads, which give way to all others. Present until it is dropped.
     background: Option<Runtime>,
 }
@@ -88,6 +91,7 @@ impl LocalMachine {
             background_width,
             waiting: Queue::new(MOST_WAITING),
             starvation: Starvation::default(),
+            warm_threads: Default::default(),
             background: Some(background),
         })
     }
@@ -157,6 +161,7 @@ impl Machine for LocalMachine {
         let gives_way = matches!(lane, Lane::Background | Lane::Chore);
         let background = self.background.as_ref().filter(|_| gives_way);
         let background = background.map(|runtime| runtime.handle().clone());
+        let threads = self.warm_threads[usize::from(gives_way)].clone();
         let abandoned = CancellationToken::new();
         let running = Running {
             abandoned: abandoned.clone(),
@@ -174,7 +179,10 @@ impl Machine for LocalMachine {
             }
             let start = move |permit: Option<Place>| {
                 let running = Running { permit, ..running };
-                background.unwrap_or_else(Handle::current).spawn_blocking(move || running.run(job))
+                threads.start(
+                    &background.unwrap_or_else(Handle::current),
+                    Box::new(move || running.run(job)),
+                )
             };
             let _on_drop = abandoned.clone().drop_guard();
             let free_core = cores.as_ref().and_then(|cores| cores.try_enter(1));
@@ -189,9 +197,7 @@ impl Machine for LocalMachine {
                     tokio::spawn(abandoned.run_until_cancelled_owned(queued)).await.ok().flatten()
                 }
             };
-            if let Some(Err(error)) = ran
-                && let Ok(panic) = error.try_into_panic()
-            {
+            if let Some(Ok(Err(panic))) = ran {
                 std::panic::resume_unwind(panic);
             }
         })
