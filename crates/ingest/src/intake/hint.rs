@@ -1,8 +1,9 @@
 //! Where a producer had best send its next batch. Only ever a hint: any gateway or worker takes any.
 //!
-//! It is the replica of the producer's partition that stands in this node's site. A producer whose
-//! batches go to several partitions, or whose replica does not answer, is sent to a gateway. A worker
-//! would have as many copies to send, and its commit to relay besides.
+//! It is the replica of the producer's partition that stands in this node's site. One that is too heavy
+//! for a partition is sent to each of its own in turn. A producer whose next batch may go anywhere, or whose
+//! replica does not answer, is sent to a gateway. A worker would have as many copies to send, and its commit
+//! to relay besides.
 //!
 //! The ledger does not record where clients reach a node, since that may change at any restart. A node
 //! is asked for its URL when it is first named, and again now and then.

@@ -14,7 +14,7 @@ const BUDGET_BYTES: usize = 4 << 20;
 /// So many rows of a batch vote on its main value. A prime falls in step with no pattern of rows.
 const VOTERS: usize = 31;
 
-/// The homes of the latest batches whose producers the ledger has no record of.
+/// Where the latest producers should go next, if the ledger cannot tell that by their names.
 pub struct PooledHomes(Mutex<Cache<(TableId, u64), PartitionId>>);
 
 impl PooledHomes {
@@ -48,14 +48,18 @@ impl Shared {
         let request = main_key.as_ref().map_or(request, |key| request.mostly(key));
         let placed = self.ledger.home(table.id, &batch.producer, &zone_map.keys, request).await?;
         let name = (table.id, xxh3_64(batch.producer.as_bytes()));
-        match placed.filter(|placed| placed.is_pooled) {
-            Some(placed) => self.pooled_homes.0.lock().put(name, placed.partition, 0),
+        // A keyed batch goes to the owners of its keys, whichever lane's turn it is.
+        let next = placed.and_then(|it| {
+            if it.is_pooled { Some(it.partition) } else { it.next.filter(|_| !table.is_keyed()) }
+        });
+        match next {
+            Some(next) => self.pooled_homes.0.lock().put(name, next, 0),
             None => drop(self.pooled_homes.0.lock().take(&name)),
         }
         Ok(placed.map(|placed| placed.partition))
     }
 
-    /// The partition that a producer's batches go to, if there is just one. It has just sent one here.
+    /// The partition that a producer's next batch should go to, if that is known. It has just sent one here.
     pub(super) fn home_of_producer(&self, table: TableId, producer: &str) -> Option<PartitionId> {
         let name = (table, xxh3_64(producer.as_bytes()));
         let of_last_batch = || self.pooled_homes.0.lock().get(&name).copied();

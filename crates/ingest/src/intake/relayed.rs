@@ -286,7 +286,7 @@ impl Relayed {
             Some(known) => known.home.filter(|_| known.keys == *keys),
             None => self.partition_with_rows_of(table, producer),
         };
-        Some(Placed { partition: partition?, is_pooled: false })
+        Some(Placed { partition: partition?, is_pooled: false, next: None })
     }
 
     pub async fn place(&self, table: TableId, request: HomeRequest) -> Result<Option<Placed>> {

@@ -56,6 +56,9 @@ const SPACE_FOR_A_SPLIT_VALUE: f64 = 1.1;
 /// A producer with more streams than this deals in many values, and has no one place.
 const MOST_STREAMS_OF_A_SETTLER: usize = 8;
 
+/// To send a producer from lane to lane spares a copy of each batch, and costs two calls to a gateway.
+const FEWEST_ROWS_WORTH_A_TURN: u32 = 500;
+
 /// The partitions that a stream's batches go to in turn: one, unless it is too heavy for one.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Home {
@@ -71,6 +74,30 @@ pub struct Home {
 }
 
 impl Home {
+    fn place(
+        &self,
+        layout: &Layout,
+        HomeRequest { seq, rows, entry, .. }: HomeRequest,
+    ) -> Option<Placed> {
+        let lane_of = |seq: u64| {
+            // Steps of the golden ratio deal the batches evenly, whatever the stride of their numbers.
+            let turn = u128::from(seq.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+            self.lanes.get(((turn * self.lanes.len() as u128) >> 64) as usize).copied()
+        };
+        let partition = lane_of(seq)?;
+        if rows < FEWEST_ROWS_WORTH_A_TURN || self.lanes.iter().all(|&lane| lane == partition) {
+            return Some(Placed { partition, is_pooled: false, next: None });
+        }
+        // A producer comes to a mere worker only by the last reply's hint, so that has chosen the lane.
+        let is_hinted = layout.members.get(&entry).is_some_and(|it| !it.roles.gateway);
+        let is_here = |lane: &PartitionId| {
+            is_hinted && layout.partitions.get(lane).is_some_and(|it| it.replicas.contains(&entry))
+        };
+        let partition =
+            [partition].iter().chain(&self.lanes).copied().find(is_here).unwrap_or(partition);
+        Some(Placed { partition, is_pooled: false, next: lane_of(seq.wrapping_add(1)) })
+    }
+
     fn lane_weight(&self) -> f64 {
         self.weight / self.lanes.len() as f64
     }
@@ -112,12 +139,9 @@ impl Homes {
 
     /// Where a batch should go, unless that takes a claim.
     pub fn find(&self, layout: &Arc<Layout>, request: HomeRequest) -> Option<Placed> {
-        let HomeRequest { stream, bucket, seq, entry, .. } = request;
-        if let Some(Home { lanes, .. }) = self.streams.get(&stream) {
-            // Steps of the golden ratio deal the batches evenly, whatever the stride of their numbers.
-            let turn = u128::from(seq.wrapping_mul(0x9e37_79b9_7f4a_7c15));
-            let partition = *lanes.get(((turn * lanes.len() as u128) >> 64) as usize)?;
-            return Some(Placed { partition, is_pooled: false });
+        let HomeRequest { stream, bucket, entry, .. } = request;
+        if let Some(home) = self.streams.get(&stream) {
+            return home.place(layout, request);
         } else if !self.may_be_pooled(request) || !self.areas.is_of(layout) {
             return None;
         }
@@ -125,6 +149,7 @@ impl Homes {
         Some(Placed {
             partition: self.pools.find(origin, bucket, stream.producer)?,
             is_pooled: true,
+            next: None,
         })
     }
 

@@ -64,4 +64,6 @@ pub struct Placed {
     pub partition: PartitionId,
     /// Whether the ledger has no record of the producer, and so cannot tell its home by its name.
     pub is_pooled: bool,
+    /// If the producer's batches are large and go to several partitions in turn, where the next should.
+    pub next: Option<PartitionId>,
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::SliceRandom};
-use tallyfold_model::{NodeId, Partition};
+use tallyfold_model::{Member, NodeId, Partition, Roles};
 
 use super::*;
 
@@ -91,6 +91,32 @@ pub fn districts(producers: u64) -> Vec<Stream> {
 fn shuffled(mut streams: Vec<Stream>, seed: u64) -> Vec<Stream> {
     streams.shuffle(&mut Xoshiro256PlusPlus::seed_from_u64(seed));
     streams
+}
+
+#[test]
+fn a_heavy_producer_that_follows_its_hints_is_always_at_a_replica_and_fills_its_lanes_evenly() {
+    let (mut table, streams) = (Table::with(4), fleet(1, |_| None));
+    (0..2000).for_each(|_| table.send(&streams, |_| 2000));
+    let layout = Arc::make_mut(&mut table.layout);
+    for (id, partition) in &mut layout.partitions {
+        let (id, roles) = (NodeId(id.0), Roles { ledger: false, gateway: false, worker: true });
+        layout.members.insert(
+            id,
+            Member { id, site: "a".into(), peer: String::new(), roles, retiring: false },
+        );
+        partition.replicas.push(id);
+    }
+    for stride in [1, 1937] {
+        let (mut at, mut batches) = (0, [0; 4]);
+        for seq in (0..400).map(|nth| nth * stride) {
+            let request = HomeRequest::of_stream(streams[0], seq, 2000, NodeId(at));
+            let placed = table.homes.find(&table.layout, request).unwrap();
+            assert_eq!(placed.partition.0, at);
+            batches[at as usize] += 1;
+            at = placed.next.unwrap().0;
+        }
+        assert!(batches.iter().all(|count| (70..=130).contains(count)), "{batches:?}");
+    }
 }
 
 #[test]
