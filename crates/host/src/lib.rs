@@ -17,7 +17,6 @@ mod reserve;
 mod rest;
 mod space;
 mod starvation;
-mod warm_threads;
 mod work;
 
 use std::{

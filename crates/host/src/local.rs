@@ -26,7 +26,6 @@ use crate::{
     job::{MOST_WAITING, Running},
     space::DiskSpace,
     starvation::Starvation,
-    warm_threads::WarmThreads,
 };
 
 /// About a thirtieth of another thread's share of a core.
@@ -59,8 +58,6 @@ pub struct LocalMachine {
     background_width: usize,
     waiting: Queue,
     starvation: Starvation,
-    /// Those of the usual priority, and those that give way.
-    warm_threads: [WarmThreads; 2],
     /// Only for its threads, which give way to all others. Present until it is dropped.
     background: Option<Runtime>,
 }
@@ -91,7 +88,6 @@ impl LocalMachine {
             background_width,
             waiting: Queue::new(MOST_WAITING),
             starvation: Starvation::default(),
-            warm_threads: Default::default(),
             background: Some(background),
         })
     }
@@ -161,7 +157,6 @@ impl Machine for LocalMachine {
         let gives_way = matches!(lane, Lane::Background | Lane::Chore);
         let background = self.background.as_ref().filter(|_| gives_way);
         let background = background.map(|runtime| runtime.handle().clone());
-        let threads = self.warm_threads[usize::from(gives_way)].clone();
         let abandoned = CancellationToken::new();
         let running = Running {
             abandoned: abandoned.clone(),
@@ -179,10 +174,7 @@ impl Machine for LocalMachine {
             }
             let start = move |permit: Option<Place>| {
                 let running = Running { permit, ..running };
-                threads.start(
-                    &background.unwrap_or_else(Handle::current),
-                    Box::new(move || running.run(job)),
-                )
+                background.unwrap_or_else(Handle::current).spawn_blocking(move || running.run(job))
             };
             let _on_drop = abandoned.clone().drop_guard();
             let free_core = cores.as_ref().and_then(|cores| cores.try_enter(1));
@@ -197,7 +189,9 @@ impl Machine for LocalMachine {
                     tokio::spawn(abandoned.run_until_cancelled_owned(queued)).await.ok().flatten()
                 }
             };
-            if let Some(Ok(Err(panic))) = ran {
+            if let Some(Err(error)) = ran
+                && let Ok(panic) = error.try_into_panic()
+            {
                 std::panic::resume_unwind(panic);
             }
         })
