@@ -28,6 +28,11 @@ pub struct Burst {
 }
 
 impl Burst {
+    /// Whether so many bytes since the last step may have begun one.
+    pub fn may_begin(&self, bytes: u64) -> bool {
+        !self.is_on && self.lead_bytes + bytes as f64 >= LEAD_BYTES
+    }
+
     /// Hears how much has been saved since the last step, and whether the shard has gone quiet.
     pub fn step(&mut self, bytes: u64, elapsed: Duration, is_quiet: bool) -> Phase {
         let seconds = if std::mem::replace(&mut self.was_busy, !is_quiet) {

@@ -117,9 +117,11 @@ async fn keep_up(shard: &Arc<LocalShard>, peers: SharedPeers, saved_bytes: &Atom
         let usual = &folder.context.config;
         let done = if phase != Phase::Outside && may_pack_once(shard).await {
             let (large, has_ended) = (usual.for_burst(), phase == Phase::Ending);
-            do_chores(shard, &mut eraser, &mut large.clone(), &large, has_ended).await
+            do_chores(shard, &mut eraser, &mut large.clone(), &large, has_ended, || false).await
         } else {
-            do_chores(shard, &mut eraser, &mut config, usual, is_quiet).await
+            // Small flushes that cannot keep up would never end, and so hide the burst.
+            let must_pause = || !is_quiet && burst.may_begin(saved_bytes.load(Relaxed));
+            do_chores(shard, &mut eraser, &mut config, usual, is_quiet, must_pause).await
         };
         let outcome = done.and(reviewed);
         if let Err(error) = &outcome {
@@ -153,13 +155,15 @@ async fn may_pack_once(shard: &Arc<LocalShard>) -> bool {
     matches!(shard.folder.key_columns(), Ok(None)) && shard.io(has_space).await
 }
 
-/// Erases, flushes and compacts until nothing is due. The sizes of `config` give way to the `usual` ones.
+/// Erases, flushes and compacts until nothing is due or it `must_pause`. The sizes of `config` give way
+/// to the `usual` ones.
 async fn do_chores(
     shard: &Arc<LocalShard>,
     eraser: &mut Eraser,
     config: &mut StoreConfig,
     usual: &StoreConfig,
     is_quiet: bool,
+    must_pause: impl Fn() -> bool,
 ) -> Result<()> {
     let folder = &shard.folder;
     // An idle shard must give notice too. Should that fail, so does whatever stores rows next.
@@ -177,7 +181,7 @@ async fn do_chores(
         let is_written = compact(shard, trimming, sizes, is_quiet).await;
         // The log is freed even if that failed, since that may have been for want of space.
         shard.io(|shard| shard.wal.tidy(false)).await?;
-        if !is_written? || folder.removed.is_cancelled() {
+        if !is_written? || must_pause() || folder.removed.is_cancelled() {
             if folder.shard_state.lock().is_erasing() {
                 folder.may_need_maintenance.notify_one();
             }
