@@ -8,7 +8,7 @@ use std::time::Duration;
 
 /// Copies must come faster than this. It is forty times the pace of 200,000 meters that report every 20 s.
 const BYTES_PER_SECOND: f64 = (2 << 20) as f64;
-/// A burst begins once they are so far ahead of that pace, and ends when they have fallen back as far.
+/// A burst begins once they are so far ahead of that pace, and ends when they stop or have fallen back as far.
 const LEAD_BYTES: f64 = (8 << 20) as f64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,7 +41,8 @@ impl Burst {
             1.0
         };
         let lead_bytes = self.lead_bytes + bytes as f64 - BYTES_PER_SECOND * seconds;
-        self.lead_bytes = if is_quiet { 0.0 } else { lead_bytes.clamp(0.0, LEAD_BYTES) };
+        self.lead_bytes =
+            if is_quiet || bytes == 0 { 0.0 } else { lead_bytes.clamp(0.0, LEAD_BYTES) };
         let was_on = self.is_on;
         self.is_on = self.lead_bytes >= LEAD_BYTES || was_on && self.lead_bytes > 0.0;
         match (was_on, self.is_on) {
@@ -57,12 +58,12 @@ mod tests {
     use super::{Phase::*, *};
 
     #[test]
-    fn a_burst_outlasts_a_hiccup_and_ends_under_a_trickle() {
+    fn a_burst_outlasts_a_dip_and_ends_under_a_trickle_or_in_a_pause() {
         let mut burst = Burst::default();
-        let phases = [1, 6, 6, 0, 20, 0, 0, 0, 1, 1, 1]
+        let phases = [1, 6, 6, 1, 20, 1, 1, 1, 1, 1, 1, 1, 1, 20, 0, 1]
             .map(|mib| burst.step(mib << 20, Duration::from_secs(1), false));
         assert_eq!(phases[..2], [Outside; 2]);
-        assert_eq!(phases[2..9], [Within; 7]);
-        assert_eq!(phases[9..], [Ending, Outside]);
+        assert_eq!(phases[2..12], [Within; 10]);
+        assert_eq!(phases[12..], [Ending, Within, Ending, Outside]);
     }
 }
