@@ -20,3 +20,15 @@ same decimal wherever the double is not next to a tie, and only those few are sp
 For small batches the format does not matter: the request, its sync and its entry in the ledger take about 2 ms.
 
 **NDJSON still takes 4.4 times the CPU of Arrow** in large batches, so the benchmark misses its mark of three. Its rows are the longest, and each repeats the names of its columns. It was not profiled or changed.
+
+## Through PostgreSQL's protocol
+
+One run of `7237ef64` on three nodes, with six columns, on a machine with four times more work than cores.
+
+| | seconds | the nodes' CPU |
+| --- | --- | --- |
+| pandas' `to_sql`, 10,000 rows, with psycopg; with psycopg2 | 1.8; 0.56 | 1.6; 0.23 |
+| `executemany` of as many in a transaction | 1.2 | 1.0 |
+| 2,000 prepared `INSERT`s in a transaction | 0.45 | 0.32 |
+| 200 that each commit | 2.6 | 2.2 |
+| `COPY` of 10,000 rows; of a million | 0.02; 1.1 | 0.03; 1.2 |

@@ -48,3 +48,30 @@ In its profile all compaction is 19%, the model of values 7 to 9%, and BLAKE3 wi
 A stream's deltas are decoded one after another, where producers' chains were decoded side by side, which may be why a starved machine saves more slowly.
 
 An open tile that is packed once was not built. A flush has 16 rounds of each collector and a merge 256, so packing once means that the log holds 50 million rows and that scans read them from there.
+
+## A second round: what each part takes
+
+Bits a reading in the same block of a million Swiss readings, part by part.
+
+| part | before | after | by |
+| --- | --- | --- | --- |
+| a topic's labels | 3.26 | 2.80 | modelling them, where series are many and have few rows |
+| its values | 9.10 | 8.75 | 64 bins in place of 16, in a long column |
+| lognormal values | 13.0 | 9.7 | [a width for each sixteen](../crates/codec/src/groups.rs) |
+| which batch a row is of | 3.55 | 3.20 | each series' first tick apart from its steps. It cost a random order 0.4, so the first ticks are now modelled too. |
+| the order, with whole quarter hours | 11.0 | 9.6 | [the choices of a shuffle](../crates/codec/src/block/shuffle.rs) |
+| times in ms | 15.0 | 15.0 | |
+| a collector's totals | 1.83 | 1.42 | a width for each sixteen |
+
+The key index took 2 to 3 bits more, by reckoning. It now lists the blocks of one topic once, and a segment of a few such blocks does without it.
+
+| three nodes, three runs: B a reading | before | after | aim |
+| --- | --- | --- | --- |
+| collectors | 1.22 | 1.17, 1.18, 1.20 | 1.2 |
+| a topic with whole quarter hours | 4.07 | 3.16, 3.19, 3.19 | 1.9, and 1.2 to 1.6 for its order |
+| a topic with times in ms | 4.46 | 4.24, 4.25, 4.25 | **3.5** |
+
+Times and ticks are half of the last. Predicting a time from its series' last would save 1.5 bits, and deriving the tick from it one more. Both slow every scan by time, and together they would not reach the aim, so they were not built.
+On three nodes that shape takes 0.4 B more than in one block, and the aligned one 0.1. That is not explained.
+
+Scans are no slower. In three pairs of runs side by side, Q5 took 3.3, 3.3 and 4.9 ns a row beside 4.8, 4.3 and 3.2, and a sum by tariff, which reads totals, 0.78, 0.64 and 1.13 beside 0.95, 1.24 and 0.78. Scans of a topic were not timed.
