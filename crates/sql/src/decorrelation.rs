@@ -54,9 +54,28 @@ pub(crate) fn finished(plan: LogicalPlan) -> Result<LogicalPlan> {
         {
             projection.input = fence.subquery.clone();
         }
-        Ok(Transformed::yes(step))
+        step.map_expressions(|it| it.transform_up(null_if_empty)).data().map(Transformed::yes)
     });
     open.data()
+}
+
+/// DataFusion takes a subquery's value for never NULL if its column is not, though it may have no row.
+fn null_if_empty(mut node: Expr) -> Result<Transformed<Expr>> {
+    if let Expr::ScalarSubquery(Subquery { subquery: rows, .. }) = &mut node {
+        let name = rows.schema().field(0).name().clone();
+        make_nullable(rows, &name)?;
+    }
+    Ok(Transformed::yes(node))
+}
+
+/// Has the one column of a subquery declared to have NULLs, as that of a function is.
+fn make_nullable(rows: &mut Arc<LogicalPlan>, name: &str) -> Result<()> {
+    let (table, field) = rows.schema().qualified_field(0);
+    if !field.is_nullable() {
+        let value = scalar::cast(Expr::from((table, field)), field.data_type())?;
+        *rows = Arc::new(projected(vec![value.alias(name)], rows.clone())?);
+    }
+    Ok(())
 }
 
 fn with_inputs(
@@ -70,15 +89,10 @@ fn projected(columns: Vec<Expr>, input: impl Into<Arc<LogicalPlan>>) -> Result<L
     Projection::try_new(columns, input.into()).map(LogicalPlan::Projection)
 }
 
-/// `NOT IN` minds NULLs only if some column is declared to have them, as that of a function is.
+/// `NOT IN` minds NULLs only if some column is declared to have them.
 fn minding_nulls(mut node: Expr) -> Result<Transformed<Expr>> {
-    if let Expr::InSubquery(among) = &mut node
-        && let rows = &mut among.subquery.subquery
-        && let (table, field) = rows.schema().qualified_field(0)
-        && !field.is_nullable()
-    {
-        let listed = scalar::cast(Expr::from((table, field)), field.data_type())?;
-        *rows = Arc::new(projected(vec![listed.alias("\0listed")], rows.clone())?);
+    if let Expr::InSubquery(among) = &mut node {
+        make_nullable(&mut among.subquery.subquery, "\0listed")?;
     }
     Ok(Transformed::yes(node))
 }

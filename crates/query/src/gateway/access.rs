@@ -6,7 +6,7 @@
 //! against [a catalog](super::QueryRequest::catalog) that has no others.
 
 use tallyfold_ledger::{AlterTable, CountedRows, Ledger, Step};
-use tallyfold_model::{Catalog, Code, Declaration, Error, Result, Right, Rights};
+use tallyfold_model::{Catalog, Code, Declaration, Error, Result, Right, Rights, ViewChange};
 use tallyfold_sql::{Planned, PlannedQuery, Statement};
 
 pub fn authorize(
@@ -119,7 +119,13 @@ fn authorize_change(
             create(name).and_then(|()| create(new_name))
         }
         Statement::ChangeView(view) if view.gives_up_name() => change(view.name()),
-        Statement::ChangeView(view) => create(view.name()),
+        Statement::ChangeView(view) => {
+            // Such a view keeps what its table lets expire, and that expiry waits for it.
+            if let ViewChange::Create { source, .. } | ViewChange::Attach { source, .. } = &**view {
+                create(name_of(&source.table))?;
+            }
+            create(view.name())
+        }
         Statement::Declare(declaration) => create(&declaration.subject()),
         Statement::DropTable { name, .. }
         | Statement::DropView { name, .. }
