@@ -101,3 +101,17 @@ part, so none of this grows with the cluster; we did not run 600 nodes. At the s
 - A request that was sent to the frozen node itself waits for its client's timeout.
 - An election still takes two syncs of a vote, one after the other, so slow disks lengthen it.
 - A leader whose disk has really become slow now hands over after eight syncs under any load. Under a heavy one it used to take [one](bugs-found.md#by-counting-elections).
+
+## Under more load
+
+`benchmarks/kills-hold-other-sites.py` offers 600 requests a second with 30 ms between sites. **It has not yet held**, and has run only on a machine with a load of 130 to 260. The longest at other sites, in ms, of live writes and of dashboards:
+
+| killed | before the [window's slack](scheduler.md#between-far-sites) was mended | after |
+| --- | --- | --- |
+| nothing | 247 / 190 | 519 / 917 |
+| a gateway | 323 / 1,022 | 285 / 1,634 |
+| the leader | 1,143 / 672 | 486 / 916 |
+| its site | **3,833** / 532 | 755 / 1,251 |
+
+The second run broke the mark by its scans, which took 5 s even with no fault, and by two 429s while a worker was frozen. A third had waits of 19 s with no fault, and says nothing.
+In `bench --faults --round-trip-ms 30` at a load of over 200, nine such kills failed no request at a sound node. The longest waits there were 0.6 to 1.3 s seven times, and 2.7 and 2.8 s. At a load of 90, three kills took 0.5 to 0.7 s.

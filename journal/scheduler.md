@@ -64,10 +64,41 @@ Those runs were with a tick of 35 ms. With the beat of 100 ms, batches that fill
 
 That is within the benchmark's marks, and short of three times the calm and 80%. The cores were full at half the former rate, so a batch now costs more: by a guess, in small rounds of consensus and in 7,000 to 14,000 refusals. That is the next thing to profile.
 
+### Between far sites
+
+With 30 ms between sites and 200 late batches a second, the loss of the leader's site made those wait up to 5.9 s, and 71 got a 429, on 1.8 of four cores. Commits took a round trip longer from then on, which the window took for a queue.
+
+| option | verdict |
+| --- | --- |
+| Take the present time for the best whenever the window is at its narrowest | Nodes would take turns to do so, and each turn would add 30 ms of queue. Not built. |
+| Forget the best time when the leader or the gateway changes | Workers do not know the leader. Not built. |
+| **A slack of 30 ms or the best time, whichever is more** | Chosen. A batch takes two far round trips at least, and a failover adds two at most. Near sites are as before. |
+
+In the one usable run since, the late batches waited 1.04 s at most after that loss, and none was refused.
+
+### Measured again
+
+Neither benchmark has had a quiet machine, and nothing was changed for them. These are single runs at a load of 40 to 180, with a calm phase of 8 s for the backlogs:
+
+| benchmark | dashboards' p99, times the calm | new readings' | goodput | the generator's own lag, ms |
+| --- | --- | --- | --- | --- |
+| scans, at five times the load | 1.2 | 1.1 | 96% | 36 |
+| backlogs, for 20 s | 2.8 | 2.5 | 90% | 48 |
+| backlogs | about 4 | about 2.8 | not noted | 202 |
+| backlogs, with a starved generator | about 2 | 2.0 | 84%, of a third the rate | 263 |
+| the same | 27 | 3.2 | 121%, of a third the rate | 3,839 |
+
+The 96% is of only 11 scans a second, so it says more of the machine than the 77% did. In the third row no dashboard took over 335 ms until the storm had ended, so the tail may be the generator's, as it gathers its results.
+The two storms whose elections we noted had none. A profile of the storm is flat: no part has a tenth.
+
 ## Memory
 
 Requests draw on one pool. Each use keeps a limit, is guaranteed half of it, and borrows the rest. Groups in memory may thus take twice what they could.
 Doing without limits, as switches do with a threshold on the free memory, would have deleted the table. But each limit answers a flood that once shut others out, and none of those holders can be made to give memory back. Not built.
+
+The table has since gone all the same. The pool's size was the memory less a list of shares, kept by hand. The first share that was added afterwards, of key directories, was left off that list. Nor did the list know a node's roles or settings.
+Now the [pool](../crates/host/src/budget/pool.rs) is all of `memory_bytes`, and a node sets aside the actual sizes of the caches that its roles have. One rule, a sixteenth, limits each kind of request.
+No default has changed, so this gains no speed. Caches still have fixed sizes, which are now the defaults of their own configurations: an idle one lends nothing.
 
 ## The log of queries
 
@@ -84,8 +115,22 @@ With 800 MB, the cluster was healthy 0.7 s after the start, three times of three
 We ran the old binary under `perf`, and 3 of 259 statements failed.
 
 - One "went on after its timeout", at 1.0 cores of 0.8. Every sample above the usual 0.36 was a compaction of the *bystanders'* table, which its replicas begin together, and which grows with the run. The statement had stopped.
-  Flushes and compactions now have threads of their own, named `upkeep`, and the check leaves those out. Limits, workload and timing are as they were, and a query's threads all count.
+  For a while the check left out the threads of flushes and compactions. That made it weaker, and is undone.
 - Two had a batch wait over 250 ms. In one, no process of the cluster, sandboxes included, got a sample for 200 ms, so the machine had taken the cores. The other was not traced.
 
-The mended check has not yet passed a whole run. Ours was stopped after 88 statements, of which 10 or more failed for another reason: since the ledger's beat was changed, the bystanders alone take 0.6 to 0.9 cores.
+The next run was stopped after 88 statements, of which 10 or more failed for another reason: since the ledger's beat was changed, the bystanders alone take 0.6 to 0.9 cores.
 Three writers that pause 20 ms now get 105 to 111 batches a second for 0.54 to 0.66 cores, where they got 44 to 86 for 0.29 to 0.38. We first blamed the express lane for prompt producers, but producers with ever new names cost as much.
+
+A profile was flat, with a quarter in switches of threads. Counting told more: the ledger made 90 to 110 entries a second, where it had made 29.
+The writers' pause is over half a short beat, so they passed for a steady load and the beat grew long. It is also under 35 ms, so they then passed for producers that wait, and each batch took the express lane alone.
+
+| option | bystanders' cores |
+| --- | --- |
+| before | 0.63 to 0.78, and up to 1.0 on a busier machine |
+| two threads for sockets in place of eight; one | 0.60 to 0.64; 0.47 to 0.52 |
+| **such a *paced* commit counts against a steady load, so the beat stays short** | 0.35 on average |
+
+The price is that these producers are back to a batch for each short beat, 28 a second in place of 37. One that pauses under 12 ms is as quick as before.
+
+A whole run then passed with the original check, at a load of 120 to 150: no harm in 259 statements. The worst were 0.7 cores of 0.8, 219 ms of 250, and 567 MiB of 640.
+The margin is thin. With no greedy statement at all, the bystanders reached 0.70 cores for half a second in eight minutes, probably as all replicas compact or seal at once.

@@ -35,3 +35,24 @@ A grace of 100 ms was too short: the first request after a cut had healed was re
 
 Workers sent their commits to their site's gateway even while it ran a tenth of the time. After a call of 150 ms a worker now asks three gateways for their lag, and goes round one that is slow until it no longer is.
 In `slow-gateway-holds-its-site.py` the median of that site's writes was 66 ms, against 73 in the calm. Before, it was nine times the calm.
+
+## The gateway that hears nobody
+
+It held default queries only because the history check demanded that. A gateway that is alone in its site already sent them away, so the test of the site's other nodes told nothing, and is deleted.
+The check now allows that one refusal, at a gateway that has been struck for two seconds, and `a_gateway_that_hears_nobody_sends_waiting_queries_away` demands it.
+With `ALONE=1`, that gateway's dashboards succeed elsewhere within 1.05 s, retries included, and within 3.8 s at the start of the cut.
+
+The change showed that a stopped node of the simulated network reset new connections, where a real one refuses them. So a restart of all other nodes looked like a cut there.
+
+## Two regressions that were none
+
+In `bench --faults`, one or two requests failed when a worker was killed, and the slowest with a frozen worker had risen from 392 to 1,556 ms. We ran each fault three times, and listed every failed or slow request.
+All were batches that a producer had sent to the struck worker itself, by its hint. Such a batch waits until the freeze ends, so its time depends on when it happens to be sent.
+
+| | `febcaf38` | `7237ef64`, with 30 ms between sites |
+| --- | --- | --- |
+| failed, with a worker killed | 3, 6 and 5 | 1, 2 and 1, all refused connections |
+| the slowest with a worker frozen, ms | 1,017, 1,830 and 1,620 | 500, 2,764 and 3,077 |
+| the same at the other nodes | 246, 269 and 893 | 500, 604 and 610 |
+
+The report now counts the failures at the other nodes apart.

@@ -9,5 +9,6 @@ A request whose turn it has been for two seconds is taken for a dead gateway's, 
 
 The queue alone was not enough: the case still timed out, on a debug build at a load of 180. Probably a check of several rivals then outlasted the two seconds after which a lock is broken.
 Both removals are mostly short lists of rows, so the gateway now compares the lists, and runs a query only if they share a row or one is no list.
+At a load of about 140 a `COMMIT` of that case now takes 68 ms on average, and 137 at most. Its `UPDATE` and `SELECT` take up to 1.4 s.
 
 **Tests.** `commits_get_their_lock_in_the_order_of_asking` and `a_dead_gateway_loses_all_its_places_in_the_queue_at_once`.
