@@ -47,6 +47,7 @@ the result cache, cached partials or small sides.
 | [cursors](../crates/query/src/worker/cursors.rs) and [parked groups](../crates/query/src/worker/spilled/mod.rs) | all of their request | Each has a ticket of its own, and a cursor's position is compared. |
 
 The store keeps what it has decoded of files that never change, and for each deletion its compiled predicate, which names columns by position.
+It keeps [runs of the log](../crates/store/src/coalesced.rs) as blocks, by their batches' places in it. An erasure or a repair puts a batch in another place.
 
 ## When one fails
 

@@ -106,3 +106,4 @@ The bytes have not been traced. A likely cause is that a correction is nearly al
 for each of three fragments and three gateways: 400 a second, at about 70 B, would be 250 KB/s. Then the cure is to send one signed state for a group, in which the key
 is named once and the counts cancel, and to let the gateways share a refresh. The other suspect is a sample that is gathered again whenever a row with its least value leaves, though many have that value.
 In a small trial, the refresh after one correction moved 81 B for exact statistics and 97 B with estimates, its request included.
+[Tracing them later](cost-of-corrections.md) bore out the first guess, for about half of the queries' bytes.
