@@ -11,6 +11,7 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [baseline.md](baseline.md): The baseline
 - [batch-formats.md](batch-formats.md): What each format of a batch costs
 - [benchmark.md](benchmark.md): Measuring bytes, and checking every answer
+- [buckets.md](buckets.md): Backups to a bucket that falters
 - [bugs-found.md](bugs-found.md): Bugs found
 - [build-times.md](build-times.md): Where the build and CI spent their time
 - [busy-replicas.md](busy-replicas.md): A scan goes where there is room
@@ -21,10 +22,12 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [console.md](console.md): The console
 - [copies.md](copies.md): Copies that carry only the news
 - [corrections-through-sql.md](corrections-through-sql.md): `UPDATE`, `MERGE` and `ON CONFLICT`
+- [cost-of-corrections.md](cost-of-corrections.md): What a stream of corrections costs
 - [cost-of-saving.md](cost-of-saving.md): What it costs to save a reading, up to the log
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): What the fixes cost the main job
 - [cpu.md](cpu.md): Less CPU for a scan, and for a copy
 - [crowds.md](crowds.md): Crowds that ask nearly the same
+- [declarations.md](declarations.md): Schemas, temporary tables and altered columns
 - [deleting-files.md](deleting-files.md): Every place that deletes
 - [dialect.md](dialect.md): PostgreSQL's value, or an error
 - [differential-fuzzer.md](differential-fuzzer.md): A fuzzer for caches
@@ -37,6 +40,7 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [first-matches-and-recursion.md](first-matches-and-recursion.md): LATERAL … LIMIT, WITH RECURSIVE, and statements that stand for several
 - [full-disks.md](full-disks.md): Real disks that fill up
 - [full-scale.md](full-scale.md): The full scale
+- [growth.md](growth.md): Adding workers without losing locality
 - [homes.md](homes.md): A batch enters at its replica
 - [independent-check-of-keys.md](independent-check-of-keys.md): An independent check of keys
 - [independent-check-of-pairs.md](independent-check-of-pairs.md): An independent check of new features against old ones
@@ -44,6 +48,7 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [isolation.md](isolation.md): Where greedy statements run
 - [joins.md](joins.md): Joins that leave the large table where it is
 - [kafka.md](kafka.md): Kafka: exactly once, with the offsets in the ledger
+- [key-pages.md](key-pages.md): Which partition has a key, in four bytes
 - [leader-loss.md](leader-loss.md): Losing the leader
 - [ledger.md](ledger.md): The ledger
 - [levels.md](levels.md): Questions about every meter: levels and stretches
@@ -61,6 +66,7 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [one-beat-for-a-batch.md](one-beat-for-a-batch.md): One beat for a batch: fewer packets, and fewer wake-ups
 - [other-workloads.md](other-workloads.md): Workloads that are not ours
 - [overload.md](overload.md): Why 600 nodes on one machine collapsed
+- [packing-once.md](packing-once.md): Saving with less CPU: waves, one proof, and a bulk load that is packed once
 - [pairs-and-grouping-sets.md](pairs-and-grouping-sets.md): Aggregates of two columns, lists, and grouping sets in one pass
 - [parallel-scans.md](parallel-scans.md): One scan on many cores
 - [partitioned-joins.md](partitioned-joins.md): Joining 40 million customers
@@ -69,14 +75,17 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [peers.md](peers.md): Measuring beside ClickHouse
 - [placement.md](placement.md): Which partition a batch goes to
 - [planner.md](planner.md): One planner and one cache
+- [pools.md](pools.md): Homes for five million producers
 - [postgres-wire.md](postgres-wire.md): The PostgreSQL wire
 - [processes.md](processes.md): A thousand processes on one machine, and none left behind
 - [real-traffic.md](real-traffic.md): Real traffic and a national fleet in the benchmark
+- [regions.md](regions.md): Regions
 - [removals.md](removals.md): Removing batches and rows
 - [repair.md](repair.md): Keeping three copies
 - [repeated-queries.md](repeated-queries.md): Repeated queries
 - [retention.md](retention.md): Retention
 - [returning-voter.md](returning-voter.md): A voter that returns
+- [rolling-upgrades.md](rolling-upgrades.md): Rolling upgrades
 - [rounds.md](rounds.md): HAVING, LIMIT, exact percentiles and huge sets
 - [scheduler.md](scheduler.md): One scheduler
 - [sealing.md](sealing.md): Sealing: a ledger that forgets old batches
@@ -85,6 +94,7 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [series-dictionary.md](series-dictionary.md): One dictionary of series
 - [session-zones.md](session-zones.md): The session's time zone
 - [shard-changes.md](shard-changes.md): One type for a change to a shard
+- [shared-refreshes.md](shared-refreshes.md): Many gateways, and many sites
 - [shipping-files.md](shipping-files.md): Repair ships files
 - [shuffle.md](shuffle.md): Tree against shuffle
 - [sketches.md](sketches.md): Sketches: keeping 2%, 1% and 0.1%
