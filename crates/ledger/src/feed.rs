@@ -101,7 +101,7 @@ pub(crate) struct Page {
     /// Only the shards with new epochs.
     pub epochs: Vec<Epochs>,
     /// Only the tables whose removals have changed for this worker, with the deletions that concern
-    /// it. Those that it has been sent are left out, unless the page has a layout.
+    /// it. Those that it has been sent are left out, unless the page changes one of its partitions.
     pub removals: BTreeMap<TableId, Removals>,
 }
 
@@ -250,16 +250,18 @@ fn has_news(view: &View, worker: NodeId, follow: &Follow) -> bool {
         || unlisted(view, worker, follow).next().is_some()
 }
 
-/// The removals of the tables in which something has happened that a worker must know of. Under a new
-/// layout it may hold other partitions, whose deletions it has never been sent.
+/// The removals of the tables in which something has happened that a worker must know of. A partition
+/// that has changed may be new to it, with deletions that it has never been sent.
 fn new_removals<'a>(
     view: &'a View,
     worker: NodeId,
     follow: &'a Follow,
 ) -> impl Iterator<Item = (TableId, Removals)> + 'a {
     let (layout, now) = (&view.head.state.membership.layout, view.head.snapshot());
-    let seen = follow.seen.filter(|&seen| layout.version <= seen);
     let own = move || held(layout, worker, &follow.cursor).map(|(partition, _)| partition);
+    let stamps = &view.head.state.membership.stamps.partitions;
+    let is_unchanged = |seen| own().all(|partition| stamps.get(&partition) <= Some(&seen));
+    let seen = follow.seen.filter(|&seen| layout.version <= seen || is_unchanged(seen));
     let by_table = view.head.state.removals.by_table.iter();
     by_table.filter(move |(_, it)| Some(it.version) > seen).filter_map(move |(&table, removals)| {
         let own = Vec::from_iter(own());

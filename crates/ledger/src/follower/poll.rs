@@ -192,9 +192,10 @@ impl Follower {
             removals,
         } = page;
         self.0.cluster.high_water_mark.see(log_position);
-        let (changed, has_all_deletions) =
-            (catalog.is_some() || layout.is_some(), layout.is_some());
+        let changed = catalog.is_some() || layout.is_some();
         let mut known = self.0.known.lock();
+        let has_all_deletions = known.seen.is_none()
+            || layout.as_ref().is_some_and(|it| it.changes_a_partition_of(self.0.cluster.me.id));
         if let Some(amendment) = layout {
             amendment.active.inspect(|&version| self.0.cluster.net.activate(version));
             amendment.apply(Arc::make_mut(&mut known.layout));

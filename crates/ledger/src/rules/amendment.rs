@@ -48,6 +48,10 @@ impl Amendment {
         }
     }
 
+    pub fn changes_a_partition_of(&self, worker: NodeId) -> bool {
+        self.partitions.iter().any(|(_, partition)| partition.is_held_by(worker))
+    }
+
     pub fn apply(self, layout: &mut Layout) {
         layout.version = self.version;
         layout.partitions.extend(self.partitions);
