@@ -16,7 +16,8 @@ use crate::{
 };
 
 /// After a retention has shrunk, one expiry takes about so many rows of a shard, or one step if that has more.
-const ROWS_AT_ONCE: u64 = 64 << 20;
+/// Groups that do not fit in memory cost further passes over all the rows, so this is small.
+const ROWS_AT_ONCE: u64 = 1 << 19;
 /// With more new batches than this, a shard is folded again without a look at their times.
 const MOST_BATCHES_CHECKED: usize = 1 << 14;
 

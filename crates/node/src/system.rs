@@ -96,7 +96,7 @@ impl Front {
         let catalog = request.rights.visible(self.ledger.catalog());
         let bytes = self.controller.table_bytes(&catalog).await.unwrap_or_default();
         let mut described = Vec::new();
-        for table in catalog.visible_tables() {
+        for table in catalog.tables_in_use() {
             described.push(self.describe(table, &catalog, bytes.get(&table.id).copied(), request));
         }
         stream::iter(described).buffered(COUNTS_AT_ONCE).try_collect().await
@@ -123,7 +123,7 @@ impl Front {
             "partitions": shards.iter().filter(|shard| shard.batches > 0).count(),
             "time_column": name_at(spec.time_column),
             "cluster_by": name_at(spec.cluster_by),
-            "retention_s": spec.retention.map(|retention| retention.as_secs()),
+            "retention_s": table.state_source().map_or(spec.retention, |it| it.retention).map(|it| it.as_secs()),
             "views": Vec::from_iter(catalog.views_of(table.id).map(|view| &view.name)),
         }))
     }

@@ -242,6 +242,6 @@ impl Fading {
     }
 }
 
-fn timestamp(micros: i64) -> String {
+pub fn timestamp(micros: i64) -> String {
     chrono::DateTime::from_timestamp_micros(micros).unwrap_or_default().naive_utc().to_string()
 }

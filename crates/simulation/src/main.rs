@@ -18,6 +18,7 @@
 //! - [`stalls`] is the trouble from seed 8,000,000 on: the syncs of some files are far slower than others.
 //! - [`keyed`] adds, from seed 9,000,000 on, a keyed table to most of these troubles.
 //! - [`regions`] is the trouble from seed 20,000,000 on: one of two regions is lost, and both grow.
+//! - [`lasting`] adds, from seed 30,000,000 on, a view that outlives its rows to the troubles of [`keyed`].
 //! - [`fading`] adds, in every other seed, a table whose batches expire within seconds.
 //!
 //! `cargo simulate 0 --count 10000` runs many seeds, and `cargo simulate 812 --log debug` looks
@@ -31,6 +32,7 @@ mod doors;
 mod fading;
 mod forgetting;
 mod keyed;
+mod lasting;
 mod mixing;
 mod outages;
 mod reconfiguration;
@@ -178,9 +180,18 @@ impl FormatTime for SimulatedTime {
 mod tests {
     use super::*;
 
+    fn all_pass(seeds: impl Iterator<Item = u64>) {
+        let passes = |seed| judge(seed, None).unwrap_or_else(|it| panic!("seed {seed}: {it:#}"));
+        std::thread::scope(|scope| seeds.for_each(|it| drop(scope.spawn(move || passes(it)))));
+    }
+
+    #[test]
+    fn views_outlive_their_rows_in_a_few_seeds() {
+        all_pass(lasting::FIRST_SEED..lasting::FIRST_SEED + 2);
+    }
+
     #[test]
     fn a_few_seeds_keep_every_promise() {
-        let passes = |seed| judge(seed, None).unwrap_or_else(|it| panic!("seed {seed}: {it:#}"));
         let seeds = (0..6).chain(reconfiguration::FIRST_SEED..reconfiguration::FIRST_SEED + 2);
         let seeds = seeds.chain(mixing::FIRST_SEED..mixing::FIRST_SEED + 2);
         let seeds = seeds.chain(sealing::FIRST_SEED..sealing::FIRST_SEED + 2);
@@ -191,7 +202,8 @@ mod tests {
             regions::FIRST_SEED,
         ]);
         let seeds = seeds.chain(keyed::FIRST_SEED..keyed::FIRST_SEED + 2);
-        std::thread::scope(|scope| seeds.for_each(|seed| drop(scope.spawn(move || passes(seed)))));
+
+        all_pass(seeds);
     }
 
     #[test]

@@ -12,6 +12,7 @@ use crate::{
     fading::Fading,
     forgetting,
     keyed::{self, Keyed},
+    lasting::{self, Lasting},
     mixing, outages, reconfiguration, regions, scene, sealing, stalls, storm,
     tailing::{self, Tailing},
     world::World,
@@ -51,7 +52,7 @@ pub async fn tell(seed: u64) -> Result<(History, Result<()>)> {
     let pace = if seed >= keyed::FIRST_SEED { PACE_BESIDE_KEYS } else { PACE };
     let load = Load::start(world.clone(), seed, pace).await?.with_transactions().await?;
     let plot = match seed {
-        regions::FIRST_SEED.. => Regions,
+        regions::FIRST_SEED..lasting::FIRST_SEED => Regions,
         keyed::FIRST_SEED.. => [
             Storm,
             Storm,
@@ -97,6 +98,10 @@ pub async fn tell(seed: u64) -> Result<(History, Result<()>)> {
         }
     });
     let trouble = match seed {
+        lasting::FIRST_SEED.. if plot == Forgetting => {
+            Lasting::during(&world, Box::pin(Tailing::during(&world, trouble))).await
+        }
+        lasting::FIRST_SEED.. => Lasting::during(&world, trouble).await,
         // That plot asks for the tailers' table to see whether the cluster serves.
         keyed::FIRST_SEED.. if plot == Forgetting => {
             Keyed::during(&world, Box::pin(Tailing::during(&world, trouble))).await

@@ -17,7 +17,7 @@ use tallyfold_node::{Config, Node};
 use tallyfold_query::{RoundsConfig, ScanConfig, SummaryConfig};
 use tokio::time::sleep;
 
-use crate::{regions, tailing};
+use crate::{lasting, regions, tailing};
 
 /// As many as there are gateways: node `i` lies in site `i % SITES`, and the first of each is one.
 /// With several regions, each has so many sites.
@@ -94,7 +94,11 @@ impl World {
     pub async fn found(seed: u64) -> Result<Self> {
         let mut chance = Xoshiro256PlusPlus::seed_from_u64(!seed);
         let nodes: u32 = [3, 3, 4, 5, 6, 7, 9, 9, 12][chance.random_range(0..9)];
-        let regions = if seed >= regions::FIRST_SEED { regions::REGIONS } else { 1 };
+        let regions = if (regions::FIRST_SEED..lasting::FIRST_SEED).contains(&seed) {
+            regions::REGIONS
+        } else {
+            1
+        };
         let nodes = if regions > 1 { regions * SITES + nodes % 3 } else { nodes };
         let slowest = Duration::from_millis([1, 5, 30][chance.random_range(0..3)]);
         let fair_weather = Weather { delay: Duration::ZERO..=slowest, ..Weather::default() };

@@ -262,7 +262,7 @@ impl<'a> Names<'a> {
 }
 
 /// What a scan of a table reads.
-pub(crate) fn stored(table: &Arc<Table>) -> Arc<dyn TableSource> {
+fn stored(table: &Arc<Table>) -> Arc<dyn TableSource> {
     // Every column may hold NULL, so that a plan never rests on there being none.
     let nullable = |c: &tallyfold_model::Column| Field::new(&c.name, c.column_type.arrow(), true);
     let schema = Schema::new(table.spec.columns.iter().map(nullable).collect::<Vec<_>>());
@@ -274,6 +274,14 @@ pub(crate) fn in_memory(rows: RecordBatch) -> Result<Arc<dyn TableSource>> {
     let schema = rows.schema();
     let batches = in_batches(rows).collect::<Result<_>>()?;
     Ok(provider_as_source(Arc::new(MemTable::try_new(schema, vec![batches])?)))
+}
+
+/// A table's rows as they are stored, with what the transaction has added or truncated.
+pub(crate) fn rows_of(table: &Arc<Table>, catalog: &Catalog) -> Result<Arc<dyn TableSource>> {
+    Ok(match catalog.uncommitted.get(&table.id) {
+        Some(uncommitted) => Arc::new(Expanded(with_uncommitted(stored(table), uncommitted)?)),
+        None => stored(table),
+    })
 }
 
 impl ContextProvider for Names<'_> {
@@ -288,7 +296,7 @@ impl ContextProvider for Names<'_> {
         }
         if let Some(states) = state_tables::named(name.table(), self.catalog) {
             self.relations.borrow_mut().insert(states.spec.name.clone());
-            return Ok(stored(states));
+            return rows_of(states, self.catalog);
         }
         let parts = name.to_vec();
         let relation = self.resolve(&parts).map_err(carry)?;
@@ -298,11 +306,7 @@ impl ContextProvider for Names<'_> {
         let states =
             self.catalog.states_named(&relation).filter(|_| name.schema() == Some(layout::RAW));
         if let Some(table) = states.or(self.catalog.table(&relation).ok()) {
-            let stored = stored(table);
-            let rows: Arc<dyn TableSource> = match self.catalog.uncommitted.get(&table.id) {
-                Some(uncommitted) => Arc::new(Expanded(with_uncommitted(stored, uncommitted)?)),
-                None => stored,
-            };
+            let rows = rows_of(table, self.catalog)?;
             if name.schema() == Some(layout::RAW) || layout::is_as_stored(&table.spec) {
                 return Ok(rows);
             }

@@ -25,7 +25,7 @@ use crate::{
     histogram::Histogram,
     statistic::top_k_fields,
     summary::Summary,
-    value::{Probe, Raw, Value},
+    value::{Probe, Raw, Value, key_of_double},
     wire,
 };
 
@@ -49,9 +49,17 @@ struct Counter {
 
 impl<V: Value> Frequent<V> {
     /// A state of some values that depends on them alone, and not on the order in which they came.
-    pub fn of_histogram(all: &Histogram<V>) -> Self {
+    pub fn of_histogram(all: &Histogram<V>, are_doubles: bool) -> Self {
         let counter = |(value, seen)| (value, Counter { credit: seen, seen });
         let mut state = Self::of(all.entries().into_iter().map(counter));
+        // A histogram tells -0 from 0.
+        if are_doubles
+            && let [Some(negative), Some(zero)] =
+                [-0.0, 0.0].map(key_of_double).map(V::from_integer)
+            && let Some(counter) = state.counters.remove(&negative)
+        {
+            state.count(zero.raw(), counter);
+        }
         state.cut_if_due();
         state
     }

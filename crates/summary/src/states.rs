@@ -123,7 +123,10 @@ impl States {
 
     /// Whether it takes -0 for 0.
     fn has_one_zero(&self) -> bool {
-        matches!(self.kind, Kind::DistinctValues | Kind::DistinctSketch | Kind::Frequent)
+        matches!(
+            self.kind,
+            Kind::DistinctValues | Kind::DistinctSketch | Kind::PortableSketch | Kind::Frequent
+        )
     }
 
     /// Gives the i-th run of `integers`, which has `lengths[i]` of them, to group `groups[i]`. The input

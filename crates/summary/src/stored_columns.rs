@@ -83,12 +83,13 @@ impl States {
         if *column == column.order_independent() {
             return self.finish(column, groups);
         }
+        let are_doubles = *self.input() == DataType::Float64;
         let reduced = Self::new(column.kind(), self.input())?;
         let reduced = for_value_type!(self.input(), V => {
             let histograms = groups.iter().map(|&group| self.state::<Histogram<V>>(group));
             match column.kind() {
                 Kind::Quantiles => reduced.with(histograms.map(Quantiles::of_histogram).collect()),
-                _ => reduced.with(histograms.map(Frequent::of_histogram).collect()),
+                _ => reduced.with(histograms.map(|it| Frequent::of_histogram(it, are_doubles)).collect()),
             }
         });
         reduced.finish(column, &Vec::from_iter(0..groups.len()))

@@ -162,7 +162,7 @@ fn narrow_decimals(column: &dyn Array) -> Result<Vec<i64>> {
 /// An integer that sorts as PostgreSQL sorts doubles: all NaNs are one, and the greatest. The tie
 /// between -0 and 0 goes to -0, so that no result depends on which came first.
 #[inline]
-fn key_of_double(double: f64) -> i64 {
+pub fn key_of_double(double: f64) -> i64 {
     flip_negatives(if double.is_nan() { f64::NAN.abs() } else { double }.to_bits() as i64)
 }
 

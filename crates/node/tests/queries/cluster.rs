@@ -224,6 +224,11 @@ impl Cluster {
         self.begin_incarnation(node, MemoryMachine::restart).await;
     }
 
+    /// Cuts a node's power, and starts it again on what its disk had synced.
+    pub async fn lose_power(&mut self, node: NodeId) {
+        self.begin_incarnation(node, MemoryMachine::power_loss).await;
+    }
+
     /// Kills a node, and starts it again on another disk.
     pub async fn restart_from(&mut self, node: NodeId, disk: DiskImage) {
         self.begin_incarnation(node, |machine| machine.restart_from(disk)).await;

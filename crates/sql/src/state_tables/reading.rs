@@ -39,7 +39,7 @@ use crate::{
     cut::position,
     error::{carry, unsupported},
     joins::columns_of,
-    names::stored,
+    names::rows_of,
     scalar,
     typing::renamed,
 };
@@ -160,7 +160,7 @@ fn merged_with(
 ) -> Result<LogicalPlan> {
     let table = catalog.origin_of(states);
     let layout = Layout::of(states, table)?;
-    let scan = LogicalPlanBuilder::scan("states", stored(states), None)?.build()?;
+    let scan = LogicalPlanBuilder::scan("states", rows_of(states, catalog)?, None)?.build()?;
     let (kept, rows) = (columns_of(scan.schema()), groups.rows.schema());
     let mut kept_keys = Vec::new();
     for key in 0..groups.keys.len() {

@@ -6,6 +6,7 @@ mod exact;
 mod laws;
 mod numeric;
 mod pairs;
+mod stored;
 mod wire;
 
 use arrow::{

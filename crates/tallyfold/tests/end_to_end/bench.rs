@@ -114,16 +114,26 @@ fn two_processes_share_a_regional_load_while_producers_catch_up() {
 
 /// Runs a benchmark that has checkpoints, with no DuckDB to be found, and returns its report.
 fn deep_report(arguments: &[&str]) -> Value {
+    let (report, printed) = report_with_checkpoints(arguments);
+    assert!(printed.contains("DuckDB was not measured"), "{printed}");
+    report
+}
+
+/// The report of a run with checkpoints, as JSON and as it was printed.
+fn report_with_checkpoints(arguments: &[&str]) -> (Value, String) {
     let folder = TempDir::new().unwrap();
     let mut bench = Command::new(BINARY);
     bench.args(["bench", "--seed=1", "--repeats=1", "--quiet-seconds=0", "--json=report"]);
     let output = bench.args(arguments).arg("--dir=cluster").current_dir(&folder).output().unwrap();
     let printed = text(&output.stdout);
     assert!(output.status.success(), "{printed}{}", text(&output.stderr));
-    assert!(printed.contains("DuckDB was not measured"), "{printed}");
+
     assert!(printed.ends_with(" answers were right.\n"), "{printed}");
     assert!(!folder.path().join("cluster").exists());
-    serde_json::from_slice(&std::fs::read(folder.path().join("report")).unwrap()).unwrap()
+    (
+        serde_json::from_slice(&std::fs::read(folder.path().join("report")).unwrap()).unwrap(),
+        printed,
+    )
 }
 
 fn figure(checkpoint: &Value, name: &str) -> f64 {
@@ -148,4 +158,11 @@ fn the_deep_scale_checks_its_answers_at_each_checkpoint() {
 fn the_web_log_checks_its_answers() {
     let report = deep_report(&["--web-log=50000"]);
     assert_eq!(figure(&report["checkpoints"][0], "rows held"), 0.05);
+}
+
+#[test]
+fn a_month_under_a_view_that_outlives_its_rows_is_checked() {
+    let size = ["--collectors=2", "--readings-a-day=2", "--retention-hours=600"];
+    let report = report_with_checkpoints(&[&["--months=1"], &size[..]].concat()).0;
+    assert!(figure(&report["checkpoints"][3], "a meter's day in the view") > 0.0);
 }

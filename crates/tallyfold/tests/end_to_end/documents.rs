@@ -30,7 +30,7 @@ use crate::harness::BINARY;
 const USUAL_BASE_PORT: u16 = 7000;
 const DONE: &str = "--- the command ended with ";
 /// All that an example may run besides `tallyfold`, unless it is marked `tools`.
-const BASIC_PROGRAMS: [&str; 2] = ["bash", "cat"];
+const BASIC_PROGRAMS: [&str; 3] = ["bash", "cat", "sleep"];
 
 #[tokio::test]
 async fn every_example_works() {

@@ -136,6 +136,10 @@ pub struct Args {
     /// The options of the deep scale.
     #[command(flatten, next_help_heading = DEEP)]
     pub deep: super::deep::Args,
+    /// Instead of the benchmark, take one partition through so many months, with a ten-year view of each meter's days
+    #[arg(long, help_heading = DEEP, value_parser = value_parser!(u32).range(1..=240))]
+    #[arg(conflicts_with_all = ["scale", "cluster", "gateways", "phases", "faults", "groups", "web_log"])]
+    pub months: Option<u32>,
     /// Instead of the benchmark, scan a web log of so many rows, which has no series
     #[arg(long, help_heading = DEEP, value_name = "ROWS")]
     #[arg(num_args = 0..=1, default_missing_value = "40000000")]

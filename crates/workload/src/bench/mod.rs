@@ -85,6 +85,9 @@ async fn run_chosen(args: Args) -> Result<()> {
         return save(groups::run(trial, &args).await?);
     }
 
+    if let Some(months) = args.months {
+        return deep::months(&args, months, save).await;
+    }
     if let Some(rows) = args.web_log {
         return deep::web_log(&args, rows, save).await;
     }

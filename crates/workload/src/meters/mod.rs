@@ -17,7 +17,7 @@ mod topic;
 mod values;
 
 pub use batch::{Batch, Reading, Rounds};
-pub use body::record_batch;
+pub use body::{COLUMNS, record_batch};
 pub use feed::{Feed, IN_FLIGHT, Sent};
 pub use fleet::{DISTRICTS, Fleet, TARIFFS, district_name};
 pub use scale::{Districts, REPORT_EVERY_S, Scale, Size, Variant};

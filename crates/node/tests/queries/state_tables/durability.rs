@@ -10,7 +10,7 @@ use tallyfold_net::Purpose;
 use tallyfold_query::{OnUnreachable, QueryRequest};
 use tokio::time::sleep;
 
-use super::{ALL, METERS, SETUP, Twins, at};
+use super::{ALL, METERS, SETUP, THREE, Twins, at};
 use crate::cluster::{Setup, catch_up};
 
 const TOTAL: &str = "SELECT sum(n)::INT FROM v";
@@ -135,5 +135,34 @@ pub async fn unlike_replicas() -> Result<()> {
         )
         .await?;
     ensure!(json!(all.rows) == json!([[80_000, 120_000, METERS_IN_ALL]]), "{:?}", all.rows);
+    Ok(())
+}
+
+/// Every disk stops after the same number of further steps, and that number grows until an expiry gets through.
+pub async fn crashed() -> Result<()> {
+    let mut twins =
+        Twins::start(&THREE, "", "SELECT district, meter, count(*) FROM {t} GROUP BY 1, 2").await?;
+    for steps in 0.. {
+        let before = twins.cluster.ledger.catalog().table("t")?.watermark;
+        // The ledger's time falls behind with each outage, so it is a shorter retention that makes the row due.
+        twins.ask("ALTER TABLE t SET (retention = '1 day')").await?;
+        let time = at(10 * steps as i64 - 40_000);
+        twins.run(&format!("INSERT INTO {{t}} VALUES ('d', {steps}, '{time}', 1, 1, 1)")).await?;
+        twins.ask("ALTER TABLE t SET (retention = '1 second')").await?;
+        twins.cluster.machines.iter().for_each(|it| it.halt_after(steps));
+        sleep(Duration::from_secs(3)).await;
+        let is_through = twins.cluster.ledger.catalog().table("t")?.watermark > before;
+        for node in 0..3 {
+            twins.cluster.lose_power(NodeId(node)).await;
+        }
+        twins.agree(ALL).await?;
+        twins.expire_to(0).await?;
+        twins.agree(ALL).await.with_context(|| format!("after {steps} steps"))?;
+        if is_through {
+            ensure!(steps > 3, "an expiry takes only {steps} steps");
+            break;
+        }
+        catch_up().await;
+    }
     Ok(())
 }

@@ -39,12 +39,14 @@ pub const STORIES: &[(&str, Story)] = &[
     ("steady_writes_to_expiring_rows_hold_nothing_up", || removals::contended().boxed_local()),
     ("states_follow_alterations", || catalog::altered().boxed_local()),
     ("states_follow_schemas_and_dropped_columns", || catalog::redeclared().boxed_local()),
+    ("no_update_is_lost_to_an_expiry", || removals::counted_up().boxed_local()),
     ("rivals_erase_other_meters", || removals::rivals().boxed_local()),
     ("rows_without_a_time_are_folded_with_their_batch", || removals::by_row().boxed_local()),
     ("a_dropped_view_comes_back_whole", || catalog::dropped().boxed_local()),
     ("rights_go_by_the_table", || catalog::rights().boxed_local()),
     ("mistakes_are_refused", || catalog::mistakes().boxed_local()),
     ("states_are_repaired_listed_and_given_up", || durability::wiped().boxed_local()),
+    ("the_power_fails_at_each_step_of_an_expiry", || durability::crashed().boxed_local()),
     ("lost_rows_are_named_after_they_expire", || durability::lost_rows().boxed_local()),
     ("unlike_replicas_make_the_same_states", || durability::unlike_replicas().boxed_local()),
 ];
@@ -62,6 +64,7 @@ const SETUP: Setup = Setup {
         it.ingest.erase_within = Duration::from_secs(9);
     },
 };
+const THREE: Setup = Setup { name: "three", nodes: 3, sites: 3, tune: |_| {} };
 const KEY: &str = ", PRIMARY KEY (meter, ts)";
 const METERS: &str = "SELECT district, meter, date_bin('10 seconds', ts) AS slot, count(*) AS n, sum(kwh) AS kwh, \
     var_samp(kwh) AS spread, max(kwh) AS peak, approx_quantile(kwh, 0.5) AS median FROM {t} GROUP BY 1, 2, 3";

@@ -9,7 +9,7 @@ use tallyfold_node::Writes;
 use tallyfold_query::QueryRequest;
 use tokio::time::{Instant, sleep};
 
-use super::{ALL, METERS, SETUP, Twins, at, both};
+use super::{ALL, KEY, METERS, SETUP, THREE, Twins, at, both};
 
 pub async fn of_rows(key: &str) -> Result<()> {
     let twins = Twins::start(&SETUP, key, METERS).await?;
@@ -83,7 +83,12 @@ pub async fn of_states() -> Result<()> {
         "{:?}",
         is_on_a_disk("district-4")
     );
-    twins.ask("TRUNCATE v").await?;
+    let mut writes = Writes::default();
+    cluster.put_in(0, &mut writes, QueryRequest::new("TRUNCATE v")).await?;
+    let seen = cluster.put_in(0, &mut writes, QueryRequest::new("SELECT * FROM v")).await?;
+    cluster.put_in(0, &mut writes, QueryRequest::new("DELETE FROM v WHERE meter = 1")).await?;
+    ensure!(seen.rows.is_empty(), "{seen:?}");
+    cluster.nth_front(0).commit(writes, &QueryRequest::new("COMMIT")).await?;
     ensure!(twins.ask("SELECT count(*) FROM v").await? == json!([[0]]));
     Ok(())
 }
@@ -155,5 +160,32 @@ pub async fn by_row() -> Result<()> {
         let sums = twins.ask("SELECT (SELECT sum(n)::INT FROM u), n::INT FROM w").await?;
         ensure!(sums == json!([[left, 11_111]]), "{sums}");
     }
+    Ok(())
+}
+
+pub async fn counted_up() -> Result<()> {
+    let twins = Twins::start(&THREE, KEY, "SELECT sum(phase)::INT FROM {t}").await?;
+    twins
+        .ask(
+            "INSERT INTO t (meter, ts, phase) SELECT meter, now() - age * interval '1 second', 0 \
+    FROM generate_series(0, 2) AS meter, generate_series(45, 58) AS age",
+        )
+        .await?;
+    twins.cluster.machines.iter().for_each(|it| it.slow_disk(Duration::from_millis(20)));
+    let began = Instant::now();
+    let count_up = async |meter: usize| {
+        let (sql, mut confirmed) =
+            (format!("UPDATE t SET phase = phase + 1 WHERE meter = {meter} RETURNING 1"), 0);
+        while began.elapsed().as_secs() < 12 {
+            match twins.cluster.put_at(meter, QueryRequest::new(&sql)).await {
+                Err(error) if error.code == Code::Expired => {}
+                reply => confirmed += reply?.rows.len(),
+            }
+        }
+        anyhow::Ok(confirmed)
+    };
+    let confirmed: usize = futures::future::try_join_all((0..3).map(count_up)).await?.iter().sum();
+    let kept = twins.ask("SELECT * FROM v").await?;
+    ensure!(confirmed > 100 && kept == json!([[confirmed]]), "{kept} of {confirmed}");
     Ok(())
 }

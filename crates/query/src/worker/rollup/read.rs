@@ -22,7 +22,7 @@ use crate::{
     fold::{Cells, Need},
     plan::Plan,
     worker::{
-        folder::Folder,
+        folder::{Folder, rows_for},
         revision::{Lack, effect_since},
         summaries::Context,
     },
@@ -30,6 +30,11 @@ use crate::{
 
 /// How many pages one query loads side by side.
 const LOADS_AT_ONCE: usize = 8;
+/// Beyond so many cells, a rollup is used only if each stands for enough rows, since a cell costs far more
+/// to read than a row. A lookup tests every cell, but finds its rows by their index.
+const MANY_CELLS: u64 = 1 << 16;
+const ROWS_WORTH_A_CELL: u64 = 16;
+const ROWS_WORTH_A_CELL_IN_A_LOOKUP: u64 = 1024;
 
 /// What a rollup gave towards an answer. With the rows of the `gaps` it is the whole answer.
 pub struct Taken {
@@ -117,8 +122,9 @@ impl Request {
     fn begin(&self, rollups: Vec<Arc<Rollup>>) -> Result<Option<Begun>> {
         let mappings = rollups.into_iter().filter_map(|rollup| self.map(rollup));
         let costed = mappings.filter_map(|mapping| {
-            let cost = self.cover(&mapping, &mapping.rollup.table.read())?.cost();
-            Some(((cost, mapping.fit.rests_on_clocks()), mapping))
+            let cost @ (_, _, cells) = self.cover(&mapping, &mapping.rollup.table.read())?.cost();
+            self.are_worth_reading(cells as u64)
+                .then(|| ((cost, mapping.fit.rests_on_clocks()), mapping))
         });
         let Some((_, mapping)) = costed.min_by_key(|(cost, _)| *cost) else { return Ok(None) };
         let Mapping { rollup, fit, states } = &mapping;
@@ -147,6 +153,16 @@ impl Request {
         }
         let taken = Taken { cells, gaps, lack };
         Ok(Some(Begun { mapping: Arc::new(mapping), taken, stored: uncached }))
+    }
+
+    fn are_worth_reading(&self, cells: u64) -> bool {
+        let rows = || {
+            rows_for(&self.plan, &self.reader, Span::through(self.reader.through()), None)
+                .most_rows()
+        };
+        let is_lookup = self.plan.conditions.iter().any(|it| it.key_hashes.is_some());
+        let worth = if is_lookup { ROWS_WORTH_A_CELL_IN_A_LOOKUP } else { ROWS_WORTH_A_CELL };
+        cells <= MANY_CELLS || cells * worth <= rows()
     }
 
     fn map(&self, rollup: Arc<Rollup>) -> Option<Mapping> {

@@ -1,4 +1,4 @@
-//! Views that outlive their rows, in a backup and before `tallyfold verify`.
+//! Views that outlive their rows: in a backup, before `tallyfold verify`, and in a cluster that grows.
 
 use serde_json::json;
 use tempfile::TempDir;
@@ -64,4 +64,33 @@ async fn a_restore_folds_the_batches_that_have_expired() {
 #[tokio::test]
 async fn a_restore_folds_the_keyed_rows_that_have_expired() {
     restore_folds_what_has_expired(", PRIMARY KEY (meter, ts)").await;
+}
+
+#[tokio::test]
+async fn states_outlast_growth_and_a_restore_into_one_partition() {
+    let (old, new, folder) = (Cluster::start(3), Cluster::start(1), TempDir::new().unwrap());
+    set_day(&old, 1).await;
+    for sql in [
+        "CREATE SCHEMA marts",
+        "CREATE TABLE t (unused INT, meter INT, ts TIMESTAMP, wh INT, PRIMARY KEY (meter, ts)) WITH (time_column = 'ts', retention = '31 days')",
+        "ALTER TABLE t DROP COLUMN unused",
+        "CREATE MATERIALIZED VIEW marts.totals WITH (retention = 'forever') AS SELECT meter, sum(wh) AS wh FROM t GROUP BY 1",
+    ] {
+        old.ask(sql).await;
+    }
+    let totals = "SELECT wh::INT, count(*) FROM marts.totals GROUP BY 1";
+    let changes = [["up", "--nodes", "6"], ["retire", "--node", "n1"], ["retire", "--node", "n2"]];
+    for (day, change) in (1..).zip(changes) {
+        old.ask(&format!(
+            "INSERT INTO t SELECT n, '2020-01-0{day} 06:00', 1 FROM generate_series(1, 3000) AS n"
+        ))
+        .await;
+        set_day(&old, day + 1).await;
+        old.local.command(&change).unwrap();
+        await_rows(&old, 0);
+        assert_eq!(old.rows(totals).await, json!([[day, 3000]]));
+        back_up(&old, folder.path());
+    }
+    restore(&new, folder.path()).unwrap();
+    assert_eq!(new.rows(totals).await, json!([[3, 3000]]));
 }

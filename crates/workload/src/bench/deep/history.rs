@@ -213,7 +213,7 @@ impl History {
 }
 
 /// Retention goes by the time of the data, so that rows expire as later ones are loaded.
-async fn set_time(gateway: &Client, time_s: i64) -> Result<()> {
+pub async fn set_time(gateway: &Client, time_s: i64) -> Result<()> {
     let time = DateTime::from_timestamp(time_s, 0).expect("the history is recent");
     Ok(gateway.set_time(time).await?)
 }

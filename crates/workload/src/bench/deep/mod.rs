@@ -3,7 +3,7 @@
 //! `tallyfold bench --scale deep` loads a dense history of [`meters()`] into three nodes. At each
 //! checkpoint it stops, lets the cluster come to rest, and takes every figure. `--web-log` does the
 //! same once for a table with no series. Both run the same scans on `duckdb` for comparison, and
-//! both check every answer.
+//! both check every answer. `--months` takes one partition through years of data time, under a view that outlives its rows.
 //!
 //! The `rig` reads CPU, memory and disk from the operating system and not from the nodes, so
 //! `--binary` can name any version of Tallyfold.
@@ -11,6 +11,7 @@
 mod duckdb;
 mod history;
 mod meters;
+mod months;
 mod recovery;
 mod report;
 mod rig;
@@ -22,6 +23,7 @@ use clap::{ValueEnum, value_parser};
 use serde::Serialize;
 
 pub use self::meters::run as meters;
+pub use self::months::run as months;
 pub use self::web_log::crowds::run as crowds;
 pub use self::web_log::run as web_log;
 
@@ -36,6 +38,9 @@ pub struct Args {
     /// The table's retention
     #[arg(long, value_name = "HOURS", value_parser = value_parser!(u32).range(2..))]
     pub retention_hours: Option<u32>,
+    /// With --months, how often a meter is read each day
+    #[arg(long, default_value_t = 48, value_parser = value_parser!(u16).range(1..=1440), requires = "months")]
+    pub readings_a_day: u16,
     /// What to measure at each checkpoint, besides saving and storage
     #[arg(long, value_delimiter = ',')]
     #[arg(default_value = "scans,dashboards,restart,gateway,refill,duckdb")]

@@ -24,18 +24,35 @@ pub async fn restart_all(
     history: &mut History,
     figures: &mut Figures,
 ) -> Result<()> {
+    let query_request = q3(history);
+    let answer = restart_asking(rig, "Q3", figures, async |gateway| {
+        history.ask(gateway, query_request, true).await
+    })
+    .await?;
+    history.check(query_request, &[answer])
+}
+
+/// The same for any query, which the figures call by this name.
+pub async fn restart_asking<T>(
+    rig: &mut Rig,
+    name: &str,
+    figures: &mut Figures,
+    ask: impl AsyncFn(&Client) -> Result<T>,
+) -> Result<T> {
     let nodes = rig.cluster.nodes()?;
     rig.kill(&nodes).await?;
     let began = Instant::now();
     start(rig, &nodes)?;
-    let query_request = q3(history);
-    let answer = ask_until_answered(history, &nodes[0].client(), query_request).await?;
-    figures.note("all killed: until Q3 is answered", Unit::Seconds, began.elapsed().as_secs_f64());
-
+    let answer = until_answered(async || ask(&nodes[0].client()).await).await?;
+    figures.note(
+        &format!("all killed: until {name} is answered"),
+        Unit::Seconds,
+        began.elapsed().as_secs_f64(),
+    );
     let rest = rig.come_to_rest().await?;
     figures.note("all killed: CPU until quiet", Unit::Seconds, rest.cpu_s);
     figures.note("all killed: own memory afterwards", Unit::Mebibytes, rig.most_memory_mib()?);
-    history.check(query_request, &[answer])
+    Ok(answer)
 }
 
 /// Kills one gateway, starts it again, and counts what it receives until it has answered Q3 and the
@@ -120,10 +137,14 @@ fn start(rig: &Rig, nodes: &[Node]) -> Result<()> {
 }
 
 async fn ask_until_answered(history: &History, gateway: &Client, asked: Windowed) -> Result<Bytes> {
+    until_answered(async || history.ask(gateway, asked, true).await).await
+}
+
+async fn until_answered<T>(ask: impl AsyncFn() -> Result<T>) -> Result<T> {
     let give_up = Instant::now() + PATIENCE;
     let may_pass = |error: &anyhow::Error| error.downcast_ref().is_some_and(Failure::is_retryable);
     loop {
-        match history.ask(gateway, asked, true).await {
+        match ask().await {
             Err(error) if may_pass(&error) && Instant::now() < give_up => {
                 sleep(Duration::from_millis(20)).await;
             }
