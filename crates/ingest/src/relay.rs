@@ -139,7 +139,7 @@ impl Relay {
             let last_cut_off = *self.findings.last_cut_off.lock();
             let is_likely = last_cut_off.is_some_and(|at| at.elapsed() < 2 * PROBE_EVERY);
             sleep(if is_likely { PROBE_SOON } else { PROBE_EVERY }).await;
-            let gateways = self.gateways();
+            let gateways = self.known_gateways().await;
             let Some(&best) = gateways.first() else { return };
             let limit = match probe(best, PROBE_EVERY).await {
                 Ok(false) => continue,

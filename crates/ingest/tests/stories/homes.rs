@@ -155,6 +155,19 @@ async fn a_worker_that_is_cut_off_soon_says_so() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_worker_that_is_slow_to_rejoin_does_not_take_itself_for_cut_off() {
+    let mut cluster = packed(3).await;
+    let machine = cluster.kill(3).restart();
+    cluster.wires.pause(NodeId(3));
+    cluster.start(3, machine).await;
+    let resume = async {
+        tokio::time::sleep(Duration::from_millis(1200)).await;
+        cluster.wires.resume(NodeId(3));
+    };
+    join(cluster.save_csv(3, 1, "v\n1"), resume).await.0.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_workers_own_copy_alone_is_never_acknowledged() {
     let cluster = packed(3).await;
     cluster.machine(4).fail_syncs(true);
