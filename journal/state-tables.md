@@ -52,3 +52,35 @@ The catalog keeps the view's first text and the table's declaration of that time
 - **A restore dropped rows that had grown too old since the backup.** It now sets the table's retention last.
 - **A histogram tells -0 from 0, and a top-k does not.** The test that finishes stored parts against the whole found 27 for 42.
 - **A row without a time** goes with its batch, also where rows expire by their own times. A fold by a range of times missed it, so the batches that go are now scanned whole.
+- **A keyed `UPDATE` was confirmed and lost**, 115 times in 52,200, which the independent check found. It waited for the fold's lock, and then committed rows below the new watermark.
+  The guard against doubling looked only at removals, and a keyed `UPDATE` has none. The simulation corrects by batches, so it could not have seen that.
+- **A transaction did not see its own `TRUNCATE` of a view**, since the states were scanned without its overlay.
+
+## 28 months
+
+`tallyfold bench --months 28 --collectors 100 --readings-a-day 6 --set detailed_batches=1000`: 5,000 meters of a national partition's 750,000, on three nodes. Each of the 851 days was folded by itself, and all answers were right.
+It is one run, on a machine with a load of 130 to 200, and profiling queries disturbed its third quarter. CPU is that of all nodes.
+
+| months | 7 | 14 | 21 | 28 |
+| --- | --- | --- | --- | --- |
+| saving a row, µs of CPU | 15.7 | 19.0 | 18.7 | 17.8 |
+| bytes that replicas fetched | 0 | 0 | 0 | 0 |
+| a worker's disk, MB | 13.8 | 19.6 | 23.7 | 27.9 |
+| a voter's ledger, MB | 3.7 | 7.0 | 9.9 | 3.7 |
+| a meter's last year, ms of CPU | 41 | 63 | 64 | 46 |
+| a meter's whole history, asked after that | 23 | 34 | 30 | 41 |
+| a year by district and month | 55 | 81 | 74 | 83 |
+| from killing all nodes to that report, s | 0.85 | 1.46 | 1.33 | 1.17 |
+
+From the first whole year on, saving, the year's lookup, the report and the restart are flat. A meter's day with a count, a sum and a peak adds 3.9 bytes to a disk.
+The ledger's figure is mostly its log, which rises until it is cut. Its index had 0.55 MB after 16 months.
+
+## At a partition's full width
+
+24 days of 750,000 meters, with one reading each, showed two faults that the narrow run could not.
+
+- **Cutting the retention had 15.7 million groups folded in one step**, which had not ended after eight minutes. Each pass scans all the rows, so the cost grows with the square of the groups.
+  A step now ends with the first day that brings it to 2^19 rows, where it was 2^26.
+- **The rollup was slower than its rows.** With 18 million cells, a lookup and `count(*)` each took 5 to 7 s while that fold ran, and about 1 s from rows before it. A rollup with over 65,536 cells is now used only if each stands for 16 rows, or 1,024 in a lookup.
+
+Neither remedy has been timed, and those two numbers are estimates. That is the next thing to measure. A view whose single day does not fit in memory still pays for its passes, and should spill instead.

@@ -12,8 +12,13 @@ use tallyfold_model::{Generation, Result, RetentionWatermark, Snapshot, Table, T
 
 use super::State;
 use crate::rules::{
-    command::Done, commit::Commit, locks::WriteSet, records::Records, refusals::conflict,
-    step::Step, tallies::ShardStatus,
+    command::Done,
+    commit::Commit,
+    locks::{CheckedWrites, WriteSet},
+    records::Records,
+    refusals::conflict,
+    step::Step,
+    tallies::ShardStatus,
 };
 
 /// A step of a table's retention, with the states of all the rows that it takes.
@@ -140,8 +145,8 @@ impl State {
             })
     }
 
-    /// Fails if rows that a transaction removes may have been folded since it found them. An `UPDATE`
-    /// would otherwise leave both the old row and the new one in the view.
+    /// Fails if rows that a transaction removes or replaces may have been folded since it found them. An
+    /// `UPDATE` would otherwise leave the old row in the view.
     pub(super) fn require_unfolded(&self, steps: &[Step]) -> Result<()> {
         for step in steps {
             let (id, name, since, times) = match step {
@@ -149,6 +154,11 @@ impl State {
                     (rows.id, &rows.name, rows.through, rows.predicate.zone_map.times)
                 }
                 Step::Truncate { id, name, since: Some(since) } => (*id, name, *since, None),
+                Step::Checked(CheckedWrites { writes, through, overwrites: true, .. })
+                    if let Some(table) = self.definitions.table(writes.table) =>
+                {
+                    (table.id, &table.spec.name, *through, Some(writes.times))
+                }
                 _ => continue,
             };
             if self.has_state_tables(id)

@@ -177,10 +177,7 @@ pub async fn counted_up() -> Result<()> {
         let (sql, mut confirmed) =
             (format!("UPDATE t SET phase = phase + 1 WHERE meter = {meter} RETURNING 1"), 0);
         while began.elapsed().as_secs() < 12 {
-            match twins.cluster.put_at(meter, QueryRequest::new(&sql)).await {
-                Err(error) if error.code == Code::Expired => {}
-                reply => confirmed += reply?.rows.len(),
-            }
+            confirmed += twins.cluster.put_at(meter, QueryRequest::new(&sql)).await?.rows.len();
         }
         anyhow::Ok(confirmed)
     };
