@@ -365,7 +365,7 @@ mod tests {
                 r#"COPY public."T" (A, b) FROM stdin WITH CSV HEADER DELIMITER AS ';' FORCE NOT NULL a"#
             ),
             parse(
-                r#"copy "T"(a,b) from STDIN (format 'csv', header on, delimiter ';', force_not_null (a));"#
+                r#"copy PUBLIC."T"(a,b) from STDIN (format 'csv', header on, delimiter ';', force_not_null (a));"#
             ),
         );
         assert_eq!(

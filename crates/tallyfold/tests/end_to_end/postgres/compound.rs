@@ -19,12 +19,13 @@ async fn a_table_is_made_from_a_query_whole_or_not_at_all() {
 
     let mut client = Client::ready(&cluster);
     assert_eq!(client.ask("CREATE TABLE broken AS SELECT 1 / n AS x FROM t"), "22012 Z");
-    assert_eq!(client.ask("CREATE TABLE means AS SELECT round(avg(n), 2) FROM t"), "0A000 Z");
+    assert_eq!(client.ask("CREATE TABLE means AS SELECT round(avg(n), 2) FROM t"), "C Z");
+    assert_eq!(cluster.rows("SELECT round = 1.5 FROM means").await, json!([[true]]));
     assert_eq!(client.ask("CREATE TABLE t AS SELECT 1 AS n"), "42P07 Z");
     assert_eq!(client.ask("BEGIN; CREATE TABLE undone AS (SELECT * FROM t); ROLLBACK"), "C C C Z");
     assert_eq!(client.ask("CREATE TABLE copy (LIKE t); INSERT INTO copy SELECT * FROM t"), "C C Z");
     assert_eq!(client.ask("DROP TABLE elsewhere.public.t"), "0A000 Z");
-    assert_eq!(cluster.rows(RELATIONS).await, json!([["copy,t"]]));
+    assert_eq!(cluster.rows(RELATIONS).await, json!([["copy,means,t"]]));
     cluster.ask("TRUNCATE copy, t").await;
     assert_eq!(cluster.rows("SELECT n FROM copy UNION SELECT n FROM t").await, json!([]));
 }

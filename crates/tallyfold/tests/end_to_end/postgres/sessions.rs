@@ -48,8 +48,6 @@ fn a_setting_that_is_not_carried_out_is_refused() {
     let cluster = Cluster::start(1);
     let mut client = Client::ready(&cluster);
     let settings = [
-        ("search_path", "scratch", "scratch,public"),
-        ("search_path", "pub", "public"),
         ("client_encoding", "LATIN1", "utf-8"),
         ("standard_conforming_strings", "off", "true"),
         ("DateStyle", "German", "ISO,DMY"),

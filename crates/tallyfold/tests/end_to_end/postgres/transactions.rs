@@ -239,18 +239,18 @@ fn undrop_brings_back_the_table_that_was_dropped_last() {
 }
 
 #[tokio::test]
-async fn a_rename_or_a_drop_fails_if_a_view_of_its_table_was_made_meanwhile() {
+async fn a_view_that_was_made_meanwhile_follows_a_rename_and_stops_a_drop() {
     let cluster = with_one_row(1).await;
     let mut client = Client::ready(&cluster);
     assert_eq!(client.ask("BEGIN; ALTER TABLE t RENAME TO u; CREATE TABLE t (n INT)"), "C C C ZT");
     cluster.ask("CREATE VIEW v AS SELECT sum(n) FROM t").await;
-    expect(&mut client, &[("COMMIT", "40001 Z"), ("SELECT * FROM v", "T N 7 C Z")]);
+    expect(&mut client, &[("COMMIT", "C Z"), ("SELECT * FROM v", "T N 7 C Z")]);
 
     assert_eq!(
-        client.ask("DROP VIEW v; COMMIT; BEGIN; DROP TABLE t; CREATE TABLE t (n INT)"),
+        client.ask("DROP VIEW v; COMMIT; BEGIN; DROP TABLE u; CREATE TABLE u (n INT)"),
         "C N C C C C ZT"
     );
-    cluster.ask("CREATE VIEW v AS SELECT sum(n) FROM t").await;
+    cluster.ask("CREATE VIEW v AS SELECT sum(n) FROM u").await;
     expect(&mut client, &[("COMMIT", "40001 Z"), ("SELECT * FROM v", "T N 7 C Z")]);
 }
 
