@@ -47,7 +47,23 @@ and 17.5 KB for its quantiles.
 4. **A meter is [handed over](../crates/ingest/src/intake/visitors.rs) after one batch of many rounds.** It took three batches, whatever they held. A collector that reports daily
    then sent parts to other owners for three days, and the benchmark's history left most moved meters with their old owners. Its gain was not measured by itself.
 
-**`corrected` is at 1.8 times the plain run in both bytes and CPU, and misses its mark.**
+## On a quiet machine
+
+The pair above gave 1.8 times the plain run in both bytes and CPU. That did not hold. These are single runs at 5ac8bedd, which also has change 4 and
+[shared refreshes](shared-refreshes.md). They had new seeds, and ran side by side with each other and two other clusters.
+
+| small scale | KB/s | of which queries | cores | Q2's p99, ms |
+| --- | --- | --- | --- | --- |
+| plain | 155 | | 1.49 | 125 |
+| `keyed` | 154 | | 1.53 | 125 |
+| `corrected` | 621 | 431 | 3.24 | 234 |
+| `kafka` | 1,230 | 747 | 1.98 | 133 |
+
+**`corrected` took 4.0 times the bytes and 2.2 times the CPU, and misses both marks.** Its last quiet run had taken 714 KB/s, with 362 for queries, and 6.4 cores.
+The gateway that refreshes for the others received 393 KB/s, so something there is probably gathered again and again. The cause is not known.
+It may lie in the sharing, in change 4, or in the seed. The next step is to run several seeds with sharing on and off.
+
+At the full scale, `corrected` had not ended within 400 s and gave no figure. `keyed` has not been run there.
 
 ## Not built
 
