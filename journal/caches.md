@@ -44,7 +44,7 @@ the result cache, cached partials or small sides.
 | [checkpoints](../crates/query/src/worker/summaries/shard.rs) | the format; losses; the seed of sketches; a view's fragment; the retention | All are in the manifest, and are compared. Blobs are named by their contents. |
 | [small sides](../crates/sql/src/lookup/store.rs) | their rows and types | A seeded hash of those is the key. Of a side that is held in part, each lookup checks that its key was fetched. |
 | [lists of strays](../crates/query/src/worker/strays.rs) | the directory; the partition; new strays | The gateway's life, the directory's id and the partition are the key. Lists only grow, and each task names the length that it means. |
-| [cursors](../crates/query/src/worker/cursors.rs) and [parked groups](../crates/query/src/worker/spilled/mod.rs) | all of their request | Each has a ticket of its own, and a cursor's position is compared. |
+| [cursors](../crates/query/src/worker/cursors.rs) and [parked groups](../crates/query/src/worker/spilled.rs) | all of their request | Each has a ticket of its own, and a cursor's position is compared. |
 
 The store keeps what it has decoded of files that never change, and for each deletion its compiled predicate, which names columns by position.
 It keeps [runs of the log](../crates/store/src/coalesced.rs) as blocks, by their batches' places in it. An erasure or a repair puts a batch in another place.

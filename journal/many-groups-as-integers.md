@@ -7,7 +7,7 @@ again as a tuple, sorted by a comparator, coded through big integers, and sorted
 
 | | why not, or why |
 | --- | --- |
-| One aggregation, partitioned from the start, in place of forking, spilling and starting again as a shuffle | Still the right design for the marks. It replaces 1,700 lines on which the recovery of a shuffle rests, and there was no time to test that. **Not built.** |
+| One aggregation, partitioned from the start, in place of forking, spilling and starting again as a shuffle | Still the right design for the marks. It replaces 1,700 lines on which the recovery of a shuffle rests, and there was no time to test that. It was [built later](partitioned-aggregation.md). |
 | Suspend a fold that has grown too large, so that the shuffle need not scan again | The first refusal cancels its siblings, so the waste is bounded by a fold's memory and shrinks with scale. Not built. |
 | A scan in series order, for windows and exports | It needs another order for resumed streams. Not built. |
 | **Make each step work on integers** | No protocol changes, and each step can be checked against the old one. |
