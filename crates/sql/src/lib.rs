@@ -76,6 +76,7 @@ mod series;
 mod session;
 mod shared_scans;
 mod size;
+pub mod spelling;
 mod state_tables;
 mod statement;
 mod steps;

@@ -4,7 +4,6 @@
 //! well. An answer that breaks off is therefore never valid JSON.
 
 mod sliced;
-mod text;
 pub(crate) mod value;
 
 use std::sync::Arc;

@@ -22,7 +22,7 @@ use serde_json::{Value, to_writer};
 use tallyfold_model::{ClusterKey, Code, ColumnType, Error, Result, TimeSpan};
 use tallyfold_query::EncodedRows;
 
-use super::text;
+use tallyfold_sql::spelling;
 
 const TEXT: FormatOptions = FormatOptions::new()
     .with_display_error(false)
@@ -60,7 +60,7 @@ impl Column {
         let integers =
             || Some(cast(column, &DataType::Int64).ok()?.as_primitive::<Int64Type>().clone());
         let in_plain_years = |all: Int64Array, per_day: i64| {
-            let is_plain = |it: &i64| text::PLAIN_DAYS.contains(&it.div_euclid(per_day));
+            let is_plain = |it: &i64| spelling::PLAIN_DAYS.contains(&it.div_euclid(per_day));
             all.values().iter().all(is_plain).then_some(all)
         };
         Some(match *column.data_type() {
@@ -90,6 +90,7 @@ impl Column {
         })
     }
 
+    #[inline(always)]
     fn is_null(&self, row: usize) -> bool {
         match self {
             Self::Texts(all) => all.is_null(row),
@@ -119,10 +120,12 @@ impl Column {
     }
 
     /// Writes a value as JSON has it, but with CSV's quotes, and nothing for NULL.
+    #[inline]
     pub fn write_csv(&self, row: usize, out: &mut Vec<u8>) -> Result<()> {
         match self {
             _ if self.is_null(row) => {}
             Self::Texts(all) => out.extend_from_slice(csv_field(all.value(row)).as_bytes()),
+            Self::Integers(all) => spelling::decimal(all.value(row), 0, out),
             Self::Spelled(all, spelling) => spelling.write(all.value(row), out),
             Self::Others(values) if let Value::String(text) = &values[row] => {
                 out.extend_from_slice(csv_field(text).as_bytes());
@@ -139,16 +142,18 @@ impl Column {
 }
 
 impl Spelling {
+    #[inline]
     fn write(self, value: i64, out: &mut Vec<u8>) {
         match self {
-            Self::Decimal(scale) => text::decimal(value, scale, out),
-            Self::Date => text::date(value, out),
-            Self::Time => text::time(value, out),
+            Self::Decimal(scale) => spelling::decimal(value, scale, out),
+            Self::Date => spelling::date(value, out),
+            Self::Time => spelling::time(value, out),
         }
     }
 }
 
 /// Empty text is quoted, which is all that tells it from NULL.
+#[inline]
 pub fn csv_field(text: &str) -> Cow<'_, str> {
     let needs_quotes =
         text.is_empty() || text.bytes().any(|it| matches!(it, b',' | b'"' | b'\n' | b'\r'));

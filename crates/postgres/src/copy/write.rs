@@ -25,6 +25,8 @@ pub struct RowWriter {
     /// As [`value::rows`] takes them.
     pub forms: Arc<[(DataType, bool)]>,
     is_always_quoted: Arc<[bool]>,
+    /// For each byte, whether a value that has it needs quotes or escapes.
+    is_special: Arc<[bool; 256]>,
     zone: Zone,
 }
 
@@ -34,7 +36,12 @@ impl RowWriter {
         let is_always_quoted = options.force_quote.among(&names)?.into();
         let is_binary = options.format == CopyFormat::Binary;
         let forms = columns.iter().map(|column| (column.sql_type.clone(), is_binary)).collect();
+        let is_special = |byte| match options.format {
+            CopyFormat::Csv => [options.delimiter, options.quote, b'\n', b'\r'].contains(&byte),
+            _ => byte == options.delimiter || matches!(byte, 0x08..=b'\r' | b'\\'),
+        };
         Ok(Self {
+            is_special: Arc::new(std::array::from_fn(|byte| is_special(byte as u8))),
             options,
             forms,
             names: names.into_iter().map(Into::into).collect(),
@@ -100,7 +107,14 @@ impl RowWriter {
         out.push(b'\n');
     }
 
+    fn is_plain(&self, value: &str) -> bool {
+        !value.bytes().fold(false, |any, byte| any | self.is_special[usize::from(byte)])
+    }
+
     fn text_value(&self, value: &str, out: &mut Vec<u8>) {
+        if self.is_plain(value) {
+            return out.extend(value.as_bytes());
+        }
         for byte in value.bytes() {
             match byte {
                 0x08 => out.extend(b"\\b"),
@@ -116,11 +130,11 @@ impl RowWriter {
     }
 
     fn csv_value(&self, value: &str, is_quoted: bool, out: &mut Vec<u8>) {
-        let CopyOptions { delimiter, quote, escape, .. } = self.options;
+        let CopyOptions { quote, escape, .. } = self.options;
         let needs_quotes = is_quoted
             || value == self.options.null
             || value == "\\." && self.names.len() == 1
-            || value.bytes().any(|byte| [delimiter, quote, b'\n', b'\r'].contains(&byte));
+            || !self.is_plain(value);
         if !needs_quotes {
             return out.extend(value.as_bytes());
         }

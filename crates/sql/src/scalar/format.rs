@@ -3,13 +3,15 @@
 use std::{fmt::Write, sync::Arc};
 
 use arrow::{
-    array::{ArrayRef, AsArray, StringArray},
+    array::{ArrayRef, AsArray, Decimal128Array, StringArray},
+    buffer::OffsetBuffer,
     datatypes::{
         ArrowPrimitiveType,
         DataType::{self, Utf8},
-        Date32Type, Float64Type, IntervalMonthDayNanoType, Time64MicrosecondType,
+        Date32Type, Decimal128Type, Float64Type, IntervalMonthDayNanoType, Time64MicrosecondType,
         TimestampMicrosecondType,
     },
+    error::ArrowError,
 };
 use chrono::Datelike;
 
@@ -22,6 +24,7 @@ use super::{
 };
 use crate::{
     error::bad_value,
+    spelling,
     types::{INTERVAL, TIME, TIMESTAMP, is_numeric},
 };
 
@@ -44,13 +47,21 @@ pub(super) const BUILTINS: &[Builtin] = &[
 pub fn as_text(values: &ArrayRef) -> Evaluated {
     match values.data_type() {
         DataType::Float64 => each::<Float64Type>(values, |x| Ok(double(x))),
-        DataType::Date32 => each::<Date32Type>(values, text::date),
-        from if *from == TIMESTAMP => each::<TimestampMicrosecondType>(values, text::wall_clock),
+        DataType::Date32 => each_written::<Date32Type>(values, text::date),
+        from if *from == TIMESTAMP => {
+            each_written::<TimestampMicrosecondType>(values, text::wall_clock)
+        }
         from if *from == TIME => {
             each::<Time64MicrosecondType>(values, |x| Ok(tallyfold_model::time::clock_text(x)))
         }
         from if *from == INTERVAL => {
             each::<IntervalMonthDayNanoType>(values, |x| Ok(interval::as_text(x)))
+        }
+        &DataType::Decimal128(_, scale @ 0..=18) if are_narrow(values.as_primitive()) => {
+            each_written::<Decimal128Type>(values, |units, out| {
+                spelling::decimal(units as i64, scale as u32, out);
+                Ok(())
+            })
         }
         DataType::Binary | DataType::List(_) | DataType::Struct(_) => {
             Ok(Arc::new(output_text(values)?))
@@ -63,8 +74,33 @@ pub(super) fn each<T: ArrowPrimitiveType>(
     values: &ArrayRef,
     write: impl Fn(T::Native) -> Evaluated<String>,
 ) -> Evaluated {
-    let texts = values.as_primitive::<T>().iter().map(|value| value.map(&write).transpose());
-    Ok(Arc::new(texts.collect::<Evaluated<StringArray>>()?))
+    each_written::<T>(values, |value, out| write(value).map(|text| out.extend(text.bytes())))
+}
+
+/// A text for each value, which `write` appends to a buffer.
+pub(super) fn each_written<T: ArrowPrimitiveType>(
+    values: &ArrayRef,
+    write: impl Fn(T::Native, &mut Vec<u8>) -> Evaluated<()>,
+) -> Evaluated {
+    let (mut bytes, mut ends) = (Vec::new(), Vec::with_capacity(values.len() + 1));
+    ends.push(0);
+    for value in values.as_primitive::<T>() {
+        if let Some(value) = value {
+            write(value, &mut bytes)?;
+        }
+        ends.push(
+            i32::try_from(bytes.len()).map_err(|_| ArrowError::OffsetOverflowError(bytes.len()))?,
+        );
+    }
+    Ok(Arc::new(StringArray::try_new(
+        OffsetBuffer::new(ends.into()),
+        bytes.into(),
+        values.nulls().cloned(),
+    )?))
+}
+
+fn are_narrow(decimals: &Decimal128Array) -> bool {
+    decimals.values().iter().all(|&units| i64::try_from(units).is_ok())
 }
 
 pub(super) fn double(value: f64) -> String {

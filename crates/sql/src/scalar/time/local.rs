@@ -39,7 +39,11 @@ pub(in crate::scalar) const BUILTINS: &[Builtin] = &[
         name: "text_in_zone",
         types: |given, _| takes(given, &[Utf8, TIMESTAMP], Utf8),
         kernel: |call| {
-            let write = |zone: &Zone, row| text::instant(call.number::<Timestamp>(1, row), zone);
+            let write = |zone: &Zone, row| {
+                let mut out = Vec::new();
+                text::instant(call.number::<Timestamp>(1, row), zone, &mut out)
+                    .map(|()| String::from_utf8(out).expect("it is ASCII"))
+            };
             by_row_in_zone::<StringArray, _>(call, 0, write)
         },
     },
@@ -121,5 +125,5 @@ pub(in crate::scalar) fn zone_of(call: &Call, at: usize, row: usize) -> Evaluate
 }
 
 pub(in crate::scalar) fn instants_as_text(instants: &ArrayRef, zone: &Zone) -> Evaluated {
-    format::each::<Timestamp>(instants, |instant| text::instant(instant, zone))
+    format::each_written::<Timestamp>(instants, |instant, out| text::instant(instant, zone, out))
 }
