@@ -27,6 +27,7 @@ mod count;
 mod distinct;
 mod exact;
 mod extreme;
+mod frames;
 mod frequent;
 mod histogram;
 mod list;

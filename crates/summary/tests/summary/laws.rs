@@ -210,3 +210,26 @@ fn a_richer_state_merges_into_a_poorer_one() {
         }
     }
 }
+
+#[test]
+fn each_frame_has_the_state_of_its_own_rows() {
+    for kind in [Kind::Count, Kind::Sum, Kind::Moments, Kind::Min, Kind::ArgMax, Kind::Comoments] {
+        for (seed, input) in (0..).zip(data::types(kind)) {
+            let (mut case, mut frames) = (Case::new(kind, &input, 400, seed), Vec::new());
+            let (mut start, mut end) = (0, 0);
+            while start < 400 {
+                let leap = if case.random.random_ratio(1, 20) { 40 } else { 3 };
+                start = (start + case.random.random_range(0..leap)).min(400);
+                end = (end + case.random.random_range(0..5)).clamp(start, 400);
+                frames.push(start..end);
+            }
+            let mut expected = empty(kind, &input, frames.len());
+            for (group, frame) in frames.iter().enumerate() {
+                let rows = case.values.slice(frame.start, frame.len());
+                expected.add(&vec![group; frame.len()], &rows).unwrap();
+            }
+            let actual = expected.of_frames(&case.values, &frames).unwrap();
+            assert!(encode(&actual) == encode(&expected), "{kind:?} of {input}");
+        }
+    }
+}
