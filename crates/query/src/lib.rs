@@ -41,6 +41,7 @@ mod spill;
 mod stream;
 mod tree;
 mod tuning;
+mod windows;
 mod worker;
 
 pub use gateway::{

@@ -21,6 +21,8 @@ const ALWAYS_GRANTED_BYTES: usize = 1 << 20;
 /// that many times the permits, up to a point: a merger spends most of its permit waiting for sources.
 const SLICES_IN_SMALLEST_BUDGET: usize = 9;
 const MOST_PLENTY: usize = 4;
+/// A range of rows is in hand as it was read, as it is sorted, and as what is made of it.
+const RANGE_COPIES: usize = 3;
 
 /// What the roles of one node share.
 pub struct Memory {
@@ -77,6 +79,19 @@ impl Memory {
 
     pub(crate) fn grant(self: &Arc<Self>) -> Grant {
         Grant { memory: self.clone(), held: self.pool.empty_reservation().into() }
+    }
+
+    /// How many of so many cores may each work on a range of rows of this size, and the memory for that.
+    pub(crate) fn cores_for(
+        self: &Arc<Self>,
+        range_bytes: usize,
+        mut cores: usize,
+    ) -> (usize, Grant) {
+        let grant = self.grant();
+        while !grant.resize_modestly(cores * RANGE_COPIES * range_bytes) && cores > 1 {
+            cores /= 2;
+        }
+        (cores, grant)
     }
 
     /// A slice is far smaller than this unless a single group is huge, and that cannot be cut.

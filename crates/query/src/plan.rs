@@ -10,7 +10,7 @@ use arrow::{
     datatypes::{DataType, Field, Schema, SchemaRef},
 };
 use bytes::Bytes;
-use tallyfold_codec::{Condition, Expression};
+use tallyfold_codec::{Best, Condition, Expression};
 use tallyfold_model::{Error, Result, Table};
 use tallyfold_sql::{Fragment, Planner, Shape, Weight};
 use tallyfold_summary::{Kind, States};
@@ -151,13 +151,25 @@ impl Plan {
             Shape::Rows { columns, order, limit } => {
                 let best =
                     order.first().and_then(|&(at, by)| best(&schema, &columns[at], by, *limit));
-                let wanted =
-                    RowLimit { schema: output.clone(), order: order.clone(), limit: *limit, best };
+                let first_key =
+                    order.first().filter(|(at, _)| output.field(*at).data_type().is_primitive());
+                let first_key = first_key
+                    .map(|&(at, _)| expression(planner, &schema, &columns[at]))
+                    .transpose()?;
+                let wanted = RowLimit {
+                    schema: output.clone(),
+                    order: order.clone(),
+                    limit: *limit,
+                    best,
+                    first_key,
+                };
                 (select(columns)?, Target::Rows(wanted))
             }
             Shape::Stream(stream) => {
-                let compiled = StreamPlan::compile(planner, &table.spec, &schema, stream)?;
-                (select(&stream.columns)?, Target::Stream(Arc::new(compiled)))
+                let selection = select(&stream.columns)?;
+                let compiled =
+                    StreamPlan::compile(planner, &table.spec, &schema, stream, &selection)?;
+                (selection, Target::Stream(Arc::new(compiled)))
             }
         };
         let (_, tests) =
@@ -220,6 +232,11 @@ impl Plan {
     pub fn has_samples(&self) -> bool {
         let mut states = self.groups().into_iter().flat_map(|groups| &groups.types.states);
         states.any(|(kind, _)| *kind == Kind::Quantiles)
+    }
+
+    /// Whether the best rows in this sense are the latest, which a scan had best begin with.
+    pub fn is_by_latest(&self, best: &Best) -> bool {
+        best.is_descending && Some(best.column) == self.table.spec.time_column
     }
 
     pub fn has_group_by(&self) -> bool {

@@ -27,6 +27,19 @@ pub fn shortened(key: &[u8]) -> Bytes {
     Bytes::copy_from_slice(&key[..key.len().min(LONGEST_CUT_BYTES)])
 }
 
+/// The first of so many positions that fails a test, which all before it pass and none after it does.
+pub fn partition_point(count: usize, passes: impl Fn(usize) -> Result<bool>) -> Result<usize> {
+    let mut unknown = 0..count;
+    while !unknown.is_empty() {
+        let middle = unknown.start.midpoint(unknown.end);
+        match passes(middle)? {
+            true => unknown.start = middle + 1,
+            false => unknown.end = middle,
+        }
+    }
+    Ok(unknown.end)
+}
+
 /// The sort keys from one cut up to the next. The only way to make slices is [`Slice::tile`], so
 /// every key lies in exactly one of them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -71,16 +84,11 @@ impl Slice {
         count: usize,
         key_at: impl Fn(usize) -> Result<Vec<ArrayRef>>,
     ) -> Result<Range<usize>> {
-        let count_before = |cut: &Bytes| {
-            let mut unknown = 0..if cut.is_empty() { 0 } else { count };
-            while !unknown.is_empty() {
-                let middle = unknown.start.midpoint(unknown.end);
-                match *sort_keys(&key_at(middle)?)?.row(0).data() < **cut {
-                    true => unknown.start = middle + 1,
-                    false => unknown.end = middle,
-                }
+        let count_before = |cut: &Bytes| match cut.is_empty() {
+            true => Ok(0),
+            false => {
+                partition_point(count, |at| Ok(*sort_keys(&key_at(at)?)?.row(0).data() < **cut))
             }
-            Result::<_>::Ok(unknown.end)
         };
         let start = count_before(&self.from)?;
         Ok(start..self.until.as_ref().map_or(Ok(count), count_before)?.max(start))

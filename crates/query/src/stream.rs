@@ -3,15 +3,16 @@
 use std::sync::Arc;
 
 use arrow::{array::RecordBatch, datatypes::Schema};
-use futures::{TryStreamExt, stream::BoxStream};
+use futures::stream::BoxStream;
 use tallyfold_codec::{Best, Expression};
 use tallyfold_model::{Result, TableSpec};
-use tallyfold_sql::{Planner, RankFunction, RowStream, SandboxedPass};
+use tallyfold_sql::{Planner, RankFunction, RowStream};
 
 use crate::{
-    fold::{best, expression, identifying_column},
-    sort::{Page, RowFormat, SortedRows, Sorter},
+    fold::{BestSoFar, RowLayout, Selection, best, expression, identifying_column},
+    sort::{Page, RowFormat, SortedRows},
     tree::Tree,
+    windows::{NoteProgress, Pass},
 };
 
 /// A fragment's result. Dropping it ends its work on every node.
@@ -21,7 +22,9 @@ pub type Pages = BoxStream<'static, Result<Page>>;
 pub struct StreamPlan {
     /// That of the table's rows, and then that of each pass's output. Each is sorted for its reader.
     formats: Vec<Arc<RowFormat>>,
-    passes: Vec<SandboxedPass>,
+    passes: Vec<Pass>,
+    /// The columns of the first format one by one, for tiles.
+    pub columns: RowLayout,
     /// The table's columns that every pass partitions by, each with its position in the first format.
     pub partition_columns: Vec<(usize, usize)>,
     /// Whether the rows of all partitions must be merged in order.
@@ -39,20 +42,23 @@ impl StreamPlan {
         spec: &TableSpec,
         rows: &Schema,
         stream: &RowStream,
+        selection: &Selection,
     ) -> Result<Self> {
         let mut formats = Vec::new();
         let mut passes = Vec::new();
         for (at, schema) in stream.schemas(rows)?.into_iter().enumerate() {
             formats.push(Arc::new(match stream.passes.get(at) {
                 Some(pass) => {
-                    passes.push(SandboxedPass::new(planner.sandboxed(), pass, &schema)?);
+                    passes.push(Pass::compile(planner, pass, &schema)?);
                     RowFormat::new(schema, &pass.order, None)?
                 }
                 None => RowFormat::new(schema, &stream.order, stream.top)?,
             }));
         }
         let stored = |&at: &usize| Some((identifying_column(&stream.columns[at], spec)?, at));
+        let columns = stream.columns.iter().map(|column| expression(planner, rows, column));
         Ok(Self {
+            columns: RowLayout::new(&columns.collect::<Result<Vec<_>>>()?, selection),
             formats,
             passes,
             partition_columns: stream.partition_columns.iter().filter_map(stored).collect(),
@@ -60,6 +66,12 @@ impl StreamPlan {
             is_as_stored: stream.is_as_stored(),
             best: best_rows(planner, rows, stream)?,
         })
+    }
+
+    /// An empty record of the best row of each key, if that can spare a scan some rows.
+    pub fn best_so_far(&self) -> Result<Option<BestSoFar>> {
+        let Some((keys, best)) = &self.best else { return Ok(None) };
+        BestSoFar::new(keys, &self.input().key_types(keys.len()), *best)
     }
 
     pub fn has_windows(&self) -> bool {
@@ -78,30 +90,35 @@ impl StreamPlan {
     /// Runs every window pass. `sorted` has all the rows of some keys, in the order of the input.
     ///
     /// Each pass's output is sorted in full before it is read. So a sandbox is never kept by a slow
-    /// client, and two replicas give the same sequence, in whatever order DataFusion gave its groups.
+    /// client, and two replicas give the same sequence, however they have cut their rows into ranges.
     pub async fn run_windows(
         &self,
         tree: &Tree,
-        mut sorted: Rows,
-        note_progress: impl Fn() + Clone + Send + Sync + 'static,
+        sorted: SortedRows,
+        note_progress: NoteProgress,
     ) -> Result<SortedRows> {
-        let mut passes = self.passes.iter().zip(&self.formats[1..]).peekable();
-        loop {
-            let (pass, format) = passes.next().expect("a stream with windows has a pass");
-            let note_input = note_progress.clone();
-            let mut output = pass.run(Box::pin(sorted.inspect_ok(move |_| note_input()))).await?;
-            let mut sorter = Sorter::new(tree, format.clone())?;
-            while let Some(rows) = output.try_next().await? {
-                sorter = tree.host.compute(move || sorter.add(&rows).map(|()| sorter)).await?;
-                note_progress();
-            }
-            drop(output);
-            let output = sorter.finish(note_progress.clone()).await?;
-            if passes.peek().is_none() {
-                return Ok(output);
-            }
-            sorted = output.into_rows(&tree.host, format.clone());
+        self.run_passes_from(0, tree, sorted, note_progress).await
+    }
+
+    /// The same for rows that come from other nodes.
+    pub async fn stream_windows(&self, tree: &Tree, sorted: Rows) -> Result<SortedRows> {
+        let unwatched: NoteProgress = Arc::new(|| ());
+        let sorted = self.passes[0].stream(tree, sorted, &self.formats[1], &unwatched).await?;
+        self.run_passes_from(1, tree, sorted, unwatched).await
+    }
+
+    async fn run_passes_from(
+        &self,
+        first: usize,
+        tree: &Tree,
+        mut sorted: SortedRows,
+        note_progress: NoteProgress,
+    ) -> Result<SortedRows> {
+        for at in first..self.passes.len() {
+            let formats = [at, at + 1].map(|it| self.formats[it].clone());
+            sorted = self.passes[at].run(tree, sorted, &formats, &note_progress).await?;
         }
+        Ok(sorted)
     }
 }
 

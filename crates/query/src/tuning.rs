@@ -283,9 +283,11 @@ pub mod sort {
     /// Rows up to this size are sorted as columns.
     pub const NARROW_ROW_BYTES: usize = 1 << 10;
     /// A page of such rows, which is large enough for its columns' set-up not to count.
-    pub const COLUMN_PAGE_BYTES: usize = 64 << 10;
+    pub const COLUMN_PAGE_BYTES: usize = 128 << 10;
     /// A merge of such pages sorts so many together, or more if more runs overlap.
-    pub const FEWEST_PAGES_AT_ONCE: usize = 8;
+    pub const FEWEST_PAGES_AT_ONCE: usize = 4;
+    /// A core merges about so many at one stroke, which fit its cache.
+    pub const PAGES_A_RANGE: usize = 12;
     /// A larger row waits on disk, so that a merge can have any number of them in hand.
     pub const LARGE_ROW_BYTES: usize = 1 << 20;
     /// More runs than this are first merged into longer ones, so an idle cursor on disk takes 1 MiB.
@@ -305,6 +307,10 @@ pub mod stream {
     pub const SCARCE_PAGES_BYTES: usize = 512 << 10;
     /// What a row is taken to weigh before any has been seen. It is high, so that the first come soon.
     pub const FIRST_RANGE_ROW_BYTES: usize = 128;
+    /// A stream in no order has so many ranges sorted at once, if its partitions are fewer.
+    pub const RANGES_AT_ONCE: usize = 4;
+    /// It looks ahead only once a range has given so many bytes, and so may be followed by many.
+    pub const LOOK_AHEAD_FROM_BYTES: usize = 4 << 20;
     /// After a range that gave few rows, the next covers at most so many times more of the table.
     pub const MOST_RANGE_GROWTH: f64 = 16.0;
     /// A page that takes this long lies on a disk that has hung, or its request was lost.

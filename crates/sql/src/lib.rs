@@ -127,7 +127,7 @@ pub use scalar::{as_text, client_text, date_bin};
 pub use size::{batch_bytes, widest_bytes};
 pub use statement::Statement;
 pub use steps::run_whole;
-pub use stream::{RankFunction, RowStream, SortKey, Top, WindowPass};
+pub use stream::{RankFunction, RowStream, SortKey, Top, WindowFunctions, WindowPass};
 pub use subquery::{aggregates_its_matches, loses_unknowns};
 pub use syntax::sql_of;
 pub use system::{Action, Fact, Signal, Subject, System, SystemQuery};

@@ -7,6 +7,7 @@ use arrow::{
     datatypes::DataType,
 };
 use datafusion::common::ScalarValue;
+use tallyfold_codec::words_and_codes;
 
 /// Whether all values of a type take the same few bytes.
 pub(crate) fn is_fixed(data_type: &DataType) -> bool {
@@ -20,6 +21,11 @@ pub(crate) fn total_bytes(values: &dyn Array) -> usize {
 
 /// What the largest of the values takes.
 pub fn widest_bytes(values: &dyn Array) -> usize {
+    if let Some(texts) = values.as_string_opt::<i32>() {
+        return texts.offsets().lengths().max().map_or(0, |bytes| bytes + size_of::<i32>());
+    } else if let Some(dictionary) = values.as_any_dictionary_opt() {
+        return widest_bytes(dictionary.values());
+    }
     let rows = if is_fixed(values.data_type()) { 1 } else { values.len() };
     (0..rows).map(|row| bytes_of(values, row..row + 1)).max().unwrap_or(0)
 }
@@ -45,6 +51,12 @@ fn bytes_of(values: &dyn Array, rows: Range<usize>) -> usize {
             let names: usize = fields.iter().map(|field| field.name().len()).sum();
             let columns = values.as_struct().columns().iter();
             names * rows.len() + columns.map(|field| bytes_of(field, rows.clone())).sum::<usize>()
+        }
+        // A dictionary counts as it will once it is spelled out.
+        _ if let Some((words, codes)) = words_and_codes(values) => {
+            let length = |&code: &i32| words.value_offsets().get(code as usize..)?.first_chunk();
+            let lengths = codes.values()[rows.clone()].iter().filter_map(length);
+            lengths.map(|[start, end]| (end - start) as usize).sum()
         }
         _ => 0,
     };

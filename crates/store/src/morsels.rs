@@ -45,6 +45,7 @@ pub struct Morsels {
     request: Option<Arc<Request>>,
     queue: Arc<Mutex<VecDeque<Morsel>>>,
     most_rows: u64,
+    is_backwards: bool,
 }
 
 impl FromIterator<Result<Tile>> for Morsels {
@@ -91,9 +92,18 @@ impl Morsels {
         });
         Self {
             most_rows: rows.fold(0, u64::saturating_add),
+            is_backwards: false,
             request,
             queue: Arc::new(Mutex::new(queue)),
         }
+    }
+
+    /// The same scan, which if so begins with what was stored last. Nothing must have been read yet.
+    pub fn backwards_if(self, is_backwards: bool) -> Self {
+        if is_backwards {
+            self.queue.lock().make_contiguous().reverse();
+        }
+        Self { is_backwards, ..self }
     }
 
     /// At most how many rows the scan had to read when it began. Wide rows count more than once.
@@ -173,7 +183,10 @@ impl Morsels {
         }
     }
 
-    fn put_first(&self, morsels: Vec<Morsel>) {
+    fn put_first(&self, mut morsels: Vec<Morsel>) {
+        if self.is_backwards {
+            morsels.reverse();
+        }
         let mut queue = self.queue.lock();
         morsels.into_iter().rev().for_each(|morsel| queue.push_front(morsel));
     }

@@ -28,7 +28,7 @@ pub struct Best {
 impl Best {
     /// A number that is the greater, the earlier a value comes.
     #[inline(always)]
-    fn merit(self, value: i64) -> i64 {
+    pub fn merit(self, value: i64) -> i64 {
         if self.is_descending { value } else { !value }
     }
 }
@@ -41,7 +41,7 @@ pub(super) struct Picked {
 }
 
 impl Slice {
-    /// The same entries with fewer rows, among which are the best of each. It is `None` if that would
+    /// Fewer rows, among which are the best of each entry. It is `None` if that would
     /// not pay, or if the column has NULLs or is not stored as integers.
     pub fn best(&self, best: Best) -> Result<Option<Self>> {
         let counts = self.entries().counts();
@@ -58,6 +58,31 @@ impl Slice {
             start += values.len() as u32;
         })?;
         Ok(has_integers.then(|| self.only(picked)))
+    }
+
+    /// Fewer rows, among which are the best of the whole slice that are no worse than `cutoff`. It is `None` if
+    /// the column has NULLs or is not stored as integers, or if most rows would be left.
+    pub fn best_of_all(&self, best: Best, cutoff: Option<i64>) -> Result<Option<Self>> {
+        let Some((values, None)) = self.integers(best.column)? else { return Ok(None) };
+        let mut least = cutoff.map_or(i64::MIN, |cutoff| best.merit(cutoff));
+        let mut merits =
+            Vec::from_iter(values.iter().map(|&it| best.merit(it)).filter(|&it| it >= least));
+        if let Some(beyond) = merits.len().checked_sub(best.rows) {
+            least = *merits.select_nth_unstable(beyond).1;
+        }
+        Ok(self.thinned(|row| best.merit(values[row]) >= least))
+    }
+
+    /// Only the rows that pass a test, unless those are so many that it would not pay.
+    pub fn thinned(&self, keeps: impl Fn(usize) -> bool) -> Option<Self> {
+        let (mut picked, mut start) = (Picked::default(), 0);
+        for &count in self.entries().counts() {
+            let before = picked.rows.len();
+            picked.rows.extend((start..start + count).filter(|&row| keeps(row as usize)));
+            picked.counts.push((picked.rows.len() - before) as u32);
+            start += count;
+        }
+        (picked.rows.len() * LEAST_SAVING < self.rows()).then(|| self.only(picked))
     }
 
     /// Looks for each entry's rows in the best tick, and then in the next best, until it has enough.

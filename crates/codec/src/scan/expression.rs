@@ -309,7 +309,10 @@ impl Evaluated {
         if matches!(self.codes, Codes::Own) || self.values.data_type().is_primitive() {
             return None;
         }
-        let widest = (0..self.values.len()).map(|at| bytes_of(&self.values, at..at + 1)).max()?;
+        let widest = match self.values.as_string_opt::<i32>() {
+            Some(texts) => texts.offsets().lengths().max()?,
+            None => (0..self.values.len()).map(|at| bytes_of(&self.values, at..at + 1)).max()?,
+        };
         Some((most_bytes / widest.max(1)).max(1)).filter(|&entries| entries < self.count)
     }
 

@@ -87,7 +87,7 @@ impl Slice {
         }
     }
 
-    /// The same entries with only some of their rows, of which nothing else will be decoded.
+    /// Only some of its rows, of which nothing else will be decoded.
     pub(super) fn only(&self, Picked { rows, counts }: Picked) -> Self {
         let (mut picked, mut runs) = (Runs::default(), self.runs.iter());
         let (mut series, mut run, mut end) = (0, 0..0, 0);
@@ -104,8 +104,11 @@ impl Slice {
             tile: self.entries.tile.clone(),
             stretch: self.entries.stretch.clone(),
             axis: Axis::Series,
-            places: self.entries.places.clone(),
-            counts,
+            places: iter::zip(&self.entries.places, &counts)
+                .filter(|it| *it.1 > 0)
+                .map(|it| *it.0)
+                .collect(),
+            counts: counts.into_iter().filter(|&count| count > 0).collect(),
             are_whole: false,
             holes: Holes::default(),
         };

@@ -272,8 +272,54 @@ impl Tile {
         match decided(&self.reader, &condition) {
             Some(true) => {}
             Some(false) => self.finish(),
+            None if self.narrow_ticks(&condition) => {}
             None => Arc::make_mut(&mut self.stretch).conditions.push(condition),
         }
+    }
+
+    /// Drops the ticks that fail a condition, and says whether that has settled it.
+    fn narrow_ticks(&mut self, condition: &Condition) -> bool {
+        let mut passes = vec![true; self.reader.head().batches.len()];
+        if self.level(&condition.test) != Level::Tick
+            || !narrow(&self.reader, condition, &mut passes)
+        {
+            return false;
+        }
+        if let Some(mut ticks) = unless_all(&passes) {
+            let stretch = Arc::make_mut(&mut self.stretch);
+            ticks.retain(|tick| {
+                stretch.ticks.as_ref().is_none_or(|it| it.binary_search(tick).is_ok())
+            });
+            match ticks.is_empty() {
+                true => self.finish(),
+                false => stretch.ticks = Some(ticks),
+            }
+        }
+        true
+    }
+
+    /// Leaves an [untouched](Self::is_untouched) tile only some of its series. `keeps` is given their values in
+    /// some columns, which must not be of a finer level.
+    pub fn retain_series(
+        &mut self,
+        columns: &[Expression],
+        keeps: impl FnOnce(&[ArrayRef]) -> Result<Vec<bool>>,
+    ) -> Result<()> {
+        assert!(self.is_untouched(), "some rows have been taken of all series");
+        let (series, count) = (self.stretch.series.as_deref(), self.series());
+        let values = columns
+            .iter()
+            .map(|it| self.stretch.evaluate(&self.reader, it, series, count)?.into_array());
+        match unless_all(&keeps(&values.collect::<Result<Vec<_>>>()?)?) {
+            None => {}
+            Some(kept) if kept.is_empty() => self.finish(),
+            Some(kept) => {
+                let kept =
+                    kept.into_iter().map(|at| series.map_or(at, |it| it[at as usize])).collect();
+                Arc::make_mut(&mut self.stretch).series = Some(kept);
+            }
+        }
+        Ok(())
     }
 
     fn begin_next_stretch(&mut self) {

@@ -25,6 +25,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_partition_that_goes_dark_breaks_the_stream", || darkness().boxed_local()),
     ("an_abandoned_or_late_question_stops_everywhere", || abandoned().boxed_local()),
     ("groups_beyond_the_budget_are_shuffled", || beyond_the_budget().boxed_local()),
+    ("a_query_that_turns_into_a_shuffle_reads_no_row_twice", || read_once().boxed_local()),
     ("keys_that_recur_in_every_run_make_no_more_slices", || recurring_keys().boxed_local()),
     ("private_groups_stay_home_with_little_memory", || private_groups().boxed_local()),
     ("bytes_follow_the_better_of_states_and_rows", || the_better().boxed_local()),
@@ -261,6 +262,15 @@ async fn beyond_the_budget() -> Result<()> {
         (cluster.gateway(0).ask(QueryRequest::new(SUMS)).await?, Vec::new());
     ensure!(read_some(&mut answer, &mut got).await? && cluster.spills() == 1);
     check_sums(answer, got, |nth| -nth).await
+}
+
+async fn read_once() -> Result<()> {
+    let cluster = filled(&SLICED, |nth| nth).await?;
+    let answer = cluster.gateway(0).ask(QueryRequest::new(SUMS)).await?;
+    let stats = answer.stats.clone();
+    check_sums(answer, Vec::new(), |nth| nth).await?;
+    ensure!(stats.rows_scanned() == ROWS as u64, "{} rows were read", stats.rows_scanned());
+    Ok(())
 }
 
 /// Each batch has all the keys and becomes a run, so the runs weigh 36 times what the groups do.

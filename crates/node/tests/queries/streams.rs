@@ -1,7 +1,7 @@
 //! Streamed rows under stress: replicas that die in the middle, clients that dawdle or go away, and
 //! keys that roam.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Result, ensure};
 use arrow::{array::AsArray, datatypes::Int64Type};
@@ -24,6 +24,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_slow_or_absent_client_holds_the_workers_back", || abandoned().boxed_local()),
     ("only_strays_move_for_a_window", || only_strays().boxed_local()),
     ("only_each_partitions_first_rows_move", || only_first_rows().boxed_local()),
+    ("last_rows_are_found_wherever_they_were_stored", || last_rows().boxed_local()),
     ("a_huge_window_partition_gives_the_same", || huge_partition().boxed_local()),
     ("two_partitions_may_each_send_a_large_row", || large_rows().boxed_local()),
 ];
@@ -282,6 +283,30 @@ async fn only_first_rows() -> Result<()> {
             ensure!(got == [truth(LAST)[77]] && answer.stats.bytes_moved() * 3 < last, "{one}");
         }
     }
+    Ok(())
+}
+
+/// The batches come out of order, some meters fall silent early, and the last time comes twice.
+async fn last_rows() -> Result<()> {
+    let cluster = Cluster::start(&PLAIN).await;
+    cluster.ask("CREATE TABLE t (meter BIGINT, ts TIMESTAMP, tick BIGINT, v BIGINT) WITH (time_column = 'ts')", None).await?;
+    let mut last = BTreeMap::new();
+    for (seq, first) in (0..).zip([10, 40, 0, 40, 30, 20]) {
+        let mut csv = String::from("meter,ts,tick,v\n");
+        for (tick, meter) in
+            (first..first + 10).flat_map(|it| (it..70).map(move |meter| (it, meter)))
+        {
+            let v = value(meter + seq, tick);
+            csv += &format!("{meter},2026-12-31T00:{tick:02}:00Z,{tick},{v}\n");
+            let best: &mut Row = last.entry(meter).or_insert([meter, tick, v]);
+            *best = [meter, tick, v].max(*best);
+        }
+        cluster.save("t", "p", seq as u64, &csv).await?;
+    }
+    let sql = "SELECT DISTINCT ON (meter) meter, tick, v FROM t ORDER BY meter, ts DESC, v DESC";
+    let (mut answer, mut got) = begun(&cluster, query(sql)).await?;
+    while read_some(&mut answer, &mut got).await? {}
+    ensure!(got == Vec::from_iter(last.into_values()), "{got:?}");
     Ok(())
 }
 

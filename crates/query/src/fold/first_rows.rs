@@ -1,12 +1,15 @@
 //! Plain rows under a `LIMIT`, as a mergeable state: the first so many, in some order.
 
 use arrow::{
-    array::{ArrayRef, RecordBatch},
-    compute::{SortColumn, SortOptions, concat_batches, lexsort_to_indices, take_record_batch},
+    array::{Array, ArrayRef, RecordBatch, Scalar},
+    compute::{
+        SortColumn, SortOptions, concat_batches, kernels::cmp, lexsort_to_indices, sort_limit,
+        take_record_batch,
+    },
     datatypes::SchemaRef,
 };
 use datafusion::scalar::ScalarValue;
-use tallyfold_codec::{Best, Condition, Slice, Tile};
+use tallyfold_codec::{Best, Condition, Expression, Slice, Tile};
 use tallyfold_model::Result;
 use tallyfold_sql::batch_bytes;
 
@@ -21,20 +24,22 @@ pub struct RowLimit {
     pub limit: usize,
     /// The same, as far as its first key goes, if that is a column of the table.
     pub best: Option<Best>,
+    /// Its first key, if that is a number or a time.
+    pub first_key: Option<Expression>,
 }
 
 /// The best rows so far, and some candidates that have not been sorted out yet.
 pub struct FirstRows {
-    wanted: RowLimit,
+    wanted: Box<RowLimit>,
     batches: Vec<RecordBatch>,
     rows: usize,
-    /// The first key of the last row that is wanted so far, once it is known and if it is an integer.
-    cutoff: Option<i64>,
+    /// The first key of the last row that is wanted so far, once it is known.
+    cutoff: Option<Box<ScalarValue>>,
 }
 
 impl FirstRows {
     pub fn new(wanted: &RowLimit) -> Self {
-        Self { wanted: wanted.clone(), batches: Vec::new(), rows: 0, cutoff: None }
+        Self { wanted: Box::new(wanted.clone()), batches: Vec::new(), rows: 0, cutoff: None }
     }
 
     pub fn schema(&self) -> SchemaRef {
@@ -56,14 +61,34 @@ impl FirstRows {
         // Without NULLs, a range says which rows come before the cutoff.
         let best = self.wanted.best.filter(|best| tile.range_of(best.column).is_some());
         let Some(best) = best.filter(|best| best.rows > 0) else {
-            return tile.next_slice(most_rows);
+            let slice = tile.next_slice(most_rows)?;
+            return Ok(self.thin_by_key(&slice)?.unwrap_or(slice));
         };
-        if let Some(cutoff) = self.cutoff.filter(|_| tile.is_untouched()) {
+        let cutoff = self.cutoff.as_deref().and_then(integer);
+        if let Some(cutoff) = cutoff.filter(|_| tile.is_untouched()) {
             let range = if best.is_descending { cutoff..=i64::MAX } else { i64::MIN..=cutoff };
             tile.require(Condition::within(best.column, range));
         }
         let slice = tile.next_slice(most_rows)?;
-        Ok(slice.best(best)?.unwrap_or(slice))
+        Ok(slice.best_of_all(best, cutoff)?.unwrap_or(slice))
+    }
+
+    /// For a key that has no stored range, it is computed alone first.
+    fn thin_by_key(&self, slice: &Slice) -> Result<Option<Slice>> {
+        let RowLimit { first_key: Some(key), order, limit, .. } = &*self.wanted else {
+            return Ok(None);
+        };
+        if *limit == 0 || slice.rows() <= *limit {
+            return Ok(None);
+        }
+        let (keys, options) = (slice.values(key)?, order[0].1);
+        let cutoff = match &self.cutoff {
+            Some(cutoff) => cutoff.to_array().or_model()?,
+            None => sort_limit(&keys, Some(options), Some(*limit)).or_model()?.slice(limit - 1, 1),
+        };
+        let comes_later = if options.descending { cmp::lt } else { cmp::gt };
+        let later = comes_later(&keys, &Scalar::new(cutoff)).or_model()?;
+        Ok(slice.thinned(|row| later.is_null(row) || !later.value(row)))
     }
 
     pub fn heap_bytes(&self) -> usize {
@@ -84,7 +109,7 @@ impl FirstRows {
             let last = self.wanted.order.first().zip(self.rows.checked_sub(1));
             let last =
                 last.map(|(&(key, _), row)| ScalarValue::try_from_array(best.column(key), row));
-            self.cutoff = last.transpose().or_model()?.as_ref().and_then(integer);
+            self.cutoff = last.transpose().or_model()?.map(Box::new);
             self.batches = vec![best];
         }
         Ok(())
@@ -92,7 +117,7 @@ impl FirstRows {
 
     /// At most `limit` rows. The other columns break ties, so every tree picks the same ones.
     pub fn best(&self) -> Result<RecordBatch> {
-        let RowLimit { schema, order, limit, .. } = &self.wanted;
+        let RowLimit { schema, order, limit, .. } = &*self.wanted;
         let all = concat_batches(schema, &self.batches).or_model()?;
         if order.is_empty() {
             return Ok(all.slice(0, all.num_rows().min(*limit)));

@@ -57,8 +57,7 @@ impl Cutoffs {
         if ranking == 0 {
             return Ok(None);
         }
-        let key_type = |&(at, _): &SortKey| format.schema.field(at).data_type().clone();
-        let key_types = Vec::from_iter(key_columns.iter().map(key_type));
+        let key_types = format.key_types(top.keys);
         Ok(Some(Self {
             top,
             key_columns: key_columns.to_vec(),

@@ -13,6 +13,8 @@
 //! A merge needs a row of each source, and any of them may be as large as a batch. So a large row is
 //! spilled by itself, and only its beginning goes through merges. It is read back when it is decoded.
 
+mod coded;
+mod column_merge;
 mod columnar;
 mod cutoffs;
 mod merger;
@@ -27,14 +29,14 @@ mod tests;
 use arrow::{
     array::{ArrayRef, RecordBatch},
     compute::SortOptions,
-    datatypes::SchemaRef,
+    datatypes::{DataType, SchemaRef},
     row::{RowConverter, Rows, SortField},
 };
 use tallyfold_model::Result;
 use tallyfold_sql::{SortKey, Top};
 
 pub use self::{
-    cutoffs::Cutoffs, merger::Merger, page::Page, ranker::Ranker, sorted::SortedRows,
+    coded::coded_batch, merger::Merger, page::Page, ranker::Ranker, sorted::SortedRows,
     sorter::Sorter,
 };
 use crate::{error::OrModelError, fold::batch_of};
@@ -59,8 +61,27 @@ impl RowFormat {
         Ok(Self { schema, top, layout, sort_keys: order.len(), converter })
     }
 
+    /// The types of its first so many sort keys.
+    pub fn key_types(&self, keys: usize) -> Vec<DataType> {
+        self.layout[..keys]
+            .iter()
+            .map(|&(at, _)| self.schema.field(at).data_type().clone())
+            .collect()
+    }
+
     fn convert(&self, rows: &RecordBatch) -> Result<Rows> {
         self.converter.convert_columns(&columns_of(rows, &self.layout)).or_model()
+    }
+
+    /// The beginning of a row that its first so many sort keys make. No row with those keys comes before it.
+    fn prefix(&self, row: &[u8], keys: usize) -> Result<Box<[u8]>> {
+        if keys == 0 || keys >= self.layout.len() {
+            return Ok(if keys == 0 { Box::default() } else { row.into() });
+        }
+        let columns =
+            self.converter.convert_rows([self.converter.parser().parse(row)]).or_model()?;
+        let converter = converter_of(&self.schema, &self.layout[..keys])?;
+        Ok(converter.convert_columns(&columns[..keys]).or_model()?.row(0).data().into())
     }
 
     pub fn encode(&self, rows: &RecordBatch) -> Result<Page> {

@@ -2,6 +2,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
+use parking_lot::Mutex;
 use tallyfold_codec::{Reader, Writer};
 use tallyfold_host::{File, Host};
 use tallyfold_model::{Error, Result};
@@ -37,15 +38,25 @@ pub struct Block {
 /// Writes runs to a file that is made when it is first needed.
 pub struct RunWriter {
     host: Host,
-    file: Option<Arc<dyn File>>,
-    file_bytes: u64,
+    file: Arc<Mutex<SharedFile>>,
     /// Those of the run in hand.
     pages: VecDeque<StoredPage>,
 }
 
+#[derive(Default)]
+struct SharedFile {
+    file: Option<Arc<dyn File>>,
+    bytes: u64,
+}
+
 impl RunWriter {
     pub fn new(host: Host) -> Self {
-        Self { host, file: None, file_bytes: 0, pages: VecDeque::new() }
+        Self { host, file: Arc::default(), pages: VecDeque::new() }
+    }
+
+    /// Another writer of the same file.
+    pub fn fork(&self) -> Self {
+        Self { host: self.host.clone(), file: self.file.clone(), pages: VecDeque::new() }
     }
 
     pub fn write(&mut self, page: &Page) -> Result<()> {
@@ -63,25 +74,27 @@ impl RunWriter {
     pub fn write_row(&mut self, row: &[u8]) -> Result<SpilledRow> {
         let chunks = row.chunks(RUN_PAGE_BYTES).map(|chunk| self.write_block(chunk));
         let chunks = chunks.collect::<Result<_>>()?;
-        Ok(SpilledRow { file: self.file()?.clone(), chunks, bytes: row.len() })
+        Ok(SpilledRow { file: self.file()?, chunks, bytes: row.len() })
     }
 
-    pub fn write_block(&mut self, plain: &[u8]) -> Result<Block> {
-        let stored = lz4_flex::compress_prepend_size(plain);
-        let offset = self.file_bytes;
-        self.file()?.write_at(offset, &stored)?;
-        self.file_bytes += stored.len() as u64;
+    pub fn write_block(&self, plain: &[u8]) -> Result<Block> {
+        let (stored, file) = (lz4_flex::compress_prepend_size(plain), self.file()?);
+        let mut shared = self.file.lock();
+        let offset = shared.bytes;
+        file.write_at(offset, &stored)?;
+        shared.bytes += stored.len() as u64;
         Ok(Block { offset, bytes: stored.len(), checksum: xxh3_64(&stored) })
     }
 
     /// The pages that have been written since the last call.
     pub fn end_run(&mut self) -> Result<SortedRun> {
-        Ok(SortedRun::Spilled(self.file()?.clone(), std::mem::take(&mut self.pages)))
+        Ok(SortedRun::Spilled(self.file()?, std::mem::take(&mut self.pages)))
     }
 
-    pub fn file(&mut self) -> Result<&Arc<dyn File>> {
-        let file = self.file.take().map_or_else(|| spill::create(&self.host), Ok)?;
-        Ok(self.file.insert(file))
+    pub fn file(&self) -> Result<Arc<dyn File>> {
+        let mut shared = self.file.lock();
+        let file = shared.file.clone().map_or_else(|| spill::create(&self.host), Ok)?;
+        Ok(shared.file.insert(file).clone())
     }
 }
 

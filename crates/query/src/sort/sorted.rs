@@ -7,7 +7,7 @@ use futures::{StreamExt, stream};
 use tallyfold_host::Host;
 use tallyfold_model::Result;
 
-use super::{Merger, Page, RowFormat, columnar::ColumnMerge, run::SortedRun};
+use super::{Merger, Page, RowFormat, column_merge::ColumnMerge, run::SortedRun};
 use crate::{
     Memory,
     memory::Grant,
@@ -22,17 +22,37 @@ pub struct SortedRows {
     columns: Option<ColumnMerge>,
     memory: Arc<Memory>,
     /// For a run that is in memory.
-    _grant: Grant,
+    grant: Arc<Grant>,
 }
 
 impl SortedRows {
     pub(super) fn new(runs: Vec<SortedRun>, memory: &Arc<Memory>, grant: Grant) -> Self {
         let merger = Merger::new(runs.len());
-        Self { merger, runs, columns: None, memory: memory.clone(), _grant: grant }
+        Self { merger, runs, columns: None, memory: memory.clone(), grant: Arc::new(grant) }
     }
 
     pub(super) fn of_columns(columns: ColumnMerge, memory: &Arc<Memory>, grant: Grant) -> Self {
         Self { columns: Some(columns), ..Self::new(Vec::new(), memory, grant) }
+    }
+
+    /// See [`ColumnMerge::split`]. Rows that are not all narrow stay one range.
+    pub fn split(mut self, keys: usize) -> Result<Vec<Self>> {
+        let Some(columns) = self.columns.take() else { return Ok(vec![self]) };
+        let range = |columns| Self {
+            grant: self.grant.clone(),
+            ..Self::of_columns(columns, &self.memory, self.memory.grant())
+        };
+        Ok(columns.split(keys)?.into_iter().map(range).collect())
+    }
+
+    /// About what its rows take, if they are all narrow.
+    pub fn narrow_bytes(&self) -> Option<usize> {
+        self.columns.as_ref().map(ColumnMerge::size_bytes)
+    }
+
+    /// All its rows, which must be narrow. It blocks.
+    pub fn all_narrow_rows(self) -> Result<RecordBatch> {
+        self.columns.expect("the rows are narrow").all_rows()
     }
 
     pub fn is_finished(&self) -> bool {

@@ -3,12 +3,14 @@
 use std::{mem, sync::Arc};
 
 use arrow::array::RecordBatch;
+use futures::{StreamExt, TryStreamExt, stream};
 use tallyfold_host::Host;
 use tallyfold_model::Result;
 
 use super::{
     Page, RowFormat, SortedRows,
-    columnar::{ColumnMerge, ColumnPage, ColumnSorter},
+    column_merge::ColumnMerge,
+    columnar::ColumnSorter,
     cutoffs::Cutoffs,
     run::{RunWriter, SortedRun},
 };
@@ -59,10 +61,38 @@ impl Sorter {
         })
     }
 
-    /// It may block, to sort the buffer and write it.
+    /// An empty sorter for another core, which spills to the same file.
+    pub fn fork(&self) -> Result<Self> {
+        let empty =
+            Self::with_run_bytes(&self.host, &self.memory, self.format.clone(), self.run_bytes)?;
+        Ok(Self { writer: self.writer.fork(), ..empty })
+    }
+
+    /// Whether it has had rows that cannot be sorted as columns.
+    pub fn has_wide_rows(&self) -> bool {
+        !self.buffer.is_empty() || !self.runs.is_empty()
+    }
+
+    /// Has a fork do on its own core what it can, after its last row. It may block.
+    pub fn close(&mut self) -> Result<()> {
+        self.take_candidates()?;
+        self.spill_if_due(self.columns.runs.is_empty() && self.runs.is_empty())
+    }
+
+    /// Takes in all the rows of a fork. It may block.
+    pub fn absorb(&mut self, mut fork: Self) -> Result<()> {
+        fork.take_candidates()?;
+        self.columns.absorb(fork.columns);
+        fork.buffer.rows().for_each(|row| self.buffer.push(row));
+        self.runs.extend(fork.runs);
+        drop(fork.grant);
+        self.spill_if_due(self.grant.resize_modestly(self.heap_bytes()))
+    }
+
+    /// Takes rows that may be coded. It may block, to sort the buffer and write it.
     pub fn add(&mut self, rows: &RecordBatch) -> Result<()> {
         match &mut self.cutoffs {
-            Some(cutoffs) => cutoffs.offer(rows)?,
+            Some(cutoffs) => cutoffs.offer(&self.format.spelled_out(rows)?)?,
             None => self.keep(rows)?,
         }
         if self.cutoffs.as_ref().is_some_and(|it| it.held_bytes() > self.run_bytes / 2) {
@@ -79,7 +109,7 @@ impl Sorter {
     fn keep(&mut self, rows: &RecordBatch) -> Result<()> {
         match ColumnSorter::takes(rows) {
             true => self.columns.add(rows),
-            false => self.buffer.extend(&self.format.convert(rows)?),
+            false => self.buffer.extend(&self.format.convert(&self.format.spelled_out(rows)?)?),
         }
         Ok(())
     }
@@ -106,17 +136,15 @@ impl Sorter {
         let in_memory;
         (in_memory, self) = host.compute(move || self.end_columns().map(|it| (it, self))).await?;
         note_progress();
-        while self.columns.runs.len() > MERGE_FAN_IN {
-            let merged = self.columns.merge(MERGE_FAN_IN);
-            self.columns.runs.push(Vec::new());
-            self = self.drain(merged, Self::extend_last_run, &note_progress).await?;
-        }
-        let columns = in_memory.unwrap_or_else(|| self.columns.merge(MERGE_FAN_IN));
-        if self.buffer.is_empty() && self.runs.is_empty() {
+        let columns = match in_memory {
+            Some(columns) => columns,
+            None => self.merge_columns(&note_progress).await?,
+        };
+        if !self.has_wide_rows() {
             return Ok(SortedRows::of_columns(columns, &self.memory, self.grant));
         }
 
-        self = self.drain(columns, Self::keep_as_rows, &note_progress).await?;
+        self = self.keep_as_rows(columns, &note_progress).await?;
         self = host.compute(move || self.end_last_run().map(|()| self)).await?;
         note_progress();
         while self.runs.len() > MERGE_FAN_IN {
@@ -139,16 +167,40 @@ impl Sorter {
         if self.columns.runs.is_empty() && self.grant.resize_modestly(self.buffer_bytes()) {
             return self.columns.sort_in_memory().map(Some);
         }
-        self.columns.spill(&mut self.writer)?;
+        self.columns.spill(&self.writer)?;
         self.grant.resize_modestly(self.heap_bytes());
         Ok(None)
     }
 
-    /// Hands all the rows of a merge to `take`, in steps.
-    async fn drain(
+    /// Merges runs into longer ones, on all cores, until few overlap anywhere.
+    async fn merge_columns(&mut self, note_progress: &(impl Fn() + Sync)) -> Result<ColumnMerge> {
+        let mut runs = mem::take(&mut self.columns.runs);
+        loop {
+            let all = self.columns.merge(&runs);
+            if runs.len() <= MERGE_FAN_IN || all.depth() <= MERGE_FAN_IN {
+                return Ok(all);
+            }
+            // Each merge leaves one run in the place of many, and the last need not be a full one.
+            let some = runs.len() - (runs.len() - MERGE_FAN_IN + 1).min(MERGE_FAN_IN);
+            let merge = self.columns.merge(&Vec::from_iter(runs.drain(some..)));
+            let ranges = self.host.compute(|| merge.split(usize::MAX)).await?;
+            let largest_bytes = ranges.iter().map(ColumnMerge::size_bytes).max().unwrap_or(0);
+            let (cores, _grant) =
+                self.memory.cores_for(largest_bytes, self.host.background_width());
+            let (host, writer) = (&self.host, &self.writer);
+            let write = |range: ColumnMerge| {
+                let writer = writer.fork();
+                host.background(move || range.write(&writer))
+            };
+            let written = stream::iter(ranges).map(write).buffered(cores);
+            runs.insert(0, written.inspect(|_| note_progress()).try_concat().await?);
+        }
+    }
+
+    /// Moves the narrow rows to the others, in steps.
+    async fn keep_as_rows(
         mut self,
         mut merged: ColumnMerge,
-        take: fn(&mut Self, &RecordBatch) -> Result<()>,
         note_progress: &impl Fn(),
     ) -> Result<Self> {
         let host = self.host.clone();
@@ -157,7 +209,8 @@ impl Sorter {
                 for _ in 0..MERGE_FAN_IN {
                     let rows = merged.next_rows(self.columns.page_bytes())?;
                     if rows.num_rows() > 0 {
-                        take(&mut self, &rows)?;
+                        self.buffer.extend(&self.format.convert(&rows)?);
+                        self.spill_if_due(self.grant.resize_modestly(self.heap_bytes()))?;
                     }
                 }
                 Ok((self, merged))
@@ -166,17 +219,6 @@ impl Sorter {
             note_progress();
         }
         Ok(self)
-    }
-
-    fn extend_last_run(&mut self, rows: &RecordBatch) -> Result<()> {
-        let page = ColumnPage::write(rows, &self.format, &mut self.writer)?;
-        self.columns.runs.last_mut().expect("a run has been begun").push(page);
-        Ok(())
-    }
-
-    fn keep_as_rows(&mut self, rows: &RecordBatch) -> Result<()> {
-        self.buffer.extend(&self.format.convert(rows)?);
-        self.spill_if_due(self.grant.resize_modestly(self.heap_bytes()))
     }
 
     fn end_last_run(&mut self) -> Result<()> {
@@ -192,7 +234,7 @@ impl Sorter {
         if may_hold_rows && self.buffer_bytes() < self.run_bytes {
             return Ok(());
         }
-        self.columns.spill(&mut self.writer)?;
+        self.columns.spill(&self.writer)?;
         if !self.buffer.is_empty() {
             sorted_pages(mem::take(&mut self.buffer))
                 .try_for_each(|page| self.writer.write(&page))?;

@@ -120,3 +120,37 @@ async fn a_merge_holds_only_the_beginnings_of_large_rows_and_sorts_by_all_of_the
     rows.sort();
     assert!(merged == rows);
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_ranges_of_several_cores_rows_have_whole_keys_and_every_row_once() {
+    // One key has a third of the rows, and many rows are alike.
+    let row = |n: i64| (if n % 3 == 0 { 77 } else { n * 7919 % 301 }, n * 104_729 % 11);
+    let mut all = Vec::from_iter((0..20_000).map(row));
+    let batch = RecordBatch::try_from_iter([
+        ("key", Arc::new(Int64Array::from_iter_values(all.iter().map(|it| it.0))) as _),
+        ("value", Arc::new(Int64Array::from_iter_values(all.iter().map(|it| it.1))) as _),
+    ]);
+    let (batch, order) = (batch.unwrap(), [0, 1].map(|at| (at, SortOptions::default())));
+    all.sort_unstable();
+    let format = Arc::new(RowFormat::new(batch.schema(), &order, None).unwrap());
+    let (host, memory) = (Host::new(MemoryMachine::new(0)), Memory::new(&QueryConfig::default()));
+    for run_bytes in [usize::MAX, 100_000, 5000] {
+        let mut sorter = Sorter::with_run_bytes(&host, &memory, format.clone(), run_bytes).unwrap();
+        let mut forks = [(); 3].map(|()| sorter.fork().unwrap());
+        (0..200).for_each(|at| forks[at % 3].add(&batch.slice(at * 100, 100)).unwrap());
+        for mut fork in forks {
+            fork.close().unwrap();
+            sorter.absorb(fork).unwrap();
+        }
+        let (ranges, mut got) = (sorter.finish(|| ()).await.unwrap().split(1).unwrap(), Vec::new());
+        assert!(run_bytes == usize::MAX || ranges.len() > 4);
+        for range in ranges {
+            let rows = range.all_narrow_rows().unwrap();
+            let [keys, values] =
+                [0, 1].map(|at| rows.column(at).as_primitive::<Int64Type>().values().to_vec());
+            assert!(got.last().is_none_or(|(last, _)| keys.first() != Some(last)));
+            got.extend(keys.into_iter().zip(values));
+        }
+        assert!(got == all, "{run_bytes}");
+    }
+}

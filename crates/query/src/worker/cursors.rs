@@ -7,13 +7,9 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use arrow::{
-    array::{ArrayRef, BooleanBufferBuilder, RecordBatch, UInt32Array},
-    buffer::BooleanBuffer,
-    compute::{concat_batches, filter_record_batch, partition, take},
-};
+use arrow::{array::RecordBatch, compute::concat_batches};
 use parking_lot::Mutex;
-use tallyfold_codec::{Level, Slice, Tile, Writer};
+use tallyfold_codec::Writer;
 use tallyfold_model::{Code, Error, Result, Shard, Span};
 use tallyfold_sql::{Shape, batch_bytes};
 use tallyfold_store::ShardReader;
@@ -22,23 +18,19 @@ use tokio::time::Instant;
 use super::{
     Worker,
     folder::rows_for,
-    scan::{Appetite, Fold},
     sides::{ShardScan, sides_for},
+    sort_fold::SortFold,
     stored_sides::WantedKeys,
-    strays::StraySet,
 };
 use crate::{
     Memory,
     error::OrModelError,
-    fold::{batch_of, expression},
+    fold::expression,
     messages::{Consumer, Keep, LEASE, NextRows, OpenRows, Privacy, RowPage, Share, Ticket},
     plan::Plan,
-    sort::{Cutoffs, Page, Ranker, RowFormat, SortedRows, Sorter},
+    sort::{Page, Ranker, RowFormat, SortedRows, Sorter},
     stream::StreamPlan,
-    tuning::{
-        stream::{MOST_PAGES_READ, PAGE_BYTES},
-        worker::ROWS_AT_ONCE,
-    },
+    tuning::stream::{MOST_PAGES_READ, PAGE_BYTES},
 };
 
 /// All of one worker's open cursors, each with the time at which its lease was last renewed.
@@ -59,25 +51,6 @@ struct Cursor {
     is_at_gateway: bool,
     /// What limits the size of its rows, unless they are as they were stored.
     limit: Option<Arc<Memory>>,
-}
-
-/// Sorts the rows of a scan that belong to one share.
-struct SortFold {
-    plan: Arc<Plan>,
-    input: Arc<RowFormat>,
-    sink: Sink,
-    share: Share,
-    /// Columns of the input, each with its strays. A row is private if one of its values is not listed.
-    /// `None` if all rows are private.
-    strays: Option<Vec<(usize, Arc<StraySet>)>>,
-    wanted: Option<WantedKeys>,
-}
-
-/// Where a [`SortFold`] puts its rows.
-enum Sink {
-    Sorter(Box<Sorter>),
-    /// A fork only finds the candidates among its rows.
-    Cutoffs(Box<Cutoffs>),
 }
 
 impl Cursors {
@@ -113,8 +86,9 @@ impl Worker {
         let mut format = stream.input();
         if stream.has_windows() && request.share == Share::Private {
             let scanner = self.scanner.clone();
-            let sorted = rows.into_rows(&self.tree.host, format.clone());
-            rows = stream.run_windows(&self.tree, sorted, move || scanner.note_progress()).await?;
+            rows = stream
+                .run_windows(&self.tree, rows, Arc::new(move || scanner.note_progress()))
+                .await?;
             format = stream.output();
         }
         let cursor = Cursor {
@@ -147,7 +121,7 @@ impl Worker {
     async fn sort_input(
         &self,
         plan: &Arc<Plan>,
-        stream: &StreamPlan,
+        stream: &Arc<StreamPlan>,
         reader: ShardReader,
         OpenRows { task, piece, span, share, consumer, .. }: &OpenRows,
     ) -> Result<(SortedRows, u64)> {
@@ -184,13 +158,22 @@ impl Worker {
             }
             _ => None,
         };
-        let sink = Sink::Sorter(Sorter::new(&self.tree, input.clone())?.into());
-        let fold = SortFold { plan: plan.clone(), input, sink, share: *share, strays, wanted };
-        let morsels = rows_for(plan, &reader, *span, None);
+        let (stream, sorter) = (stream.clone(), Sorter::new(&self.tree, input)?);
+        let wants_latest = stream.best.as_ref().is_some_and(|(_, best)| plan.is_by_latest(best));
+        let fold = SortFold {
+            best_so_far: stream.best_so_far()?,
+            spare_bytes: self.tree.config.slice_bytes,
+            stream,
+            sorter,
+            is_fork: false,
+            share: *share,
+            strays,
+            wanted,
+        };
+        let morsels = rows_for(plan, &reader, *span, None).backwards_if(wants_latest);
         let scheduled_as = Span::through(span.through);
-        let (sink, rows_scanned) =
-            self.scanner.fold(scheduled_as, fold, morsels, |fold| Ok(fold.sink)).await?;
-        let Sink::Sorter(sorter) = sink else { unreachable!("the first fold has the sorter") };
+        let (sorter, rows_scanned) =
+            self.scanner.fold(scheduled_as, fold, morsels, |fold| Ok(fold.sorter)).await?;
         Ok((sorter.finish(|| self.scanner.note_progress()).await?, rows_scanned))
     }
 
@@ -257,96 +240,6 @@ impl Cursor {
     fn is_finished(&self) -> bool {
         self.rows.is_finished() && self.large.is_none()
             || self.ranker.as_ref().is_some_and(Ranker::is_finished)
-    }
-}
-
-impl SortFold {
-    /// Takes some of a tile's rows, and leaves out those that a better one of their run rules out.
-    fn candidates(&self, tile: &mut Tile, most_rows: usize) -> Result<Slice> {
-        let Some((keys, best)) = self.plan.stream().and_then(|stream| stream.best.as_ref()) else {
-            tile.cut_by(&[], &[]);
-            return tile.next_slice(most_rows.min(ROWS_AT_ONCE));
-        };
-        tile.cut_by(&Vec::from_iter(keys), &[]);
-        if !keys.iter().all(|key| matches!(tile.level(key), Level::Constant | Level::Series)) {
-            return tile.next_slice(most_rows.min(ROWS_AT_ONCE));
-        }
-        let slice = tile.next_slice(most_rows)?;
-        Ok(slice.best(*best)?.unwrap_or(slice))
-    }
-
-    fn own_share(&self, rows: RecordBatch) -> Result<RecordBatch> {
-        let Some(strays) = &self.strays else { return Ok(rows) };
-        let mut is_stray = BooleanBuffer::new_set(rows.num_rows());
-        for (at, listed) in strays {
-            is_stray &= &are_listed(rows.column(*at), listed)?;
-        }
-        let is_own = if self.share == Share::Strays { is_stray } else { !&is_stray };
-        filter_record_batch(&rows, &is_own.into()).or_model()
-    }
-}
-
-/// A tile has long runs of each key, so only the first row of each run is looked up.
-fn are_listed(keys: &ArrayRef, strays: &StraySet) -> Result<BooleanBuffer> {
-    if strays.is_empty() {
-        return Ok(BooleanBuffer::new_unset(keys.len()));
-    }
-    let runs = partition(std::slice::from_ref(keys)).or_model()?.ranges();
-    let heads = UInt32Array::from_iter_values(runs.iter().map(|run| run.start as u32));
-    let heads = take(keys, &heads, None).or_model()?;
-    let mut are_listed = BooleanBufferBuilder::new(keys.len());
-    for (run, is_listed) in runs.iter().zip(strays.has_each(&heads)?) {
-        are_listed.append_n(run.len(), is_listed);
-    }
-    Ok(are_listed.finish())
-}
-
-impl Fold for SortFold {
-    fn add(&mut self, tile: &mut Tile, most_rows: usize) -> Result<Appetite> {
-        if let Some(wanted) = self.wanted.as_ref().filter(|_| tile.is_untouched()) {
-            wanted.narrow(tile);
-        }
-        let selected = self.plan.selection.of_slice(&self.candidates(tile, most_rows)?)?;
-        let rows = batch_of(&self.input.schema, selected.columns, selected.rows)?;
-        let rows = self.own_share(rows)?;
-        match &mut self.sink {
-            Sink::Sorter(sorter) => sorter.add(&rows)?,
-            Sink::Cutoffs(cutoffs) => cutoffs.offer(&rows)?,
-        }
-        Ok(Appetite::More)
-    }
-
-    /// A sort is as large as its rows, so it is worth a fork only if few of them are wanted.
-    fn fork(&self, _: usize) -> Result<Option<Self>> {
-        Ok(Cutoffs::new(&self.input)?.map(|cutoffs| Self {
-            plan: self.plan.clone(),
-            input: self.input.clone(),
-            sink: Sink::Cutoffs(cutoffs.into()),
-            share: self.share,
-            strays: self.strays.clone(),
-            wanted: self.wanted.clone(),
-        }))
-    }
-
-    fn close(&mut self) -> Result<()> {
-        match &mut self.sink {
-            Sink::Sorter(_) => Ok(()),
-            Sink::Cutoffs(cutoffs) => cutoffs.recheck(),
-        }
-    }
-
-    fn absorb(&mut self, fork: Self) -> Result<()> {
-        let (Sink::Sorter(sorter), Sink::Cutoffs(mut cutoffs)) = (&mut self.sink, fork.sink) else {
-            unreachable!("only the first fold absorbs, and only forks")
-        };
-        cutoffs.take_held().try_for_each(|rows| sorter.add(&rows))
-    }
-
-    fn heap_bytes(&self) -> usize {
-        match &self.sink {
-            Sink::Sorter(sorter) => sorter.heap_bytes(),
-            Sink::Cutoffs(cutoffs) => cutoffs.heap_bytes(),
-        }
     }
 }
 

@@ -24,6 +24,7 @@ mod rollup;
 mod scan;
 mod side_changes;
 mod sides;
+mod sort_fold;
 mod spilled;
 mod stored_sides;
 mod strays;

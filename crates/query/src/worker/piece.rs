@@ -81,7 +81,9 @@ impl Folding<'_> {
 
     async fn rows(&mut self, wanted: &RowLimit) -> Result<Bytes> {
         let _admitted = self.worker.admit_scan(self.may_decline)?;
-        let rows = rows_for(&self.plan, &self.reader, self.piece.span, None);
+        let wants_latest = wanted.best.is_some_and(|best| self.plan.is_by_latest(&best));
+        let rows =
+            rows_for(&self.plan, &self.reader, self.piece.span, None).backwards_if(wants_latest);
         let memory = self.worker.tree.memory.clone();
         let grant = Some(memory.grant());
         let fold =

@@ -7,35 +7,26 @@
 
 use std::sync::Arc;
 
-use arrow::{
-    array::{Array, ArrayRef, RecordBatch},
-    compute::{concat, concat_batches, partition},
-    datatypes::SchemaRef,
-};
+use arrow::{array::RecordBatch, datatypes::SchemaRef};
 use datafusion::{
-    common::DFSchema,
     error::Result,
     execution::{SendableRecordBatchStream, TaskContext},
     logical_expr::{Aggregate, Expr, Filter, LogicalPlan, Projection},
     physical_expr::{LexOrdering, PhysicalSortExpr, expressions::Column},
     physical_plan::{
-        ExecutionPlan, InputOrderMode, WindowExpr, stream::RecordBatchStreamAdapter,
+        ExecutionPlan, InputOrderMode, stream::RecordBatchStreamAdapter,
         streaming::StreamingTableExec, windows::BoundedWindowAggExec,
     },
-    physical_planner::create_window_expr,
 };
 use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
 
-use super::{SortKey, WindowPass, column_name, frames::FrameAggregate, shifts::Positional};
+use super::{SortKey, WindowFunctions, WindowPass, column_name};
 use crate::{
-    aggregate, batch_bytes,
-    error::carry,
-    peers,
+    aggregate, batch_bytes, peers,
     session::{self, Session},
-    typing::PROPERTIES,
 };
 
 /// A partition of more than this is not held in memory if its functions allow that.
@@ -49,18 +40,8 @@ pub(crate) async fn run(
     pass: &WindowPass,
     sorted: SendableRecordBatchStream,
 ) -> Result<SendableRecordBatchStream> {
-    let input = sorted.schema();
-    let windowed = pass.windowed_schema(&input).map_err(carry)?;
-    let columns = DFSchema::try_from(input.clone())?;
-    let compile = |call| create_window_expr(call, &columns, &PROPERTIES, &Default::default());
-    let functions = Functions {
-        calls: pass.calls.iter().map(compile).collect::<Result<_>>()?,
-        aggregates: pass.calls.iter().map(|call| FrameAggregate::of(call, &columns)).collect(),
-        positional: pass.calls.iter().map(|call| Positional::of(call, &columns)).collect(),
-        order: pass.order.clone(),
-        input,
-        windowed: windowed.clone(),
-    };
+    let functions = WindowFunctions::new(pass, sorted.schema())?;
+    let windowed = functions.windowed.clone();
     let rows = RecordBatchStreamAdapter::new(windowed.clone(), functions.over(sorted.boxed()));
     let plan = following_steps(pass, windowed)?;
     session::run(session, plan, vec![Box::pin(rows)]).await
@@ -83,18 +64,6 @@ fn following_steps(pass: &WindowPass, windowed: SchemaRef) -> Result<LogicalPlan
     Aggregate::try_new(plan, outputs, measures.collect()).map(LogicalPlan::Aggregate)
 }
 
-/// The compiled calls of a pass.
-#[derive(Clone)]
-struct Functions {
-    calls: Vec<Arc<dyn WindowExpr>>,
-    /// For each call, a quicker way to evaluate it on whole partitions, if there is one.
-    aggregates: Vec<Option<FrameAggregate>>,
-    positional: Vec<Option<Positional>>,
-    order: Vec<SortKey>,
-    input: SchemaRef,
-    windowed: SchemaRef,
-}
-
 /// The rows that have yet to be evaluated.
 struct Pending {
     /// The rows so far of the partition that has not ended.
@@ -103,7 +72,7 @@ struct Pending {
     rest: Batches,
 }
 
-impl Functions {
+impl WindowFunctions {
     /// Each row with the result of each call.
     fn over(self, sorted: Batches) -> Batches {
         let pending = Pending { held: Vec::new(), held_bytes: 0, rest: sorted };
@@ -144,44 +113,6 @@ impl Functions {
             true => Ok((stream::empty().boxed(), None)),
             false => Ok((once(self.evaluate(pending.held)?), None)),
         }
-    }
-
-    fn partition_keys(&self, rows: &RecordBatch) -> Vec<ArrayRef> {
-        self.first_sort_keys(rows, self.calls[0].partition_by().len())
-    }
-
-    fn first_sort_keys(&self, rows: &RecordBatch, count: usize) -> Vec<ArrayRef> {
-        self.order[..count].iter().map(|&(at, _)| rows.column(at).clone()).collect()
-    }
-
-    /// Takes whole partitions, of at least one row in all.
-    fn evaluate(&self, batches: Vec<RecordBatch>) -> Result<RecordBatch> {
-        let rows = concat_batches(&self.input, &batches)?;
-        drop(batches);
-        let partitions = match &self.partition_keys(&rows)[..] {
-            [] => Vec::from_iter(std::iter::once(0..rows.num_rows())),
-            keys => partition(keys)?.ranges(),
-        };
-        let key_count = self.calls[0].partition_by().len() + self.calls[0].order_by().len();
-        let sort_keys = self.first_sort_keys(&rows, key_count);
-        let mut columns = rows.columns().to_vec();
-        for ((call, aggregate), positional) in
-            self.calls.iter().zip(&self.aggregates).zip(&self.positional)
-        {
-            if let Some(positional) = positional {
-                columns.push(positional.evaluate(&rows, &partitions)?);
-                continue;
-            }
-            if let Some(aggregate) = aggregate {
-                columns.push(aggregate.evaluate(&rows, &partitions, &sort_keys)?);
-                continue;
-            }
-            let results =
-                partitions.iter().map(|it| call.evaluate(&rows.slice(it.start, it.len())));
-            let results = results.collect::<Result<Vec<_>>>()?;
-            columns.push(concat(&Vec::from_iter(results.iter().map(|it| &**it as &dyn Array)))?);
-        }
-        Ok(RecordBatch::try_new(self.windowed.clone(), columns)?)
     }
 
     fn row_by_row(self, sorted: Batches) -> Result<Batches> {

@@ -1,8 +1,7 @@
 //! Running and moving aggregates, such as `sum(kwh) OVER (PARTITION BY meter ORDER BY ts)`.
 //!
-//! DataFusion gives an accumulator one row, and asks it for one value, at a time. Here each row of a
-//! batch becomes a state, the states are merged into one for each frame, and all frames are finished
-//! together. That is several times quicker, and gives the same bits, since the states are exact.
+//! DataFusion gives an accumulator one row, and asks it for one value, at a time. Here the states of all the
+//! frames of a batch are made in one loop and finished together. That gives the same bits, since they are exact.
 
 use std::{ops::Range, sync::Arc};
 
@@ -39,23 +38,23 @@ enum Bound {
 }
 
 impl FrameAggregate {
-    /// `None` unless the call is of a statistic with a small state, over a frame that is counted in
-    /// rows or ends at the row's peers. DataFusion is quick enough with a frame of the whole partition.
+    /// `None` unless the call is of a statistic, over a frame that is counted in rows or ends at the row's
+    /// peers. A state that holds values is too large to have one for each row.
     pub(super) fn of(call: &Expr, columns: &DFSchema) -> Option<Self> {
         let Expr::WindowFunction(call) = call else { return None };
         let WindowFunctionDefinition::AggregateUDF(function) = &call.fun else { return None };
-        let statistic = statistic_of(function).filter(|it| !it.kind().holds_values())?;
+        let statistic = statistic_of(function)?;
         let ([argument], None) = (&call.params.args[..], &call.params.filter) else { return None };
         let frame = &call.params.window_frame;
         let start = Bound::of(&frame.start_bound, frame.units)?;
         let end = Bound::of(&frame.end_bound, frame.units)?;
         let argument = compile(argument, columns).ok()?;
-        (end != Bound::Unbounded).then(|| Self {
-            statistic: statistic.clone(),
-            argument,
-            start,
-            end,
-        })
+        let aggregate = Self { statistic: statistic.clone(), argument, start, end };
+        (aggregate.is_of_partitions() || !statistic.kind().holds_values()).then_some(aggregate)
+    }
+
+    fn is_of_partitions(&self) -> bool {
+        self.start == Bound::Unbounded && self.end == Bound::Unbounded
     }
 
     /// A value for each row. `sort_keys` has the columns of `PARTITION BY` and of `ORDER BY`.
@@ -65,25 +64,28 @@ impl FrameAggregate {
         partitions: &[Range<usize>],
         sort_keys: &[ArrayRef],
     ) -> Result<ArrayRef> {
-        let peers = match sort_keys {
-            [] => partitions.to_vec(),
-            _ => partition(sort_keys)?.ranges(),
-        };
-        let mut peers = peers.iter().flat_map(|peers| peers.clone().map(move |_| peers));
+        let has_peers = !sort_keys.is_empty() && [self.start, self.end].contains(&Bound::Peer);
+        let peers = if has_peers { partition(sort_keys)?.ranges() } else { partitions.to_vec() };
+        let mut peers = peers.iter().peekable();
         // Rows that have the same frame share one result.
         let mut frames = Vec::new();
         let mut frame_of_row = Vec::with_capacity(rows.num_rows());
         for partition in partitions {
-            for (row, peers) in partition.clone().zip(&mut peers) {
-                let frame = self.frame(row, peers, partition);
-                if frames.last() != Some(&frame) {
-                    frames.push(frame);
-                }
-                frame_of_row.push(frames.len() as u64 - 1);
+            while let Some(peers) = peers.next_if(|peers| peers.end <= partition.end) {
+                frame_of_row.extend(peers.clone().map(|row| {
+                    let frame = self.frame(row, peers, partition);
+                    if frames.last() != Some(&frame) {
+                        frames.push(frame);
+                    }
+                    frames.len() as u64 - 1
+                }));
             }
         }
         let values = self.argument.evaluate(rows)?.into_array(rows.num_rows())?;
         let results = self.summarise(&values, &frames).map_err(carry)?;
+        if frames.len() == rows.num_rows() {
+            return Ok(results);
+        }
         Ok(take(&results, &UInt64Array::from(frame_of_row), None)?)
     }
 
@@ -102,36 +104,13 @@ impl FrameAggregate {
         start..end.clamp(start, partition.end)
     }
 
-    /// The statistic of each frame. One that extends the frame before it starts from that one's state.
     fn summarise(
         &self,
         values: &ArrayRef,
         frames: &[Range<usize>],
     ) -> tallyfold_model::Result<ArrayRef> {
-        let states = |count| -> tallyfold_model::Result<_> {
-            let mut states = States::new(self.statistic.kind(), values.data_type())?;
-            states.resize(count);
-            Ok(states)
-        };
-        let mut of_rows = states(values.len())?;
-        of_rows.add(&Vec::from_iter(0..values.len()), values)?;
-        let mut of_frames = states(frames.len())?;
-        let mut running = states(1)?;
-        let mut covered = 0..0;
-        let mut pairs = Vec::new();
-        for (at, frame) in frames.iter().enumerate() {
-            if frame.start != covered.start || frame.end < covered.end {
-                running.resize(0);
-                running.resize(1);
-                covered = frame.start..frame.start;
-            }
-            pairs.clear();
-            pairs.extend((covered.end..frame.end).map(|row| (row, 0)));
-            running.merge(&of_rows, &pairs)?;
-            covered.end = frame.end;
-            of_frames.merge(&running, &[(0, at)])?;
-        }
-        of_frames.finish(&self.statistic, &Vec::from_iter(0..frames.len()))
+        let states = States::new(self.statistic.kind(), values.data_type())?;
+        states.of_frames(values, frames)?.finish(&self.statistic, &Vec::from_iter(0..frames.len()))
     }
 }
 

@@ -3,11 +3,12 @@
 //!
 //! This file has the description that workers are sent. `windows` builds its window passes while a
 //! plan is cut, `cut` gives a stream its slot, `wire` encodes it, and `evaluate` runs one pass,
-//! with the help of `frames` and `shifts`.
+//! whose calls are in `functions`, `frames` and `shifts`.
 
 pub(crate) mod cut;
 pub(crate) mod evaluate;
 mod frames;
+mod functions;
 mod shifts;
 pub(crate) mod windows;
 pub(crate) mod wire;
@@ -25,6 +26,7 @@ use datafusion::{
 use serde::{Deserialize, Serialize};
 use tallyfold_model::Result;
 
+pub use self::functions::WindowFunctions;
 use crate::{Measure, error_of, fragment::written, program::are_distinct_columns};
 
 /// The position of a column to sort by, and its direction.
@@ -78,10 +80,11 @@ pub struct WindowPass {
     /// Each is an [`Expr::WindowFunction`], and all have the same `PARTITION BY` and `ORDER BY`.
     pub(crate) calls: Vec<Expr>,
     /// Applied one after the other.
-    pub(crate) filter: Vec<Expr>,
+    pub filter: Vec<Expr>,
     /// The columns that it gives, or with `measures` the keys that it groups by.
-    pub(crate) outputs: Vec<Expr>,
-    pub(crate) measures: Option<Vec<Measure>>,
+    pub outputs: Vec<Expr>,
+    /// The aggregates of those groups, if it makes groups.
+    pub measures: Option<Vec<Measure>>,
 }
 
 impl RowStream {
@@ -123,6 +126,13 @@ impl RowStream {
 }
 
 impl WindowPass {
+    /// Rows that differ in any of so many of its first sort keys have no bearing on each other's output.
+    pub fn independent_keys(&self) -> usize {
+        let Some(Expr::WindowFunction(call)) = self.calls.first() else { return 0 };
+        let keys = call.params.partition_by.iter().take(self.order.len());
+        keys.take_while(|key| self.measures.is_none() || self.outputs.contains(key)).count()
+    }
+
     /// The columns of its input, followed by the result of each call.
     fn windowed_schema(&self, input: &Schema) -> Result<SchemaRef> {
         let given = input.fields().iter().map(|field| field.data_type().clone());

@@ -40,6 +40,11 @@ pub fn concat_ranked<'a>(parts: impl IntoIterator<Item = &'a ArrayRef>) -> Resul
     coded_text(words.array(&rising)?, codes)
 }
 
+/// A column that sorts as a result of [`concat_ranked`] does, and is no dictionary.
+pub fn ranks_of(column: &ArrayRef) -> ArrayRef {
+    words_and_codes(column).map_or_else(|| column.clone(), |(_, codes)| Arc::new(codes.clone()))
+}
+
 /// Some rows of a column. Neighbours in their order are not copied.
 pub fn pick(column: &ArrayRef, rows: &UInt32Array) -> Result<ArrayRef> {
     let places = rows.values();
@@ -62,10 +67,7 @@ pub struct SortedGroups {
 impl SortedGroups {
     /// Each column must be a result of [`concat_ranked`].
     pub fn by(keys: &[ArrayRef]) -> Result<Self> {
-        let ranks = Vec::from_iter(keys.iter().map(|key| match words_and_codes(key) {
-            Some((_, codes)) => Arc::new(codes.clone()) as ArrayRef,
-            None => key.clone(),
-        }));
+        let ranks = Vec::from_iter(keys.iter().map(ranks_of));
         let mut order = Order::new(keys[0].len());
         order.refine_by(ranks.iter().map(|key| (key, SortOptions::default())))?;
         Ok(Self { starts: order.starts(), rows: order.positions() })

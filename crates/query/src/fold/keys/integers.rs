@@ -1,7 +1,7 @@
 //! Values that are integers of up to 64 bits, as ids, dates and times are.
 //!
-//! Values that fill a good part of their range index an array. Others are hashed. Those tend to come
-//! again in the order in which they were numbered, with a few left out. Reading on from the last one
+//! Values that fill a good part of their range index an array, and clusters of them [pages](super::pages).
+//! Others are hashed. Those tend to come again in the order in which they were numbered, with a few left out. Reading on from the last one
 //! then finds the next, and spares the two cache misses of a large hash table.
 
 use arrow::{
@@ -15,6 +15,7 @@ use tallyfold_model::Result;
 use super::{
     index::{ABSENT, Index, mix},
     order::{Digits, Order},
+    pages::Pages,
 };
 use crate::error::OrModelError;
 
@@ -44,6 +45,7 @@ enum Lookup {
         base: i64,
         numbers: Vec<u32>,
     },
+    Paged(Pages),
     Hashed(Index),
 }
 
@@ -67,13 +69,14 @@ impl Integers {
         self.values.capacity() * size_of::<i64>()
             + match &self.lookup {
                 Lookup::Dense { numbers, .. } => size_of_val(&numbers[..]),
+                Lookup::Paged(pages) => pages.heap_bytes(),
                 Lookup::Hashed(index) => index.heap_bytes(),
             }
     }
 
     pub fn number(&mut self, column: &ArrayRef) -> Result<Vec<u32>> {
         let column = widened(column)?;
-        let mut numbers = self.find_each(&column);
+        let (mut numbers, count_before) = (self.find_each(&column), self.len());
         for (row, number) in numbers.iter_mut().enumerate().filter(|(_, it)| **it == ABSENT) {
             if let Lookup::Hashed(index) = &self.lookup
                 && let Some(&ahead) = column.values().get(row + PREFETCH_ROWS)
@@ -82,8 +85,13 @@ impl Integers {
             }
             *number = self.find_or_add(column.is_valid(row).then(|| column.value(row)));
         }
-        if matches!(self.lookup, Lookup::Hashed(_)) && self.fill_one_in(PLACES_PER_VALUE) {
-            self.lookup = self.dense(None);
+        if matches!(self.lookup, Lookup::Hashed(_)) {
+            let has_doubled = count_before.leading_zeros() > self.len().leading_zeros();
+            if self.fill_one_in(PLACES_PER_VALUE) {
+                self.lookup = self.dense(None);
+            } else if has_doubled && Pages::suit(&self.values) {
+                self.lookup = self.paged();
+            }
         }
         Ok(numbers)
     }
@@ -98,8 +106,9 @@ impl Integers {
             Lookup::Dense { base, numbers } => {
                 values.iter().map(|&value| number_in(numbers, *base, value)).collect()
             }
+            Lookup::Paged(pages) => pages.find_each(values),
             Lookup::Hashed(index) => {
-                let mut numbers = self.follow(values);
+                let mut numbers = self.follow(index, values);
                 let rest = &values[numbers.len()..];
                 let hashes = Vec::from_iter(rest.iter().map(|&value| mix(value as u64)));
                 numbers.extend(index.find_each(&hashes, |row, number| self.is(number, rest[row])));
@@ -113,7 +122,7 @@ impl Integers {
     }
 
     /// The numbers of the first values, for as long as each mostly lies just beyond the one before.
-    fn follow(&self, values: &[i64]) -> Vec<u32> {
+    fn follow(&self, index: &Index, values: &[i64]) -> Vec<u32> {
         let mut numbers = Vec::with_capacity(values.len());
         let mut trust = if self.len() < TRAIL_FROM_VALUES { 0 } else { 8 * MISS };
         // A value that was left out at first has a late number. After it, the rest go on from where they `left`.
@@ -124,7 +133,10 @@ impl Integers {
             };
             let near = near_to(last).or_else(|| near_to(std::mem::replace(&mut left, last)));
             trust = if near.is_some() { trust + 1 } else { trust.saturating_sub(MISS) };
-            let number = near.map_or_else(|| self.find(value), |number| number as u32);
+            let number = near.map_or_else(
+                || index.find(mix(value as u64), |it| self.is(it, value)),
+                |number| number as u32,
+            );
             numbers.push(number);
             if number != ABSENT {
                 // The series of a block come in the same order in each of its tiles.
@@ -149,14 +161,6 @@ impl Integers {
     }
 
     #[inline(always)]
-    fn find(&self, value: i64) -> u32 {
-        match &self.lookup {
-            Lookup::Dense { base, numbers } => number_in(numbers, *base, value),
-            Lookup::Hashed(index) => index.find(mix(value as u64), |number| self.is(number, value)),
-        }
-    }
-
-    #[inline(always)]
     fn find_or_add(&mut self, value: Option<i64>) -> u32 {
         let (next, null, values) = (self.len() as u32, self.null, &self.values);
         let mut is_outside = false;
@@ -168,7 +172,13 @@ impl Integers {
                     mix(values[it] as u64)
                 })
             }
-            (Lookup::Dense { .. }, None) => next,
+            (_, None) => next,
+            (Lookup::Paged(pages), Some(value)) => {
+                is_outside = pages.are_too_empty(values.len());
+                let place = pages.place(value);
+                *place = next.min(*place);
+                *place
+            }
             (Lookup::Dense { base, numbers }, Some(value)) => {
                 let place = numbers.get_mut(value.wrapping_sub(*base) as usize);
                 is_outside = place.is_none();
@@ -185,7 +195,7 @@ impl Integers {
     }
 
     #[inline(always)]
-    fn push(&mut self, value: Option<i64>, is_outside_array: bool) {
+    fn push(&mut self, value: Option<i64>, has_outgrown: bool) {
         match value {
             Some(value) => {
                 (self.least, self.greatest) = (self.least.min(value), self.greatest.max(value))
@@ -193,10 +203,11 @@ impl Integers {
             None => self.null = self.len() as u32,
         }
         self.values.push(value.unwrap_or(0));
-        if is_outside_array {
+        if has_outgrown {
             // The bar is lower than for making an array, so that the forms do not take turns.
             self.lookup = match self.fill_one_in(2 * PLACES_PER_VALUE) {
                 true => self.dense(value),
+                false if Pages::suit(&self.values) => self.paged(),
                 false => Lookup::Hashed(Index::of(self.len(), |it| mix(self.values[it] as u64))),
             };
         }
@@ -215,10 +226,21 @@ impl Integers {
             .map(|end| range / if outgrown == Some(end) { 2 } else { 8 });
         let base = self.least.wrapping_sub(below as i64);
         let mut numbers = vec![ABSENT; below + range + above];
-        for (number, value) in (0..).zip(&self.values).filter(|(number, _)| *number != self.null) {
+        for (number, value) in self.numbered() {
             numbers[value.wrapping_sub(base) as usize] = number;
         }
         Lookup::Dense { base, numbers }
+    }
+
+    fn paged(&self) -> Lookup {
+        let mut pages = Pages::default();
+        self.numbered().for_each(|(number, value)| *pages.place(value) = number);
+        Lookup::Paged(pages)
+    }
+
+    /// Each value but NULL, with its number.
+    fn numbered(&self) -> impl Iterator<Item = (u32, i64)> {
+        (0..).zip(self.values.iter().copied()).filter(|(number, _)| *number != self.null)
     }
 
     fn value(&self, number: usize) -> Option<i64> {

@@ -11,6 +11,7 @@ mod index;
 mod integers;
 mod order;
 mod others;
+mod pages;
 mod sorted;
 #[cfg(test)]
 mod tests;
@@ -22,7 +23,7 @@ use tallyfold_codec::{Codes, Evaluated};
 use tallyfold_model::{Code, Error, Result};
 
 pub use self::{
-    coded::{SortedGroups, concat_ranked, pick},
+    coded::{SortedGroups, concat_ranked, pick, ranks_of},
     order::Order,
 };
 use self::{column::ColumnValues, index::ABSENT, sorted::SortedKeys, tuples::Tuples};

@@ -7,8 +7,8 @@
 use std::ops::Range;
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray},
-    compute::{SortOptions, cast},
+    array::{Array, ArrayRef, AsArray, UInt64Array},
+    compute::{SortOptions, cast, take},
     datatypes::{DataType, Decimal128Type, Float64Type, Int32Type, Int64Type},
 };
 use tallyfold_model::Result;
@@ -18,6 +18,8 @@ use crate::error::OrModelError;
 
 /// Words that rise in no more stretches than this are merged.
 const FEW_RUNS: usize = 8;
+/// If no more than one in so many rows tie, only those are looked at in the next column.
+const FEW_TIED_ONE_IN: usize = 4;
 const RADIX_BITS: u32 = 11;
 /// A radix sort beats comparisons from so many words on.
 const RADIX_FROM_WORDS: usize = 2048;
@@ -130,29 +132,56 @@ impl Order {
         &mut self,
         columns: impl IntoIterator<Item = (&'a ArrayRef, SortOptions)>,
     ) -> Result<()> {
-        let mut failure = None;
-        let digits = columns.into_iter().map_while(|(column, options)| {
-            Digits::of_column(column, options).map_err(|error| failure = Some(error)).ok()
-        });
-        self.refine(digits.flatten());
-        failure.map_or(Ok(()), Err)
+        for (column, options) in columns {
+            // To rank a text costs far more than to sort by it, so first it is seen which rows need that.
+            if !column.data_type().is_primitive() && *column.data_type() != DataType::Boolean {
+                self.sort_ties();
+            }
+            if self.ties.is_empty() {
+                break;
+            }
+            self.digits_of(column, options)?.into_iter().for_each(|digits| self.append(digits));
+        }
+        self.sort_ties();
+        Ok(())
+    }
+
+    /// A column's digits, which are right at least for the rows that tie.
+    fn digits_of(&self, column: &ArrayRef, options: SortOptions) -> Result<Vec<Digits>> {
+        if self.ties.iter().map(Range::len).sum::<usize>() * FEW_TIED_ONE_IN > self.words.len() {
+            return Digits::of_column(column, options);
+        }
+        let tied = self.ties.iter().flat_map(|tie| &self.words[tie.clone()]);
+        let tied = UInt64Array::from_iter_values(tied.map(|word| word % (1 << self.position_bits)));
+        let spread = |Digits { numbers: few, bits }| {
+            let mut numbers = vec![0; self.words.len()];
+            tied.values().iter().zip(few).for_each(|(&row, number)| numbers[row as usize] = number);
+            Digits { numbers, bits }
+        };
+        let digits = Digits::of_column(&take(column, &tied, None).or_model()?, options)?;
+        Ok(digits.into_iter().map(spread).collect())
     }
 
     pub(super) fn refine(&mut self, columns: impl IntoIterator<Item = Digits>) {
         let mut columns = columns.into_iter();
         while !self.ties.is_empty()
-            && let Some(Digits { numbers, mut bits }) = columns.next()
+            && let Some(digits) = columns.next()
         {
-            while bits > 0 && !self.ties.is_empty() {
-                let taken = bits.min(u64::BITS - self.position_bits - self.packed_bits);
-                bits -= taken;
-                self.pack(&numbers, bits, taken);
-                if self.position_bits + self.packed_bits == u64::BITS {
-                    self.sort_ties();
-                }
-            }
+            self.append(digits);
         }
         self.sort_ties();
+    }
+
+    /// Packs a column's digits into the words, and sorts those whenever they are full.
+    fn append(&mut self, Digits { numbers, mut bits }: Digits) {
+        while bits > 0 && !self.ties.is_empty() {
+            let taken = bits.min(u64::BITS - self.position_bits - self.packed_bits);
+            bits -= taken;
+            self.pack(&numbers, bits, taken);
+            if self.position_bits + self.packed_bits == u64::BITS {
+                self.sort_ties();
+            }
+        }
     }
 
     /// Appends to each tied word `taken` bits of its row's number, which has `rest` more below them.

@@ -119,3 +119,13 @@ fn a_dictionary_adds_only_the_values_that_its_rows_have() {
     assert_eq!(keys.number_coded(vec![column]).unwrap(), [0, 1, 1]);
     assert_eq!(keys.len(), 2);
 }
+
+#[test]
+fn clusters_of_integers_keep_their_numbers_when_scattered_ones_follow() {
+    let clusters = |from: i64| {
+        let value = |at: i64| (at % 777 != 0).then_some((at / 50 - 90) * 1_000_003 + at % 50);
+        vec![integers((from..from + 6000).map(value))]
+    };
+    let scattered = (0..4).map(|seed| vec![integers(drawn(seed, u64::MAX))]);
+    check([0, 3000, 8000, 0].map(clusters).into_iter().chain(scattered).chain([clusters(12_000)]));
+}

@@ -41,6 +41,10 @@ impl EncodedRows {
         for row in 0..count {
             write(row, &mut bytes)?;
             ends.push(bytes.len());
+            if row == 0 {
+                // The others are likely to be about as long, and the buffer then need not grow.
+                bytes.reserve(count * (bytes.len() * 5 / 4).min(256));
+            }
         }
         Ok(Self { bytes: bytes.into(), ends: ends.into() })
     }

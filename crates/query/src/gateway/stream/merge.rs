@@ -7,6 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tallyfold_host::Host;
 use tallyfold_model::Result;
 
+use super::source::{Arrivals, Received};
 use crate::{
     fold::batch_of,
     sort::{Merger, Page, Ranker, RowFormat},
@@ -34,8 +35,13 @@ pub fn merged(host: &Host, sources: Vec<Pages>) -> Pages {
     pages.boxed()
 }
 
-/// Sorted rows as columns. If only the first of each key are wanted, their rank is the last column.
-pub fn ranked_rows(host: &Host, pages: Pages, format: Arc<RowFormat>, output: SchemaRef) -> Rows {
+/// Rows as columns. If only the first of each key are wanted, their rank is the last column.
+pub fn ranked_rows(
+    host: &Host,
+    pages: Arrivals,
+    format: Arc<RowFormat>,
+    output: SchemaRef,
+) -> Rows {
     let host = host.clone();
     let start = (pages, Ranker::new(&format));
     let rows = stream::try_unfold(start, move |(mut pages, mut ranker)| {
@@ -47,14 +53,18 @@ pub fn ranked_rows(host: &Host, pages: Pages, format: Arc<RowFormat>, output: Sc
                 return Ok(None);
             }
             let Some(page) = pages.try_next().await? else { return Ok(None) };
+            let is_brief = ranker.is_none() && matches!(page, Received::Rows(_));
             let decode = move || -> Result<_> {
-                let rows = format.decode(&page)?;
+                let rows = match page {
+                    Received::Rows(rows) => rows,
+                    Received::SetAside(page) => format.decode(&page)?,
+                };
                 let Some(active) = &mut ranker else { return Ok((rows, ranker)) };
                 let (rows, ranks) = active.keep_first(&rows)?;
                 let columns = [rows.columns(), &[Arc::new(ranks)]].concat();
                 Ok((batch_of(&output, columns, rows.num_rows())?, ranker))
             };
-            let (rows, ranker) = host.compute(decode).await?;
+            let (rows, ranker) = host.compute_unless(is_brief, decode).await?;
             Ok(Some((rows, (pages, ranker))))
         }
     });

@@ -41,7 +41,7 @@ use crate::{
     sort::Page,
     stream::{Pages, Rows, StreamPlan},
     tree::{Tree, is_out_of_reach},
-    tuning::stream::{PAGE_BYTES, SCARCE_PAGES_BYTES},
+    tuning::stream::{PAGE_BYTES, RANGES_AT_ONCE, SCARCE_PAGES_BYTES},
 };
 
 /// The fragment's rows. It returns once each partition has sent its first page or is left out.
@@ -186,30 +186,24 @@ fn combined(run: &Run, plan: &Plan, stream: &Arc<StreamPlan>, sources: Vec<Sourc
         prefetched(host, deadline, windows_of(tree.clone(), stream.clone(), strays))
     });
     let format = stream.output().clone();
-    if stream.is_ordered {
+    // The rows of a single source need no merge.
+    if stream.is_ordered && (private.len() != 1 || of_strays.is_some()) {
         let sorted = private.into_iter().map(Source::into_pages).chain(of_strays).collect();
         let pages = prefetched(host, deadline, merged(host, sorted));
         let pages = run.page_reservation.admit(pages, &plan.output, Page::size_bytes);
-        return ranked_rows(host, pages, format, plan.output.clone());
+        return ranked_rows(
+            host,
+            pages.map_ok(Received::SetAside).boxed(),
+            format,
+            plan.output.clone(),
+        );
     }
     let of_strays = of_strays.map(|pages| pages.map_ok(Received::SetAside).boxed());
-    let pages = stream::select_all(private.into_iter().map(Source::into_arrivals).chain(of_strays));
-    let host = host.clone();
-    let decode = move |received| {
-        let host = host.clone();
-        let format = format.clone();
-        async move {
-            match received {
-                Received::Rows(rows) => Ok(rows),
-                Received::SetAside(page) => host.compute(move || format.decode(&page)).await,
-            }
-        }
-    };
-    let rows = run
-        .page_reservation
-        .admit(pages.boxed(), &plan.output, Received::size_bytes)
-        .and_then(decode);
-    rows.try_filter(|rows| std::future::ready(rows.num_rows() > 0)).boxed()
+    let ranges_at_once = RANGES_AT_ONCE.div_ceil(private.len().max(1));
+    let arrivals = private.into_iter().map(|source| source.into_arrivals(ranges_at_once));
+    let pages = stream::select_all(arrivals.chain(of_strays));
+    let pages = run.page_reservation.admit(pages.boxed(), &plan.output, Received::size_bytes);
+    ranked_rows(host, pages, format, plan.output.clone())
 }
 
 /// The output of the window passes for the strays of all partitions.
@@ -217,8 +211,9 @@ fn windows_of(tree: Tree, stream: Arc<StreamPlan>, strays: Vec<Pages>) -> Pages 
     let output = async move {
         let input = stream.input().clone();
         let host = &tree.host;
-        let sorted = ranked_rows(host, merged(host, strays), input.clone(), input.schema.clone());
-        let sorted = stream.run_windows(&tree, sorted, || ()).await;
+        let pages = merged(host, strays).map_ok(Received::SetAside).boxed();
+        let sorted = ranked_rows(host, pages, input.clone(), input.schema.clone());
+        let sorted = stream.stream_windows(&tree, sorted).await;
         sorted.map(|rows| rows.into_pages(host))
     };
     stream::once(output).try_flatten().boxed()

@@ -4,13 +4,14 @@
 //! range is opened on another, at the number of rows that have arrived. Rows that need an order or a
 //! window are one range. Others are cut into ranges that are quick to sort and fit in memory.
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
 use arrow::array::RecordBatch;
 use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
+use parking_lot::Mutex;
 use tallyfold_codec::Reader;
 use tallyfold_model::{Code, Error, NodeId, PartitionId, Result, Shard, Snapshot, Span};
 use tallyfold_sql::batch_bytes;
@@ -26,8 +27,11 @@ use crate::{
     stream::{Pages, StreamPlan},
     tuning::{
         gateway::RETRY,
-        sort::LARGE_ROW_BYTES,
-        stream::{FIRST_RANGE_ROW_BYTES, LARGEST_STORED_BYTES, LONGEST_FETCH, MOST_RANGE_GROWTH},
+        sort::{LARGE_ROW_BYTES, NARROW_ROW_BYTES},
+        stream::{
+            FIRST_RANGE_ROW_BYTES, LARGEST_STORED_BYTES, LONGEST_FETCH, LOOK_AHEAD_FROM_BYTES,
+            MOST_RANGE_GROWTH,
+        },
     },
 };
 
@@ -53,6 +57,8 @@ pub struct Source {
     piece: Piece,
     share: Share,
     range: SnapshotRange,
+    /// The last of the partition's ranges that has arrived whole.
+    last_received: Arc<Mutex<Option<SnapshotRange>>>,
     cursor: Option<RemoteCursor>,
     first_page: Option<Received>,
     /// If so, the next page may have a large row.
@@ -79,7 +85,7 @@ impl Received {
     }
 }
 
-type Arrivals = BoxStream<'static, Result<Received>>;
+pub type Arrivals = BoxStream<'static, Result<Received>>;
 
 #[derive(Clone, Copy)]
 struct SnapshotRange {
@@ -106,6 +112,7 @@ impl Source {
             piece: piece.clone(),
             share,
             range: SnapshotRange::after(Snapshot::EMPTY, table_rows as u64, terms, piece)?,
+            last_received: Arc::default(),
             cursor: None,
             first_page: None,
             was_last_empty: false,
@@ -128,8 +135,36 @@ impl Source {
         Ok(())
     }
 
-    pub fn into_arrivals(self) -> Arrivals {
-        self.into_stream(|rows| rows)
+    /// Its rows in their order. So many of its ranges may be under way at once.
+    pub fn into_arrivals(self, ranges_at_once: usize) -> Arrivals {
+        let later = self.like();
+        let start = (VecDeque::from([self.into_stream(|rows| rows)]), later);
+        let ranges = stream::try_unfold(start, move |(mut under_way, mut later)| async move {
+            let last = *later.last_received.lock();
+            let is_long = last.is_some_and(|it| it.had_many_narrow_rows());
+            while let Some(last) = last
+                && under_way.len() < if is_long { ranges_at_once } else { 1 }
+                && later.range.span.through < later.piece.span.through
+            {
+                later.range = later.next_range(&last).await?;
+                under_way.push_back(later.like().into_stream(|rows| rows));
+            }
+            Ok::<_, Error>(under_way.pop_front().map(|range| (range, (under_way, later))))
+        });
+        ranges.try_flatten().boxed()
+    }
+
+    /// A source of the same range, which has no cursor yet.
+    fn like(&self) -> Self {
+        Self {
+            terms: self.terms.clone(),
+            piece: self.piece.clone(),
+            last_received: self.last_received.clone(),
+            cursor: None,
+            first_page: None,
+            was_last_empty: false,
+            ..*self
+        }
     }
 
     pub fn into_pages(self) -> Pages {
@@ -171,42 +206,45 @@ impl Source {
         Shard { table: self.terms.task.table, partition: self.piece.partition }
     }
 
-    /// Rows have gone out by now, so it is too late to do without the partition or to change the terms.
     async fn next(&mut self) -> Result<Option<Received>> {
         if let Some(rows) = self.first_page.take() {
             return Ok(Some(rows));
         }
         loop {
-            let error = match self.fetch().await {
-                Err(error) if error.code.is_retryable() => error,
-                Err(error) if error.code == Code::Conflict => {
-                    return Err(Error::unavailable(error.message));
-                }
+            match self.fetch().await {
+                Err(error) => self.wait_to_retry(error).await?,
                 outcome => return outcome,
-            };
-            let Terms { gateway, plan, snapshot, on_unreachable, .. } = &*self.terms;
-            if gateway.check_readable(plan, *snapshot) != Ok(self.terms.task.erased) {
-                return Err(Error::unavailable(
-                    "rows expired or were erased before they had been sent",
-                ));
-            } else if *on_unreachable != OnUnreachable::Wait && error.code != Code::Overloaded {
-                let partition = self.partition();
-                return Err(Error::unavailable(format!(
-                    "partition {partition} is out of reach ({error})"
-                )));
             }
-            sleep(RETRY).await;
         }
+    }
+
+    /// Rows have gone out by now, so it is too late to do without the partition or to change the terms.
+    async fn wait_to_retry(&self, error: Error) -> Result<()> {
+        let Terms { gateway, plan, snapshot, on_unreachable, .. } = &*self.terms;
+        if !error.code.is_retryable() {
+            return Err(if error.code == Code::Conflict {
+                Error::unavailable(error.message)
+            } else {
+                error
+            });
+        } else if gateway.check_readable(plan, *snapshot).is_err() {
+            return Err(Error::unavailable(
+                "rows expired or were erased before they had been sent",
+            ));
+        } else if *on_unreachable != OnUnreachable::Wait && error.code != Code::Overloaded {
+            let partition = self.partition();
+            return Err(Error::unavailable(format!(
+                "partition {partition} is out of reach ({error})"
+            )));
+        }
+        sleep(RETRY).await;
+        Ok(())
     }
 
     /// One attempt at the next page, which may be empty. After a failure it may be called again.
     async fn fetch(&mut self) -> Result<Option<Received>> {
         if self.range.is_received {
-            // The rows end here only if the ranges have covered the piece.
-            if self.range.span.through >= self.piece.span.through {
-                return Ok(None);
-            }
-            self.range = self.next_range()?;
+            return Ok(None);
         }
         let SnapshotRange { span, received_rows, .. } = self.range;
         let gateway = self.terms.gateway.clone();
@@ -240,6 +278,7 @@ impl Source {
         self.range.received_bytes += bytes;
         self.range.is_received = is_last;
         if is_last {
+            *self.last_received.lock() = Some(self.range);
             // The worker has dropped the cursor, and need not be told to.
             self.cursor.take().inspect(|cursor| cursor.lease.holders.lock().clear());
         }
@@ -299,17 +338,27 @@ impl Source {
         Ok(page)
     }
 
-    /// The next range is cut to give about a slice of rows, if it is like the last.
-    fn next_range(&self) -> Result<SnapshotRange> {
-        let Self { terms, piece, range: last, .. } = self;
+    /// The range after its own, which is cut to give about a slice of rows if it is like `last`.
+    async fn next_range(&self, last: &SnapshotRange) -> Result<SnapshotRange> {
+        let Self { terms, piece, range, .. } = self;
         let wanted_bytes = terms.gateway.tree.config.slice_bytes as f64;
         let growth = (wanted_bytes / last.received_bytes as f64).min(MOST_RANGE_GROWTH);
         let table_rows = (last.table_rows as f64 * growth) as u64;
-        SnapshotRange::after(last.span.through, table_rows, terms, piece)
+        loop {
+            match SnapshotRange::after(range.span.through, table_rows, terms, piece) {
+                Err(error) => self.wait_to_retry(error).await?,
+                next => return next,
+            }
+        }
     }
 }
 
 impl SnapshotRange {
+    fn had_many_narrow_rows(&self) -> bool {
+        (LOOK_AHEAD_FROM_BYTES..NARROW_ROW_BYTES * self.received_rows as usize)
+            .contains(&self.received_bytes)
+    }
+
     fn after(after: Snapshot, table_rows: u64, terms: &Terms, piece: &Piece) -> Result<Self> {
         let Terms { gateway, stream, task, .. } = terms;
         let table_rows = table_rows.max(1);

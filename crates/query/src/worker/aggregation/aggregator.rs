@@ -11,6 +11,7 @@ use tallyfold_model::Result;
 
 use super::{
     Progress,
+    recurrence::TableLimit,
     strategy::{Mode, Probe, Strategy},
 };
 use crate::{
@@ -32,6 +33,7 @@ const HOT_ROWS: usize = 1024;
 pub struct Aggregator {
     progress: Arc<Progress>,
     table: Cells,
+    limit: TableLimit,
     strategy: Strategy,
     /// Batches in the plan's layout.
     buffer: Vec<Vec<ArrayRef>>,
@@ -64,6 +66,7 @@ impl Aggregator {
         Self {
             progress: progress.clone(),
             table,
+            limit: TableLimit::new(progress.tree.config.slice_bytes),
             strategy: Strategy::new(states.map(|(kind, _)| *kind)),
             buffer: Vec::new(),
             buffer_bytes: 0,
@@ -165,6 +168,7 @@ impl Aggregator {
     /// Makes a run of the table.
     fn sort_table(&mut self) -> Result<()> {
         self.strategy.note_full(self.table.keys().len(), self.may_sort_rows());
+        self.limit.note_run(self.table.keys())?;
         let empty = self.empty_table()?;
         self.progress.runs().add_table(&mem::replace(&mut self.table, empty))
     }
@@ -197,9 +201,11 @@ impl Aggregator {
         if !is_granted || self.buffer_bytes >= slice_bytes {
             self.sort_buffer()?;
         }
-        let most_bytes =
-            if is_granted { SLICES_PER_RUN * slice_bytes } else { self.own_bytes() / 2 };
-        if self.spills() && self.table.heap_bytes() >= most_bytes {
+        let table_bytes = self.table.heap_bytes();
+        if self.spills()
+            && (self.limit.is_reached(self.table.keys(), table_bytes)?
+                || !is_granted && table_bytes >= self.own_bytes() / 2)
+        {
             self.sort_table()?;
         }
         if self.heap_bytes() >= slice_bytes / 2 {

@@ -11,6 +11,7 @@
 //! that began it, and the next call takes it over: no row is read twice.
 
 mod aggregator;
+mod recurrence;
 mod run;
 mod runs;
 mod strategy;

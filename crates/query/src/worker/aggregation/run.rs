@@ -15,7 +15,7 @@ use crate::{
     tuning::shuffle::{KEYS_PER_SAMPLE, SLICES_PER_RUN},
 };
 
-/// A range reads a page too many from each run, so pages get smaller as the runs get more.
+/// A range reads a page too many from each run, so a run has a few pages for each range that is expected.
 const PAGE_ENTRIES: RangeInclusive<usize> = 512..=8192;
 const PAGE_BYTES: usize = 1 << 20;
 /// What a group's place in a table takes.
@@ -41,6 +41,8 @@ pub struct Page {
 #[derive(Clone, Copy)]
 pub struct RunTerms {
     pub earlier_runs: usize,
+    /// How many ranges those make.
+    pub earlier_ranges: usize,
     pub slice_bytes: usize,
     pub salt: u64,
 }
@@ -80,7 +82,7 @@ impl Run {
     fn of(
         sizes: &[usize],
         row_width: Option<usize>,
-        RunTerms { earlier_runs, slice_bytes, salt }: RunTerms,
+        RunTerms { earlier_runs, earlier_ranges, slice_bytes, salt }: RunTerms,
         keys_at: impl Fn(&[usize]) -> Result<Vec<ArrayRef>>,
         write: impl Fn(Range<usize>, &mut Writer) -> Result<()>,
     ) -> Result<(Self, Vec<u8>)> {
@@ -89,7 +91,8 @@ impl Run {
             KEYS_PER_SAMPLE * sizes.iter().sum::<usize>() / (SLICES_PER_RUN * slice_bytes);
         let sampled = sampled.clamp(KEYS_PER_SAMPLE >> earlier_runs.min(3), KEYS_PER_SAMPLE);
         let sample = Sample::draw(sizes, sampled, salt, &keys_at)?;
-        let most_entries = (PAGE_ENTRIES.end() * 8 / (earlier_runs + 8)).max(*PAGE_ENTRIES.start());
+        let most_entries = (sizes.len() / (2 * earlier_ranges + 16))
+            .clamp(*PAGE_ENTRIES.start(), *PAGE_ENTRIES.end());
         let (mut pages, mut bytes, mut start) = (Vec::new(), Vec::new(), 0);
         while start < sizes.len() {
             let mut page_bytes = 0;

@@ -89,7 +89,9 @@ impl Runs {
     }
 
     fn terms(&self) -> RunTerms {
+        let earlier_ranges = self.bytes() / self.tree.config.slice_bytes;
         RunTerms {
+            earlier_ranges,
             earlier_runs: self.stored.read().runs.len(),
             slice_bytes: self.tree.config.slice_bytes,
             salt: self.tree.host.random(),

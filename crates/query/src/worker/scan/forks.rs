@@ -150,6 +150,9 @@ impl<'a, F: Fold> Forks<'a, F> {
                 step_work,
                 |_| true,
                 |tile| {
+                    if fork.fold.spills() {
+                        return fork.fold.add(tile, SLICE_ROWS);
+                    }
                     let Some(space_bytes) = full_bytes.checked_sub(fork.fold.heap_bytes()) else {
                         return Ok(Appetite::Enough);
                     };
