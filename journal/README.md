@@ -69,6 +69,7 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [packing-once.md](packing-once.md): Saving with less CPU: waves, one proof, and a bulk load that is packed once
 - [pairs-and-grouping-sets.md](pairs-and-grouping-sets.md): Aggregates of two columns, lists, and grouping sets in one pass
 - [parallel-scans.md](parallel-scans.md): One scan on many cores
+- [partitioned-aggregation.md](partitioned-aggregation.md): One aggregation for few groups and for many
 - [partitioned-joins.md](partitioned-joins.md): Joining 40 million customers
 - [parts.md](parts.md): A batch in several partitions
 - [past-runs.md](past-runs.md): Runs up to febcaf38
@@ -122,4 +123,5 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [vortex-or-pages.md](vortex-or-pages.md): Vortex, or our own pages
 - [what-the-ledger-deletes.md](what-the-ledger-deletes.md): What the ledger deletes
 - [who-votes.md](who-votes.md): Who votes
+- [windows-on-all-cores.md](windows-on-all-cores.md): Windows, exports and first rows
 - [writes.md](writes.md): Writing through SQL
