@@ -67,3 +67,12 @@ A partition of the regional scale has 15,000 producers of 50 meters, and is keye
 What is left of that profile: the search for superseded rows 13%, opening tiles 6%, compiling twice 6%, folding 5%, and a flat quarter in the gateway and HTTP.
 
 In a table without a key, each tick's lookups first refresh the directory from every partition that has changed. By calculation that is 3.6 KB a lookup on 200 busy partitions. Claims need no refresh.
+
+## Two hundred partitions
+
+One run of `--nodes 200 --lookups 6000` each, at rest, on 32 cores that four small benchmarks shared. **The bytes are within the mark, and the CPU is not.**
+
+| | ms of CPU | B |
+| --- | --- | --- |
+| no key | 3.5–3.8 | 627–682 |
+| keyed | 3.3–3.8 | 627–650 |

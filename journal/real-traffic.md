@@ -47,3 +47,8 @@ With 20,000 of its 500,000 producers, 27 nodes in nine sites and an hour of hist
 A copy took 2.04 B a reading, and TCP/IP headers were 63% of all bytes.
 
 The whole scale started its 99 nodes, and loaded 96 of 294 million rows in three minutes. It was stopped there, since it starved the machine's other work. The national scale has not been run.
+
+Keyed and corrected, with one hour of history, the whole scale loaded its 25 million meters in 488 s on a machine of its own. It kept about 28 of 32 cores busy, and took at most 27 GB.
+Its first phase, of 45 s, had not ended 117 s later, when the run was stopped. So there is no score, and it is not known whether the view was still being built or the cluster could not keep up.
+
+The aim of 6 B a reading looks out of reach. By calculation, eighteen copies of the ledger take 3.4 B, and the two copies of the rows 4.

@@ -37,6 +37,16 @@ These are KB/s in all, and of those between sites, from single runs on a machine
 The payload of queries with twelve gateways fell from 52 to 24 KB/s. The p99 of a dashboard stayed between 130 and 175 ms.
 The two runs with twelve differ by [false trials of bypass](bugs/ledger/light-load-begins-trials-of-bypass.md).
 
+With that mended, the one run of each that kept its latency gave 166 KB/s for three gateways and 226 for twelve, which is 1.36 times. In all others the machine was starved:
+
+| KB/s, and the p99 of Q2 | 3 sites, 3 gateways | 3 sites, 12 gateways | 9 sites, 9 gateways |
+| --- | --- | --- | --- |
+| before | 184, 0.2 s | 369, 11 s | 322, 6 s |
+| after | 199, 0.9 s; 343, 14 s | 332, 3 s; 371, 12 s; 369, 20 s | 270, 1.4 s; 788, 17 s |
+
+Requests failed wherever the p99 was over ten seconds, and no answer was wrong. **Starved, sharing gains nothing**, probably since a subscriber leaves a hub that takes over a second.
+Three alternating runs on a quiet machine are still owed.
+
 **One hub moves more bytes between sites** than none does, if each site has all partitions, and adds a round trip between them. Where that matters more than all bytes, choose `site`.
 
 What is left grows with the gateways because each has a copy of the ledger: 44 KB/s for twelve against 21 for three, and their headers.
