@@ -71,3 +71,7 @@ At the full scale, `corrected` had not ended within 400 s and gave no figure. `k
 - A search for more than 64 superseded rows skips the index of keys, and builds an index of series for each block.
 - On a twentieth of the full scale (`--scale full --nodes 30 --collectors 1000`), copies are half of all bytes: 1.86 B a reading, against about 1.2. Queries took 98 KB/s before
   and 125 after, of 707 and 732. Q5 timed out in the second run, on a machine with a load of 160, so that pair shows no gain and proves no loss.
+
+## Shared refreshes are not the cause
+
+Four runs side by side on afb63b49, at a load of over 300, of which none counts: seed 11 moved 1.11 MB/s with shared refreshes and 1.63 without, and seed 12 moved 1.55 and 1.57. Queries took 0.80 to 1.34 of that. So the excess comes with or without sharing, and is larger on a starved machine. Its cause is still unknown.

@@ -85,4 +85,4 @@ Kafka into a keyed table, S3, `--max-concurrent` and priorities, the console, gi
 On cd546ad3, seed 4500005 passes, and so do 150 seeds from 4,700,000 and 100 keyed seeds from 9,100,000. Two longer runs from the same seeds were cut off before their totals.
 The keyed one had reported one failure by then: **seed 9100156 fails**, with "the data is not on three disks". Every promise was kept in it, and all three replicas agree: they scan 8 rows, where the ledger counts 45.
 The audit expects those numbers to be equal if nothing was ever removed, and in this seed nothing was. By reading, the audit is wrong there, since a scan leaves out superseded rows.
-It is unchanged. It should count the superseded rows too, and somebody else should check that change.
+It now counts the superseded rows too. With that, on 7237ef64, the seed passes, and so do 500 seeds from 4,800,000. The next 500 were cut off before their totals.
