@@ -2,6 +2,7 @@
 
     run history.py                       a new seed with all faults, in about five minutes
     run history.py --secure              the same over TLS, while tokens are made, used and revoked
+    run history.py --regions 2 --nodes 12    the same in two regions
     run history.py --upgrade-from BINARY the same on a cluster that begins on an earlier release
     run history.py --seed N --seconds S --faults a,b --without c,d --set NAME=VALUE    to narrow a break down
     run history.py --judge FILE [--show EVENT | --plant]
@@ -24,6 +25,7 @@ def arguments():
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="repeats the choices, but not the timing")
     parser.add_argument("--seconds", type=int, help="of load and faults; by default, as long as it takes to have each fault once, and at least two minutes")
     parser.add_argument("--nodes", type=int, default=9)
+    parser.add_argument("--regions", type=int, default=1, help="of three sites each; whole regions then fail too")
     parser.add_argument("--voters", type=int, choices=(3, 6), help="at the founding, before workers are promoted; by default the seed picks, and under six nodes have three")
     parser.add_argument("--secure", action="store_true", help="a secure cluster, with the clients of tokens and the fault `revoke`")
     parser.add_argument("--upgrade-from", type=os.path.realpath, metavar="BINARY", help="the cluster begins on this binary, and has the fault `upgrade`")

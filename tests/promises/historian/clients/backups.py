@@ -25,7 +25,8 @@ class Archivist(Client):
     def __init__(self, shared, name):
         super().__init__(shared, name)
         self.folder = self.stage.folder / "backup"
-        self.biller = None  # reads the keyed tables, once there are any
+        self.biller = None    # reads the keyed tables, once there are any
+        self.annalist = None  # and the views with a retention
 
     def run_command(self, *words):
         """What it said if it failed, and else None."""
@@ -80,11 +81,15 @@ class Archivist(Client):
                 [54], "to be restored from its backup", "restore", "--from", self.folder, "--url", f"http://{other.nodes['n0']['http']}")
             yield other if is_done else None
 
-    def restore_keyed_tables(self):
+    def restore_before_losses(self):
         with self.restored(6) as other:
-            if other:
+            if other and self.annalist:
+                self.annalist.read_restored(other, self.manifest()["snapshot"])
+            if other and self.biller:
                 self.biller.read_backup(self.folder, self.manifest()["snapshot"])
                 self.biller.read_restored(other, self.manifest()["snapshot"])
+            if other and self.annalist:  # By now more of its rows have expired.
+                self.annalist.read_restored(other, self.manifest()["snapshot"])
 
     def restore_elsewhere(self):
         with self.restored(3) as other:

@@ -63,6 +63,11 @@ class KeyedClient(Client):
                 event.update(json.loads(data))
         return event
 
+    def settle(self, kind, method, batch):
+        for _ in self.attempts():
+            if not in_doubt(event := self.try_once(kind, method, batch)):
+                return event
+
     def look(self, table, query, kind="keyed_answer", **options):
         with self.record.timed(kind, table=table, asked=query, node=self.gateway(), **options) as event:
             if answer := self.send(event, sql_of(table, query), **options):
@@ -95,11 +100,6 @@ class Corrector(KeyedClient):
             self.look(table, {"where": [["meter", "=", rows[0][0]]]})
             self.list_ties(table, save["snapshot"])
             self.saved.append(batch)
-
-    def settle(self, kind, method, batch):
-        for _ in self.attempts():
-            if not in_doubt(event := self.try_once(kind, method, batch)):
-                return event
 
     def list_ties(self, table, snapshot):
         """Only a listing tells the order of the batches of one snapshot."""

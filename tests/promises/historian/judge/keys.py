@@ -8,6 +8,7 @@ import numpy as np
 from ..clients.client import in_doubt
 from ..keyed import COLUMNS, KEYS, METERS_OF_A_COHORT, outputs_of
 from ..rows import NULL, RETENTION_S, SECOND
+from .retracing import Removal, hull_of, may_bar
 from .world import NEVER, HighWater, grouped
 
 AT = {column: place for place, column in enumerate(COLUMNS)}
@@ -42,6 +43,7 @@ class Table:
         self.versions = collections.defaultdict(lambda: collections.defaultdict(list))  # by meter and key
         self.hazy = {}                                                                  # meter: the first snapshot at which its rows cannot be known
         self.counts = {}                                                                # what each deletion should have counted
+        self.removals = [Removal(0, event.get("snapshot", NEVER), self.reach_of(event["where"])) for event in self.events["deletion"] if "snapshot" in event or has_unknown_outcome(event)]
         self.confirmed = HighWater((event["end"], event["snapshot"]) for kind in ("save", "retraction", "write", "deletion") for event in self.succeeded(kind))
         self.add_batches(less)
         for write in self.succeeded("write"):
@@ -58,6 +60,10 @@ class Table:
     def blur(self, meters, since):
         for meter in meters:
             self.hazy[meter] = min(since, self.hazy.get(meter, NEVER))
+
+    def reach_of(self, where):
+        """The removed rows' rivals agree with them only in the key."""
+        return [condition for condition in where if condition[0] in (KEYS[self.name] or COLUMNS)]
 
     def key_of(self, row):
         return tuple(row[AT[column]] for column in KEYS[self.name] or ("b", "i"))
@@ -79,6 +85,8 @@ class Table:
                 snapshots[kind] = min((event["snapshot"] for event in events if event.get("status") == 200), default=NEVER)
                 if snapshots[kind] == NEVER and any("status" not in event or in_doubt(event) for event in events):
                     self.blur([row[0] for row in batch["rows"]], self.confirmed.before(events[0]["start"]) + 1)
+            if tries["retraction"][batch["seq"]]:
+                self.removals.append(Removal(snapshots["save"], snapshots["retraction"], self.reach_of(hull_of([row[AT["ts"]] for row in batch["rows"]]))))
             self.add(batch["rows"], snapshots["save"], places.get(batch["seq"]), AFTER_THE_RESTORE if batch["seq"] in less else snapshots["retraction"])
 
     def winner(self, versions, snapshot):
@@ -151,6 +159,8 @@ def judge(world, verdict, recompute):
                 removed = [event.get("snapshot", NEVER) for event in table.events["retraction"] + table.events["deletion"]]
                 is_gone = answer["status"] == 410 and max(removed, default=0) > answer.get("as_of", table.confirmed.before(answer["start"]))
                 verdict.check([20], is_gone or (name, answer["status"]) == ("recent", 410), answer, f"a query of a keyed table was refused with {answer['status']} {answer['code']}")
+                if is_gone and "as_of" in answer and name != "recent":
+                    verdict.check([20], may_bar(table.removals, answer["as_of"], answer["asked"]["where"]), answer, "a keyed look back was refused though no removal reaches its times")
         verdict.notes["keyed meters"] += len(table.versions)
         verdict.notes["of them hazy in the end"] += len(table.hazy)
 

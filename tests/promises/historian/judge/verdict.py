@@ -20,7 +20,7 @@ PROMISES = {
     50: "healthy means that the next disk may go", 53: "a backup is one snapshot, and stays whole", 54: "a restore gives the same answers and identities",
     56: "a load adds only the missing rows", 57: "verify calls no right answer wrong", 59: "a token has its rights, and none once it is revoked",
     61: "one row counts for a key, and the right one", 62: "a batch in parts counts whole", 63: "SQL overwrites no row that it has not read",
-    65: "an earlier release's folders open whole",
+    64: "a view outlives its rows, and has each once", 65: "an earlier release's folders open whole",
 }
 
 
