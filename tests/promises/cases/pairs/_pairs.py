@@ -43,12 +43,13 @@ class Readings:
     def send(self, producer, meters, *hours):
         rows = [(meter, hour, self.chance.randrange(10**5)) for meter in meters for hour in hours]
         seq = len(self.batches)
-        self.c.save(self.name, producer, seq, "meter,ts,wh\n" + "".join(f"{meter},{hours_ago(hour)},{wh}\n" for meter, hour, wh in rows))
+        reply = self.c.save(self.name, producer, seq, "meter,ts,wh\n" + "".join(f"{meter},{hours_ago(hour)},{wh}\n" for meter, hour, wh in rows))
         self.batches[producer, seq] = rows
+        return reply["snapshot"]
 
     def retract(self, producer, seq):
-        self.c.insist("DELETE", f"/v1/tables/{self.name}/batches/{producer}/{seq}")
         self.batches[producer, seq] = []
+        return self.c.insist("DELETE", f"/v1/tables/{self.name}/batches/{producer}/{seq}")["snapshot"]
 
     def forget(self, is_gone):
         self.batches = {identity: [row for row in rows if not is_gone(*row[:2])] for identity, rows in self.batches.items()}
