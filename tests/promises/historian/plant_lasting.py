@@ -121,7 +121,7 @@ def a_time_gets_a_later_snapshot(world):
 
 
 def a_time_gets_a_stale_snapshot(world):
-    return with_times_off(world, 50)
+    return with_times_off(world, 70)
 
 
 def a_partition_spans_regions(world):

@@ -30,13 +30,12 @@ def may_bar(removals, snapshot, where):
 
 
 def removals_of(world, table):
-    """A DELETE reaches as far as its condition allows: under faults, nobody may be there to tell which rows it took."""
+    """A DELETE reaches as far as its condition allows: under faults, nobody may be there to tell which rows it took.
+
+    A retraction reaches the districts of its whole partition, which are taken to be all.
+    """
     removals = [Removal(0, deletion.snapshot, deletion.statement["where"] or []) for deletion in world.deletions[table]]
-    for life in world.lives_of_table[table]:
-        if life.died != NEVER:
-            columns = columns_of(life.batch)
-            removals.append(Removal(life.born, life.died, [*hull_of(columns["ts"].tolist()), ["district", "IN", columns["district"].tolist()]]))
-    return removals
+    return removals + [Removal(life.born, life.died, hull_of(columns_of(life.batch)["ts"].tolist())) for life in world.lives_of_table[table] if life.died != NEVER]
 
 
 def refusals(world, verdict):
