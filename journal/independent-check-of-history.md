@@ -72,8 +72,10 @@ Until `afb63b49` was built, the binaries were developers' own, so their commits 
 | `954bad4f` | seed 280679, 39 faults | the lost rows; two lost updates; 410s for an `UPDATE` |
 | `6937f744` | seed 233700, two regions, 41 faults | the lost rows; the districts; 410s for an `UPDATE`; P32 |
 | `febcaf38`, then `6937f744` | seed 950493, 29 faults | the lost rows; a lost update; P32 |
+| `6937f744` | seed 745508, secure, 41 faults | the lost rows; a lost update; P32 |
 | `afb63b49` | seed 294844, outlined epochs, 25 faults | **P32** only; 14,689 answers are right |
 | `afb63b49` | seed 718380, 39 faults | **P32** only; 24,360 answers are right, of which 193 looked past an erasure |
+| `afb63b49` | seed 140623, two regions, outlined epochs, 27 faults, at a load of 10 to 16 | **P32** only; 22,113 answers are right |
 | `afb63b49` | seed 950493, only `kill:all`, with and without the new clients | With them P32 breaks: the erasures take 37 s. Without, they take 12 s and nothing breaks. `7237ef64` did not start, as it lacks `detailed_batches`. |
 | `954bad4f` and `6937f744` | 203 and 178 cases | 373 hold. Four are the open bugs, and four were newer than their binary. |
 | `afb63b49` | those 203 again, and the new ones | 213 of 221 hold. Six are the open bugs. The truncated view and the token were mended only later, so their cases have not been seen to hold. |
