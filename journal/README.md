@@ -45,6 +45,7 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [independent-check-of-keys.md](independent-check-of-keys.md): An independent check of keys
 - [independent-check-of-pairs.md](independent-check-of-pairs.md): An independent check of new features against old ones
 - [independent-check.md](independent-check.md): An independent check
+- [independent-check-of-history.md](independent-check-of-history.md): An independent check of lasting views, looks back and regions
 - [isolation.md](isolation.md): Where greedy statements run
 - [joins.md](joins.md): Joins that leave the large table where it is
 - [kafka.md](kafka.md): Kafka: exactly once, with the offsets in the ledger
@@ -102,6 +103,7 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [slow-and-cut-off-nodes.md](slow-and-cut-off-nodes.md): A slow leader, and a gateway that is cut off
 - [small-messages.md](small-messages.md): Small messages: fewer packets, and only their news
 - [sql.md](sql.md): SQL: how much of DataFusion to use
+- [state-tables.md](state-tables.md): Views that outlive their rows
 - [standing-questions.md](standing-questions.md): Sending only what is new
 - [store-structure.md](store-structure.md): The parts of a shard
 - [store.md](store.md): The store, and the bytes in it
