@@ -33,7 +33,7 @@ No reply tells at which snapshot rows expired. So the judge keeps, for each batc
 | `missing` counted superseded rows as lacking. | a case | mended in `afb63b49` |
 | An erasure barred looks back at all districts. | history, and by hand | mended for `DELETE` in `afb63b49` |
 | [It bars other meters, and the months in between.](bugs/pairs/erasure-bars-other-months-and-meters.md) | by hand | **open** |
-| [An erasure waits for those of other tables.](bugs/pairs/erasure-waits-for-other-tables.md) | history | older; its case holds since `ee7fc02d`, and the history's limit is unchanged |
+| [An erasure waits for those of other tables.](bugs/pairs/erasure-waits-for-other-tables.md) | history | **open in part**, and older; its case holds since `ee7fc02d`, but a history still breaks, and the history's limit is unchanged |
 
 We blamed the lost update on the routing of staged rows, which was wrong: we had read newer code than we had run.
 
