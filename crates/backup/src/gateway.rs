@@ -308,7 +308,7 @@ impl Backups {
             return Err(overtaken(table, "the correction of a replica"));
         }
         if snapshot < self.ledger.removals(id).erasing()
-            || !self.ledger.lost(id, Span::through(snapshot))?.is_empty()
+            || !self.ledger.is_whole(id, Span::through(snapshot))?
         {
             return Err(overtaken(table, "an expiry or an erasure"));
         }

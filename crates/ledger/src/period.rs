@@ -8,7 +8,8 @@
 //! with a tick of its own. Where those are many, the long beat would cost more ticks than it saves.
 //!
 //! Where the voters are far apart or slow, answers are late enough already, and the long beat is shorter
-//! by the time that they take to agree.
+//! by the time that they take to agree. But a node that is short of CPU is slow for having too much to do, and
+//! more ticks would only add to that. So it keeps the longest beat.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -36,6 +37,8 @@ pub(crate) struct Period {
     counted: Instant,
     is_steady: bool,
     told_until: Instant,
+    /// Whether this node waits long for a core.
+    pub is_starved: bool,
 }
 
 impl Period {
@@ -49,6 +52,7 @@ impl Period {
             counted: now,
             is_steady: false,
             told_until: now,
+            is_starved: false,
         }
     }
 
@@ -56,6 +60,8 @@ impl Period {
         let short = SHORT.min(self.longest);
         if !self.is_steady && now >= self.told_until {
             return short;
+        } else if self.is_starved {
+            return self.longest;
         }
         let quickest_ms = self.rounds.front().map_or(0, |(_, took)| took.as_millis() as u64);
         let spent = Duration::from_millis(quickest_ms - quickest_ms % STEP_MS);
@@ -86,7 +92,8 @@ impl Period {
         let counted = (requests as f64).min(STEADY_SURPLUS / 8.0);
         self.surplus = (left + counted).min(STEADY_SURPLUS);
         let needed = if self.is_steady { STEADY_SURPLUS / 3.0 } else { STEADY_SURPLUS };
-        self.is_steady = self.surplus >= needed;
+        // A starved node takes its requests in bursts, however steadily they come.
+        self.is_steady = self.surplus >= needed || self.is_steady && self.is_starved;
     }
 
     /// The voters have taken so long to agree on a tick.

@@ -4,6 +4,7 @@
 
 mod access;
 mod batch;
+pub mod batch_zone_map;
 mod catalog;
 mod change;
 mod coverage;
@@ -25,6 +26,7 @@ mod plain_view;
 mod removal;
 mod schema;
 mod state_table;
+mod taken;
 pub mod time;
 mod version;
 mod watermark;
@@ -51,8 +53,9 @@ pub use namespace::{
 pub use notes::{Index, Note, Notes};
 pub use owners::Owners;
 pub use plain_view::PlainView;
-pub use removal::{Deletion, Predicate, Removals, Taken, Tombstone};
+pub use removal::{Deletion, Predicate, Removals, Tombstone, Unconfirmed};
 pub use schema::{Column, ColumnType, Expiry, Placement, TableSpec};
 pub use state_table::{StateSource, ViewChange};
+pub use taken::{Criterion, Taken, TimeSpans};
 pub use version::{Version, VersionRange};
 pub use watermark::RetentionWatermark;

@@ -7,9 +7,11 @@
 
 mod arithmetic;
 mod connection;
+mod contexts;
 mod frame;
 mod header_compression;
 mod hello;
+mod history;
 mod inbox;
 mod outbox;
 mod pool;

@@ -29,6 +29,7 @@ mod exact;
 mod extreme;
 mod frames;
 mod frequent;
+mod gaps;
 mod histogram;
 mod list;
 mod mode;

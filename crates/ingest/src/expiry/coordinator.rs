@@ -174,7 +174,8 @@ impl Coordinator {
                     return Ok(batches);
                 }
                 Ok(batches) => made.push(batches),
-                Err(error) => failure = error,
+                // The error goes to the leader's log and status, which must quote no row.
+                Err(error) => failure = Error::new(error.code, error.for_log()),
             }
         }
         Err(failure)

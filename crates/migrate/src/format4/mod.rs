@@ -6,6 +6,7 @@
 mod catalog;
 mod command;
 mod entry;
+mod fences;
 mod homes;
 pub mod index;
 mod layout;
@@ -27,6 +28,7 @@ pub use self::{
     catalog::{Catalog, PlainView, Table, TableSpec},
     command::{Command, EVERYTHING, NOTHING},
     entry::Entry,
+    fences::Fences,
     homes::Homes,
     layout::Layout,
     state::State,

@@ -59,7 +59,10 @@ impl From<Removals> for model::Removals {
             erased: old.erased,
             forgotten_at: old.forgotten_at,
             log_erasing: old.log_erasing,
-            lingering_after: old.lingering_after,
+            unconfirmed: old.lingering_after.zip(old.log_erasing).map(|(after, at)| {
+                let removals = model::Span { after, through: old.erased };
+                model::Unconfirmed { removals, finished_at: at, log_through: at }
+            }),
         }
     }
 }

@@ -123,7 +123,8 @@ impl Connection {
                 continue;
             }
             let packet = packets.seal(&frames);
-            sizes[0].1 += packet.len() - frames.len() + overhead(packet.len());
+            let counted_bytes: usize = sizes.iter().map(|(_, bytes)| bytes).sum();
+            sizes[0].1 += packet.len() - counted_bytes + overhead(packet.len());
             for (purpose, bytes) in sizes {
                 endpoint.traffic.lock().count(purpose, site, bytes);
             }
@@ -159,10 +160,10 @@ impl Connection {
         let mut stream = BufReader::with_capacity(READ_BUFFER_BYTES, stream);
         let mut packets = Packets::default();
         loop {
-            let mut packet = packets.read(&mut stream).await?;
+            let packet = packets.read(&mut stream).await?;
             self.session.lock().pulse.heard(Instant::now());
-            while !packet.is_empty() {
-                let frame = self.session.lock().read(&mut packet)?;
+            let frames = self.session.lock().read(packet)?;
+            for frame in frames {
                 match frame {
                     Frame::Piece { call, leg, body, last } => {
                         let Some(message) = inbox.add((call, leg), body, last)? else { continue };

@@ -143,6 +143,7 @@ impl Scope {
                 batches: shard.batches,
                 listings: listings.collect(),
                 wants_memo,
+                home_values: Vec::new(),
             }
         };
         self.asked.iter().map(piece).collect()

@@ -3,6 +3,7 @@
 mod bounds;
 mod data;
 mod exact;
+mod gaps;
 mod laws;
 mod numeric;
 mod pairs;

@@ -2,16 +2,20 @@
 //!
 //! A producer may keep it for long, and the address may go to a node of another cluster meanwhile.
 
-use axum::{
-    extract::{Request, State},
-    http::Uri,
-    middleware::Next,
-    response::{IntoResponse, Response},
+use std::sync::Arc;
+
+use axum::{Router, body::Body, http::Uri, response::IntoResponse};
+use futures::FutureExt;
+use hyper::{
+    Request,
+    body::Incoming,
+    service::{Service, service_fn},
 };
+use hyper_util::service::TowerToHyperService;
 use tallyfold_model::Code;
 use tallyfold_node::Node;
 
-use super::{Failure, Shared, body};
+use super::{App, Failure, Routes, body};
 
 const PREFIX: &str = "/c/";
 
@@ -21,18 +25,22 @@ pub fn hint(node: &Node, url: &str) -> Option<String> {
 }
 
 /// Takes the cluster's id off a path that has one, and turns away a request for another cluster.
-pub async fn check(State(app): Shared, mut request: Request, next: Next) -> Response {
-    if let Some((id, rest)) = split(request.uri()) {
-        if app.node.cluster_id() != Some(id) {
-            let why =
-                format!("this node is not of cluster {id:08x}; send the request to a gateway");
-            return body::decline(request, Failure::new(Code::Unavailable, why))
-                .await
-                .into_response();
+/// As middleware this would need a second router, which would cost each request as much as the first.
+pub fn checked(app: Arc<App>, router: Router) -> impl Routes {
+    let router = TowerToHyperService::new(router);
+    service_fn(move |mut request: Request<Incoming>| {
+        if let Some((id, rest)) = split(request.uri()) {
+            if app.node.cluster_id() != Some(id) {
+                let why =
+                    format!("this node is not of cluster {id:08x}; send the request to a gateway");
+                let declining =
+                    body::decline(request.map(Body::new), Failure::new(Code::Unavailable, why));
+                return declining.map(|it| Ok(it.into_response())).boxed().left_future();
+            }
+            *request.uri_mut() = rest;
         }
-        *request.uri_mut() = rest;
-    }
-    next.run(request).await
+        router.call(request).right_future()
+    })
 }
 
 fn split(uri: &Uri) -> Option<(u32, Uri)> {

@@ -48,6 +48,7 @@ use self::{
     fetches::Fetches,
     metrics::Metrics,
     replies::{OnlyRead, Replies},
+    server::Routes,
 };
 use crate::{security::Guard, settings::Settings};
 
@@ -84,7 +85,7 @@ pub fn router(
     guard: Guard,
     migration: Arc<Migration>,
     draining: CancellationToken,
-) -> Router {
+) -> impl Routes + use<> {
     let memory = &node.host().memory().clone();
     let queries_bytes = (limit_of_a_use(settings.memory_bytes) / 2).min(MOST_QUERIES_BYTES);
     let uploads = Uploads::new(
@@ -143,6 +144,7 @@ pub fn router(
         .route("/v1/restore/view", post(backup::restore_view))
         .route("/v1/restore/states", post(backup::restore_states))
         .route("/v1/cluster", get(cluster::status))
+        .route("/v1/cluster/ledger", get(cluster::ledger_usage))
         .route("/v1/cluster/init", post(cluster::init))
         .route("/v1/cluster/finalize", post(cluster::finalize))
         .route("/v1/cluster/set-time", post(cluster::set_time))
@@ -152,7 +154,7 @@ pub fn router(
         .route("/v1/tokens/{name}/revoke", post(access::revoke))
         .layer(from_fn_with_state(app.clone(), attend))
         .with_state(app.clone());
-    Router::new().fallback_service(routes).layer(from_fn_with_state(app, home::check))
+    home::checked(app, routes)
 }
 
 /// Surrounds every request: lets it in or not, gives each error the one form, and counts the outcome.

@@ -15,6 +15,7 @@ mod interruptions;
 mod introspection;
 mod keys;
 mod load;
+mod memory_pool;
 mod offsets;
 mod operations;
 mod postgres;

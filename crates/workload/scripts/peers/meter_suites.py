@@ -83,6 +83,7 @@ class Suite:
     nodes: int
     memory_bytes: int
     queries: dict[str, Query]
+    largest_answer: str
 
 
 def dense(size: float) -> Suite:
@@ -105,7 +106,7 @@ def dense(size: float) -> Suite:
         "gaps": Query(f"SELECT meter_id, since, ts FROM {STEPS} WHERE {{seconds}}", 1 / 4),
         "export": Query("SELECT * FROM readings WHERE ts < '2019-01-14 03:09:40'", 29 / 720),
     }
-    return Suite(int(200_000 * size), 50, 720, 20, 0.05, 3, 4 << 30, queries)
+    return Suite(int(200_000 * size), 50, 720, 20, 0.05, 3, 4 << 30, queries, "export")
 
 
 def many(size: float) -> Suite:
@@ -124,7 +125,7 @@ def many(size: float) -> Suite:
             f"SELECT meter_id % {groups}, {{stats}} FROM readings GROUP BY 1", agreed_columns=5
         ),
     }
-    return Suite(meters, 4, 12, 4 * 3600, 0, 3 * partitions, 3 << 29, queries)
+    return Suite(meters, 4, 12, 4 * 3600, 0, 3 * partitions, 3 << 29, queries, "bands")
 
 
 SUITES = {"dense": dense, "many": many}

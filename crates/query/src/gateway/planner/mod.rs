@@ -107,7 +107,8 @@ pub fn plan(
 
     let context = Context { compiler, statistics, plan: &plan, compiled: &compiled, key };
     let mut steps = Vec::new();
-    for rule in RULES {
+    // The rules rest on what single rows give, and know nothing of pairs.
+    for rule in RULES.iter().filter(|_| !plan.selection.makes_pairs()) {
         steps.extend(rule(&context)?);
         if steps.last().is_some_and(|step| !step.often_gives_up()) {
             break;

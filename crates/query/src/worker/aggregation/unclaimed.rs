@@ -6,14 +6,17 @@
 use std::{ops::Deref, sync::Arc};
 
 use bytes::Bytes;
-use futures::future::{join, pending};
+use futures::future::join;
 use parking_lot::Mutex;
 use tallyfold_model::{Generation, Shard, Snapshot};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::Aggregation;
 use crate::{
-    log::Serial, messages::Origin, tuning::shuffle::LONGEST_UNCLAIMED, worker::folder::Folder,
+    log::Serial,
+    messages::Origin,
+    tuning::shuffle::{LONGEST_SCAN_UNCLAIMED, LONGEST_UNCLAIMED},
+    worker::folder::Folder,
 };
 
 /// Whose groups an aggregation has, and of which rows.
@@ -66,7 +69,7 @@ impl Unclaimed {
         let (all, token) = (self.0.clone(), Arc::new(()));
         all.lock().push((aggregation, token.clone()));
         host.spawn(async move {
-            timeout(LONGEST_UNCLAIMED, join(scan, pending::<()>())).await.ok();
+            let _ = join(timeout(LONGEST_SCAN_UNCLAIMED, scan), sleep(LONGEST_UNCLAIMED)).await;
             let expired =
                 Vec::from_iter(all.lock().extract_if(.., |it| Arc::ptr_eq(&it.1, &token)));
             drop(expired);

@@ -1,0 +1,103 @@
+//! Shows that a look back wants no erased row, though nobody remembers whose rows were erased.
+//!
+//! Of `DELETE … WHERE meter = 7` the ledger keeps only that it went by `meter`. So it took all the rows of
+//! a meter or none, and one *survivor*, a row from before it that is still there, clears that row's meter.
+//! A query that names its meters is answered if each has a survivor. One that names the erased meter is
+//! refused just like one that names a meter which never was, so refusals do not give the erased one away.
+
+use std::collections::HashSet;
+
+use datafusion::logical_expr::{Expr, ident};
+use futures::TryStreamExt;
+use tallyfold_ledger::Gap;
+use tallyfold_model::{Criterion, Result, Snapshot, Table};
+use tallyfold_sql::{Fragment, Shape};
+
+use super::run::Run;
+use crate::region::{column_within, values_passing};
+
+/// The query for a survivor of each of the values that some filter names.
+#[derive(Clone, PartialEq)]
+struct Search {
+    /// It has one group for each value that has a survivor.
+    fragment: Fragment,
+    snapshot: Snapshot,
+    values: usize,
+}
+
+impl Search {
+    /// `None` unless the filter names values of all the columns that the gap's deletions went by.
+    fn that_clears(gap: &Gap, filter: &[Expr], table: &Table, at: Snapshot) -> Option<Self> {
+        let Criterion { columns, times } = gap.criterion.as_ref()?;
+        let (mut tests, mut keys, mut values) = (Vec::new(), Vec::new(), 1usize);
+        for &position in columns {
+            let column = table.spec.columns.get(position)?;
+            let count = |test| Some(HashSet::<_>::from_iter(values_passing(test, column)?).len());
+            let (count, test) = filter
+                .iter()
+                .filter_map(|test| Some((count(test)?, test)))
+                .min_by_key(|it| it.0)?;
+            values = values.checked_mul(count)?;
+            tests.push(test.clone());
+            keys.push(ident(&column.name));
+        }
+        if let Some(times) = times {
+            tests.extend(column_within(&table.spec.columns[table.spec.time_column?], *times));
+        }
+        let fragment = Fragment::new(table.id, tests, Shape::Groups { keys, measures: Vec::new() });
+        Some(Self { fragment, snapshot: gap.tested_through(at), values })
+    }
+}
+
+/// What one query has found out about survivors.
+#[derive(Default)]
+pub struct Survivors {
+    wanted: Vec<Search>,
+    found: Vec<Search>,
+    /// Whether it is running a search, which may read around any erasure.
+    pub is_searching: bool,
+}
+
+impl Survivors {
+    /// Whether no row of these gaps passes a filter. If searches may yet show that, they become wanted.
+    pub fn clear<'a>(
+        &mut self,
+        gaps: impl Iterator<Item = &'a Gap>,
+        filter: &[Expr],
+        (table, at): (&Table, Snapshot),
+    ) -> bool {
+        let searches: Option<Vec<_>> =
+            gaps.map(|gap| Search::that_clears(gap, filter, table, at)).collect();
+        let Some(mut searches) = searches else { return false };
+        searches.retain(|search| !self.found.contains(search));
+        self.wanted = searches;
+        self.wanted.is_empty()
+    }
+}
+
+impl Run<'_> {
+    /// Makes the wanted searches, and says whether the query should be tried again.
+    pub(super) async fn find_survivors(&mut self) -> Result<bool> {
+        let wanted = std::mem::take(&mut self.survivors.wanted);
+        let is_any_wanted = !wanted.is_empty();
+        for search in wanted {
+            if self.survivors.found.contains(&search) {
+                continue;
+            } else if !self.catalog.tables[&search.fragment.table].was_visible_at(search.snapshot)
+                || self.count_survivors(&search).await? < search.values
+            {
+                return Ok(false);
+            }
+            self.survivors.found.push(search);
+        }
+        Ok(is_any_wanted)
+    }
+
+    async fn count_survivors(&mut self, search: &Search) -> Result<usize> {
+        let own_snapshot = std::mem::replace(&mut self.snapshot, search.snapshot);
+        self.survivors.is_searching = true;
+        let groups = self.fragment(&search.fragment).await;
+        (self.snapshot, self.survivors.is_searching) = (own_snapshot, false);
+        groups?.try_fold(0, |count, batch| std::future::ready(Ok(count + batch.num_rows()))).await
+    }
+}

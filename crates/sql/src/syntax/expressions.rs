@@ -1,0 +1,226 @@
+//! Respells one expression, whose operands have been respelt, or refuses it with the reason.
+
+use datafusion::{
+    error::Result,
+    sql::sqlparser::ast::{
+        self, ArrayElemTypeDef::SquareBracket, BinaryOperator, CastKind, Expr, FunctionArg,
+        FunctionArgExpr, FunctionArguments, UnaryOperator, Value,
+    },
+};
+
+use super::{
+    LABEL, call,
+    casts::{cast, narrowing_cast},
+    name_of,
+    numerals::{number, numeral},
+    parts_of,
+    quantifiers::{MAKE_ARRAY, among, element},
+};
+use crate::{
+    error::{bad_sql, carry, suggestion, unsupported},
+    names::FUNCTIONS,
+};
+
+const UNMERGEABLE: &str = "json_agg jsonb_agg any_value first last";
+const UNREPEATABLE: &str = "random uuid gen_random_uuid clock_timestamp timeofday";
+
+pub(super) fn respell(expr: Expr) -> Result<Expr> {
+    if let Some(condition) = super::rows::by_fields(&expr) {
+        return Ok(condition);
+    }
+    Ok(match expr {
+        // How a time is read depends on its own type, and not on the one that it meets.
+        Expr::Cast {
+            ref expr, data_type: ast::DataType::Array(SquareBracket(item, _)), ..
+        } if is_time(&item)
+            && let Expr::Value(constant) = &**expr
+            && let Value::SingleQuotedString(array) = &constant.value =>
+        {
+            let times = crate::text::elements(array).map_err(carry)?.into_iter().map(element);
+            let elem = times.map(|time| cast(time, (*item).clone())).collect();
+            Expr::Array(ast::Array { elem, named: true })
+        }
+        Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, .. } => {
+            narrowing_cast(*expr, data_type)?
+        }
+        Expr::Cast { .. } => return Err(unsupported("\"TRY_CAST\" is not supported")),
+        Expr::TypedString(typed) => narrowing_cast(Expr::Value(typed.value), typed.data_type)?,
+        Expr::Interval(interval) => super::intervals::spell_out(interval)?,
+        Expr::Value(ast::ValueWithSpan { value: Value::Number(text, _), .. }) => numeral(&text),
+        Expr::Value(ast::ValueWithSpan { value: Value::UnicodeStringLiteral(text), .. }) => {
+            Expr::value(Value::SingleQuotedString(text))
+        }
+        Expr::AtTimeZone { timestamp, time_zone } => call("timezone", vec![*time_zone, *timestamp]),
+        Expr::UnaryOp { op: UnaryOperator::Minus, expr } if !matches!(*expr, Expr::Value(_)) => {
+            call("*", vec![*expr, number("-1")])
+        }
+        Expr::Substring {
+            expr,
+            substring_from: Some(from),
+            substring_for,
+            shorthand: false,
+            ..
+        } if is_text(&from) => {
+            if substring_for.is_some() {
+                return Err(unsupported("\"substring\" takes a pattern, or two numbers"));
+            }
+            call("regexp_substring", vec![*expr, *from])
+        }
+        // After `FROM`, a text is a pattern.
+        Expr::Substring { expr, substring_from, substring_for, special, shorthand } => {
+            let may_be_pattern = !shorthand && substring_from.as_deref().is_some_and(is_untyped);
+            let count = |count: Box<Expr>| match is_untyped(&count) && !may_be_pattern {
+                true => cast(*count, ast::DataType::Int(None)).into(),
+                false => count,
+            };
+            let (substring_from, substring_for) =
+                (substring_from.map(count), substring_for.map(count));
+            Expr::Substring { expr, substring_from, substring_for, special, shorthand }
+        }
+        Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. } => {
+            among(left, *right, false)?
+        }
+        Expr::AllOp { left, compare_op: BinaryOperator::NotEq, right } => {
+            among(left, *right, true)?
+        }
+        Expr::AnyOp { .. } | Expr::AllOp { .. } => {
+            return Err(unsupported("this operator needs ARRAY[...] after ANY or ALL"));
+        }
+        Expr::CompoundFieldAccess { access_chain, .. }
+            if access_chain.windows(2).any(|pair| pair.iter().all(is_position)) =>
+        {
+            return Err(unsupported("an array has one dimension, and takes one subscript"));
+        }
+        Expr::CompoundFieldAccess { root, mut access_chain }
+            if matches!(*root, Expr::Nested(_)) =>
+        {
+            for step in &mut access_chain {
+                if let ast::AccessExpr::Dot(Expr::Identifier(field)) = step {
+                    let name = Value::SingleQuotedString(name_of(field));
+                    *step = ast::AccessExpr::Dot(Expr::value(name));
+                }
+            }
+            Expr::CompoundFieldAccess { root, access_chain }
+        }
+        // These change no value, but a sort key or a key of groups is no longer the bare name.
+        Expr::Collate { expr, collation } if parts_of(&collation) == ["C"] => {
+            call(LABEL, vec![*expr])
+        }
+        Expr::UnaryOp { op: UnaryOperator::Plus, expr: ref value }
+            if !matches!(**value, Expr::Value(_)) =>
+        {
+            call(LABEL, vec![expr])
+        }
+        Expr::Collate { .. } => return Err(unsupported("\"COLLATE\" can only be \"C\"")),
+        // DataFusion takes its pattern for a regular expression.
+        Expr::SimilarTo { .. } => {
+            return Err(unsupported("\"SIMILAR\" TO is not supported; use LIKE or ~"));
+        }
+        // DataFusion looks for no outer column within `ARRAY[…]`.
+        Expr::Array(items) if super::calls::varies(&items.elem) => call(MAKE_ARRAY, items.elem),
+        Expr::BinaryOp { left, op: BinaryOperator::Overlaps, right } => {
+            let ends =
+                [&left, &right].map(|period| super::fields(period).filter(|it| it.len() == 2));
+            let [Some(one), Some(other)] = ends else {
+                return Err(bad_sql("\"OVERLAPS\" stands between two pairs (start, end)"));
+            };
+            call("overlaps", one.into_iter().chain(other).cloned().collect())
+        }
+        Expr::Function(ast::Function { name, args: FunctionArguments::None, .. })
+            if parts_of(&name) == ["localtime"] =>
+        {
+            cast(
+                call("localtimestamp", Vec::new()),
+                ast::DataType::Time(None, ast::TimezoneInfo::None),
+            )
+        }
+        Expr::Tuple(values) => call("struct", values),
+        Expr::Function(ref function) if let Some(time) = statement_time(function) => time.clone(),
+        Expr::Function(function) => {
+            match with_typed_count(checked(function)?) {
+                // DataFusion gives it 64 bits.
+                tile if parts_of(&tile.name) == ["ntile"] => {
+                    cast(Expr::Function(tile), ast::DataType::Int(None))
+                }
+                other => super::calls::spell_out(other)?,
+            }
+        }
+        other => other,
+    })
+}
+
+/// The value that [`crate::with_statement_time`] has put into a call.
+fn statement_time(function: &ast::Function) -> Option<&Expr> {
+    let FunctionArguments::List(list) = &function.args else { return None };
+    let [FunctionArg::Unnamed(FunctionArgExpr::Expr(time))] = &list.args[..] else { return None };
+    (parts_of(&function.name).last()? == crate::text::STATEMENT_TIME).then_some(time)
+}
+
+/// Whether the step picks from an array. A text in brackets names a field of a record.
+fn is_position(step: &ast::AccessExpr) -> bool {
+    match step {
+        ast::AccessExpr::Subscript(ast::Subscript::Index { index }) => !is_text(index),
+        ast::AccessExpr::Subscript(ast::Subscript::Slice { .. }) => true,
+        ast::AccessExpr::Dot(_) => false,
+    }
+}
+
+pub(super) fn is_text(expr: &Expr) -> bool {
+    matches!(expr, Expr::Value(constant) if constant.clone().into_string().is_some())
+}
+
+/// Whether it is a quoted constant, or a parameter that may become one.
+fn is_untyped(expr: &Expr) -> bool {
+    is_text(expr) || matches!(expr, Expr::Value(it) if matches!(it.value, Value::Placeholder(_)))
+}
+
+fn is_time(data_type: &ast::DataType) -> bool {
+    matches!(data_type, ast::DataType::Date | ast::DataType::Timestamp(..))
+}
+
+/// Casts a count or a position that has no type. DataFusion would take it for a text.
+fn with_typed_count(mut function: ast::Function) -> ast::Function {
+    let place = match parts_of(&function.name).concat().as_str() {
+        "ntile" => 0,
+        "round" | "trunc" | "left" | "right" | "lpad" | "rpad" | "repeat" => 1,
+        "lag" | "lead" | "nth_value" => 1,
+        "split_part" => 2,
+        _ => return function,
+    };
+    if let FunctionArguments::List(list) = &mut function.args
+        && let Some(FunctionArg::Unnamed(FunctionArgExpr::Expr(count))) = list.args.get_mut(place)
+        && is_untyped(count)
+    {
+        *count = cast(count.clone(), ast::DataType::Int(None));
+    }
+    function
+}
+
+fn checked(mut function: ast::Function) -> Result<ast::Function> {
+    if parts_of(&function.name).len() == 2 && parts_of(&function.name)[0] == "pg_catalog" {
+        function.name.0.remove(0);
+    }
+    let name = parts_of(&function.name).join(".");
+    let is_in = |list: &str| list.split(' ').any(|listed| listed == name);
+    let is_row = |it: &_| matches!(it, FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(_)));
+    if matches!(&function.args, FunctionArguments::List(list) if list.args.iter().any(is_row)) {
+        Err(unsupported(format!("\"{name}\" cannot take a table's *; give it a column")))
+    } else if FUNCTIONS.names().any(|known| known == name)
+        || super::calls::OF_MANY_ROWS.contains(&&*name)
+        || super::calls::SHORTHANDS.contains(&&*name)
+    {
+        Ok(function)
+    } else if function.args == FunctionArguments::None {
+        // The parser takes a column called `user` for a function.
+        Ok(function)
+    } else if crate::Fact::ALL.iter().any(|fact| fact.1 == name) {
+        Err(unsupported(format!("\"{name}\" must be a whole column of the outermost SELECT")))
+    } else if is_in(UNMERGEABLE) {
+        Err(unsupported(format!("the aggregate \"{name}\" is not supported")))
+    } else if is_in(UNREPEATABLE) {
+        Err(unsupported(format!("\"{name}\" is refused, since no one could repeat the answer")))
+    } else {
+        let hint = suggestion(&name, FUNCTIONS.names());
+        Err(bad_sql(format!("there is no function \"{name}\"{hint}")))
+    }
+}
