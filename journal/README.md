@@ -21,7 +21,6 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [compaction.md](compaction.md): Compaction in tiers, and a store whose memory does not grow
 - [console.md](console.md): The console
 - [copies.md](copies.md): Copies that carry only the news
-- [corrections-at-the-mark.md](corrections-at-the-mark.md): Bringing corrections to 1.5 times the plain run
 - [corrections-through-sql.md](corrections-through-sql.md): `UPDATE`, `MERGE` and `ON CONFLICT`
 - [cost-of-corrections.md](cost-of-corrections.md): What a stream of corrections costs
 - [cost-of-saving.md](cost-of-saving.md): What it costs to save a reading, up to the log
@@ -33,23 +32,20 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [dialect.md](dialect.md): PostgreSQL's value, or an error
 - [differential-fuzzer.md](differential-fuzzer.md): A fuzzer for caches
 - [erasure.md](erasure.md): Erasing removed rows
-- [everyday-statements.md](everyday-statements.md): What a new user writes next
 - [exact-states.md](exact-states.md): Exact states: sums that no tree can change
 - [exceptions.md](exceptions.md): What became of the exceptions to the promises
 - [fault-tests.md](fault-tests.md): Testing the promises
 - [file-dialects.md](file-dialects.md): File dialects
 - [filters.md](filters.md): Who applies a filter
 - [first-matches-and-recursion.md](first-matches-and-recursion.md): LATERAL … LIMIT, WITH RECURSIVE, and statements that stand for several
-- [fixed-cost-of-a-batch.md](fixed-cost-of-a-batch.md): What a batch costs besides its readings
-- [fixed-costs.md](fixed-costs.md): What a request, a tick and a wake-up cost
 - [full-disks.md](full-disks.md): Real disks that fill up
 - [full-scale.md](full-scale.md): The full scale
 - [growth.md](growth.md): Adding workers without losing locality
 - [homes.md](homes.md): A batch enters at its replica
-- [independent-check.md](independent-check.md): An independent check
-- [independent-check-of-history.md](independent-check-of-history.md): An independent check of lasting views, looks back and regions
 - [independent-check-of-keys.md](independent-check-of-keys.md): An independent check of keys
 - [independent-check-of-pairs.md](independent-check-of-pairs.md): An independent check of new features against old ones
+- [independent-check.md](independent-check.md): An independent check
+- [independent-check-of-history.md](independent-check-of-history.md): An independent check of lasting views, looks back and regions
 - [isolation.md](isolation.md): Where greedy statements run
 - [joins.md](joins.md): Joins that leave the large table where it is
 - [kafka.md](kafka.md): Kafka: exactly once, with the offsets in the ledger
@@ -62,13 +58,11 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [locality.md](locality.md): Finishing where the data is, and proving that we may
 - [looking-back.md](looking-back.md): Past erasures, by time, and a ledger that stays small
 - [lookups.md](lookups.md): One meter's history
-- [many-groups.md](many-groups.md): Many groups
 - [many-groups-as-integers.md](many-groups-as-integers.md): Many groups, windows and exports: cheaper steps, and the same design
-- [many-to-many-joins.md](many-to-many-joins.md): Joining many rows to many
+- [many-groups.md](many-groups.md): Many groups
 - [memory.md](memory.md): One statement, all of a node's memory
 - [merge-tree.md](merge-tree.md): Partials, rollups and the merge tree
 - [migration.md](migration.md): One eager migration
-- [national-fleet.md](national-fleet.md): The regional and the national scale
 - [numerics.md](numerics.md): Computing with means in decimals
 - [one-beat-for-a-batch.md](one-beat-for-a-batch.md): One beat for a batch: fewer packets, and fewer wake-ups
 - [other-workloads.md](other-workloads.md): Workloads that are not ours
@@ -83,7 +77,6 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [peers.md](peers.md): Measuring beside ClickHouse
 - [placement.md](placement.md): Which partition a batch goes to
 - [planner.md](planner.md): One planner and one cache
-- [plots/](plots): The charts that these entries show
 - [pools.md](pools.md): Homes for five million producers
 - [postgres-wire.md](postgres-wire.md): The PostgreSQL wire
 - [processes.md](processes.md): A thousand processes on one machine, and none left behind
@@ -95,15 +88,12 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [retention.md](retention.md): Retention
 - [returning-voter.md](returning-voter.md): A voter that returns
 - [rolling-upgrades.md](rolling-upgrades.md): Rolling upgrades
-- [rooflines-of-aggregation.md](rooflines-of-aggregation.md): How far aggregation is from its marks
 - [rounds.md](rounds.md): HAVING, LIMIT, exact percentiles and huge sets
-- [runs-of-0.2.md](runs-of-0.2.md): The timings of 0.2
 - [scheduler.md](scheduler.md): One scheduler
 - [sealing.md](sealing.md): Sealing: a ledger that forgets old batches
 - [security.md](security.md): Doors and keys
 - [segments.md](segments.md): Dense segments, and the scan over them
 - [series-dictionary.md](series-dictionary.md): One dictionary of series
-- [series-order.md](series-order.md): Windows and exports in the order of series
 - [session-zones.md](session-zones.md): The session's time zone
 - [shard-changes.md](shard-changes.md): One type for a change to a shard
 - [shared-refreshes.md](shared-refreshes.md): Many gateways, and many sites
@@ -113,10 +103,10 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [slow-and-cut-off-nodes.md](slow-and-cut-off-nodes.md): A slow leader, and a gateway that is cut off
 - [small-messages.md](small-messages.md): Small messages: fewer packets, and only their news
 - [sql.md](sql.md): SQL: how much of DataFusion to use
-- [standing-questions.md](standing-questions.md): Sending only what is new
 - [state-tables.md](state-tables.md): Views that outlive their rows
-- [store.md](store.md): The store, and the bytes in it
+- [standing-questions.md](standing-questions.md): Sending only what is new
 - [store-structure.md](store-structure.md): The parts of a shard
+- [store.md](store.md): The store, and the bytes in it
 - [streamed-rows.md](streamed-rows.md): Streamed rows, first rows and windows
 - [subtraction.md](subtraction.md): A removal costs what it changes
 - [summaries-on-disk.md](summaries-on-disk.md): Summaries on disk
@@ -126,8 +116,8 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [suspicions-tools.md](suspicions-tools.md): Suspicions about the tools, saving and drivers
 - [table-coder.md](table-coder.md): A coder that learns from what it codes
 - [testing-sql.md](testing-sql.md): Testing SQL from end to end
-- [tiles.md](tiles.md): Series tiles
 - [tiles-of-topics.md](tiles-of-topics.md): Tiles of topics and of real values, and one proof for a block
+- [tiles.md](tiles.md): Series tiles
 - [time.md](time.md): Instants and wall-clock times
 - [transactions.md](transactions.md): Transactions
 - [transport.md](transport.md): Calls between nodes: our own framing, not gRPC

@@ -35,7 +35,7 @@ By calculation a key takes 6 to 7 bytes of a page, about 8 in all at five millio
 
 ## Hand-over
 
-A meter that has moved would give each batch of its new collector a second part for ever. After [two rounds of that collector](corrections-at-the-mark.md), or three batches in a row with rising times, the new home asks for it. Corrections do not rise, so they move nothing.
+A meter that has moved would give each batch of its new collector a second part for ever. After three batches in a row with rising times, the new home asks for it. Corrections do not rise, so they move nothing.
 A key that moves again must stay for twice as long each time, from a minute.
 
 Our design had the old owner fence the key and its replicas report its newest row, in three steps. **One entry is enough**, because the ledger knows the shard's newest time already: the key is handed over from just after it.

@@ -57,6 +57,6 @@ Such a batch is now first searched for the named key. And 13% of the first query
 
 ## Limits
 
-- One of the two tables must have one row for each key. Many to many [came later](many-to-many-joins.md).
+- One of the two tables must have one row for each key. Many to many is refused.
 - Each partition names its keys to every partition of the side, so those bytes grow with the square of the partitions.
 - A change to one of a partition's own customers rebuilds its whole share, and any change refolds the readings.

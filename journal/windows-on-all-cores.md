@@ -35,4 +35,4 @@ The aims are missed by far. Changes 5 and 6 have not been timed, and the new pro
 
 ## Not built
 
-An aggregate over a window that does not group by the window's partition, such as a plain `count(*)`, is one range. If that is large it still goes through one sandbox. The states of its ranges could be merged. That and the order of series were [built later](series-order.md).
+An aggregate over a window that does not group by the window's partition, such as a plain `count(*)`, is one range. If that is large it still goes through one sandbox. The states of its ranges could be merged.

@@ -308,7 +308,7 @@ impl Backups {
             return Err(overtaken(table, "the correction of a replica"));
         }
         if snapshot < self.ledger.removals(id).erasing()
-            || !self.ledger.is_whole(id, Span::through(snapshot))?
+            || !self.ledger.lost(id, Span::through(snapshot))?.is_empty()
         {
             return Err(overtaken(table, "an expiry or an erasure"));
         }

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, DictionaryArray, Int32Array, RecordBatch, StringArray},
+    array::{Array, ArrayRef, AsArray, DictionaryArray, Int32Array, StringArray},
     buffer::NullBuffer,
     datatypes::{DataType, Int32Type},
 };
@@ -81,11 +81,6 @@ impl Evaluated {
 }
 
 impl Writer {
-    /// As [`Self::rows`], for coded columns.
-    pub fn coded_batch(&mut self, rows: &RecordBatch) -> Result<()> {
-        self.each_column(rows.num_rows(), rows.columns().iter(), Self::coded_column)
-    }
-
     /// As [`Self::column`], for a coded column.
     pub fn coded_column(&mut self, column: &ArrayRef) -> Result<()> {
         let column = Evaluated::of_coded(column).into_compact()?;

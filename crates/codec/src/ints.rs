@@ -196,10 +196,6 @@ impl Writer {
                 return;
             }
         }
-        // What stays on this node is not worth a division for each value, unless it is wide.
-        if self.is_unsent && max.abs_diff(min) <= u32::MAX.into() {
-            return literal.write(values, self);
-        }
         let step = survey::common_step(values, min);
         if step > 1 {
             let multiples: Vec<_> =

@@ -84,7 +84,6 @@ impl Ints {
             (Self::Packed(packed), None) if let Some(codes) = packed.narrow() => {
                 are_below(&codes, end).then_some(codes)
             }
-            (Self::Runs(runs), None) => codes_of_runs(runs, end),
             _ => narrowed(&self.pick(rows), 0, end as u64),
         }
     }
@@ -126,24 +125,6 @@ impl Ints {
             }
         }
     }
-}
-
-/// Writes many rows at a time, and lets the next run overwrite the surplus, since a run's end cannot be foreseen.
-#[multiversion(targets = "simd")]
-fn codes_of_runs(runs: &[(i64, usize)], end: usize) -> Option<Vec<u32>> {
-    const AT_ONCE: usize = 32;
-    let rows = runs.last().map_or(0, |&(_, stop)| stop);
-    let (mut codes, mut row) = (vec![0; rows + AT_ONCE], 0);
-    for &(value, stop) in runs {
-        let code = u32::try_from(value).ok().filter(|&it| (it as usize) < end)?;
-        while row < stop {
-            codes[row..][..AT_ONCE].fill(code);
-            row += AT_ONCE;
-        }
-        row = stop;
-    }
-    codes.truncate(rows);
-    Some(codes)
 }
 
 /// Whether each row follows the one before it, as in a slice that no condition has thinned.

@@ -18,7 +18,6 @@ use crate::{
 };
 
 const VERSION: u8 = 2;
-const USUAL_HEAD_BYTES: usize = 128;
 
 impl Writer {
     /// A batch of rows, without its schema.
@@ -43,9 +42,6 @@ impl Writer {
         self.varint(rows as u64);
         self.varint(columns.len() as u64);
         let mut part = if self.is_unsent { Self::unsent() } else { Self::for_scans() };
-        // A few bytes a row spare a small batch a dozen reallocations.
-        part.out.reserve(USUAL_HEAD_BYTES + 4 * rows);
-        self.out.reserve(USUAL_HEAD_BYTES + rows * columns.len().min(6));
         for column in columns {
             part.out.clear();
             write(&mut part, column)?;

@@ -22,11 +22,9 @@ mod work;
 use std::{
     panic::AssertUnwindSafe,
     sync::{Arc, atomic::AtomicU64},
-    time::Duration,
 };
 
 use futures::{FutureExt, future::BoxFuture};
-use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 pub use aside::{MOST_ASIDE, aside};
@@ -83,10 +81,6 @@ pub trait Machine: Disk {
     fn run(&self, lane: Lane, job: Job) -> BoxFuture<'static, ()>;
     /// How many jobs of [`Lane::Background`] run at once.
     fn background_width(&self) -> usize;
-    /// How late a thread wakes that sleeps until `due`. Unlike a task, it waits behind none of the node's own.
-    fn oversleep(&self, due: Instant) -> BoxFuture<'static, Duration> {
-        sleep_until(due).map(move |()| due.elapsed()).boxed()
-    }
     /// Microseconds since 1970. It may jump either way, so nothing's safety may rest on it.
     fn wall_clock_micros(&self) -> i64;
     /// How long it has run.

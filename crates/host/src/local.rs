@@ -201,14 +201,6 @@ impl Machine for LocalMachine {
         self.background_width
     }
 
-    fn oversleep(&self, due: tokio::time::Instant) -> BoxFuture<'static, Duration> {
-        let sleeping = tokio::task::spawn_blocking(move || {
-            std::thread::sleep(due - tokio::time::Instant::now());
-            due.elapsed()
-        });
-        Box::pin(async move { sleeping.await.unwrap_or_default() })
-    }
-
     fn wall_clock_micros(&self) -> i64 {
         SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as i64)
     }

@@ -107,8 +107,6 @@ pub struct DeltaMessage {
     pub stream: StreamId,
     /// How many deltas the stream has had before.
     pub seq: u64,
-    /// Whether the receiver has yet to answer the stream's first delta, which this one may overtake.
-    pub may_overtake_opening: bool,
     pub extras: Option<Arc<DeltaExtras>>,
     pub check: DigestPrefix,
     pub coded: Bytes,

@@ -25,7 +25,6 @@ mod permits;
 pub mod positions;
 mod relay;
 mod replica;
-mod table_tasks;
 
 use std::{sync::Arc, time::Duration};
 

@@ -1,14 +1,11 @@
 //! A replica's side of the feed: it holds a worker's poll until there is news for that worker.
 //!
-//! The poll says how far the worker has come, so the replica need remember nothing and any other can
+//! The poll says how far the worker has come, so the replica remembers nothing and any other can
 //! answer the next one.
 //!
 //! News of a batch matters only once a query needs it, and that query most often comes from
 //! the very gateway that is polled. So a page lingers until something else goes to the worker, and
 //! the next poll leaves with the worker's answer: the feed then sends no packets of its own.
-//!
-//! Under a steady load such a page would leave with the reply to some commit, and be stale when a query
-//! came. So batches then *gather*, and the page is made just as a query leaves for the worker.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,7 +13,6 @@ use std::{
     time::Duration,
 };
 
-use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
@@ -42,9 +38,6 @@ use crate::{
 
 /// How long a poll is held when there is no news. It bounds how long a dead replica goes unnoticed.
 pub(crate) const HOLD: Duration = Duration::from_secs(2);
-/// How long batches gather. With a page's lingering, a worker still learns within a second that it has
-/// missed a copy.
-const GATHERING: Duration = Duration::from_millis(500);
 /// How long a poll waits for this replica to get as far as the worker has.
 const CATCH_UP_WAIT: Duration = Duration::from_millis(300);
 /// The longest that a query waits for pages to be made, so as to leave in one packet with them.
@@ -76,8 +69,6 @@ pub(crate) struct Follow {
     pub hold: bool,
     /// Whether this poll and its page may wait for a lift.
     pub may_linger: bool,
-    /// Whether new batches are no news until a query needs them, or they have gathered for [`GATHERING`].
-    pub may_gather: bool,
     /// Whether the page may leave out its [digests](known_digests).
     pub knows_digests: bool,
 }
@@ -87,8 +78,7 @@ message!(Follow => Page, 8, Feed, cancellable: true, {
     }
 
     fn is_pressing(page: &Page) -> bool {
-        page.is_for_query
-            || page.catalog.is_some() || page.layout.is_some() || !page.epochs.is_empty()
+        page.catalog.is_some() || page.layout.is_some() || !page.epochs.is_empty()
             || !page.removals.is_empty()
             || page.news.values().any(|news| news.cut.is_some())
     }
@@ -113,9 +103,6 @@ pub(crate) struct Page {
     /// Only the tables whose removals have changed for this worker, with the deletions that concern
     /// it. Those that it has been sent are left out, unless the page changes one of its partitions.
     pub removals: BTreeMap<TableId, Removals>,
-    /// Whether a query waits to leave with it.
-    #[serde(skip)]
-    pub is_for_query: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -134,8 +121,6 @@ pub(crate) struct Bells {
     by_worker: Mutex<BTreeMap<NodeId, Arc<Notify>>>,
     /// The workers whose bells have rung, and whose pages are not yet on their way.
     rung: watch::Sender<BTreeSet<NodeId>>,
-    /// When each worker's oldest news came, of that which has been in no page.
-    gathering_since: Mutex<BTreeMap<NodeId, Instant>>,
 }
 
 /// A poll's bell, until this is dropped.
@@ -147,8 +132,7 @@ struct Bell<'a> {
 
 impl Bells {
     pub fn ring(&self, workers: impl Iterator<Item = NodeId>) {
-        let (bells, mut since) = (self.by_worker.lock(), self.gathering_since.lock());
-        let workers = workers.inspect(|&it| _ = since.entry(it).or_insert_with(Instant::now));
+        let bells = self.by_worker.lock();
         for (worker, bell) in workers.filter_map(|worker| Some((worker, bells.get(&worker)?))) {
             self.rung.send_if_modified(|rung| rung.insert(worker));
             bell.notify_one();
@@ -175,25 +159,13 @@ impl Bells {
     }
 }
 
-impl Bell<'_> {
-    /// When the worker's news will have gathered for long enough.
-    fn gathered(&self) -> Option<Instant> {
-        self.bells.gathering_since.lock().get(&self.worker).map(|&since| since + GATHERING)
-    }
-
-    /// Says that no query should wait for this worker's page.
-    fn silence(&self) {
-        self.bells.rung.send_if_modified(|rung| rung.remove(&self.worker));
-    }
-}
-
 impl Drop for Bell<'_> {
     fn drop(&mut self) {
         let mut bells = self.bells.by_worker.lock();
         if bells.get(&self.worker).is_some_and(|it| Arc::ptr_eq(it, &self.notify)) {
             bells.remove(&self.worker);
         }
-        self.silence();
+        self.bells.rung.send_if_modified(|rung| rung.remove(&self.worker));
     }
 }
 
@@ -211,6 +183,8 @@ pub(crate) fn serve(node: &Arc<Node>) {
     node.serve(|node, worker, follow: Follow| async move {
         node.note_observer(worker, follow.log_position);
         let deadline = Instant::now() + if follow.hold { HOLD } else { Duration::ZERO };
+        // A worker must never be told an older layout than it has acted on, even in its last
+        // incarnation.
         let seen = match follow.seen {
             Some(seen) => seen,
             None => node.submit(Vec::new()).await?.0,
@@ -224,7 +198,7 @@ pub(crate) fn serve(node: &Arc<Node>) {
             return Err(rows_are_ahead());
         }
 
-        let (bell, mut is_for_query) = (node.bells.hang(worker), false);
+        let bell = node.bells.hang(worker);
         loop {
             node.check_memory()?;
             let view = node.view()?;
@@ -241,31 +215,16 @@ pub(crate) fn serve(node: &Arc<Node>) {
             if has_missed_a_loss && follow.log_position.snapshot < follow.followed {
                 return Err(given_up(worker));
             }
-            let gathered = bell.gathered().filter(|_| follow.may_gather).unwrap_or_else(Instant::now);
-            let has_batches = has_new_batches(&view, worker, &follow);
-            if has_pressing_news(&view, worker, &follow)
-                || has_batches && (is_for_query || Instant::now() >= gathered)
-                || Instant::now() >= deadline
-            {
+            if has_news(&view, worker, &follow) || Instant::now() >= deadline {
                 break;
             }
             drop(view);
-            let query = has_batches.then(|| node.cluster.net.next_query_to(worker));
-            if has_batches {
-                bell.silence();
-            }
-            is_for_query = tokio::select! {
-                biased;
-                Some(()) = OptionFuture::from(query) => true,
-                _ = timeout_at(if has_batches { gathered } else { deadline }, bell.notify.notified()) => false,
-            };
+            let _ = timeout_at(deadline, bell.notify.notified()).await;
         }
-        node.bells.gathering_since.lock().remove(&worker);
         let is_brief = is_nearly_level(&*node.view()?, worker, &follow);
         let reader = node.clone();
         let read = move || reader.read_view(needed, |view| page(view, worker, &follow));
-        let page = if is_brief { read() } else { node.host.io(read).await }?;
-        Ok(Page { is_for_query, ..page })
+        if is_brief { read() } else { node.host.io(read).await }
     });
 }
 
@@ -280,19 +239,15 @@ fn is_nearly_level(view: &View, worker: NodeId, follow: &Follow) -> bool {
         && unlisted(view, worker, follow).next().is_none()
 }
 
-fn has_pressing_news(view: &View, worker: NodeId, follow: &Follow) -> bool {
+fn has_news(view: &View, worker: NodeId, follow: &Follow) -> bool {
     let state = &view.head.state;
     Some(state.definitions.catalog.version.max(state.membership.layout.version)) > follow.seen
         || new_removals(view, worker, follow).next().is_some()
+        || held(&state.membership.layout, worker, &follow.cursor).any(|(partition, after)| {
+            let retracted = state.retracted.changed_shards(partition, after);
+            state.shards.changed_shards(partition, after).chain(retracted).next().is_some()
+        })
         || unlisted(view, worker, follow).next().is_some()
-}
-
-fn has_new_batches(view: &View, worker: NodeId, follow: &Follow) -> bool {
-    let state = &view.head.state;
-    held(&state.membership.layout, worker, &follow.cursor).any(|(partition, after)| {
-        let retracted = state.retracted.changed_shards(partition, after);
-        state.shards.changed_shards(partition, after).chain(retracted).next().is_some()
-    })
 }
 
 /// The removals of the tables in which something has happened that a worker must know of. A partition
@@ -358,7 +313,6 @@ fn page(view: &View, worker: NodeId, follow: &Follow) -> Result<Page> {
         log_position: state.timeline_ids.newest(),
         timeline_ids: needs_timeline_ids.then(|| state.timeline_ids.clone()),
         removals,
-        is_for_query: false,
         catalog: is_new(state.definitions.catalog.version)
             .then(|| state.definitions.catalog.clone()),
         layout: is_new(state.membership.layout.version).then(|| {

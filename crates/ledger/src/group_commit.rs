@@ -119,10 +119,9 @@ impl GroupCommit {
     }
 
     /// Whether a request has been kept elsewhere for a long beat that has just passed. After a short one
-    /// it may as well wait for the next. On a starved node most requests are late, and they wait too.
+    /// it may as well wait for the next.
     pub fn is_missed(&self, now: Instant, kept: Duration) -> bool {
         self.tick() > SHORT
-            && !self.period.is_starved
             && kept > self.tick() / 4
             && self.wait(now).is_some_and(|wait| wait > self.tick() / 2)
     }
@@ -208,7 +207,7 @@ impl GroupCommit {
                 self.rest = (2 * self.rest).max(self.tick()).min(LONGEST_REST);
                 (self.bypass, self.rest_until) = (None, now + self.rest);
             }
-            None if !was_held || now < self.rest_until || self.period.is_starved => {}
+            None if !was_held || now < self.rest_until => {}
             None if self.tally.ticks < WATCHED_TICKS => return,
             None if self.tally.requests < needed => {}
             None if has_failed && self.tally.requests < needed + EVIDENCE_AFTER_A_FAILURE => return,
@@ -250,21 +249,6 @@ mod tests {
             bypassed += u32::from(group_commit.is_bypassing(answered + tick));
         }
         assert!(bypassed < 10, "{bypassed} of 10,000 beats");
-    }
-
-    #[test]
-    fn a_starved_node_keeps_to_the_long_beat() {
-        for is_starved in [false, true] {
-            let (tick, start) = (Duration::from_millis(100), Instant::now());
-            let mut group_commit = GroupCommit::new(tick, start);
-            group_commit.period.is_starved = is_starved;
-            group_commit.note_tick(start, 2, true);
-            group_commit.note_handed_in(start, true);
-            group_commit.align(Beat::new(start, tick));
-            assert_eq!(group_commit.is_missed(start + tick, tick), !is_starved);
-            group_commit.note_round(start, 3 * tick);
-            assert_eq!(group_commit.tick(), if is_starved { tick } else { SHORT });
-        }
     }
 
     #[test]

@@ -24,8 +24,6 @@ const PROBE_EVERY: Duration = Duration::from_millis(250);
 const PROBE_IN_A_CUT_EVERY: Duration = Duration::from_millis(100);
 /// For how long most voters must have been silent.
 const SILENCE: Duration = Duration::from_secs(2);
-/// A gateway that is short of cores hears everybody late, so it adds so many times the lag of its own timers.
-const LAGS_IN_A_PROBE: u32 = 20;
 /// Each request waits this long all the same, so that the next probe can find that a cut has healed.
 const GRACE: Duration = Duration::from_millis(200);
 
@@ -71,8 +69,7 @@ pub(crate) async fn watch(node: Arc<Node>) {
 
 async fn probe(ledger: Ledger) {
     let (node, voters, sent) = (&ledger.0, ledger.voters(), Instant::now());
-    let for_overload = LAGS_IN_A_PROBE * node.cluster.scheduling_lag.longest();
-    let patience = node.stretched(SILENCE) + for_overload.min(3 * SILENCE);
+    let patience = node.stretched(SILENCE);
     // Once so many are heard, the rest are no quorum. A replica that knows of no voters needs none.
     let hears_enough = hears(node, &voters, voters.len().div_ceil(2)).await;
 

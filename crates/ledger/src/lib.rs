@@ -61,15 +61,14 @@ pub use locking::{Lock, LockRequest, Locker};
 pub use removals::{RemovedBatches, TableRemovals};
 pub use rules::{
     Advance, AlterTable, Claim, Clause, Commit, CountedRows, Dependencies, Epoch, ErasureStep,
-    Fences, Gap, HandOver, HomeRequest, KeyChange, KeySearch, OLD_BACKUP_NOTE, Offset, Offsets,
-    OpenRun, Outcome, Parts, Placed, RemainingKeys, Route, ShardStatus, Spared, Staged, Step,
-    Takings, Transaction, UPGRADE_NOTE, ValuesAtHome, conflict, has_capacity_for, too_old,
-    value_of,
+    Fences, HandOver, HomeRequest, KeyChange, KeySearch, OLD_BACKUP_NOTE, Offset, Offsets, Outcome,
+    Parts, Placed, RemainingKeys, Route, ShardStatus, Staged, Step, Takings, Transaction,
+    UPGRADE_NOTE, conflict, has_capacity_for, too_old,
 };
 pub use rules::{CheckedWrites, ClusterVersion, WriteSet};
 pub use scheduling_lag::is_slow_beside;
 pub use sealing::{Inventory, Lost, Quarantined, TakeInventory};
-pub use storage::{IdentitySet, Usage};
+pub use storage::IdentitySet;
 pub use tails::Tail;
 pub use ticks::{TOKEN_RECHECK, unless_revoked};
 pub use version_marker::check_folder_version;

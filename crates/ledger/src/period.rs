@@ -8,8 +8,7 @@
 //! with a tick of its own. Where those are many, the long beat would cost more ticks than it saves.
 //!
 //! Where the voters are far apart or slow, answers are late enough already, and the long beat is shorter
-//! by the time that they take to agree. But a node that is short of CPU is slow for having too much to do, and
-//! more ticks would only add to that. So it keeps the longest beat.
+//! by the time that they take to agree.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -37,8 +36,6 @@ pub(crate) struct Period {
     counted: Instant,
     is_steady: bool,
     told_until: Instant,
-    /// Whether this node waits long for a core.
-    pub is_starved: bool,
 }
 
 impl Period {
@@ -52,7 +49,6 @@ impl Period {
             counted: now,
             is_steady: false,
             told_until: now,
-            is_starved: false,
         }
     }
 
@@ -60,8 +56,6 @@ impl Period {
         let short = SHORT.min(self.longest);
         if !self.is_steady && now >= self.told_until {
             return short;
-        } else if self.is_starved {
-            return self.longest;
         }
         let quickest_ms = self.rounds.front().map_or(0, |(_, took)| took.as_millis() as u64);
         let spent = Duration::from_millis(quickest_ms - quickest_ms % STEP_MS);
@@ -92,8 +86,7 @@ impl Period {
         let counted = (requests as f64).min(STEADY_SURPLUS / 8.0);
         self.surplus = (left + counted).min(STEADY_SURPLUS);
         let needed = if self.is_steady { STEADY_SURPLUS / 3.0 } else { STEADY_SURPLUS };
-        // A starved node takes its requests in bursts, however steadily they come.
-        self.is_steady = self.surplus >= needed || self.is_steady && self.is_starved;
+        self.is_steady = self.surplus >= needed;
     }
 
     /// The voters have taken so long to agree on a tick.

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, num::NonZeroU64, sync::Arc};
 
 use tallyfold_model::{
     Amount, Attempt, BatchId, Code, Entry, Error, LostBatches, PartitionId, Removals, Result,
-    RetentionWatermark, Shard, Snapshot, Span, TableId, Tombstone, Unconfirmed,
+    RetentionWatermark, Shard, Snapshot, Span, TableId, Tombstone,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -81,7 +81,8 @@ impl TableRemovals {
     pub fn may_have_erased(&self, batch: &Entry, at: Snapshot) -> bool {
         self.node.state(|state| {
             state.removals.gaps_of(self.table, at).any(|gap| {
-                gap.rows.first_saved <= batch.snapshot && gap.may_touch(batch.zone_map.times)
+                let times = gap.rows.times.zip(batch.zone_map.times);
+                gap.first_saved <= batch.snapshot && times.is_none_or(|(a, b)| a.overlaps(b))
             })
         })
     }
@@ -89,17 +90,6 @@ impl TableRemovals {
     /// The oldest snapshot that erasure has left whole.
     pub fn erasing(&self) -> Snapshot {
         self.state().map_or(Snapshot::EMPTY, |removals| removals.erasing)
-    }
-
-    /// The finished rounds that wait only for each member to show a clean disk.
-    pub fn confirmable(&self) -> Option<Unconfirmed> {
-        self.node.state(|state| state.confirmable(self.table))
-    }
-
-    /// Whether no member has a removed row any more.
-    pub fn are_erased(&self) -> bool {
-        self.state()
-            .is_none_or(|it| it.unconfirmed.is_none() && self.last().max(it.erasing) <= it.erased)
     }
 
     /// The snapshot of the last removal, or the empty one.

@@ -27,8 +27,8 @@ const SHORTEST_KEYED_STEP_MICROS: i64 = 5_000_000;
 const HOLD_LEASE: Duration = Duration::from_secs(5);
 
 impl Ledger {
-    /// Lets no batch expire and no table be purged through this replica for a few seconds, so that a
-    /// backup finds all the batches of its snapshot.
+    /// Lets no batch expire for a few seconds, should this replica lead, so that a backup finds all
+    /// those of its snapshot.
     pub fn hold_for_backup(&self) {
         *self.0.backup_hold_ends.lock() = Some(Instant::now() + HOLD_LEASE);
     }
@@ -80,10 +80,11 @@ fn due_at(
     is_held: bool,
 ) -> Vec<Command> {
     let mut due = Vec::new();
-    for table in state.definitions.catalog.tables.values().filter(|_| !is_held) {
+    for table in state.definitions.catalog.tables.values() {
         if table.is_due_for_purge(steady_micros) {
             due.push(Command::Purge(table.id, steady_micros));
-        } else if is_due(state, table, retention_micros)
+        } else if !is_held
+            && is_due(state, table, retention_micros)
             && !state.must_fold(table.id, retention_micros)
         {
             due.push(Command::Expire(table.id, retention_micros));
@@ -145,12 +146,18 @@ async fn split(node: &Arc<Node>, table: TableId, now: i64) -> Result<()> {
 /// An idle cluster makes no checkpoints of its own accord, and a busy one too few. A sweep makes
 /// one, which shortens a restart, and then frees records.
 async fn sweep(node: Arc<Node>) {
+    let mut erasing: Option<Snapshot> = None;
     loop {
         rest(SWEEP_PAUSE).await;
         let (Ok(incarnation), Ok(view)) = (node.incarnation(), node.view()) else { continue };
         node.reserve_space().await;
         incarnation.trim_log(node.config.kept_log_bytes.max(view.index.size_bytes())).await;
-        if let Some(through) = view.head.state.removals.log_erasing() {
+        // Erasing takes several sweeps, so a goal that followed every table's would never be reached.
+        let newest = view.head.state.removals.log_erasing();
+        erasing = erasing
+            .filter(|&goal| incarnation.log_erased_through() < goal && Some(goal) <= newest)
+            .or(newest);
+        if let Some(through) = erasing {
             incarnation.erase_log(through).await;
         }
         let replica = incarnation.replica.clone();

@@ -2,13 +2,9 @@
 //!
 //! A throttled container or a busy hypervisor leaves a node alive but slow. Its peers' reply times would
 //! show that too, but could not tell it from distance. This figure needs no message.
-//!
-//! The timers of a node that is merely busy are late too. So while any is, the node also times a thread of
-//! its own, which only the machine can hold up.
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tallyfold_host::{Host, REST_STEP, end_of_rest};
 use tokio::time::sleep_until;
@@ -22,58 +18,29 @@ const SLOW_TIMES: u32 = 4;
 
 /// The latest samples of one node. Cheap to clone.
 #[derive(Clone)]
-pub(crate) struct SchedulingLag(Arc<Mutex<VecDeque<Sample>>>);
-
-#[derive(Clone, Copy, Default)]
-struct Sample {
-    of_timer: Duration,
-    of_thread: Duration,
-}
+pub(crate) struct SchedulingLag(Arc<Mutex<VecDeque<Duration>>>);
 
 impl SchedulingLag {
     /// Takes samples for as long as the host runs.
     pub fn start(host: &Host) -> Self {
-        let lag = Self(Arc::new(Mutex::new([Sample::default(); SAMPLES].into())));
-        host.spawn(lag.clone().keep_sampling(host.clone()));
+        let lag = Self(Arc::new(Mutex::new([Duration::ZERO; SAMPLES].into())));
+        host.spawn(lag.clone().keep_sampling());
         lag
     }
 
-    async fn keep_sampling(self, host: Host) {
+    async fn keep_sampling(self) {
         loop {
             let due = end_of_rest(REST_STEP);
-            let thread = OptionFuture::from(self.was_ever_late().then(|| host.oversleep(due)));
             sleep_until(due).await;
-            let sample =
-                Sample { of_timer: due.elapsed(), of_thread: thread.await.unwrap_or_default() };
             let mut samples = self.0.lock();
             samples.pop_front();
-            samples.push_back(sample);
+            samples.push_back(due.elapsed());
         }
     }
 
-    /// How long a message waits here, for whatever reason.
+    /// The median, so that a single freeze counts for nothing.
     pub fn get(&self) -> Duration {
-        self.median(|sample| sample.of_timer)
-    }
-
-    /// The part of that which is not due to the node's own load.
-    pub fn of_machine(&self) -> Duration {
-        self.median(|sample| sample.of_thread)
-    }
-
-    /// Whether any of the latest timers was late.
-    pub fn was_ever_late(&self) -> bool {
-        self.longest() >= LEAST_SLOW
-    }
-
-    /// How late the worst of them was.
-    pub fn longest(&self) -> Duration {
-        self.0.lock().iter().map(|sample| sample.of_timer).max().unwrap_or_default()
-    }
-
-    /// A single freeze counts for nothing in a median.
-    fn median(&self, lag: fn(&Sample) -> Duration) -> Duration {
-        let mut samples = Vec::from_iter(self.0.lock().iter().map(lag));
+        let mut samples = Vec::from(self.0.lock().clone());
         *samples.select_nth_unstable(SAMPLES / 2).1
     }
 

@@ -50,7 +50,6 @@ pub struct Entry {
     /// How many rows it has.
     pub rows: u32,
     /// What the rows span.
-    #[serde(with = "crate::batch_zone_map")]
     pub zone_map: ZoneMap,
     /// Present unless these are all the rows that were sent. Only the ledger and its manifests keep it.
     pub part: Option<Arc<Part>>,

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Column, Snapshot, Table, TableSpec};
+use crate::{Column, Snapshot, Table, TableSpec};
 
 /// The default declares nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,7 +38,7 @@ pub struct ColumnRules {
     pub is_time: bool,
     /// Whether it has been dropped.
     pub is_dropped: bool,
-    /// The position of the dropped column in whose place it is shown, or was until it was dropped too.
+    /// The position of the dropped column in whose place it is shown.
     pub place: Option<usize>,
 }
 
@@ -101,34 +101,6 @@ impl Table {
     pub fn was_rewritten_since(&self, saved_at: Snapshot) -> bool {
         let mut later = self.history.alterations.iter().filter(|it| it.snapshot >= saved_at);
         self.spec.declared.last_filled.is_some_and(|at| later.any(|it| it.former_width <= at))
-    }
-
-    /// Each column that has got another type since a snapshot, with the dropped one that had its values then.
-    fn retyped_since(&self, at: Snapshot) -> Vec<[usize; 2]> {
-        let (width, place) =
-            (self.column_names_at(at).len(), |at| self.spec.rules(at).place.unwrap_or(at));
-        let later = self.spec.shown().into_iter().map(|(at, _)| at).filter(|&at| width <= at);
-        later
-            .filter_map(|new| Some([new, (0..width).rfind(|&old| place(old) == place(new))?]))
-            .collect()
-    }
-}
-
-impl Catalog {
-    /// For a look back, the same with each column of the type that it had at a snapshot, if any has another now.
-    pub fn with_types_at(&self, at: Snapshot) -> Option<Self> {
-        let mut former = None;
-        for (id, table) in self.tables.iter().filter(|(_, it)| it.history.has_renamed_since(at)) {
-            for [new, old] in table.retyped_since(at) {
-                let tables = &mut former.get_or_insert_with(|| self.clone()).tables;
-                let spec = &mut Arc::make_mut(tables.get_mut(id)?).spec;
-                for (to, from) in [(new, old), (old, new)] {
-                    spec.columns[to].name.clone_from(&table.spec.columns[from].name);
-                    spec.change_rules(to, |rules| rules.is_dropped = to == new);
-                }
-            }
-        }
-        former
     }
 }
 

@@ -4,7 +4,6 @@
 
 mod access;
 mod batch;
-pub mod batch_zone_map;
 mod catalog;
 mod change;
 mod coverage;
@@ -26,7 +25,6 @@ mod plain_view;
 mod removal;
 mod schema;
 mod state_table;
-mod taken;
 pub mod time;
 mod version;
 mod watermark;
@@ -53,9 +51,8 @@ pub use namespace::{
 pub use notes::{Index, Note, Notes};
 pub use owners::Owners;
 pub use plain_view::PlainView;
-pub use removal::{Deletion, Predicate, Removals, Tombstone, Unconfirmed};
+pub use removal::{Deletion, Predicate, Removals, Taken, Tombstone};
 pub use schema::{Column, ColumnType, Expiry, Placement, TableSpec};
 pub use state_table::{StateSource, ViewChange};
-pub use taken::{Criterion, Taken, TimeSpans};
 pub use version::{Version, VersionRange};
 pub use watermark::RetentionWatermark;

@@ -16,8 +16,8 @@ use std::{collections::BTreeSet, num::NonZeroU64, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, BatchId, Criterion, Entry, KeySet, PartitionId, RetentionWatermark, Snapshot, Span,
-    TimeSpan, ZoneMap,
+    Attempt, BatchId, Entry, KeySet, PartitionId, RetentionWatermark, Snapshot, Span, TimeSpan,
+    ZoneMap,
 };
 
 /// The record that a batch has been retracted. It is found under the batch's identity, and expires
@@ -70,20 +70,18 @@ pub struct Predicate {
     /// Whether it is the ledger's own, and has no fragment. It then matches all rows with the zone map's
     /// times, which have expired.
     pub is_expiry: bool,
-    /// What its statement went by, if that is more than a range of times and less than single rows.
-    pub criterion: Option<Criterion>,
 }
 
 impl Predicate {
     /// One that may match in any partition.
     pub fn new(fragment: Vec<u8>, zone_map: ZoneMap) -> Self {
-        Self { fragment, zone_map, partitions: None, is_expiry: false, criterion: None }
+        Self { fragment, zone_map, partitions: None, is_expiry: false }
     }
 
     /// The one that matches the rows below a watermark, in some partitions.
     pub fn expired(watermark: RetentionWatermark, partitions: BTreeSet<PartitionId>) -> Self {
         let zone_map = ZoneMap { times: Some(watermark.times_below()), keys: KeySet::Any };
-        Self { partitions: Some(partitions), is_expiry: true, ..Self::new(Vec::new(), zone_map) }
+        Self { fragment: Vec::new(), zone_map, partitions: Some(partitions), is_expiry: true }
     }
 
     /// Whether some row within a zone map may match.
@@ -130,6 +128,23 @@ impl Deletion {
     }
 }
 
+/// The rows that a `DELETE` has been found to take.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Taken {
+    /// The first snapshot that held any of them.
+    pub first_saved: Snapshot,
+    /// What they span.
+    pub rows: ZoneMap,
+}
+
+impl Taken {
+    /// These and some others.
+    pub fn hull(mut self, other: Self) -> Self {
+        self.rows.include(&other.rows);
+        Self { first_saved: self.first_saved.min(other.first_saved), ..self }
+    }
+}
+
 impl ZoneMap {
     /// The zone map of rows of which nothing is known.
     pub const EVERYTHING: Self = Self { times: Some(TimeSpan::ALL), keys: KeySet::Any };
@@ -163,20 +178,8 @@ pub struct Removals {
     /// The same of a predicate or a `cluster_by` value. Every replica of the ledger erases its log
     /// and checkpoint through there, since they have those too.
     pub log_erasing: Option<Snapshot>,
-    /// What is confirmed next, unless all members have shown that they have no such value.
-    pub unconfirmed: Option<Unconfirmed>,
-}
-
-/// The oldest rounds of erasure that are finished, but whose values some member may still have. Later
-/// rounds wait their turn, since a goal that followed them might never be reached.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Unconfirmed {
-    /// The removals of those rounds.
-    pub removals: Span,
-    /// A snapshot by which they were finished.
-    pub finished_at: Snapshot,
-    /// The last entry of the ledger's log that may have their values.
-    pub log_through: Snapshot,
+    /// Until all have done so, the last removal before those whose values they may still have.
+    pub lingering_after: Option<Snapshot>,
 }
 
 impl Removals {
@@ -202,7 +205,7 @@ impl Removals {
 
     /// The snapshot through which no node has a removed row, nor the predicate that removed it.
     pub fn erased_everywhere(&self) -> Snapshot {
-        self.unconfirmed.map_or(self.erased, |it| it.removals.after)
+        self.lingering_after.unwrap_or(self.erased)
     }
 
     /// Whether a batch that counts at a snapshot may have lost some of its rows to a `DELETE`.

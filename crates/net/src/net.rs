@@ -27,8 +27,6 @@ use crate::{
 const SUSPICION: Duration = Duration::from_secs(3);
 /// How much longer a [probe](Net::probe) waits for a node that seems far.
 const FAR: Duration = Duration::from_secs(1);
-/// See [`Net::next_query_to`].
-const ANNOUNCED_QUERY_LINGER: Duration = Duration::from_millis(3);
 const QUERIES_GO_ON_FOR: Duration = Duration::from_millis(500);
 
 /// One node's way to the others. Cheap to clone.
@@ -38,7 +36,6 @@ pub struct Net {
     transport: Arc<dyn Transport>,
     last_failures: Arc<Mutex<BTreeMap<NodeId, Instant>>>,
     last_queried: Arc<Mutex<Option<Instant>>>,
-    awaiting_queries: Arc<Mutex<BTreeMap<NodeId, oneshot::Sender<()>>>>,
     /// The nodes that were slow to answer their last probe.
     far: Arc<Mutex<BTreeSet<NodeId>>>,
     losses: Losses,
@@ -51,7 +48,6 @@ impl Net {
             transport,
             last_failures: Arc::default(),
             last_queried: Arc::default(),
-            awaiting_queries: Arc::default(),
             far: Arc::default(),
             losses: Losses::default(),
         }
@@ -162,15 +158,9 @@ impl Net {
         request: &R,
         timeout: Duration,
     ) -> impl Future<Output = Result<R::Reply>> + Send + use<R> {
-        let (net, body, mut linger) = (self.clone(), self.encode(request), request.linger());
+        let (net, body, linger) = (self.clone(), self.encode(request), request.linger());
         async move {
             let body = body?;
-            let awaiting = || net.awaiting_queries.lock().remove(&to);
-            if R::METHOD.purpose == Purpose::Query
-                && awaiting().is_some_and(|it| it.send(()).is_ok())
-            {
-                linger.request = linger.request.max(ANNOUNCED_QUERY_LINGER);
-            }
             if to == net.me() {
                 return decode(&within(timeout, to, net.call_self(R::METHOD, body)).await?)?;
             }
@@ -258,14 +248,6 @@ impl Net {
     /// a reply that lingers on its way here can share their packets.
     pub fn is_being_queried(&self) -> bool {
         self.last_queried.lock().is_some_and(|at| at.elapsed() < QUERIES_GO_ON_FOR)
-    }
-
-    /// Completes when this node next makes a request for a query to another. That request then lingers
-    /// for a moment, so what the caller sends that way at once shares its packet.
-    pub fn next_query_to(&self, node: NodeId) -> impl Future<Output = ()> + Send + use<> {
-        let (tell, told) = oneshot::channel();
-        self.awaiting_queries.lock().insert(node, tell);
-        told.map(drop)
     }
 
     /// What this node has sent since it started.

@@ -10,9 +10,6 @@ use tokio::time::Instant;
 /// The most that a request or a reply may take, once encoded.
 pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
 
-/// Most messages fit this, and would otherwise grow their buffer five times.
-const USUAL_MESSAGE_BYTES: usize = 256;
-
 /// Why bytes are sent. Every byte is metered under one of these.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Purpose {
@@ -112,7 +109,7 @@ pub trait Request: Serialize + DeserializeOwned + Send + 'static {
 }
 
 pub(crate) fn encode(message: &impl Serialize) -> Result<Bytes> {
-    let bytes = postcard::to_extend(message, Vec::with_capacity(USUAL_MESSAGE_BYTES))
+    let bytes = postcard::to_stdvec(message)
         .map_err(|error| Error::new(Code::Internal, format!("cannot encode a message: {error}")))?;
     if bytes.len() > MAX_MESSAGE_BYTES {
         let message = format!("a message of {} bytes is too large to send", bytes.len());

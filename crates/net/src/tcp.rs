@@ -7,11 +7,9 @@
 
 mod arithmetic;
 mod connection;
-mod contexts;
 mod frame;
 mod header_compression;
 mod hello;
-mod history;
 mod inbox;
 mod outbox;
 mod pool;

@@ -137,7 +137,7 @@ impl Front {
         let (mut answer, facts) = outcome.inspect_err(|error| listing.end(Some(error)))?;
 
         // Rows that the result cache keeps hold nothing else.
-        let is_whole = !answer.is_read || answer.cached.is_some() || answer.is_at_hand;
+        let is_whole = !answer.is_read || answer.cached.is_some();
         if is_whole {
             listing.end(None);
         }
@@ -292,7 +292,6 @@ impl Front {
             parts: Vec::new(),
             rows_affected: None,
             counted_through: None,
-            is_at_hand: false,
             is_read: true,
         })
     }

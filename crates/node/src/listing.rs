@@ -189,7 +189,7 @@ impl Front {
     }
 
     fn check_retained(&self, table: TableId, span: Span) -> Result<()> {
-        if self.ledger.is_whole(table, span)? {
+        if self.ledger.lost(table, span)?.is_empty() {
             return Ok(());
         }
         let message = format!(

@@ -15,7 +15,7 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde_json::Value;
 use tallyfold_model::Result;
 use tallyfold_query::{Answer, EncodedRows};
-use tallyfold_sql::{OutputColumn, batch_bytes};
+use tallyfold_sql::OutputColumn;
 
 use crate::{
     Facts, encoded,
@@ -66,11 +66,7 @@ pub fn arrow(answer: Answer) -> Result<impl Stream<Item = Result<Bytes>> + Send>
     let batches = answer.rows.map_ok(Some).chain(stream::iter([Ok(None)]));
     Ok(batches.map(move |batch| {
         match batch? {
-            Some(batch) => {
-                // A buffer that grew column by column would be copied several times.
-                writer.get_mut().reserve(batch_bytes(&batch) / 8 * 9);
-                writer.write(&batch).map_err(unwritable)?
-            }
+            Some(batch) => writer.write(&batch).map_err(unwritable)?,
             None => writer.finish().map_err(unwritable)?,
         }
         Ok(std::mem::take(writer.get_mut()).into())

@@ -12,11 +12,9 @@ use tallyfold_net::{Method, Purpose, Request};
 use tallyfold_sql::SideVersion;
 
 use crate::fingerprint::Fingerprinting;
-use crate::home_values::HomeValue;
 use crate::log::{QueryId, Serial};
 use crate::slice::{Sample, Slice};
 
-use crate::point::{PointQuery, PointResult};
 use crate::rounds::Focus;
 use crate::scheduled::Call;
 
@@ -113,8 +111,6 @@ pub struct Piece {
     pub listings: Vec<Listing>,
     /// Whether it is refreshed so often that a memo is worth a scan, even if it is not needed.
     pub wants_memo: bool,
-    /// In order. The samples of their groups may be abridged.
-    pub home_values: Vec<HomeValue>,
 }
 
 impl Piece {
@@ -414,8 +410,6 @@ pub struct RowPage {
     pub rows: Bytes,
     pub is_last: bool,
     pub rows_scanned: u64,
-    /// On a first page, what all the cursor's rows take in its worker's memory.
-    pub sorted_kib: u64,
 }
 
 macro_rules! requests {
@@ -449,7 +443,6 @@ scheduled! {
     64: Fold => Option<Folded>,
     65: Merge => Folded,
     67: DirectoryRefresh => Listed,
-    86: PointQuery => Option<PointResult>,
     84: OpenRows => RowPage,
     85: NextRows => Option<RowPage>,
     241: ListSideChanges => Option<SideChanges>,

@@ -10,9 +10,9 @@ use arrow::{
     datatypes::{DataType, Field, Schema, SchemaRef},
 };
 use bytes::Bytes;
-use tallyfold_codec::{Condition, Expression};
+use tallyfold_codec::{Best, Condition, Expression};
 use tallyfold_model::{Error, Result, Table};
-use tallyfold_sql::{Fragment, Planner, Shape, Weight, split_at_pairs};
+use tallyfold_sql::{Fragment, Planner, Shape, Weight};
 use tallyfold_summary::{Kind, States};
 
 use crate::{
@@ -108,9 +108,8 @@ impl Plan {
     pub fn compile(planner: &Planner, table: Arc<Table>, fragment: Fragment) -> Result<Self> {
         let schema = table.spec.arrow_schema();
         let output = fragment.output_schema(&table)?;
-        let (of_rows, joins) = split_at_pairs(&fragment.filter);
         let select =
-            |outputs: &[_]| Selection::after_joins(planner, &schema, joins, outputs).map(Arc::new);
+            |outputs: &[_]| Selection::compile(planner, &schema, &[], outputs).map(Arc::new);
         let (selection, target) = match &fragment.shape {
             Shape::Groups { keys, measures } => {
                 let grouping = Grouping::new(keys, measures);
@@ -146,7 +145,7 @@ impl Plan {
                     passes,
                     finished,
                 };
-                groups.rounds = Method::of(&fragment, &groups).filter(|_| joins.is_empty());
+                groups.rounds = Method::of(&fragment, &groups);
                 (selection, Target::Groups(Arc::new(groups)))
             }
             Shape::Rows { columns, order, limit } => {
@@ -173,7 +172,8 @@ impl Plan {
                 (selection, Target::Stream(Arc::new(compiled)))
             }
         };
-        let (_, tests) = window(of_rows, table.spec.time_column_name().unwrap_or_default());
+        let (_, tests) =
+            window(&fragment.filter, table.spec.time_column_name().unwrap_or_default());
         let conditions = tests.iter().map(|test| condition(planner, &schema, test));
         let conditions = conditions.collect::<Result<_>>()?;
         let (region, encoded) =
@@ -232,6 +232,11 @@ impl Plan {
     pub fn has_samples(&self) -> bool {
         let mut states = self.groups().into_iter().flat_map(|groups| &groups.types.states);
         states.any(|(kind, _)| *kind == Kind::Quantiles)
+    }
+
+    /// Whether the best rows in this sense are the latest, which a scan had best begin with.
+    pub fn is_by_latest(&self, best: &Best) -> bool {
+        best.is_descending && Some(best.column) == self.table.spec.time_column
     }
 
     pub fn has_group_by(&self) -> bool {

@@ -80,8 +80,7 @@ pub fn serve_scheduled<C: Call, F>(
                 Turn { class: Class::Scan, rank: rank_of(low_bits, now_ms(&host)) }
             }
         });
-        // Boxed, since each future around it would hold a copy of it, and be copied in its turn.
-        let replying = work.run(Box::pin(handler(call)));
+        let replying = work.run(handler(call));
         async move {
             let reply = replying.await?;
             Ok(Charged(reply, work.cpu_time().div_duration_f64(CPU_UNIT).round() as u32))

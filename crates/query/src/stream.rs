@@ -25,8 +25,6 @@ pub struct StreamPlan {
     passes: Vec<Pass>,
     /// The columns of the first format one by one, for tiles.
     pub columns: RowLayout,
-    /// The same all together.
-    pub selection: Arc<Selection>,
     /// The table's columns that every pass partitions by, each with its position in the first format.
     pub partition_columns: Vec<(usize, usize)>,
     /// Whether the rows of all partitions must be merged in order.
@@ -44,7 +42,7 @@ impl StreamPlan {
         spec: &TableSpec,
         rows: &Schema,
         stream: &RowStream,
-        selection: &Arc<Selection>,
+        selection: &Selection,
     ) -> Result<Self> {
         let mut formats = Vec::new();
         let mut passes = Vec::new();
@@ -61,7 +59,6 @@ impl StreamPlan {
         let columns = stream.columns.iter().map(|column| expression(planner, rows, column));
         Ok(Self {
             columns: RowLayout::new(&columns.collect::<Result<Vec<_>>>()?, selection),
-            selection: selection.clone(),
             formats,
             passes,
             partition_columns: stream.partition_columns.iter().filter_map(stored).collect(),
@@ -97,10 +94,27 @@ impl StreamPlan {
     pub async fn run_windows(
         &self,
         tree: &Tree,
+        sorted: SortedRows,
+        note_progress: NoteProgress,
+    ) -> Result<SortedRows> {
+        self.run_passes_from(0, tree, sorted, note_progress).await
+    }
+
+    /// The same for rows that come from other nodes.
+    pub async fn stream_windows(&self, tree: &Tree, sorted: Rows) -> Result<SortedRows> {
+        let unwatched: NoteProgress = Arc::new(|| ());
+        let sorted = self.passes[0].stream(tree, sorted, &self.formats[1], &unwatched).await?;
+        self.run_passes_from(1, tree, sorted, unwatched).await
+    }
+
+    async fn run_passes_from(
+        &self,
+        first: usize,
+        tree: &Tree,
         mut sorted: SortedRows,
         note_progress: NoteProgress,
     ) -> Result<SortedRows> {
-        for at in 0..self.passes.len() {
+        for at in first..self.passes.len() {
             let formats = [at, at + 1].map(|it| self.formats[it].clone());
             sorted = self.passes[at].run(tree, sorted, &formats, &note_progress).await?;
         }

@@ -17,14 +17,10 @@ pub mod gateway {
     pub const LONGEST_QUEUEING: Duration = Duration::from_secs(1);
     /// The pause before a partition that was out of reach is tried again.
     pub const RETRY: Duration = Duration::from_millis(100);
-    /// A lookup's rows of this size weigh less than their connection, and may stay unread for as long.
-    pub const AT_HAND_BYTES: usize = 8 << 10;
     /// So many values are picked or sorted in some tens of microseconds, which no other thread is woken for.
     pub const BRIEF_VALUES: usize = 2048;
     /// The same of so many bytes of states to merge.
     pub const BRIEF_BYTES: usize = 2048;
-    /// A lost bet on a value's home costs a second scan, and its cause tends to last.
-    pub const PAUSE_AFTER_LOST_BET: Duration = Duration::from_secs(600);
     /// What a value of text is taken to weigh, in a query's statistics.
     pub const TEXT_BYTES: usize = 8;
 }
@@ -64,10 +60,6 @@ pub mod cache {
     pub const SWEEP_EVERY: Duration = Duration::from_secs(1);
     /// An entry serves narrower fragments for so long after one of its own last read it.
     pub const POPULAR_FOR: Duration = Duration::from_secs(10);
-    /// Once they have read it so often since, it serves them for longer. Its own queries may have gone to
-    /// other gateways by chance, and each narrower fragment would have to gather a partial for itself.
-    pub const READS_OF_RELIANCE: u64 = 64;
-    pub const RELIED_ON_FOR: Duration = Duration::from_secs(60);
     /// With more new batches than this, a partition is taken to have changed without a look at each.
     pub const MOST_BATCHES_LOOKED_AT: usize = 64;
 
@@ -244,18 +236,6 @@ pub mod lookups {
     /// With the next, this bounds the memory of plans.
     pub const MOST_OUTLINES: usize = 64;
     pub const PLANS_AN_OUTLINE: usize = 8;
-    /// A node keeps so many templates of point queries. The next two bound each, as it travels and compiled.
-    pub const MOST_TEMPLATES: usize = 64;
-    pub const LONGEST_TEMPLATE_BYTES: usize = 1 << 10;
-    pub const LARGEST_TEMPLATE_BYTES: usize = 256 << 10;
-    /// A point query compares each value with all its keys, so they must be few.
-    pub const MOST_POINT_KEYS: usize = 16;
-    /// A worker declines one whose rows would take more memory. For sums by hour, that is some 9,000 rows.
-    pub const MOST_POINT_BYTES: usize = 3 << 19;
-    pub const POINT_VALUE_BYTES: usize = 16;
-    /// After so many declines in a row, the next so many queries of a template are planned at once.
-    pub const DECLINES_BEFORE_PAUSE: u32 = 4;
-    pub const QUERIES_A_PAUSE: u32 = 64;
 }
 
 pub mod shuffle {
@@ -288,8 +268,6 @@ pub mod shuffle {
     pub const LARGEST_SORTED_GROUP_BYTES: usize = 1024;
     /// A gateway asks for a shuffle within a round trip of a refusal. A large scan that was cancelled for
     /// any other reason goes on for this long in vain.
-    pub const LONGEST_SCAN_UNCLAIMED: Duration = Duration::from_millis(250);
-    /// It is then paused, and kept until this time for a gateway that is slow to ask.
     pub const LONGEST_UNCLAIMED: Duration = Duration::from_secs(1);
     /// With this many keys sampled from each run, slices differ in size by about a tenth.
     pub const KEYS_PER_SAMPLE: usize = 64;
@@ -309,13 +287,7 @@ pub mod sort {
     /// A merge of such pages sorts so many together, or more if more runs overlap.
     pub const FEWEST_PAGES_AT_ONCE: usize = 4;
     /// A core merges about so many at one stroke, which fit its cache.
-    pub const PAGES_A_RANGE: usize = 3;
-    /// It takes ranges of so many bytes in one step, since each step wakes two threads.
-    pub const STEP_BYTES: usize = 8 << 20;
-    /// Series are sorted in the place of their rows if they have so many rows in a tile.
-    pub const FEWEST_ROWS_A_SERIES: usize = 4;
-    /// All the rows of such a key are in hand at once, unless they would fill more pages than this.
-    pub const MOST_PAGES_A_KEY: usize = 16;
+    pub const PAGES_A_RANGE: usize = 12;
     /// A larger row waits on disk, so that a merge can have any number of them in hand.
     pub const LARGE_ROW_BYTES: usize = 1 << 20;
     /// More runs than this are first merged into longer ones, so an idle cursor on disk takes 1 MiB.
@@ -384,9 +356,6 @@ pub mod sharing {
     pub const PING_EVERY: Duration = Duration::from_millis(150);
     /// A hub that takes longer may be waiting for workers that this gateway can do without.
     pub const LONGEST_WAIT: Duration = Duration::from_secs(1);
-    /// Each of these waits is granted once more for so much scheduling lag, up to so many times in all.
-    pub const LAG_OF_A_STRETCH: Duration = Duration::from_millis(10);
-    pub const MOST_STRETCHES: u32 = 8;
     /// An entry that was declined, or has left its hub, asks again after a time between these two.
     pub const SHORTEST_REST: Duration = Duration::from_secs(2);
     pub const LONGEST_REST: Duration = Duration::from_secs(120);

@@ -2,7 +2,6 @@
 //!
 //! The rows are cut into ranges of whole partitions that fit the cache. If the pass's cost is known, a core
 //! merges a range, evaluates the functions, and filters and aggregates their results, all in one step.
-//! Groups that span partitions are kept from range to range, in a table for each core.
 //! Any other pass, and a partition that is too large to have in hand, is streamed through a sandbox.
 
 use std::sync::Arc;
@@ -10,17 +9,16 @@ use std::sync::Arc;
 use arrow::{array::RecordBatch, datatypes::SchemaRef};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tallyfold_model::{Code, Result};
+use tallyfold_model::Result;
 use tallyfold_sql::{Planner, SandboxedPass, WindowFunctions, WindowPass};
 
 use crate::{
     error::OrModelError,
     fold::{Cells, Grouping, Selected, Selection, batch_of},
-    memory::{Grant, too_many_groups},
     sort::{RowFormat, SortedRows, Sorter},
     stream::Rows,
     tree::Tree,
-    tuning::sort::{SLICES_PER_RUN, STEP_BYTES},
+    tuning::sort::SLICES_PER_RUN,
 };
 
 /// Called after each step, for those who wonder if this node is stuck.
@@ -29,7 +27,6 @@ pub type NoteProgress = Arc<dyn Fn() + Send + Sync>;
 pub struct Pass {
     sandboxed: SandboxedPass,
     in_node: Option<Arc<InNode>>,
-    partition_keys: usize,
     independent_keys: usize,
 }
 
@@ -41,8 +38,11 @@ struct InNode {
     grouping: Option<Grouping>,
 }
 
-/// Ranges of sorted rows, each with its size.
-type Ranges = Vec<(usize, SortedRows)>;
+/// The sorters of a pass's output. Each core takes one for a step, so there are no more than cores.
+struct Sorters {
+    first: Sorter,
+    idle: Mutex<Vec<Sorter>>,
+}
 
 impl Pass {
     pub fn compile(planner: &Planner, pass: &WindowPass, input: &SchemaRef) -> Result<Self> {
@@ -56,7 +56,6 @@ impl Pass {
         Ok(Self {
             sandboxed: SandboxedPass::new(planner.sandboxed(), pass, input)?,
             in_node: in_node.transpose()?,
-            partition_keys: pass.partition_keys().len(),
             independent_keys: pass.independent_keys(),
         })
     }
@@ -69,64 +68,56 @@ impl Pass {
         [input, output]: &[Arc<RowFormat>; 2],
         note_progress: &NoteProgress,
     ) -> Result<SortedRows> {
-        let mut sorter = Sorter::new(tree, output.clone())?;
-        let rest = match &self.in_node {
-            None => vec![sorted],
-            Some(in_node) => match self.groups(tree, in_node, &sorted, note_progress).await? {
-                Some(cells) => {
-                    let (in_node, schema) = (in_node.clone(), output.schema.clone());
-                    let add =
-                        move || sorter.add(&in_node.finish(&cells, &schema)?).map(|()| sorter);
-                    sorter = tree.host.compute(add).await?;
-                    Vec::new()
-                }
-                None => {
-                    let (small, large) = ranges(tree, sorted, self.independent_keys).await?;
-                    sorter = in_node.rows(tree, small, sorter, output, note_progress).await?;
-                    large.into_iter().map(|(_, range)| range).collect()
-                }
-            },
+        let Some(in_node) = &self.in_node else {
+            return self
+                .stream(tree, sorted.into_rows(&tree.host, input.clone()), output, note_progress)
+                .await;
         };
-        for range in rest {
+        let (keys, most_bytes) = (self.independent_keys, SLICES_PER_RUN * tree.config.slice_bytes);
+        let split = move || -> Result<_> {
+            let sized = sorted
+                .split(keys)?
+                .into_iter()
+                .map(|it| (it.narrow_bytes().unwrap_or(usize::MAX), it));
+            Ok(sized.partition::<Vec<_>, _>(|(bytes, _)| *bytes <= most_bytes))
+        };
+        let (small, large) = tree.host.compute(split).await?;
+        let first = Sorter::new(tree, output.clone())?;
+        let sorters = Arc::new(Sorters { first, idle: Mutex::default() });
+        let largest_bytes = small.iter().map(|(bytes, _)| *bytes).max().unwrap_or(0);
+        let (cores, grant) = tree.memory.cores_for(largest_bytes, tree.host.background_width());
+        let step = |(bytes, range): (usize, SortedRows)| {
+            let (in_node, sorters, schema) =
+                (in_node.clone(), sorters.clone(), output.schema.clone());
+            tree.shuffle_step(bytes, move || {
+                sorters.add(&in_node.apply(range.all_narrow_rows()?, &schema)?)
+            })
+        };
+        let steps = stream::iter(small).map(step).buffer_unordered(cores);
+        steps.inspect(|_| note_progress()).try_collect::<()>().await?;
+        drop(grant);
+
+        let mut sorter = tree.host.compute(move || sorters.joined()).await?;
+        for (_, range) in large {
             let rows = range.into_rows(&tree.host, input.clone());
             sorter = self.through_sandbox(tree, rows, sorter, note_progress).await?;
         }
         sorter.finish(|| note_progress()).await
     }
 
-    /// All its groups, if they span partitions. It is `None` as well if they, or any partition, take too much memory.
-    async fn groups(
+    /// The same for rows that come from elsewhere, all through a sandbox.
+    pub async fn stream(
         &self,
         tree: &Tree,
-        in_node: &Arc<InNode>,
-        sorted: &SortedRows,
+        sorted: Rows,
+        output: &Arc<RowFormat>,
         note_progress: &NoteProgress,
-    ) -> Result<Option<Cells>> {
-        let spans = self.independent_keys == 0 && self.partition_keys > 0;
-        let Some(sorted) = spans.then(|| sorted.try_clone()).flatten() else { return Ok(None) };
-        let (small, large) = ranges(tree, sorted, self.partition_keys).await?;
-        if !large.is_empty() {
-            return Ok(None);
-        }
-        let (own, memory, most_bytes) =
-            (in_node.clone(), tree.memory.clone(), tree.config.slice_bytes);
-        let add = move |table: Option<(Cells, Grant)>, rows| {
-            let (mut cells, grant) =
-                table.map_or_else(|| own.no_groups().map(|it| (it, memory.grant())), Ok)?;
-            cells.add(&own.select(rows)?.columns, &[])?;
-            let fits =
-                cells.heap_bytes() <= most_bytes && grant.resize_modestly(cells.heap_bytes());
-            fits.then_some((cells, grant)).ok_or_else(too_many_groups)
-        };
-        let tables = match on_all_cores(tree, small, note_progress, add).await {
-            Err(error) if error.code == Code::TooLarge => return Ok(None),
-            tables => tables?,
-        };
-        let mut all = in_node.no_groups()?;
-        for (cells, _grant) in tables {
-            all = tree.host.compute(move || all.absorb(cells).map(|()| all)).await?;
-        }
-        Ok(Some(all))
+    ) -> Result<SortedRows> {
+        let sorter = Sorter::new(tree, output.clone())?;
+        self.through_sandbox(tree, sorted, sorter, note_progress)
+            .await?
+            .finish(|| note_progress())
+            .await
     }
 
     async fn through_sandbox(
@@ -147,109 +138,36 @@ impl Pass {
     }
 }
 
-/// Ranges that keep rows together by so many sort keys: those that a core may have in hand, and the others.
-async fn ranges(tree: &Tree, sorted: SortedRows, keys: usize) -> Result<(Ranges, Ranges)> {
-    let most_bytes = SLICES_PER_RUN * tree.config.slice_bytes;
-    let ranges = tree.host.compute(move || sorted.split(keys)).await?.into_iter();
-    let sized = ranges.map(|it| (it.narrow_bytes().unwrap_or(usize::MAX), it));
-    Ok(sized.partition(|(bytes, _)| *bytes <= most_bytes))
-}
-
-/// Folds the rows of some ranges into accumulators. Each core takes one for a step, so there are no more than cores.
-async fn on_all_cores<T: Send + 'static>(
-    tree: &Tree,
-    ranges: Ranges,
-    note_progress: &NoteProgress,
-    add: impl Fn(Option<T>, RecordBatch) -> Result<T> + Send + Sync + 'static,
-) -> Result<Vec<T>> {
-    let largest_bytes = ranges.iter().map(|(bytes, _)| *bytes).max().unwrap_or(0);
-    let (cores, _grant) = tree.memory.cores_for(largest_bytes, tree.host.background_width());
-    let (idle, add) = (Arc::new(Mutex::new(Vec::new())), Arc::new(add));
-    let step = |ranges: Ranges| {
-        let (idle, add) = (idle.clone(), add.clone());
-        tree.shuffle_step(ranges.iter().map(|(bytes, _)| bytes).sum(), move || -> Result<()> {
-            let mut own = idle.lock().pop();
-            for (_, range) in ranges {
-                let rows = range.all_narrow_rows()?;
-                if rows.num_rows() > 0 {
-                    own = Some(add(own, rows)?);
-                }
-            }
-            idle.lock().extend(own);
-            Ok(())
-        })
-    };
-    let steps = stream::iter(in_steps(ranges, cores)).map(step).buffer_unordered(cores);
-    steps.inspect(|_| note_progress()).try_collect::<()>().await?;
-    Ok(std::mem::take(&mut idle.lock()))
-}
-
-/// Puts ranges, each with its size, together into enough steps for so many cores.
-fn in_steps<T>(ranges: Vec<(usize, T)>, cores: usize) -> Vec<Vec<(usize, T)>> {
-    let step_bytes = STEP_BYTES.min(ranges.iter().map(|(bytes, _)| bytes).sum::<usize>() / cores);
-    let (mut steps, mut last_bytes) = (Vec::<Vec<_>>::new(), 0);
-    for range in ranges {
-        last_bytes += range.0;
-        match steps.last_mut().filter(|_| last_bytes <= step_bytes) {
-            Some(step) => step.push(range),
-            None => last_bytes = steps.push_mut(vec![range])[0].0,
-        }
-    }
-    steps
-}
-
 impl InNode {
-    /// Adds the output of some ranges to a sorter. No group may span two of them.
-    async fn rows(
-        self: &Arc<Self>,
-        tree: &Tree,
-        ranges: Ranges,
-        mut sorter: Sorter,
-        output: &RowFormat,
-        note_progress: &NoteProgress,
-    ) -> Result<Sorter> {
-        let (own, first, schema) = (self.clone(), sorter.fork()?, output.schema.clone());
-        let add = move |sorter: Option<Sorter>, rows| {
-            let mut sorter = sorter.map_or_else(|| first.fork(), Ok)?;
-            sorter.add(&own.apply(rows, &schema)?).map(|()| sorter)
-        };
-        let forks = on_all_cores(tree, ranges, note_progress, add).await?;
-        let join = move || forks.into_iter().try_for_each(|it| sorter.absorb(it)).map(|()| sorter);
-        tree.host.compute(join).await
-    }
-
     /// The output for some whole partitions.
     fn apply(&self, rows: RecordBatch, output: &SchemaRef) -> Result<RecordBatch> {
-        let Selected { columns, rows } = self.select(rows)?;
-        if self.grouping.is_none() {
-            return batch_of(output, columns, rows);
+        if rows.num_rows() == 0 {
+            return Ok(RecordBatch::new_empty(output.clone()));
         }
-        let mut cells = self.no_groups()?;
+        let windowed = self.functions.apply(rows)?.project(&self.selection.reads).or_model()?;
+        let Selected { columns, rows } = self.selection.apply(&windowed)?;
+        let Some(grouping) = &self.grouping else { return batch_of(output, columns, rows) };
+        let mut cells = Cells::new(&grouping.cell_types(&self.selection.types), |_| false)?;
         cells.add(&columns, &[])?;
-        self.finish(&cells, output)
-    }
-
-    fn select(&self, rows: RecordBatch) -> Result<Selected> {
-        self.selection
-            .apply(&self.functions.apply(rows)?.project(&self.selection.reads).or_model()?)
-    }
-
-    fn grouping(&self) -> &Grouping {
-        self.grouping.as_ref().expect("the pass makes groups")
-    }
-
-    fn no_groups(&self) -> Result<Cells> {
-        Cells::new(&self.grouping().cell_types(&self.selection.types), |_| false)
-    }
-
-    fn finish(&self, cells: &Cells, output: &SchemaRef) -> Result<RecordBatch> {
-        let statistics = &self.grouping().statistics;
         let (mut columns, groups) = (cells.keys().all()?, Vec::from_iter(0..cells.keys().len()));
         // A grouping without keys has a constant one, which is no part of the output.
-        columns.truncate(output.fields().len() - statistics.len());
-        for (statistic, state) in statistics {
+        columns.truncate(output.fields().len() - grouping.statistics.len());
+        for (statistic, state) in &grouping.statistics {
             columns.push(cells.states()[*state].summaries().finish(statistic, &groups)?);
         }
         batch_of(output, columns, groups.len())
+    }
+}
+
+impl Sorters {
+    fn add(&self, rows: &RecordBatch) -> Result<()> {
+        let idle = self.idle.lock().pop();
+        let mut sorter = idle.map_or_else(|| self.first.fork(), Ok)?;
+        sorter.add(rows).map(|()| self.idle.lock().push(sorter))
+    }
+
+    fn joined(&self) -> Result<Sorter> {
+        let mut all = self.first.fork()?;
+        self.idle.lock().drain(..).try_for_each(|sorter| all.absorb(sorter)).map(|()| all)
     }
 }

@@ -72,7 +72,6 @@ pub(crate) fn plan(alter: &ast::AlterTable, catalog: &Catalog, clock: Clock) -> 
         return Ok(Statement::Nothing);
     }
     let altered = Table { spec, ..Table::clone(table) };
-    state_tables::check_dropped_views(table, &altered, catalog)?;
     let users = users_of_dropped(table, &altered, catalog, clock);
     // Without the column, not even an `UNDROP` could bring its history back.
     if let Some(view) = users.iter().find(|it| catalog.states_named(it).is_some()) {

@@ -9,8 +9,6 @@ use arrow::{
 use datafusion::common::ScalarValue;
 use tallyfold_codec::words_and_codes;
 
-const SHORT_WORD_BYTES: usize = 16;
-
 /// Whether all values of a type take the same few bytes.
 pub(crate) fn is_fixed(data_type: &DataType) -> bool {
     data_type.is_primitive() || matches!(data_type, DataType::Boolean | DataType::Null)
@@ -54,13 +52,7 @@ fn bytes_of(values: &dyn Array, rows: Range<usize>) -> usize {
             let columns = values.as_struct().columns().iter();
             names * rows.len() + columns.map(|field| bytes_of(field, rows.clone())).sum::<usize>()
         }
-        // A dictionary counts as it will once it is spelled out. A few short words count as the longest.
-        _ if let Some((words, _)) =
-            words_and_codes(values).filter(|it| it.0.len() < rows.len())
-            && let Some(longest @ ..=SHORT_WORD_BYTES) = words.offsets().lengths().max() =>
-        {
-            longest * rows.len()
-        }
+        // A dictionary counts as it will once it is spelled out.
         _ if let Some((words, codes)) = words_and_codes(values) => {
             let length = |&code: &i32| words.value_offsets().get(code as usize..)?.first_chunk();
             let lengths = codes.values()[rows.clone()].iter().filter_map(length);

@@ -116,7 +116,7 @@ impl Request {
         if selection.is_overtaken_by(shard.folder.shard_state.lock().removals.erasing()) {
             return Err(shard.folder.overtaken());
         }
-        let fingerprint = segment.fingerprint;
+        let fingerprint = segment.metadata.fingerprint();
         let stored = Arc::new(StoredSegment { source, fingerprint, batches: OnceLock::new() });
         let units = stored.source.units()?;
         let mut wanted: Vec<usize> = (0..units.len()).collect();

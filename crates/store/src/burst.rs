@@ -28,11 +28,6 @@ pub struct Burst {
 }
 
 impl Burst {
-    /// Whether copies are ahead of a burst's pace, as they are in its first seconds.
-    pub fn is_ahead(&self) -> bool {
-        self.lead_bytes > 0.0
-    }
-
     /// Whether so many bytes since the last step may have begun one.
     pub fn may_begin(&self, bytes: u64) -> bool {
         !self.is_on && self.lead_bytes + bytes as f64 >= LEAD_BYTES

@@ -44,7 +44,7 @@ impl StoreConfig {
             block_rows,
             segment_rows: usual.segment_rows * block_rows as u64 / usual.block_rows as u64,
             blocks_at_once: (rows / usual.block_rows).clamp(1, usual.blocks_at_once),
-            masks_budget_bytes: memory_bytes / 32,
+            masks_budget_bytes: memory_bytes / 64,
             ..usual
         }
     }

@@ -5,12 +5,11 @@
 
 use std::{
     hash::BuildHasher,
-    ptr,
     sync::{Arc, OnceLock},
 };
 
 use arrow::{array::BooleanArray, buffer::BooleanBuffer};
-use hashbrown::{DefaultHashBuilder, HashTable};
+use hashbrown::{DefaultHashBuilder, HashMap, HashTable};
 use tallyfold_codec::{Condition, Expression, Tile};
 use tallyfold_model::Result;
 
@@ -25,8 +24,6 @@ const SLICE_ROWS: usize = 1 << 16;
 /// The size of the table by which unwanted series are ruled out.
 const SLOTS_PER_KEY: usize = 32;
 const MOST_SLOTS: usize = 1 << 20;
-/// A probe for one cell takes as long as a walk through so many rows of its series.
-const ROWS_A_PROBE: usize = 8;
 
 /// A row that has one of the wanted keys.
 #[derive(Clone, Copy)]
@@ -70,18 +67,18 @@ impl SeriesIndex {
         size_of_val(&self.keys[..]) + self.places.allocation_size()
     }
 
-    /// Appends the series that have one of some keys of one time, each with that key.
-    fn push_matches(&self, wanted: &[Key], matches: &mut Vec<(usize, Key)>) {
+    /// The series that have one of some keys of one time, each with that key.
+    fn matches(&self, wanted: &[Key]) -> Vec<(usize, Key)> {
         if self.keys.len() < wanted.len() {
             let find = |series| wanted.binary_search_by_key(series, |key| key.series).ok();
             let series = self.keys.iter().enumerate();
-            return matches.extend(series.filter_map(|(at, it)| Some((at, wanted[find(it)?]))));
+            return series.filter_map(|(at, series)| Some((at, wanted[find(series)?]))).collect();
         }
         let candidates = wanted.iter().flat_map(|&key| {
             let places = self.places.iter_hash(self.hasher.hash_one(key.series));
             places.map(move |&series| (series as usize, key))
         });
-        matches.extend(candidates.filter(|(series, key)| self.keys[*series] == key.series));
+        candidates.filter(|(series, key)| self.keys[*series] == key.series).collect()
     }
 }
 
@@ -122,40 +119,23 @@ impl KeyLookup {
         let Some(index) = self.index(tile, columns)?.filter(|_| are_times_of_ticks) else {
             let mut is_wanted = vec![false; batches.iter().max().map_or(0, |last| last + 1)];
             batches.iter().zip(&by_tick).for_each(|(&it, keys)| is_wanted[it] |= !keys.is_empty());
-            // Often the same keys are wanted of all batches.
-            by_tick.retain(|keys| !keys.is_empty());
-            by_tick.sort_unstable_by_key(|keys| keys.as_ptr());
-            by_tick.dedup_by(|one, other| ptr::eq(*one, *other));
-            let series = by_tick.iter().copied().flatten().map(|key| key.series);
-            let is_worth_sifting =
-                by_tick.iter().map(|keys| keys.len()).sum::<usize>() < tile.rows();
-            let condition = is_worth_sifting.then(|| may_be_among(columns, series)).flatten();
+            let read = (0..is_wanted.len()).filter(|&batch| is_wanted[batch]);
+            let condition = may_be_among(columns, read.flat_map(&wanted).map(|key| key.series));
             return find_by_row(
                 tile.shared(Some(&is_wanted), condition.as_slice())?,
                 columns,
                 wanted,
             );
         };
-        // Each producer of a block has a tick for a time, and often the same keys are wanted of all.
-        let mut ticks = Vec::from_iter((0..by_tick.len()).filter(|&it| !by_tick[it].is_empty()));
-        ticks.sort_unstable_by_key(|&tick| by_tick[tick].as_ptr());
-        let (mut hits, mut matches, mut own_ticks) = (Vec::new(), Vec::new(), Vec::new());
-        for alike in ticks.chunk_by(|&a, &b| ptr::eq(by_tick[a], by_tick[b])) {
-            let keys = by_tick[alike[0]];
-            index.push_matches(keys, &mut matches);
-            for (series, key) in matches.drain(..) {
-                let hit = |row, tick: usize| Hit { row, batch: batches[tick], key };
-                let rows = tile.rows_of(series)?;
-                if rows.len() > ROWS_A_PROBE * (alike.len() - 1) {
-                    for &tick in alike {
-                        hits.extend(tile.cell(series, tick)?.map(|row| hit(row, tick)));
-                    }
-                    continue;
-                }
-                tile.push_ticks_of(series, &mut own_ticks)?;
-                let own = rows.zip(own_ticks.drain(..).map(|tick| tick as usize));
-                let wanted = own.filter(|&(_, tick)| ptr::eq(by_tick[tick], keys));
-                hits.extend(wanted.map(|(row, tick)| hit(row, tick)));
+        // Each producer of a block has a tick for a time, and mostly the same keys are wanted of all.
+        let (mut hits, mut matches) = (Vec::new(), HashMap::new());
+        for (tick, (keys, batch)) in by_tick.into_iter().zip(batches).enumerate() {
+            if keys.is_empty() {
+                continue;
+            }
+            let known = matches.entry(keys.as_ptr_range());
+            for &mut (series, key) in known.or_insert_with(|| index.matches(keys)) {
+                hits.extend(tile.cell(series, tick)?.map(|row| Hit { row, batch, key }));
             }
         }
         hits.sort_unstable_by_key(|hit| hit.row);

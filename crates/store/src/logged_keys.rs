@@ -3,7 +3,7 @@
 //! The log may hold thousands of small batches, and to open each would take a lookup ten milliseconds. So
 //! a lookup leaves a Bloom filter of each batch's values for the next. They are kept in memory only.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, VecDeque};
 
 use arrow::{
     array::{Array, AsArray},
@@ -22,11 +22,8 @@ use crate::{
 
 /// A longer list of values has some in most batches.
 const MOST_HASHES: usize = 64;
-/// With five bits set in one word for each, a filter is wrong about one value in two thousand at worst.
-const MOST_VALUES_A_WORD: usize = 2;
-/// These two bound the memory that a [`Bundle`] takes before it is full.
-const BUNDLE_WORDS: usize = 8192;
-const MOST_LANES: usize = 64;
+/// With five bits set in one word for each, a filter is wrong about one value in two thousand.
+const VALUES_A_WORD: usize = 2;
 
 /// The filters of one shard.
 pub struct LoggedKeys {
@@ -40,81 +37,36 @@ struct Filters {
     span: Span,
     /// After another loss, other batches may count, or have other rows.
     last_loss: Option<Snapshot>,
-    /// In the order of their first batches.
-    bundles: Vec<Bundle>,
+    batches: VecDeque<(Position, Filter)>,
+    bytes: usize,
 }
 
-/// The filter of one batch. Its length is a power of two.
 struct Filter(Box<[u64]>);
 
 impl Filter {
     fn of(mut hashes: Vec<u64>) -> Self {
         hashes.sort_unstable();
         hashes.dedup();
-        let mut words = vec![0; hashes.len().div_ceil(MOST_VALUES_A_WORD).next_power_of_two()];
+        let mut filter = Self(vec![0; hashes.len() / VALUES_A_WORD + 1].into());
         for hash in hashes {
-            let (word, bits) = place_of(hash, words.len());
-            words[word] |= bits;
+            let (word, bits) = filter.place_of(hash);
+            filter.0[word] |= bits;
         }
-        Self(words.into())
-    }
-}
-
-/// A value's word in a filter of so many, and its bits in that.
-fn place_of(hash: u64, words: usize) -> (usize, u64) {
-    let bits = (0..5).fold(0, |bits, nth| bits | 1 << (hash >> (6 * nth) & 63));
-    ((((hash >> 32) * words as u64) >> 32) as usize, bits)
-}
-
-/// Filters of one length, interleaved word by word. A value's words in all of them then lie side by side,
-/// where each would otherwise cost a cache miss.
-struct Bundle {
-    batches: Vec<Position>,
-    filter_words: usize,
-    /// How many filters it has space for.
-    lanes: usize,
-    words: Box<[u64]>,
-}
-
-impl Bundle {
-    fn new(filter_words: usize) -> Self {
-        let lanes = (BUNDLE_WORDS / filter_words).clamp(1, MOST_LANES);
-        let words = vec![0; lanes * filter_words].into();
-        Self { batches: Vec::with_capacity(lanes), filter_words, lanes, words }
+        filter
     }
 
-    fn batches_with(&self, hash: u64) -> impl Iterator<Item = Position> {
-        let (word, bits) = place_of(hash, self.filter_words);
-        let words = self.words[word * self.lanes..].iter().zip(&self.batches);
-        words.filter(move |(word, _)| *word & bits == bits).map(|(_, batch)| *batch)
-    }
-}
-
-impl Filters {
-    fn push(&mut self, batch: Position, Filter(words): Filter) {
-        let last = self.bundles.iter().rposition(|it| it.filter_words == words.len());
-        let bundle =
-            match last.filter(|&at| self.bundles[at].batches.len() < self.bundles[at].lanes) {
-                Some(at) => &mut self.bundles[at],
-                None => self.bundles.push_mut(Bundle::new(words.len())),
-            };
-        let lane = bundle.words[bundle.batches.len()..].iter_mut().step_by(bundle.lanes);
-        lane.zip(words).for_each(|(place, word)| *place = word);
-        bundle.batches.push(batch);
+    fn may_have(&self, hash: u64) -> bool {
+        let (word, bits) = self.place_of(hash);
+        self.0[word] & bits == bits
     }
 
-    fn forget_through(&mut self, flushed: Snapshot) {
-        if self.span.after < flushed {
-            self.span.after = flushed;
-            self.bundles.retain(|it| it.batches.last().is_some_and(|(at, _)| flushed < *at));
-        }
+    fn place_of(&self, hash: u64) -> (usize, u64) {
+        let bits = (0..5).fold(0, |bits, nth| bits | 1 << (hash >> (6 * nth) & 63));
+        ((((hash >> 32) * self.0.len() as u64) >> 32) as usize, bits)
     }
 
     fn bytes(&self) -> usize {
-        self.bundles
-            .iter()
-            .map(|it| size_of_val(&*it.words) + it.lanes * size_of::<Position>())
-            .sum()
+        size_of::<(Position, Self)>() + size_of_val(&*self.0)
     }
 }
 
@@ -143,14 +95,12 @@ impl LoggedKeys {
         last_loss: Option<Snapshot>,
     ) -> Option<Listed> {
         let by_column = self.by_column.lock();
-        let Filters { span, bundles, .. } =
+        let Filters { span, batches, .. } =
             by_column.get(&column).filter(|it| it.last_loss == last_loss)?;
-        let found = hashes
-            .iter()
-            .flat_map(|&hash| bundles.iter().flat_map(move |it| it.batches_with(hash)));
-        let batches = BTreeSet::from_iter(found.filter(|(snapshot, _)| span.contains(*snapshot)));
-        let all: usize = bundles.iter().map(|bundle| bundle.batches.len()).sum();
-        (2 * batches.len() < all).then_some(Listed { span: *span, batches })
+        let found = batches.iter().filter(|(_, it)| hashes.iter().any(|&hash| it.may_have(hash)));
+        let found = Vec::from_iter(found.map(|&(position, _)| position));
+        (2 * found.len() < batches.len())
+            .then(|| Listed { span: *span, batches: found.into_iter().collect() })
     }
 }
 
@@ -171,9 +121,14 @@ impl LocalShard {
         let (after, mut bytes) = {
             let mut by_column = by_column.lock();
             by_column.retain(|_, it| it.last_loss == read.last_loss && flushed < it.span.through);
-            by_column.values_mut().for_each(|filters| filters.forget_through(flushed));
+            for Filters { span, batches, bytes, .. } in by_column.values_mut() {
+                span.after = span.after.max(flushed);
+                while let Some((_, filter)) = batches.pop_front_if(|((at, _), _)| *at <= flushed) {
+                    *bytes -= filter.bytes();
+                }
+            }
             let after = by_column.get(&column).map_or(flushed, |it| it.span.through);
-            (after, by_column.values().map(Filters::bytes).sum())
+            (after, by_column.values().map(|it| it.bytes).sum())
         };
         if allowance.is_exceeded_by(bytes) || through <= after {
             return Ok(());
@@ -191,7 +146,7 @@ impl LocalShard {
                 if rows.count()? > 0 {
                     let values = rows.values(column, schema.field(column).data_type())?;
                     let filter = Filter::of(hashes_of(column, &values));
-                    bytes += size_of_val(&*filter.0) + size_of::<Position>();
+                    bytes += filter.bytes();
                     new.push((batch.id.position(), filter));
                 }
             }
@@ -206,10 +161,11 @@ impl LocalShard {
         new.sort_by_key(|&(position, _)| position);
 
         let mut by_column = by_column.lock();
-        let none = Filters { span, last_loss: read.last_loss, bundles: Vec::new() };
+        let none = Filters { span, last_loss: read.last_loss, batches: VecDeque::new(), bytes: 0 };
         let filters = by_column.entry(column).or_insert(none);
         filters.span.through = span.through;
-        new.into_iter().for_each(|(batch, filter)| filters.push(batch, filter));
+        filters.bytes += new.iter().map(|(_, filter)| filter.bytes()).sum::<usize>();
+        filters.batches.extend(new);
         Ok(())
     }
 }

@@ -121,9 +121,7 @@ async fn keep_up(shard: &Arc<LocalShard>, peers: SharedPeers, saved_bytes: &Atom
         } else {
             // Small flushes that cannot keep up would never end, and so hide the burst.
             let must_pause = || !is_quiet && burst.may_begin(saved_bytes.load(Relaxed));
-            // A flush that is cut short would leave the start of a bulk load in a small, loose segment.
-            let sizes = if burst.is_ahead() { &mut usual.clone() } else { &mut config };
-            do_chores(shard, &mut eraser, sizes, usual, is_quiet, must_pause).await
+            do_chores(shard, &mut eraser, &mut config, usual, is_quiet, must_pause).await
         };
         let outcome = done.and(reviewed);
         if let Err(error) = &outcome {

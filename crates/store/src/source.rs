@@ -54,9 +54,7 @@ impl Source {
         drop(kept);
         let (source, mut allowance) =
             (Self::open(folder, segment)?, folder.context.lookups.clone());
-        let bytes = OPEN_FILE_BYTES
-            + source.units()?.len() * OPEN_UNIT_BYTES
-            + source.open.keep_bucket_offsets();
+        let bytes = OPEN_FILE_BYTES + source.units()?.len() * OPEN_UNIT_BYTES;
         if is_sound && allowance.has_room_for(bytes) {
             let kept = KeptOpen { open: source.open.clone(), uses: 0, _allowance: allowance };
             *segment.open_for_lookups.lock() = Some(kept);

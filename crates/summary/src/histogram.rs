@@ -255,12 +255,6 @@ impl<V: Value> Histogram<V> {
     /// The value of the row with this rank, counted from 1, if there is such a row.
     pub fn value_at(&self, mut rank: u64) -> Option<V> {
         const STRIDE: usize = 64;
-        if self.window.is_empty()
-            && (1..=self.rows).contains(&rank)
-            && let Some(mut integers) = single_integers(&self.outside)
-        {
-            return V::from_integer(*integers.select_nth_unstable(rank as usize - 1).1);
-        }
         // Only the side of the window on which the rank falls needs sorting, and often neither.
         let base = V::from_integer(self.base).filter(|_| !self.window.is_empty());
         let is_below = |entry: &Entry<V>| base.as_ref().is_none_or(|base| entry.0 < *base);
@@ -342,25 +336,9 @@ fn select<V: Value>(entries: &mut [&Entry<V>], rank: u64) -> Option<V> {
     }
 }
 
-/// The values of some entries, if each is an integer that stands for one row. They sort several times faster so.
-fn single_integers<V: Value>(entries: &[Entry<V>]) -> Option<Vec<i64>> {
-    let mut integers = Vec::with_capacity(entries.len());
-    integers.extend(entries.iter().map_while(|it| V::to_integer(it.0.raw()).filter(|_| it.1 == 1)));
-    (integers.len() == entries.len()).then_some(integers)
-}
-
 /// Sorts entries of which the first `settled` rise already, and folds equal values into one.
 fn sorted<V: Value>(mut entries: Vec<Entry<V>>, settled: usize) -> Vec<Entry<V>> {
-    let unsettled = &mut entries[settled..];
-    match single_integers(unsettled) {
-        Some(mut integers) => {
-            integers.sort_unstable();
-            for (entry, integer) in unsettled.iter_mut().zip(integers) {
-                entry.0 = V::from_integer(integer).expect("it was made of a value");
-            }
-        }
-        None => unsettled.sort_unstable_by(|a, b| a.0.cmp(&b.0)),
-    }
+    entries[settled..].sort_unstable_by(|a, b| a.0.cmp(&b.0));
     if settled > 0 {
         // The stable sort finds the two runs, and only merges them.
         entries.sort_by(|a, b| a.0.cmp(&b.0));

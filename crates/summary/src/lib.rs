@@ -29,7 +29,6 @@ mod exact;
 mod extreme;
 mod frames;
 mod frequent;
-mod gaps;
 mod histogram;
 mod list;
 mod mode;

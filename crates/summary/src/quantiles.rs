@@ -30,10 +30,10 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
     Remainder, Statistic,
-    gaps::Gaps,
     histogram::{Entry, Histogram},
     summary::Summary,
     value::{Raw, Value},
+    wire,
 };
 
 /// A histogram with no more distinct values than this is never thinned.
@@ -54,8 +54,6 @@ pub struct Quantiles<V> {
     blur_squared: u128,
     /// A sample of the rows that `sample` still stands for and that no longer count.
     removed: Option<Box<Histogram<V>>>,
-    /// Given if an abridged sample has gone into it.
-    gaps: Option<Box<Gaps<V>>>,
 }
 
 impl<V: Value> Quantiles<V> {
@@ -68,20 +66,7 @@ impl<V: Value> Quantiles<V> {
             return Self { sample: Histogram::of(entries), ..Self::default() };
         }
         let sample = Histogram::of(thin(entries, rows, block_rows, 0));
-        Self { sample, blur_squared: square(block_rows), ..Self::default() }
-    }
-
-    /// See [`crate::States::abridged`].
-    pub fn abridged(&self, quantiles: &[Statistic]) -> Self {
-        let mut gaps = self.gaps.clone().unwrap_or_default();
-        let sample = gaps.abridge(&self.net_sample(), quantiles);
-        Self { sample, removed: None, gaps: Some(gaps).filter(|it| !it.is_empty()), ..*self }
-    }
-
-    /// Whether it has a gap at one of some quantiles, or else anywhere.
-    pub fn has_gap(&self, at: Option<&[Statistic]>) -> bool {
-        let has = |gaps: &Gaps<V>| at.is_none_or(|at| gaps.hide_any(&self.net_sample(), at));
-        self.gaps.as_deref().is_some_and(has)
+        Self { sample, blur_squared: square(block_rows), removed: None }
     }
 
     #[inline]
@@ -200,9 +185,6 @@ impl<V: Value> Summary for Quantiles<V> {
         if let Some(removed) = &other.removed {
             self.removed.get_or_insert_default().absorb(removed);
         }
-        if let Some(gaps) = &other.gaps {
-            self.gaps.get_or_insert_default().include(gaps);
-        }
         self.blur_squared = self.blur_squared.saturating_add(other.blur_squared);
         self.thin_if_due();
     }
@@ -212,10 +194,9 @@ impl<V: Value> Summary for Quantiles<V> {
     }
 
     fn subtract(&mut self, removed: &Self) -> Remainder {
-        let is_exact = self.blur_squared == 0 && self.removed.is_none() && self.gaps.is_none();
         if removed.is_empty() {
             return Remainder::Exact;
-        } else if is_exact && removed.blur_squared == 0 {
+        } else if self.blur_squared == 0 && removed.blur_squared == 0 && self.removed.is_none() {
             return self.sample.subtract(&removed.net_sample());
         }
         let leaving = removed.net_sample();
@@ -249,49 +230,37 @@ impl<V: Value> Summary for Quantiles<V> {
         let space = (allowed / square(ROWS_PER_BLUR_ON_THE_WIRE)).saturating_sub(self.blur_squared);
         let block_rows = (space.isqrt() as u64).min(rows);
         let entries = if block_rows > 1 { sample.entries() } else { Vec::new() };
-        let gaps = self.gaps.clone();
         // Exact values are worth a third more bytes.
         if entries.is_empty() || (rows / block_rows + 3) * 4 > entries.len() as u64 * 3 {
-            return Self { sample: sample.into_owned(), removed: None, gaps, ..*self };
+            return Self { sample: sample.into_owned(), removed: None, ..*self };
         }
         let sample = Histogram::of(thin(entries, rows, block_rows, salt));
-        Self { sample, blur_squared: self.blur_squared + square(block_rows), removed: None, gaps }
+        Self { sample, blur_squared: self.blur_squared + square(block_rows), removed: None }
     }
 
-    /// The lowest bit of each blur says whether a sample of removed rows follows, and its sign whether
-    /// gaps do. No stored state has those.
+    /// The lowest bit of each blur says whether a sample of removed rows follows.
     fn encode(states: &[&Self], writer: &mut Writer) {
         Histogram::encode(&Vec::from_iter(states.iter().map(|state| &state.sample)), writer);
-        let marked = |state: &&Self| {
-            let mark = (state.blur_rows() << 1) as i64 | i64::from(state.removed.is_some());
-            if state.gaps.is_some() { !mark } else { mark }
-        };
-        writer.ints(&Vec::from_iter(states.iter().map(marked)));
+        let marked = |state: &&Self| state.blur_rows() << 1 | u64::from(state.removed.is_some());
+        wire::write_counts(states.iter().map(marked), writer);
         let removed = Vec::from_iter(states.iter().filter_map(|state| state.removed.as_deref()));
         if !removed.is_empty() {
             Histogram::encode(&removed, writer);
         }
-        Gaps::encode(
-            states.iter().filter_map(|it| Some((it.gaps.as_deref()?, &it.sample))),
-            writer,
-        );
     }
 
     fn decode(groups: usize, reader: &mut Reader) -> Result<Vec<Self>> {
-        let (samples, marked) = (Histogram::decode(groups, reader)?, reader.ints(groups)?);
-        let unsigned = |mark: i64| mark.max(!mark) as u64;
-        let mut removed = match marked.iter().filter(|&&mark| unsigned(mark) & 1 == 1).count() {
+        let samples = Histogram::decode(groups, reader)?.into_iter();
+        let marked = wire::read_counts(groups, reader)?;
+        let mut removed = match marked.iter().filter(|&mark| mark & 1 == 1).count() {
             0 => Vec::new().into_iter(),
             count => Histogram::decode(count, reader)?.into_iter(),
         };
-        let abridged = samples.iter().zip(&marked).filter(|(_, mark)| **mark < 0);
-        let mut gaps = Gaps::decode(&Vec::from_iter(abridged.map(|it| it.0)), reader)?.into_iter();
-        let state = |(sample, mark): (_, i64)| {
-            let removed = if unsigned(mark) & 1 == 1 { removed.next().map(Box::new) } else { None };
-            let gaps = if mark < 0 { gaps.next().map(Box::new) } else { None };
-            Self { sample, blur_squared: square(unsigned(mark) >> 1), removed, gaps }
+        let state = |(sample, mark): (_, u64)| {
+            let removed = if mark & 1 == 1 { removed.next().map(Box::new) } else { None };
+            Self { sample, blur_squared: square(mark >> 1), removed }
         };
-        Ok(samples.into_iter().zip(marked).map(state).collect())
+        Ok(samples.zip(marked).map(state).collect())
     }
 
     fn finish(states: &[&Self], statistic: &Statistic, input: &DataType) -> Result<ArrayRef> {

@@ -79,6 +79,4 @@ def _():
         new = timed(c, "after a new customer", [by_plan] * 9, lambda nth: c.sql(f"INSERT INTO customers VALUES ({args.customers + nth}, 'new', 'flat')"))
         timed(c, "after a change of plan", [by_plan] * 5, lambda nth: c.sql(f"UPDATE customers SET plan = 'other' WHERE meter = {meters[nth]}"))
         timed(c, "readings with forecasts", [("SELECT sum(f.wh - r.wh) FROM readings r JOIN forecasts f USING (meter, ts)", [[args.meters * HOURS]].__eq__)])
-        later = "SELECT count(*), sum(f.wh - r.wh) FROM readings r JOIN forecasts f ON f.meter = r.meter AND f.ts > r.ts"
-        timed(c, "readings with all later forecasts", [(later, [[args.meters * HOURS * (HOURS - 1) // 2] * 2].__eq__)])
         demand(one <= 50 and new < 100, f"one meter takes {one:.0f} ms, and a new customer costs {new:.0f}")

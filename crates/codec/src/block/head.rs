@@ -73,18 +73,6 @@ pub struct TotalsParts {
     pub squares: Part,
 }
 
-/// How a column is stored that is not packed by series.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Coding {
-    /// As in a copy.
-    #[default]
-    Plain,
-    /// See [`super::offsets`].
-    Offsets,
-    /// See [`super::short_runs`].
-    ShortRuns,
-}
-
 #[derive(Clone, Debug, Default)]
 pub struct ColumnHead {
     pub zone: Option<Zone>,
@@ -92,8 +80,8 @@ pub struct ColumnHead {
     pub is_packed_by_series: bool,
     /// If so, how.
     pub packing: Packing,
-    /// If not, what it has.
-    pub coding: Coding,
+    /// Whether `values` has each row's distance from the least value of its tick.
+    pub is_offset_by_tick: bool,
     pub values: Part,
     pub by_series: TotalsParts,
     pub by_tick: TotalsParts,
@@ -172,7 +160,6 @@ const HAS_TOTALS: u8 = 8;
 const HAS_UNITS: u8 = 16;
 const OFFSET_BY_TICK: u8 = 32;
 const HAS_GROUPS: u8 = 64;
-const IN_SHORT_RUNS: u8 = 128;
 
 impl Head {
     pub fn write(&self) -> Vec<u8> {
@@ -242,8 +229,7 @@ fn write_column(column: &ColumnHead, out: &mut Writer) {
         (PACKED_BY_SERIES, column.is_packed_by_series),
         (HAS_UNITS, column.packing.has_units),
         (HAS_GROUPS, column.packing.has_groups),
-        (OFFSET_BY_TICK, column.coding == Coding::Offsets),
-        (IN_SHORT_RUNS, column.coding == Coding::ShortRuns),
+        (OFFSET_BY_TICK, column.is_offset_by_tick),
         (HAS_TOTALS, totals.iter().any(|totals| !totals.bounds.is_absent())),
     ];
     let flags: u8 = flags.iter().filter(|(_, is_set)| *is_set).map(|(flag, _)| flag).sum();
@@ -308,11 +294,7 @@ impl HeadReader<'_> {
         column.is_packed_by_series = flags & PACKED_BY_SERIES != 0;
         column.packing =
             Packing { has_units: flags & HAS_UNITS != 0, has_groups: flags & HAS_GROUPS != 0 };
-        column.coding = match (level, flags & OFFSET_BY_TICK != 0, flags & IN_SHORT_RUNS != 0) {
-            (Level::Row, true, _) => Coding::Offsets,
-            (Level::Row, false, true) => Coding::ShortRuns,
-            _ => Coding::Plain,
-        };
+        column.is_offset_by_tick = flags & OFFSET_BY_TICK != 0 && level == Level::Row;
         column.values = self.part()?;
         if flags & HAS_TOTALS != 0 {
             column.by_series = self.totals()?;

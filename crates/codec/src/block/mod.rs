@@ -36,7 +36,6 @@ mod reader;
 mod restore;
 mod runs;
 mod series;
-mod short_runs;
 mod shuffle;
 mod ticks;
 mod totals;
@@ -51,7 +50,6 @@ pub use write::{Block, hash_of_integer, hash_of_text};
 
 pub(crate) use head::{Axis, Zone};
 pub(crate) use reader::TileReader;
-pub(crate) use runs::PackedRuns;
 pub(crate) use totals::SUMMABLE_BITS;
 
 /// No block has more rows than this, so a sum of 42-bit values over any of its rows fits 63 bits.

@@ -90,27 +90,17 @@ impl Presence {
         let series = starts.len() - 1;
         let firsts = input.counts(series, ticks - 1)?;
         let lengths = input.counts(series, ticks)?;
-        // A lookup pays for all series to read one, so these loops have no branch that depends on the data.
-        let rows = || starts.iter().zip(&starts[1..]).map(|(start, end)| end - start);
-        let fit =
-            firsts.iter().zip(&lengths).zip(rows()).fold(true, |fit, ((first, length), rows)| {
-                fit & (rows <= *length) & (first + length <= ticks as u32)
-            });
-        let cells: u64 = lengths.iter().map(|&length| u64::from(length)).sum();
-        if !fit || cells - u64::from(starts[series]) > u32::MAX.into() {
-            return Err(misfit());
+        let mut gap_starts = vec![0u32; series + 1];
+        for (at, &[start, end]) in starts.array_windows().enumerate() {
+            let gaps = lengths[at].checked_sub(end - start);
+            let gaps = gaps.filter(|_| (firsts[at] + lengths[at]) as usize <= ticks);
+            let total = gaps.and_then(|gaps| gaps.checked_add(gap_starts[at]));
+            gap_starts[at + 1] = total.ok_or_else(misfit)?;
         }
-        let (mut gap_starts, mut total) = (vec![0u32; series + 1], 0);
-        let (mut with_gaps, mut count) = (vec![0u32; series], 0);
-        for (at, (length, rows)) in lengths.iter().zip(rows()).enumerate() {
-            total += length - rows;
-            (gap_starts[at + 1], with_gaps[count]) = (total, at as u32);
-            count += usize::from(*length != rows);
-        }
-        let gaps = input.counts(total as usize, ticks)?;
-        for at in with_gaps[..count].iter().map(|&at| at as usize) {
-            let own = &gaps[gap_starts[at] as usize..gap_starts[at + 1] as usize];
-            if !own.is_sorted_by(|a, b| a < b) || own[own.len() - 1] >= lengths[at] {
+        let gaps = input.counts(gap_starts[series] as usize, ticks)?;
+        for (&[start, end], &length) in gap_starts.array_windows().zip(&lengths) {
+            let own = &gaps[start as usize..end as usize];
+            if !own.is_sorted_by(|a, b| a < b) || own.last().is_some_and(|&last| last >= length) {
                 return Err(misfit());
             }
         }

@@ -15,11 +15,11 @@ use tallyfold_model::{Error, Result};
 
 use super::{
     Axis, Level, SHORT_TEXT_BYTES, SLICE_TEXT_BYTES, Total, Totals,
-    head::{Coding, ColumnHead, Head, Part, TileHead},
+    head::{ColumnHead, Head, Part, TileHead},
     offsets,
     presence::Presence,
     runs::PackedRuns,
-    short_runs, totals,
+    totals,
     write::{TILE_TEXT_BYTES, starts_of},
 };
 use crate::{
@@ -357,8 +357,8 @@ impl TileReader {
         let count = match self.level(column) {
             Level::Constant | Level::Series => return self.block.shared_column(column),
             Level::Tick => head.batches.len(),
-            Level::Row if head.columns[column].coding != Coding::Plain => {
-                return once(&self.columns[column].plain, || self.read_integers(column));
+            Level::Row if head.columns[column].is_offset_by_tick => {
+                return once(&self.columns[column].plain, || self.read_offsets(column));
             }
             Level::Row => head.rows,
         };
@@ -366,21 +366,19 @@ impl TileReader {
         once(&self.columns[column].plain, read)
     }
 
-    fn read_integers(&self, column: usize) -> Result<Unpacked> {
-        let (head, data_type) = (self.head(), &self.block.types[column]);
+    fn read_offsets(&self, column: usize) -> Result<Unpacked> {
+        let (head, data_type, presence) =
+            (self.head(), &self.block.types[column], self.presence()?);
         if !matches!(carrier(carrier_byte(data_type))?, DataType::Int64 | DataType::Decimal128(..))
         {
             return Err(corrupt("it is of another type"));
         }
-        let (part, starts) =
-            (self.block.read(&head.columns[column].values)?, self.series_starts()?);
-        let values = match head.columns[column].coding {
-            Coding::Offsets => {
-                let ticks = self.presence()?.of_rows(starts);
-                offsets::read(&part, &ticks, head.batches.len())?
-            }
-            Coding::ShortRuns | Coding::Plain => short_runs::read(&part, starts)?,
-        };
+        let ticks = presence.of_rows(self.series_starts()?);
+        let values = offsets::read(
+            &self.block.read(&head.columns[column].values)?,
+            &ticks,
+            head.batches.len(),
+        )?;
         Ok(Unpacked::of_integers(data_type, values, None))
     }
 

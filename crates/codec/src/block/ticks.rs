@@ -14,8 +14,6 @@ const HOUR_MICROS: i64 = 3_600_000_000;
 const PERIODS_MICROS: [i64; 3] = [HOUR_MICROS, 24 * HOUR_MICROS, 32 * 24 * HOUR_MICROS];
 /// Times with fewer rows than this each are not worth ticks of their own.
 const FEWEST_ROWS_PER_TICK: usize = 8;
-/// That is not judged by fewer rows than this, since a block may begin with a few stray ones.
-const FEWEST_JUDGED_ROWS: usize = 1 << 17;
 /// A tick is sparse if another of its batch has over so many times its rows.
 const SPARSE_ONE_IN: u32 = 8;
 /// A period gets a tile of its own if it has this many rows, and this many for each series.
@@ -83,8 +81,7 @@ impl Ticks {
             distinct.sort_unstable();
             distinct.dedup();
             let first = ticks.all.len();
-            let judged = rows.end.max(FEWEST_JUDGED_ROWS).min(batches.rows());
-            if distinct.len() > 1 && (first + distinct.len()) * FEWEST_ROWS_PER_TICK > judged {
+            if distinct.len() > 1 && (first + distinct.len()) * FEWEST_ROWS_PER_TICK > rows.end {
                 return None;
             }
             let empty = |&time| Tick { batch, time, ..Tick::default() };

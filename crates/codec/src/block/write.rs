@@ -7,10 +7,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::{
     Batches, Level, SHORT_TEXT_BYTES,
     codes::{CodeColumn, Encoded},
-    head::{Body, Coding, ColumnHead, Head, Part, TileHead, Zone},
+    head::{Body, ColumnHead, Head, Part, TileHead, Zone},
     offsets, order, presence, runs,
     series::Series,
-    short_runs,
     ticks::Ticks,
     totals::{StoredTotals, Total, Totals},
 };
@@ -21,8 +20,6 @@ const MOST_ROWS_WITHOUT_SERIES: usize = 1 << 16;
 const MANY_SERIES: usize = 1 << 14;
 /// Runs of this many rows are long enough for totals of any column.
 const LONG_RUN_ROWS: usize = 32;
-/// Short runs are decoded whole even for a lookup, so they must save one part in so many.
-const LEAST_SHORT_RUN_SAVING: usize = 24;
 /// A column of text is spelled out while its tile is written, and then takes about this much at most.
 pub(super) const TILE_TEXT_BYTES: usize = 32 << 20;
 
@@ -215,10 +212,8 @@ impl<'a> Matrix<'a> {
         let ticks = ticks.iter().map(|&tick| self.ticks.all[tick as usize]);
         let counts = |counts: &[u32]| {
             let mut out = Writer::for_scans();
-            match counts.len() {
-                ..=1 => {}
-                MANY_SERIES.. => out.ints(&Vec::from_iter(counts.iter().map(|&it| it.into()))),
-                _ => out.counts(counts),
+            if counts.len() > 1 {
+                out.counts(counts);
             }
             out
         };
@@ -305,7 +300,7 @@ fn write_measure(
     let mut head = match (offset_by, packed_by) {
         (Some(ranges), _) => ColumnHead {
             zone: zone(&values),
-            coding: Coding::Offsets,
+            is_offset_by_tick: true,
             values: body.add(offsets::write(&values.codes, &rows.ticks, &ranges)),
             ..ColumnHead::default()
         },
@@ -313,16 +308,6 @@ fn write_measure(
             let (part, packing) = runs::write(&values, &rows.series_starts, bounds);
             let (zone, values) = (zone(&values), body.add(part));
             ColumnHead { zone, is_packed_by_series: true, packing, values, ..ColumnHead::default() }
-        }
-        (None, None) if has_series && by_series.is_none() && values.nulls.is_none() => {
-            let (zone, codes) = (zone(&values), values.codes.clone());
-            let plain = plain(Writer::for_tiles(), column, values)?;
-            let most_bytes = plain.len() - plain.len() / LEAST_SHORT_RUN_SAVING;
-            let (coding, part) = match short_runs::write(&codes, &rows.series_starts, most_bytes) {
-                Some(part) => (Coding::ShortRuns, part),
-                None => (Coding::Plain, plain),
-            };
-            ColumnHead { zone, coding, values: body.add(part), ..ColumnHead::default() }
         }
         (None, None) => write_plain(column, values, body)?,
     };

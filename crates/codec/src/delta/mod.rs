@@ -16,7 +16,6 @@
 //! other rows, so the caller must check a digest. No delta is ever stored, so this coding is free to
 //! change between versions.
 
-mod exceptions;
 mod grades;
 mod measure;
 mod numbers;

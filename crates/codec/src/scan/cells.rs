@@ -1,14 +1,12 @@
 //! A tile as the matrix that it is, for finding rows by their keys without a look at the others.
 
-use std::{borrow::Cow, ops::Range};
+use std::ops::Range;
 
 use arrow::array::ArrayRef;
 use tallyfold_model::Result;
 
 use super::Tile;
 use crate::block::Level;
-
-const FEW_SERIES: usize = 16;
 
 impl Tile {
     /// Its place among the tiles of its block.
@@ -24,21 +22,6 @@ impl Tile {
     /// For each of its ticks, the place in the block of the batch that the tick is of.
     pub fn batches(&self) -> &[u32] {
         &self.reader().head().batches
-    }
-
-    /// The same, but if few series have passed its conditions, it may leave out the ticks without their rows.
-    pub fn batches_of_its_series(&self) -> Result<Cow<'_, [u32]>> {
-        let Some(few) = self.passed_series().filter(|it| it.len() <= FEW_SERIES) else {
-            return Ok(self.batches().into());
-        };
-        let mut ticks = Vec::new();
-        for series in few.iter().map(|&series| series as usize) {
-            if self.rows_of(series)?.len() >= self.batches().len() {
-                return Ok(self.batches().into());
-            }
-            self.push_ticks_of(series, &mut ticks)?;
-        }
-        Ok(ticks.into_iter().map(|tick| self.batches()[tick as usize]).collect())
     }
 
     /// A column's value for each series of the block, unless it varies within a series.
@@ -62,27 +45,13 @@ impl Tile {
 
     /// The positions of the rows that one series has in one tick, whatever the conditions.
     pub fn cell(&self, series: usize, tick: usize) -> Result<Range<u32>> {
-        let rows = self.rows_of(series)?;
+        let starts = self.reader().series_starts()?;
+        let rows = starts[series]..starts[series + 1];
         if rows.is_empty() || self.batches().len() == 1 {
             return Ok(rows);
         }
         let presence = self.reader().presence()?;
         let row_at = |tick: usize| rows.start + presence.rows_before(series, &rows, tick as u32);
         Ok(row_at(tick)..row_at(tick + 1))
-    }
-
-    /// The positions of a series' rows, whatever the conditions.
-    pub fn rows_of(&self, series: usize) -> Result<Range<u32>> {
-        let starts = self.reader().series_starts()?;
-        Ok(starts[series]..starts[series + 1])
-    }
-
-    /// Appends the tick of each of those rows.
-    pub fn push_ticks_of(&self, series: usize, ticks: &mut Vec<u32>) -> Result<()> {
-        let Range { start, end } = self.rows_of(series)?;
-        if start < end {
-            self.reader().presence()?.push_ticks(series, start, 0..end - start, ticks);
-        }
-        Ok(())
     }
 }

@@ -1,11 +1,12 @@
-//! Finds the rows that pass a test, with no branch on any one row.
+//! Finds the rows that pass a test, by way of a bitmap.
+//!
+//! The bitmap is made with vector instructions, and then only the rows that pass cost anything.
 
 use std::ops::RangeInclusive;
 
 use multiversion::multiversion;
 
 const WORD_BITS: usize = u64::BITS as usize;
-const SCRATCH_ROWS: usize = 512;
 
 /// The rows that have passed so far, of runs that are offered in order.
 #[derive(Default)]
@@ -17,21 +18,9 @@ pub(super) struct Passed {
     offered: u32,
 }
 
-/// Rows that have just passed. Its size is a power of two, so that no position needs a check.
-pub(super) struct Scratch {
-    rows: [u32; SCRATCH_ROWS],
-    values: [i64; SCRATCH_ROWS],
-}
-
-impl Scratch {
-    pub fn new() -> Self {
-        Self { rows: [0; SCRATCH_ROWS], values: [0; SCRATCH_ROWS] }
-    }
-}
-
 impl Passed {
-    /// Takes runs with these lengths, and a bit for each of their rows.
-    pub fn add(&mut self, bitmap: &[u64], lengths: &[u32]) {
+    /// Takes runs with these lengths, and returns the positions of those of their rows that pass.
+    pub fn add(&mut self, bitmap: &[u64], lengths: &[u32]) -> &[u32] {
         let start = self.rows.len();
         push_set_bits(bitmap, self.offered, &mut self.rows);
         let mut later = &self.rows[start..];
@@ -42,50 +31,7 @@ impl Passed {
             self.counts.push(count as u32);
             later = &later[count..];
         }
-    }
-
-    /// Takes runs of values with these lengths, of which those within a range pass and are appended to `kept`.
-    ///
-    /// Each value is stored, and the next overwrites it unless it has passed. So no branch depends on it.
-    pub fn add_within(
-        &mut self,
-        mut values: &[i64],
-        range: &RangeInclusive<i64>,
-        lengths: &[u32],
-        scratch: &mut Scratch,
-        kept: &mut Vec<i64>,
-    ) {
-        let (first, width) = (*range.start(), range.end().abs_diff(*range.start()));
-        // A selective condition is passed by nothing in most pieces, which vector instructions see soonest.
-        if !any_within(values, first, width) {
-            self.counts.extend(lengths.iter().map(|_| 0));
-            self.offered += values.len() as u32;
-            return;
-        }
-        let mut flush = |scratch: &Scratch, held: usize| {
-            self.rows.extend_from_slice(&scratch.rows[..held]);
-            kept.extend_from_slice(&scratch.values[..held]);
-        };
-        let (mut held, mut row) = (0, self.offered);
-        for &length in lengths {
-            let (run, mut count) = (values.split_off(..length as usize).unwrap_or_default(), 0);
-            for part in run.chunks(SCRATCH_ROWS) {
-                if held + part.len() > SCRATCH_ROWS {
-                    flush(scratch, std::mem::take(&mut held));
-                }
-                let before = held;
-                for &value in part {
-                    scratch.rows[held % SCRATCH_ROWS] = row;
-                    scratch.values[held % SCRATCH_ROWS] = value;
-                    held += usize::from(value.wrapping_sub(first) as u64 <= width);
-                    row += 1;
-                }
-                count += held - before;
-            }
-            self.counts.push(count as u32);
-        }
-        flush(scratch, held);
-        self.offered = row;
+        &self.rows[start..]
     }
 }
 
@@ -101,10 +47,18 @@ fn push_set_bits(bitmap: &[u64], first_row: u32, rows: &mut Vec<u32>) {
     }
 }
 
+/// A bit for each value, which is set if the value lies in a range that is not empty.
 #[multiversion(targets = "simd")]
-fn any_within(values: &[i64], first: i64, width: u64) -> bool {
-    let is_within = |any, value: &i64| any | (value.wrapping_sub(first) as u64 <= width);
-    values.chunks(WORD_BITS).any(|some| some.iter().fold(false, is_within))
+pub(super) fn bitmap_within(values: &[i64], range: &RangeInclusive<i64>) -> Vec<u64> {
+    let first = *range.start();
+    let width = range.end().abs_diff(first);
+    let mut bitmap = vec![0; values.len().div_ceil(WORD_BITS)];
+    for (word, values) in bitmap.iter_mut().zip(values.chunks(WORD_BITS)) {
+        for (bit, value) in values.iter().enumerate() {
+            *word |= u64::from(value.wrapping_sub(first) as u64 <= width) << bit;
+        }
+    }
+    bitmap
 }
 
 #[multiversion(targets = "simd")]

@@ -5,7 +5,6 @@ use std::{cell::OnceCell, iter, ops::Range, sync::Arc};
 use arrow::{
     array::ArrayRef,
     buffer::{BooleanBuffer, NullBuffer},
-    datatypes::DataType,
 };
 use tallyfold_model::Result;
 
@@ -15,12 +14,12 @@ use super::{
     condition::truths,
     expression::Operand,
     mask::{Cut, Holes, Mask},
-    passing::{Passed, Scratch, bitmap_of},
+    passing::{Passed, bitmap_of, bitmap_within},
     runs::Runs,
     stretch::Stretch,
 };
 use crate::{
-    block::{Axis, Level, PackedRuns, TileReader, Total, Totals},
+    block::{Axis, Level, TileReader, Total, Totals},
     unpacked::Unpacked,
 };
 
@@ -124,16 +123,6 @@ impl Slice {
     /// How many rows it has.
     pub fn rows(&self) -> usize {
         self.rows
-    }
-
-    /// Whether a column is one of text.
-    pub fn is_text(&self, column: usize) -> bool {
-        self.tile().block.types[column] == DataType::Utf8
-    }
-
-    /// Adds what its reader does with it to the tile's [work](super::Tile::take_work).
-    pub fn note_work(&self, work: usize) {
-        self.tile().note_work(work);
     }
 
     /// Its rows, a run of one series at a time.
@@ -371,7 +360,11 @@ impl Slice {
         mut visit: impl FnMut(Range<usize>, &[i64]),
     ) -> Result<bool> {
         let tile = self.tile();
-        if let Some(packed) = self.still_packed(column)? {
+        let is_untouched = self.kept.is_none() && self.taken_columns[column].get().is_none();
+        if is_untouched
+            && tile.level(column) == Level::Row
+            && let Some(packed) = tile.packed_column(column)?.filter(|it| it.nulls.is_none())
+        {
             tile.note_work(self.rows);
             let mut runs = self.runs.iter();
             let mut values = Vec::new();
@@ -385,41 +378,6 @@ impl Slice {
         let Some((values, None)) = self.integers(column)? else { return Ok(false) };
         visit(0..self.entries.counts.len(), values);
         Ok(true)
-    }
-
-    /// The same with the entries in sets, which are visited one after another. Each entry is given the number of its
-    /// set, below `sets`. It can only if the column is still packed, and no entry has holes.
-    pub fn visit_integers_by_set(
-        &self,
-        column: usize,
-        (of_entry, sets): (&[u32], usize),
-        mut visit: impl FnMut(usize, &[i64]),
-    ) -> Result<bool> {
-        let packed = self.still_packed(column)?;
-        let Some(packed) = packed.filter(|_| self.runs.series.len() == of_entry.len()) else {
-            return Ok(false);
-        };
-        self.note_work(self.rows);
-        let (mut by_set, mut values) = (vec![Vec::new(); sets], Vec::new());
-        iter::zip(of_entry, self.runs.iter())
-            .for_each(|(&set, run)| by_set[set as usize].push(run));
-        let runs_a_piece = (PIECE_ROWS * of_entry.len()).div_ceil(self.rows.max(1)).max(1);
-        for (set, runs) in by_set.iter().enumerate() {
-            for piece in runs.chunks(runs_a_piece) {
-                packed.unpack(piece.iter().cloned(), &mut values);
-                visit(set, &values);
-            }
-        }
-        Ok(true)
-    }
-
-    /// A column's runs, if it has no NULLs and nothing has been decoded or dropped of it.
-    fn still_packed(&self, column: usize) -> Result<Option<&PackedRuns>> {
-        let is_untouched = self.kept.is_none() && self.taken_columns[column].get().is_none();
-        if !is_untouched || self.tile().level(column) != Level::Row {
-            return Ok(None);
-        }
-        Ok(self.tile().packed_column(column)?.filter(|it| it.nulls.is_none()))
     }
 
     /// Drops the rows that fail a condition.
@@ -452,11 +410,13 @@ impl Slice {
             return Ok(None);
         };
         let mut passed = Passed::default();
-        let (mut passed_values, mut scratch) = (Vec::with_capacity(self.rows), Scratch::new());
+        let mut passed_values = Vec::with_capacity(self.rows);
         passed.rows.reserve(self.rows);
+        let mut start = 0;
         let has_integers = self.visit_integers(column, |entries, values| {
-            let lengths = &self.entries.counts[entries];
-            passed.add_within(values, range, lengths, &mut scratch, &mut passed_values);
+            let rows = passed.add(&bitmap_within(values, range), &self.entries.counts[entries]);
+            passed_values.extend(rows.iter().map(|&row| values[row as usize - start]));
+            start += values.len();
         })?;
         let tested = Unpacked::of_integers(&self.tile().block.types[column], passed_values, None);
         Ok(has_integers.then_some((passed, tested)))

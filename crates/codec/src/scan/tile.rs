@@ -96,11 +96,6 @@ impl Tile {
         &self.reader
     }
 
-    /// The series that have passed its conditions, unless all have.
-    pub(super) fn passed_series(&self) -> Option<&[u32]> {
-        self.stretch.series.as_deref()
-    }
-
     fn open_all(
         readers: impl IntoIterator<Item = Arc<TileReader>>,
         is_wanted: Option<&[bool]>,
@@ -479,17 +474,6 @@ fn decided(reader: &TileReader, condition: &Condition) -> Option<bool> {
 /// Clears `passes` for each series or tick that fails a condition, and says whether it could tell.
 /// It cannot if the test fails on any of them, for that one may have no row that gets so far.
 fn narrow(reader: &TileReader, condition: &Condition, passes: &mut [bool]) -> bool {
-    if let (Some(range), &[column]) = (&condition.range, condition.test.columns())
-        && let Ok(Some((values, None))) = reader.column(column).map(|it| it.integers())
-        && values.len() == passes.len()
-    {
-        let (first, last) = (*range.start(), *range.end());
-        passes
-            .iter_mut()
-            .zip(values)
-            .for_each(|(passes, &it)| *passes &= (first <= it) & (it <= last));
-        return true;
-    }
     let Ok(tested) = Stretch::default().evaluate(reader, &condition.test, None, passes.len())
     else {
         return false;

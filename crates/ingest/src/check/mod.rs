@@ -17,7 +17,6 @@ mod ndjson;
 mod numbers;
 mod parquet;
 mod parquet_claims;
-mod plain_json;
 mod rules;
 mod text;
 mod thrift;

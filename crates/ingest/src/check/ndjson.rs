@@ -20,9 +20,7 @@ use tallyfold_model::{ColumnType, Error, Result, TableSpec};
 use super::{
     Budget, Matcher, bad,
     builder::{ColumnBuilder, misfit},
-    place_of,
-    plain_json::split_plain,
-    utf8_prefix, without_byte_order_mark,
+    place_of, utf8_prefix, without_byte_order_mark,
 };
 
 pub(super) fn read(table: &TableSpec, body: &[u8], budget: Budget) -> Result<Vec<ArrayRef>> {
@@ -32,7 +30,6 @@ pub(super) fn read(table: &TableSpec, body: &[u8], budget: Budget) -> Result<Vec
     let text = utf8_prefix(body);
     let mut start = 0;
     let mut row = 0;
-    let mut members = Vec::new();
     for (line, end) in (1..).zip(memchr_iter(b'\n', body).chain([body.len()])) {
         let place = std::mem::replace(&mut start, end + 1)..end;
         if body[place.clone()].trim_ascii().is_empty() {
@@ -41,7 +38,6 @@ pub(super) fn read(table: &TableSpec, body: &[u8], budget: Budget) -> Result<Vec
         row += 1;
         // Given bytes, the parser checks each string for UTF-8, and so finds the column at fault.
         let pushed = match text.get(place.clone()) {
-            Some(json) if split_plain(json, &mut members).is_some() => rows.push_plain(&members),
             Some(json) => rows.push(StrRead::new(json)),
             None => rows.push(SliceRead::new(&body[place])),
         };
@@ -72,36 +68,20 @@ impl Rows<'_> {
             return Err(refusal);
         }
         parsed.map_err(not_json)?;
-        self.end_row()
-    }
-
-    fn push_plain(&mut self, members: &[(&str, &str)]) -> Result<()> {
-        self.budget.spend_rows(1)?;
-        members.iter().try_for_each(|&(name, json)| self.push_member(name, Ok(json), false))?;
-        self.end_row()
-    }
-
-    fn end_row(&mut self) -> Result<()> {
         self.matcher.finish()?.into_iter().try_for_each(|at| {
             self.builders[at].push_absent(self.table.rules(at), &mut self.budget)
         })
     }
 
-    #[inline]
-    fn push_member(
-        &mut self,
-        name: &str,
-        json: serde_json::Result<&str>,
-        may_have_escapes: bool,
-    ) -> Result<()> {
+    fn push_member(&mut self, name: &str, json: serde_json::Result<&RawValue>) -> Result<()> {
         use ColumnType::{BigInt, Boolean, Decimal, Double, Int};
         let at = self.matcher.position(name)?;
         let (column, builder) = (&self.table.columns[at], &mut self.builders[at]);
         let malformed = |error| not_json(error).at(place_of(column));
-        let json = json.map_err(malformed)?;
+        let json = json.map_err(malformed)?.get();
         match (json.bytes().next(), column.column_type) {
             (Some(b'n'), _) => builder.push_null(),
-            (Some(b'"'), _) if !may_have_escapes || memchr(b'\\', json.as_bytes()).is_none() => {
+            (Some(b'"'), _) if memchr(b'\\', json.as_bytes()).is_none() => {
                 builder.push(&json[1..json.len() - 1], &mut self.budget)
             }
             (Some(b'"'), _) => {
@@ -126,8 +106,8 @@ impl<'de> Visitor<'de> for &mut Rows<'_> {
 
     fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Result<(), A::Error> {
         while let Some(Text(name)) = members.next_key()? {
-            let json = members.next_value().map(RawValue::get).map_err(serde::de::Error::custom);
-            if let Err(refusal) = self.push_member(&name, json, true) {
+            let json = members.next_value().map_err(serde::de::Error::custom);
+            if let Err(refusal) = self.push_member(&name, json) {
                 self.refusal = Some(refusal);
                 break;
             }

@@ -19,16 +19,13 @@ use std::{
 
 use futures::future::{join, join_all};
 use serde::{Deserialize, Serialize};
-use tallyfold_host::{Host, rest};
+use tallyfold_host::rest;
 use tallyfold_ledger::{ErasureStep, Ledger, has_capacity_for};
-use tallyfold_model::{
-    Layout, NodeId, Removals, Result, Roles, Snapshot, Table, TableId, Unconfirmed,
-};
+use tallyfold_model::{Layout, NodeId, Removals, Result, Roles, Snapshot, Table, TableId};
 use tallyfold_net::{Method, Net, Purpose, Request};
 use tokio::time::timeout;
 
 use super::taken;
-use crate::table_tasks::TableTasks;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -97,24 +94,17 @@ pub struct ErasureStatus {
 }
 
 /// Runs on every node that keeps the ledger, and acts only on its leader.
-pub async fn keep_erasing(host: Host, net: Net, ledger: Ledger, within: Duration) {
+pub async fn keep_erasing(net: Net, ledger: Ledger, within: Duration) {
     let wait_micros = i64::try_from((within / 3).as_micros()).unwrap_or(i64::MAX);
-    let tasks = TableTasks::on(host);
     loop {
         rest(LOOK_EVERY).await;
         if ledger.leader() != Some(net.me()) {
             continue;
         }
-        for &table in
-            ledger.catalog().tables.keys().filter(|&&it| !ledger.removals(it).are_erased())
-        {
-            let (net, ledger) = (net.clone(), ledger.clone());
-            tasks.start_unless_running(table, async move {
-                let step = tend(&net, &ledger, table, wait_micros);
-                // Whatever fails or is late is found still to do at the next look.
-                drop(timeout(ledger.stretched(STEP_TIMEOUT), step).await);
-            });
-        }
+        let tables = Vec::from_iter(ledger.catalog().tables.keys().copied());
+        let steps = tables.into_iter().map(|table| tend(&net, &ledger, table, wait_micros));
+        // Whatever fails or is late is found still to do at the next look.
+        drop(timeout(ledger.stretched(STEP_TIMEOUT), join_all(steps)).await);
     }
 }
 
@@ -142,10 +132,11 @@ async fn tend(net: &Net, ledger: &Ledger, table: TableId, wait_micros: i64) -> R
     if state.erased < state.erasing {
         finish(net, ledger, table, &state).await?;
     }
-    if let Some(rounds) = removals.confirmable()
-        && unconfirmed(net, ledger, table, rounds).await.is_empty()
+    // A later round moves `log_erasing` on, and is then not confirmed by what was seen of this one.
+    if let Some(through) = state.log_erasing.filter(|_| state.lingering_after.is_some())
+        && unconfirmed(net, ledger, table, &state).await.is_empty()
     {
-        removals.erase(ErasureStep::Confirm(rounds.log_through)).await?;
+        removals.erase(ErasureStep::Confirm(through)).await?;
     }
     Ok(())
 }
@@ -169,17 +160,17 @@ async fn finish(net: &Net, ledger: &Ledger, table: TableId, state: &Removals) ->
     ledger.removals(table).erase(step).await
 }
 
-/// The members that may still have rows or values of some finished rounds.
+/// The members that may still have rows or values of a round that is finished.
 async fn unconfirmed(
     net: &Net,
     ledger: &Ledger,
     table: TableId,
-    rounds: Unconfirmed,
+    state: &Removals,
 ) -> BTreeSet<NodeId> {
     let (layout, of_logs) = (ledger.layout(), ProbeLogErasure(table));
     let logs = survey(net, ledger, &layout, Roles::keeps_ledger, &of_logs);
     let (logs, rows) = join(logs, survey_workers(net, ledger, &layout, table)).await;
-    behind(logs, rounds.log_through).chain(behind(rows, rounds.removals.through)).collect()
+    behind(logs, state.log_erasing.unwrap_or_default()).chain(behind(rows, state.erased)).collect()
 }
 
 /// The nodes that have not shown that they have erased through a snapshot.
@@ -202,8 +193,8 @@ async fn status(net: &Net, ledger: &Ledger, table: &Table) -> Option<ErasureStat
         let replies = survey_workers(net, ledger, &ledger.layout(), table.id).await;
         awaited.extend(behind(replies, state.erasing));
     }
-    if let Some(rounds) = state.unconfirmed {
-        awaited.extend(unconfirmed(net, ledger, table.id, rounds).await);
+    if state.lingering_after.is_some() {
+        awaited.extend(unconfirmed(net, ledger, table.id, &state).await);
     }
     Some(ErasureStatus {
         table_name: table.spec.name.clone(),

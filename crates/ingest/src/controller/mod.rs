@@ -85,7 +85,7 @@ impl PlacementController {
             |controller, _, erasure::ProbeLogErasure(table)| {
                 std::future::ready(Ok(match controller.may_have_quarantined(table) {
                     true => Snapshot::EMPTY,
-                    false => controller.ledger.log_erased_through(table),
+                    false => controller.ledger.log_erased_through(),
                 }))
             },
         );
@@ -94,13 +94,8 @@ impl PlacementController {
         host.spawn(controller.clone().keep_watch(config.replace_after, incomplete, is_amiss));
         host.spawn(controller.clone().keep_reporting(to_report));
         host.spawn(controller.clone().keep_mending(to_mend));
-        host.spawn(release::keep_releasing(
-            host.clone(),
-            controller.net.clone(),
-            controller.ledger.clone(),
-        ));
+        host.spawn(release::keep_releasing(controller.net.clone(), controller.ledger.clone()));
         host.spawn(erasure::keep_erasing(
-            host.clone(),
             controller.net.clone(),
             controller.ledger.clone(),
             config.erase_within,
@@ -160,9 +155,6 @@ impl PlacementController {
                 "retention is {late_s} s behind the voters' clocks: if those are right, run \
                  `tallyfold cluster set-time`"
             ));
-        }
-        if leader.is_some() {
-            status.problems.extend(crate::expiry::problems(&self.net, &self.ledger).await);
         }
         for table in self.ledger.catalog().visible_tables() {
             let (name, producers) = (&table.spec.name, self.ledger.producers_ahead(table.id));

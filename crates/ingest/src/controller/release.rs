@@ -7,13 +7,12 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tallyfold_host::{Host, rest};
-use tallyfold_ledger::{KeyChange, KeySearch, Ledger};
-use tallyfold_model::{Error, KeyFingerprint, Result, Shard, Snapshot, Span, TableId};
+use tallyfold_ledger::{KeyChange, Ledger};
+use tallyfold_model::{Error, KeyFingerprint, Result, Shard, Snapshot, Span};
 use tallyfold_net::{Method, Net, Purpose, Request};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
-use crate::{ask_holder, copies::holders, intake::KEYS_IN_A_COMMAND, table_tasks::TableTasks};
+use crate::{ask_holder, copies::holders, intake::KEYS_IN_A_COMMAND};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// So many keys are held in memory, and looked for in one scan.
@@ -38,37 +37,23 @@ impl Request for ListAbsent {
     const METHOD: Method = Method { id: 174, purpose: Purpose::Maintenance, cancellable: true };
 }
 
-/// Runs on every node that keeps the ledger, and acts only on its leader. Each table has its own task,
-/// so that a long search in one delays no erasure of another.
-pub async fn keep_releasing(host: Host, net: Net, ledger: Ledger) {
-    let tasks = TableTasks::on(host);
+/// Runs on every node that keeps the ledger, and acts only on its leader.
+pub async fn keep_releasing(net: Net, ledger: Ledger) {
+    let mut rested = Instant::now();
     loop {
-        rest(LOOK_EVERY).await;
-        if ledger.leader() == Some(net.me()) {
-            for table in ledger.key_searches().iter().map(|search| search.shard.table) {
-                tasks.start_unless_running(table, search_table(net.clone(), ledger.clone(), table));
+        sleep(LOOK_EVERY).await;
+        let has_rested = rested <= Instant::now();
+        for search in ledger.key_searches() {
+            if ledger.leader() != Some(net.me()) || !has_rested && search.erasure.is_none() {
+                continue;
             }
+            let began = Instant::now();
+            if let Err(error) = release(&net, &ledger, search.shard, search.due).await {
+                let (shard, error) = (search.shard, error.for_log());
+                tracing::debug!(%shard, error, "claims were not released, and will be tried again");
+            }
+            rested = rested.max(began) + began.elapsed() * SEARCHING_ONE_PART_IN;
         }
-    }
-}
-
-/// Makes the searches that are due in a table, and then rests. Both give way to one that an erasure awaits.
-async fn search_table(net: Net, ledger: Ledger, table: TableId) {
-    let due = || ledger.key_searches().into_iter().filter(|search| search.shard.table == table);
-    let is_awaited = || due().any(|search| search.erasure.is_some());
-    let began = Instant::now();
-    for KeySearch { shard, due, erasure, .. } in due() {
-        if ledger.leader() == Some(net.me())
-            && (erasure.is_some() || !is_awaited())
-            && let Err(error) = release(&net, &ledger, shard, due).await
-        {
-            let error = error.for_log();
-            tracing::debug!(%shard, error, "claims were not released, and will be tried again");
-        }
-    }
-    let rested = began + began.elapsed() * SEARCHING_ONE_PART_IN;
-    while Instant::now() < rested && !is_awaited() {
-        rest(LOOK_EVERY).await;
     }
 }
 

@@ -174,8 +174,7 @@ impl Coordinator {
                     return Ok(batches);
                 }
                 Ok(batches) => made.push(batches),
-                // The error goes to the leader's log and status, which must quote no row.
-                Err(error) => failure = Error::new(error.code, error.for_log()),
+                Err(error) => failure = error,
             }
         }
         Err(failure)

@@ -1,9 +1,9 @@
 //! Notices the meters that have moved to a producer for good, and has its home take them over.
 //!
 //! A *visitor* is a key in a producer's batch that belongs to another partition than the producer's home.
-//! One that a collector has read in two of its rounds has moved, whether those came in one batch or in two.
-//! A correction is of no new round. An editor's batches have no rounds and repeat a key by chance, so they
-//! take three in a row with rising times. This is only ever a hint: a wrong guess costs a hand-over.
+//! One that comes with a later time in several batches in a row has moved. A correction does not, and
+//! an editor's batches seldom repeat a key. A collector's batch of many rounds counts as several, or a daily
+//! one would take three days. This is only ever a hint: a wrong guess costs a hand-over.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -21,11 +21,10 @@ use super::{
 };
 use crate::cache::Cache;
 
-/// A hand-over is asked for at so many points, and again whenever they have doubled.
-const POINTS_TO_SETTLE: usize = 6;
-/// What a visitor earns for each round of a collector, and for a batch with any other later time.
-const POINTS_A_ROUND: usize = 3;
-const POINTS_A_BATCH: usize = 2;
+/// A hand-over is asked for after so many batches, and again whenever their number has doubled.
+const BATCHES_TO_SETTLE: u32 = 3;
+/// So many times of one key count as a batch.
+const TIMES_A_BATCH: usize = 3;
 const BUDGET_BYTES: usize = 16 << 20;
 
 /// The visitors in each producer's last batch.
@@ -37,7 +36,7 @@ struct Visit {
     key: KeyFingerprint,
     first_time: i64,
     last_time: i64,
-    points: usize,
+    batches: u32,
 }
 
 impl Visitors {
@@ -63,14 +62,12 @@ fn next_visits(earlier: &[Visit], keys: &RowKeys, rows: &[u32]) -> (Vec<Visit>, 
         let known = found.ok().map(|at| earlier[at]);
         times.retain(|&time| known.is_none_or(|it| it.last_time < time));
         let Some((&first_time, &last_time)) = times.first().zip(times.last()) else { return known };
-        let before = known.unwrap_or(Visit { key, first_time, last_time, points: 0 });
-        let more = if last_round == Some(&last_time) {
-            times.len() * POINTS_A_ROUND
-        } else {
-            POINTS_A_BATCH
-        };
-        let visit = Visit { last_time, points: before.points + more, ..before };
-        let doublings = |visit: Visit| (visit.points / POINTS_TO_SETTLE).checked_ilog2();
+        let before = known.unwrap_or(Visit { key, first_time, last_time, batches: 0 });
+        let more =
+            if last_round == Some(&last_time) { times.len().div_ceil(TIMES_A_BATCH) } else { 1 };
+        let visit =
+            Visit { last_time, batches: before.batches.saturating_add(more as u32), ..before };
+        let doublings = |visit: Visit| (visit.batches / BATCHES_TO_SETTLE).checked_ilog2();
         due.extend((doublings(before) < doublings(visit)).then_some(visit));
         Some(visit)
     });
@@ -150,10 +147,9 @@ mod tests {
     }
 
     #[test]
-    fn a_meter_has_moved_after_two_rounds_of_a_collector_or_three_other_batches() {
-        assert_eq!(are_due(9, &[(1, 1); 5]), [false, true, false, true, false]);
-        assert_eq!(are_due(0, &[(1, 1); 7]), [false, false, true, false, false, true, false]);
-        assert_eq!(are_due(9, &[(2, 2)]), [true]);
+    fn a_meter_has_moved_after_three_batches_or_after_many_rounds_of_a_collector() {
+        assert_eq!(are_due(9, &[(1, 1); 7]), [false, false, true, false, false, true, false]);
+        assert_eq!(are_due(9, &[(12, 12)]), [true]);
         assert_eq!(are_due(9, &[(12, 11)]), [false], "it has left again");
         assert_eq!(are_due(0, &[(12, 12)]), [false], "an editor has sent its day");
     }

@@ -10,11 +10,10 @@
 //! again. So no clock has to be right.
 //!
 //! An erasure waits for the garbage, which may have rows of the batches that were removed. So when one
-//! begins, the leases are [recalled](RecallLease) and the fence rises at once. It then also spares any
-//! attempts that are slow to end, so that those do not keep all later garbage on the disks.
+//! begins, the leases are [recalled](RecallLease) and the fence rises at once.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     ops::Range,
     sync::{
         Arc,
@@ -27,7 +26,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyfold_host::{Host, rest};
-use tallyfold_ledger::{Ledger, OpenRun, Spared};
+use tallyfold_ledger::Ledger;
 use tallyfold_model::{Attempt, NodeId, Result, Snapshot, WriterId};
 use tallyfold_net::{Method, Net, Purpose, Request};
 use tokio::time::{Instant, sleep};
@@ -54,8 +53,9 @@ pub struct Writer {
 #[derive(Default)]
 struct Serials {
     next: u64,
-    /// By the first serial of each run.
-    open: BTreeMap<u64, OpenRun>,
+    open: BTreeSet<u64>,
+    /// Those of the open ones that wait for their transactions to commit.
+    staged: BTreeSet<u64>,
     /// The holder of each lease, by its first name, whose serial is open.
     leases: BTreeMap<Attempt, NodeId>,
     highest_abandoned: Option<u64>,
@@ -108,7 +108,9 @@ impl Writer {
     /// Begins so many attempts, with consecutive names.
     pub async fn begin(self: &Arc<Self>, count: usize) -> Result<Vec<OpenAttempt>> {
         let writer = self.id().await?;
-        let serials = self.open(count as u64, 1);
+        // The first holds the fence below the others until they are open too.
+        let serials = self.open(count as u64);
+        self.serials.lock().open.extend(serials.clone());
         let attempt = |serial| OpenAttempt {
             name: Attempt { writer, serial },
             writer: Some(self.clone()),
@@ -120,7 +122,7 @@ impl Writer {
 
     /// Begins one attempt, and sets the names after it aside, so many in all. None is fenced while it lives.
     pub async fn begin_run(self: &Arc<Self>, count: u64) -> Result<OpenAttempt> {
-        let name = Attempt { writer: self.id().await?, serial: self.open(1, count).start };
+        let name = Attempt { writer: self.id().await?, serial: self.open(count).start };
         Ok(OpenAttempt {
             name,
             writer: Some(self.clone()),
@@ -131,7 +133,7 @@ impl Writer {
 
     pub async fn lease(self: Arc<Self>, worker: NodeId, count: u16) -> Result<Lease> {
         let writer = self.id().await?;
-        let serials = self.open(1, count.max(1).into());
+        let serials = self.open(count.max(1).into());
         let first = Attempt { writer, serial: serials.start };
         self.serials.lock().leases.insert(first, worker);
         self.host.clone().spawn(async move {
@@ -171,12 +173,12 @@ impl Writer {
         removals.filter(|it| it.erased < it.erasing).map(|it| it.erasing_since).max()
     }
 
-    /// Takes the next serials, in so many runs. None of a run is fenced until its first is no longer open.
-    fn open(&self, runs: u64, each: u64) -> Range<u64> {
+    /// Takes the next serials. The fence stays below them until the first is no longer open.
+    fn open(&self, count: u64) -> Range<u64> {
         let mut serials = self.serials.lock();
         let first = serials.next;
-        serials.next += runs * each;
-        serials.open.extend((0..runs).map(|nth| (first + nth * each, OpenRun::Of(each))));
+        serials.next += count;
+        serials.open.insert(first);
         first..serials.next
     }
 
@@ -188,10 +190,10 @@ impl Writer {
     async fn keep_fencing(self: Arc<Self>) {
         // Opening a writer is what fences the attempts of this gateway's last incarnation.
         while self.id().await.is_err() {
-            sleep(LOOK_EVERY).await;
+            sleep(FENCE_ABANDONED_EVERY).await;
         }
         let (mut fence, mut raised) = (0, Instant::now());
-        let (mut spared, mut begun_by_last_look) = (Spared::new(), 0);
+        let mut spared = BTreeSet::new();
         let (mut erasure, mut pause) = (None, FENCE_ABANDONED_EVERY);
         loop {
             let next_look = Instant::now() + pause;
@@ -205,32 +207,28 @@ impl Writer {
                 self.recall_leases().await;
             }
             let is_urgent = raised.elapsed() >= FENCE_ALL_EVERY || erasure.is_some();
-            let slow_below = if erasure.is_some() { begun_by_last_look } else { fence };
             let is_due = {
                 let serials = self.serials.lock();
-                begun_by_last_look = serials.next;
                 serials.highest_abandoned >= Some(fence)
                     || serials.next > fence && is_urgent
-                    || spared.keys().any(|first| !serials.open.contains_key(first))
+                    || !spared.is_subset(&serials.staged)
                     || !spared.is_empty() && erasure.is_some()
             };
-            if is_due && let Ok(higher) = self.raise_fence(slow_below.max(fence)).await {
+            if is_due && let Ok(higher) = self.raise_fence().await {
                 (fence, spared) = higher;
                 raised = Instant::now();
             }
         }
     }
 
-    /// Spares the staged attempts, and the others below a serial. Gives the new fence, and what it spares.
-    async fn raise_fence(&self, slow_below: u64) -> Result<(u64, Spared)> {
+    /// Gives the new fence, and the serials that it spares.
+    async fn raise_fence(&self) -> Result<(u64, BTreeSet<u64>)> {
         let writer = self.id().await?;
         let (serial, spared) = {
-            let Serials { next, open, .. } = &*self.serials.lock();
-            let runs = open.iter().map(|(&first, &run)| (first, run)).take(MOST_SPARED);
-            let spared = Spared::from_iter(
-                runs.take_while(|&(first, run)| first < slow_below || run == OpenRun::Staged),
-            );
-            (open.keys().nth(spared.len()).copied().unwrap_or(*next), spared)
+            let Serials { next, open, staged, .. } = &*self.serials.lock();
+            let spared = BTreeSet::from_iter(staged.iter().copied().take(MOST_SPARED));
+            let serial = open.difference(&spared).next().copied().unwrap_or(*next);
+            (serial, BTreeSet::from_iter(spared.range(..serial).copied()))
         };
         self.ledger.fence_around(Attempt { writer, serial }, spared.clone()).await?;
         Ok((serial, spared))
@@ -255,7 +253,7 @@ impl OpenAttempt {
     /// Says that its copies are made, and that it now waits for its transaction.
     pub fn staged(&self) {
         if let Some(writer) = &self.writer {
-            writer.serials.lock().open.insert(self.name.serial, OpenRun::Staged);
+            writer.serials.lock().staged.insert(self.name.serial);
         }
     }
 
@@ -279,6 +277,7 @@ impl Drop for OpenAttempt {
         let Some(writer) = &self.writer else { return };
         let mut serials = writer.serials.lock();
         serials.open.remove(&self.name.serial);
+        serials.staged.remove(&self.name.serial);
         if !self.is_harmless.load(Relaxed) {
             serials.highest_abandoned = serials.highest_abandoned.max(Some(self.name.serial));
         }

@@ -56,7 +56,6 @@ impl Replica {
             }
             None => self.await_turn(shard, &delta).await,
         };
-        let _in_hand = dictionary.turns.arrive(id, delta.seq);
         if let Some((donor, seq)) = extras.donor {
             is_its_turn = is_its_turn && dictionary.turns.reach(donor, seq).await;
         }
@@ -87,9 +86,6 @@ impl Replica {
     async fn await_turn(&self, shard: Shard, delta: &DeltaMessage) -> (Arc<ShardDictionary>, bool) {
         loop {
             let dictionary = self.dictionaries.of(shard);
-            if delta.may_overtake_opening {
-                dictionary.turns.announce(delta.stream);
-            }
             let has_come = dictionary.turns.reach(delta.stream, delta.seq).await;
             if has_come || Arc::ptr_eq(&dictionary, &self.dictionaries.of(shard)) {
                 return (dictionary, has_come);
@@ -235,7 +231,6 @@ mod tests {
         let delta = DeltaMessage {
             stream: StreamId(1),
             seq: 0,
-            may_overtake_opening: false,
             extras: Some(
                 DeltaExtras { opening: Some((generation, 1)), ..DeltaExtras::default() }.into(),
             ),

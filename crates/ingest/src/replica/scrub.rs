@@ -93,7 +93,7 @@ impl Replica {
             return;
         }
         self.save_scrub_place().await;
-        let is_damaged = |&shard: &_| self.store.may_have_damaged_files(shard);
+        let is_damaged = |&shard: &_| self.store.files_quarantined(shard) > 0;
         if self.disk.is_failing() || self.store.shards().iter().any(is_damaged) {
             return;
         }

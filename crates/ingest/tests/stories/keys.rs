@@ -39,7 +39,7 @@ fn readings(meters: impl IntoIterator<Item = i64>, time: i64) -> Rows {
     meters.into_iter().map(|meter| (meter, time)).collect()
 }
 
-pub fn spec(key: &[usize]) -> TableSpec {
+fn spec(key: &[usize]) -> TableSpec {
     let mut spec = table_of("meter");
     let column_type = ColumnType::Timestamp;
     spec.columns.push(Column { name: "ts".into(), column_type, nullable: false });
@@ -357,7 +357,14 @@ async fn rows_expire_by_their_own_times_and_those_that_have_are_not_saved() {
 
 #[tokio::test(start_paused = true)]
 async fn an_erasure_releases_the_claims_of_the_keys_that_it_has_taken() {
-    let story = Story::of(Cluster::erasing_promptly(9).await, spec(&[0, 1])).await.settled().await;
+    let mut cluster = Cluster::of(9).await;
+    cluster.config.erase_within = Duration::from_secs(3);
+    for gateway in 0..3 {
+        let machine = cluster.kill(gateway);
+        cluster.start(gateway, machine).await;
+        cluster.heal().await;
+    }
+    let story = Story::of(cluster, spec(&[0, 1])).await.settled().await;
     story.save(4, id("a", 1), &readings([77, 3], 1)).await.unwrap();
     let table = story.table();
     let keys = RowKeys::of(&table, &story.arrow(&readings([77, 3], 1))).unwrap().fingerprints;
@@ -378,7 +385,11 @@ async fn an_erasure_releases_the_claims_of_the_keys_that_it_has_taken() {
         if erasures.iter().all(|erasure| erasure.done) {
             break;
         }
-        story.cluster.note_summaries_erased();
+        // These workers keep no summaries, and nobody else says so.
+        for store in (3..12).map(|worker| story.cluster.store(worker)) {
+            let readers = store.shards().into_iter().filter_map(|it| store.local_reader(it).ok());
+            readers.for_each(|reader| reader.note_summaries_erased());
+        }
         assert!(waited_s < 60, "{erasures:?}, {:?}", story.cluster.ledger(0).key_searches());
         seconds(1).await;
     }

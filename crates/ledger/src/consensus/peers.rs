@@ -215,7 +215,7 @@ impl Peer {
         };
         let reply = self.insist(limit, call).await?;
         if has_entries {
-            node.rivals.compare(self.to, start, sent, node.cluster.scheduling_lag.longest());
+            node.rivals.compare(self.to, start, sent);
         }
         Ok(match reply {
             Appended::All => Ok(last),

@@ -31,10 +31,6 @@ const TAKE_OVER_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) const LEAST_REIGN: Duration = Duration::from_secs(3);
 /// A sync that takes less is never worth an election.
 const SLOW_SYNC: Duration = Duration::from_millis(100);
-/// A sync passes through several tasks and threads, so on an overloaded node even a quick disk takes this long.
-const LAGS_IN_A_SYNC: u32 = 20;
-/// An overloaded gateway waits so many times as long before it takes a voter to be out of reach.
-const OVERLOADED_PATIENCE: u32 = 8;
 /// By how many the appends that waited for the leader's disk must outnumber the others. Appends that
 /// overlap count as one, since a single late sync holds up all that are in flight.
 const SLOW_APPENDS: u8 = 8;
@@ -77,15 +73,15 @@ struct Rival {
 
 impl Rivals {
     /// Notes that an append waited for this disk from `start` until it was `sent`, and from then until
-    /// now for the peer and its disk. This node's timers have lately been up to `lag` late.
-    pub(super) fn compare(&self, peer: NodeId, start: Instant, sent: Instant, lag: Duration) {
+    /// now for the peer and its disk.
+    pub(super) fn compare(&self, peer: NodeId, start: Instant, sent: Instant) {
         let mut rivals = self.0.lock();
         let Rival { score, counted_until, .. } = rivals.entry(peer).or_default();
         if Some(start) < *counted_until {
             return;
         }
         *counted_until = Some(sent);
-        let is_slow = sent - start > SLOW_SYNC.max(2 * sent.elapsed()).max(LAGS_IN_A_SYNC * lag);
+        let is_slow = sent - start > SLOW_SYNC.max(2 * sent.elapsed());
         *score = if is_slow { SLOW_APPENDS.min(*score + 1) } else { score.saturating_sub(1) };
     }
 
@@ -127,16 +123,16 @@ pub(super) fn serve(node: &Arc<Node>) {
     });
 }
 
-/// The promptest of some voters, if this machine is slow beside most of them. Where this node or all are
-/// overloaded, an election would only add to that.
+/// The promptest of some voters, if this node is slow beside most of them. Where all are overloaded, an
+/// election would only add to that.
 pub(super) async fn much_prompter(node: &Node, voters: Vec<NodeId>) -> Option<NodeId> {
-    let own = node.cluster.scheduling_lag.of_machine();
-    if !is_slow_beside(own, Duration::ZERO) {
+    let own = &node.cluster.scheduling_lag;
+    if !own.may_be_slow() {
         return None;
     }
     let ask = |&voter| async move {
         let lag = node.cluster.call(voter, AskSchedulingLag, node.stretched(CALL_TIMEOUT)).await;
-        Some((lag.ok().filter(|&lag| is_slow_beside(own, lag))?, voter))
+        Some((lag.ok().filter(|&lag| is_slow_beside(own.get(), lag))?, voter))
     };
     let answers = join_all(Vec::from_iter(voters.iter().map(ask))).await;
     let prompter = Vec::from_iter(answers.into_iter().flatten());
@@ -169,8 +165,7 @@ pub(crate) async fn stay_within_reach(node: Arc<Node>) {
         }
         let voters = incarnation.raft.metrics().borrow_watched().membership_config.clone();
         drop(incarnation);
-        let times = if cluster.scheduling_lag.was_ever_late() { OVERLOADED_PATIENCE } else { 1 };
-        let limit = node.stretched(times * CALL_TIMEOUT);
+        let limit = node.stretched(CALL_TIMEOUT);
         let reach = |voter| async move {
             (voter, cluster.net.call(voter, &Hello(None), limit).await.is_ok())
         };

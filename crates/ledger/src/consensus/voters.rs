@@ -57,9 +57,6 @@ pub(super) async fn tend(node: &Node, incarnation: &Incarnation) {
             if serving_since.elapsed() >= LEAST_REIGN
                 && let Some(better) = better_leader(node, &metrics).await
             {
-                let (lag, is_rival) =
-                    (node.cluster.scheduling_lag.of_machine(), node.rivals.is_better(better));
-                tracing::info!(%better, ?lag, is_rival, "another voter would lead better");
                 node.rivals.forget();
                 let _ = hand_over(node, incarnation, better).await;
                 break;

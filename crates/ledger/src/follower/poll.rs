@@ -1,10 +1,10 @@
 //! One poll for news after another, and what each page makes known.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use futures::{FutureExt, StreamExt, stream};
+use futures::{StreamExt, stream};
 use tallyfold_model::{Code, Error, Layout, Member, NodeId, Result, Snapshot, Span};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Cursor, Follower, Inner, Known, Progress, REPLY_TIMEOUT, Update};
 use crate::{
@@ -21,8 +21,6 @@ const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 /// How long a snapshot that someone waits for may take to arrive, before another replica is asked.
 const PATIENCE: Duration = Duration::from_millis(150);
-/// After so many pages in a row with batches, further ones may gather.
-const STEADY_PAGES: u32 = 2;
 const TAILS_AT_ONCE: usize = 32;
 
 impl Follower {
@@ -103,39 +101,27 @@ impl Follower {
             listed: self.0.archive.listed(),
             hold: false,
             may_linger: false,
-            may_gather: false,
             knows_digests: false,
         };
-        let has_all_copies = self.0.digests.lock().are_complete();
-        let knows_digests = source != cluster.me.id && has_all_copies;
-        let may_gather =
-            may_linger && has_all_copies && self.0.known.lock().pages_with_batches >= STEADY_PAGES;
-        let follow = Follow { hold, may_linger, may_gather, knows_digests, ..in_full() };
+        let knows_digests = source != cluster.me.id && self.0.digests.lock().are_complete();
+        let follow = Follow { hold, may_linger, knows_digests, ..in_full() };
+        let mut was_hurried = false;
         // The first poll waits for a read of the newest snapshot.
         let limit =
             REPLY_TIMEOUT + slack + if hold || seen.is_none() { HOLD } else { Duration::ZERO };
-        let mut expected = self.0.expected.subscribe();
-        let awaited = expected.wait_for(|&expected| Some(expected) > seen).map(drop);
-        let mut call = pin!(cluster.call(source, follow, limit));
-        let unhurried = tokio::select! {
-            biased;
-            page = &mut call => Some(page?),
-            () = awaited, if hold && seen.is_some() => None,
-        };
-        let was_hurried = unhurried.is_none() && may_linger;
-        if was_hurried && may_gather {
-            // No page has been made yet that could be hurried.
-            call.set(cluster.call(source, Follow { hold, knows_digests, ..in_full() }, limit));
-        } else if was_hurried {
-            cluster.net.hurry(source);
-        }
-        let mut page = match unhurried {
-            Some(page) => page,
-            None if let Ok(page) = timeout(PATIENCE, &mut call).await => page?,
-            None => {
-                self.0.expected.send_replace(Snapshot::EMPTY);
-                return Ok(None);
+        let overdue = async {
+            let _ = self.0.expected.subscribe().wait_for(|&expected| Some(expected) > seen).await;
+            if may_linger {
+                cluster.net.hurry(source);
+                was_hurried = true;
             }
+            sleep(PATIENCE).await;
+            self.0.expected.send_replace(Snapshot::EMPTY);
+        };
+        let mut page = tokio::select! {
+            biased;
+            page = cluster.call(source, follow, limit) => page?,
+            () = overdue, if hold && seen.is_some() => return Ok(None),
         };
         if may_linger {
             self.0.hurries.lock().note(was_hurried);
@@ -204,7 +190,6 @@ impl Follower {
             digests: _,
             epochs,
             removals,
-            is_for_query: _,
         } = page;
         self.0.cluster.high_water_mark.see(log_position);
         let changed = catalog.is_some() || layout.is_some();
@@ -220,9 +205,6 @@ impl Follower {
         known.fences = fences.unwrap_or_else(|| known.fences.clone());
         known.timeline_ids = timeline_ids.unwrap_or_else(|| known.timeline_ids.clone());
         known.seen = Some(through);
-        let has_batches = news.values().any(|news| !news.entries.is_empty());
-        known.pages_with_batches =
-            if has_batches { known.pages_with_batches.saturating_add(1) } else { 0 };
         known.heard = Some(Instant::now());
         let Known { catalog, removals: all_removals, .. } = &mut *known;
         for (table, mut removals) in removals {

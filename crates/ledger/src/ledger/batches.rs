@@ -1,7 +1,5 @@
 //! What a replica knows of a table's batches, and of those that are lost.
 
-use std::{collections::BTreeSet, sync::Arc};
-
 use tallyfold_model::{
     BatchId, Entry, KeySet, Loss, NodeId, PartitionId, Result, Shard, Snapshot, Span, Table,
     TableId, ZoneMap,
@@ -9,7 +7,7 @@ use tallyfold_model::{
 
 use super::{Ledger, check_producer};
 use crate::{
-    Gap, IdentitySet, Inventory, Lost, ShardStatus, TableRemovals, Usage,
+    IdentitySet, Inventory, Lost, ShardStatus, TableRemovals,
     rules::{Change, Command, State, overtaken},
 };
 
@@ -36,49 +34,31 @@ impl Ledger {
         self.0.read_view(at.max(self.catalog().version), |view| view.shards(table, at))
     }
 
-    /// The same of only some partitions.
-    pub fn shards_in(
-        &self,
-        table: TableId,
-        partitions: &BTreeSet<PartitionId>,
-        at: Snapshot,
-    ) -> Result<Vec<ShardStatus>> {
-        self.0.read_view(at.max(self.catalog().version), |it| it.shards_in(table, partitions, at))
-    }
-
-    /// Whether all the rows in a span that counted at its end are still there. If so, all that was read of
-    /// that span before this call was whole.
-    pub fn is_whole(&self, table: TableId, span: Span) -> Result<bool> {
-        Ok(self.lost(table, span)?.is_empty() && self.erased(table, span.through).is_empty())
-    }
-
-    /// Zone maps of the batches in a span that counted at its end, and have expired or been given up since.
+    /// Zone maps of the batches in a span that counted at its end, and have expired, been given up
+    /// or been erased since. If there are none, all that was read of that span before this call was
+    /// whole.
     pub fn lost(&self, table: TableId, span: Span) -> Result<Vec<ZoneMap>> {
         self.0.state(|state| {
             let expired = state.statuses(table)?.filter_map(|status| status.lost(span));
+            let erased = state.removals.gaps_of(table, span.through).map(|gap| gap.rows.clone());
             let old_rows = (span.through < state.ownership.rows_expired_at(table)).then(|| {
                 let times = state.definitions.watermark(table).times_below();
                 ZoneMap { times: Some(times), keys: KeySet::Any }
             });
             let given_up = state.given_up_since(table, span);
-            Ok(expired.chain(old_rows).chain(given_up).collect())
+            Ok(expired.chain(old_rows).chain(given_up).chain(erased).collect())
         })
     }
 
-    /// What erasures have taken from a snapshot.
-    pub fn erased(&self, table: TableId, at: Snapshot) -> Vec<Arc<Gap>> {
-        self.0.state(|state| state.removals.gaps_of(table, at).cloned().collect())
+    /// Those of [`Self::lost`] that an erasure has taken from a snapshot.
+    pub fn erased(&self, table: TableId, at: Snapshot) -> Vec<ZoneMap> {
+        self.0.state(|state| state.removals.gaps_of(table, at).map(|it| it.rows.clone()).collect())
     }
 
     /// A snapshot that held at most a minute before a time, in microseconds since 1970.
     pub async fn snapshot_at(&self, micros: i64) -> Result<Snapshot> {
         let newest = self.newest().await?;
         self.0.read_at_length(newest, move |view| view.snapshot_at(micros)).await
-    }
-
-    /// What this replica keeps. It reads all of that.
-    pub async fn usage(&self) -> Result<Usage> {
-        self.0.read_at_length(self.applied(), |view| view.usage()).await
     }
 
     /// Fetches what it takes to count a table's [shards](Self::shards) at an old snapshot.
@@ -138,10 +118,10 @@ impl Ledger {
     }
 
     /// A snapshot through which this replica's disk has no entry of the log any more, nor a key that
-    /// such an entry has erased from a table.
-    pub fn log_erased_through(&self, table: TableId) -> Snapshot {
-        match (self.0.incarnation(), self.0.view().and_then(|view| view.purged_through(table))) {
-            (Ok(incarnation), Ok(purged)) => incarnation.log_erased_through().min(purged),
+    /// such an entry has erased.
+    pub fn log_erased_through(&self) -> Snapshot {
+        match (self.0.incarnation(), self.0.view().and_then(|view| view.unpurged_through())) {
+            (Ok(incarnation), Ok(None)) => incarnation.log_erased_through(),
             _ => Snapshot::EMPTY,
         }
     }

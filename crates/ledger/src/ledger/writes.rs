@@ -1,6 +1,6 @@
 //! Commits and transactions, and the homes, offsets and writers that they go by.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use tallyfold_model::{
     Attempt, Code, Error, PartitionId, RESTORING, Result, Snapshot, TableId, TableSpec, WriterId,
@@ -8,8 +8,8 @@ use tallyfold_model::{
 
 use super::Ledger;
 use crate::{
-    Advance, Clause, Commit, Config, Offsets, Outcome, Parts, Spared, Staged, Step, Transaction,
-    rules::{Change, Command, Done, HomeRequest, Homes, Placed, ValuesAtHome, taken, unexpected},
+    Advance, Clause, Commit, Config, Offsets, Outcome, Parts, Staged, Step, Transaction,
+    rules::{Change, Command, Done, HomeRequest, Placed, taken, unexpected},
     time,
 };
 
@@ -43,11 +43,6 @@ impl Ledger {
     /// The partition that all of a producer's batches go to, if it has just one of its own.
     pub fn home_of_producer(&self, table: TableId, producer: &str) -> Option<PartitionId> {
         self.0.state(|state| state.homes.get(&table)?.of_producer(producer))
-    }
-
-    /// The `cluster_by` values whose producers write to each partition, as far as that is known.
-    pub fn values_by_home(&self, table: TableId) -> BTreeMap<PartitionId, ValuesAtHome> {
-        self.0.state(|state| state.homes.get(&table).map(Homes::values_by_home).unwrap_or_default())
     }
 
     /// Asks that a batch count. `Unavailable` if its identity may be sealed in a partition that is out of reach.
@@ -102,8 +97,9 @@ impl Ledger {
         }
     }
 
-    /// Fences a writer's attempts below this one, but for some that are still under way.
-    pub async fn fence_around(&self, attempt: Attempt, spared: Spared) -> Result<()> {
+    /// Fences a writer's attempts below this one, but for those with some serials, which open
+    /// transactions have staged.
+    pub async fn fence_around(&self, attempt: Attempt, spared: BTreeSet<u64>) -> Result<()> {
         self.command(Command::FenceAround(attempt, spared)).await.map(drop)
     }
 
@@ -129,9 +125,6 @@ impl Ledger {
         let mut steps = Vec::from_iter(guards.chain(transaction.steps().iter().cloned()));
         if steps.iter().any(Step::declares) {
             steps.extend(self.catalog_bytes().map(Step::CatalogWithin));
-        }
-        if self.is_held_for_backup() && steps.iter().any(Step::may_purge) {
-            steps.push(Step::KeepPurged);
         }
         for step in &steps {
             if let Step::Advance { advance, .. } = step {

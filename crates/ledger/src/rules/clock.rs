@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tallyfold_host::Uptime;
 use tallyfold_model::{Hidden, Layout, NodeId, RetentionWatermark, Snapshot, Table, TimeSpan};
 
-use super::{catalog::Definitions, moments::Idleness, tallies::Tallies};
+use super::{catalog::Definitions, tallies::Tallies};
 
 /// A voter whose reading is further than this from the others' gets a new offset. Its machine was
 /// suspended, say, or put back from an image.
@@ -36,6 +36,14 @@ pub struct Anchor {
     pub latest_wall_micros: i64,
     /// The boot and the offset of each voter that needs a new one.
     pub offsets: Vec<(NodeId, String, i64)>,
+}
+
+/// A snapshot, and a time just before which it was the newest.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Moment {
+    pub snapshot: Snapshot,
+    pub wall_micros: i64,
+    pub steady_micros: i64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -97,7 +105,6 @@ impl Clock {
 pub struct Timekeeper {
     /// Present from the first anchor on.
     pub clock: Option<Arc<Clock>>,
-    pub idleness: Idleness,
 }
 
 impl Timekeeper {

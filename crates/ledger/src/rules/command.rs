@@ -1,6 +1,9 @@
 //! What the log is made of, and what each command answers.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
@@ -13,7 +16,6 @@ use super::{
     clock::Anchor,
     commit::{Clause, Outcome, Parts},
     epochs::{Closing, Resealing},
-    fences::Spared,
     homes::{HomeRequest, Placed},
     keys::RemainingKeys,
     locks::WriteSet,
@@ -75,8 +77,8 @@ pub enum Command {
     /// Comes before the first commands of a leader.
     TimelineId(TimelineId),
     Appeal(Appeal),
-    /// Fences a writer's attempts below this one, but for some.
-    FenceAround(Attempt, Spared),
+    /// Fences a writer's attempts below this one, but for those with these serials.
+    FenceAround(Attempt, BTreeSet<u64>),
     Reseal(Resealing),
     /// See [`super::State::kept_taken`].
     KeepTaken(TableId, IdentitySet),
@@ -152,16 +154,8 @@ pub struct Split {
     pub retracted: Vec<(Shard, TtlBuckets, TtlBuckets)>,
 }
 
-/// The new TTL buckets of some of a table's losses, by their places in its list.
-pub type LossTtlBuckets = BTreeMap<usize, Recount>;
-
-/// What takes the place of the fields of these names in a [`tallyfold_model::LostBatches`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Recount {
-    pub ttl_buckets: BTreeMap<RetentionWatermark, Amount>,
-    /// `None` leaves them as they are.
-    pub removed: Option<BTreeMap<RetentionWatermark, Amount>>,
-}
+/// All the TTL buckets of some of a table's losses, by their places in its list.
+pub type LossTtlBuckets = BTreeMap<usize, BTreeMap<RetentionWatermark, Amount>>;
 
 /// What a command answers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -203,18 +197,5 @@ impl Command {
     pub(super) fn truncates(&self) -> bool {
         let Self::Once { change: Change::Transact { steps, .. }, .. } = self else { return false };
         steps.iter().any(|step| matches!(step, Step::Truncate { .. }))
-    }
-
-    /// Whether a ledger that nobody writes to has such commands. They change no answer, apart from an expiry
-    /// that raises a watermark, which says so itself.
-    pub(super) fn is_idle(&self) -> bool {
-        matches!(
-            self,
-            Self::TimelineId(_)
-                | Self::UnlessRevokedSince(_)
-                | Self::Anchor(_)
-                | Self::Note(_)
-                | Self::Expire(..)
-        )
     }
 }

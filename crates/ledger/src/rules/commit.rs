@@ -23,7 +23,6 @@ pub struct Commit {
     /// How many rows it has.
     pub rows: u32,
     /// What they span.
-    #[serde(with = "tallyfold_model::batch_zone_map")]
     pub zone_map: ZoneMap,
     /// Present in a keyed table.
     pub route: Option<Route>,

@@ -1,6 +1,6 @@
 //! Which attempts can never be committed, so that their copies may be deleted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Attempt, NodeId, Snapshot, WriterId};
@@ -19,58 +19,37 @@ struct Writer {
     node: NodeId,
     /// Its attempts with a lower serial are fenced.
     fence: u64,
-    spared: Spared,
-    /// The snapshot at which it last said which are spared.
+    /// The serials below the fence that are excepted, since open transactions have staged them.
+    spared: BTreeSet<u64>,
+    /// The snapshot at which it last said so.
     spared_at: Snapshot,
-}
-
-/// The attempts below a fence that are still under way, by the first serial of each run.
-pub type Spared = BTreeMap<u64, OpenRun>;
-
-/// Attempts with consecutive serials, which end together.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum OpenRun {
-    /// One batch of an open transaction.
-    Staged,
-    /// So many others, such as the lease of a worker or the states of a fold.
-    Of(u64),
-}
-
-impl OpenRun {
-    fn count(self) -> u64 {
-        if let Self::Of(count) = self { count } else { 1 }
-    }
 }
 
 impl Writer {
     fn new(node: NodeId, fence: u64) -> Self {
-        Self { node, fence, spared: Spared::new(), spared_at: Snapshot::EMPTY }
+        Self { node, fence, spared: BTreeSet::new(), spared_at: Snapshot::EMPTY }
     }
 
     fn admits(&self, serial: u64) -> bool {
-        let run = || self.spared.range(..=serial).next_back();
-        serial >= self.fence || run().is_some_and(|(first, run)| serial - first < run.count())
+        serial >= self.fence || self.spared.contains(&serial)
     }
 }
 
 impl Fences {
-    /// Fences from the node and the fence of each open writer, and what it spares.
-    pub fn of(
+    /// Fences that spare nothing, from the node and the fence of each open writer.
+    pub fn plain(
         version: Snapshot,
         newest: WriterId,
-        open: impl Iterator<Item = (WriterId, NodeId, u64, Spared)>,
+        open: BTreeMap<WriterId, (NodeId, u64)>,
     ) -> Self {
-        let open = open
-            .map(|(id, node, fence, spared)| (id, Writer { spared, ..Writer::new(node, fence) }));
+        let open = open.into_iter().map(|(id, (node, fence))| (id, Writer::new(node, fence)));
         Self { version, newest, open: open.collect() }
     }
 
     /// Whether an attempt was still a batch of an open transaction at some snapshot, or later.
     pub fn was_staged_at(&self, attempt: Attempt, at: Snapshot) -> bool {
         let writer = self.open.get(&attempt.writer);
-        writer.is_some_and(|it| {
-            at <= it.spared_at && it.spared.get(&attempt.serial) == Some(&OpenRun::Staged)
-        })
+        writer.is_some_and(|it| at <= it.spared_at && it.spared.contains(&attempt.serial))
     }
 
     /// Whether the attempt will never be committed, unless it has been already. False for a writer
@@ -100,13 +79,9 @@ impl Fences {
     }
 
     /// An attempt that is fenced stays so, even if a late command would spare it.
-    pub(super) fn raise(&mut self, at: Snapshot, to: Attempt, mut spared: Spared) {
+    pub(super) fn raise(&mut self, at: Snapshot, to: Attempt, mut spared: BTreeSet<u64>) {
         if let Some(writer) = self.open.get_mut(&to.writer) {
-            spared.retain(|first, run| {
-                let was_spared =
-                    writer.spared.get(first).is_some_and(|it| it.count() == run.count());
-                *first < to.serial && (writer.fence <= *first || was_spared)
-            });
+            spared.retain(|&serial| serial < to.serial && writer.admits(serial));
             spared.extend(writer.spared.range(to.serial..));
             writer.spared = spared;
             if to.serial >= writer.fence {

@@ -39,7 +39,7 @@ pub enum ErasureStep {
         layout: Snapshot,
     },
     /// Records that no replica of the ledger has an entry of the log through this snapshot on its disk,
-    /// and that no member has a row of the [unconfirmed](Removals::unconfirmed) rounds that it is the goal of.
+    /// and that no member has a row whose erasure was finished by then.
     Confirm(Snapshot),
     /// A `Finish` without the word of some members that hold no partition. Their folders may still have
     /// the rows, so the erasure is not done until it is confirmed.
@@ -68,7 +68,7 @@ impl RemovalHistory {
     }
 
     /// The rows that a snapshot held of a table, and that are erased by now or being erased.
-    pub fn gaps_of(&self, table: TableId, at: Snapshot) -> impl Iterator<Item = &Arc<Gap>> {
+    pub fn gaps_of(&self, table: TableId, at: Snapshot) -> impl Iterator<Item = &Gap> {
         let both = self.gaps.get(&table).zip(self.of(table).filter(|it| at < it.erasing));
         both.into_iter().flat_map(move |(gaps, removals)| gaps.of(at, removals.erasing))
     }
@@ -81,7 +81,7 @@ impl RemovalHistory {
         at: Snapshot,
         batch: &ZoneMap,
     ) -> bool {
-        let meets = |gap: &Arc<Gap>| gap.may_touch(batch.times);
+        let meets = |gap: &Gap| gap.rows.times.zip(batch.times).is_none_or(|(a, b)| a.overlaps(b));
         at < self.last_truncation(table)
             || self.gaps.get(&table).is_some_and(|it| it.of(at, Snapshot(u64::MAX)).any(meets))
     }
@@ -100,16 +100,16 @@ impl RemovalHistory {
     ) {
         let (removals, mut gaps) = (self.of_mut(at, table.id), Vec::new());
         for deletion in removals.deletions_in(Span { after: removals.erasing, through }) {
-            let any_since = |saved| Gap::of(deletion, Taken::within(saved, deletion.zone_map()));
+            let since = |first_saved, rows| Gap::new(first_saved, deletion.snapshot, rows);
             let Some(taken) = deletion.predicate.as_ref().and(found.get(&deletion.snapshot)) else {
-                gaps.push(any_since(Snapshot::EMPTY));
+                gaps.push(since(Snapshot::EMPTY, deletion.zone_map()));
                 continue;
             };
-            gaps.extend(taken.clone().map(|rows| Gap::of(deletion, rows)));
+            gaps.extend(taken.clone().map(|Taken { first_saved, rows }| since(first_saved, rows)));
             // Those rows may have outranked versions that came while it ran, and which it has spared.
             let first_spared = Snapshot(deletion.through.0 + 1);
             if table.is_keyed() && taken.is_some() && first_spared < deletion.snapshot {
-                gaps.push(any_since(first_spared));
+                gaps.push(since(first_spared, deletion.zone_map()));
             }
         }
         (removals.scheduled, removals.erasing, removals.erasing_since) = (None, through, at);

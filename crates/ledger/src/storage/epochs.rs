@@ -1,15 +1,13 @@
 //! Reading a shard's past, of which one part is in records and the other in sealed epochs.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
-use tallyfold_model::{
-    Amount, Error, KeySet, PartitionId, Result, Shard, Snapshot, Span, TableId, ZoneMap,
-};
+use tallyfold_model::{Amount, Error, KeySet, Result, Shard, Snapshot, Span, TableId, ZoneMap};
 
 use super::{Detail, EpochTimeline, View, decode, keys};
 use crate::{
     ShardStatus,
-    rules::{Epoch, Resealing, dropped},
+    rules::{Epoch, Resealing},
 };
 
 /// A shard's running totals at one of its batches. They count expired batches too.
@@ -120,29 +118,6 @@ impl View {
     }
 
     pub fn shards(&self, table: TableId, at: Snapshot) -> Result<Vec<ShardStatus>> {
-        self.shards_as_of(table, self.head.state.statuses(table)?, at)
-    }
-
-    /// See [`crate::Ledger::shards_in`].
-    pub fn shards_in(
-        &self,
-        table: TableId,
-        partitions: &BTreeSet<PartitionId>,
-        at: Snapshot,
-    ) -> Result<Vec<ShardStatus>> {
-        let state = &self.head.state;
-        state.definitions.table(table).ok_or_else(|| dropped(table))?;
-        let statuses =
-            partitions.iter().filter_map(|&partition| state.shards.of(Shard { table, partition }));
-        self.shards_as_of(table, statuses, at)
-    }
-
-    fn shards_as_of<'a>(
-        &self,
-        table: TableId,
-        newest: impl Iterator<Item = &'a ShardStatus>,
-        at: Snapshot,
-    ) -> Result<Vec<ShardStatus>> {
         let state = &self.head.state;
         let then = |now: &ShardStatus| {
             let then = self.look_back(Shard { table, partition: now.partition }, now, at)?;
@@ -150,7 +125,7 @@ impl View {
             Ok(ShardStatus { changed, ..then }
                 .without_losses(&state.definitions.catalog.tables[&table], at))
         };
-        let mut shards = newest.map(then).collect::<Result<Vec<_>>>()?;
+        let mut shards = state.statuses(table)?.map(then).collect::<Result<Vec<_>>>()?;
         shards.retain(|status| status.batches > 0);
         // A worker answers only once it has followed a shard this far, and so knows all its columns.
         let altered = state.definitions.catalog.tables[&table].history.last_altered_through(at);

@@ -31,8 +31,6 @@ use crate::rules::Recorded;
 pub const SYNCED: &[u8] = &[0xff; 4];
 /// Holds the snapshot through which no file has a fingerprint that was erased from the key directory.
 pub const PURGED: &[u8] = &[0xff; 5];
-/// The moments are kept as if this were their table.
-const MOMENTS: TableId = TableId(u32::MAX - 1);
 /// No UTF-8 has this byte, nor the next.
 const END_OF_PRODUCER: u8 = 0xfe;
 
@@ -58,21 +56,6 @@ fn key(table: TableId, kind: u8, parts: &[&[u8]]) -> Bytes {
     key.push(kind);
     parts.iter().for_each(|part| key.extend_from_slice(part));
     key.into()
-}
-
-/// What [`super::Usage`] counts a key as.
-pub(super) fn kind_of(key: &[u8]) -> &'static str {
-    match key.get(size_of::<TableId>()) {
-        _ if key.starts_with(&MOMENTS.0.to_be_bytes()) => "times",
-        Some(0 | 1) => "records",
-        Some(2 | 7) => "epochs",
-        Some(3) => "timelines",
-        Some(4..=6) => "identities",
-        Some(8 | 9) => "tombstones",
-        Some(10..=13) => "claims",
-        Some(20) => "outlines",
-        _ => "state",
-    }
 }
 
 pub fn record<E: Keyed>(shard: Shard, snapshot: Snapshot, count: u64) -> Bytes {
@@ -105,7 +88,7 @@ pub fn snapshot_in(key: &[u8]) -> Snapshot {
 }
 
 pub fn moment(wall_micros: i64) -> Bytes {
-    key(MOMENTS, 0, &[&wall_micros.abs_diff(i64::MIN).to_be_bytes()])
+    key(TableId(u32::MAX - 1), 0, &[&wall_micros.abs_diff(i64::MIN).to_be_bytes()])
 }
 
 pub fn resealing(shard: Shard, through: Snapshot) -> Bytes {

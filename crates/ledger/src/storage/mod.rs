@@ -32,7 +32,6 @@ mod tests;
 mod timeline;
 mod tombstones;
 mod ttl_buckets;
-mod usage;
 mod watchdog;
 
 pub use crate::consensus::{Commands, LogEntry, LogId, Membership};
@@ -51,5 +50,4 @@ pub use replica::{Head, Replica, View};
 pub use salvage::{Run, Salvage};
 pub use segments::parse_name;
 pub use timeline::{EpochTimeline, Mark, fingerprint};
-pub use usage::Usage;
 pub(crate) use watchdog::Watchdog;

@@ -8,7 +8,7 @@ use tallyfold_model::{
 };
 
 use super::{Mark, View};
-use crate::rules::{Command, LossTtlBuckets, Recount, ShardStatus, Split, Tally, TtlBuckets};
+use crate::rules::{Command, LossTtlBuckets, ShardStatus, Split, Tally, TtlBuckets};
 
 /// Batches that are due more than so many retentions later stay in one TTL bucket, which is split
 /// when its time comes. So a split makes at most a thousand TTL buckets of each shard.
@@ -52,14 +52,10 @@ impl View {
             })?;
             // A loss must expire with its batches.
             for (nth, loss) in cut {
-                let Some(lost) = take_marks(loss, &watermarks, &mut marks) else { return Ok(None) };
-                let narrowed =
-                    |wide, marks| recount(wide, &watermarks, marks, |it| ttl_bucket_of(first, it));
-                let removed = self.removed_among(shard, loss, &lost)?;
-                let both =
-                    narrowed(&loss.ttl_buckets, &lost).zip(narrowed(&loss.removed, &removed));
-                let Some((ttl_buckets, removed)) = both else { return Ok(None) };
-                losses.insert(nth, Recount { ttl_buckets, removed: Some(removed) });
+                let recounted =
+                    recount(loss, &watermarks, &mut marks, |it| ttl_bucket_of(first, it));
+                let Some(ttl_buckets) = recounted else { return Ok(None) };
+                losses.insert(nth, ttl_buckets);
             }
             split.shards.push((shard, wide, narrow));
         }
@@ -78,27 +74,6 @@ impl View {
         let is_due =
             all.peek().is_some() && all.all(|(_, wide, narrow)| total(wide) == total(narrow));
         Ok(is_due.then_some(Command::SplitWithLosses(split, losses)))
-    }
-
-    /// The batches of a loss that had been retracted by then, and those among some that had been truncated.
-    fn removed_among(&self, shard: Shard, loss: &LostBatches, lost: &[Mark]) -> Result<Vec<Mark>> {
-        let state = &self.head.state;
-        let table = &state.definitions.catalog.tables[&shard.table];
-        let was_truncated = |saved_at| {
-            state
-                .removals
-                .truncation_after(shard.table, saved_at)
-                .is_some_and(|at| at < loss.snapshot)
-        };
-        let mut removed =
-            Vec::from_iter(lost.iter().copied().filter(|it| was_truncated(it.snapshot)));
-        for record in self.live_tombstones(shard, Span::through(loss.snapshot)) {
-            let tombstone @ Tombstone { saved_at, attempt, .. } = record?.entry;
-            if loss.has(saved_at, attempt) && !was_truncated(saved_at) {
-                removed.push(Mark::of(table, &Tombstone { snapshot: saved_at, ..tombstone }));
-            }
-        }
-        Ok(removed)
     }
 
     /// Visits a shard's batches that outlast one of some watermarks.
@@ -133,13 +108,19 @@ impl View {
     }
 }
 
-/// Takes a loss's batches out of the marks at some watermarks, since a later loss's spans may have them
-/// again. `None` if they cannot be told from the others.
-fn take_marks(
+/// A loss's TTL buckets, with narrow ones in place of those at some watermarks, if its batches are
+/// all found among the marks. It takes them out of those, since a later loss's spans may have them
+/// again.
+fn recount(
     loss: &LostBatches,
     watermarks: &RangeInclusive<RetentionWatermark>,
     marks: &mut Vec<Mark>,
-) -> Option<Vec<Mark>> {
+    ttl_bucket_of: impl Fn(RetentionWatermark) -> RetentionWatermark,
+) -> Option<BTreeMap<RetentionWatermark, Amount>> {
+    // Only tombstones, which may be lost too, say which of its batches had been removed.
+    if loss.removed.range(watermarks.clone()).next().is_some() {
+        return None;
+    }
     let mut singles = BTreeMap::<_, u64>::new();
     for (&(snapshot, _), &(rows, outlasts)) in &loss.singles {
         *singles.entry((snapshot, rows, outlasts)).or_default() += 1;
@@ -159,24 +140,16 @@ fn take_marks(
             watermarks.contains(watermark) && loss.ttl_buckets.contains_key(watermark)
         })
     };
-    (!marks.iter().any(may_be_the_one)).then_some(lost)
-}
-
-/// Some TTL buckets with narrow ones in place of those at some watermarks, if the marks add up to those.
-fn recount(
-    ttl_buckets: &BTreeMap<RetentionWatermark, Amount>,
-    watermarks: &RangeInclusive<RetentionWatermark>,
-    marks: &[Mark],
-    ttl_bucket_of: impl Fn(RetentionWatermark) -> RetentionWatermark,
-) -> Option<BTreeMap<RetentionWatermark, Amount>> {
-    let mut ttl_buckets = ttl_buckets.clone();
+    if marks.iter().any(may_be_the_one) {
+        return None;
+    }
+    let mut ttl_buckets = loss.ttl_buckets.clone();
     let wide: Amount = ttl_buckets.extract_if(watermarks.clone(), |_, _| true).map(|it| it.1).sum();
-    let marks = marks.iter().filter(|mark| watermarks.contains(&mark.outlasts));
-    for mark in marks.clone() {
+    for mark in &lost {
         *ttl_buckets.entry(ttl_bucket_of(mark.outlasts)).or_default() +=
             Amount::of_batch(mark.rows);
     }
-    (wide == marks.map(|mark| Amount::of_batch(mark.rows)).sum()).then_some(ttl_buckets)
+    (wide == lost.iter().map(|mark| Amount::of_batch(mark.rows)).sum()).then_some(ttl_buckets)
 }
 
 /// The batches and the rows.

@@ -57,7 +57,6 @@ async fn run_regular(node: Arc<Node>, mut queue: mpsc::Receiver<Job>) {
     let in_flight = Arc::new(Semaphore::new(MOST_TICKS_IN_FLIGHT));
     let (Ticks { group_commit, cut_short, .. }, mut was_full) = (&node.ticks, false);
     while let Some(first) = queue.recv().await {
-        group_commit.lock().period.is_starved = node.cluster.scheduling_lag.may_be_slow();
         let wait = group_commit.lock().wait(Instant::now());
         if let Some(wait) = wait.filter(|_| !was_full) {
             let _ = timeout(wait, cut_short.notified()).await;

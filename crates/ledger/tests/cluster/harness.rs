@@ -316,7 +316,6 @@ impl Drop for Cluster {
 }
 
 /// The size of a plain index's file without its notes of the time, which belong to no table.
-/// `an_idle_ledger_does_not_grow_with_its_notes_of_the_time` bounds those.
 pub fn bytes_without_moments(index: &[u8]) -> usize {
     use tallyfold_ledger::storage::{frame, keys};
     let mut pairs: BTreeMap<Vec<u8>, Vec<u8>> = frame::first_value(index).unwrap().unwrap();

@@ -78,17 +78,6 @@ impl Story {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_idle_ledger_does_not_grow_with_its_notes_of_the_time() {
-    let story = Story::keeping(3600).await;
-    let bytes_later = async || {
-        sleep(ms(450_000)).await;
-        story.cluster.ledger(0).usage().await.unwrap().bytes.values().sum::<u64>()
-    };
-    let (first, second) = (bytes_later().await, bytes_later().await);
-    assert!(second < first + 40, "from {first} to {second} bytes");
-}
-
-#[tokio::test(start_paused = true)]
 async fn batches_expire_by_their_newest_row_and_past_snapshots_say_what_they_have_lost() {
     let story = Story::new().await;
     assert_eq!(story.commit(9, -12).await.unwrap_err().code, Code::Expired);

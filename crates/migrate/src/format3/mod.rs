@@ -103,13 +103,12 @@ impl From<State> for format4::State {
             catalog: catalog.into(),
             layout: old.layout,
             stamps: old.stamps,
-            fences: format4::Fences {
-                version: old.fences.version,
-                newest: old.fences.newest,
-                open: BTreeMap::from_iter(old.fences.open.into_iter().map(
-                    |(id, (node, fence))| (id, (node, fence, Default::default(), Snapshot::EMPTY)),
-                )),
-            },
+            fences: tallyfold_ledger::Fences::plain(
+                old.fences.version,
+                old.fences.newest,
+                old.fences.open,
+            )
+            .into(),
             tokens: old.tokens,
             shards: old.shards,
             homes: old.homes,

@@ -11,8 +11,8 @@ use tallyfold_ledger::{
     },
 };
 use tallyfold_model::{
-    Amount, Attempt, Catalog, Member, NodeId, PartitionId, Regions, RetentionWatermark, Shard,
-    Snapshot, TableId, Token, TokenHash, Version, ViewId, WriterId,
+    Attempt, Catalog, Member, NodeId, PartitionId, Regions, RetentionWatermark, Shard, Snapshot,
+    TableId, Token, TokenHash, Version, ViewId, WriterId,
 };
 
 use super::{
@@ -54,7 +54,7 @@ pub enum Command {
     KeepTaken(TableId, IdentitySet),
     Split(Split),
     UnlessRevokedSince(Snapshot),
-    SplitWithLosses(Split, BTreeMap<usize, BTreeMap<RetentionWatermark, Amount>>),
+    SplitWithLosses(Split, LossTtlBuckets),
 }
 
 #[derive(Deserialize)]
@@ -104,7 +104,7 @@ impl Command {
             Self::Commit(commit) => {
                 rules::Command::CheckedCommit { parts: commit.into(), checked: Snapshot::EMPTY }
             }
-            Self::FenceBelow(attempt) => rules::Command::FenceAround(attempt, Default::default()),
+            Self::FenceBelow(attempt) => rules::Command::FenceAround(attempt, BTreeSet::new()),
             Self::FenceWriter(writer) => rules::Command::FenceWriter(writer),
             Self::Found(layout) => rules::Command::Found(layout.into(), Version::FIRST),
             Self::Expire(table, now) => rules::Command::Expire(table, now),
@@ -142,21 +142,14 @@ impl Command {
             Self::Anchor(anchor) => rules::Command::Anchor(anchor),
             Self::TimelineId(id) => rules::Command::TimelineId(id),
             Self::Appeal(appeal) => rules::Command::Appeal(appeal),
-            Self::FenceAround(attempt, spared) => {
-                rules::Command::FenceAround(attempt, super::fences::staged(spared))
-            }
+            Self::FenceAround(attempt, spared) => rules::Command::FenceAround(attempt, spared),
             Self::KeepTaken(table, identities) => rules::Command::KeepTaken(table, identities),
             Self::Split(split) => {
                 rules::Command::SplitWithLosses(split.into(), LossTtlBuckets::new())
             }
             Self::UnlessRevokedSince(known) => rules::Command::UnlessRevokedSince(known),
             Self::SplitWithLosses(split, losses) => {
-                let recount =
-                    |(nth, ttl_buckets)| (nth, rules::Recount { ttl_buckets, removed: None });
-                rules::Command::SplitWithLosses(
-                    split.into(),
-                    losses.into_iter().map(recount).collect(),
-                )
+                rules::Command::SplitWithLosses(split.into(), losses)
             }
         }
     }

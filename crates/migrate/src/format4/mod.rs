@@ -6,7 +6,6 @@
 mod catalog;
 mod command;
 mod entry;
-mod fences;
 mod homes;
 pub mod index;
 mod layout;
@@ -28,7 +27,6 @@ pub use self::{
     catalog::{Catalog, PlainView, Table, TableSpec},
     command::{Command, EVERYTHING, NOTHING},
     entry::Entry,
-    fences::Fences,
     homes::Homes,
     layout::Layout,
     state::State,

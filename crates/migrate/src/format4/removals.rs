@@ -59,10 +59,7 @@ impl From<Removals> for model::Removals {
             erased: old.erased,
             forgotten_at: old.forgotten_at,
             log_erasing: old.log_erasing,
-            unconfirmed: old.lingering_after.zip(old.log_erasing).map(|(after, at)| {
-                let removals = model::Span { after, through: old.erased };
-                model::Unconfirmed { removals, finished_at: at, log_through: at }
-            }),
+            lingering_after: old.lingering_after,
         }
     }
 }

@@ -8,18 +8,18 @@ use std::{
 use serde::Deserialize;
 use tallyfold_ledger::{
     IdentitySet,
-    rules::{self, Answer, Clock, Offsets, Stamps, TableSeals, TimelineHistory},
+    rules::{self, Answer, Clock, Fences, Offsets, Stamps, TableSeals, TimelineHistory},
 };
 use tallyfold_model::{NodeId, PartitionId, Snapshot, TableId, Token, TokenHash, Version};
 
-use super::{Catalog, Fences, Homes, Layout, ShardStatus, owner_of_tombstones};
+use super::{Catalog, Homes, Layout, ShardStatus, owner_of_tombstones};
 
 #[derive(Default, Deserialize)]
 pub struct State {
     pub catalog: Catalog,
     pub layout: Layout,
     pub stamps: Arc<Stamps>,
-    pub fences: Fences,
+    pub fences: Arc<Fences>,
     pub tokens: Arc<BTreeMap<TokenHash, Token>>,
     pub shards: BTreeMap<TableId, Arc<BTreeMap<PartitionId, ShardStatus>>>,
     pub homes: BTreeMap<TableId, Homes>,
@@ -72,7 +72,7 @@ impl From<State> for rules::State {
                 retired: old.retired,
                 version: rules::ClusterVersion::at(Version::FIRST),
             },
-            fences: Arc::new(old.fences.into()),
+            fences: old.fences,
             tokens: rules::Tokens { by_hash: old.tokens, last_revocation: old.last_revocation },
             shards,
             retracted,
@@ -92,7 +92,7 @@ impl From<State> for rules::State {
             future_rows: BTreeMap::new(),
             locks: Arc::default(),
             answers: rules::Answers { latest: old.answers, forgotten: old.forgotten },
-            time: rules::Timekeeper { clock: old.clock, ..Default::default() },
+            time: rules::Timekeeper { clock: old.clock },
             timeline_ids: old.timeline_ids,
             kept_taken: old.kept_taken,
             last_discard: old.last_discard,

@@ -3,27 +3,16 @@
 //! Both ends narrow the same interval in the same way. So the decoder knows where the encoder
 //! stopped, and coded bytes need no length and may be followed by anything.
 
-/// How often a bit has been set lately, in 4,096ths. The low four bits count how often it has been seen.
+/// How often a bit has been set lately, in 65,536ths.
 #[derive(Clone, Copy)]
 pub struct Odds(u16);
 
 impl Odds {
     pub const EVEN: Self = Self(1 << 15);
-    const MOST_SEEN: u16 = 15;
-    /// The 256ths by which a bit moves the odds. The first bits count most, since many connections
-    /// carry only a few messages a second.
-    const STEPS: [i32; 16] = [150, 100, 74, 58, 47, 40, 34, 30, 27, 24, 22, 20, 18, 16, 14, 8];
 
-    fn in_65536ths(self) -> u16 {
-        self.0 | Self::MOST_SEEN
-    }
-
-    /// It aims beyond the ends of the scale, or its steps would be rounded to nothing far from them.
+    /// Steps get too small to make before either end of the scale is reached.
     fn learn(&mut self, bit: bool) {
-        let (share, seen) = (i32::from(self.0 >> 4), self.0 & Self::MOST_SEEN);
-        let aim = if bit { 4095 + 24 } else { -24 };
-        let share = (share + (aim - share) * Self::STEPS[usize::from(seen)] / 256).clamp(8, 4087);
-        self.0 = (share as u16) << 4 | (seen + 1).min(Self::MOST_SEEN);
+        if bit { self.0 += (u16::MAX - self.0) >> 5 } else { self.0 -= self.0 >> 5 }
     }
 }
 
@@ -40,6 +29,15 @@ pub trait Coder {
         let bit = self.bit(*odds, bit);
         odds.learn(bit);
         bit
+    }
+
+    /// A number below `odds.len()`, a power of two, whose odds are learnt as they go.
+    fn choice(&mut self, odds: &mut [Odds], number: u8) -> u8 {
+        let mut node = 1;
+        for place in (0..odds.len().ilog2()).rev() {
+            node = node << 1 | usize::from(self.flag(&mut odds[node], number >> place & 1 == 1));
+        }
+        (node - odds.len()) as u8
     }
 
     /// A byte of which nothing is known.
@@ -64,7 +62,7 @@ impl Interval {
 
     /// The highest value that stands for a set bit.
     fn divide(&self, odds: Odds) -> u32 {
-        self.low + ((u64::from(self.high - self.low) * u64::from(odds.in_65536ths())) >> 16) as u32
+        self.low + ((u64::from(self.high - self.low) * u64::from(odds.0)) >> 16) as u32
     }
 
     /// Keeps the bit's share, and hands over the leading bytes that this settles.
@@ -105,23 +103,22 @@ impl Interval {
     }
 }
 
-pub struct Encoder {
+pub struct Encoder<'a> {
     interval: Interval,
-    out: Vec<u8>,
+    out: &'a mut Vec<u8>,
 }
 
-impl Encoder {
-    pub fn new() -> Self {
-        Self { interval: Interval::WHOLE, out: Vec::with_capacity(512) }
+impl<'a> Encoder<'a> {
+    pub fn new(out: &'a mut Vec<u8>) -> Self {
+        Self { interval: Interval::WHOLE, out }
     }
 
-    pub fn finish(mut self) -> Vec<u8> {
+    pub fn finish(self) {
         self.out.extend(self.interval.ending());
-        self.out
     }
 }
 
-impl Coder for Encoder {
+impl Coder for Encoder<'_> {
     fn bit(&mut self, odds: Odds, bit: bool) -> bool {
         self.interval.narrow(self.interval.divide(odds), bit, |byte| self.out.push(byte));
         bit

@@ -123,8 +123,7 @@ impl Connection {
                 continue;
             }
             let packet = packets.seal(&frames);
-            let counted_bytes: usize = sizes.iter().map(|(_, bytes)| bytes).sum();
-            sizes[0].1 += packet.len() - counted_bytes + overhead(packet.len());
+            sizes[0].1 += packet.len() - frames.len() + overhead(packet.len());
             for (purpose, bytes) in sizes {
                 endpoint.traffic.lock().count(purpose, site, bytes);
             }
@@ -160,10 +159,10 @@ impl Connection {
         let mut stream = BufReader::with_capacity(READ_BUFFER_BYTES, stream);
         let mut packets = Packets::default();
         loop {
-            let packet = packets.read(&mut stream).await?;
+            let mut packet = packets.read(&mut stream).await?;
             self.session.lock().pulse.heard(Instant::now());
-            let frames = self.session.lock().read(packet)?;
-            for frame in frames {
+            while !packet.is_empty() {
+                let frame = self.session.lock().read(&mut packet)?;
                 match frame {
                     Frame::Piece { call, leg, body, last } => {
                         let Some(message) = inbox.add((call, leg), body, last)? else { continue };

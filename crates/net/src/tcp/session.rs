@@ -13,7 +13,7 @@ use tallyfold_model::{Code, Error, Result};
 use tokio::{sync::oneshot, time::Instant};
 
 use super::{
-    frame::{CallId, Frame, FrameWriter, Leg, MAX_CALLS, SMALL_BYTES, violation},
+    frame::{CallId, Frame, Leg, MAX_CALLS, SMALL_BYTES, violation},
     header_compression::HeaderCompressor,
     outbox::Outbox,
     pulse::{PATIENCE, Pulse},
@@ -40,6 +40,7 @@ pub struct Session {
 }
 
 struct Call {
+    method: u8,
     reply: oneshot::Sender<Result<Bytes>>,
     /// Whether its handler may wait for news, so that it need not be answered soon even if it is hurried.
     is_held: bool,
@@ -84,7 +85,7 @@ impl Session {
         let (reply, receiver) = oneshot::channel();
         self.calls.resize_with(self.calls.len().max(id + 1), || None);
         let is_held = method.purpose == Purpose::Feed;
-        self.calls[id] = Some(Call { reply, is_held, urgent: false });
+        self.calls[id] = Some(Call { method: method.id, reply, is_held, urgent: false });
         let id = id as CallId;
         self.outbox.push(id, Leg::Request { method: method.id }, method.purpose, body);
         self.send_within(linger);
@@ -166,28 +167,29 @@ impl Session {
         self.due
     }
 
-    /// The frames of a packet that has arrived.
-    pub fn read(&mut self, packet: Bytes) -> io::Result<Vec<Frame>> {
-        Frame::read_all(&mut self.heard, packet)
+    /// Takes the next frame off the front of a packet.
+    pub fn read(&mut self, packet: &mut Bytes) -> io::Result<Frame> {
+        let method_of = |id| Some(self.calls.get(usize::from(id))?.as_ref()?.method);
+        Frame::read(&mut self.heard, method_of, packet)
     }
 
-    /// The frames of the next packet, and what each of them is for and takes, less the end of their code.
+    /// The frames of the next packet, and what each of them is for and takes.
     pub fn next_packet(&mut self) -> (Vec<u8>, Vec<(Purpose, usize)>) {
-        let (mut frames, mut sizes) = (FrameWriter::new(&mut self.said), Vec::new());
-        while let Some((purpose, frame)) = self.outbox.pop(frames.used_bytes()) {
-            let start = frames.wire_bytes();
-            let served = match frame {
-                Frame::Piece { call, leg: Leg::Reply, .. } => self.serving.get(&call),
-                _ => None,
-            };
+        let (mut frames, mut sizes) = (Vec::new(), Vec::new());
+        while let Some((purpose, frame)) = self.outbox.pop(frames.len()) {
+            let start = frames.len();
             let is_list = matches!(purpose, Purpose::Ledger | Purpose::Feed);
-            frames.add(&frame, served.map_or(0, |it| it.method), is_list);
-            sizes.push((purpose, frames.wire_bytes() - start));
+            frame.write(
+                is_list,
+                &mut self.said,
+                |id| Some(self.serving.get(&id)?.method),
+                &mut frames,
+            );
+            sizes.push((purpose, frames.len() - start));
             if let Frame::Piece { call, leg: Leg::Reply, last: true, .. } = frame {
                 self.serving.remove(&call);
             }
         }
-        let frames = frames.finish();
         self.due = self.due.filter(|_| !self.outbox.is_empty());
         if !frames.is_empty() {
             self.pulse.wrote(Instant::now());

@@ -48,28 +48,6 @@ async fn a_lingering_call_leaves_with_another_or_when_hurried() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn what_is_sent_upon_word_of_a_query_leaves_with_it() {
-    #[derive(Serialize, Deserialize)]
-    struct Query;
-    impl Request for Query {
-        type Reply = ();
-        const METHOD: Method = Method { id: 9, purpose: Purpose::Query, cancellable: true };
-    }
-    let (network, caller, _) = pair(0);
-    let query = caller.next_query_to(NodeId(1));
-    let ask = async {
-        tokio::time::sleep(Duration::from_secs(1)).await;
-        caller.call(NodeId(1), &Query, LONG).await
-    };
-    let accompany = async {
-        query.await;
-        caller.call(NodeId(1), &Wait, LONG).await
-    };
-    drop(tokio::join!(ask, accompany));
-    assert_eq!(network.messages(), 2, "one there, and the query's reply");
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_paused_node_answers_when_it_resumes() {
     let (network, caller, _) = pair(0);
     network.pause(NodeId(1));

@@ -46,14 +46,14 @@ async fn messages_of_every_size_arrive_whole_and_unmixed() {
 }
 
 #[tokio::test]
-async fn a_round_trip_takes_10_bytes_of_framing_and_the_kernel_agrees() {
+async fn a_round_trip_takes_15_bytes_of_framing_and_the_kernel_agrees() {
     let (a, b) = pair().await;
     let spent = || [&a, &b].map(|it| it.net.traffic().bytes_for(Purpose::Copy)).iter().sum::<u64>();
     repeat_echo(&a.net).await;
     let before = spent();
     repeat_echo(&a.net).await;
-    // Each frame says nothing new, and so takes one byte.
-    assert_eq!(spent() - before, 100 * (2 + 10));
+    // Each body says nothing new, and so takes one byte.
+    assert_eq!(spent() - before, 100 * (2 + 15));
     let (there, back) = (a.net.traffic(), b.net.traffic());
     if cfg!(target_os = "linux") {
         let kernel = there.kernel["s1"];
@@ -70,8 +70,7 @@ async fn calls_that_are_ready_together_share_a_packet() {
     repeat_echo(&a.net).await;
     let before = a.net.traffic().bytes_for(Purpose::Copy);
     join_all((0..10).map(|_| echo(&a.net, 1))).await;
-    // Each further packet would add five bytes.
-    assert_eq!(a.net.traffic().bytes_for(Purpose::Copy) - before, 11 + 5);
+    assert_eq!(a.net.traffic().bytes_for(Purpose::Copy) - before, 10 * (3 + 1) + 5);
 }
 
 #[tokio::test]

@@ -58,23 +58,18 @@ impl Writer<'_> {
             return Ok(());
         }
         let table = self.table;
-        let are_many = rows.num_rows() > FEW_ROWS;
-        let goes_by_where = |verb| verb == Verb::Delete || are_many && !table.is_keyed();
-        let mut criterion = None;
-        if let Some(write) = self.write.filter(|it| goes_by_where(it.verb))
+        let removes_all_found = |verb| verb == Verb::Delete || table.spec.primary_key.is_none();
+        if let Some(write) =
+            self.write.filter(|it| rows.num_rows() > FEW_ROWS && removes_all_found(it.verb))
             && let Some(by_where) =
                 self.front.gateway.rows_by_where(&self.request, write, through).await?
         {
-            if are_many {
-                self.is_removed_by_where = true;
-                return self.writes.steps.push(Step::DeleteCounted(by_where));
-            }
-            criterion = by_where.predicate.criterion;
+            self.is_removed_by_where = true;
+            return self.writes.steps.push(Step::DeleteCounted(by_where));
         }
         let listed =
             (!columns.is_empty()).then(|| RowSet::new(&columns_at(rows, columns))).transpose()?;
         let mut predicate = predicate_among(table, columns, listed.map(Into::into))?;
-        predicate.criterion = criterion;
         predicate.partitions = self.owners_of(rows).await?;
         let (id, name, are_all) = (table.id, table.spec.name.clone(), columns.is_empty());
         let pushed = self.writes.steps.push(Step::DeleteCounted(CountedRows {

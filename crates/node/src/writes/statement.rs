@@ -68,7 +68,6 @@ impl<'a> Writer<'a> {
     ) -> Self {
         let request = QueryRequest {
             sql: String::new(),
-            is_for_a_write: true,
             on_unreachable: request.on_unreachable.never_partial(),
             // All its queries must agree on `now()`.
             began_micros: Some(request.began_micros.clone().unwrap_or_default()),

@@ -64,9 +64,8 @@ impl Setup {
 pub const SETUPS: &[Setup] = &[
     Setup { name: "one_node", nodes: 1, sites: 1, tune: |_| {} },
     Setup { name: "three_sites", nodes: 9, sites: 3, tune: |it| it.store.segment_batches = 2 },
-    Setup { name: "sealed", nodes: 4, sites: 2, tune: |it| it.ledger.epoch_batches = 1 },
     Setup {
-        name: "outlined",
+        name: "sealed",
         nodes: 4,
         sites: 2,
         tune: |it| (it.ledger.epoch_batches, it.ledger.detailed_batches) = (1, 8),

@@ -17,15 +17,13 @@ use crate::{
 pub const STORIES: &[(&str, Story)] = &[
     ("a_changed_customer_moves_only_itself", || changed_customers().boxed_local()),
     ("two_large_tables_join_in_passes", || in_passes().boxed_local()),
-    ("many_rows_join_many", || many_to_many().boxed_local()),
-    ("many_join_many_though_replicas_die", || pairs_and_deaths().boxed_local()),
     ("a_side_travels_once_for_each_version", || once_for_each_version().boxed_local()),
     ("a_partition_gets_only_its_own_keys", || own_keys().boxed_local()),
     ("a_large_side_goes_from_worker_to_worker", || worker_to_worker().boxed_local()),
     ("few_readings_fetch_their_keys_of_many_customers", || a_larger_side().boxed_local()),
     ("a_worker_fetches_its_share_though_replicas_die", || a_share_and_deaths().boxed_local()),
     ("conditions_are_carried_across_and_out_of_an_or", || implied_conditions().boxed_local()),
-    ("two_large_tables_without_a_key_are_refused", || two_large_tables().boxed_local()),
+    ("two_large_tables_are_refused_with_their_sizes", || two_large_tables().boxed_local()),
     ("a_large_table_is_aggregated_before_it_moves", || aggregated_first().boxed_local()),
     ("a_partial_answer_says_what_both_sides_lack", || a_partial_answer().boxed_local()),
     ("restarted_workers_fetch_the_side_again", || restarts().boxed_local()),
@@ -65,14 +63,6 @@ const BY_TARIFF: &str = "SELECT tariff, count(*), sum(wh) FROM readings GROUP BY
 /// A customer's segment is its meter's tariff, so this has the same answer.
 const BY_SEGMENT: &str = "SELECT segment, count(*), sum(wh) FROM readings JOIN customers USING (meter) GROUP BY 1 ORDER BY 1";
 
-const LATER_PAIRS: &str = "SELECT count(*), sum(b.wh - a.wh) FROM readings a JOIN readings b ON b.meter = a.meter AND b.ts > a.ts";
-const VISITED: &str = "SELECT tariff, count(*), sum(wh * cost) FROM readings JOIN visits USING (meter) GROUP BY 1 ORDER BY 1";
-
-/// Meters and costs. Some meters have no visit, one has hundreds, and some have no readings.
-fn visits() -> impl Iterator<Item = (u64, u64)> {
-    (0..9000).map(|nth| (if nth % 30 == 0 { 7 } else { 1000 + nth * 7 % 3500 }, nth % 101))
-}
-
 /// A number below 5 that does not follow from its neighbours', and so cannot be compressed away.
 fn tariff(meter: u64) -> u64 {
     let mixed = meter.wrapping_mul(0x9e37_79b9_7f4a_7c15);
@@ -104,14 +94,6 @@ impl Utility {
         let producer = format!("office{}", meters.start);
         let csv = String::from_iter(meters.map(|meter| format!("\n{meter},{}", tariff(meter))));
         self.0.save("customers", &producer, 0, &format!("meter,segment{csv}")).await?;
-        Ok(())
-    }
-
-    async fn visit(&self) -> Result<()> {
-        self.0.ask("CREATE TABLE visits (meter BIGINT, cost INT)", None).await?;
-        let csv = String::from_iter(visits().map(|(meter, cost)| format!("\n{meter},{cost}")));
-        self.0.save("visits", "van", 0, &format!("meter,cost{csv}")).await?;
-        catch_up().await;
         Ok(())
     }
 
@@ -219,8 +201,8 @@ async fn worker_to_worker() -> Result<()> {
 
     // A lookup cannot give a reading two rows, and must not drop one of them.
     utility.0.ask("INSERT INTO customers VALUES (5, 4)", None).await?;
-    let count = utility.ask("SELECT count(*) FROM readings JOIN customers USING (meter)").await?.0;
-    ensure!(count == [[((METERS + 1) * (HOURS + 1) + 3).to_string()]], "{count:?}");
+    let refusal = utility.0.ask(BY_SEGMENT, None).await.err().context("it is not refused")?;
+    ensure!(refusal.code == Code::Unsupported, "{refusal}");
     Ok(())
 }
 
@@ -285,54 +267,6 @@ async fn in_passes() -> Result<()> {
     }
     let sql = format!("SELECT r.meter, f.wh - r.wh {} ORDER BY r.ts, 1 LIMIT 2", joined("INNER"));
     ensure!(utility.ask(&sql).await?.0 == [["1", "1"], ["2", "1"]]);
-    Ok(())
-}
-
-/// A self-join has its keys together, and the visits all lie in one partition.
-async fn many_to_many() -> Result<()> {
-    const ALL_SMALL: Setup = Setup { name: "all_small", nodes: 3, sites: 1, tune: |_| {} };
-    let (utility, reference) =
-        (Utility::start(&PARTITIONED).await?, Utility::start(&ALL_SMALL).await?);
-    utility.visit().await?;
-    reference.visit().await?;
-    let (rows, _) = utility.ask(LATER_PAIRS).await?;
-    ensure!(rows[0][0] == (METERS * HOURS * (HOURS - 1) / 2).to_string(), "{rows:?}");
-    for sql in [
-        LATER_PAIRS,
-        VISITED,
-        "SELECT count(*), count(cost), sum(wh) FROM readings r LEFT JOIN visits v ON v.meter = r.meter AND cost > wh",
-        "SELECT count(*), count(r.meter), count(v.meter) FROM readings r FULL JOIN visits v USING (meter)",
-        "SELECT tariff, cost % 2, count(DISTINCT meter) FROM readings JOIN visits USING (meter) GROUP BY CUBE (1, 2) ORDER BY 1, 2",
-        "SELECT meter, sum(cost) FROM readings JOIN visits USING (meter) GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 5",
-        "SELECT wh, meter, cost FROM readings JOIN visits USING (meter) ORDER BY 1 DESC, 2, 3 LIMIT 50",
-        "SELECT meter, wh, cost FROM readings JOIN visits USING (meter) WHERE cost = wh ORDER BY 1, 2",
-    ] {
-        let (rows, expected) =
-            (utility.ask(sql).await.context(sql)?.0, reference.ask(sql).await?.0);
-        ensure!(rows == expected && !rows.is_empty(), "{sql} gave {rows:?}, and not {expected:?}");
-    }
-    Ok(())
-}
-
-async fn pairs_and_deaths() -> Result<()> {
-    const COPIED: Setup = Setup { nodes: 12, sites: 3, ..PARTITIONED };
-    let utility = Utility::start(&COPIED).await?;
-    utility.visit().await?;
-    for (round, victim) in (0..).zip([3, 6, 9]) {
-        utility.0.machines[victim as usize].slow_cores(Duration::from_millis(20));
-        let death = async {
-            sleep(Duration::from_millis(30 + 200 * round)).await;
-            utility.0.wires.isolate(NodeId(victim));
-        };
-        // Each filter makes another side, of which every share is fetched.
-        let sql = VISITED.replace("GROUP", &format!("WHERE cost >= {round} GROUP"));
-        let (answer, ()) = join(utility.ask(&sql), death).await;
-        utility.0.wires.heal();
-        catch_up().await;
-        let visits = visits().filter(|&(meter, cost)| meter < METERS && cost >= round);
-        let counted = answer?.0.iter().map(|row| row[1].parse::<u64>()).sum::<Result<u64, _>>()?;
-        ensure!(counted == visits.count() as u64 * HOURS, "{counted} pairs in round {round}");
-    }
     Ok(())
 }
 
@@ -404,14 +338,14 @@ async fn implied_conditions() -> Result<()> {
 
 async fn two_large_tables() -> Result<()> {
     let utility = Utility::start(&WHOLE).await?;
-    let pairs = "SELECT count(*) FROM readings a JOIN readings b ON a.meter < b.meter";
+    let pairs = "SELECT count(*) FROM readings a JOIN readings b USING (meter)";
     let refusal = utility.0.ask(pairs, None).await.err().context("it is not refused")?;
     let sizes = refusal.message.matches("\"readings\" (about 32000 rows, 250 KiB)").count();
     ensure!(refusal.code == Code::Unsupported && sizes == 2, "{refusal}");
 
     // The ledger cannot tell that this filter makes one of them small.
     let (rows, _) = utility.ask(&format!("{pairs} WHERE b.meter = 7 AND b.wh = 7")).await?;
-    ensure!(rows == [[(7 * HOURS).to_string()]], "{rows:?}");
+    ensure!(rows == [[HOURS.to_string()]], "{rows:?}");
     Ok(())
 }
 

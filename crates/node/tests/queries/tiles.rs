@@ -28,7 +28,6 @@ pub const STORIES: &[(&str, Story)] = &[
     }),
     ("first_rows", || Box::pin(the_first_rows_of_each_key_are_found(METERS))),
     ("first_rows_of_a_log", || Box::pin(the_first_rows_of_each_key_are_found(LOG))),
-    ("series_order", || Box::pin(series_come_out_in_any_order_of_their_keys())),
     ("failures", || Box::pin(an_expression_fails_only_for_a_row_that_reaches_it())),
     ("local_days", || Box::pin(an_hourly_view_serves_the_local_days_that_are_whole_hours())),
     ("little_is_read", || Box::pin(stored_totals_and_one_meter_read_little_of_the_disk())),
@@ -169,16 +168,7 @@ const SETUPS: &[Setup] = &[
             it.query.scans = ScanConfig::EAGER;
         },
     },
-    Setup {
-        name: "two_partitions",
-        nodes: 2,
-        sites: 1,
-        tune: |it| {
-            it.store.tile_rows = 3000;
-            // Some series are spilled, and a feeder has too many rows for a page.
-            it.query.slice_bytes = 30_000;
-        },
-    },
+    Setup { name: "two_partitions", nodes: 2, sites: 1, tune: |it| it.store.tile_rows = 3000 },
 ];
 
 async fn filled(setup: &'static Setup, formula: &str) -> Cluster {
@@ -254,23 +244,6 @@ async fn the_first_rows_of_each_key_are_found(formula: &str) -> anyhow::Result<(
         }
     }
     each_gives_what_it_gives_over_the_rows(formula, queries).await
-}
-
-async fn series_come_out_in_any_order_of_their_keys() -> anyhow::Result<()> {
-    let keys = ["meter", "meter DESC", "tariff DESC", "nullif(meter % 300, 0)", "feeder"];
-    let queries = keys.iter().zip(MIXED_FILTERS).flat_map(|(key, filter)| {
-        let window = format!("(PARTITION BY {} ORDER BY ts, meter)", key.trim_end_matches("DESC"));
-        let steps = format!(
-            "(SELECT meter, ts, kwh - lag(kwh) OVER {window} AS step, lead(state, 2) OVER {window} AS next \
-             FROM readings WHERE {filter}) steps"
-        );
-        [
-            format!("SELECT {HEADER} FROM readings WHERE {filter} ORDER BY {key}, ts DESC, meter"),
-            format!("SELECT * FROM {steps} WHERE step > 0.1 ORDER BY 1, 2"),
-            format!("SELECT meter, sum(step) FILTER (WHERE next = 's1') FROM {steps} GROUP BY 1 ORDER BY 1"),
-        ]
-    });
-    each_gives_what_it_gives_over_the_rows(METERS, Vec::from_iter(queries)).await
 }
 
 async fn each_gives_what_it_gives_over_the_rows(

@@ -181,7 +181,7 @@ impl Cells {
     /// Writes some groups just as they are, for this node's own disk.
     pub fn write(&self, groups: &[usize], out: &mut Writer) -> Result<()> {
         out.varint(groups.len() as u64);
-        self.keys.write(groups, out)?;
+        self.keys.columns(groups)?.iter().try_for_each(|column| out.column(column))?;
         self.states.iter().try_for_each(|column| match column {
             StateColumn::Summaries(states) => {
                 states.encode(groups, out);

@@ -14,7 +14,7 @@ use tallyfold_model::Result;
 use tallyfold_sql::batch_bytes;
 
 use super::{batch_of, condition::integer};
-use crate::{error::OrModelError, tuning::worker::ROWS_AT_ONCE};
+use crate::error::OrModelError;
 
 /// An `ORDER BY … LIMIT`. With no order, any rows will do.
 #[derive(Clone)]
@@ -46,10 +46,9 @@ impl FirstRows {
         self.wanted.schema.clone()
     }
 
-    /// Without an order, the first rows that come are the answer. With one, a fork skips what this would.
+    /// Without an order, the first rows that come are the answer.
     pub fn fork(&self) -> Option<Self> {
-        (!self.wanted.order.is_empty())
-            .then(|| Self { cutoff: self.cutoff.clone(), ..Self::new(&self.wanted) })
+        (!self.wanted.order.is_empty()).then(|| Self::new(&self.wanted))
     }
 
     /// Whether no further row could be better than those it has.
@@ -62,7 +61,7 @@ impl FirstRows {
         // Without NULLs, a range says which rows come before the cutoff.
         let best = self.wanted.best.filter(|best| tile.range_of(best.column).is_some());
         let Some(best) = best.filter(|best| best.rows > 0) else {
-            let slice = tile.next_slice(most_rows.min(ROWS_AT_ONCE))?;
+            let slice = tile.next_slice(most_rows)?;
             return Ok(self.thin_by_key(&slice)?.unwrap_or(slice));
         };
         let cutoff = self.cutoff.as_deref().and_then(integer);
@@ -89,8 +88,7 @@ impl FirstRows {
         };
         let comes_later = if options.descending { cmp::lt } else { cmp::gt };
         let later = comes_later(&keys, &Scalar::new(cutoff)).or_model()?;
-        let later = later.nulls().map_or(later.values().clone(), |it| it.inner() & later.values());
-        Ok(slice.thinned(|row| !later.value(row)))
+        Ok(slice.thinned(|row| later.is_null(row) || !later.value(row)))
     }
 
     pub fn heap_bytes(&self) -> usize {
@@ -105,10 +103,7 @@ impl FirstRows {
     pub fn add(&mut self, columns: Vec<ArrayRef>, rows: usize) -> Result<()> {
         self.batches.push(batch_of(&self.wanted.schema, columns, rows)?);
         self.rows += rows;
-        let limit = self.wanted.limit;
-        let gives_cutoff =
-            self.cutoff.is_none() && !self.wanted.order.is_empty() && self.rows >= limit;
-        if gives_cutoff || self.rows > limit.saturating_mul(2) {
+        if self.rows > self.wanted.limit.saturating_mul(2) {
             let best = self.best()?;
             self.rows = best.num_rows();
             let last = self.wanted.order.first().zip(self.rows.checked_sub(1));

@@ -8,15 +8,12 @@ use arrow::{
     datatypes::{DataType, Schema, SchemaRef},
 };
 use datafusion::logical_expr::Expr;
-use tallyfold_codec::{Slice, Tile, Writer};
+use tallyfold_codec::{Slice, Writer};
 use tallyfold_model::Result;
-use tallyfold_sql::{HashJoins, Planner, Program};
+use tallyfold_sql::{Planner, Program};
 
 use super::batch_of;
 use crate::error::OrModelError;
-
-/// A pair costs about as much as so many decoded integers.
-const WORK_PER_PAIR: usize = 32;
 
 /// Keeps the rows that pass a filter, and computes columns from them.
 pub struct Selection {
@@ -29,7 +26,6 @@ pub struct Selection {
     outputs: Program,
     /// What it is given, though with NULL allowed everywhere.
     schema: SchemaRef,
-    joins: Option<HashJoins>,
 }
 
 /// Columns of equal length, which is known even when there are none.
@@ -55,39 +51,7 @@ impl Selection {
         let types = outputs.types.clone();
         let fields = schema.fields().iter().map(|field| (**field).clone().with_nullable(true));
         let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
-        Ok(Self { reads, types, conjuncts, outputs, schema, joins: None })
-    }
-
-    /// A fragment's outputs. If it has `joins`, which are [conjuncts](tallyfold_sql::split_at_pairs), they can be
-    /// had only [for each pair](Self::for_each_pair).
-    pub fn after_joins(
-        planner: &Planner,
-        table: &Schema,
-        joins: &[Expr],
-        outputs: &[Expr],
-    ) -> Result<Self> {
-        let joins = (!joins.is_empty()).then(|| HashJoins::compile(planner, table, joins, outputs));
-        Ok(Self { joins: joins.transpose()?, ..Self::compile(planner, table, &[], outputs)? })
-    }
-
-    pub fn makes_pairs(&self) -> bool {
-        self.joins.is_some()
-    }
-
-    /// Takes as many of a tile's rows as make about so many pairs, and hands those on a batch at a time.
-    pub fn for_each_pair(
-        &self,
-        tile: &mut Tile,
-        pairs: usize,
-        mut take: impl FnMut(Selected) -> Result<()>,
-    ) -> Result<()> {
-        let joins = self.joins.as_ref().expect("it makes pairs");
-        let fan_out = joins.fan_out().min(pairs);
-        let slice = tile.next_slice(pairs / fan_out)?;
-        slice.note_work(WORK_PER_PAIR * fan_out * slice.rows());
-        let columns = joins.reads.iter().map(|&column| slice.column(column, None));
-        let columns = columns.collect::<Result<_>>()?;
-        joins.apply(columns, slice.rows(), &mut |columns, rows| take(Selected { columns, rows }))
+        Ok(Self { reads, types, conjuncts, outputs, schema })
     }
 
     pub fn apply(&self, batch: &RecordBatch) -> Result<Selected> {
@@ -106,13 +70,8 @@ impl Selection {
 
     /// Applies it to some of a tile's rows.
     pub fn of_slice(&self, slice: &Slice) -> Result<Selected> {
-        self.apply(&self.input_of(slice)?)
-    }
-
-    /// Its input for some of a tile's rows.
-    pub fn input_of(&self, slice: &Slice) -> Result<RecordBatch> {
         let columns = self.reads.iter().map(|&column| slice.column(column, None));
-        self.input(columns.collect::<Result<_>>()?, slice.rows())
+        self.apply(&self.input(columns.collect::<Result<_>>()?, slice.rows())?)
     }
 
     /// Its input, from the columns that it reads.

@@ -22,7 +22,7 @@ use tallyfold_codec::{
 };
 use tallyfold_host::job;
 use tallyfold_model::{Code, Error, Result};
-use tallyfold_summary::{Kind, States};
+use tallyfold_summary::Kind;
 
 use super::{Cells, StateColumn, local_groups::LocalGroups};
 
@@ -35,8 +35,6 @@ pub const TEXT_BYTES_A_SLICE: usize = 32 << 20;
 const MOST_TEXT_BYTES: usize = 128 << 20;
 /// Where groups have this many rows in a slice, sorting the rows by group costs less than it saves.
 const ROWS_WORTH_SORTING: usize = 4;
-/// The same for runs.
-const RUNS_WORTH_SORTING: usize = 16;
 
 /// Turns values into the numbers under which a state keeps them.
 pub type Numbering<'a> = &'a dyn Fn(&ArrayRef) -> Result<ArrayRef>;
@@ -239,7 +237,9 @@ impl TileFold<'_> {
                 add_values(state, &best.spread(group_of_run.iter().copied()), values)?;
             } else if let StateColumn::Summaries(states) = state
                 && let Some(column) = argument.value.as_column()
-                && add_integers(states, slice, column, &local)?
+                && slice.visit_integers(column, |at, integers| {
+                    states.add_runs(&group_of_run[at.clone()], &runs.counts()[at], integers);
+                })?
             {
                 continue;
             } else {
@@ -387,9 +387,7 @@ impl Argument<'_> {
 
     /// Each row's value as the state takes it.
     fn values(&self, slice: &Slice) -> Result<Evaluated> {
-        let is_text = || self.value.as_column().is_some_and(|column| slice.is_text(column));
-        let wants_codes = self.numbering.is_some() || self.kind.ignores_repeats() && is_text();
-        if !wants_codes && self.value.as_column().is_some() {
+        if self.numbering.is_none() && self.value.as_column().is_some() {
             let values = slice.values(self.value)?;
             return Ok(Evaluated { values, codes: Codes::Own, count: slice.rows() });
         }
@@ -417,37 +415,8 @@ impl Digest {
     }
 }
 
-/// Gives states a column's integers in each of a slice's runs, and says whether it could.
-///
-/// Few groups are given theirs one after another. Each then has its state in the first cache, and long loops.
-fn add_integers(
-    states: &mut States,
-    slice: &Slice,
-    column: usize,
-    local: &LocalGroups,
-) -> Result<bool> {
-    let mut add = |group: usize, all: &[i64]| states.add_runs(&[group], &[all.len() as u32], all);
-    if let [only] = local.groups[..] {
-        return slice.visit_integers(column, |_, integers| add(only, integers));
-    }
-    if local.sizes.len() * RUNS_WORTH_SORTING <= local.codes.len() {
-        let (groups, sets) = (local.of_code(), (&local.codes[..], local.sizes.len()));
-        if slice
-            .visit_integers_by_set(column, sets, |code, integers| add(groups[code], integers))?
-        {
-            return Ok(true);
-        }
-    }
-    let (groups, counts) = (local.of_each(), slice.entries().counts());
-    slice.visit_integers(column, |at, all| states.add_runs(&groups[at.clone()], &counts[at], all))
-}
-
 /// A long value that many rows share is written out for a few of them at a time.
-fn add_values(state: &mut StateColumn, groups: &[usize], mut values: Evaluated) -> Result<()> {
-    let ignores_repeats =
-        matches!(state, StateColumn::Summaries(it) if it.kind().ignores_repeats());
-    let fewer = ignores_repeats.then(|| drop_repeats(groups, &mut values)).flatten();
-    let groups = fewer.as_deref().unwrap_or(groups);
+fn add_values(state: &mut StateColumn, groups: &[usize], values: Evaluated) -> Result<()> {
     // A list keeps every repeat, so it would grow as much either way.
     if !values.is_bulky() || matches!(state, StateColumn::Summaries(it) if it.kind() == Kind::List)
     {
@@ -457,22 +426,6 @@ fn add_values(state: &mut StateColumn, groups: &[usize], mut values: Evaluated) 
         true => Err(Error::new(Code::Timeout, "nobody waits for this query any more")),
         false => state.add(&groups[entries], &piece?),
     })
-}
-
-/// Drops each row whose code has last been seen in the same group, and gives the groups of the others.
-fn drop_repeats(groups: &[usize], values: &mut Evaluated) -> Option<Vec<usize>> {
-    let Codes::Each(codes) = &mut values.codes else { return None };
-    let (mut last_groups, mut kept) = (vec![usize::MAX; values.values.len()], vec![0; codes.len()]);
-    let mut count = 0;
-    for (row, &group) in groups.iter().enumerate() {
-        let code = codes[row];
-        (codes[count], kept[count]) = (code, group);
-        count += usize::from(std::mem::replace(&mut last_groups[code as usize], group) != group);
-    }
-    codes.truncate(count);
-    kept.truncate(count);
-    values.count = count;
-    Some(kept)
 }
 
 fn counted(counts: Vec<u32>) -> Arc<Totals> {

@@ -15,7 +15,6 @@ use tokio_util::sync::CancellationToken;
 use super::{
     cache::{Definition, Method, Request, Served},
     gathering::{Fanout, Gathering},
-    lookups::Routed,
     planner::{self, FragmentPlan, Reason, Statistics, Step},
     rounds,
     run::Run,
@@ -93,16 +92,9 @@ fn or_if_empty(rows: Rows, otherwise: RecordBatch) -> Rows {
 impl Run<'_> {
     /// Plans a fragment and runs it. It is planned again whenever partitions were out of reach.
     pub async fn fragment(&mut self, fragment: &Fragment) -> Result<Rows> {
-        let is_lookup = match self.route(fragment).await? {
-            Routed::Answered(rows) => {
-                return self.admitter.metered(stream::iter([Ok(rows)]).boxed(), &self.stats);
-            }
-            Routed::Lookup => true,
-            Routed::Other => false,
-        };
-        let may_cache = self.may_cache;
+        let (is_lookup, may_cache) = (Box::pin(self.note_keys(fragment)).await?, self.may_cache);
         self.may_cache &= !is_lookup;
-        let rows = Box::pin(self.plan_and_run(fragment, is_lookup)).await;
+        let rows = self.plan_and_run(fragment, is_lookup).await;
         self.may_cache = may_cache;
         rows
     }
@@ -162,7 +154,7 @@ impl Run<'_> {
                 Err(Stop::GaveUp) => return Err(Error::met_a_bug()),
             };
             let rows = self.admitter.metered(rows, &self.stats)?;
-            self.note_covered(&planned.plan, &planned.plan.region, &statistics.shards);
+            self.note_covered(&planned.plan, &statistics.shards);
             return Ok(match planned.plan.grand_totals_of_nothing()? {
                 Some(totals) => or_if_empty(rows, totals),
                 None => rows,
@@ -224,7 +216,6 @@ impl Run<'_> {
         Fanout {
             gateway: self.gateway,
             snapshot: self.snapshot,
-            began: self.began,
             left_out: &self.left_out,
             may_cache: self.may_cache,
             stats: &self.stats,

@@ -6,8 +6,7 @@
 //! 2. Ask the others for their new batches, and those with new strays for what that changes.
 //! 3. If any held values that a directory had not seen, take a directory refresh, and go back to 2.
 //!    If any failed on a value, take a directory refresh of all, and go back to 2 once.
-//! 4. If removed rows could not be subtracted from some groups, gather just those again. The same goes
-//!    for groups whose quantiles have fallen in the gaps of [abridged](crate::home_values) samples.
+//! 4. If removed rows could not be subtracted from some groups, gather just those again.
 //!
 //! It begins again from nothing only if the removed rows cannot be read, as after a `TRUNCATE`.
 
@@ -26,7 +25,6 @@ use tokio_util::sync::CancellationToken;
 
 use super::{
     Shared, Stats,
-    abridging::name_home_values,
     directory::Directory,
     execute::{Attempt, Stop},
     scope::{Held, Scope},
@@ -49,8 +47,6 @@ const HAS_FAILED: &str = "a gathering that failed is not used again";
 pub struct Fanout<'a> {
     pub gateway: &'a Shared,
     pub snapshot: Snapshot,
-    /// See [`Run::began`](super::run::Run::began).
-    pub began: Snapshot,
     /// The partitions that are not asked.
     pub left_out: &'a BTreeSet<PartitionId>,
     pub may_cache: bool,
@@ -81,16 +77,6 @@ pub struct Gathering {
     pub furthest: Snapshot,
     /// The earliest time in any of its extensions so far. Its directories must reach back to that.
     extended_to: i64,
-    gaps: Gaps,
-}
-
-/// Whether the samples of a partial are [abridged](crate::home_values). That is tried only once.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Gaps {
-    Untried,
-    Unchecked,
-    Checked,
-    None,
 }
 
 impl Gathering {
@@ -107,7 +93,6 @@ impl Gathering {
             is_anew: true,
             furthest: Snapshot::EMPTY,
             extended_to: i64::MAX,
-            gaps: Gaps::Untried,
         })
     }
 
@@ -116,7 +101,7 @@ impl Gathering {
     }
 
     pub fn focused(gateway: &Shared, plan: Arc<Plan>, focus: Focus) -> Result<Self> {
-        Ok(Self { focus: Some(focus), gaps: Gaps::None, ..Self::new(gateway, plan)? })
+        Ok(Self { focus: Some(focus), ..Self::new(gateway, plan)? })
     }
 
     pub fn heap_bytes(&self) -> usize {
@@ -156,6 +141,13 @@ impl Gathering {
             let is_kept = |partition| self.focus.is_some() || self.held.contains_key(&partition);
             let scope =
                 Scope::keeping(gateway, &self.plan, snapshot, left_out, self.extended_to, is_kept)?;
+            let is_asked = |held: &PartitionId| {
+                scope.asked.binary_search_by_key(held, |it| it.partition).is_ok()
+            };
+            if self.privacy != scope.privacy() || !self.held.keys().all(is_asked) {
+                self.begin_again(gateway)?;
+                self.privacy = scope.privacy();
+            }
             let unreached = match self.round(fanout, &scope, extensions, registers_all).await {
                 // A worker or a directory refresh has found some directory not worth its keep.
                 Err(error) if error.code == Code::Conflict && !scope.directories.is_empty() => {
@@ -178,7 +170,6 @@ impl Gathering {
             {
                 continue;
             }
-            self.check_gaps(gateway, !extensions.is_empty()).await?;
             if self.partial().void_keys()?.is_none() {
                 let whole = scope.asked.iter().map(|it| (it.partition, Span::through(it.changed)));
                 self.expected =
@@ -207,33 +198,6 @@ impl Gathering {
 
     pub fn partial(&self) -> &Partial {
         self.partial.as_ref().expect(HAS_FAILED)
-    }
-
-    /// Makes the groups void that cannot be finished from abridged samples. The partial must lack no batch.
-    async fn check_gaps(&mut self, gateway: &Shared, is_extended: bool) -> Result<()> {
-        let is_first = match self.gaps {
-            Gaps::Untried | Gaps::None => {
-                self.gaps = Gaps::None;
-                return Ok(());
-            }
-            gaps => gaps == Gaps::Unchecked,
-        };
-        let mut partial = self.partial.take().expect(HAS_FAILED);
-        let check = move || -> Result<_> {
-            let lost = partial.void_abridged(false)?;
-            // Once one quantile has drifted into a gap, others will follow.
-            let voids_all = is_extended || !is_first && !lost[0].is_empty();
-            if voids_all {
-                partial.void_abridged(true)?;
-            }
-            Ok((partial, lost, if voids_all { Gaps::None } else { Gaps::Checked }))
-        };
-        let (partial, lost, gaps) = gateway.tree.host.compute(check).await?;
-        (self.partial, self.gaps) = (Some(partial), gaps);
-        if is_first {
-            gateway.lost_bets.note(&self.plan, &lost);
-        }
-        Ok(())
     }
 
     fn begin_again(&mut self, gateway: &Shared) -> Result<()> {
@@ -266,37 +230,23 @@ impl Gathering {
             return Ok(unreached);
         }
         self.held.values_mut().for_each(|held| held.is_unregistered = false);
-        // Only now is a new directory known to be of use. Otherwise the partial goes on under the old one.
-        let is_asked =
-            |held: &PartitionId| scope.asked.binary_search_by_key(held, |it| it.partition).is_ok();
-        if self.privacy != scope.privacy() || !self.held.keys().all(is_asked) {
-            self.begin_again(gateway)?;
-            self.privacy = scope.privacy();
-        }
 
         let pieces = scope.pieces(&self.held);
-        let lacking = match self.is_spoiled_by_new_strays(scope, &pieces) {
+        let lacking = match self.has_new_stray_keys(scope, &pieces) {
             true => None,
             false => self.pass_over_idle(gateway, pieces, !extensions.is_empty())?,
         };
-        let mut pieces = match lacking {
+        let pieces = match lacking {
             Some(pieces) => pieces,
             None => self.begin_again(gateway).map(|()| scope.pieces(&self.held))?,
         };
-        gateway.check_readable(&self.plan, fanout.snapshot, fanout.began)?;
+        gateway.check_readable(&self.plan, fanout.snapshot)?;
         if fanout.may_cache {
             gateway.check_unerased(&self.plan.table, fanout.snapshot)?;
         }
         if pieces.is_empty() {
             let Some(void) = self.partial().void_keys()? else { return Ok(Vec::new()) };
             return self.gather_again(fanout, scope, void).await;
-        }
-        if matches!(self.gaps, Gaps::Untried | Gaps::Unchecked)
-            && self.held.is_empty()
-            && extensions.is_empty()
-            && name_home_values(gateway, (&self.plan, self.number.is_some()), scope, &mut pieces)
-        {
-            self.gaps = Gaps::Unchecked;
         }
         let fragment = match (&self.focus, self.number) {
             (Some(focus), _) => Wording::Focused(self.plan.encoded.clone(), focus.clone()),
@@ -373,7 +323,7 @@ impl Gathering {
             may_cache,
             table: self.plan.table.id,
             watermark: RowWatermark::of(&self.plan.table),
-            erased: gateway.check_readable(&self.plan, fanout.snapshot, fanout.began)?,
+            erased: gateway.check_readable(&self.plan, fanout.snapshot)?,
             fragment,
             privacy: self.privacy.clone(),
             extensions: extensions.to_vec(),
@@ -386,13 +336,9 @@ impl Gathering {
         Ok(gathered)
     }
 
-    /// A group that was finished in one partition may now have rows in another. Its worker then sends it
-    /// again as an open one, but only a cache's sheet lets that replace the first, and not under a pushdown.
-    /// Nothing can be mended that was sent under a focus.
-    fn is_spoiled_by_new_strays(&self, scope: &Scope, pieces: &[Piece]) -> bool {
-        if self.number.is_some() && self.plan.fragment.pushdown.is_open() {
-            return false;
-        }
+    /// A group that was finished in one partition may now have rows in another, and cannot be mended.
+    /// Nor can anything that was sent under a focus.
+    fn has_new_stray_keys(&self, scope: &Scope, pieces: &[Piece]) -> bool {
         let keys = self.plan.groups().into_iter().flat_map(|groups| &groups.grouping.keys);
         let columns: Vec<_> =
             keys.filter_map(|key| identifying_column(key, &self.plan.table.spec)).collect();

@@ -1,6 +1,5 @@
 //! A gateway's side of a query: from SQL text to an answer that names its snapshot.
 
-mod abridging;
 mod access;
 mod admitter;
 mod cache;
@@ -27,7 +26,6 @@ mod session;
 mod shuffle;
 mod statement;
 mod stream;
-mod survivors;
 mod validity;
 mod watermarks;
 
@@ -48,7 +46,6 @@ pub use self::request::{Answer, BegunRead, Missing, OnUnreachable, QueryRequest,
 pub use self::results::{CachedRows, EncodedRows};
 pub use self::scans::shape_of;
 use self::{
-    abridging::LostBets,
     cache::{Cache, Hub},
     clock::SharedClock,
     directory::Directories,
@@ -81,7 +78,6 @@ struct Shared {
     is_warm: watch::Sender<bool>,
     cache: Cache,
     hub: Hub,
-    lost_bets: LostBets,
     sides: SideVersions,
     lookups: Lookups,
     results: Arc<ResultCache>,
@@ -120,7 +116,6 @@ impl Gateway {
             asked: AtomicU32::new(host.random() as u32),
             cache: Cache::new(config.cache_budget_bytes - results_bytes, &memory),
             hub: Hub::new(&host, 2 * config.cache_budget_bytes),
-            lost_bets: LostBets::default(),
             net: net.clone(),
             tree: Tree::new(host.clone(), net.clone(), config, memory),
             ledger,

@@ -106,7 +106,6 @@ impl Gateway {
             pinned: Some(at),
             overlay,
             on_unreachable: request.on_unreachable.never_partial(),
-            insists_on_waiting: request.insists_on_waiting,
             timeout: request.timeout,
             token: request.token,
             is_looping: true,

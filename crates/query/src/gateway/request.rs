@@ -41,8 +41,6 @@ pub struct QueryRequest {
     pub pinned: Option<Snapshot>,
     /// What to do about a partition that is out of reach.
     pub on_unreachable: OnUnreachable,
-    /// Whether the client itself has asked to wait. A gateway that is cut off sends all others away.
-    pub insists_on_waiting: bool,
     /// How long the client will wait, for the last row as for the first.
     pub timeout: Duration,
     /// Whether it may use what earlier queries left behind, and leave something for later ones.
@@ -70,9 +68,7 @@ pub struct QueryRequest {
     pub is_read_only: bool,
     /// The rows that this transaction has inserted, once it has changed anything.
     pub own_rows: Option<Arc<dyn OwnRows>>,
-    /// Whether it is one of the queries that a write makes.
-    pub is_for_a_write: bool,
-    /// Empty, unless it is such a query.
+    /// Empty, unless it is one of the queries that a write makes.
     pub overlay: Overlay,
 }
 
@@ -148,7 +144,6 @@ impl QueryRequest {
             as_of_micros: None,
             pinned: None,
             on_unreachable: OnUnreachable::Wait,
-            insists_on_waiting: false,
             timeout: Duration::from_secs(30),
             cache: true,
             is_looping: false,
@@ -161,7 +156,6 @@ impl QueryRequest {
             begun_reads: None,
             runs: None,
             is_read_only: false,
-            is_for_a_write: false,
             own_rows: None,
             overlay: Overlay::default(),
         }
@@ -210,8 +204,6 @@ pub struct Answer {
     pub rows: BoxStream<'static, Result<RecordBatch>>,
     /// The same rows all at once, if the result cache keeps them. It also keeps their bytes.
     pub cached: Option<CachedRows>,
-    /// Whether the rows are few and in memory, and hold nothing else. They then need no deadline.
-    pub is_at_hand: bool,
     /// The answer covers every batch of this snapshot, less `missing`.
     pub snapshot: Snapshot,
     /// Empty in a complete answer.
@@ -262,7 +254,6 @@ impl Answer {
             parts: Vec::new(),
             rows_affected: None,
             counted_through: None,
-            is_at_hand: false,
             is_read: false,
         }
     }

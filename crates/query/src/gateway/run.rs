@@ -1,6 +1,6 @@
 //! One query at one snapshot: which pieces it needs, and what to do about those out of reach.
 
-use std::{borrow::Cow, collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc};
 
 use tallyfold_host::aside;
 use tallyfold_ledger::{ShardStatus, Transaction};
@@ -19,12 +19,10 @@ use super::{
     joins::{holding, join_statistics, small_side, stored_side},
     session::Session,
     stream::PageReservation,
-    survivors::Survivors,
     validity::Footprint,
 };
 use crate::{
     plan::Plan,
-    region::Region,
     stream::Rows,
     tuning::gateway::{RETRY, TEXT_BYTES},
 };
@@ -38,7 +36,6 @@ pub struct Run<'a> {
     /// If the snapshot must stay, how far the ledger had come when the query last began. It reads
     /// around the erasures that had been ordered by then.
     pub began: Snapshot,
-    pub survivors: Survivors,
     pub may_cache: bool,
     pub overlay: Overlay,
     pub sees_all_tables: bool,
@@ -81,7 +78,6 @@ impl<'a> Run<'a> {
             catalog,
             snapshot,
             began: Snapshot::EMPTY,
-            survivors: Survivors::default(),
             may_cache: request.may_cache(),
             overlay: Overlay::default(),
             sees_all_tables: request.rights.scope().is_none(),
@@ -135,7 +131,6 @@ impl<'a> Run<'a> {
             parts: Vec::new(),
             rows_affected: None,
             counted_through: None,
-            is_at_hand: false,
             is_read: true,
         })
     }
@@ -145,10 +140,6 @@ impl<'a> Run<'a> {
         if query.join_inputs().is_empty() {
             return self.stages(query).await;
         }
-        Box::pin(self.with_joins(query)).await
-    }
-
-    async fn with_joins(&mut self, query: &PlannedQuery) -> Result<Rows> {
         let statistics = Box::pin(join_statistics(self, query)).await?;
         let at = |site| JoinStatistics { site: Some(site), ..statistics.clone() };
         let guessed = query.with_statistics(statistics.clone()).await?;
@@ -162,14 +153,9 @@ impl<'a> Run<'a> {
                 outcome = self.stages(&by_size).await;
             }
         }
-        if !outcome.as_ref().is_err_and(is_several_matches) {
-            return outcome;
-        }
-        let at_gateway =
-            async { self.stages(&query.with_statistics(at(JoinSite::Gateway)).await?).await };
-        match at_gateway.await {
-            Err(error) if matches!(error.code, Code::Unsupported | Code::TooLarge) => {
-                self.stages(&query.with_statistics(at(JoinSite::InPairs)).await?).await
+        match outcome {
+            Err(error) if is_several_matches(&error) => {
+                self.stages(&query.with_statistics(at(JoinSite::Gateway)).await?).await
             }
             outcome => outcome,
         }
@@ -183,19 +169,19 @@ impl<'a> Run<'a> {
         }
         loop {
             self.counted.clear();
-            let mut query = Cow::Borrowed(query);
+            let mut query = query.clone();
             let (mut sides, mut stored) = (Vec::new(), Vec::new());
             while !query.is_at_last_stage() {
                 if let Some((metadata, schema)) = query.small_side()
                     && let Some(version) = stored_side(self, &query, metadata, schema)?
                 {
-                    Box::pin(query.to_mut().supply_stored_side(*stored.push_mut(version))).await?;
+                    query.supply_stored_side(*stored.push_mut(version)).await?;
                 } else if let Some(stage) = query.small_side() {
                     let side = Box::pin(small_side(self, &query, stage)).await?;
-                    Box::pin(query.to_mut().supply_side(sides.push_mut(side))).await?;
+                    query.supply_side(sides.push_mut(side)).await?;
                 } else {
                     let rows = self.finish(&query).await?;
-                    Box::pin(query.to_mut().supply(rows)).await?;
+                    query.supply(rows).await?;
                 }
             }
             let rows = self.finish(&query).await?;
@@ -246,9 +232,10 @@ impl<'a> Run<'a> {
         query.finish(inputs).await
     }
 
-    pub fn note_covered(&self, plan: &Plan, region: &Region, shards: &[ShardStatus]) {
-        let rows = shards.iter().map(|shard| region.rows_in(shard)).sum::<f64>().round() as u64;
-        let time = region.times.and(plan.table.spec.time_column);
+    pub fn note_covered(&self, plan: &Plan, shards: &[ShardStatus]) {
+        let rows =
+            shards.iter().map(|shard| plan.region.rows_in(shard)).sum::<f64>().round() as u64;
+        let time = plan.region.times.and(plan.table.spec.time_column);
         let tested = plan.conditions.iter().flat_map(|condition| condition.test.columns());
         let read = BTreeSet::from_iter(tested.chain(&plan.selection.reads).chain(time.as_ref()))
             .into_iter();

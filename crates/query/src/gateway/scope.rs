@@ -143,7 +143,6 @@ impl Scope {
                 batches: shard.batches,
                 listings: listings.collect(),
                 wants_memo,
-                home_values: Vec::new(),
             }
         };
         self.asked.iter().map(piece).collect()

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tallyfold_host::{Class, Place, Work};
 use tallyfold_ledger::Transaction;
 use tallyfold_model::{Catalog, Code, Error, Result, Snapshot};
-use tallyfold_sql::{Clock, LONG_TEXT_BYTES, Planned, PlannedQuery, batch_bytes};
+use tallyfold_sql::{Clock, LONG_TEXT_BYTES, Planned, PlannedQuery};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{
@@ -21,7 +21,7 @@ use super::{
 };
 use crate::{
     log::QueryId,
-    tuning::gateway::{AT_HAND_BYTES, LONGEST_ELECTION, LONGEST_QUEUEING, RETRY},
+    tuning::gateway::{LONGEST_ELECTION, LONGEST_QUEUEING, RETRY},
 };
 
 impl Gateway {
@@ -114,7 +114,7 @@ impl<'a> Statement<'a> {
             biased;
             newest = timeout_at(deadline, reading) => newest.ok(),
             () = gateway.ledger.cut_off(LONGEST_ELECTION), if may_give_up => None,
-            why = gateway.ledger.isolated(), if !request.insists_on_waiting => Some(Err(why)),
+            why = gateway.ledger.isolated() => Some(Err(why)),
         };
         let heard = heard.ok_or_else(|| Error::unavailable(Error::NO_LEDGER))??;
         let applied = gateway.ledger.applied();
@@ -140,24 +140,13 @@ impl<'a> Statement<'a> {
     }
 
     async fn answer(mut self) -> Result<Answer> {
-        let Some(query) = self.plan_of_lookup() else {
-            return Box::pin(self.answer_other()).await;
-        };
-        let mut answer = self.read(&query).await?;
-        if answer.rows.size_hint().1.is_some() {
-            let batches: Vec<_> = answer.rows.try_collect().await?;
-            answer.is_at_hand = batches.iter().map(batch_bytes).sum::<usize>() <= AT_HAND_BYTES;
-            answer.rows = stream::iter(batches).map(Ok).boxed();
+        if let Some(query) = self.plan_of_lookup() {
+            return self.run(&query).await;
         }
-        Ok(if answer.is_at_hand { answer } else { self.hand_over(answer) })
-    }
-
-    /// Any statement but a lookup like an earlier one.
-    async fn answer_other(mut self) -> Result<Answer> {
         match self.gateway.results.entry(self.request) {
             Some(entry) => entry.answer(self).await,
             None => {
-                let mut planned = self.plan_under_former_types().await?;
+                let mut planned = self.plan().await?;
                 if let Planned::Query(query) | Planned::Explain(query, _) = &planned {
                     let (deadline, late) = (self.deadline, self.request.too_late());
                     let reading = timeout_at(deadline, async {
@@ -169,26 +158,9 @@ impl<'a> Statement<'a> {
                         planned = self.plan().await?;
                     }
                 }
-                Box::pin(self.execute(planned)).await
+                self.execute(planned).await
             }
         }
-    }
-
-    /// A look back reads each column as it was before any later `ALTER COLUMN TYPE`. No other statement may.
-    async fn plan_under_former_types(&mut self) -> Result<Planned> {
-        let at = self.request.as_of.filter(|_| !self.request.is_for_a_write);
-        let former = |catalog: &Catalog| catalog.with_types_at(at?).map(Arc::new);
-        if let Some(both) = former(&self.catalog).zip(former(&self.committed)) {
-            let present = (self.catalog.clone(), self.committed.clone());
-            (self.catalog, self.committed) = both;
-            match Box::pin(self.plan()).await {
-                Ok(Planned::Change(_)) => {}
-                Err(error) if !error.code.is_retryable() => {}
-                outcome => return outcome,
-            }
-            (self.catalog, self.committed) = present;
-        }
-        self.plan().await
     }
 
     /// The newest snapshot that this gateway has, or the required one if the statement's names may
@@ -282,11 +254,6 @@ impl<'a> Statement<'a> {
 
     /// Answers a query from the tables, at the newest snapshot.
     pub async fn run(&mut self, query: &PlannedQuery) -> Result<Answer> {
-        let answer = self.read(query).await?;
-        Ok(self.hand_over(answer))
-    }
-
-    async fn read(&mut self, query: &PlannedQuery) -> Result<Answer> {
         // One that has had no need to be planned is asked again and again.
         if self.place.lock().is_none() {
             self.stats.work().set_turn(Class::Live);
@@ -294,7 +261,10 @@ impl<'a> Statement<'a> {
         self.take_place().await?;
         self.gateway.ledger.news_sent().await;
         // A run's future is large, and a statement that the result cache answers need not carry it.
-        Box::pin(self.start(query)?.answer(query, self.request, self.session.clone())).await
+        let running =
+            Box::pin(self.start(query)?.answer(query, self.request, self.session.clone()));
+        let answer = running.await?;
+        Ok(self.hand_over(answer))
     }
 
     /// Every read of a table begins here. It needs the right to read even within a statement that has

@@ -11,7 +11,7 @@
 
 use std::sync::Arc;
 
-use tallyfold_ledger::{Gap, ShardStatus, Transaction};
+use tallyfold_ledger::{ShardStatus, Transaction};
 use tallyfold_model::{Catalog, Code, Error, Result, Snapshot, Span, Table};
 use tallyfold_sql::{Fragment, PlannedQuery};
 use tokio::time::sleep;
@@ -45,23 +45,17 @@ impl Run<'_> {
     }
 
     /// Fails if a row that the fragment may want has gone since the snapshot.
-    pub(super) fn check_retained(&mut self, fragment: &Fragment, table: &Table) -> Result<()> {
+    pub(super) fn check_retained(&self, fragment: &Fragment, table: &Table) -> Result<()> {
         if Transaction::is_pending(table.id) {
             return Ok(());
         }
         self.check_not_overtaken(table)?;
-        if self.survivors.is_searching {
-            return Ok(());
-        }
         let (at, region) = (self.snapshot, Region::of(&fragment.filter, &table.spec));
-        let gaps = self.gateway.gaps(table, &region, at);
-        if !self.survivors.clear(gaps.iter().map(Arc::as_ref), &fragment.filter, (table, at)) {
-            self.gateway.check_unerased(table, at)?;
-        }
         let lost = self.gateway.ledger.lost(table.id, Span::through(at))?;
         if !lost.iter().any(|zone_map| region.meets(zone_map)) {
             return Ok(());
         }
+        self.gateway.check_gaps(table, &region, at)?;
         let name = &table.spec.name;
         let is_loss = table.real_losses().last().is_some_and(|loss| at < loss.snapshot());
         let cause = if is_loss { "a loss" } else { "retention" };
@@ -86,24 +80,6 @@ impl Run<'_> {
         Ok(())
     }
 
-    /// A query's rows. If it is refused for erased rows that it may not need, that is looked into.
-    async fn around_gaps(&mut self, query: &PlannedQuery) -> Result<Rows> {
-        loop {
-            let refusal = match self.query(query).await {
-                Err(error) if error.code == Code::Expired && !self.may_cache => error,
-                outcome => return outcome,
-            };
-            if !Box::pin(self.find_survivors()).await? {
-                return Err(refusal);
-            }
-        }
-    }
-
-    /// See [`Shared::check_readable`].
-    pub(super) fn check_readable(&self, plan: &Plan) -> Result<Snapshot> {
-        self.gateway.check_readable(plan, self.snapshot, self.began)
-    }
-
     /// A query's rows and what they lack, however often it must begin again.
     pub async fn under_one_watermark(
         &mut self,
@@ -116,8 +92,7 @@ impl Run<'_> {
                 self.began = self.gateway.ledger.applied();
                 Box::pin(self.recall(query)).await?;
             }
-            let outcome =
-                self.around_gaps(query).await.and_then(|it| Ok((it, self.missing(session)?)));
+            let outcome = self.query(query).await.and_then(|it| Ok((it, self.missing(session)?)));
             let has_expired = outcome.as_ref().is_err_and(|error| error.code == Code::Expired);
             let raised = has_expired.then(|| self.gateway.raised(&self.catalog)).flatten();
             let is_erased = |table: &Arc<Table>| self.check_not_overtaken(table).is_err();
@@ -164,43 +139,21 @@ impl Shared {
     /// Follows each reading of the key directories. A directory refresh from after an erasure lacks
     /// keys of the snapshots before it, and a worker that has yet to hear of that erasure would
     /// still answer. It gives the [`Task::erased`](crate::messages::Task::erased) that holds by now.
-    ///
-    /// The erasures that had been ordered when the query [`began`](Run::began) are left to [`Run::check_retained`].
-    pub(super) fn check_readable(
-        &self,
-        plan: &Plan,
-        at: Snapshot,
-        began: Snapshot,
-    ) -> Result<Snapshot> {
-        self.check_readable_in(&plan.table, &plan.region, at, began)
-    }
-
-    pub(super) fn check_readable_in(
-        &self,
-        table: &Table,
-        region: &Region,
-        at: Snapshot,
-        began: Snapshot,
-    ) -> Result<Snapshot> {
-        self.check_generation(table)?;
-        let Some(removals) = self.ledger.removals(table.id).state().filter(|it| at < it.erasing)
-        else {
+    pub(super) fn check_readable(&self, plan: &Plan, at: Snapshot) -> Result<Snapshot> {
+        self.check_generation(&plan.table)?;
+        let erasing = self.ledger.removals(plan.table.id).erasing();
+        if erasing <= at {
             return Ok(Snapshot::EMPTY);
-        };
-        if began < removals.erasing_since && !self.gaps(table, region, at).is_empty() {
-            self.check_unerased(table, at)?;
         }
-        Ok(removals.erasing)
+        self.check_gaps(&plan.table, &plan.region, at).map(|()| erasing)
     }
 
-    /// What erasures may have taken from a region of a snapshot.
-    fn gaps(&self, table: &Table, region: &Region, at: Snapshot) -> Vec<Arc<Gap>> {
-        let mut gaps = self.ledger.erased(table.id, at);
-        gaps.retain(|gap| {
-            region.times.is_none_or(|times| gap.rows.times.overlap(times))
-                && region.keys.overlaps(&gap.rows.keys)
-        });
-        gaps
+    /// Fails if an erasure has taken rows that a snapshot may have held in a region.
+    fn check_gaps(&self, table: &Table, region: &Region, at: Snapshot) -> Result<()> {
+        match self.ledger.erased(table.id, at).iter().any(|rows| region.meets(rows)) {
+            true => self.check_unerased(table, at),
+            false => Ok(()),
+        }
     }
 
     pub(super) fn check_generation(&self, table: &Table) -> Result<()> {

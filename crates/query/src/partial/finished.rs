@@ -47,7 +47,7 @@ pub fn write(
         out.varint(by.0.into());
     }
     out.varint(groups.len() as u64);
-    cells.keys().write(groups, &mut out)?;
+    cells.keys().columns(groups)?.iter().try_for_each(|column| out.column(column))?;
     for (states, _) in
         cells.states().iter().zip(&plan.types.states).filter(|(_, it)| travels_as_state(it))
     {

@@ -250,15 +250,6 @@ impl Partial {
         }
     }
 
-    /// Makes the groups void that have a quantile in a gap of their sample, or else `all` that have a gap.
-    /// Gives their keys.
-    pub fn void_abridged(&mut self, all: bool) -> Result<Vec<ArrayRef>> {
-        let Body::Groups { open, .. } = &mut self.body else {
-            unreachable!("only groups have samples")
-        };
-        open.void_abridged(all)
-    }
-
     /// Replaces the void groups by those of a partial of the same batches.
     pub fn replace_void(mut self, fresh: Self) -> Result<Self> {
         fresh.check_covers(&self.coverage)?;

@@ -19,7 +19,6 @@ use crate::{
     fold::{
         CellTypes, Cells, Doubts, Groups, Keys, Merge, RowFolding, Selection, StateColumn, batch_of,
     },
-    home_values::quantiles_of,
     plan::GroupPlan,
     slice::Slice,
 };
@@ -265,29 +264,13 @@ impl OpenGroups {
         self.note(groups, vec![Vec::new(); self.tallies.len()]);
         let Doubts { gone, unknown, .. } =
             self.cells.subtract(&removals.rows, &self.plan.grouping)?;
-        self.make_void(&self.cells.keys().columns(&unknown)?)?;
-        self.make_void(&removals.void.all()?)?;
-        self.remove(&gone)
-    }
-
-    /// See [`super::Partial::void_abridged`].
-    pub fn void_abridged(&mut self, all: bool) -> Result<Vec<ArrayRef>> {
-        let mut groups = Vec::new();
-        for (state, column) in self.cells.states().iter().enumerate() {
-            if let Some(quantiles) = quantiles_of(&self.plan, state) {
-                groups.extend(column.summaries().with_gaps((!all).then_some(&quantiles)));
+        for keys in [self.cells.keys().columns(&unknown)?, removals.void.all()?] {
+            if !keys[0].is_empty() {
+                let void = self.void.take().map_or_else(|| Keys::new(&self.plan.types.keys), Ok);
+                self.void.insert(void?).number(&keys)?;
             }
         }
-        let keys = self.cells.keys().columns(&groups)?;
-        self.make_void(&keys).map(|()| keys)
-    }
-
-    fn make_void(&mut self, keys: &[ArrayRef]) -> Result<()> {
-        if !keys[0].is_empty() {
-            let void = self.void.take().map_or_else(|| Keys::new(&self.plan.types.keys), Ok);
-            self.void.insert(void?).number(keys)?;
-        }
-        Ok(())
+        self.remove(&gone)
     }
 
     pub fn void_keys(&self) -> Result<Option<Vec<ArrayRef>>> {

@@ -7,7 +7,7 @@ use arrow::{
     compute::concat,
     datatypes::{Field, Schema},
 };
-use tallyfold_codec::{Evaluated, spelled_out, words_and_codes};
+use tallyfold_codec::{spelled_out, words_and_codes};
 use tallyfold_model::Result;
 use tallyfold_sql::batch_bytes;
 
@@ -21,12 +21,6 @@ use crate::{
 pub fn coded_batch(columns: Vec<ArrayRef>, rows: usize) -> Result<RecordBatch> {
     let fields = columns.iter().map(|column| Field::new("", column.data_type().clone(), true));
     batch_of(&Arc::new(Schema::new(Vec::from_iter(fields))), columns, rows)
-}
-
-/// The same rows, with no word in their dictionaries that none of them has.
-pub(super) fn compacted(rows: &RecordBatch) -> Result<RecordBatch> {
-    let columns = rows.columns().iter().map(|it| Evaluated::of_coded(it).into_compact());
-    coded_batch(columns.collect::<Result<_>>()?, rows.num_rows())
 }
 
 impl RowFormat {
@@ -47,12 +41,7 @@ impl RowFormat {
         rows: &RecordBatch,
         passes: impl Fn(&[u8]) -> bool,
     ) -> Result<usize> {
-        let passes = |at| Ok(passes(&self.row_at(rows, at)?));
-        match rows.num_rows() {
-            count if count == 0 || passes(count - 1)? => Ok(count),
-            _ if !passes(0)? => Ok(0),
-            count => crate::slice::partition_point(count, passes),
-        }
+        crate::slice::partition_point(rows.num_rows(), |at| Ok(passes(&self.row_at(rows, at)?)))
     }
 
     /// The rows of some coded batches in their order.

@@ -8,19 +8,19 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use arrow::array::RecordBatch;
+use tallyfold_codec::Evaluated;
 use tallyfold_model::Result;
 use tallyfold_sql::batch_bytes;
 
 use super::{
     RowFormat,
-    coded::{compacted, take_front},
+    coded::{coded_batch, take_front},
     columnar::{ColumnPage, ColumnRun},
     run::RunWriter,
 };
 use crate::tuning::sort::{FEWEST_PAGES_AT_ONCE, PAGES_A_RANGE};
 
 /// The rows of some runs, which are merged only as they are read.
-#[derive(Clone)]
 pub struct ColumnMerge {
     pub format: Arc<RowFormat>,
     page_bytes: usize,
@@ -59,7 +59,7 @@ impl ColumnMerge {
 
     /// About what all its rows take, if none has been read yet.
     pub fn size_bytes(&self) -> usize {
-        self.pages.iter().map(|page| page.bytes).sum::<usize>() + batch_bytes(&self.ready)
+        self.pages.len() * self.page_bytes + batch_bytes(&self.ready)
     }
 
     /// The most pages that overlap at any row. Runs of different meters have none that do.
@@ -96,7 +96,7 @@ impl ColumnMerge {
         let (mut pages, mut spanning, mut from) = (ColumnRun::new(), 0, self.from);
         for page in self.pages {
             if pages.len() >= spanning + PAGES_A_RANGE.max(2 * spanning)
-                && let cut = page.cut_before(keys, format)?
+                && let cut = format.prefix(&page.first_row, keys)?
                 && cut > from
             {
                 let range = Self::of_pages(format, page_bytes, pages.clone());
@@ -113,17 +113,8 @@ impl ColumnMerge {
 
     /// The next rows, of at most so many bytes unless that is a single one. There may be none. It blocks.
     pub fn next_rows(&mut self, most_bytes: usize) -> Result<RecordBatch> {
-        let rows = self.next_coded_rows(most_bytes)?;
-        self.format.spelled_out(&rows)
-    }
-
-    /// The same, with texts that may be dictionaries.
-    pub fn next_coded_rows(&mut self, most_bytes: usize) -> Result<RecordBatch> {
         self.read_on()?;
-        // A short remainder would cost its reader as much as a full page.
-        let bytes = batch_bytes(&self.ready);
-        let even_bytes = bytes.div_ceil(bytes.div_ceil(most_bytes.max(1)).max(1));
-        Ok(take_front(&mut self.ready, even_bytes))
+        self.format.spelled_out(&take_front(&mut self.ready, most_bytes))
     }
 
     /// All its rows, of which none has been read yet. It blocks.
@@ -154,33 +145,23 @@ impl ColumnMerge {
     }
 
     fn read_pages(&mut self, count: usize) -> Result<()> {
-        let (mut batches, mut are_own) = (vec![self.waiting.clone()], true);
-        for page in Vec::from_iter(self.pages.drain(..count.min(self.pages.len()))) {
-            let is_within = self.from <= page.first_row
-                && self.until.as_ref().is_none_or(|until| page.last_row < *until);
-            are_own &= is_within || page.is_sorted();
-            for rows in page.read(&self.format)? {
-                batches.push(if is_within || !page.is_sorted() { rows } else { self.own(&rows)? });
-            }
-        }
-        let rows = self.format.sorted(batches)?;
-        let rows = if are_own { rows } else { self.own(&rows)? };
-        let Self { format, pages, .. } = self;
+        let Self { format, pages, from, until, .. } = self;
+        let read = pages.drain(..count.min(pages.len())).map(|page| page.read(format));
+        let batches = [Ok(self.waiting.clone())].into_iter().chain(read);
+        let rows = format.sorted(batches.collect::<Result<_>>()?)?;
+        let count_before = |cut: &[u8]| format.count_while(&rows, |row| row < cut);
+        let start = if from.is_empty() { 0 } else { count_before(from)? };
+        let end = until.as_deref().map_or(Ok(rows.num_rows()), count_before)?;
+        let rows = rows.slice(start, end - start);
         let final_rows = match pages.front() {
             Some(next) => format.count_while(&rows, |row| *row <= *next.first_row)?,
             None => rows.num_rows(),
         };
         self.ready = rows.slice(0, final_rows);
         // Its dictionaries would otherwise gather the words of all pages.
-        self.waiting = compacted(&rows.slice(final_rows, rows.num_rows() - final_rows))?;
+        let waiting = rows.slice(final_rows, rows.num_rows() - final_rows);
+        let columns = waiting.columns().iter().map(|it| Evaluated::of_coded(it).into_compact());
+        self.waiting = coded_batch(columns.collect::<Result<_>>()?, waiting.num_rows())?;
         Ok(())
-    }
-
-    /// Those of some sorted rows that lie in its range.
-    fn own(&self, rows: &RecordBatch) -> Result<RecordBatch> {
-        let count_before = |cut: &[u8]| self.format.count_while(rows, |row| row < cut);
-        let start = if self.from.is_empty() { 0 } else { count_before(&self.from)? };
-        let end = self.until.as_deref().map_or(Ok(rows.num_rows()), count_before)?;
-        Ok(rows.slice(start, end - start))
     }
 }

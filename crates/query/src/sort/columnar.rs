@@ -13,10 +13,9 @@ use tallyfold_sql::{batch_bytes, widest_bytes};
 
 use super::{
     RowFormat,
-    coded::{coded_batch, compacted, take_front},
+    coded::{coded_batch, take_front},
     column_merge::ColumnMerge,
     run::{Block, RunWriter},
-    series::Entries,
 };
 use crate::tuning::sort::{COLUMN_PAGE_BYTES, MERGE_FAN_IN, NARROW_ROW_BYTES};
 
@@ -34,21 +33,13 @@ pub struct ColumnSorter {
     pub runs: Vec<ColumnRun>,
 }
 
-/// Some rows of a run.
+/// Some sorted rows on disk.
 pub struct ColumnPage {
-    /// No row lies outside these, which are in the row format or are beginnings of that.
+    /// In the row format.
     pub first_row: Box<[u8]>,
     pub last_row: Box<[u8]>,
-    /// About what its rows take once they are read.
-    pub bytes: usize,
-    contents: Contents,
-}
-
-enum Contents {
-    Spilled(Arc<dyn File>, Block),
-    InMemory(RecordBatch),
-    /// Unlike the others, these rows are in no order among themselves.
-    Series(Vec<Entries>),
+    file: Arc<dyn File>,
+    block: Block,
 }
 
 impl ColumnSorter {
@@ -97,100 +88,43 @@ impl ColumnSorter {
         Ok(())
     }
 
-    /// The same, but the run stays in memory.
-    pub fn end_run(&mut self) -> Result<()> {
-        let rows = self.take_sorted()?;
-        let keep = |rows: &RecordBatch| Ok(Contents::InMemory(rows.clone()));
-        self.runs.push(ColumnPage::all_of(rows, self.page_bytes, &self.format, keep)?);
-        Ok(())
-    }
-
-    fn take_sorted(&mut self) -> Result<RecordBatch> {
-        self.buffer_bytes = 0;
-        self.format.sorted(mem::take(&mut self.buffer))
-    }
-
     /// Takes the buffer's rows.
     pub fn sort_in_memory(&mut self) -> Result<ColumnMerge> {
-        let rows = self.take_sorted()?;
+        self.buffer_bytes = 0;
+        let rows = self.format.sorted(mem::take(&mut self.buffer))?;
         Ok(ColumnMerge::of_sorted(&self.format, self.page_bytes, rows))
     }
 }
 
 impl ColumnPage {
-    /// A page whose first sort keys lie from one through another, both in the row format.
-    pub fn of_series(
-        entries: Vec<Entries>,
-        [first_key, last_key]: [&[u8]; 2],
-        bytes: usize,
-        format: &RowFormat,
-    ) -> Arc<Self> {
-        // No value begins with two such bytes, so this comes after any row with that key.
-        let beyond = vec![u8::MAX; format.layout.len() + 1];
-        Arc::new(Self {
-            first_row: first_key.into(),
-            last_row: [last_key, &beyond].concat().into(),
-            bytes,
-            contents: Contents::Series(entries),
-        })
-    }
-
     /// Some sorted rows as pages of at most so many bytes.
     pub fn write_all(
-        rows: RecordBatch,
+        mut rows: RecordBatch,
         page_bytes: usize,
         format: &RowFormat,
         writer: &RunWriter,
     ) -> Result<ColumnRun> {
-        Self::all_of(rows, page_bytes, format, |rows| {
-            let mut out = Writer::unsent();
-            out.varint(rows.num_rows() as u64);
-            rows.columns().iter().try_for_each(|column| out.coded_column(column))?;
-            Ok(Contents::Spilled(writer.file()?, writer.write_block(&out.into_bytes())?))
-        })
-    }
-
-    fn all_of(
-        mut rows: RecordBatch,
-        page_bytes: usize,
-        format: &RowFormat,
-        keep: impl Fn(&RecordBatch) -> Result<Contents>,
-    ) -> Result<ColumnRun> {
         let mut pages = Vec::new();
         while rows.num_rows() > 0 {
-            let rows = take_front(&mut rows, page_bytes);
+            let (rows, mut out) = (take_front(&mut rows, page_bytes), Writer::unsent());
+            out.varint(rows.num_rows() as u64);
+            rows.columns().iter().try_for_each(|column| out.coded_column(column))?;
             pages.push(Arc::new(Self {
                 first_row: format.row_at(&rows, 0)?,
                 last_row: format.row_at(&rows, rows.num_rows() - 1)?,
-                bytes: page_bytes,
-                contents: keep(&rows)?,
+                block: writer.write_block(&out.into_bytes())?,
+                file: writer.file()?,
             }));
         }
         Ok(pages)
     }
 
-    /// A cut before all its rows, which parts no two that are equal in their first so many sort keys.
-    pub fn cut_before(&self, keys: usize, format: &RowFormat) -> Result<Box<[u8]>> {
-        match self.contents {
-            Contents::Series(_) if keys > 0 => Ok(self.first_row.clone()),
-            _ => format.prefix(&self.first_row, keys),
-        }
-    }
-
-    pub fn is_sorted(&self) -> bool {
-        !matches!(self.contents, Contents::Series(_))
-    }
-
-    pub fn read(&self, format: &RowFormat) -> Result<Vec<RecordBatch>> {
-        let bytes = match &self.contents {
-            Contents::Spilled(file, block) => block.read(&**file)?,
-            Contents::InMemory(rows) => return Ok(vec![compacted(rows)?]),
-            Contents::Series(entries) => return entries.iter().map(Entries::rows).collect(),
-        };
+    pub fn read(&self, format: &RowFormat) -> Result<RecordBatch> {
+        let bytes = self.block.read(&*self.file)?;
         let mut input = Reader::new(&bytes);
         let rows = input.count()?;
         let columns =
             format.schema.fields().iter().map(|it| input.coded_column(it.data_type(), rows));
-        Ok(vec![coded_batch(columns.collect::<Result<_>>()?, rows)?])
+        coded_batch(columns.collect::<Result<_>>()?, rows)
     }
 }

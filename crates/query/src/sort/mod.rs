@@ -8,8 +8,7 @@
 //! [`Merger`], which a gateway also uses to merge the streams of partitions. Where only the first rows
 //! of each key are wanted, `cutoffs` keeps most others out of the sort, and a [`Ranker`] drops the rest.
 //!
-//! Narrow rows, as nearly all are, reach the same order far sooner as columns: see `columnar`. If the first
-//! key is a meter or the like, its runs of rows are sorted in their place: see `series`.
+//! Narrow rows, as nearly all are, reach the same order far sooner as columns: see `columnar`.
 //!
 //! A merge needs a row of each source, and any of them may be as large as a batch. So a large row is
 //! spilled by itself, and only its beginning goes through merges. It is read back when it is decoded.
@@ -22,7 +21,6 @@ mod merger;
 mod page;
 mod ranker;
 mod run;
-mod series;
 mod sorted;
 mod sorter;
 #[cfg(test)]
@@ -38,8 +36,8 @@ use tallyfold_model::Result;
 use tallyfold_sql::{SortKey, Top};
 
 pub use self::{
-    coded::coded_batch, merger::Merger, page::Page, ranker::Ranker, series::Entries,
-    sorted::SortedRows, sorter::Sorter,
+    coded::coded_batch, merger::Merger, page::Page, ranker::Ranker, sorted::SortedRows,
+    sorter::Sorter,
 };
 use crate::{error::OrModelError, fold::batch_of};
 
@@ -61,11 +59,6 @@ impl RowFormat {
         let layout = Vec::from_iter(order.iter().copied().chain(others));
         let converter = converter_of(&schema, &layout)?;
         Ok(Self { schema, top, layout, sort_keys: order.len(), converter })
-    }
-
-    /// All its columns, in the order in which they are sorted by.
-    pub fn layout(&self) -> &[SortKey] {
-        &self.layout
     }
 
     /// The types of its first so many sort keys.

@@ -38,19 +38,11 @@ impl SortedRows {
     /// See [`ColumnMerge::split`]. Rows that are not all narrow stay one range.
     pub fn split(mut self, keys: usize) -> Result<Vec<Self>> {
         let Some(columns) = self.columns.take() else { return Ok(vec![self]) };
-        Ok(columns.split(keys)?.into_iter().map(|range| self.part(range)).collect())
-    }
-
-    /// The same rows once more, if they are all narrow.
-    pub fn try_clone(&self) -> Option<Self> {
-        self.columns.clone().map(|columns| self.part(columns))
-    }
-
-    fn part(&self, columns: ColumnMerge) -> Self {
-        Self {
+        let range = |columns| Self {
             grant: self.grant.clone(),
             ..Self::of_columns(columns, &self.memory, self.memory.grant())
-        }
+        };
+        Ok(columns.split(keys)?.into_iter().map(range).collect())
     }
 
     /// About what its rows take, if they are all narrow.
@@ -70,11 +62,6 @@ impl SortedRows {
     /// As [`Self::next_page`], if the rows are at hand as columns. Then none of them is large.
     pub fn next_columns(&mut self, most_bytes: usize) -> Result<Option<RecordBatch>> {
         self.columns.as_mut().map(|columns| columns.next_rows(most_bytes)).transpose()
-    }
-
-    /// The same, with texts that may be dictionaries.
-    pub fn next_coded_columns(&mut self, most_bytes: usize) -> Result<Option<RecordBatch>> {
-        self.columns.as_mut().map(|columns| columns.next_coded_rows(most_bytes)).transpose()
     }
 
     /// The next rows, of about so many bytes unless they are the last. It blocks.

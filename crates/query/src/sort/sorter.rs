@@ -6,27 +6,19 @@ use arrow::array::RecordBatch;
 use futures::{StreamExt, TryStreamExt, stream};
 use tallyfold_host::Host;
 use tallyfold_model::Result;
-use tallyfold_sql::{batch_bytes, widest_bytes};
 
 use super::{
     Page, RowFormat, SortedRows,
-    coded::take_front,
     column_merge::ColumnMerge,
-    columnar::{ColumnRun, ColumnSorter},
+    columnar::ColumnSorter,
     cutoffs::Cutoffs,
     run::{RunWriter, SortedRun},
-    series::{Entries, SeriesBuffer, SortedSeries},
 };
 use crate::{
     memory::{Grant, Memory},
     tree::Tree,
-    tuning::sort::{LARGE_ROW_BYTES, MERGE_FAN_IN, RUN_PAGE_BYTES, SLICES_PER_RUN},
+    tuning::sort::{MERGE_FAN_IN, RUN_PAGE_BYTES, SLICES_PER_RUN},
 };
-
-/// Packed series are held up to so many times the size of a run.
-const RUNS_OF_SERIES: usize = 4;
-/// They are spilled by this part of that size, which has a few times the rows of a run.
-const SERIES_SPILLED_AT_ONE_IN: usize = 8;
 
 pub struct Sorter {
     format: Arc<RowFormat>,
@@ -34,12 +26,6 @@ pub struct Sorter {
     /// Narrow rows go to the first of these, and others to the second.
     columns: ColumnSorter,
     buffer: Page,
-    /// Narrow rows that came as runs of one first key.
-    series: SeriesBuffer,
-    /// What such runs take once they are pages of the result.
-    sorted_series_bytes: usize,
-    /// What all rows took when they were added.
-    added_bytes: usize,
     /// The buffer is spilled at this size.
     run_bytes: usize,
     writer: RunWriter,
@@ -66,9 +52,6 @@ impl Sorter {
             columns: ColumnSorter::new(format.clone(), run_bytes),
             format,
             buffer: Page::default(),
-            series: SeriesBuffer::default(),
-            sorted_series_bytes: 0,
-            added_bytes: 0,
             run_bytes,
             writer: RunWriter::new(host.clone()),
             runs: Vec::new(),
@@ -100,8 +83,6 @@ impl Sorter {
     pub fn absorb(&mut self, mut fork: Self) -> Result<()> {
         fork.take_candidates()?;
         self.columns.absorb(fork.columns);
-        self.series.absorb(fork.series);
-        self.added_bytes += fork.added_bytes;
         fork.buffer.rows().for_each(|row| self.buffer.push(row));
         self.runs.extend(fork.runs);
         drop(fork.grant);
@@ -110,19 +91,6 @@ impl Sorter {
 
     /// Takes rows that may be coded. It may block, to sort the buffer and write it.
     pub fn add(&mut self, rows: &RecordBatch) -> Result<()> {
-        if self.cutoffs.is_none() && ColumnSorter::takes(rows) {
-            return self.add_piece(rows);
-        }
-        // These rows will be spelled out, and may then take many times what their dictionaries do.
-        let mut rest = rows.clone();
-        while rest.num_rows() > 0 {
-            self.add_piece(&take_front(&mut rest, LARGE_ROW_BYTES))?;
-        }
-        Ok(())
-    }
-
-    fn add_piece(&mut self, rows: &RecordBatch) -> Result<()> {
-        self.added_bytes += batch_bytes(rows);
         match &mut self.cutoffs {
             Some(cutoffs) => cutoffs.offer(&self.format.spelled_out(rows)?)?,
             None => self.keep(rows)?,
@@ -138,79 +106,10 @@ impl Sorter {
         self.spill_if_due(is_granted)
     }
 
-    /// Holds memory for the two copies that adding the largest of some rows makes, or fails with `TooLarge`.
-    pub fn reserve_for(&self, rows: &RecordBatch) -> Result<Option<Grant>> {
-        let row_bytes: usize = rows.columns().iter().map(|column| widest_bytes(column)).sum();
-        let grant = (row_bytes > LARGE_ROW_BYTES).then(|| self.memory.grant());
-        grant.map(|grant| grant.resize(2 * row_bytes).map(|()| grant)).transpose()
-    }
-
-    /// Whether it may be given [entries](Self::add_series).
-    pub fn takes_series(&self) -> bool {
-        self.cutoffs.is_none()
-    }
-
-    /// Takes entries in each of which the first sort key has one value. It may block.
-    pub fn add_series(&mut self, entries: Entries) -> Result<()> {
-        if !entries.are_narrow() {
-            return self.add(&entries.rows()?);
-        }
-        let bytes_before = self.series.heap_bytes();
-        self.series.add(entries);
-        self.added_bytes += self.series.heap_bytes() - bytes_before;
-        let is_granted = self.grant.resize_modestly(self.heap_bytes());
-        if !is_granted || self.series.heap_bytes() / RUNS_OF_SERIES > self.run_bytes {
-            self.spill_some_series()?;
-        }
-        self.spill_if_due(is_granted)
-    }
-
-    fn spill_some_series(&mut self) -> Result<()> {
-        let some = self.series.take_front(self.run_bytes / SERIES_SPILLED_AT_ONE_IN);
-        let SortedSeries { pages, long } = some.sort(&self.format, self.columns.page_bytes())?;
-        let run = self.columns.merge(&[pages]).write(&self.writer)?;
-        self.columns.runs.extend((!run.is_empty()).then_some(run));
-        long.iter().try_for_each(|entries| self.add(&entries.rows()?))
-    }
-
-    /// Makes runs of all its series, in steps. As many stay in memory as leave some for those who read them.
-    async fn end_series(mut self, note_progress: &impl Fn()) -> Result<(Self, ColumnRun)> {
-        let host = self.host.clone();
-        while !self.series.is_empty()
-            && !self.grant.resize_modestly(self.heap_bytes() + self.series.heap_bytes() / 2)
-        {
-            self = host.background(move || self.spill_some_series().map(|()| self)).await?;
-            note_progress();
-        }
-        let (series, format) = (mem::take(&mut self.series), self.format.clone());
-        let page_bytes = self.columns.page_bytes();
-        self.sorted_series_bytes = series.heap_bytes();
-        let sorted =
-            host.compute_unless(series.is_empty(), move || series.sort(&format, page_bytes));
-        let SortedSeries { pages, long } = sorted.await?;
-        for entries in long {
-            self = host.compute(move || self.add(&entries.rows()?).map(|()| self)).await?;
-            note_progress();
-        }
-        if pages.is_empty() {
-            self.sorted_series_bytes = 0;
-        }
-        Ok((self, pages))
-    }
-
-    /// About the memory in which all its rows could have been held.
-    pub fn added_bytes(&self) -> usize {
-        self.added_bytes
-    }
-
     fn keep(&mut self, rows: &RecordBatch) -> Result<()> {
         match ColumnSorter::takes(rows) {
             true => self.columns.add(rows),
-            false => {
-                // A row may be huge, so its spelled copy is dropped before the next is made.
-                let converted = self.format.convert(&self.format.spelled_out(rows)?)?;
-                self.buffer.extend(&converted);
-            }
+            false => self.buffer.extend(&self.format.convert(&self.format.spelled_out(rows)?)?),
         }
         Ok(())
     }
@@ -228,19 +127,14 @@ impl Sorter {
 
     /// Sorting a buffer takes as much memory again, as does the spare capacity of a growing one.
     pub fn heap_bytes(&self) -> usize {
-        2 * self.buffer_bytes()
-            + self.series.heap_bytes()
-            + self.sorted_series_bytes
-            + self.cutoffs.as_ref().map_or(0, Cutoffs::heap_bytes)
+        2 * self.buffer_bytes() + self.cutoffs.as_ref().map_or(0, Cutoffs::heap_bytes)
     }
 
     /// Sorts what is left. `note_progress` is called after each step of that.
     pub async fn finish(mut self, note_progress: impl Fn() + Sync) -> Result<SortedRows> {
         let host = self.host.clone();
-        let (series, in_memory);
-        (self, series) = self.end_series(&note_progress).await?;
-        (in_memory, self) =
-            host.compute(move || self.end_columns(series).map(|it| (it, self))).await?;
+        let in_memory;
+        (in_memory, self) = host.compute(move || self.end_columns().map(|it| (it, self))).await?;
         note_progress();
         let columns = match in_memory {
             Some(columns) => columns,
@@ -266,21 +160,13 @@ impl Sorter {
         Ok(SortedRows::new(self.runs, &self.memory, self.grant))
     }
 
-    /// Gives the narrow rows if they are one batch in memory, and otherwise leaves them all in runs.
-    fn end_columns(&mut self, series: ColumnRun) -> Result<Option<ColumnMerge>> {
+    /// Gives the narrow rows if they can stay in memory, and otherwise spills the last of them.
+    fn end_columns(&mut self) -> Result<Option<ColumnMerge>> {
         self.take_candidates()?;
         self.cutoffs = None;
-        let held_bytes = self.buffer_bytes() + self.sorted_series_bytes;
-        if self.columns.runs.is_empty() && self.grant.resize_modestly(held_bytes) {
-            if series.is_empty() {
-                return self.columns.sort_in_memory().map(Some);
-            }
-            self.columns.end_run()?;
-            self.columns.runs.push(series);
-            return Ok(None);
+        if self.columns.runs.is_empty() && self.grant.resize_modestly(self.buffer_bytes()) {
+            return self.columns.sort_in_memory().map(Some);
         }
-        // The first runs are the last to be merged into longer ones.
-        self.columns.runs.splice(..0, (!series.is_empty()).then_some(series));
         self.columns.spill(&self.writer)?;
         self.grant.resize_modestly(self.heap_bytes());
         Ok(None)

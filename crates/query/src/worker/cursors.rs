@@ -82,8 +82,7 @@ impl Worker {
         let reader = self.reader(terms, shard, piece.span.through, piece.batches).await?;
         let plan = self.plan(task).await?;
         let stream = plan.stream().ok_or_else(|| Error::corrupt("only rows can be streamed"))?;
-        let (mut rows, rows_scanned, sorted_kib) =
-            self.sort_input(&plan, stream, reader, &request).await?;
+        let (mut rows, rows_scanned) = self.sort_input(&plan, stream, reader, &request).await?;
         let mut format = stream.input();
         if stream.has_windows() && request.share == Share::Private {
             let scanner = self.scanner.clone();
@@ -105,7 +104,7 @@ impl Worker {
             limit: (!stream.is_as_stored).then(|| self.tree.memory.clone()),
         };
         let page = self.read_page(request.ticket, cursor, request.offset).await?;
-        Ok(RowPage { rows_scanned, sorted_kib, ..page })
+        Ok(RowPage { rows_scanned, ..page })
     }
 
     /// Gives nothing if the cursor is gone, or stands elsewhere since a reply was lost.
@@ -118,14 +117,14 @@ impl Worker {
         }
     }
 
-    /// The rows of the request's share, how many were read to find them, and [what they took](RowPage::sorted_kib).
+    /// The rows of the request's share, and how many were read to find them.
     async fn sort_input(
         &self,
         plan: &Arc<Plan>,
         stream: &Arc<StreamPlan>,
         reader: ShardReader,
         OpenRows { task, piece, span, share, consumer, .. }: &OpenRows,
-    ) -> Result<(SortedRows, u64, u64)> {
+    ) -> Result<(SortedRows, u64)> {
         let shard = Shard { table: task.table, partition: piece.partition };
         if piece.listings.iter().any(|listing| listing.registered < piece.span.through) {
             return Err(Error::corrupt("a stream began before its directory refresh had ended"));
@@ -160,7 +159,7 @@ impl Worker {
             _ => None,
         };
         let (stream, sorter) = (stream.clone(), Sorter::new(&self.tree, input)?);
-        let wants_latest = stream.best.as_ref().is_some_and(|(_, best)| best.is_descending);
+        let wants_latest = stream.best.as_ref().is_some_and(|(_, best)| plan.is_by_latest(best));
         let fold = SortFold {
             best_so_far: stream.best_so_far()?,
             spare_bytes: self.tree.config.slice_bytes,
@@ -175,8 +174,7 @@ impl Worker {
         let scheduled_as = Span::through(span.through);
         let (sorter, rows_scanned) =
             self.scanner.fold(scheduled_as, fold, morsels, |fold| Ok(fold.sorter)).await?;
-        let sorted_kib = (sorter.added_bytes() as u64).div_ceil(1 << 10);
-        Ok((sorter.finish(|| self.scanner.note_progress()).await?, rows_scanned, sorted_kib))
+        Ok((sorter.finish(|| self.scanner.note_progress()).await?, rows_scanned))
     }
 
     /// The rows from an offset on. The cursor is kept if more follow.
@@ -206,7 +204,7 @@ impl Cursor {
         for _ in 0..MOST_PAGES_READ {
             let Some((mut rows, has_large_row)) = self.next_rows()? else { break };
             if let Some(ranker) = &mut self.ranker {
-                (rows, _) = ranker.keep_first(&self.format.spelled_out(&rows)?)?;
+                (rows, _) = ranker.keep_first(&rows)?;
             }
             let skipped = rows.num_rows().min(offset.saturating_sub(self.position) as usize);
             self.position += rows.num_rows() as u64;
@@ -217,29 +215,17 @@ impl Cursor {
                 break;
             }
         }
-        let rows = match &batches[..] {
-            [only] => only.clone(),
-            several => {
-                let plain = several.iter().map(|rows| self.format.spelled_out(rows));
-                concat_batches(&self.format.schema, &plain.collect::<Result<Vec<_>>>()?)
-                    .or_model()?
-            }
-        };
+        let rows = concat_batches(&self.format.schema, &batches).or_model()?;
         drop(batches);
         self.was_last_empty = rows.num_rows() == 0;
         let mut out = if self.is_at_gateway { Writer::unsent() } else { Writer::new() };
-        out.coded_batch(&rows)?;
-        Ok(RowPage {
-            rows: out.into_bytes().into(),
-            is_last: self.is_finished(),
-            rows_scanned: 0,
-            sorted_kib: 0,
-        })
+        out.rows(&rows)?;
+        Ok(RowPage { rows: out.into_bytes().into(), is_last: self.is_finished(), rows_scanned: 0 })
     }
 
     /// Some rows, and whether one is large. It is `None` if an empty page must go before them.
     fn next_rows(&mut self) -> Result<Option<(RecordBatch, bool)>> {
-        if let Some(rows) = self.rows.next_coded_columns(self.page_bytes)? {
+        if let Some(rows) = self.rows.next_columns(self.page_bytes)? {
             return Ok(Some((rows, false)));
         }
         let page = self.large.take().map_or_else(|| self.rows.next_page(self.page_bytes), Ok)?;

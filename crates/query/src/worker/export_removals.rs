@@ -2,7 +2,7 @@
 
 use arrow::{array::ArrayRef, compute::concat};
 use bytes::Bytes;
-use tallyfold_codec::{Writer, spelled_out};
+use tallyfold_codec::Writer;
 use tallyfold_model::Result;
 
 use super::{
@@ -55,9 +55,6 @@ impl Export {
         let keys_of = |groups: Vec<usize>| removed.keys().columns(&groups);
         let gone = private.iter().copied().filter(|&group| places[group].is_none());
         removals.gone.number(&keys_of(gone.collect())?)?;
-        // The caller has no states of an opened group from here, and is sent those of the remaining rows.
-        let opened = self.known.opened(removed.keys())?;
-        open.retain(|&group| places[group].is_none() || opened.binary_search(&group).is_err());
         let is_void = |&mut group: &mut usize| {
             places[group].is_none() || self.has_lost_a_value(&removed, group)
         };
@@ -94,19 +91,14 @@ impl Export {
         open: &mut Vec<usize>,
     ) -> Result<Vec<u8>> {
         let plan = &self.folder.plan;
-        // The new rows of an opened group travel in its states.
-        let are_of_use = edits::suit(plan) && self.known.earlier_keys.is_none();
-        let most_rows = if are_of_use { edits::MOST_ROWS_A_GROUP } else { 0 };
+        let most_rows = if edits::suit(plan) { edits::MOST_ROWS_A_GROUP } else { 0 };
         let lost = Vec::from_iter(open.extract_if(.., |group| removed.is_small(*group, most_rows)));
         if lost.is_empty() {
             return added.limit_tail(0).map(|()| Vec::new());
         }
         let mut gained = self.open_groups(added)?;
         gained.retain(|&group| added.is_small(group, most_rows) && !has_set_values(added, group));
-        let rows_of = |cells: &Cells, groups| -> Result<Vec<ArrayRef>> {
-            cells.rows_of(groups)?.iter().map(spelled_out).collect()
-        };
-        let (new_rows, mut rows) = (rows_of(added, &gained)?, rows_of(removed, &lost)?);
+        let (new_rows, mut rows) = (added.rows_of(&gained)?, removed.rows_of(&lost)?);
         for (new, old) in new_rows.iter().zip(&mut rows) {
             *old = concat(&[new, old]).or_model()?;
         }

@@ -134,17 +134,7 @@ impl Folder {
 
     /// What its cells take of some rows that have passed the filter: their keys, then their arguments.
     pub fn inputs_of(&self, passed: &RecordBatch) -> Result<Vec<ArrayRef>> {
-        self.inputs(self.plan.selection.apply(passed)?.columns)
-    }
-
-    /// Folds what the plan's selection has given.
-    pub fn add_outputs(&self, cells: &mut Cells, columns: Vec<ArrayRef>) -> Result<()> {
-        let columns = self.inputs(columns)?;
-        let (keys, arguments) = columns.split_at(self.plan.types.keys.len());
-        self.plan.sets.for_each(keys, |keys| cells.add(&[keys, arguments].concat(), &[]).map(drop))
-    }
-
-    fn inputs(&self, mut columns: Vec<ArrayRef>) -> Result<Vec<ArrayRef>> {
+        let mut columns = self.plan.selection.apply(passed)?.columns;
         let arguments = &mut columns[self.plan.types.keys.len()..];
         for (state, values) in arguments.iter_mut().enumerate() {
             *values = self.numbered(state, values.clone())?;

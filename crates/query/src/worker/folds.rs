@@ -17,6 +17,7 @@ use crate::{
     fold::{Cells, FirstRows, Selected},
     memory::{Grant, Memory},
     plan::Plan,
+    tuning::worker::ROWS_AT_ONCE,
 };
 
 /// Adds rows to groups that must stay in one table, as those of a delta or a memo do.
@@ -74,13 +75,9 @@ impl RowsFold {
 
 impl Fold for RowsFold {
     fn add(&mut self, tile: &mut Tile, most_rows: usize) -> Result<Appetite> {
-        let selection = self.plan.selection.clone();
-        if selection.makes_pairs() {
-            selection.for_each_pair(tile, most_rows, |pairs| self.keep(pairs))?;
-        } else if let slice = self.first.candidates(tile, most_rows)?
-            && slice.rows() > 0
-        {
-            self.keep(selection.of_slice(&slice)?)?;
+        let slice = self.first.candidates(tile, most_rows.min(ROWS_AT_ONCE))?;
+        if slice.rows() > 0 {
+            self.keep(self.plan.selection.of_slice(&slice)?)?;
         }
         Ok(if self.first.is_full() { Appetite::Enough } else { Appetite::More })
     }

@@ -14,12 +14,10 @@ mod export_removals;
 mod focus;
 mod folder;
 mod folds;
-mod known;
 mod margin;
 mod memo;
 mod memos;
 mod piece;
-mod point;
 mod readiness;
 mod revision;
 mod rollup;
@@ -51,7 +49,6 @@ use self::{
     cursors::Cursors,
     memos::Memos,
     piece::Folding,
-    point::PointPlans,
     readiness::Readiness,
     scan::Scanner,
     sides::{ShardScan, SideShares, sides_for},
@@ -64,7 +61,7 @@ use crate::{
     Memory, QueryConfig,
     cache_budget::CacheBudget,
     error::contained,
-    log::{Log, QueryId},
+    log::Log,
     merger::write_rows,
     messages::{
         DirectoryRefresh, Fold, Folded, Health, Listed, Merge, MergeSlice, Merged, OpenRows,
@@ -72,7 +69,6 @@ use crate::{
     },
     partial::encode_no_groups,
     plan::Plan,
-    point::PointQuery,
     recent::Recent,
     scheduled::serve_scheduled,
     tree::{Gathered, Tree},
@@ -90,7 +86,6 @@ pub struct Worker {
     summaries: Summaries,
     memos: Memos,
     plans: Recent<(Origin, u32), Arc<Plan>>,
-    point_plans: PointPlans,
     strays: StrayLists,
     side_shares: SideShares,
     unclaimed: Unclaimed,
@@ -125,7 +120,6 @@ impl Worker {
             ),
             memos: Memos::new(CacheBudget::new(config.cache_budget_bytes, &memory)),
             plans: Recent::new(PLANS_BYTES),
-            point_plans: PointPlans::default(),
             strays: StrayLists::new(net.clone(), follower.clone()),
             side_shares: SideShares::default(),
             unclaimed: Unclaimed::default(),
@@ -171,12 +165,6 @@ impl Worker {
             opener.clone().open_rows(request).map(move |page| line.note(page))
         });
         serve_scheduled(&net, &host, move |request| reader.clone().next_rows(request));
-        let finder = worker.clone();
-        serve_scheduled(&net, &host, move |query: PointQuery| {
-            let id = QueryId { gateway: query.gateway, serial: query.serial };
-            let mut line = finder.log.begin(id, "point query", None);
-            finder.clone().point_query(query).map(move |result| line.note(result))
-        });
         net.serve_with(worker.clone(), |worker, _, probe| {
             std::future::ready(Ok(worker.pulse(probe)))
         });
@@ -256,23 +244,23 @@ impl Worker {
         })
     }
 
-    async fn compile(&self, catalog: &Catalog, table: &Arc<Table>, encoded: &[u8]) -> Result<Plan> {
-        let decoding = async { self.planner.decode(encoded, catalog) };
-        let fragment = aside(Fragment::is_slow_to_decode(encoded.len()), decoding).await?;
-        if fragment.table != table.id {
-            return Err(Error::corrupt("a task and its fragment name different tables"));
-        }
-        let weight = Weight::of([&fragment]);
-        let _reserved = self.planner.sandboxed().reserve(weight).await?;
-        aside(weight.is_heavy(), async { Plan::compile(&self.planner, table.clone(), fragment) })
-            .await
-    }
-
     async fn plan(&self, task: &Task) -> Result<Arc<Plan>> {
         // Positions become names and names become positions again, which must be by one catalog.
         let catalog = self.follower.catalog();
         let table = self.table_in(&catalog, task.table)?;
-        let compile = |encoded| self.compile(&catalog, &table, encoded);
+        let compile = async |encoded: &[u8]| {
+            let decoding = async { self.planner.decode(encoded, &catalog) };
+            let fragment = aside(Fragment::is_slow_to_decode(encoded.len()), decoding).await?;
+            if fragment.table != task.table {
+                return Err(Error::corrupt("a task and its fragment name different tables"));
+            }
+            let weight = Weight::of([&fragment]);
+            let _reserved = self.planner.sandboxed().reserve(weight).await?;
+            aside(weight.is_heavy(), async {
+                Plan::compile(&self.planner, table.clone(), fragment)
+            })
+            .await
+        };
         let number = match &task.fragment {
             Wording::Spelled(encoded) | Wording::Focused(encoded, _) => {
                 return compile(encoded).await.map(Arc::new);

@@ -11,11 +11,10 @@ use super::{
     Worker,
     aggregation::Aggregation,
     aggregation_bypass::Trials,
-    export::Export,
+    export::{Export, Known},
     focus,
     folder::{Folder, rows_for},
     folds::{GroupsFold, RowsFold},
-    known::Known,
     revision::{Delta, Lack, Limit, Reviser},
     rollup::Gap,
     strays::StraySet,
@@ -24,7 +23,6 @@ use super::{
 use crate::{
     effect::Effect,
     fold::{Cells, Doubts, FirstRows, RowLimit, identifying_column},
-    home_values::cluster_key,
     log::Serial,
     memory::{Allowance, Grant},
     messages::{Folded, Origin, Piece, Privacy, Task, Wording},
@@ -83,8 +81,7 @@ impl Folding<'_> {
 
     async fn rows(&mut self, wanted: &RowLimit) -> Result<Bytes> {
         let _admitted = self.worker.admit_scan(self.may_decline)?;
-        // Times, ids and counters rise as rows arrive, so the greatest are likely to have come last.
-        let wants_latest = wanted.best.is_some_and(|best| best.is_descending);
+        let wants_latest = wanted.best.is_some_and(|best| self.plan.is_by_latest(&best));
         let rows =
             rows_for(&self.plan, &self.reader, self.piece.span, None).backwards_if(wants_latest);
         let memory = self.worker.tree.memory.clone();
@@ -228,7 +225,6 @@ impl Folding<'_> {
         };
         let (plan, mut known) = (self.plan.clone(), Known::default());
         let (spec, grouping) = (&plan.table.spec, &groups.grouping);
-        let (mut earlier_keys, mut has_new_stray_keys) = (Vec::new(), false);
         for ((proof, listing), strays) in proofs.iter().zip(&self.piece.listings).zip(&self.strays)
         {
             if listing.registered < self.piece.span.through {
@@ -244,18 +240,10 @@ impl Folding<'_> {
             let keys = (0..)
                 .zip(&grouping.keys)
                 .filter(|(_, key)| identifying_column(key, spec) == column);
-            for (at, _) in keys {
-                known.keys.push((at, strays.clone()));
-                earlier_keys.push((at, strays.earlier(listing.strays_before as usize)));
-                has_new_stray_keys |= listing.strays_before < listing.strays;
-            }
+            known.keys.extend(keys.map(|(at, _)| (at, strays.clone())));
             let counts =
                 (0..).zip(&grouping.needs).filter(|(_, it)| it.counted_column(spec) == column);
             known.counts.extend(counts.map(|(at, _)| (at, strays.clone(), listing.strays_before)));
-        }
-        known.earlier_keys = has_new_stray_keys.then_some(earlier_keys);
-        if !self.piece.home_values.is_empty() {
-            known.home_values = cluster_key(&plan).zip(Some(self.piece.home_values.clone()));
         }
         Ok(known)
     }

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{ArrayRef, BooleanBufferBuilder, UInt32Array},
+    array::{ArrayRef, BooleanBufferBuilder, RecordBatch, UInt32Array},
     buffer::BooleanBuffer,
     compute::{filter_record_batch, partition, take},
 };
-use tallyfold_codec::{Expression, Level, Slice, Tile, spelled_out};
+use tallyfold_codec::{Level, Slice, Tile, spelled_out};
 use tallyfold_model::Result;
 
 use super::{
@@ -17,11 +17,11 @@ use super::{
 };
 use crate::{
     error::OrModelError,
-    fold::{BestSoFar, Selected},
+    fold::BestSoFar,
     messages::Share,
-    sort::{Entries, Sorter, coded_batch},
+    sort::{Sorter, coded_batch},
     stream::StreamPlan,
-    tuning::{sort::FEWEST_ROWS_A_SERIES, worker::ROWS_AT_ONCE},
+    tuning::worker::ROWS_AT_ONCE,
 };
 
 /// Sorts the rows of a scan that belong to one share.
@@ -44,12 +44,7 @@ impl SortFold {
     fn candidates(&mut self, tile: &mut Tile, most_rows: usize) -> Result<Slice> {
         let Some((keys, best)) = &self.stream.best else {
             tile.cut_by(&[], &[]);
-            let is_packed = self.is_by_series(|it| tile.level(it));
-            return tile.next_slice(if is_packed {
-                most_rows
-            } else {
-                most_rows.min(ROWS_AT_ONCE)
-            });
+            return tile.next_slice(most_rows.min(ROWS_AT_ONCE));
         };
         let so_far = self.best_so_far.as_mut().filter(|it| it.suits(tile));
         if let Some(so_far) = so_far.as_ref().filter(|_| tile.is_untouched()) {
@@ -69,83 +64,14 @@ impl SortFold {
         Ok(slice)
     }
 
-    fn add_rows(&mut self, tile: &mut Tile, most_rows: usize) -> Result<()> {
-        let (slice, layout) = (self.candidates(tile, most_rows)?, &self.stream.columns);
-        let rows = slice.rows();
-        if rows == 0 {
-            return Ok(());
-        }
-        let entries = slice.entries().counts().len();
-        if rows >= FEWEST_ROWS_A_SERIES * entries && self.is_by_series(|it| slice.level(it)) {
-            let all = layout.expressions(false);
-            let kept = slice.keep_values(layout.inputs.iter().map(|&at| &all[at]))?;
-            let wanted = match self.own_share(entries, |at| kept.by_entry(at))? {
-                Some(are_own) => are_own.set_indices_u32().collect(),
-                None => (0..entries as u32).collect(),
-            };
-            return self.sorter.add_series(Entries::new(
-                kept,
-                wanted,
-                self.rank_of(tile).unwrap_or(0),
-            ));
-        }
-        let distinct = layout.of_slice(&slice, false)?;
-        let columns = layout.inputs.iter().map(|&at| distinct[at].clone()).collect();
-        drop((distinct, slice));
-        self.keep(Selected { columns, rows })
-    }
-
-    fn keep(&mut self, Selected { columns, rows }: Selected) -> Result<()> {
-        let mut batch = coded_batch(columns, rows)?;
-        if let Some(are_own) = self.own_share(rows, |at| spelled_out(batch.column(at)))? {
-            batch = filter_record_batch(&batch, &are_own.into()).or_model()?;
-        }
-        // A row that was confirmed must be sent whatever its size, but a computed one may be refused.
-        let _copies =
-            if self.stream.is_as_stored { None } else { self.sorter.reserve_for(&batch)? };
-        self.sorter.add(&batch)
-    }
-
-    /// Whether the series decides a row's first sort key and its share. Computed texts may be of any length,
-    /// so they are not made for so many rows at once.
-    fn is_by_series(&self, level: impl Fn(&Expression) -> Level) -> bool {
-        let layout = &self.stream.columns;
-        let all = layout.expressions(false);
-        let strays = self.strays.iter().flatten().map(|&(at, _)| at);
-        let level_at = |at: usize| level(&all[layout.inputs[at]]);
-        self.sorter.takes_series()
-            && level_at(self.stream.input().layout()[0].0) == Level::Series
-            && strays.map(level_at).all(|it| matches!(it, Level::Constant | Level::Series))
-            && all
-                .iter()
-                .zip(layout.types())
-                .all(|(it, of)| it.as_column().is_some() || of.is_primitive())
-    }
-
-    /// Where a tile ends in the first sort key that varies within a series, which is mostly time.
-    fn rank_of(&self, tile: &Tile) -> Option<i64> {
-        let layout = &self.stream.columns;
-        let keys = self.stream.input().layout().iter();
-        let mut keys =
-            keys.map(|&(at, options)| (&layout.expressions(false)[layout.inputs[at]], options));
-        let (key, options) =
-            keys.find(|(key, _)| matches!(tile.level(key), Level::Tick | Level::Row))?;
-        let last = *tile.range_of(key.as_column()?)?.end();
-        Some(if options.descending { !last } else { last })
-    }
-
-    /// Which of so many rows belong to its share, unless all do. `column` gives one of their columns.
-    fn own_share(
-        &self,
-        rows: usize,
-        column: impl Fn(usize) -> Result<ArrayRef>,
-    ) -> Result<Option<BooleanBuffer>> {
-        let Some(strays) = &self.strays else { return Ok(None) };
-        let mut is_stray = BooleanBuffer::new_set(rows);
+    fn own_share(&self, rows: RecordBatch) -> Result<RecordBatch> {
+        let Some(strays) = &self.strays else { return Ok(rows) };
+        let mut is_stray = BooleanBuffer::new_set(rows.num_rows());
         for (at, listed) in strays {
-            is_stray &= &are_listed(&column(*at)?, listed)?;
+            is_stray &= &are_listed(&spelled_out(rows.column(*at))?, listed)?;
         }
-        Ok(Some(if self.share == Share::Strays { is_stray } else { !&is_stray }))
+        let is_own = if self.share == Share::Strays { is_stray } else { !&is_stray };
+        filter_record_batch(&rows, &is_own.into()).or_model()
     }
 }
 
@@ -169,11 +95,13 @@ impl Fold for SortFold {
         if let Some(wanted) = self.wanted.as_ref().filter(|_| tile.is_untouched()) {
             wanted.narrow(tile);
         }
-        match self.stream.selection.clone() {
-            joined if joined.makes_pairs() => {
-                joined.for_each_pair(tile, most_rows, |pairs| self.keep(pairs))?
-            }
-            _ => self.add_rows(tile, most_rows)?,
+        let (slice, layout) = (self.candidates(tile, most_rows)?, &self.stream.columns);
+        if slice.rows() > 0 {
+            let distinct = layout.of_slice(&slice, false)?;
+            let columns = layout.inputs.iter().map(|&at| distinct[at].clone()).collect();
+            let rows = self.own_share(coded_batch(columns, slice.rows())?)?;
+            drop((distinct, slice));
+            self.sorter.add(&rows)?;
         }
         Ok(if self.is_fork && self.sorter.has_wide_rows() {
             Appetite::Enough

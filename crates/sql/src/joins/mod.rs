@@ -12,8 +12,7 @@
 //! would be too large, the join runs in several passes.
 //!
 //! A lookup gives one value for a row, so it cannot join a row to several. A query that meets such
-//! a row is planned again, with its joins at the gateway. If both sides are too large for that, the workers
-//! fetch their shares as before, and make [pairs](crate::HashJoins).
+//! a row is planned again, with its joins at the gateway.
 //!
 //! The rewrite has two passes. `pushdown` moves each filter to the table that it is about, which
 //! shows what each input costs. `placement` then goes up the plan and decides each join, with the
@@ -33,7 +32,6 @@ mod pushdown;
 mod row_functions;
 mod size;
 mod subqueries;
-mod totals;
 
 pub(crate) use self::{
     combine::combine,

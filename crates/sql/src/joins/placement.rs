@@ -4,13 +4,13 @@ use std::{cmp::Reverse, sync::Arc};
 
 use datafusion::{
     common::{
-        DFSchema, ScalarValue,
+        ScalarValue,
         tree_node::{Transformed, TransformedResult, TreeNode},
     },
     error::Result,
     logical_expr::{
-        BinaryExpr, Distinct, Expr, Join, JoinType, LogicalPlan, Operator, Projection, Union,
-        ident, lit, utils::merge_schema,
+        BinaryExpr, Distinct, Expr, Join, JoinType, LogicalPlan, Operator, Projection, Union, lit,
+        utils::merge_schema,
     },
 };
 
@@ -38,14 +38,13 @@ use crate::{
 pub(super) struct Placer<'a> {
     statistics: &'a JoinStatistics,
     names_made: usize,
-    joins_made: usize,
     sides: Vec<(LogicalPlan, SideRole)>,
     pub(super) steps: Vec<String>,
 }
 
 impl<'a> Placer<'a> {
     pub(super) fn new(statistics: &'a JoinStatistics) -> Self {
-        Self { statistics, names_made: 0, joins_made: 0, sides: Vec::new(), steps: Vec::new() }
+        Self { statistics, names_made: 0, sides: Vec::new(), steps: Vec::new() }
     }
 
     /// A plan with the same rows and columns, whose joins have been placed.
@@ -181,13 +180,21 @@ impl<'a> Placer<'a> {
     ) -> Result<LogicalPlan> {
         let rows = self.estimate(&first);
         let side = self.estimate(&second);
-        let parts = match is_padded[0] {
-            false => self.partitioned([&first, &second], &on, is_padded[1])?,
-            true if check_movable(&rows, &side, &self.statistics.limits).is_ok() => None,
-            true => self.partitioned_both_ways([&first, &second], &on)?,
-        };
-        if let Some(parts) = parts {
-            return self.union_of(parts, &first.schema().join(second.schema())?);
+        if is_rows(&first)
+            && is_rows(&second)
+            && !is_padded[0]
+            && self.statistics.site != Some(JoinSite::Gateway)
+            && let Some(passes) = match side.is_best_fetched_by(&rows, &self.statistics.limits) {
+                true => Some(1),
+                false => side.passes_for(&rows, &self.statistics.limits),
+            }
+            && matching(&first, &second, on.clone())?.keys > 0
+        {
+            let manner = if passes > 1 { format!(" in {passes} passes") } else { String::new() };
+            self.steps.push(format!(
+                "PartitionedJoin: each partition of {rows} fetches its keys of {side}{manner}; if a row has several matches: GatewayJoin"
+            ));
+            return self.in_passes(passes as i32, [first, second], on, is_padded[1]);
         }
         check_movable(&rows, &side, &self.statistics.limits)?;
         if is_rows(&first)
@@ -195,8 +202,7 @@ impl<'a> Placer<'a> {
             && choose_site(&rows, &side, self.statistics) == JoinSite::Workers
         {
             self.steps.push(format!(
-                "BroadcastJoin: send {side} to the partitions of {rows}; {}",
-                self.on_several_matches(&rows, &side)
+                "BroadcastJoin: send {side} to the partitions of {rows}; if a row has several matches: GatewayJoin"
             ));
             return self.broadcast(first, second, on, is_padded[1], false);
         }
@@ -219,82 +225,7 @@ impl<'a> Placer<'a> {
         }
     }
 
-    fn makes_pairs(&self) -> bool {
-        self.statistics.site == Some(JoinSite::InPairs)
-    }
-
-    fn on_several_matches(&self, rows: &Estimate, side: &Estimate) -> &'static str {
-        match check_movable(rows, side, &self.statistics.limits) {
-            _ if self.makes_pairs() => "a row is paired with each of its matches",
-            Ok(()) => "if a row has several matches: GatewayJoin",
-            Err(_) => "if a row has several matches: it is paired with each",
-        }
-    }
-
-    /// The passes of a join in which each partition of one table fetches its keys of another, if that suits them.
-    fn partitioned(
-        &mut self,
-        [first, second]: [&LogicalPlan; 2],
-        on: &[Expr],
-        keeps_unmatched: bool,
-    ) -> Result<Option<Vec<LogicalPlan>>> {
-        let JoinStatistics { limits, site, .. } = self.statistics;
-        let (rows, side) = (self.estimate(first), self.estimate(second));
-        let passes = match side.is_best_fetched_by(&rows, limits) {
-            _ if !is_rows(first) || !is_rows(second) || *site == Some(JoinSite::Gateway) => None,
-            // At first the partitions are hoped to want little of a table that describes their keys.
-            true if matches!(site, None | Some(JoinSite::Workers)) => Some(1),
-            true => side.passes_for(&rows, limits).or(Some(1)),
-            false if check_movable(&rows, &side, limits).is_ok() => None,
-            false => side.passes_for(&rows, limits),
-        };
-        let Some(passes) = passes else { return Ok(None) };
-        if matching(first, second, on.to_vec())?.keys == 0 {
-            return Ok(None);
-        }
-        let manner = if passes > 1 { format!(" in {passes} passes") } else { String::new() };
-        self.steps.push(format!(
-            "PartitionedJoin: each partition of {rows} fetches its keys of {side}{manner}; {}",
-            self.on_several_matches(&rows, &side)
-        ));
-        let inputs = [first.clone(), second.clone()];
-        self.in_passes(passes as i32, inputs, on.to_vec(), keeps_unmatched).map(Some)
-    }
-
-    /// The same for a full join, which is a left join and the other table's rows that have no match.
-    fn partitioned_both_ways(
-        &mut self,
-        [first, second]: [&LogicalPlan; 2],
-        on: &[Expr],
-    ) -> Result<Option<Vec<LogicalPlan>>> {
-        let mark = self.new_name();
-        let marked = [columns_of(first.schema()), vec![lit(true).alias(&mark)]].concat();
-        let marked = LogicalPlan::Projection(Projection::try_new(marked, Arc::new(first.clone()))?);
-        let left = self.partitioned([first, second], on, true)?;
-        let right = self.partitioned([second, &marked], on, true)?;
-        let Some((left, right)) = left.zip(right) else { return Ok(None) };
-        let unmatched = right.into_iter().map(|pass| filtered(pass, vec![ident(&mark).is_null()]));
-        left.into_iter().map(Ok).chain(unmatched).collect::<Result<_>>().map(Some)
-    }
-
-    /// The rows of some plans that all have these columns.
-    fn union_of(&mut self, mut parts: Vec<LogicalPlan>, names: &DFSchema) -> Result<LogicalPlan> {
-        if parts.len() == 1 {
-            return Ok(parts.remove(0));
-        }
-        // A union drops the tables' names, which may be all that tells two columns apart.
-        let apart =
-            Vec::from_iter(columns_of(names).into_iter().map(|it| it.alias(self.new_name())));
-        let gathered = |part| {
-            let part = Projection::try_new(apart.clone(), Arc::new(part))?;
-            gather(LogicalPlan::Projection(part)).map(Arc::new)
-        };
-        let parts = parts.into_iter().map(gathered).collect::<Result<_>>()?;
-        let all = LogicalPlan::Union(Union::try_new(parts)?);
-        renamed(columns_of(all.schema()), Arc::new(all), names)
-    }
-
-    /// A partitioned join, as one for each range of the first key's hash. They run in turn,
+    /// A partitioned join, as the union of one for each range of the first key's hash. They run in turn,
     /// so that a worker holds its share of only one.
     fn in_passes(
         &mut self,
@@ -302,12 +233,15 @@ impl<'a> Placer<'a> {
         [rows, side]: [LogicalPlan; 2],
         on: Vec<Expr>,
         keeps_unmatched: bool,
-    ) -> Result<Vec<LogicalPlan>> {
+    ) -> Result<LogicalPlan> {
         if passes == 1 {
-            return Ok(vec![self.broadcast(rows, side, on, keeps_unmatched, true)?]);
+            return self.broadcast(rows, side, on, keeps_unmatched, true);
         }
         let Matching { arguments, columns, .. } = matching(&rows, &side, on.clone())?;
-        let argument = as_own(arguments[0].clone())?;
+        let (names, argument) = (rows.schema().join(side.schema())?, as_own(arguments[0].clone())?);
+        // A union drops the tables' names, which may be all that tells two columns apart.
+        let apart =
+            Vec::from_iter(columns_of(&names).into_iter().map(|it| it.alias(self.new_name())));
         let mut joins = Vec::new();
         for pass in 0..passes {
             let own = |plan: &LogicalPlan, key: &Expr| {
@@ -315,9 +249,12 @@ impl<'a> Placer<'a> {
                 filtered(plan.clone(), vec![range.eq(lit(pass))])
             };
             let (rows, side) = (own(&rows, &argument)?, own(&side, &columns[0])?);
-            joins.push(self.broadcast(rows, side, on.clone(), keeps_unmatched, true)?);
+            let joined = self.broadcast(rows, side, on.clone(), keeps_unmatched, true)?;
+            let joined = Projection::try_new(apart.clone(), Arc::new(joined))?;
+            joins.push(Arc::new(gather(LogicalPlan::Projection(joined))?));
         }
-        Ok(joins)
+        let all = LogicalPlan::Union(Union::try_new(joins)?);
+        renamed(columns_of(all.schema()), Arc::new(all), &names)
     }
 
     /// A large table without the rows whose keys a small one lacks, if that is worth sending them for.
@@ -355,13 +292,9 @@ impl<'a> Placer<'a> {
     ) -> Result<LogicalPlan> {
         let names = rows.schema().join(side.schema())?;
         let mut matching = matching(&rows, &side, on)?;
-        self.joins_made += 1;
-        let join = self.makes_pairs().then_some(self.joins_made);
-        let read =
-            |column| join.map_or(Output::Column(column), |join| Output::Paired { join, column });
         let outputs = side.schema().iter().map(|field| {
             let has_values = !field.1.data_type().is_null();
-            has_values.then(|| read(matching.add_column(Expr::from(field))))
+            has_values.then(|| Output::Column(matching.add_column(Expr::from(field))))
         });
         let outputs = Vec::from_iter(outputs);
         let role = SideRole { keys: matching.keys, stays_on_workers };
@@ -372,12 +305,8 @@ impl<'a> Placer<'a> {
             columns
                 .push(output.map_or(Ok(lit(ScalarValue::Null)), |it| matching.lookup(&side, it))?);
         }
-        let test = match join {
-            Some(join) => Output::Pairs { join, keeps_unmatched },
-            None if keeps_unmatched => Output::AtMostOne,
-            None => Output::ExactlyOne,
-        };
-        let test = matching.lookup(&side, test)?;
+        let test = matching
+            .lookup(&side, if keeps_unmatched { Output::AtMostOne } else { Output::ExactlyOne })?;
         renamed(columns, Arc::new(filtered(rows, vec![test])?), &names)
     }
 

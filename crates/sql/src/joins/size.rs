@@ -58,8 +58,6 @@ pub enum JoinSite {
     Gateway,
     /// As if no site were given, but a table with a time column may be the one that describes keys.
     AtTheLarger,
-    /// The same, but the workers pair a row with each of its matches. That forgoes totals and caches.
-    InPairs,
 }
 
 /// How much a join may move.
@@ -189,13 +187,14 @@ impl Estimate {
             && (is_cheap || bytes.saturating_mul(MOST_UNDERESTIMATE) > limits.budget_bytes)
     }
 
-    /// In how many passes the workers of some rows can fetch their shares of this table.
-    /// The most passes do only if the partitions want different keys.
+    /// In how many passes the workers of some rows can fetch their shares of this table, if neither may
+    /// move whole. The most passes do only if the partitions want different keys.
     pub(super) fn passes_for(&self, rows: &Self, limits: &JoinLimits) -> Option<u64> {
         let bytes = self.size.bytes.saturating_mul(MOST_UNDERESTIMATE);
         let passes = bytes.div_ceil(limits.budget_bytes.max(1));
         let may_fit = passes <= MOST_PASSES.saturating_mul(rows.size.partitions);
-        may_fit.then(|| passes.clamp(1, MOST_PASSES))
+        (may_fit && check_movable(self, rows, limits).is_err())
+            .then(|| passes.clamp(1, MOST_PASSES))
     }
 }
 

@@ -15,7 +15,6 @@ mod builder;
 mod column;
 mod distinct;
 mod index;
-mod pairs;
 mod probe;
 mod side;
 pub(crate) mod stages;
@@ -23,7 +22,7 @@ mod store;
 
 use std::{
     hash::{Hash, Hasher},
-    sync::{Arc, LazyLock},
+    sync::Arc,
 };
 
 use arrow::{
@@ -35,7 +34,6 @@ use datafusion::{
     error::Result,
     logical_expr::{
         ColumnarValue, Expr, LogicalPlan, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
-        Volatility,
     },
 };
 use tallyfold_model::{Code, Error};
@@ -44,14 +42,13 @@ pub(crate) use self::column::MOST_TAKEN_BYTES;
 pub(crate) use self::probe::Probes;
 pub use self::{
     builder::SideBuilder,
-    pairs::{HashJoins, split_at_pairs},
     side::{SideVersion, SmallSide},
     store::{SidePool, SideStore},
 };
 use crate::{Fragment, error_of, scalar, types::canonical};
 
 /// The error of a lookup that meets a row with more than one match. For a join, the gateway takes
-/// it as the sign to join in another way, so a client hears it only of a subquery.
+/// it as the sign to join by itself, so a client hears it only of a subquery.
 pub(crate) fn several_matches() -> Error {
     Error::new(Code::BadValue, "a subquery that stands for a value has several rows for some row")
 }
@@ -89,24 +86,6 @@ pub(crate) enum Output {
     AtMostOne,
     /// This column of its match, or NULL.
     Column(usize),
-    /// As a conjunct, it makes a [pair](pairs) of the row with each of its matches. Such joins are numbered.
-    Pairs { join: usize, keeps_unmatched: bool },
-    /// This column of the match that that join has paired it with.
-    Paired { join: usize, column: usize },
-}
-
-impl Output {
-    /// The side's column that it gives, if any.
-    pub(crate) fn column(self) -> Option<usize> {
-        match self {
-            Self::Column(column) | Self::Paired { column, .. } => Some(column),
-            _ => None,
-        }
-    }
-
-    fn is_of_pairs(self) -> bool {
-        matches!(self, Self::Pairs { .. } | Self::Paired { .. })
-    }
 }
 
 /// The small side of a lookup.
@@ -183,7 +162,10 @@ impl Lookup {
     }
 
     pub(crate) fn result_type(&self) -> DataType {
-        self.output.column().map_or(DataType::Boolean, |at| self.side.types[at].clone())
+        match self.output {
+            Output::Column(at) => self.side.types[at].clone(),
+            _ => DataType::Boolean,
+        }
     }
 
     /// All that its residual may read: the arguments, and then the side's columns.
@@ -203,8 +185,6 @@ impl Lookup {
         let arguments = Vec::from_iter(arguments.iter().map(Expr::to_string)).join(", ");
         match self.output {
             Output::Column(at) => format!("lookup({arguments}).c{at}"),
-            Output::Pairs { .. } => format!("each_match({arguments})"),
-            Output::Paired { column, .. } => format!("each_match({arguments}).c{column}"),
             _ => format!("matches({arguments})"),
         }
     }
@@ -216,12 +196,7 @@ impl ScalarUDFImpl for Lookup {
     }
 
     fn signature(&self) -> &Signature {
-        // What is read of a pair does not follow from the row, so no rollup of the rows can give it.
-        static OF_PAIRS: LazyLock<Signature> = LazyLock::new(|| Signature {
-            volatility: Volatility::Volatile,
-            ..scalar::ANY_ARGUMENTS.clone()
-        });
-        if self.output.is_of_pairs() { &OF_PAIRS } else { &scalar::ANY_ARGUMENTS }
+        &scalar::ANY_ARGUMENTS
     }
 
     fn return_type(&self, _: &[DataType]) -> Result<DataType> {

@@ -16,7 +16,7 @@ use datafusion::{
     logical_expr::{Expr, ident},
 };
 use tallyfold_host::job;
-use tallyfold_model::{Code, Error, Result};
+use tallyfold_model::{Error, Result};
 
 use super::{
     Lookup, Output, SideName, SideStore, SideVersion, SmallSide,
@@ -37,7 +37,7 @@ pub(crate) struct Probes {
     pub(crate) schema: SchemaRef,
 }
 
-pub(super) struct Probe {
+struct Probe {
     sides: Arc<SideStore>,
     version: SideVersion,
     lookup: Lookup,
@@ -52,11 +52,7 @@ struct Residual {
     schema: SchemaRef,
 }
 
-pub(super) fn batch_of(
-    schema: &SchemaRef,
-    columns: Vec<ArrayRef>,
-    rows: usize,
-) -> Result<RecordBatch> {
+fn batch_of(schema: &SchemaRef, columns: Vec<ArrayRef>, rows: usize) -> Result<RecordBatch> {
     let options = RecordBatchOptions::new().with_row_count(Some(rows));
     RecordBatch::try_new_with_options(schema.clone(), columns, &options).map_err(failed)
 }
@@ -120,7 +116,7 @@ impl Probes {
 }
 
 impl Probe {
-    pub(super) fn new(planner: &Planner, lookup: &Lookup, arguments: Program) -> Result<Self> {
+    fn new(planner: &Planner, lookup: &Lookup, arguments: Program) -> Result<Self> {
         let SideName::Known(version) = lookup.side.name else { return Err(Error::met_a_bug()) };
         let pair = lookup.pair_schema(&arguments.types);
         let residual = lookup.residual.as_ref().map(|test| -> Result<_> {
@@ -145,7 +141,8 @@ impl Probe {
         })
     }
 
-    pub(super) fn side(&self) -> Result<Arc<SmallSide>> {
+    /// The side, and for each row one of its matches there, or [`NONE`].
+    fn matches(&self, rows: &RecordBatch) -> Result<(Arc<SmallSide>, Vec<u32>)> {
         let side = self.sides.get(self.version);
         let side =
             side.ok_or_else(|| Error::unavailable("a node has dropped a join's small side"))?;
@@ -153,33 +150,13 @@ impl Probe {
         if side.keys().len() != self.lookup.keys || !types.eq(self.lookup.side.types.iter()) {
             return Err(Error::corrupt("a lookup does not fit its side"));
         }
-        Ok(side)
-    }
-
-    /// The arguments of some rows, and for each the first of the side's rows that has its keys.
-    pub(super) fn candidates(
-        &self,
-        side: &SmallSide,
-        rows: &RecordBatch,
-    ) -> Result<(Vec<ArrayRef>, Vec<u32>)> {
         let arguments = self.arguments.evaluate(rows)?;
         let heads = side.heads(&arguments[..self.lookup.keys], rows.num_rows())?;
-        Ok((arguments, heads))
-    }
-
-    /// The side, and for each row one of its matches there, or [`NONE`].
-    fn matches(&self, rows: &RecordBatch) -> Result<(Arc<SmallSide>, Vec<u32>)> {
-        if self.lookup.output.is_of_pairs() {
-            let message = "a join of many rows to many is not supported in this place";
-            return Err(Error::new(Code::Unsupported, message));
-        }
-        let side = self.side()?;
-        let (arguments, heads) = self.candidates(&side, rows)?;
         let matches = match &self.residual {
-            Some(_) if side.index.mean_chain() >= LONG_CHAIN => {
-                self.once_for_each_value(&side, &arguments, heads)?
+            Some(residual) if side.index.mean_chain() >= LONG_CHAIN => {
+                self.once_for_each_value(&side, residual, &arguments, heads)?
             }
-            Some(_) => self.tested(&side, &arguments, &heads)?,
+            Some(residual) => self.tested(&side, residual, &arguments, &heads)?,
             None => {
                 let has_more = |&head: &u32| side.index.next(head) != NONE;
                 if self.needs_one() && side.has_duplicates() && heads.iter().any(has_more) {
@@ -199,6 +176,7 @@ impl Probe {
     fn once_for_each_value(
         &self,
         side: &SmallSide,
+        residual: &Residual,
         arguments: &[ArrayRef],
         heads: Vec<u32>,
     ) -> Result<Vec<u32>> {
@@ -210,34 +188,19 @@ impl Probe {
         let heads = Vec::from_iter(new_rows.iter().map(|&row| heads[row as usize]));
         let arguments =
             take_arrays(arguments, &UInt32Array::from(new_rows), None).map_err(failed)?;
-        let matches = self.tested(side, &arguments, &heads)?;
+        let matches = self.tested(side, residual, &arguments, &heads)?;
         Ok(numbers.into_iter().map(|number| matches[number as usize]).collect())
     }
 
-    /// For each row, a candidate that passes the residual.
-    fn tested(&self, side: &SmallSide, arguments: &[ArrayRef], heads: &[u32]) -> Result<Vec<u32>> {
-        let mut matches = vec![NONE; heads.len()];
-        self.for_each_match(side, (arguments, heads), BATCH_ROWS, |rows, others| {
-            for (row, other) in rows.into_iter().zip(others) {
-                if std::mem::replace(&mut matches[row as usize], other) != NONE && self.needs_one()
-                {
-                    return Err(several_matches());
-                }
-            }
-            Ok(())
-        })?;
-        Ok(matches)
-    }
-
-    /// Tests each row against the chain of its candidates, so many pairs at a time. `found` is given the
-    /// positions of those that match: among the rows, and in the side.
-    pub(super) fn for_each_match(
+    /// Tests each row against the chain of its candidates, a batch of pairs at a time.
+    fn tested(
         &self,
         side: &SmallSide,
-        (arguments, heads): (&[ArrayRef], &[u32]),
-        most_pairs: usize,
-        mut found: impl FnMut(Vec<u32>, Vec<u32>) -> Result<()>,
-    ) -> Result<()> {
+        residual: &Residual,
+        arguments: &[ArrayRef],
+        heads: &[u32],
+    ) -> Result<Vec<u32>> {
+        let mut matches = vec![NONE; heads.len()];
         let chain = |head| {
             std::iter::successors(Some(head), |&row| Some(side.index.next(row)))
                 .take_while(|&row| row != NONE)
@@ -245,16 +208,12 @@ impl Probe {
         let mut pairs =
             (0..).zip(heads).flat_map(|(row, &head)| chain(head).map(move |other| (row, other)));
         loop {
-            let (rows, others): (Vec<u32>, Vec<u32>) = pairs.by_ref().take(most_pairs).unzip();
+            let (rows, others): (Vec<u32>, Vec<u32>) = pairs.by_ref().take(BATCH_ROWS).unzip();
             if rows.is_empty() {
-                return Ok(());
+                return Ok(matches);
             } else if job::is_abandoned() {
                 return Err(abandoned());
             }
-            let Some(residual) = &self.residual else {
-                found(rows, others)?;
-                continue;
-            };
             let rows = UInt32Array::from(rows);
             let columns = residual.reads.iter().map(|&at| match arguments.get(at) {
                 Some(argument) => take(argument, &rows, None).map_err(failed),
@@ -265,9 +224,13 @@ impl Probe {
             let truths = truths
                 .as_boolean_opt()
                 .ok_or_else(|| Error::corrupt("a join's condition is no boolean"))?;
-            let passed = truths.values().set_indices().filter(|&pair| truths.is_valid(pair));
-            let (rows, others) = passed.map(|pair| (rows.value(pair), others[pair])).unzip();
-            found(rows, others)?;
+            for pair in truths.values().set_indices().filter(|&pair| truths.is_valid(pair)) {
+                let earlier =
+                    std::mem::replace(&mut matches[rows.value(pair) as usize], others[pair]);
+                if earlier != NONE && self.needs_one() {
+                    return Err(several_matches());
+                }
+            }
         }
     }
 

@@ -36,7 +36,9 @@ impl Unstaged {
         })?;
         let mut kept = BTreeSet::from_iter(0..first.keys.max(1));
         for lookup in lookups().filter(|it| it.side == first.side) {
-            kept.extend(lookup.output.column());
+            if let Output::Column(at) = lookup.output {
+                kept.insert(at);
+            }
             let read = Vec::from_iter(lookup.residual.iter().flat_map(Expr::column_refs));
             let is_read = |at: &usize| read.iter().any(|column| column.name == column_name(*at));
             kept.extend((0..first.side.types.len()).filter(is_read));
@@ -69,7 +71,7 @@ impl Unstaged {
                 lookup.side = Side { name: SideName::Staged(stage), types };
                 lookup.residual =
                     lookup.residual.map(|it| it.transform_up(renumbered).data()).transpose()?;
-                if let Output::Column(at) | Output::Paired { column: at, .. } = &mut lookup.output {
+                if let Output::Column(at) = &mut lookup.output {
                     *at = self.kept.partition_point(|kept| kept < at);
                 }
                 Ok(lookup.call(arguments))

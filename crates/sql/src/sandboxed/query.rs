@@ -344,7 +344,7 @@ impl PlannedQuery {
             }
             *input = stream::iter(batches).map(Ok).boxed();
         }
-        Box::pin(self.finish_in_sandbox(inputs)).await
+        self.finish_in_sandbox(inputs).await
     }
 
     async fn finish_in_sandbox(&self, inputs: Vec<Rows>) -> Result<Rows> {

@@ -55,7 +55,7 @@ pub use output::client_text;
 use output::output_text;
 use time::calendar;
 pub(crate) use time::{
-    calendar::shift, interval::plain as plain_interval, local::shift_in_zone, to_char::shows_zone,
+    calendar::shift, interval::plain as plain_interval, local::shift_in_zone,
     unit::named as unit_named,
 };
 pub(crate) use untyped::untyped;
@@ -105,9 +105,6 @@ static BUILTINS: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(|| {
         text_template::BUILTINS,
         folds::BUILTINS,
         key_range::BUILTINS,
-        time::to_char::BUILTINS,
-        time::periods::BUILTINS,
-        arrays::POSITION,
     ];
     let builtins = lists.into_iter().flatten();
     builtins.map(|builtin| Arc::new(ScalarUDF::from(Function(builtin)))).collect()

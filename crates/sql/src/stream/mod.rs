@@ -126,17 +126,10 @@ impl RowStream {
 }
 
 impl WindowPass {
-    /// Its `PARTITION BY`, which its first sort keys are.
-    pub fn partition_keys(&self) -> &[Expr] {
-        match self.calls.first() {
-            Some(Expr::WindowFunction(call)) => &call.params.partition_by,
-            _ => &[],
-        }
-    }
-
     /// Rows that differ in any of so many of its first sort keys have no bearing on each other's output.
     pub fn independent_keys(&self) -> usize {
-        let keys = self.partition_keys().iter();
+        let Some(Expr::WindowFunction(call)) = self.calls.first() else { return 0 };
+        let keys = call.params.partition_by.iter().take(self.order.len());
         keys.take_while(|key| self.measures.is_none() || self.outputs.contains(key)).count()
     }
 

@@ -7,11 +7,11 @@ use datafusion::{
     error::Result,
     sql::sqlparser::ast::{
         self, BinaryOperator, CaseWhen, Expr, Function, FunctionArg, FunctionArgExpr,
-        FunctionArguments, Ident, ObjectName, Value, helpers::attached_token::AttachedToken,
+        FunctionArguments, TableFactor, Value, helpers::attached_token::AttachedToken,
     },
 };
 
-use super::{name_of, number, parts_of};
+use super::{call, name_of, number, parse_query, parts_of, sql_of};
 use crate::{
     error::bad_sql,
     walk::{Walk, walk_expressions},
@@ -21,15 +21,19 @@ use crate::{
 pub(crate) const OF_MANY_ROWS: [&str; 5] =
     ["unnest", "generate_series", "bit_and", "bit_or", "bit_xor"];
 
-/// Other functions that only this module knows.
-pub(super) const SHORTHANDS: [&str; 3] = ["array_append", "array_position", "array_prepend"];
-
 /// What a call stands for.
 pub(super) fn spell_out(function: Function) -> Result<Expr> {
     let name = parts_of(&function.name).concat();
-    let given = arguments(&function);
+    let given = match &function.args {
+        FunctionArguments::List(list) => list.args.as_slice(),
+        _ => &[],
+    };
+    let plain = given.iter().map(|argument| match argument {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => Some(value),
+        _ => None,
+    });
     let with = |arguments: Vec<Expr>| with_arguments(function.clone(), arguments);
-    Ok(match (name.as_str(), &plain_arguments(&function)[..]) {
+    Ok(match (name.as_str(), &plain.collect::<Option<Vec<_>>>().unwrap_or_default()[..]) {
         // Typing knows the last three by their types.
         ("time_bucket", _) => {
             let names = ["bucket_width", "ts", "timezone", "origin", "offset"];
@@ -47,7 +51,7 @@ pub(super) fn spell_out(function: Function) -> Result<Expr> {
         // A status word has few values, and only an exclusive or cares how often each occurs.
         ("bit_and" | "bit_or" | "bit_xor", [_]) => {
             let mut values =
-                Function { name: vec![Ident::new("array_agg")].into(), ..function.clone() };
+                Function { name: vec![ast::Ident::new("array_agg")].into(), ..function.clone() };
             if let FunctionArguments::List(list) = &mut values.args
                 && name != "bit_xor"
                 && function.over.is_none()
@@ -59,15 +63,6 @@ pub(super) fn spell_out(function: Function) -> Result<Expr> {
                 "fold_bits",
                 vec![Expr::Function(values), Expr::value(Value::SingleQuotedString(name.clone()))],
             )
-        }
-        ("array_append", &[items, item]) => {
-            call("array_cat", vec![items.clone(), array(vec![item.clone()])])
-        }
-        ("array_prepend", &[item, items]) => {
-            call("array_cat", vec![array(vec![item.clone()]), items.clone()])
-        }
-        ("array_position", &[items, item]) => {
-            call("position_among", vec![array(vec![item.clone()]), items.clone()])
         }
         ("age", &[since]) => with(vec![call("current_date", Vec::new()), since.clone()]),
         ("generate_series", values) => {
@@ -84,7 +79,11 @@ pub(super) fn spell_out(function: Function) -> Result<Expr> {
             if !shares.elem.is_empty() =>
         {
             let elem = Vec::from_iter(shares.elem.iter().map(|share| with(vec![share.clone()])));
-            case(Expr::IsNotNull(elem[0].clone().into()), array(elem), None)
+            case(
+                Expr::IsNotNull(elem[0].clone().into()),
+                Expr::Array(ast::Array { elem, named: true }),
+                None,
+            )
         }
         _ => Expr::Function(function),
     })
@@ -92,13 +91,30 @@ pub(super) fn spell_out(function: Function) -> Result<Expr> {
 
 /// `value = ANY(array)`, or `value <> ALL(array)` if negated, for an array that is not written out.
 pub(super) fn among_items(value: Expr, array: Expr, negated: bool) -> Expr {
-    let left = call("is_among", vec![self::array(vec![value]), array]).into();
+    let sought = Expr::Array(ast::Array { elem: vec![value], named: true });
+    let left = call("is_among", vec![sought, array]).into();
     let right = Expr::value(Value::Boolean(negated)).into();
     Expr::Nested(Expr::BinaryOp { left, op: BinaryOperator::NotEq, right }.into())
 }
 
+/// Makes a lateral subquery of a `generate_series` in `FROM` whose arguments are not all constants.
+pub(super) fn spell_out_series(from: &mut TableFactor) -> Result<()> {
+    let (name, arguments, alias) = match &*from {
+        TableFactor::Table { name, args: Some(args), alias, .. } => (name, &args.args, alias),
+        TableFactor::Function { name, args, alias, .. } => (name, args, alias),
+        _ => return Ok(()),
+    };
+    if parts_of(name).last().is_some_and(|it| it == "generate_series") && varies(arguments) {
+        let arguments = Vec::from_iter(arguments.iter().map(sql_of)).join(", ");
+        let subquery = parse_query(&format!("SELECT generate_series({arguments})"))?;
+        *from =
+            TableFactor::Derived { lateral: true, subquery, alias: alias.clone(), sample: None };
+    }
+    Ok(())
+}
+
 /// Whether it reads a column or has a subquery.
-pub(super) fn varies(part: &impl Walk) -> bool {
+fn varies(part: &impl Walk) -> bool {
     let search = walk_expressions(part, |node| match node {
         Expr::Identifier(_) | Expr::CompoundIdentifier(_) | Expr::Subquery(_) => {
             ControlFlow::Break(())
@@ -133,32 +149,12 @@ fn in_places(function: &str, given: &[FunctionArg], names: &[&str]) -> Result<Ve
     Ok(placed)
 }
 
-fn arguments(function: &Function) -> &[FunctionArg] {
-    match &function.args {
-        FunctionArguments::List(list) => &list.args,
-        _ => &[],
-    }
-}
-
-/// None at all if any has a name, or is a `*`.
-pub(super) fn plain_arguments(function: &Function) -> Vec<&Expr> {
-    let plain = arguments(function).iter().map(|argument| match argument {
-        FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => Some(value),
-        _ => None,
-    });
-    plain.collect::<Option<_>>().unwrap_or_default()
-}
-
 fn with_arguments(mut function: Function, arguments: Vec<Expr>) -> Expr {
     if let FunctionArguments::List(list) = &mut function.args {
         let unnamed = |value| FunctionArg::Unnamed(FunctionArgExpr::Expr(value));
         list.args = arguments.into_iter().map(unnamed).collect();
     }
     Expr::Function(function)
-}
-
-pub(super) fn array(elem: Vec<Expr>) -> Expr {
-    Expr::Array(ast::Array { elem, named: true })
 }
 
 fn case(condition: Expr, result: Expr, otherwise: Option<Expr>) -> Expr {
@@ -169,24 +165,4 @@ fn case(condition: Expr, result: Expr, otherwise: Option<Expr>) -> Expr {
         conditions: vec![CaseWhen { condition, result }],
         else_result: otherwise.map(Box::new),
     }
-}
-
-pub(crate) fn call(name: &str, arguments: Vec<Expr>) -> Expr {
-    let args =
-        arguments.into_iter().map(|value| FunctionArg::Unnamed(FunctionArgExpr::Expr(value)));
-    let args = ast::FunctionArgumentList {
-        duplicate_treatment: None,
-        args: args.collect(),
-        clauses: Vec::new(),
-    };
-    Expr::Function(ast::Function {
-        name: ObjectName::from(vec![Ident::new(name)]),
-        uses_odbc_syntax: false,
-        parameters: FunctionArguments::None,
-        args: FunctionArguments::List(args),
-        filter: None,
-        null_treatment: None,
-        over: None,
-        within_group: Vec::new(),
-    })
 }

@@ -12,7 +12,8 @@ use datafusion::{
 
 use super::{
     ambiguity::ambiguous,
-    name_of, number, parts_of,
+    dialect::number,
+    name_of, parts_of,
     scope::{Column, Scope},
 };
 use crate::walk::WalkMut;

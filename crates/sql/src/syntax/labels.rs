@@ -15,7 +15,10 @@ use datafusion::sql::sqlparser::ast::{
 };
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::{call, expressions::is_text, number, parts_of};
+use super::{
+    dialect::{call, is_text, number},
+    parts_of,
+};
 use crate::walk::{WalkMut, walk_expressions_mut};
 
 /// The name of that call, whose value is its first argument. A query that writes it has been refused before.

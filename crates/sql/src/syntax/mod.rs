@@ -3,30 +3,24 @@
 mod ambiguity;
 mod brackets;
 mod calls;
-mod casts;
 mod clauses;
 mod columns;
 mod dialect;
-mod expressions;
 mod grouping_sets;
 mod hiding;
 mod intervals;
 mod joins;
 mod keys;
 mod labels;
-mod laterals;
 mod limits;
 mod lookalikes;
-mod numerals;
 mod outer_using;
 mod precedence;
 mod print;
-mod quantifiers;
 mod recursion;
 mod rows;
 mod schemas;
 mod scope;
-mod shorthands;
 mod sorting;
 mod sources;
 mod tokens;
@@ -34,8 +28,7 @@ mod windows;
 
 use std::{collections::BTreeMap, ops::ControlFlow};
 
-pub(crate) use calls::{OF_MANY_ROWS, call};
-pub(crate) use casts::is_any_numeric;
+pub(crate) use calls::OF_MANY_ROWS;
 pub(crate) use clauses::analyzes;
 pub(crate) use columns::{name_columns, shown_name};
 use datafusion::{
@@ -48,15 +41,13 @@ use datafusion::{
         tokenizer::{Location, Token, TokenWithSpan, Tokenizer},
     },
 };
-pub(crate) use dialect::spell_out;
+pub(crate) use dialect::{call, is_any_numeric, number, spell_out};
 pub(crate) use intervals::check_units;
 pub(crate) use labels::LABEL;
 pub(crate) use limits::{check_text, check_tree};
-pub(crate) use numerals::number;
 pub use print::sql_of;
 pub(crate) use rows::{LISTED_ROWS, fields};
 pub(crate) use schemas::{object_name, qualify, tell_namesakes_apart};
-pub(crate) use shorthands::INCLUDING_ALL;
 pub(crate) use sources::visit_sources;
 use tallyfold_model::Error;
 pub(crate) use tokens::NOTHING;
@@ -80,7 +71,7 @@ fn parsed<T: Walk + WalkMut>(sql: &str, read: impl FnOnce(&mut Parser) -> Result
     let tokens = tokens::with_signs_apart(with_null_tests(tokens));
     let tokens = tokens::with_computed_limits(tokens::with_plain_trims(tokens));
     let tokens = tokens::with_idle_merge_actions(tokens::without_idle_words(tokens));
-    let tokens = grouping_sets::write_out(shorthands::write_out(tokens))?;
+    let tokens = grouping_sets::write_out(tokens)?;
     let mut parser = Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokens);
     let mut tree = read(&mut parser)?;
     check_tree(&tree)?;
@@ -187,7 +178,6 @@ fn check_keywords_kept(sql: &str, understood: &str) -> Result<()> {
     // `ALTER MATERIALIZED VIEW` is understood as `ALTER TABLE`.
     let is_opening =
         |it: &Keyword| matches!(it, Keyword::ALTER | Keyword::MATERIALIZED | Keyword::VIEW);
-    let is_rename = kept.contains_key(&Keyword::RENAME);
     for word in keywords(sql)?.skip_while(|word| is_opening(&word.keyword)) {
         match kept.get_mut(&word.keyword) {
             Some(left @ 1..) => *left -= 1,
@@ -196,7 +186,6 @@ fn check_keywords_kept(sql: &str, understood: &str) -> Result<()> {
                 word.keyword,
                 Keyword::TEMP | Keyword::UNLOGGED | Keyword::MATERIALIZED | Keyword::VIEW
             ) => {}
-            _ if matches!(word.keyword, Keyword::SET | Keyword::SCHEMA) && is_rename => {}
             _ => return Err(unsupported(format!("a table cannot be declared with \"{word}\""))),
         }
     }
@@ -248,11 +237,6 @@ pub(crate) fn called(table: &ast::TableFactor) -> Option<&ast::Ident> {
         Table { name, .. } => name.0.last()?.as_ident(),
         _ => None,
     }
-}
-
-fn alias_of(name: String) -> ast::TableAlias {
-    let name = ast::Ident::with_quote('"', name);
-    ast::TableAlias { explicit: true, name, columns: Vec::new(), at: None }
 }
 
 pub(crate) fn flow(result: Result<()>) -> ControlFlow<DataFusionError> {

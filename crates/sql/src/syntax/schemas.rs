@@ -11,7 +11,7 @@ use datafusion::{
 };
 use tallyfold_model::Catalog;
 
-use super::{alias_of, name_of, parts_of, visit_sources};
+use super::{dialect::alias_of, name_of, parts_of, visit_sources};
 use crate::{error::unsupported, scalar::catalog::quote_ident, walk::walk_expressions};
 
 /// A name of the catalog as a statement would write it with its schema.

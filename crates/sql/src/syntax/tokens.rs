@@ -182,11 +182,11 @@ pub(super) fn with_idle_merge_actions(mut tokens: Vec<TokenWithSpan>) -> Vec<Tok
 }
 
 /// Where the tokens are that are not spaces or comments.
-pub(super) fn places_of_words(tokens: &[TokenWithSpan]) -> Vec<usize> {
+fn places_of_words(tokens: &[TokenWithSpan]) -> Vec<usize> {
     (0..tokens.len()).filter(|&at| !matches!(tokens[at].token, Token::Whitespace(_))).collect()
 }
 
-pub(super) fn keyword_of(token: &TokenWithSpan) -> Keyword {
+fn keyword_of(token: &TokenWithSpan) -> Keyword {
     match &token.token {
         Token::Word(word) => word.keyword,
         _ => NoKeyword,

@@ -116,7 +116,7 @@ fn windowed(
         params.partition_by.iter_mut().chain(params.order_by.iter_mut().map(|key| &mut key.expr))
     });
     let mut rows = with_keys(input, keys)?;
-    // The calls of one step must have the same keys.
+    // The calls of one step must have the same keys, but each has its own copy of a subquery among them.
     let keys =
         |call: &WindowFunction| (call.params.partition_by.clone(), call.params.order_by.clone());
     for sharing in calls.chunk_by(|one, next| keys(one) == keys(next)) {

@@ -9,13 +9,14 @@ use tallyfold_sql::Statement;
 use crate::harness::{Database, NOW_MICROS};
 
 /// Each round leaves the names as it found them, except for a new column.
-const ROUND: [&str; 7] = [
+const ROUND: [&str; 8] = [
     "r RENAME kwh TO other",
     "r RENAME TO s",
     "s RENAME feeder TO spare, RENAME id TO feeder, RENAME spare TO id",
     "s RENAME other TO kwh",
     "s ADD COLUMN added_# INT",
-    "s RENAME TO r, RENAME id TO spare",
+    "s RENAME TO r",
+    "r RENAME id TO spare",
     "r RENAME feeder TO id, RENAME spare TO feeder",
 ];
 
@@ -31,10 +32,6 @@ fn set_text(catalog: &mut Catalog, name: &str, select: String) {
 /// Alters the table, and gives the length of all the views' texts.
 fn alter(database: &mut Database, change: &str) -> usize {
     let statement = database.plan(&format!("ALTER TABLE {change}"));
-    if let Ok(Statement::Several(_, parts)) = &statement {
-        let changes = parts.iter().map(|part| part.strip_prefix("ALTER TABLE ").unwrap());
-        return changes.map(|change| alter(database, change)).max().unwrap();
-    }
     let Ok(Statement::AlterTable { id, spec, views, .. }) = statement else {
         panic!("{change}: {statement:?}")
     };

@@ -108,11 +108,6 @@ impl Newest {
     }
 
     fn insert(&mut self, (hash, time): (u64, i64), cohort: Cohort) -> usize {
-        // Doubling would leave half of the allowance unused when it is exceeded.
-        if self.series.len() == self.series.capacity() {
-            self.series.reserve_exact(self.series.len() / 8 + 1);
-            self.cohorts.reserve_exact(self.series.len() / 8 + 1);
-        }
         self.cohorts.push(cohort);
         let Self { series, places, hasher, .. } = self;
         series.push((hash, time));

@@ -33,11 +33,6 @@ fn bucket_of(hash: u64, buckets: u32) -> u32 {
     (((hash >> 32) * u64::from(buckets)) >> 32) as u32
 }
 
-/// The size of the offsets with which an index of so many buckets begins.
-pub fn offsets_bytes(buckets: u32) -> u64 {
-    (u64::from(buckets) + 1) * WORD_BYTES as u64
-}
-
 /// The first entry that a hash can have. Its family is added to that.
 fn first_entry(hash: u64, families: usize) -> i64 {
     i64::from(hash as u16) * families as i64

@@ -34,8 +34,6 @@ pub struct OpenSegment {
     contents_frame: Range<u64>,
     units: OnceLock<Option<Vec<UnitReader>>>,
     contents: OnceLock<Option<Contents>>,
-    /// The offsets with which its key index begins, if it is kept open for lookups.
-    bucket_offsets: OnceLock<Bytes>,
 }
 
 /// A file whose bytes, where they cannot be read, are as good as damaged.
@@ -104,16 +102,8 @@ impl OpenSegment {
         Ok(found.and_then(|(payload, frame_bytes)| {
             let metadata = SegmentMetadata::read(&payload)?;
             let [directory_frame, contents_frame] = metadata.frames_after(frame_bytes);
-            let (units, contents, bucket_offsets) = Default::default();
-            Some(Self {
-                metadata,
-                frames,
-                directory_frame,
-                contents_frame,
-                units,
-                contents,
-                bucket_offsets,
-            })
+            let (units, contents) = Default::default();
+            Some(Self { metadata, frames, directory_frame, contents_frame, units, contents })
         }))
     }
 
@@ -164,15 +154,6 @@ impl OpenSegment {
         Some(self.units()?.last().map_or(self.contents_frame.end, |unit| unit.range.end)..end)
     }
 
-    /// Spares each later search of its key index one of two reads, and says how much memory that takes.
-    pub fn keep_bucket_offsets(&self) -> usize {
-        let bytes = key_index::offsets_bytes(self.metadata.key_index_buckets);
-        let offsets = self
-            .key_index()
-            .and_then(|it| self.frames.read(it.start..it.end.min(it.start + bytes)));
-        offsets.map_or(0, |offsets| self.bucket_offsets.get_or_init(|| offsets).len())
-    }
-
     /// Its key index, unless that cannot be read.
     pub fn whole_key_index(&self) -> Option<KeyIndex> {
         let sizes = (self.metadata.key_index_buckets, self.units()?.len());
@@ -203,12 +184,7 @@ impl OpenSegment {
         let mut may_have: Vec<bool> = units.iter().map(is_unknown).collect();
         if may_have.contains(&false) {
             let start = self.key_index()?.start;
-            let read = |at: Range<u64>| match self.bucket_offsets.get() {
-                Some(kept) if let Some(some) = kept.get(at.start as usize..at.end as usize) => {
-                    Some(kept.slice_ref(some))
-                }
-                _ => self.frames.read(start + at.start..start + at.end),
-            };
+            let read = |at: Range<u64>| self.frames.read(start + at.start..start + at.end);
             for &hash in hashes {
                 let sizes = (self.metadata.key_index_buckets, units.len());
                 key_index::look_up(hash, sizes, read)?

@@ -119,12 +119,8 @@ impl ShardState {
     /// those of the segments that are returned, whose lists must be read for it.
     pub fn count(&self, through: Snapshot) -> (u64, Vec<Arc<Segment>>) {
         let span = Span::through(through);
-        // Of thousands of loose batches few are later or have a segment, so it is those that are counted.
-        let stored = self.segments(span).map(|it| it.span());
-        let stored = stored.map(|it| Span { through: it.through.min(through), ..it });
-        let stored = stored.map(|it| self.loose.range(positions(it)).count()).sum::<usize>();
-        let later = self.loose.keys().rev().take_while(|(snapshot, _)| through < *snapshot).count();
-        let mut count = (self.loose.len() - stored - later) as u64;
+        let loose = self.gaps(span).into_iter().map(|gap| self.loose.range(positions(gap)).count());
+        let mut count = loose.sum::<usize>() as u64;
         let mut uncounted = Vec::new();
         for segment in self.segments(span) {
             match segment.known_count(through, self.watermark) {
@@ -336,7 +332,7 @@ impl ShardState {
         fenced.iter().for_each(|&name| self.drop_copy(name));
         // Garbage may have erased rows, as when it is the late retry of a batch that has lost some.
         if !fenced.is_empty() && self.erasure.marked > Snapshot::EMPTY {
-            self.order_rewrite();
+            self.rewrites_ordered += 1;
         }
         !fenced.is_empty()
     }

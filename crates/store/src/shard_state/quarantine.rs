@@ -218,11 +218,6 @@ impl ShardState {
         self.quarantine.files() - gone + self.unmended().len() + stale.len()
     }
 
-    /// See [`crate::Store::may_have_damaged_files`].
-    pub fn may_have_damaged_files(&self) -> bool {
-        self.files_quarantined() > 0 || !self.rewrite_candidates.is_empty()
-    }
-
     /// Whether there is anything for [`crate::quarantine`] to do.
     pub fn has_doubts(&self) -> bool {
         self.quarantine.files() > 0

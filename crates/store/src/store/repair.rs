@@ -32,11 +32,6 @@ impl Store {
             .unwrap_or_default()
     }
 
-    /// Whether a shard has such a file, or a segment that waits to be rewritten, as a damaged one does.
-    pub fn may_have_damaged_files(&self, shard: Shard) -> bool {
-        self.inspect(shard, |shard_state| shard_state.may_have_damaged_files()).unwrap_or_default()
-    }
-
     /// How many copies have been found damaged before their commit, since the store was opened.
     pub fn uncommitted_copies_lost(&self) -> u64 {
         self.context.uncommitted_copies_lost.load(std::sync::atomic::Ordering::SeqCst)

@@ -113,8 +113,7 @@ impl Changes {
         last.map_or(self.forgotten.min(through), |(at, _)| *at)
     }
 
-    /// The changes of a span, if all are remembered.
-    pub fn within(&self, span: Span) -> Option<impl Iterator<Item = &Change>> {
+    fn within(&self, span: Span) -> Option<impl Iterator<Item = &Change>> {
         let later = self.by_snapshot.range(span.after..).skip_while(move |it| *it.0 == span.after);
         let within = later.take_while(move |it| *it.0 <= span.through).flat_map(|it| it.1);
         (self.forgotten <= span.after || span.is_empty()).then_some(within)

@@ -14,7 +14,7 @@ use tallyfold_model::{Error, Result, Shard, Snapshot, Span};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    Edition, Marks, Page, Progress, State, Superseded,
+    Marks, Page, Progress, State, Superseded,
     marks::{self, bytes_of},
 };
 use crate::{batch::positions, blobs::Blobs, cache::Subject};
@@ -112,18 +112,14 @@ impl Superseded {
         while left_bytes > all_bytes / 2
             && let Some((bytes, span)) = pages.pop()
         {
-            self.put_page(span, self.marks_of_page(span)?, self.edition())?;
+            self.replace_page(span, self.marks_of_page(span)?)?;
             left_bytes -= bytes;
         }
         Ok(left_bytes)
     }
 
     /// Writes pages with these marks in the place of the page with this span, and of its recent marks.
-    pub fn replace_page(&self, span: Span, marks: Marks) -> Result<()> {
-        self.put_page(span, marks, Edition::default())
-    }
-
-    fn put_page(&self, span: Span, mut marks: Marks, edition: Edition) -> Result<()> {
+    pub fn replace_page(&self, span: Span, mut marks: Marks) -> Result<()> {
         let page_bytes = self.context.config.masks_budget_bytes / PAGES_IN_BUDGET;
         let all_bytes = bytes_of(&marks);
         let even_bytes = all_bytes.div_ceil(all_bytes.div_ceil(page_bytes.max(1)).max(1));
@@ -144,7 +140,6 @@ impl Superseded {
             after = next.map_or(after, |(snapshot, _)| snapshot.previous());
         }
         let state = &mut *self.state.lock();
-        state.edition = edition;
         let spilled = state.recent.extract_if(positions(span), |_, _| true);
         state.recent_bytes -= spilled.map(|(_, batch)| batch.bytes()).sum::<usize>();
         state.pages.insert(span.after, Page::default());

@@ -18,10 +18,7 @@ mod changes;
 mod files;
 mod marks;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use arrow::array::RecordBatch;
 use parking_lot::Mutex;
@@ -97,12 +94,7 @@ struct State {
     recent: Marks,
     recent_bytes: usize,
     changes: Changes,
-    edition: Edition,
 }
-
-/// Stays the same for as long as marks are only added to a list, and none is rewritten.
-#[derive(Clone, Default)]
-pub struct Edition(Arc<()>);
 
 impl State {
     /// One without pages, whose last change was at this snapshot.
@@ -114,7 +106,6 @@ impl State {
             recent: Marks::new(),
             recent_bytes: 0,
             changes,
-            edition: Edition::default(),
         }
     }
 
@@ -185,26 +176,6 @@ impl Superseded {
             is_wanted,
             is_whole,
         ))
-    }
-
-    pub fn edition(&self) -> Edition {
-        self.state.lock().edition.clone()
-    }
-
-    /// The batches of a span with a row that counts at only one of a read's two snapshots, other than a row
-    /// that came in between. It is `None` if that is no longer known, or if the edition is another.
-    pub fn changed_batches(
-        &self,
-        edition: &Edition,
-        needs: Needs,
-        span: Span,
-    ) -> Option<BTreeSet<Position>> {
-        let state = self.state.lock();
-        state
-            .progress
-            .filter(|it| it.serves(needs) && Arc::ptr_eq(&edition.0, &state.edition.0))?;
-        let changes = state.changes.within(Span { after: needs.first, through: needs.last })?;
-        Some(changes.map(|it| it.batch).filter(|batch| span.contains(batch.0)).collect())
     }
 
     /// See [`Changes::zone_maps`]. It is `None` unless the list has come that far.

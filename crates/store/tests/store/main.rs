@@ -2,7 +2,6 @@
 
 mod agreement;
 mod blocks;
-mod bursts;
 mod crashes;
 mod damage;
 mod density;

@@ -18,9 +18,6 @@ use crate::{
     value::{Input, Raw},
 };
 
-/// With more NULLs than one in so many, the other values are put side by side before they are added.
-const MANY_NULLS_ONE_IN: usize = 8;
-
 /// Work on many groups is spread over idle cores, in pieces whose states take about this much.
 const PIECE_BYTES: usize = 512 << 10;
 
@@ -207,20 +204,6 @@ impl<S: Summary> AnyColumn for Column<S> {
     fn add(&mut self, groups: &[usize], column: &dyn Array, one_zero: bool) -> Result<()> {
         let values = S::Input::read(column, one_zero)?;
         let has_runs = comes_in_runs(groups);
-        // A `FILTER` leaves NULLs at random, and each would end a run with a mispredicted branch.
-        if let Some(nulls) = S::Input::skipped(column)
-            && nulls.null_count() * MANY_NULLS_ONE_IN > groups.len()
-        {
-            let mut rows = Vec::with_capacity(groups.len() - nulls.null_count());
-            rows.extend(nulls.valid_indices());
-            let groups = Vec::from_iter(rows.iter().map(|&row| groups[row]));
-            let values = Vec::from_iter(rows.iter().map(|&row| values[row]));
-            match has_runs {
-                true => self.add_by_run(&groups, &values),
-                false => self.add_by_row(&groups, &values),
-            }
-            return Ok(());
-        }
         let mut add_rows = |(start, end): (usize, usize)| match has_runs {
             true => self.add_by_run(&groups[start..end], &values[start..end]),
             false => self.add_by_row(&groups[start..], &values[start..end]),

@@ -3,7 +3,6 @@
 mod bounds;
 mod data;
 mod exact;
-mod gaps;
 mod laws;
 mod numeric;
 mod pairs;

@@ -60,11 +60,6 @@ pub async fn readiness(app: Shared) -> Reply<Json<Identity>> {
     Ok(health(app).await)
 }
 
-/// What this node's replica of the ledger keeps, by kind.
-pub async fn ledger_usage(State(app): Shared) -> Reply<Json<Value>> {
-    Ok(Json(json!(app.node.ledger()?.usage().await?)))
-}
-
 pub async fn status(State(app): Shared) -> Reply<Json<ClusterStatus>> {
     let mut status = app.node.front()?.controller.status().await;
     if let Some(why) = app.sandboxes.why_stuck() {

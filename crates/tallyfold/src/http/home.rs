@@ -2,20 +2,16 @@
 //!
 //! A producer may keep it for long, and the address may go to a node of another cluster meanwhile.
 
-use std::sync::Arc;
-
-use axum::{Router, body::Body, http::Uri, response::IntoResponse};
-use futures::FutureExt;
-use hyper::{
-    Request,
-    body::Incoming,
-    service::{Service, service_fn},
+use axum::{
+    extract::{Request, State},
+    http::Uri,
+    middleware::Next,
+    response::{IntoResponse, Response},
 };
-use hyper_util::service::TowerToHyperService;
 use tallyfold_model::Code;
 use tallyfold_node::Node;
 
-use super::{App, Failure, Routes, body};
+use super::{Failure, Shared, body};
 
 const PREFIX: &str = "/c/";
 
@@ -25,22 +21,18 @@ pub fn hint(node: &Node, url: &str) -> Option<String> {
 }
 
 /// Takes the cluster's id off a path that has one, and turns away a request for another cluster.
-/// As middleware this would need a second router, which would cost each request as much as the first.
-pub fn checked(app: Arc<App>, router: Router) -> impl Routes {
-    let router = TowerToHyperService::new(router);
-    service_fn(move |mut request: Request<Incoming>| {
-        if let Some((id, rest)) = split(request.uri()) {
-            if app.node.cluster_id() != Some(id) {
-                let why =
-                    format!("this node is not of cluster {id:08x}; send the request to a gateway");
-                let declining =
-                    body::decline(request.map(Body::new), Failure::new(Code::Unavailable, why));
-                return declining.map(|it| Ok(it.into_response())).boxed().left_future();
-            }
-            *request.uri_mut() = rest;
+pub async fn check(State(app): Shared, mut request: Request, next: Next) -> Response {
+    if let Some((id, rest)) = split(request.uri()) {
+        if app.node.cluster_id() != Some(id) {
+            let why =
+                format!("this node is not of cluster {id:08x}; send the request to a gateway");
+            return body::decline(request, Failure::new(Code::Unavailable, why))
+                .await
+                .into_response();
         }
-        router.call(request).right_future()
-    })
+        *request.uri_mut() = rest;
+    }
+    next.run(request).await
 }
 
 fn split(uri: &Uri) -> Option<(u32, Uri)> {

@@ -82,8 +82,6 @@ fn node(registry: &mut Registry, node: &Node) {
     let region = ("region", node.region().to_owned());
     info.get_or_create(&vec![("id", me.id.to_string()), ("site", me.site.clone()), region]).set(1);
     registry.register("node_info", "Who this node is", info);
-    let reserved = ConstGauge::new(node.host().memory().reserved_bytes() as i64);
-    registry.register("memory_reserved_bytes", "Memory promised to caches and requests", reserved);
     if let Ok(ledger) = node.ledger() {
         let applied = ConstGauge::new(ledger.applied().0 as i64);
         registry.register("ledger_snapshot", "The newest snapshot that this node knows", applied);

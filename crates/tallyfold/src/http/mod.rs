@@ -48,7 +48,6 @@ use self::{
     fetches::Fetches,
     metrics::Metrics,
     replies::{OnlyRead, Replies},
-    server::Routes,
 };
 use crate::{security::Guard, settings::Settings};
 
@@ -85,7 +84,7 @@ pub fn router(
     guard: Guard,
     migration: Arc<Migration>,
     draining: CancellationToken,
-) -> impl Routes + use<> {
+) -> Router {
     let memory = &node.host().memory().clone();
     let queries_bytes = (limit_of_a_use(settings.memory_bytes) / 2).min(MOST_QUERIES_BYTES);
     let uploads = Uploads::new(
@@ -144,7 +143,6 @@ pub fn router(
         .route("/v1/restore/view", post(backup::restore_view))
         .route("/v1/restore/states", post(backup::restore_states))
         .route("/v1/cluster", get(cluster::status))
-        .route("/v1/cluster/ledger", get(cluster::ledger_usage))
         .route("/v1/cluster/init", post(cluster::init))
         .route("/v1/cluster/finalize", post(cluster::finalize))
         .route("/v1/cluster/set-time", post(cluster::set_time))
@@ -154,7 +152,7 @@ pub fn router(
         .route("/v1/tokens/{name}/revoke", post(access::revoke))
         .layer(from_fn_with_state(app.clone(), attend))
         .with_state(app.clone());
-    home::checked(app, routes)
+    Router::new().fallback_service(routes).layer(from_fn_with_state(app, home::check))
 }
 
 /// Surrounds every request: lets it in or not, gives each error the one form, and counts the outcome.

@@ -56,7 +56,7 @@ impl Shell {
             ("on_unreachable", _) => {
                 let is_known = ["wait", "refuse", "partial"].contains(&value);
                 ensure!(is_known, "it is wait, refuse or partial");
-                options.on_unreachable = Some(value.into());
+                options.on_unreachable = value.into();
             }
             ("timeout_ms", _) => options.timeout_ms = value.parse()?,
             ("rows", "all") => self.shown_rows = usize::MAX,
@@ -72,7 +72,7 @@ impl Shell {
         table.add_rows([
             ["format".into(), format!("{:?}", options.format).to_lowercase()],
             ["as_of".into(), options.as_of.clone().unwrap_or("now".into())],
-            ["on_unreachable".into(), options.on_unreachable.clone().unwrap_or("wait".into())],
+            ["on_unreachable".into(), options.on_unreachable.clone()],
             ["timeout_ms".into(), options.timeout_ms.to_string()],
             ["rows".into(), if rows == usize::MAX { "all".into() } else { rows.to_string() }],
         ]);

@@ -48,9 +48,9 @@ struct Options {
     /// Look back to an earlier snapshot, or to an RFC 3339 time
     #[arg(long, value_name = "SNAPSHOT", value_parser = snapshot_or_time)]
     as_of: Option<String>,
-    /// What to do if some data is out of reach [default: wait, but not at a gateway that is cut off]
-    #[arg(long, value_parser = ["wait", "refuse", "partial"])]
-    on_unreachable: Option<String>,
+    /// What to do if some data is out of reach
+    #[arg(long, default_value = "wait", value_parser = ["wait", "refuse", "partial"])]
+    on_unreachable: String,
     /// How long an answer may take
     #[arg(long, default_value_t = 30_000)]
     timeout_ms: u64,
@@ -124,7 +124,7 @@ impl Shell {
     async fn ask(&mut self, sql: &str) -> Result<()> {
         let request = QueryRequest {
             session: self.session.clone(),
-            on_unreachable: serde_json::from_value(self.options.on_unreachable.as_deref().into())?,
+            on_unreachable: serde_json::from_value(self.options.on_unreachable.as_str().into())?,
             timeout_ms: Some(self.options.timeout_ms),
             ..QueryRequest::new(sql).looking_back(self.options.as_of.as_deref())
         };

@@ -15,7 +15,6 @@ mod interruptions;
 mod introspection;
 mod keys;
 mod load;
-mod memory_pool;
 mod offsets;
 mod operations;
 mod postgres;

@@ -14,7 +14,6 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Callable
 from pathlib import Path
 
 import duckdb
@@ -67,39 +66,30 @@ def main():
 
 def compare(ours, theirs, queries, options):
     title = f"{options.rows:,} rows, {options.nodes} nodes, {len(os.sched_getaffinity(0))} cores"
-    columns = f"DuckDB {duckdb.__version__}, ms", "Tallyfold, ms", "ratio", "its CPU, ms", "ours (the worst)", "ratio"
-    report.header(title, "query", "rows", *columns, "KB moved")
-    time_ratios, cpu_ratios = [], []
+    peer = f"DuckDB {duckdb.__version__}, ms"
+    report.header(title, "query", "rows", peer, "Tallyfold, ms", "ratio", "its CPU, ms", "KB moved")
+    ratios = []
     for name, sql in queries.items():
         expected = theirs.sql(sql).to_arrow_table()
         check(name, ask(ours, sql, ARROW), expected)
-        their_runs, our_runs = [], []
-        for _ in range(options.repeats):
-            their_runs.append(timed(lambda: theirs.sql(sql).to_arrow_table()))
-            our_runs.append(ours.meter.during(lambda: ask(ours, sql, FORMATS[options.format])))
-        their_cpu, their_seconds = map(statistics.median, zip(*their_runs))
-        usages, seconds = zip(*our_runs)
-        cpus = [usage.cpu_seconds for usage in usages]
-        time_ratios.append(statistics.median(seconds) / their_seconds)
-        cpu_ratios.append(statistics.median(cpus) / their_cpu)
-        figures = their_seconds * 1e3, statistics.median(seconds) * 1e3, time_ratios[-1], their_cpu * 1e3
-        report.row(
-            name,
-            f"{expected.num_rows:,}",
-            *map(report.figure, figures),
-            f"{report.figure(statistics.median(cpus) * 1e3)} ({report.figure(max(cpus) * 1e3)})",
-            report.figure(cpu_ratios[-1]),
-            report.kilobytes(min(usages, key=lambda usage: usage.bytes)),
+        their_seconds = statistics.median(
+            timed(lambda: theirs.sql(sql).to_arrow_table()) for _ in range(options.repeats)
         )
-    means = [f"{statistics.geometric_mean(ratios):.2f}" for ratios in (time_ratios, cpu_ratios)]
-    report.row("geometric mean", "", "", "", means[0], "", "", means[1], "")
+        before = ours.meter.read()
+        seconds = statistics.median(
+            timed(lambda: ask(ours, sql, FORMATS[options.format])) for _ in range(options.repeats)
+        )
+        usage = (ours.meter.read() - before) * (1 / options.repeats)
+        ratios.append(seconds / their_seconds)
+        figures = [expected.num_rows, their_seconds * 1e3, seconds * 1e3, ratios[-1]]
+        report.row(name, *map(report.figure, figures), report.milliseconds(usage), report.kilobytes(usage))
+    report.row("geometric mean", "", "", "", f"{statistics.geometric_mean(ratios):.2f}", "", "")
 
 
-def timed(work: Callable[[], object]) -> tuple[float, float]:
-    """The CPU that this process takes for some work, and the time, both in seconds."""
-    cpu_before, began = time.process_time(), time.monotonic()
+def timed(work):
+    began = time.monotonic()
     work()
-    return time.process_time() - cpu_before, time.monotonic() - began
+    return time.monotonic() - began
 
 
 def ask(cluster, sql, media_type):

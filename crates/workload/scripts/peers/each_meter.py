@@ -10,7 +10,6 @@ engines take turns. A run fails if an exact answer differs from DuckDB's.
 import argparse
 import signal
 import statistics
-import subprocess
 import sys
 import tempfile
 import time
@@ -25,7 +24,7 @@ import pyarrow
 import pyarrow.parquet
 import report
 import tallyfold
-from beside_duckdb import ARROW, FORMATS, ask, check, timed
+from beside_duckdb import ARROW, ask, check
 from meter_suites import (
     COLLECTOR_METERS,
     CUSTOMERS,
@@ -70,8 +69,6 @@ def main() -> None:
             if label in (options.only or suite.queries):
                 compare(label, query, (ours, duck, house), rows * query.share, options.repeats)
         house.close()
-        if suite.largest_answer in (options.only or suite.queries):
-            time_formats(ours, suite.queries[suite.largest_answer].on("tallyfold"), options.repeats)
 
 
 def load(ours: tallyfold.Cluster, suite: Suite, folder: Path) -> int:
@@ -156,7 +153,7 @@ def compare(
     expected = agreed(query, on_duckdb())
     check(label, agreed(query, on_tallyfold()), expected)
     check(f"{label}, on ClickHouse", in_types_of(expected, agreed(query, on_clickhouse())), expected)
-    runs = [(ours.meter.during(on_tallyfold), timed(on_duckdb)[0], timed(on_clickhouse)[0]) for _ in range(repeats)]
+    runs = [(ours.meter.during(on_tallyfold), own_cpu(on_duckdb), own_cpu(on_clickhouse)) for _ in range(repeats)]
     cpu_seconds = list(zip(*[(usage.cpu_seconds, *peers) for (usage, _), *peers in runs], strict=True))
     medians = [statistics.median(each) for each in cpu_seconds]
     cells = [
@@ -186,24 +183,10 @@ def in_types_of(expected: pyarrow.Table, answer: pyarrow.Table) -> pyarrow.Table
     return pyarrow.table(list(map(converted, answer.columns, expected.schema.types)), expected.column_names)
 
 
-def time_formats(ours: tallyfold.Cluster, sql: str, repeats: int) -> None:
-    """Prints how fast a large answer leaves a gateway in each format."""
-    rows = ask(ours, sql, ARROW).num_rows
-    copy = ["psql", "-X", f"postgres://tallyfold@{ours.postgres}/tallyfold", "-c", f"COPY ({sql}) TO STDOUT"]
-    formats = {
-        "Arrow": lambda: ask(ours, sql, ARROW).num_rows,
-        "CSV": lambda: ask(ours, sql, FORMATS["csv"]).count(b"\n") - 1,
-        "COPY": lambda: subprocess.run(copy, capture_output=True, check=True).stdout.count(b"\n"),
-    }
-    report.header(f"{rows:,} rows, in millions a second", "format", "median", "the worst run")
-    for name, count_rows in formats.items():
-        rates = []
-        for _ in range(repeats):
-            began = time.monotonic()
-            if count_rows() != rows:
-                sys.exit(f"{name} has another number of rows")
-            rates.append(rows / (time.monotonic() - began) / 1e6)
-        report.row(name, report.figure(statistics.median(rates)), report.figure(min(rates)))
+def own_cpu(work: Callable[[], object]) -> float:
+    began = time.process_time()
+    work()
+    return time.process_time() - began
 
 
 if __name__ == "__main__":

@@ -83,7 +83,6 @@ class Suite:
     nodes: int
     memory_bytes: int
     queries: dict[str, Query]
-    largest_answer: str
 
 
 def dense(size: float) -> Suite:
@@ -106,7 +105,7 @@ def dense(size: float) -> Suite:
         "gaps": Query(f"SELECT meter_id, since, ts FROM {STEPS} WHERE {{seconds}}", 1 / 4),
         "export": Query("SELECT * FROM readings WHERE ts < '2019-01-14 03:09:40'", 29 / 720),
     }
-    return Suite(int(200_000 * size), 50, 720, 20, 0.05, 3, 4 << 30, queries, "export")
+    return Suite(int(200_000 * size), 50, 720, 20, 0.05, 3, 4 << 30, queries)
 
 
 def many(size: float) -> Suite:
@@ -125,7 +124,7 @@ def many(size: float) -> Suite:
             f"SELECT meter_id % {groups}, {{stats}} FROM readings GROUP BY 1", agreed_columns=5
         ),
     }
-    return Suite(meters, 4, 12, 4 * 3600, 0, 3 * partitions, 3 << 29, queries, "bands")
+    return Suite(meters, 4, 12, 4 * 3600, 0, 3 * partitions, 3 << 29, queries)
 
 
 SUITES = {"dense": dense, "many": many}

@@ -1,7 +1,5 @@
 """The tables and queries that are timed beside DuckDB. Each query has the same text on both engines."""
 
-import argparse
-
 import numpy
 import pyarrow
 
@@ -46,32 +44,6 @@ TPCH = {
         WHERE l_shipdate >= DATE '1994-01-01' AND l_shipdate < DATE '1995-01-01'
             AND l_discount BETWEEN 0.05 AND 0.07 AND l_quantity < 24""",
     "large orders": "SELECT l_orderkey, sum(l_quantity) AS n FROM x GROUP BY l_orderkey HAVING sum(l_quantity) > 300",
-}
-
-# Twenty questions about a web log, whose users and pages are few that are busy and many that are not.
-LOGS = {
-    "pages": "SELECT url, count(*), sum(bytes) FROM x GROUP BY 1",
-    "users and pages": "SELECT user_id, url, count(*) FROM x GROUP BY 1, 2",
-    "top pages": "SELECT url, count(*) AS n FROM x GROUP BY 1 ORDER BY n DESC, url LIMIT 10",
-    "visitors": "SELECT country, count(DISTINCT user_id) FROM x GROUP BY 1",
-    "distinct pages": "SELECT count(DISTINCT url) FROM x",
-    "errors": "SELECT date_trunc('minute', ts), count(*) FILTER (WHERE status >= 500), count(*) FROM x GROUP BY 1",
-    "sections": "SELECT split_part(url, '/', 4), avg(ms) FROM x GROUP BY 1",
-    "search": "SELECT country, count(*) FROM x WHERE url LIKE '%item-77%' GROUP BY 1",
-    "percentiles": "SELECT status, percentile_cont(0.99) WITHIN GROUP (ORDER BY ms) FROM x GROUP BY 1",
-    "slowest": "SELECT * FROM x ORDER BY ms DESC, ts LIMIT 50",
-    "newest": "SELECT * FROM x ORDER BY ts DESC LIMIT 100",
-    "first by text": "SELECT url, ts FROM x ORDER BY url, ts LIMIT 20",
-    "a far page": "SELECT ts, user_id FROM x ORDER BY bytes, ts LIMIT 100 OFFSET 100000",
-    "last visits": "SELECT DISTINCT ON (user_id) user_id, ts, status FROM x ORDER BY user_id, ts DESC",
-    "sessions": """SELECT count(*) FROM (SELECT ts, lag(ts) OVER (PARTITION BY user_id ORDER BY ts) AS since FROM x) s
-        WHERE since IS NULL OR ts > since + interval '30 minutes'""",
-    "running sums": """SELECT user_id, max(sent) FROM (
-        SELECT user_id, sum(bytes) OVER (PARTITION BY user_id ORDER BY ts) AS sent FROM x) s GROUP BY 1""",
-    "visits of users": "SELECT n, count(*) FROM (SELECT count(*) AS n FROM x GROUP BY user_id) s GROUP BY 1",
-    "after an error": "SELECT count(*) FROM x WHERE user_id IN (SELECT user_id FROM x WHERE status = 503)",
-    "export": "SELECT * FROM x",
-    "sorted export": "SELECT user_id, ts, bytes FROM x ORDER BY user_id, ts",
 }
 
 
@@ -142,32 +114,4 @@ def lineitem_rows(options):
     )
 
 
-def log_rows(options: argparse.Namespace) -> pyarrow.Table:
-    """A request about every 30 ms. Users and pages follow Zipf's law."""
-    random = numpy.random.default_rng(7)
-    rows = options.rows
-
-    def skewed(values: int) -> numpy.ndarray:
-        return random.permutation(values)[(values ** random.random(rows)).astype(int) - 1]
-
-    pages = [f"https://shop.example/section-{n % 97}/item-{n}?campaign={n * 7919 % 10**6:06}" for n in range(rows // 2)]
-    statuses = numpy.array([200, 304, 404, 500, 503], numpy.int32)
-    return pyarrow.table(
-        {
-            "ts": numpy.datetime64("2026-03-01", "us") + random.integers(1, 60_000, rows).cumsum(),
-            "user_id": skewed(rows // 3) * 1009,
-            "url": pyarrow.array(pages).take(skewed(len(pages))),
-            "country": pyarrow.array([f"country {n}" for n in range(200)]).take(skewed(200)),
-            "status": random.choice(statuses, rows, p=[0.8, 0.15, 0.04, 0.009, 0.001]),
-            "bytes": random.lognormal(9, 1.5, rows).astype(numpy.int64),
-            "ms": random.lognormal(4, 1, rows).round(3),
-        }
-    )
-
-
-SUITES = {
-    "h2o": (h2o_rows, H2O),
-    "shapes": (h2o_rows, SHAPES),
-    "tpch": (lineitem_rows, TPCH),
-    "logs": (log_rows, LOGS),
-}
+SUITES = {"h2o": (h2o_rows, H2O), "shapes": (h2o_rows, SHAPES), "tpch": (lineitem_rows, TPCH)}

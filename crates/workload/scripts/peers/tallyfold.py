@@ -20,7 +20,6 @@ class Cluster:
         self.folder = folder
         nodes = json.loads((folder / "cluster.json").read_text())["nodes"]
         self.gateways = [Http(port(node["http"])) for node in nodes if "gateway" in node["roles"]]
-        self.postgres = next(node["pg"] for node in nodes if "gateway" in node["roles"])
         self.meter = Meter([node["pid"] for node in nodes], [port(node["peer"]) for node in nodes])
         self.nodes = [Http(port(node["http"])) for node in nodes]
         self.turns = itertools.count()

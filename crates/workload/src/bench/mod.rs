@@ -100,7 +100,7 @@ async fn run_chosen(args: Args) -> Result<()> {
         return deep::meters(&args, save).await;
     }
 
-    let report = benchmark(&args, &mut team, &save).await?;
+    let report = benchmark(&args, &mut team).await?;
     if team.is_first() {
         print!("{report}");
         let mut json = json!(report);
@@ -111,11 +111,7 @@ async fn run_chosen(args: Args) -> Result<()> {
     Ok(())
 }
 
-async fn benchmark(
-    args: &Args,
-    team: &mut Team,
-    save: impl Fn(Value) -> Result<()>,
-) -> Result<Report> {
+async fn benchmark(args: &Args, team: &mut Team) -> Result<Report> {
     team.agree(args.shared_options()).await?;
     let (seed, present_s) = team.gather((args.seed, now_s())).await?[0];
     let args = &Args { seed, ..args.clone() };
@@ -161,8 +157,6 @@ async fn benchmark(
     }
     let Run { first_askings, measured, notes, .. } = run;
 
-    // The check of a large run takes many minutes, and its figures should outlast a failure.
-    save(json!({"phases": measured}))?;
     eprintln!("checking");
     let listed = list_batches(&feed).await.context("listing the batches")?;
     let storage = target.storage(&feed.gateways().any().status().await?);
@@ -202,6 +196,6 @@ async fn check_together(
 
 /// The batches of the newest snapshot.
 async fn list_batches(feed: &Feed) -> Result<Vec<Listed>> {
-    const UNHURRIED: Duration = Duration::from_secs(1800);
+    const UNHURRIED: Duration = Duration::from_secs(300);
     Ok(feed.gateways().any().with_timeout(UNHURRIED).all_batches(feed.table()).await?)
 }

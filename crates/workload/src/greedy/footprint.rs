@@ -32,15 +32,14 @@ impl Footprint {
     }
 
     fn of_process(pid: u32, with_shared_pages: bool) -> Option<Self> {
-        // Until a child has loaded its program, it shows the memory of its parent. It may do that at
-        // any moment, so its memory is read second.
+        let statm = fs::read_to_string(format!("/proc/{pid}/statm")).ok()?;
+        let [_, resident, shared, ..] = numbers(&statm)[..] else { return None };
+        // Until a child has loaded its program, it shows the memory of its parent.
         let is_starting = !with_shared_pages
             && !fs::read(format!("/proc/{pid}/cmdline"))
                 .ok()?
                 .split(|&it| it == 0)
                 .any(|it| it == b"sandbox");
-        let statm = fs::read_to_string(format!("/proc/{pid}/statm")).ok()?;
-        let [_, resident, shared, ..] = numbers(&statm)[..] else { return None };
         let pages = if with_shared_pages { resident } else { resident - shared };
         Some(Self {
             memory_bytes: if is_starting { 0 } else { pages * constant(SysconfVar::PAGE_SIZE)? },

@@ -73,7 +73,7 @@ impl Schedule {
     /// With `hot_spot_moves_s`, district 0 trades its collectors with another's that often.
     pub fn new(fleet: Arc<Fleet>, seed: u64, hot_spot_moves_s: Option<NonZeroU32>) -> Self {
         let size = fleet.size();
-        let last_s = history_end_s(&fleet, fleet.present_s()) / HISTORY_STEP_S * HISTORY_STEP_S;
+        let last_s = fleet.present_s() / HISTORY_STEP_S * HISTORY_STEP_S;
         let first_s = last_s + HISTORY_STEP_S - i64::from(size.history_hours) * HOUR_S;
         Self {
             random: Xoshiro256PlusPlus::seed_from_u64(!seed),
@@ -111,7 +111,6 @@ impl Schedule {
 
     /// What is left of the history up to `now_s`, in the order in which it arrives.
     pub fn history(&mut self, now_s: i64) -> Vec<Delivery> {
-        let now_s = history_end_s(&self.fleet, now_s);
         let is_bundled = !matches!(self.fleet.variant(), Variant::Scattered | Variant::Kafka);
         // A collector that reports seldom sends at least two batches. Only the second goes to its home, which
         // would otherwise first meet it while the run is measured.
@@ -267,14 +266,6 @@ impl Schedule {
     }
 }
 
-/// Readings that meters still store come in live batches. In the history too, they would be sent twice.
-fn history_end_s(fleet: &Fleet, now_s: i64) -> i64 {
-    match fleet.size().rounds_a_batch {
-        1 => now_s,
-        rounds => now_s - i64::from(rounds) * i64::from(fleet.size().read_every_s),
-    }
-}
-
 fn take_turn(next: &mut u32, producers: &Range<u32>) -> u32 {
     producers.start + std::mem::replace(next, (*next + 1) % producers.len() as u32)
 }
@@ -307,17 +298,6 @@ mod tests {
             assert!(schedule.history(NOW_S + 1).is_empty());
             assert_eq!(schedule.history(NOW_S + HISTORY_STEP_S).len(), 100);
         }
-    }
-
-    #[test]
-    fn stored_readings_are_not_in_the_history_too() {
-        let fleet =
-            Fleet::new(Scale::Regional.size().with_collectors(100), Variant::Keyed, 1, NOW_S);
-        let mut schedule = Schedule::new(Arc::new(fleet), 1, None);
-        let history = schedule.history(NOW_S);
-        let times_s = BTreeSet::from_iter(history.iter().flat_map(|it| it.batch.rounds.times_s()));
-        assert_eq!(times_s.len(), 12);
-        assert!(times_s.last() < Some(&schedule.report_at(NOW_S).first_s));
     }
 
     #[test]

@@ -126,8 +126,6 @@ struct ShardOwnership {
 pub struct KeySearch {
     /// The shard.
     pub shard: Shard,
-    /// The rows that it lost through this snapshot need no search any more.
-    pub after: Snapshot,
     /// The snapshot at which it last lost rows for good.
     pub due: Snapshot,
     /// That of the last erasure among those losses, which is not done until then.
@@ -227,11 +225,8 @@ impl Ownership {
             }
             KeyChange::Searched(partition, due) => {
                 let search = &mut self.of_mut(shard(partition)).search;
-                let later = |it: KeySearch| KeySearch {
-                    after: it.after.max(due),
-                    erasure: it.erasure.filter(|&at| due < at),
-                    ..it
-                };
+                let later =
+                    |it: KeySearch| KeySearch { erasure: it.erasure.filter(|&at| due < at), ..it };
                 *search = search.filter(|it| due < it.due).map(later);
             }
         }
@@ -295,18 +290,11 @@ impl Ownership {
     }
 
     /// Calls for a search of a shard that has lost rows, unless its keys are only slots.
-    pub(super) fn call_search(
-        &mut self,
-        table: &Table,
-        shard: Shard,
-        due: Snapshot,
-        is_erasure: bool,
-    ) {
+    pub(super) fn call_search(&mut self, table: &Table, search: KeySearch) {
         if table.spec.key_time_column().is_some() {
-            let earlier = self.of(shard).and_then(|shard| shard.search);
-            let after = earlier.map_or(due.previous(), |it| it.after);
-            let erasure = is_erasure.then_some(due).or(earlier.and_then(|it| it.erasure));
-            self.of_mut(shard).search = Some(KeySearch { shard, after, due, erasure });
+            let earlier = self.of(search.shard).and_then(|shard| shard.search);
+            let erasure = search.erasure.or(earlier.and_then(|it| it.erasure));
+            self.of_mut(search.shard).search = Some(KeySearch { erasure, ..search });
         }
     }
 
@@ -315,10 +303,9 @@ impl Ownership {
         self.0.values().flat_map(|table| table.shards.values().filter_map(|shard| shard.search))
     }
 
-    /// Whether an erasure of a table that was finished by a snapshot waits for some search.
-    pub fn holds_up_erasure(&self, table: TableId, finished_at: Snapshot) -> bool {
-        let mut own = self.searches().filter(|search| search.shard.table == table);
-        own.any(|search| search.erasure.is_some() && search.after < finished_at)
+    /// Whether an erasure of a table waits for some search.
+    pub(super) fn holds_up_erasure(&self, table: TableId) -> bool {
+        self.searches().any(|search| search.shard.table == table && search.erasure.is_some())
     }
 
     fn of(&self, shard: Shard) -> Option<&ShardOwnership> {

@@ -25,23 +25,20 @@ mod sample;
 #[cfg(test)]
 mod tests;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeSet, sync::Arc};
 
 use rpds::RedBlackTreeMapSync as SharedMap;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{ClusterKey, KeySet, Layout, PartitionId};
 use xxhash_rust::xxh3::xxh3_64;
 
-pub use self::request::{HomeRequest, Placed, Stream, ValuesAtHome, value_of};
+pub use self::request::{HomeRequest, Placed, Stream};
 use self::{
     areas::{Area, Areas, Origin},
     loads::Loads,
     period::Period,
     pools::{Bucket, PoolId, Pools},
-    request::Value,
+    request::{Value, value_of},
     sample::Samples,
 };
 
@@ -143,7 +140,7 @@ impl Homes {
     /// Where a batch should go, unless that takes a claim.
     pub fn find(&self, layout: &Arc<Layout>, request: HomeRequest) -> Option<Placed> {
         let HomeRequest { stream, bucket, entry, .. } = request;
-        if let Some(home) = self.streams.get(&self.main_stream(stream)) {
+        if let Some(home) = self.streams.get(&stream) {
             return home.place(layout, request);
         } else if !self.may_be_pooled(request) || !self.areas.is_of(layout) {
             return None;
@@ -171,29 +168,6 @@ impl Homes {
         let mut lanes = in_use.flat_map(|(_, home)| &home.lanes);
         let first = lanes.next()?;
         lanes.all(|lane| lane == first).then_some(*first)
-    }
-
-    /// It is empty if the values are many, or if there are pools, whose producers are not known.
-    pub fn values_by_home(&self) -> BTreeMap<PartitionId, ValuesAtHome> {
-        let mut homes = BTreeMap::<_, ValuesAtHome>::new();
-        if self.pools.is_empty() && self.values.size() <= KeySet::MOST_IN_A_UNION {
-            for (&value, places) in &self.values {
-                match places[..] {
-                    [only] => homes.entry(only).or_default().whole.push(value),
-                    _ => places.iter().for_each(|&it| homes.entry(it).or_default().split += 1),
-                }
-            }
-        }
-        homes
-    }
-
-    /// A batch with several values belongs to its producer's stream, if that has only one. A collector
-    /// that corrects a reading of another district must not get a second home for that.
-    fn main_stream(&self, stream: Stream) -> Stream {
-        match stream.value.is_none().then(|| self.streams_of(stream.producer)).as_deref() {
-            Some(&[(&only, _)]) => only,
-            _ => stream,
-        }
     }
 
     /// A producer's streams, or enough of them to show that it has too many to have one place.
@@ -370,7 +344,7 @@ impl Homes {
         if self.streams.size() >= EARLY_STREAMS {
             self.samples.count_commit(self.areas.region_of(went_to), rows);
         }
-        if let Some(home) = self.streams.get_mut(&self.main_stream(stream)) {
+        if let Some(home) = self.streams.get_mut(&stream) {
             self.period.count_stream(home.new_rows == 0);
             home.new_rows += u64::from(rows);
             home.batches = home.batches.saturating_add(1);

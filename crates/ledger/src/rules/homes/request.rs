@@ -10,7 +10,6 @@ use crate::storage::encode;
 /// The hash of a `cluster_by` value.
 pub type Value = u32;
 
-/// The hash by which homes know a `cluster_by` value.
 pub fn value_of(key: &ClusterKey) -> Value {
     xxh3_64(&encode(&std::slice::from_ref(key))) as Value
 }
@@ -67,13 +66,4 @@ pub struct Placed {
     pub is_pooled: bool,
     /// If the producer's batches are large and go to several partitions in turn, where the next should.
     pub next: Option<PartitionId>,
-}
-
-/// The `cluster_by` values whose producers write to one partition.
-#[derive(Debug, Default)]
-pub struct ValuesAtHome {
-    /// The [hashes](value_of) of those that have no producer elsewhere.
-    pub whole: Vec<Value>,
-    /// How many others there are.
-    pub split: u32,
 }

@@ -257,11 +257,3 @@ fn new_partitions_get_their_share_and_little_else_moves() {
         assert!(table.moved_producers() <= most_moved, "{}", table.moved_producers());
     }
 }
-
-#[test]
-fn a_second_batch_with_a_row_of_another_district_goes_to_the_same_home() {
-    let mut table = Table::with(8);
-    table.rounds(1, &districts(800));
-    table.rounds(1, &fleet(400, |_| None));
-    assert_eq!(table.moved_producers(), 0);
-}

@@ -56,9 +56,6 @@ impl State {
             }
             (_, Ok(())) => self.timeline_ids.extend(at, None),
         }
-        if !command.is_idle() {
-            self.time.idleness.since = at;
-        }
         match command {
             Command::TimelineId(_) | Command::UnlessRevokedSince(_) => {}
             Command::Appeal(appeal) => {
@@ -89,11 +86,12 @@ impl State {
             Command::NarrowKeys(remaining) => self.narrow_keys(at, remaining),
             Command::Keys(id, change) => {
                 let Some(table) = self.definitions.table(id) else { return Ok(Err(dropped(id))) };
-                let vacates = matches!(change, KeyChange::Vacate { .. });
-                self.ownership.apply(at, table, change, records.directory())?;
-                if vacates {
-                    self.note_vacated(at, id);
+                // The log has the fingerprints of the erased keys, up to this very command.
+                if matches!(change, KeyChange::Vacate { .. }) && self.ownership.holds_up_erasure(id)
+                {
+                    self.removals.of_mut(at, id).log_erasing = Some(at);
                 }
+                self.ownership.apply(at, table, change, records.directory())?;
             }
             Command::Lock(id, writes) => {
                 if !Arc::make_mut(&mut self.locks).take(at, id, writes) {
@@ -143,7 +141,7 @@ impl State {
                 let layout = &self.membership.layout;
                 self.time.anchor(at, anchor, layout, &self.shards, &mut self.definitions);
             }
-            Command::Note(moment) => self.time.idleness.note(moment, records),
+            Command::Note(moment) => records.note(moment),
             Command::Promote(node) => self.membership.promote(at, node),
             Command::Found(layout, version) => {
                 self.membership.version = ClusterVersion::at(version);

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use tallyfold_model::{
-    ClusterKey, KeySet, Loss, PartitionId, Shard, Snapshot, Span, Table, TableId, Unconfirmed,
+    ClusterKey, KeySet, Loss, PartitionId, Shard, Snapshot, Span, Table, TableId,
 };
 
 use super::State;
 use crate::rules::{
+    claims::KeySearch,
     keys::RemainingKeys,
     removals::{ErasureStep, Takings},
 };
@@ -72,7 +73,7 @@ impl State {
                     self.forget_unlisted_keys(at, table, &self.keys_removed(table, through));
                 }
                 self.call_key_searches(at, table, through);
-                let has_claims = self.ownership.holds_up_erasure(table, at);
+                let has_claims = self.ownership.holds_up_erasure(table);
                 let has_later_tombstones = through < self.retracted.last_in(table);
                 let removals = self.removals.of_mut(at, table);
                 if removals.deletions_in(Span::through(through)).any(|it| it.predicate.is_some()) {
@@ -80,12 +81,7 @@ impl State {
                 }
                 let left_some_out = matches!(step, ErasureStep::FinishAtHolders { .. });
                 if erases_keys || has_claims || left_some_out || removals.forgotten_at == Some(at) {
-                    let round = Span { after: removals.erased, through };
-                    removals.unconfirmed.get_or_insert(Unconfirmed {
-                        removals: round,
-                        finished_at: at,
-                        log_through: at,
-                    });
+                    removals.lingering_after.get_or_insert(removals.erased);
                     removals.log_erasing = Some(at);
                 }
                 removals.truncated = removals.last_truncation(through);
@@ -95,42 +91,14 @@ impl State {
                 removals.erased = through;
                 self.last_discard = at;
             }
-            ErasureStep::Confirm(log_through) => self.confirm(at, table, log_through),
-            _ => {}
-        }
-    }
-
-    /// The rounds that are confirmed next, once the claims of their keys have been released.
-    pub fn confirmable(&self, table: TableId) -> Option<Unconfirmed> {
-        let next = self.removals.of(table)?.unconfirmed;
-        next.filter(|it| !self.ownership.holds_up_erasure(table, it.finished_at))
-    }
-
-    fn confirm(&mut self, at: Snapshot, table: TableId, shown: Snapshot) {
-        let Some(done) = self.confirmable(table).filter(|it| it.log_through <= shown) else {
-            return;
-        };
-        let removals = self.removals.of_mut(at, table);
-        let rest = Span { after: done.removals.through, through: removals.erased };
-        removals.unconfirmed = None;
-        if !rest.is_empty() {
-            // The goal must be a later one, or this very command would confirm it if it came twice.
-            let log_through = removals.log_erasing.filter(|&last| shown < last).unwrap_or(at);
-            removals.log_erasing = Some(log_through);
-            removals.unconfirmed =
-                Some(Unconfirmed { removals: rest, finished_at: at, log_through });
-        }
-    }
-
-    /// The log has the fingerprints of the keys that an erasure has taken, up to the command that vacates them.
-    pub(super) fn note_vacated(&mut self, at: Snapshot, table: TableId) {
-        if self.ownership.holds_up_erasure(table, at) {
-            let is_awaited = self.confirmable(table).is_none();
-            let removals = self.removals.of_mut(at, table);
-            removals.log_erasing = Some(at);
-            if let Some(unconfirmed) = removals.unconfirmed.as_mut().filter(|_| is_awaited) {
-                unconfirmed.log_through = at;
+            ErasureStep::Confirm(through)
+                if removals.lingering_after.is_some()
+                    && removals.log_erasing <= Some(through)
+                    && !self.ownership.holds_up_erasure(table) =>
+            {
+                self.removals.of_mut(at, table).lingering_after = None;
             }
+            _ => {}
         }
     }
 
@@ -146,7 +114,7 @@ impl State {
             let has_tombstones =
                 self.retracted.of(shard).is_some_and(|it| removals.erased < it.changed);
             if has_tombstones || is_deleted_from(partition) {
-                self.ownership.call_search(table, shard, at, true);
+                self.ownership.call_search(table, KeySearch { shard, due: at, erasure: Some(at) });
             }
         }
     }

@@ -18,7 +18,8 @@ use tallyfold_model::{
 
 use super::State;
 use crate::rules::{
-    command::{LossTtlBuckets, Recount, Split},
+    claims::KeySearch,
+    command::{LossTtlBuckets, Split},
     removals::has_capacity_for,
     tallies::{ShardStatus, Tally, TtlBuckets},
 };
@@ -46,14 +47,7 @@ impl State {
         let table =
             self.definitions.catalog.tables.get(&id).filter(|it| it.history.last_altered() < at);
         let Some(table) = table else { return };
-        if let Some(limit) = self.raised_limit(table, now) {
-            self.expire_to_limit(at, id, limit);
-        }
-    }
-
-    /// Raises a table's watermark past all that lies below a limit, which must cut none of its TTL buckets.
-    pub(super) fn expire_to_limit(&mut self, at: Snapshot, id: TableId, limit: RetentionWatermark) {
-        let table = &self.definitions.catalog.tables[&id];
+        let Some(limit) = self.raised_limit(table, now) else { return };
         let mut watermark = self.watermark_past_batches(table, limit);
         let has_old_rows =
             |it: &&ShardStatus| it.zone_map.times.is_some_and(|it| it.first < limit.0);
@@ -63,7 +57,7 @@ impl State {
             watermark = limit;
             self.ownership.0.entry(id).or_default().rows_expired_at = at;
             let shard = Shard { table: id, partition: status.partition };
-            self.ownership.call_search(table, shard, at, false);
+            self.ownership.call_search(table, KeySearch { shard, due: at, erasure: None });
         }
         self.definitions.pass_losses_on(at, id, watermark);
         self.expire_below(at, id, watermark, limit);
@@ -96,7 +90,7 @@ impl State {
     ) {
         let mut table = Table::clone(&self.definitions.catalog.tables[&id]);
         if table.watermark < watermark {
-            (table.last_rise, self.time.idleness.since) = (at, at);
+            table.last_rise = at;
         }
         let table = Arc::new(Table { watermark, limit, ..table });
         self.definitions.catalog_mut(at).tables.insert(id, table);
@@ -129,14 +123,10 @@ impl State {
             return;
         }
         self.last_split = at;
-        for (nth, Recount { ttl_buckets, removed }) in losses {
+        for (nth, ttl_buckets) in losses {
             let table = self.definitions.catalog_mut(at).tables.get_mut(&table).map(Arc::make_mut);
             if let Some(Loss::Batches(loss)) = table.and_then(|table| table.losses.get_mut(nth)) {
-                let loss = Arc::make_mut(loss);
-                loss.ttl_buckets = ttl_buckets;
-                if let Some(removed) = removed {
-                    loss.removed = removed;
-                }
+                Arc::make_mut(loss).ttl_buckets = ttl_buckets;
             }
         }
         for (shard, wide, narrow) in shards {

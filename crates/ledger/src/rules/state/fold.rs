@@ -5,7 +5,7 @@
 //! [lock](crate::rules::locks) so that this stays true. The lock is on the state tables, at the times that
 //! expire, and keeps every write to those times of the table waiting.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Generation, Result, RetentionWatermark, Snapshot, Table, TableId, TimeSpan};
@@ -106,20 +106,12 @@ impl State {
         }
         Arc::make_mut(&mut self.locks).end(lock);
         self.expire(at, id, now);
-        let mut with_old_groups = BTreeMap::new();
         for commit in commits {
-            let (states, times) = (&catalog.tables[&commit.shard.table], commit.zone_map.times);
-            if !states.limit.is_above(times) {
-                if states.watermark < states.limit
-                    && times.is_some_and(|it| it.first < states.limit.0)
-                {
-                    with_old_groups.insert(states.id, states.limit);
-                }
+            let states = &catalog.tables[&commit.shard.table];
+            if !states.limit.is_above(commit.zone_map.times) {
                 records.add(commit.shard, self.count_batch(at, states, commit));
             }
         }
-        // The view's own next step may be a day away.
-        with_old_groups.into_iter().for_each(|(id, limit)| self.expire_to_limit(at, id, limit));
         Ok(Done::Changed(at))
     }
 

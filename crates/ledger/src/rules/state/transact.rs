@@ -58,11 +58,6 @@ impl State {
             (None, None) => id,
         };
         let before = self.definitions.catalog.clone();
-        let purge =
-            |state: &mut Self, id| match steps.iter().any(|it| matches!(it, Step::KeepPurged)) {
-                true => state.definitions.keep_purged(at, id),
-                false => state.drop_table(at, id),
-            };
         for step in steps.iter().cloned() {
             if let Some((id, name)) = step.target() {
                 self.definitions.require_named(TableId(resolve(id.0)), name)?;
@@ -86,10 +81,10 @@ impl State {
                 }
                 Step::DropTable { id, name } => {
                     let id = TableId(resolve(id.0));
-                    if self.definitions.table(id).is_none_or(|table| table.is_purged()) {
+                    if !self.definitions.catalog.tables.contains_key(&id) {
                         return Err(conflict(format!("dropped the table {name:?}")));
                     }
-                    purge(self, id);
+                    self.drop_table(at, id);
                 }
                 Step::SoftDropTable { id, name, grace } => {
                     let id = self.definitions.require_visible(TableId(resolve(id.0)), &name)?.id;
@@ -108,14 +103,14 @@ impl State {
                         return Err(conflict(format!("changed the rows of {name:?}")));
                     }
                 }
-                Step::Checked(_) | Step::StillLocked(_) | Step::KeepPurged => {}
+                Step::Checked(_) | Step::StillLocked(_) => {}
                 Step::ChangeView(change) => {
                     let now_micros = self.time.start_of_grace(now_micros.unwrap_or(i64::MAX));
                     let resolve = |id: TableId| TableId(resolve(id.0));
                     if let Some(purged) =
                         self.definitions.change_view(at, change, resolve, now_micros)?
                     {
-                        purge(self, purged);
+                        self.drop_table(at, purged);
                     }
                 }
                 Step::NoLoss { id, name, since } => {
@@ -288,8 +283,7 @@ impl State {
         let mut records = Vec::new();
         for commit in commits {
             // The steps have shown that the table existed, so this transaction has purged it.
-            let Some(table) =
-                self.definitions.table(commit.shard.table).filter(|it| !it.is_purged()).cloned()
+            let Some(table) = self.definitions.catalog.tables.get(&commit.shard.table).cloned()
             else {
                 continue;
             };

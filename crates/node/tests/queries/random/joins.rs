@@ -55,16 +55,7 @@ fn broadcast(config: &mut Config) {
     config.store.segment_batches = 2;
 }
 
-const SETUPS: [Setup; 7] = [
-    Setup {
-        name: "in_pairs",
-        nodes: 3,
-        sites: 1,
-        tune: |it| {
-            it.query.join_site = Some(JoinSite::InPairs);
-            it.query.joins.own_keys_from_rows = 0;
-        },
-    },
+const SETUPS: [Setup; 6] = [
     Setup { name: "by_bytes", nodes: 4, sites: 1, tune: |it| it.query.fan_in = 2 },
     Setup {
         name: "at_gateway",

@@ -6,7 +6,6 @@
 mod answers;
 mod catalog;
 mod durability;
-mod expiry;
 mod removals;
 
 use std::time::Duration;
@@ -44,9 +43,6 @@ pub const STORIES: &[(&str, Story)] = &[
     ("rivals_erase_other_meters", || removals::rivals().boxed_local()),
     ("rows_without_a_time_are_folded_with_their_batch", || removals::by_row().boxed_local()),
     ("a_dropped_view_comes_back_whole", || catalog::dropped().boxed_local()),
-    ("a_view_that_stops_an_expiry_is_named", || expiry::stuck().boxed_local()),
-    ("groups_that_are_too_old_go_with_their_fold", || expiry::too_old().boxed_local()),
-    ("a_lost_call_holds_no_expiry_up", || expiry::lost_call().boxed_local()),
     ("rights_go_by_the_table", || catalog::rights().boxed_local()),
     ("mistakes_are_refused", || catalog::mistakes().boxed_local()),
     ("states_are_repaired_listed_and_given_up", || durability::wiped().boxed_local()),

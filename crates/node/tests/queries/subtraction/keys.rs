@@ -1,12 +1,11 @@
 //! What a query may and may not take for granted about a keyed table.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 use arrow::array::Int32Array;
 use serde_json::json;
 use tallyfold_ledger::HandOver;
-use tallyfold_model::{KeyFingerprint, Shard};
 use tallyfold_net::Purpose;
 use tallyfold_query::QueryRequest;
 use tokio::time::sleep;
@@ -45,13 +44,6 @@ pub async fn private_by_claims() -> Result<()> {
     ensure!(ask(meters).await? == json!([[PRODUCERS * METERS_EACH]]));
     let plan = ask(&explain).await?.to_string();
     ensure!(plan.contains("but for the 1 that changed hands"), "{plan}");
-    let mut claims = Vec::new();
-    for status in shards {
-        let shard = Shard { table: table.id, partition: status.partition };
-        claims.extend(cluster.ledger.keys_of(shard, KeyFingerprint(0), usize::MAX).await?.0);
-    }
-    let keys = BTreeSet::from_iter(&claims).len();
-    ensure!(json!(keys) == PRODUCERS * METERS_EACH && claims.len() == keys + 1, "{keys} keys");
     Ok(())
 }
 

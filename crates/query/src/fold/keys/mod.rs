@@ -12,7 +12,6 @@ mod integers;
 mod order;
 mod others;
 mod pages;
-mod runs;
 mod sorted;
 #[cfg(test)]
 mod tests;
@@ -20,16 +19,14 @@ mod texts;
 mod tuples;
 
 use arrow::{array::ArrayRef, datatypes::DataType};
-use tallyfold_codec::{Codes, Evaluated, Writer};
+use tallyfold_codec::{Codes, Evaluated};
 use tallyfold_model::{Code, Error, Result};
 
 pub use self::{
     coded::{SortedGroups, concat_ranked, pick, ranks_of},
     order::Order,
 };
-use self::{
-    column::ColumnValues, index::ABSENT, runs::KeyRuns, sorted::SortedKeys, tuples::Tuples,
-};
+use self::{column::ColumnValues, index::ABSENT, sorted::SortedKeys, tuples::Tuples};
 
 /// The keys seen so far, numbered in order of arrival. A key has one or more columns.
 pub struct Keys {
@@ -98,20 +95,6 @@ impl Keys {
 
     /// The number of each row's key, adding those that are new.
     pub fn number(&mut self, columns: &[ArrayRef]) -> Result<Vec<usize>> {
-        let Some(runs) =
-            KeyRuns::find(columns.iter().rev()).filter(|it| it.columns == columns.len())
-        else {
-            return self.number_each(columns);
-        };
-        let (heads, mut numbers) = (runs.heads(), Vec::with_capacity(columns[0].len()));
-        let heads = columns.iter().map(|it| pick(it, &heads)).collect::<Result<Vec<_>>>()?;
-        for (number, &end) in self.number_each(&heads)?.into_iter().zip(&runs.starts[1..]) {
-            numbers.resize(end as usize, number);
-        }
-        Ok(numbers)
-    }
-
-    fn number_each(&mut self, columns: &[ArrayRef]) -> Result<Vec<usize>> {
         self.build_index()?;
         let values = self.columns.iter_mut().zip(columns).map(|(ours, theirs)| ours.number(theirs));
         let values = values.collect::<Result<_>>()?;
@@ -188,15 +171,6 @@ impl Keys {
             column.array(&Vec::from_iter(numbers.iter().map(|&number| self.value(number, at))))
         };
         self.columns.iter().enumerate().map(column).collect()
-    }
-
-    /// Writes each of those columns. Texts that are a dictionary are not spelled out and hashed again for that.
-    pub fn write(&self, numbers: &[usize], out: &mut Writer) -> Result<()> {
-        let columns = match &self.sorted {
-            Some(sorted) => sorted.pick_coded(numbers)?,
-            None => self.columns(numbers)?,
-        };
-        columns.iter().try_for_each(|column| out.coded_column(column))
     }
 
     /// All the keys, in the order of their numbers.

@@ -11,19 +11,15 @@ use arrow::{
     compute::{SortOptions, cast, take},
     datatypes::{DataType, Decimal128Type, Float64Type, Int32Type, Int64Type},
 };
-use multiversion::multiversion;
 use tallyfold_model::Result;
 
-use super::{column::ColumnValues, runs::KeyRuns};
+use super::column::ColumnValues;
 use crate::error::OrModelError;
 
 /// Words that rise in no more stretches than this are merged.
 const FEW_RUNS: usize = 8;
 /// If no more than one in so many rows tie, only those are looked at in the next column.
 const FEW_TIED_ONE_IN: usize = 4;
-/// Fewer words are sorted without a look at their order.
-const MERGED_FROM_WORDS: usize = 32;
-const MOST_LATE_WORDS: usize = 64;
 const RADIX_BITS: u32 = 11;
 /// A radix sort beats comparisons from so many words on.
 const RADIX_FROM_WORDS: usize = 2048;
@@ -39,8 +35,15 @@ pub struct Digits {
 impl Digits {
     /// From any numbers. What all have in common at either end is dropped.
     pub(super) fn new(mut numbers: Vec<u64>) -> Self {
-        let bits = narrow(&mut numbers);
-        Self { numbers, bits }
+        let first = numbers.first().copied().unwrap_or(0);
+        let (mut least, mut greatest, mut varying) = (first, first, 0);
+        for &number in &numbers {
+            (least, greatest) = (least.min(number), greatest.max(number));
+            varying |= number ^ first;
+        }
+        let zeros = varying.trailing_zeros() % u64::BITS;
+        numbers.iter_mut().for_each(|number| *number = (*number - least) >> zeros);
+        Self { numbers, bits: u64::BITS - ((greatest - least) >> zeros).leading_zeros() }
     }
 
     pub(super) fn of_integers(values: impl Iterator<Item = i64>) -> Self {
@@ -129,9 +132,7 @@ impl Order {
         &mut self,
         columns: impl IntoIterator<Item = (&'a ArrayRef, SortOptions)>,
     ) -> Result<()> {
-        let columns = Vec::from_iter(columns);
-        let done = self.sort_runs(&columns)?;
-        for &(column, options) in &columns[done..] {
+        for (column, options) in columns {
             // To rank a text costs far more than to sort by it, so first it is seen which rows need that.
             if !column.data_type().is_primitive() && *column.data_type() != DataType::Boolean {
                 self.sort_ties();
@@ -143,31 +144,6 @@ impl Order {
         }
         self.sort_ties();
         Ok(())
-    }
-
-    /// If nothing has been sorted yet and the first columns come in runs, sorts those runs. Says by how many.
-    fn sort_runs(&mut self, columns: &[(&ArrayRef, SortOptions)]) -> Result<usize> {
-        let is_fresh = self.ties.first() == Some(&(0..self.words.len()));
-        let primitive = columns
-            .iter()
-            .map(|it| it.0)
-            .take_while(|it| is_fresh && it.data_type().is_primitive());
-        let Some(runs) = KeyRuns::find(primitive) else { return Ok(0) };
-        let heads = runs.heads();
-        let keys = columns[..runs.columns].iter().map(|it| take(it.0, &heads, None).or_model());
-        let (keys, mut of_runs) = (keys.collect::<Result<Vec<_>>>()?, Self::new(heads.len()));
-        of_runs.refine_by(Vec::from_iter(keys.iter().zip(columns.iter().map(|it| it.1))))?;
-        self.words.clear();
-        self.ties.clear();
-        for &[first, end] in of_runs.starts().array_windows() {
-            let start = self.words.len();
-            for &run in &of_runs.words[first as usize..end as usize] {
-                let [from, until] = [0, 1].map(|it| u64::from(runs.starts[run as usize + it]));
-                self.words.extend(from..until);
-            }
-            self.ties.extend(Some(start..self.words.len()).filter(|tie| tie.len() > 1));
-        }
-        Ok(runs.columns)
     }
 
     /// A column's digits, which are right at least for the rows that tie.
@@ -231,13 +207,9 @@ impl Order {
             let mut start = tie.start;
             let words = &mut self.words[tie];
             sort_words(words, shift);
-            if words.len() < MERGED_FROM_WORDS || any_tie(words, shift) {
-                for alike in words.chunk_by(|a, b| (a ^ b) >> shift == 0) {
-                    if alike.len() > 1 {
-                        self.ties.push(start..start + alike.len());
-                    }
-                    start += alike.len();
-                }
+            for alike in words.chunk_by(|a, b| (a ^ b) >> shift == 0) {
+                self.ties.extend((alike.len() > 1).then_some(start..start + alike.len()));
+                start += alike.len();
             }
             words.iter_mut().for_each(|word| *word &= (1 << shift) - 1);
         }
@@ -274,16 +246,18 @@ impl Order {
 
 /// Sorts words whose lowest `shift` bits rise already among those that are otherwise equal.
 fn sort_words(words: &mut [u64], shift: u32) {
-    if words.len() < MERGED_FROM_WORDS {
+    if words.len() < RADIX_FROM_WORDS {
         return words.sort_unstable();
     }
-    let (falls, fallen_bits) = falls_in(words);
-    if falls == 0 || falls <= MOST_LATE_WORDS && insert_late(words) {
-        return;
-    } else if falls < FEW_RUNS {
-        return words.sort();
-    } else if words.len() < RADIX_FROM_WORDS {
-        return words.sort_unstable();
+    let (mut falls, mut fallen_bits) = (0, 0);
+    for [word, next] in words.array_windows() {
+        falls += usize::from(word > next);
+        fallen_bits |= if word > next { word ^ next } else { 0 };
+    }
+    if falls < FEW_RUNS {
+        return if falls > 0 {
+            words.sort()
+        };
     }
     // The bits above the highest that ever falls are in order, as a tile's meters are.
     let mut sorted_from = fallen_bits.ilog2() + 1;
@@ -301,67 +275,6 @@ fn sort_words(words: &mut [u64], shift: u32) {
             }
         }
     }
-}
-
-/// Sorts words that rise but for a few that come late, as readings do. Each of those is put in its place by one
-/// search and one move. It says whether they were few enough.
-fn insert_late(words: &mut [u64]) -> bool {
-    let (mut late, mut count, mut greatest) = ([0; MOST_LATE_WORDS], 0, 0);
-    for &word in &*words {
-        greatest = greatest.max(word);
-        count += usize::from(word < greatest);
-        if count >= MOST_LATE_WORDS {
-            return false;
-        }
-    }
-    (count, greatest) = (0, 0);
-    for at in 0..words.len() {
-        let word = words[at];
-        (words[at - count], late[count], greatest) = (word, word, greatest.max(word));
-        count += usize::from(word < greatest);
-    }
-    late[..count].sort_unstable();
-    let mut end = words.len() - count;
-    for (earlier, &word) in late[..count].iter().enumerate().rev() {
-        let place = words[..end].partition_point(|&other| other < word);
-        words.copy_within(place..end, place + earlier + 1);
-        (words[place + earlier], end) = (word, place);
-    }
-    true
-}
-
-/// How often a word is greater than the next, and the bits in which any such two differ.
-#[multiversion(targets = "simd")]
-fn falls_in(words: &[u64]) -> (usize, u64) {
-    let (mut falls, mut fallen_bits) = (0, 0);
-    for (word, next) in words.iter().zip(&words[1..]) {
-        falls += usize::from(word > next);
-        fallen_bits |= if word > next { word ^ next } else { 0 };
-    }
-    (falls, fallen_bits)
-}
-
-/// Whether two neighbours are equal above their lowest `shift` bits.
-#[multiversion(targets = "simd")]
-fn any_tie(words: &[u64], shift: u32) -> bool {
-    let least = words.iter().zip(&words[1..]).fold(u64::MAX, |least, (a, b)| least.min(a ^ b));
-    least >> shift == 0
-}
-
-/// Takes from some numbers what all have in common at either end, and says how many bits are left.
-#[multiversion(targets = "simd")]
-fn narrow(numbers: &mut [u64]) -> u32 {
-    let first = numbers.first().copied().unwrap_or(0);
-    let (mut least, mut greatest, mut varying) = (first, first, 0);
-    for &number in &*numbers {
-        (least, greatest) = (least.min(number), greatest.max(number));
-        varying |= number ^ first;
-    }
-    let zeros = varying.trailing_zeros() % u64::BITS;
-    for number in numbers {
-        *number = (*number - least) >> zeros;
-    }
-    u64::BITS - ((greatest - least) >> zeros).leading_zeros()
 }
 
 /// A stable sort by so many bits above the lowest `shift`.

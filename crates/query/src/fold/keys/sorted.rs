@@ -33,12 +33,8 @@ impl SortedKeys {
 
     /// The keys with these numbers, as ordinary columns.
     pub fn pick(&self, numbers: &[usize]) -> Result<Vec<ArrayRef>> {
-        self.pick_coded(numbers)?.iter().map(spelled_out).collect()
-    }
-
-    pub fn pick_coded(&self, numbers: &[usize]) -> Result<Vec<ArrayRef>> {
         let rows = UInt32Array::from_iter_values(numbers.iter().map(|&number| number as u32));
-        self.columns.iter().map(|column| pick(column, &rows)).collect()
+        self.columns.iter().map(|column| spelled_out(&pick(column, &rows)?)).collect()
     }
 
     /// The same keys under the same numbers, in a hash table.

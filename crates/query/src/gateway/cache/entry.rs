@@ -19,9 +19,7 @@ use crate::{
         rounds::History,
         validity::{Footprint, ReadPoint},
     },
-    tuning::cache::{
-        EXTENSIONS_REMEMBERED, IDLE_IF_READ_ONCE, POPULAR_FOR, READS_OF_RELIANCE, RELIED_ON_FOR,
-    },
+    tuning::cache::{EXTENSIONS_REMEMBERED, IDLE_IF_READ_ONCE, POPULAR_FOR},
 };
 
 /// What the planner knows of an entry.
@@ -129,16 +127,9 @@ pub(super) struct Usage {
     pub reads: u64,
     pub last_read: Instant,
     last_own_read: Instant,
-    reads_since_own: u64,
 }
 
 impl Usage {
-    fn is_popular(&self, now: Instant) -> bool {
-        let is_relied_on = self.reads_since_own >= READS_OF_RELIANCE;
-        self.reads > 1
-            && now - self.last_own_read < if is_relied_on { RELIED_ON_FOR } else { POPULAR_FOR }
-    }
-
     pub fn is_in_use(&self, now: Instant) -> bool {
         self.reads > 1 && now - self.last_read < IDLE_IF_READ_ONCE
     }
@@ -153,13 +144,7 @@ impl Entry {
             queue: Vec::new(),
             refresher: Some(Box::default()),
             heap_bytes: 0,
-            usage: Usage {
-                made: now,
-                reads: 0,
-                last_read: now,
-                last_own_read: now,
-                reads_since_own: 0,
-            },
+            usage: Usage { made: now, reads: 0, last_read: now, last_own_read: now },
         };
         let interest = watch::Sender::default();
         Self { number, definition, state: state.into(), interest, backlog: Backlog::default() }
@@ -167,7 +152,7 @@ impl Entry {
 
     pub(super) fn describe(&self, now: Instant) -> CachedPartial {
         let State { partial, usage, refresher, .. } = &*self.state.lock();
-        let is_popular = usage.is_popular(now);
+        let is_popular = usage.reads > 1 && now - usage.last_own_read < POPULAR_FOR;
         CachedPartial { is_popular, is_refreshing: refresher.is_none(), ..partial.clone() }
     }
 
@@ -211,9 +196,8 @@ impl Entry {
         let State { partial, usage, .. } = &mut *self.state.lock();
         usage.reads += 1;
         usage.last_read = Instant::now();
-        usage.reads_since_own += 1;
         if request.is_own {
-            (usage.last_own_read, usage.reads_since_own) = (usage.last_read, 0);
+            usage.last_own_read = usage.last_read;
         }
         partial.takes_deltas |= !matches!(request.method, Method::Rounds(_));
         if !request.extension.is_empty() {

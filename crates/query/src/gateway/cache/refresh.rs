@@ -174,7 +174,6 @@ impl Refresher {
         let fanout = Fanout {
             gateway,
             snapshot: flight.snapshot,
-            began: Snapshot::EMPTY,
             left_out: &entry.definition.key.left_out,
             may_cache: true,
             stats: &request.stats,
@@ -209,7 +208,7 @@ impl Refresher {
             outcome = request.stats.work().run(refresh) => outcome,
             never = watch => never,
         };
-        self.subscriber.note_own_refresh(began, &request.stats.costs().edges[calls_before..]);
+        self.subscriber.note_own_refresh(&request.stats.costs().edges[calls_before..]);
         // The workers may only be slow, so the next refresh has twice as long as this one took.
         self.patience = LONGEST_PATIENCE.min(2 * began.elapsed());
         outcome
@@ -284,11 +283,8 @@ impl Refresher {
             }
             Err(Stop::GaveUp) => {}
             Err(Stop::Failed(error)) if error.code.is_retryable() => {}
-            Err(Stop::Failed(error) | Stop::TooLarge(error)) => {
-                // The waiters fall back on a whole query, which may succeed and so hide this.
-                if state.partial.sheet.take().is_some() {
-                    tracing::info!(why = error.for_log(), "a cached partial cannot be refreshed");
-                }
+            Err(Stop::Failed(_) | Stop::TooLarge(_)) => {
+                state.partial.sheet = None;
                 state.partial.takes_deltas = false;
                 state.partial.has_failed = true;
             }

@@ -15,9 +15,8 @@ use super::{
     Directories, Directory, Subject,
     all::{Kept, Retry, Slot},
 };
-use crate::{
-    fingerprint::Fingerprinting,
-    tuning::directory::{FEW_STRAYS, MANY_STRAYS_ONE_IN, RECENT_PAUSE, RECENT_TRIES_IN_A_PAUSE},
+use crate::tuning::directory::{
+    FEW_STRAYS, MANY_STRAYS_ONE_IN, RECENT_PAUSE, RECENT_TRIES_IN_A_PAUSE,
 };
 
 /// The recent directories that have lately been made for one column.
@@ -93,10 +92,7 @@ impl Directories {
         }
         tries.count += 1;
 
-        // One by claims asks no worker, so a smaller gain pays for it.
-        let is_by_claims = whole.fingerprinting == Fingerprinting::Claims;
-        let tolerated_strays =
-            FEW_STRAYS.max(strays / if is_by_claims { 2 } else { MANY_STRAYS_ONE_IN });
+        let tolerated_strays = FEW_STRAYS.max(strays / MANY_STRAYS_ONE_IN);
         let since = Some(earliest);
         // Zone maps do not say at which times a shard has a value, so the workers must be asked.
         let subject =

@@ -40,7 +40,7 @@ pub fn stored_side(
         return Ok(None);
     }
 
-    let erased = run.check_readable(&plan)?;
+    let erased = gateway.check_readable(&plan, run.snapshot)?;
     let mut scope = Scope::of(gateway, &plan, run.snapshot, &run.left_out)?;
     scope.directories.clear();
     let pieces = scope.pieces(&Default::default());

@@ -3,10 +3,8 @@
 //! Each asks only the partitions that have its keys (`routing`). They come with ever new keys, so what
 //! one would leave in the caches is of no use to the next. A gateway tells that from the `traffic` on
 //! each column. It then passes the caches over, and keeps one plan for all keys (`plans`).
-//! Most lookups have one partition to ask, and are `point` queries.
 
 mod plans;
-mod point;
 mod routing;
 mod traffic;
 
@@ -14,15 +12,14 @@ use datafusion::scalar::ScalarValue;
 use tallyfold_model::Table;
 use tallyfold_sql::Fragment;
 
-pub use self::routing::{Holders, Routed};
-use self::{plans::Plans, point::Templates, traffic::Traffic};
+pub use self::routing::Holders;
+use self::{plans::Plans, traffic::Traffic};
 use crate::region::values_passing;
 
 /// What a gateway knows of the lookups that it gets.
 #[derive(Default)]
 pub struct Lookups {
     pub plans: Plans,
-    pub templates: Templates,
     pub traffic: Traffic,
 }
 

@@ -27,8 +27,6 @@ struct ColumnTraffic {
 pub struct Verdict {
     /// Whether it is one of many with ever new keys.
     pub is_lookup: bool,
-    /// Whether it names a key that has not been asked for lately.
-    pub has_new_key: bool,
     /// The columns that are now worth a directory. Each is named again whenever its new keys have doubled.
     pub worth_a_directory: Vec<usize>,
 }
@@ -57,7 +55,6 @@ impl Traffic {
             }
             traffic.novelty += (f32::from(is_new) - traffic.novelty) / QUERIES_AVERAGED;
             traffic.new_keys += u64::from(is_new);
-            verdict.has_new_key |= is_new;
             verdict.is_lookup |= traffic.novelty >= LEAST_NOVELTY;
             let ColumnTraffic { new_keys, .. } = *traffic;
             if is_new && new_keys >= NEW_KEYS_BEFORE_DIRECTORY && new_keys.is_power_of_two() {

@@ -37,11 +37,8 @@ impl Varied {
         let spec = &statistics.table.spec;
         fragment.filter.iter().enumerate().find_map(|(nth, test)| {
             let column = tested_column(test).filter(|_| fragment.pushdown.is_open())?;
-            // One value of `cluster_by` is cheap as it is, since few batches have it. But under a key
-            // without that column, any batch may supersede its rows.
-            let is_fixed = |at| spec.primary_key.as_ref().is_none_or(|it| it.columns.contains(&at));
-            let is_cheap = |at| Some(at) == spec.cluster_by && is_fixed(at);
-            identifying_column(column, spec).filter(|&at| !is_cheap(at))?;
+            // One value of `cluster_by` is cheap as it is, since few batches have it.
+            identifying_column(column, spec).filter(|&at| Some(at) != spec.cluster_by)?;
             let is_sibling = |cached: &&CachedPartial| {
                 let Key { family, window, .. } = &cached.definition.key;
                 let other = &family.fragment;

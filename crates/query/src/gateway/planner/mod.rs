@@ -107,8 +107,7 @@ pub fn plan(
 
     let context = Context { compiler, statistics, plan: &plan, compiled: &compiled, key };
     let mut steps = Vec::new();
-    // The rules rest on what single rows give, and know nothing of pairs.
-    for rule in RULES.iter().filter(|_| !plan.selection.makes_pairs()) {
+    for rule in RULES {
         steps.extend(rule(&context)?);
         if steps.last().is_some_and(|step| !step.often_gives_up()) {
             break;

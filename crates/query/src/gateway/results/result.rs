@@ -229,7 +229,6 @@ impl CachedQuery {
             parts: Vec::new(),
             rows_affected: None,
             counted_through: None,
-            is_at_hand: false,
             is_read: true,
         }
     }

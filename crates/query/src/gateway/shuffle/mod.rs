@@ -79,7 +79,7 @@ impl Run<'_> {
                 may_cache: self.may_cache,
                 table,
                 watermark: RowWatermark::of(&plan.table),
-                erased: self.check_readable(plan)?,
+                erased: gateway.check_readable(plan, self.snapshot)?,
                 fragment,
                 privacy,
                 extensions: Vec::new(),
@@ -91,7 +91,7 @@ impl Run<'_> {
             mergers: Mutex::default(),
             mending: Default::default(),
         };
-        self.check_readable(plan)?;
+        gateway.check_readable(plan, self.snapshot)?;
         let (mut samples, mut lacking) = (Vec::new(), shuffle.partitions());
         while !lacking.is_empty() {
             let unreached = shuffle.spill_groups(&lacking, &mut samples).await;

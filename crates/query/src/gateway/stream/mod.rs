@@ -6,7 +6,7 @@
 //! - Rows in no order are passed on as they come.
 //! - Rows in an order, and the first rows of each key, are merged from the sorted sources.
 //! - Window functions run on each worker for the keys that only its partition has. A second source
-//!   sends the rows of its strays, and the gateway sorts those together and runs the same functions on them.
+//!   sends the rows of its strays, and the gateway merges those and runs the same functions on them.
 //!
 //! Sources fetch large rows in turns and set them aside, so a query has only one at a time in hand.
 //!
@@ -30,7 +30,7 @@ pub use self::reservation::PageReservation;
 use self::{
     merge::{merged, ranked_rows},
     prefetch::prefetched,
-    source::{Arrivals, Received, Source, Terms},
+    source::{Received, Source, Terms},
 };
 use super::{run::Run, scope::Scope};
 use crate::{
@@ -38,7 +38,7 @@ use crate::{
     memory::Grant,
     messages::{Piece, Privacy, RowWatermark, Share, Task, Wording},
     plan::Plan,
-    sort::{Page, Sorter},
+    sort::Page,
     stream::{Pages, Rows, StreamPlan},
     tree::{Tree, is_out_of_reach},
     tuning::stream::{PAGE_BYTES, RANGES_AT_ONCE, SCARCE_PAGES_BYTES},
@@ -116,13 +116,12 @@ async fn open_sources(
             may_cache: run.may_cache,
             table: plan.table.id,
             watermark: RowWatermark::of(&plan.table),
-            erased: run.check_readable(plan)?,
+            erased: gateway.check_readable(plan, run.snapshot)?,
             fragment: Wording::Spelled(plan.encoded.clone()),
             privacy,
             extensions: Vec::new(),
         },
         snapshot: run.snapshot,
-        began: run.began,
         most_rows,
         page_bytes,
         _grant: grant,
@@ -130,7 +129,7 @@ async fn open_sources(
         deadline: run.deadline,
         stats: run.stats.clone(),
     });
-    run.check_readable(plan)?;
+    gateway.check_readable(plan, run.snapshot)?;
     let sources = shares.into_iter().map(|(piece, share)| Source::new(&terms, piece, share));
     let mut sources = sources.collect::<Result<Vec<_>>>()?;
     loop {
@@ -183,7 +182,7 @@ fn combined(run: &Run, plan: &Plan, stream: &Arc<StreamPlan>, sources: Vec<Sourc
     let (strays, private): (Vec<_>, Vec<_>) =
         sources.into_iter().partition(|source| source.share() == Share::Strays);
     let of_strays = (!strays.is_empty()).then(|| {
-        let strays = stream::select_all(strays.into_iter().map(|it| it.into_arrivals(1))).boxed();
+        let strays = strays.into_iter().map(Source::into_pages).collect();
         prefetched(host, deadline, windows_of(tree.clone(), stream.clone(), strays))
     });
     let format = stream.output().clone();
@@ -208,16 +207,13 @@ fn combined(run: &Run, plan: &Plan, stream: &Arc<StreamPlan>, sources: Vec<Sourc
 }
 
 /// The output of the window passes for the strays of all partitions.
-fn windows_of(tree: Tree, stream: Arc<StreamPlan>, strays: Arrivals) -> Pages {
+fn windows_of(tree: Tree, stream: Arc<StreamPlan>, strays: Vec<Pages>) -> Pages {
     let output = async move {
         let input = stream.input().clone();
         let host = &tree.host;
-        let mut rows = ranked_rows(host, strays, input.clone(), input.schema.clone());
-        let mut sorter = Sorter::new(&tree, input)?;
-        while let Some(rows) = rows.try_next().await? {
-            sorter = host.compute(move || sorter.add(&rows).map(|()| sorter)).await?;
-        }
-        let sorted = stream.run_windows(&tree, sorter.finish(|| ()).await?, Arc::new(|| ())).await;
+        let pages = merged(host, strays).map_ok(Received::SetAside).boxed();
+        let sorted = ranked_rows(host, pages, input.clone(), input.schema.clone());
+        let sorted = stream.stream_windows(&tree, sorted).await;
         sorted.map(|rows| rows.into_pages(host))
     };
     stream::once(output).try_flatten().boxed()

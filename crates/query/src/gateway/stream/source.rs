@@ -42,8 +42,6 @@ pub struct Terms {
     pub stream: Arc<StreamPlan>,
     pub task: Task,
     pub snapshot: Snapshot,
-    /// How far the ledger had come when the query began.
-    pub began: Snapshot,
     /// How many rows its reader wants at most.
     pub most_rows: usize,
     pub page_bytes: usize,
@@ -96,8 +94,6 @@ struct SnapshotRange {
     table_rows: u64,
     received_rows: u64,
     received_bytes: usize,
-    /// What its rows took to sort, which for series is far less.
-    sorted_bytes: u64,
     /// Whether its last page has arrived.
     is_received: bool,
 }
@@ -231,7 +227,7 @@ impl Source {
             } else {
                 error
             });
-        } else if gateway.check_readable(plan, *snapshot, self.terms.began).is_err() {
+        } else if gateway.check_readable(plan, *snapshot).is_err() {
             return Err(Error::unavailable(
                 "rows expired or were erased before they had been sent",
             ));
@@ -337,18 +333,16 @@ impl Source {
         let (page, edge) =
             gateway.tree.ask_holder(&layout, self.shard(), through, &request).await?;
         stats.costs().note_round(vec![edge], page.rows_scanned, 0);
-        self.range.sorted_bytes = page.sorted_kib.saturating_mul(1 << 10);
         lease.holders.lock().insert(self.piece.partition, edge.child);
         self.cursor = Some(RemoteCursor { holder: edge.child, lease });
         Ok(page)
     }
 
-    /// The range after its own, which is cut to take about a slice of memory if it is like `last`.
+    /// The range after its own, which is cut to give about a slice of rows if it is like `last`.
     async fn next_range(&self, last: &SnapshotRange) -> Result<SnapshotRange> {
         let Self { terms, piece, range, .. } = self;
         let wanted_bytes = terms.gateway.tree.config.slice_bytes as f64;
-        let last_bytes = last.sorted_bytes.min(last.received_bytes as u64);
-        let growth = (wanted_bytes / last_bytes as f64).min(MOST_RANGE_GROWTH);
+        let growth = (wanted_bytes / last.received_bytes as f64).min(MOST_RANGE_GROWTH);
         let table_rows = (last.table_rows as f64 * growth) as u64;
         loop {
             match SnapshotRange::after(range.span.through, table_rows, terms, piece) {
@@ -373,13 +367,6 @@ impl SnapshotRange {
             let shard = Shard { table: task.table, partition: piece.partition };
             span.through = gateway.ledger.end_of_first_rows(shard, span, table_rows)?;
         }
-        Ok(Self {
-            span,
-            table_rows,
-            received_rows: 0,
-            received_bytes: 0,
-            sorted_bytes: 0,
-            is_received: false,
-        })
+        Ok(Self { span, table_rows, received_rows: 0, received_bytes: 0, is_received: false })
     }
 }

@@ -132,18 +132,6 @@ impl Aggregator {
         self.progress.export.folder.add_rows(&mut self.table, rows)
     }
 
-    /// One row may have any number of matches, so memory is looked at after each batch of pairs.
-    fn fold_pairs(&mut self, tile: &mut Tile, most_pairs: usize) -> Result<()> {
-        let progress = self.progress.clone();
-        let folder = &progress.export.folder;
-        folder.plan.selection.for_each_pair(tile, most_pairs, |pairs| {
-            self.strategy.note_folded(pairs.rows);
-            folder.add_outputs(&mut self.table, pairs.columns)?;
-            progress.scanner.note_progress();
-            self.fit()
-        })
-    }
-
     /// Makes a run of the buffer, apart from its hot keys.
     fn sort_buffer(&mut self) -> Result<()> {
         if self.buffer.is_empty() {
@@ -189,11 +177,9 @@ impl Aggregator {
         self.progress.export.folder.empty_like(&self.table)
     }
 
-    /// A row has a key in each grouping set and each pair, and large values are better kept once in a table.
+    /// A row has a key in each grouping set, and large values are better kept once in a table.
     fn may_sort_rows(&self) -> bool {
-        let plan = &self.progress.export.folder.plan;
-        plan.sets.is_empty()
-            && !plan.selection.makes_pairs()
+        self.progress.export.folder.plan.sets.is_empty()
             && self.table.heap_bytes() <= LARGEST_SORTED_GROUP_BYTES * self.table.keys().len()
     }
 
@@ -252,9 +238,7 @@ impl Aggregator {
 impl Fold for Aggregator {
     fn add(&mut self, tile: &mut Tile, most_rows: usize) -> Result<Appetite> {
         self.seen_rows += if tile.is_untouched() { tile.rows() } else { 0 };
-        if self.progress.export.folder.plan.selection.makes_pairs() {
-            self.fold_pairs(tile, most_rows)?;
-        } else if self.strategy.mode == Mode::Sorting {
+        if self.strategy.mode == Mode::Sorting {
             self.buffer_rows(tile, most_rows)?;
         } else {
             self.progress.export.folder.add(&mut self.table, tile, most_rows)?;

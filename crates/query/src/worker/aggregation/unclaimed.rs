@@ -6,17 +6,14 @@
 use std::{ops::Deref, sync::Arc};
 
 use bytes::Bytes;
-use futures::future::join;
+use futures::future::{join, pending};
 use parking_lot::Mutex;
 use tallyfold_model::{Generation, Shard, Snapshot};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::Aggregation;
 use crate::{
-    log::Serial,
-    messages::Origin,
-    tuning::shuffle::{LONGEST_SCAN_UNCLAIMED, LONGEST_UNCLAIMED},
-    worker::folder::Folder,
+    log::Serial, messages::Origin, tuning::shuffle::LONGEST_UNCLAIMED, worker::folder::Folder,
 };
 
 /// Whose groups an aggregation has, and of which rows.
@@ -69,7 +66,7 @@ impl Unclaimed {
         let (all, token) = (self.0.clone(), Arc::new(()));
         all.lock().push((aggregation, token.clone()));
         host.spawn(async move {
-            let _ = join(timeout(LONGEST_SCAN_UNCLAIMED, scan), sleep(LONGEST_UNCLAIMED)).await;
+            timeout(LONGEST_UNCLAIMED, join(scan, pending::<()>())).await.ok();
             let expired =
                 Vec::from_iter(all.lock().extract_if(.., |it| Arc::ptr_eq(&it.1, &token)));
             drop(expired);

@@ -3,8 +3,6 @@
 //! A large fleet has new strays every second, and to go through all values for each would take a worker
 //! milliseconds. So once there are any, the values are put in buckets by fingerprint, for four bytes each.
 
-use std::hint::select_unpredictable;
-
 use arrow::array::ArrayRef;
 use roaring::RoaringBitmap;
 use tallyfold_model::{Result, Table};
@@ -16,7 +14,6 @@ const VALUES_A_BUCKET: usize = 16;
 /// The buckets are made again once they lack one in so many of the values.
 const REBUILD_AT_ONE_IN: usize = 32;
 const VALUES_AT_ONCE: usize = 8192;
-const SEARCHES_AT_ONCE: usize = 64;
 
 /// Some fingerprints of a table's column.
 pub struct Sought<'a> {
@@ -29,25 +26,9 @@ pub struct Sought<'a> {
 impl Sought<'_> {
     /// Whether each of some values has one of them.
     pub fn has_each(&self, values: &ArrayRef) -> Result<Vec<bool>> {
-        Ok(are_among(&self.fingerprinting.of(self.table, values)?, self.fingerprints))
+        let own = self.fingerprinting.of(self.table, values)?.into_iter();
+        Ok(own.map(|it| self.fingerprints.binary_search(&it).is_ok()).collect())
     }
-}
-
-/// A binary search for each of some numbers. Many take each step together, so that none waits for its own last load.
-fn are_among(wanted: &[u64], sorted: &[u64]) -> Vec<bool> {
-    let mut found = Vec::with_capacity(wanted.len());
-    for some in wanted.chunks(SEARCHES_AT_ONCE) {
-        let (mut starts, mut length) = ([0; SEARCHES_AT_ONCE], sorted.len());
-        while length > 1 {
-            let half = length / 2;
-            for (start, &number) in starts.iter_mut().zip(some) {
-                *start += select_unpredictable(sorted[*start + half] <= number, half, 0);
-            }
-            length -= half;
-        }
-        found.extend(starts.iter().zip(some).map(|(&at, number)| sorted.get(at) == Some(number)));
-    }
-    found
 }
 
 /// The positions of a dictionary's first values, by a hash of their fingerprints.

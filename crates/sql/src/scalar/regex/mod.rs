@@ -29,7 +29,7 @@ pub(super) const BUILTINS: &[Builtin] = &[
         name: "regexp_count",
         types: |given, _| takes(given, &[Utf8, Utf8], Int32),
         kernel: |call| {
-            let mut patterns = Patterns::new(call, 2, Detail::Extent);
+            let mut patterns = Patterns::new(call, 2, Detail::ZoneMap);
             call.by_row::<Int32Array, _>(|row| {
                 Ok(Some(patterns.at(row)?.matches(call.text(0, row)).count() as i32))
             })
@@ -57,7 +57,7 @@ pub(super) const BUILTINS: &[Builtin] = &[
         name: "regexp_substring",
         types: |given, _| takes(given, &[Utf8, Utf8], Utf8),
         kernel: |call| {
-            let mut patterns = Patterns::new(call, 2, Detail::Extent);
+            let mut patterns = Patterns::new(call, 2, Detail::ZoneMap);
             call.by_row::<StringArray, _>(|row| {
                 let groups = first_groups(patterns.at(row)?, call.text(0, row))?;
                 Ok(groups.and_then(|groups| groups[0]))
@@ -136,7 +136,7 @@ fn first_groups<'t>(pattern: &Pattern, text: &'t str) -> Evaluated<Option<Vec<Op
 }
 
 fn regexp_match(call: &Call) -> Evaluated {
-    let mut patterns = Patterns::new(call, 2, Detail::Extent);
+    let mut patterns = Patterns::new(call, 2, Detail::ZoneMap);
     let mut matches = ListBuilder::new(StringBuilder::new());
     for row in 0..call.rows {
         matches.append_option(match call.has_null(row) {
@@ -148,7 +148,7 @@ fn regexp_match(call: &Call) -> Evaluated {
 }
 
 fn regexp_replace(call: &Call) -> Evaluated {
-    let mut patterns = Patterns { own_flags: "g", ..Patterns::new(call, 3, Detail::Extent) };
+    let mut patterns = Patterns { own_flags: "g", ..Patterns::new(call, 3, Detail::ZoneMap) };
     call.by_row::<StringArray, _>(|row| {
         let most = if patterns.flags(row).contains('g') { usize::MAX } else { 1 };
         let pattern = patterns.at(row)?;

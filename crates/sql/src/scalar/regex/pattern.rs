@@ -22,7 +22,7 @@ pub(super) enum Detail {
     /// Only that there is one.
     Existence,
     /// Where it begins and ends, and perhaps its groups.
-    Extent,
+    ZoneMap,
 }
 
 pub(super) struct Pattern {
@@ -44,18 +44,18 @@ impl Pattern {
         };
         let mut choices = Choices::default();
         choices.count(&tree);
-        let needs_extent = detail == Detail::Extent;
+        let needs_zone_map = detail == Detail::ZoneMap;
         // In PostgreSQL, one lazy quantifier can make the whole pattern prefer the shortest match.
-        if needs_extent && choices.lazy > 0 && choices.all > 1 {
+        if needs_zone_map && choices.lazy > 0 && choices.all > 1 {
             return Err(bad_value(
                 "a lazy quantifier must be a pattern's only choice; use a class such as [^>]*",
             ));
         }
-        let extends = needs_extent && choices.lazy == 0 && choices.all > 0;
+        let extends = needs_zone_map && choices.lazy == 0 && choices.all > 0;
         Ok(Self {
             first: compile(MatchKind::LeftmostFirst)?,
             longest: extends.then(|| compile(MatchKind::All)).transpose()?,
-            has_ambiguous_groups: needs_extent && has_ambiguous_groups(&tree),
+            has_ambiguous_groups: needs_zone_map && has_ambiguous_groups(&tree),
         })
     }
 

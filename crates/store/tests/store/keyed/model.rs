@@ -137,8 +137,12 @@ impl Model {
     }
 
     pub fn delete(&mut self, meter: Option<i64>, through: Snapshot) {
-        let predicate =
-            |meter: i64| Predicate::new(meter.to_le_bytes().into(), ZoneMap::EVERYTHING);
+        let predicate = |meter: i64| Predicate {
+            partitions: None,
+            is_expiry: false,
+            fragment: meter.to_le_bytes().into(),
+            zone_map: ZoneMap::EVERYTHING,
+        };
         let deletion =
             Arc::new(Deletion { snapshot: self.newest, through, predicate: meter.map(predicate) });
         self.removals.deletions.push(deletion.clone());

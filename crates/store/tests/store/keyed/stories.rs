@@ -164,25 +164,3 @@ async fn small_batches_that_are_scanned_again_and_again_are_not_read_again() {
     model.order_erasure();
     replica.check_recovers(&model, &replica).await;
 }
-
-#[tokio::test(start_paused = true)]
-async fn cached_losers_follow_corrections_and_retractions_forwards_and_back() {
-    let config = StoreConfig { block_rows: 10_000, masks_budget_bytes: 64 << 20, ..tiny() };
-    let (mut model, replica) = corrected(40, 12, config).await;
-    let at = |snapshot| Span { after: Snapshot(snapshot), through: Snapshot(snapshot) };
-    for nth in 0..12 {
-        model.newest.0 += 1;
-        if nth % 3 == 2 {
-            model.retract(model.batches.len() - 1);
-        } else {
-            let row = Row { value: -1 - nth, meter: nth % 5, time: 3, version: None, district: 0 };
-            replica.put(model.save(1, vec![row])).await;
-        }
-        replica.feed(&model);
-        for snapshot in [model.newest.0, 12 + nth as u64 / 2, model.newest.0] {
-            replica.check(&model, at(snapshot)).await.unwrap();
-        }
-    }
-    model.order_erasure();
-    replica.check_recovers(&model, &replica).await;
-}

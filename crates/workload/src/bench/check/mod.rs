@@ -35,8 +35,6 @@ const AD_HOC_ROWS: u64 = 40_000_000_000;
 
 /// Many answers to one query are shared among this many sweeps, to use more cores.
 const SWEEPS_A_QUERY: usize = 8;
-/// But each goes through all batches, so there are fewer if they would come to more than this.
-const BATCHES_A_QUERY: usize = 4_000_000;
 const LEAST_ANSWERS_A_SWEEP: usize = 200;
 
 /// A broken engine breaks a promise thousands of times; the first few tell the story.
@@ -186,7 +184,6 @@ fn check_answers(fleet: &Fleet, log: &[Held], answers: &[&Kept]) -> Tally {
     }
 
     let replaced = Vec::from_iter(log.iter().filter(|held| held.snapshots.end < u64::MAX));
-    let most_sweeps = (BATCHES_A_QUERY / log.len().max(1)).clamp(1, SWEEPS_A_QUERY);
     let mut sweeps = Vec::new();
     for (&(query, from_s), indices) in &mut queries {
         let in_window =
@@ -194,7 +191,7 @@ fn check_answers(fleet: &Fleet, log: &[Held], answers: &[&Kept]) -> Tally {
         let ends = BTreeSet::from_iter(in_window.map(|held| held.snapshots.end));
         let next_end = |&index: &usize| ends.range(answers[index].snapshot + 1..).next();
         indices.sort_by_key(|&index| answers[index].snapshot);
-        let share = indices.len().div_ceil(most_sweeps).max(LEAST_ANSWERS_A_SWEEP);
+        let share = indices.len().div_ceil(SWEEPS_A_QUERY).max(LEAST_ANSWERS_A_SWEEP);
         let runs = indices.chunk_by(|one, other| next_end(one) == next_end(other));
         sweeps.extend(runs.flat_map(|run| run.chunks(share)).map(|run| (query, from_s, run)));
     }

@@ -8,7 +8,7 @@ use tallyfold_model::{Error, Result, Snapshot};
 use tallyfold_net::Net;
 use tokio::time::{Instant, timeout};
 
-use super::{Base, Patched, Ping, SharedRefresh, digest_of, patch, stretched};
+use super::{Base, Patched, Ping, SharedRefresh, digest_of, patch};
 use crate::{
     gateway::{
         Shared, Stats,
@@ -59,7 +59,7 @@ async fn refresh(gateway: &Arc<Shared>, request: SharedRefresh) -> Attempt<Patch
     let SharedRefresh { origin, number, subscription, base, snapshot, may_advance } = request;
     let (hub, id) = (&gateway.hub, (origin, number, subscription));
     let reaching = gateway.ledger.reached(snapshot);
-    timeout(stretched(gateway, LEDGER_LAG), reaching).await.map_err(|_| Stop::GaveUp)?;
+    timeout(gateway.ledger.stretched(LEDGER_LAG), reaching).await.map_err(|_| Stop::GaveUp)?;
     gateway.ledger.news_sent().await;
     let (definition, earlier) = match base {
         Base::Sheet(at) => hub.take_sent(id, at).ok_or(Stop::GaveUp)?,

@@ -17,8 +17,6 @@ mod moments;
 mod patch;
 mod subscriber;
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Snapshot, Table, TableId};
@@ -27,12 +25,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 pub use self::hub::{Hub, serve};
 pub(super) use self::subscriber::Subscriber;
-use crate::{
-    gateway::Shared,
-    messages::Origin,
-    scheduled::Call,
-    tuning::sharing::{LAG_OF_A_STRETCH, MOST_STRETCHES},
-};
+use crate::{messages::Origin, scheduled::Call};
 
 /// Among which gateways refreshes are shared.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,11 +93,4 @@ impl Request for Ping {
 /// Equal only for the same columns, retention watermark and losses.
 fn digest_of(table: &Table) -> u128 {
     xxh3_128(&postcard::to_stdvec(table).expect("a table is plain data"))
-}
-
-/// A wait, lengthened for distance and for this node's lack of CPU. To leave a hub costs a whole gathering, and
-/// where all nodes are starved, the workers would answer no sooner.
-fn stretched(gateway: &Shared, wait: Duration) -> Duration {
-    let times = 1 + gateway.ledger.scheduling_lag().div_duration_f32(LAG_OF_A_STRETCH) as u32;
-    gateway.ledger.stretched(wait) * times.min(MOST_STRETCHES)
 }

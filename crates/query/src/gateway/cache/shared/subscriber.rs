@@ -6,7 +6,7 @@ use tallyfold_model::{Member, NodeId, Snapshot};
 use tallyfold_sql::sides_of;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Base, Patched, Ping, RefreshSharing, SharedRefresh, digest_of, patch, stretched};
+use super::{Base, Patched, Ping, RefreshSharing, SharedRefresh, digest_of, patch};
 use crate::{
     gateway::{
         Shared, Stats,
@@ -50,23 +50,20 @@ struct Subscription {
 struct Traffic {
     refreshes: u32,
     last: Option<Instant>,
-    /// From the end of one to the start of the next, so that slow refreshes are not taken for rare ones.
     gap_seconds: f32,
-    seconds: f32,
     calls: f32,
     bytes: f32,
 }
 
 impl Traffic {
     /// The first refresh brings all groups, and is left out.
-    fn note(&mut self, began: Instant, calls: &[Edge]) {
+    fn note(&mut self, calls: &[Edge]) {
         let Some(last) = self.last.replace(Instant::now()) else { return };
         self.refreshes = REFRESHES_AVERAGED.min(self.refreshes + 1);
         let sent = calls.iter().filter(|call| call.parent != call.child);
         let bytes: u64 = sent.clone().map(|call| call.bytes + CALL_BYTES).sum();
         let average = |mean: &mut f32, value: f32| *mean += (value - *mean) / self.refreshes as f32;
-        average(&mut self.gap_seconds, (began - last).as_secs_f32());
-        average(&mut self.seconds, began.elapsed().min(LONGEST_WAIT).as_secs_f32());
+        average(&mut self.gap_seconds, last.elapsed().as_secs_f32());
         average(&mut self.calls, sent.count() as f32);
         average(&mut self.bytes, bytes as f32);
     }
@@ -78,8 +75,8 @@ impl Traffic {
 
 impl Subscriber {
     /// Takes note of the calls of a refresh that has asked the workers.
-    pub fn note_own_refresh(&mut self, began: Instant, calls: &[Edge]) {
-        self.own.note(began, calls);
+    pub fn note_own_refresh(&mut self, calls: &[Edge]) {
+        self.own.note(calls);
     }
 
     /// The snapshot that the hub has reached, as far as is known.
@@ -177,7 +174,7 @@ impl Subscriber {
         let (asked, request) = (request.snapshot, Scheduled::new(request, &tree.host));
         let silence = async {
             sleep(PING_EVERY).await;
-            while net.call(hub, &Ping, stretched(gateway, SHORT_SILENCE)).await.is_ok() {
+            while net.call(hub, &Ping, ledger.stretched(SHORT_SILENCE)).await.is_ok() {
                 sleep(PING_EVERY).await;
             }
             net.suspect(hub);
@@ -188,12 +185,9 @@ impl Subscriber {
                 sleep(OVERDUE).await;
             }
         };
-        // The hub's workers may be as slow as they were for this gateway.
-        let wait = stretched(gateway, LONGEST_WAIT) + 2 * Duration::from_secs_f32(self.own.seconds);
-        let sent = Instant::now();
         let reply = tokio::select! {
             biased;
-            reply = net.call(hub, &request, wait) => reply.ok()?.pay(),
+            reply = net.call(hub, &request, ledger.stretched(LONGEST_WAIT)) => reply.ok()?.pay(),
             () = silence => return None,
             () = suspicion => return None,
         };
@@ -203,7 +197,7 @@ impl Subscriber {
 
         let Patched { lead, patch } = reply?;
         let snapshot = Snapshot(asked.0.checked_add(lead)?);
-        timeout(stretched(gateway, LEDGER_LAG), ledger.reached(snapshot)).await.ok()?;
+        timeout(ledger.stretched(LEDGER_LAG), ledger.reached(snapshot)).await.ok()?;
         gateway.check_generation(&entry.definition.plan.table).ok()?;
         let earlier = self.current.as_ref().map(|it| it.sheet.clone());
         let is_brief = earlier.as_ref().is_some_and(|it| it.values() <= BRIEF_VALUES);
@@ -215,7 +209,7 @@ impl Subscriber {
             Some(current) => (current.began, current.traffic),
             None => (Instant::now(), Traffic::default()),
         };
-        traffic.note(sent, &[call]);
+        traffic.note(&[call]);
         self.current = Some(Subscription { hub, began, snapshot, sheet: sheet.clone(), traffic });
         Some((snapshot, sheet))
     }

@@ -4,7 +4,6 @@
 //! What saving, a restart, a lookup and a year's report cost must not grow with that history.
 
 mod archive;
-mod ledger;
 
 use std::collections::BTreeSet;
 
@@ -55,7 +54,6 @@ async fn checkpoint(
     let repair_bytes = sent_bytes(&nodes, "repair").await? - repair_bytes;
     figures.note("fetched by replicas each day", Unit::Bytes, repair_bytes / f64::from(days));
     rig.measure_storage(&mut figures).await?;
-    ledger::measure(&rig.gateways()?[0], archive.meters(), &mut figures).await?;
     let size = archive
         .rows(
             &rig.gateways()?[0],

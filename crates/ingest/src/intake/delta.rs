@@ -1,11 +1,9 @@
 //! Codes a copy as the next delta of this node's [stream](crate::dictionaries) to its shard's replicas.
 //!
 //! The next delta is coded as soon as the last one is, without a wait for the replicas, so a backfill
-//! gains as much as live batches do. A new stream begins for the sake of a replica that has
-//! [dropped out](delivery). That costs all replicas their predictions, so it is done ever more seldom for
-//! one that keeps dropping out.
-
-mod delivery;
+//! gains as much as live batches do. A replica that drops out of the stream is sent each delta alone,
+//! without predictions, until a new stream begins. That costs all replicas their predictions, so it
+//! is done ever more seldom for one that keeps dropping out.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -18,15 +16,16 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tallyfold_codec::{DeltaStream, Labels, NumberedRows, PagedDictionary};
+use tallyfold_codec::{DeltaStream, Labels, NumberedRows, PageName, PagedDictionary};
 use tallyfold_host::Host;
 use tallyfold_model::{Attempt, Catalog, Error, NodeId, Result, Shard, Table, TableId};
+use tallyfold_net::Net;
 use tokio::time::Instant;
 
 use super::{study::Study, write::Parcel};
 use crate::{
     Dictionaries,
-    copies::{DeltaExtras, DeltaMessage, DigestPrefix, NewPage},
+    copies::{DeltaExtras, DeltaMessage, DigestPrefix, Form, Keep, Kept, NewPage, TakePages},
     dictionaries::{
         Context, DictionaryGeneration, Expiry, ProducerHash, Room, ShardDictionary, StreamId,
     },
@@ -47,6 +46,8 @@ const LONGEST_CROWDED_LIFE: Duration = Duration::from_secs(2 * 24 * 3600);
 const ROWS_PER_NEWCOMER: usize = 8;
 /// Producers share this many bits. Of two that clash, the second spells its series one batch later.
 const INTRODUCED_BITS: usize = 1 << 24;
+/// The pages that a replica lacks are sent up to about this size at a time.
+const PAGES_BYTES: usize = 4 << 20;
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -69,8 +70,6 @@ struct Outgoing {
     pause: Duration,
     /// Whether one of its deltas was never sent, so that no replica can go on.
     is_broken: AtomicBool,
-    /// The replicas that have answered any of its deltas, or failed to.
-    opened: Mutex<BTreeSet<NodeId>>,
     /// The replicas that have dropped out, each with whether it cannot even take a delta alone.
     dropped_out: Mutex<BTreeMap<NodeId, bool>>,
     /// When a replica last said that it has no memory for more series.
@@ -258,7 +257,6 @@ impl Encoding {
         let message = DeltaMessage {
             stream: outgoing.id,
             seq: stream.seq,
-            may_overtake_opening: false,
             extras: (extras != DeltaExtras::default()).then(|| extras.into()),
             check: self.check,
             coded: stream.state.encode(rows, &context.dictionary, donor)?.into(),
@@ -323,7 +321,6 @@ impl Encoding {
         DeltaMessage {
             stream: self.fresh_id,
             seq: 0,
-            may_overtake_opening: false,
             extras: Some(extras.into()),
             check: self.check,
             coded: coded.into(),
@@ -336,7 +333,6 @@ impl Encoding {
             begun: self.now,
             pause,
             is_broken: false.into(),
-            opened: Mutex::default(),
             dropped_out: Mutex::default(),
             crowded: crowded.into(),
             underway: Mutex::default(),
@@ -364,6 +360,117 @@ impl Encoding {
         let stream = self.outgoing(pause, last.and_then(|it| *it.crowded.lock()));
         streams.lock().insert(self.shard, stream.clone());
         stream
+    }
+}
+
+impl Delta {
+    /// Sends it to a replica in place of the `whole` copy, and says whether that has made it durable.
+    pub async fn offer(
+        &self,
+        net: &Net,
+        to: NodeId,
+        whole: &Keep,
+        timeout: Duration,
+    ) -> Result<bool> {
+        let Coded { encoding, message, stream, is_offered, .. } = &*self.0;
+        let Shared { host, dictionaries, .. } = &*encoding.encoder.0;
+        // A replica on this node takes the whole copy, which costs no network and no decoding.
+        if to == net.me() {
+            return Ok(false);
+        }
+        is_offered.store(true, Relaxed);
+        loop {
+            let is_forgetful = stream.dropped_out.lock().get(&to).copied();
+            let message = match is_forgetful {
+                None => Some(message.clone()),
+                Some(false) => self.alone().await,
+                Some(true) => None,
+            };
+            let Some(message) = message else { return Ok(false) };
+            let keep = Keep { form: Form::Delta(message), ..whole.clone() };
+            match net.call(to, &keep, timeout).await? {
+                Kept::Durable => return Ok(true),
+                Kept::Crowded => {
+                    *stream.crowded.lock() = Some(Instant::now());
+                    return Ok(true);
+                }
+                Kept::Lacking(names) => {
+                    host.spawn(self.clone().send_pages(net.clone(), to, names, timeout));
+                    return Ok(false);
+                }
+                Kept::OutOfStream(generation) => {
+                    dictionaries.join(whole.shard, generation);
+                    *stream.dropped_out.lock().entry(to).or_default() |= is_forgetful.is_some();
+                }
+            }
+        }
+    }
+
+    /// Works on its dictionary, unless a later generation has begun.
+    async fn with_context<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Coded, &mut Context, Expiry) -> Result<T> + Send + 'static,
+    ) -> Option<T> {
+        let coded = self.0.clone();
+        let job = move || {
+            let (Encoding { encoder, table, shard, now, .. }, (generation, labels)) =
+                (&coded.encoding, coded.dictionary);
+            let dictionary =
+                Some(encoder.0.dictionaries.of(*shard)).filter(|it| it.generation == generation);
+            let done = dictionary.map(|dictionary| {
+                let work = |context: &mut Context| work(&coded, context, dictionary.expiry());
+                dictionary.with_context(&table.spec, Labels(labels), *now, work)
+            });
+            done.transpose()
+        };
+        self.0.encoding.encoder.0.host.bulk(|| Error::instead_of_panic(job)).await.ok()?
+    }
+
+    /// The same copy as the only delta of a stream.
+    async fn alone(&self) -> Option<DeltaMessage> {
+        let encode = |Coded { encoding, .. }: &Coded, context: &mut Context, _| {
+            let schema = encoding.table.spec.arrow_schema();
+            let mut stream = DeltaStream::within(encoding.encoder.0.dictionaries.budget_bytes());
+            let rows = NumberedRows::of(&encoding.copy, &schema, &mut context.dictionary, 0)?;
+            rows.map(|rows| stream.encode(rows, &context.dictionary, None)).transpose()
+        };
+        let coded = self.with_context(encode).await??;
+        let page = self.0.message.extras.as_ref().and_then(|extras| extras.page.clone());
+        Some(self.0.encoding.alone(self.0.dictionary, page, coded))
+    }
+
+    async fn send_pages(self, net: Net, to: NodeId, mut names: Vec<u64>, timeout: Duration) {
+        let Coded { encoding, dictionary, stream, .. } = &*self.0;
+        names.retain(|&name| stream.underway.lock().insert((to, name)));
+        let wanted = names.clone();
+        let spell = move |_: &Coded, context: &mut Context, expiry| {
+            let (mut pages, mut bytes) = (Vec::new(), 0);
+            for &name in &wanted {
+                if bytes < PAGES_BYTES
+                    && let Some(page) = context.dictionary.page(PageName(name))?
+                {
+                    bytes += page.len();
+                    pages.push(Bytes::from(page));
+                }
+            }
+            Ok((pages, expiry))
+        };
+        if !names.is_empty()
+            && let Some((pages, expiry)) = self.with_context(spell).await
+        {
+            // The replica asks again if these do not reach it.
+            let pages = TakePages { shard: encoding.shard, dictionary: *dictionary, expiry, pages };
+            let _ = net.call(to, &pages, timeout).await;
+        }
+        names.iter().for_each(|&name| _ = stream.underway.lock().remove(&(to, name)));
+    }
+}
+
+impl Drop for Coded {
+    fn drop(&mut self) {
+        if !*self.is_offered.get_mut() {
+            self.stream.is_broken.store(true, Relaxed);
+        }
     }
 }
 
