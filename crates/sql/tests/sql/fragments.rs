@@ -1,5 +1,6 @@
 //! What is sent to the workers, and what each column promises.
 
+use datafusion::logical_expr::Expr;
 use tallyfold_model::Code;
 use tallyfold_sql::Accuracy;
 
@@ -80,4 +81,30 @@ fn a_fragment_that_waits_for_a_subquery_cannot_be_sent() {
     let database = Database::new();
     let query = database.query("SELECT count(*) FROM r WHERE ts = (SELECT max(ts) FROM r)");
     assert!(query.fragments[0].encode(&database.table).is_err());
+}
+
+/// A waiting `DELETE` keeps its condition as a fragment, so a number must mean the same in every release.
+#[test]
+fn the_numbers_of_functions_and_operators_never_change() {
+    const OPERATORS: &str =
+        "=,!=,<,<=,>,>=,AND,OR,IS DISTINCT FROM,IS NOT DISTINCT FROM,&,|,BIT_XOR,<<,>>";
+    const FUNCTIONS: &str = "cast relabel numeric int2 float4 + - * / % date_trunc date_bin to_timestamp \
+        date make_date timezone instant_in_zone instant_as_text parse_wall_clock round_timestamp \
+        interval_length longest_interval shortest_interval now localtimestamp current_date round trunc \
+        floor ceil at_least_zero abs sign sqrt exp sin cos tan cot asin acos degrees ln log10 log2 log \
+        power width_bucket to_char row_key extract date_part || upper lower initcap chr right to_hex \
+        like_escape regexp_like regexp_count regexp_instr regexp_match";
+    let database = Database::new();
+    let meaning = |condition: &[u8]| {
+        // The version, the table and one condition; then rows without columns, an order or a limit.
+        let bytes = [&[2, 1, 1], condition, &[1, 0, 0, 0]].concat();
+        match &database.planner.decode(&bytes, &database.catalog).unwrap().filter[0] {
+            Expr::ScalarFunction(call) => call.name().to_owned(),
+            Expr::BinaryExpr(binary) => binary.op.to_string(),
+            other => panic!("{other}"),
+        }
+    };
+    let operators = Vec::from_iter((32..47).map(|tag| meaning(&[tag, 128, 128])));
+    assert_eq!(operators.join(","), OPERATORS);
+    assert_eq!(Vec::from_iter((64..128).map(|tag| meaning(&[tag, 0]))).join(" "), FUNCTIONS);
 }
