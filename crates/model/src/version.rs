@@ -17,6 +17,8 @@ pub struct Version(pub u16);
 impl Version {
     /// The first that can run beside another. Folders of earlier releases are migrated to it.
     pub const FIRST: Self = Self(10);
+    /// The first that changes what some commands do, and adds a section to the ledger's state.
+    pub const V11: Self = Self(11);
 }
 
 impl fmt::Display for Version {
@@ -36,7 +38,7 @@ pub struct VersionRange {
 
 impl VersionRange {
     /// Those of this binary.
-    pub const SUPPORTED: Self = Self { oldest: Version::FIRST, newest: Version::FIRST };
+    pub const SUPPORTED: Self = Self { oldest: Version::FIRST, newest: Version::V11 };
 
     /// Fails, with advice for the operator, unless such a binary can run where a version is active.
     pub fn require(self, active: Version) -> Result<()> {

@@ -9,7 +9,14 @@ use std::{collections::BTreeMap, sync::Arc};
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Code, Error, Layout, NodeId, Result, Version};
 
-use super::command::{Change, Command};
+use super::{
+    claims::KeyChange,
+    command::{Change, Command},
+    commit::Clause,
+    membership::MembershipChange,
+    removals::ErasureStep,
+    step::Step,
+};
 
 /// What the cluster uses, and what its members could.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -24,6 +31,12 @@ impl ClusterVersion {
     /// That of a cluster in which no upgrade has begun.
     pub fn at(active: Version) -> Self {
         Self { active: Some(active), ahead: Arc::default() }
+    }
+
+    /// Whether a version is active. A rule that a version has changed asks this, so that every replica,
+    /// and every replay of the log, changes over at the same entry.
+    pub fn has(&self, version: Version) -> bool {
+        Some(version) <= self.active
     }
 
     /// The newest version that a member has declared.
@@ -61,6 +74,9 @@ impl Command {
     pub fn since(&self) -> Version {
         match self {
             Self::Once { change, .. } => change.since(),
+            Self::CommitWith { clause, .. } => clause.since(),
+            Self::Erase(_, step) => step.since(),
+            Self::Keys(_, change) => change.since(),
             Self::FenceWriter(..)
             | Self::Found(..)
             | Self::Expire(..)
@@ -68,12 +84,10 @@ impl Command {
             | Self::CheckedCommit { .. }
             | Self::Close(..)
             | Self::Seal(..)
-            | Self::CommitWith { .. }
             | Self::Advance(..)
             | Self::Purge(..)
             | Self::Retract(..)
             | Self::Replace { .. }
-            | Self::Erase(..)
             | Self::Anchor(..)
             | Self::TimelineId(..)
             | Self::Appeal(..)
@@ -84,7 +98,6 @@ impl Command {
             | Self::SplitWithLosses(..)
             | Self::Promote(..)
             | Self::NarrowKeys(..)
-            | Self::Keys(..)
             | Self::Lock(..)
             | Self::Unlock(..)
             | Self::Note(..)
@@ -97,13 +110,99 @@ impl Command {
 impl Change {
     fn since(&self) -> Version {
         match self {
+            Self::Membership(change) => change.since(),
+            Self::Transact { steps, .. } => {
+                steps.iter().map(Step::since).fold(Version::FIRST, Version::max)
+            }
             Self::Token(..)
-            | Self::Membership(..)
-            | Self::Transact { .. }
             | Self::CorrectTime { .. }
             | Self::ReplaceWriter { .. }
             | Self::CheckedGiveUp { .. }
             | Self::ReserveTableWithin { .. } => Version::FIRST,
+        }
+    }
+}
+
+impl Clause {
+    fn since(&self) -> Version {
+        match self {
+            Self::FromOffset(..) | Self::Replaces(..) => Version::FIRST,
+        }
+    }
+}
+
+impl ErasureStep {
+    fn since(&self) -> Version {
+        match self {
+            Self::Schedule(..)
+            | Self::Begin(..)
+            | Self::Finish { .. }
+            | Self::Confirm(..)
+            | Self::FinishAtHolders { .. }
+            | Self::BeginKnowing(..) => Version::FIRST,
+        }
+    }
+}
+
+impl KeyChange {
+    fn since(&self) -> Version {
+        match self {
+            Self::Claim(..)
+            | Self::HandOver(..)
+            | Self::Doubt(..)
+            | Self::Fence(..)
+            | Self::Vacate { .. }
+            | Self::Searched(..)
+            | Self::ClaimNew(..) => Version::FIRST,
+        }
+    }
+}
+
+impl MembershipChange {
+    fn since(&self) -> Version {
+        match self {
+            Self::Join(..)
+            | Self::Retire(..)
+            | Self::RetireIfSpare(..)
+            | Self::Remove(..)
+            | Self::Move { .. }
+            | Self::AddPartition { .. }
+            | Self::Replace { .. }
+            | Self::Release { .. }
+            | Self::Declare(..)
+            | Self::Finalize(..) => Version::FIRST,
+        }
+    }
+}
+
+impl Step {
+    fn since(&self) -> Version {
+        match self {
+            Self::CreateTable(..)
+            | Self::DropTable { .. }
+            | Self::CreateView { .. }
+            | Self::DropView { .. }
+            | Self::CreatePlainView { .. }
+            | Self::DropPlainView(..)
+            | Self::SoftDropTable { .. }
+            | Self::UndropTable { .. }
+            | Self::AlterTable(..)
+            | Self::Insert { .. }
+            | Self::Unchanged { .. }
+            | Self::Delete { .. }
+            | Self::Advance { .. }
+            | Self::DeleteCounted(..)
+            | Self::Truncate { .. }
+            | Self::SameNames { .. }
+            | Self::InheritWatermark { .. }
+            | Self::SameDependencies(..)
+            | Self::NoLoss { .. }
+            | Self::CatalogWithin(..)
+            | Self::Checked(..)
+            | Self::Declare(..)
+            | Self::StillLocked(..)
+            | Self::ChangeView(..)
+            | Self::DropViewIfExists { .. } => Version::FIRST,
         }
     }
 }
