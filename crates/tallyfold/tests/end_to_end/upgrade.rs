@@ -10,7 +10,7 @@ use std::{
 use serde_json::{Value, json};
 
 use crate::{
-    harness::{Cluster, eventually, raw_text},
+    harness::{Cluster, eventually, raw_text, text},
     removals::files_with,
 };
 
@@ -53,11 +53,13 @@ pub fn crashed_cluster() -> Cluster {
     stopped_on_all(&folders, &[SETTINGS[0], SETTINGS[1], "has_moved=true"])
 }
 
+fn exchanges(golden: &str) -> Vec<Exchange> {
+    serde_json::from_slice(&fs::read(format!("{GOLDEN}/{golden}/replies.json")).unwrap()).unwrap()
+}
+
 #[track_caller]
 pub fn assert_same_replies(cluster: &Cluster, golden: &str) {
-    let exchanges = fs::read(format!("{GOLDEN}/{golden}/replies.json")).unwrap();
-    let exchanges: Vec<Exchange> = serde_json::from_slice(&exchanges).unwrap();
-    for (method, path, body, status, reply) in &exchanges {
+    for (method, path, body, status, reply) in &exchanges(golden) {
         let headers = format!("content-type: text/csv\r\ncontent-length: {}", body.len());
         let request =
             format!("{method} {path} HTTP/1.1\r\nhost: 127.0.0.1\r\n{headers}\r\n\r\n{body}");
@@ -100,6 +102,36 @@ async fn so_does_one_that_format_4_had_begun_to_convert() {
 #[tokio::test]
 async fn so_does_a_cluster_of_format_4_that_crashed_with_different_logs() {
     assert_opens_whole(&crashed_cluster(), "golden-4", 116).await;
+}
+
+/// The first start is at the version that the folders were written under, and the second at the newest.
+#[tokio::test]
+async fn so_does_one_of_format_5_before_and_after_the_upgrade_is_final() {
+    let folders = ["golden-5/n0", "golden-5/n1", "golden-5/n2", "golden-5/n3"];
+    let cluster = stopped_on_all(&folders, &[SETTINGS[0], SETTINGS[1], "has_moved=true"]);
+    cluster.local.up().unwrap();
+    assert_same_replies(&cluster, "golden-5");
+    eventually("it is final", || cluster.run(&["cluster", "finalize"], b"").status.success());
+    cluster.local.command(&["down"]).unwrap();
+    assert_opens_whole(&cluster, "golden-5", 105).await;
+}
+
+#[tokio::test]
+async fn a_backup_of_that_cluster_gives_the_same_answers() {
+    let cluster = Cluster::start(1);
+    let restore = cluster.run(&["restore", "--from", &format!("{GOLDEN}/golden-5/backup")], b"");
+    assert!(restore.status.success(), "{}", text(&restore.stderr));
+    for (method, _, body, _, reply) in exchanges("golden-5") {
+        if method == "POST" && !body.contains("as_of") {
+            let [asked, reply] =
+                [body, reply].map(|it| serde_json::from_str::<Value>(&it).unwrap());
+            assert_eq!(
+                cluster.rows(asked["sql"].as_str().unwrap()).await,
+                reply["rows"],
+                "{asked}"
+            );
+        }
+    }
 }
 
 /// A node that is stopped, and has a copy of one of the small folders.
