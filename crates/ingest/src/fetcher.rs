@@ -11,6 +11,7 @@ use tallyfold_host::Host;
 use tallyfold_ledger::Ledger;
 use tallyfold_model::{
     BatchId, Code, Entry, Error, PartitionId, Removals, Result, Shard, Snapshot, Span, Table,
+    TableSpec,
 };
 use tallyfold_net::Net;
 use tallyfold_store::{BatchCopy, CompilePredicate, Erasure, undeleted};
@@ -128,10 +129,20 @@ impl Fetcher {
         }
         let merge = move || {
             let remains = fetched.into_iter().map(|(entry, rows)| decoder.remains(&entry, rows));
-            Placed::merged(&table.spec.arrow_schema(), remains.collect::<Result<_>>()?)
+            let spec = table.spec_with_types_at(at).unwrap_or_else(|| table.spec.clone());
+            let rows = Placed::merged(&table.spec.arrow_schema(), remains.collect::<Result<_>>()?)?;
+            only_shown(&spec, &rows)
         };
         host.compute(merge).await
     }
+}
+
+/// The columns that clients see, in their order. A dropped one still has its values in the copies.
+fn only_shown(spec: &TableSpec, rows: &RecordBatch) -> Result<RecordBatch> {
+    let shown = Vec::from_iter(spec.shown().into_iter().map(|(at, _)| at));
+    let schema = spec.arrow_schema().project(&shown).map_err(|_| Error::met_a_bug())?;
+    let columns = shown.into_iter().map(|at| rows.column(at).clone()).collect();
+    RecordBatch::try_new(schema.into(), columns).map_err(|_| Error::met_a_bug())
 }
 
 /// Turns a table's stored copies into the rows that some snapshot has of them.

@@ -102,6 +102,29 @@ impl Table {
         let mut later = self.history.alterations.iter().filter(|it| it.snapshot >= saved_at);
         self.spec.declared.last_filled.is_some_and(|at| later.any(|it| it.former_width <= at))
     }
+
+    /// Its columns for reading a snapshot, if any has got another type since. The dropped column that had
+    /// the values then is shown in the place of that one, and under its name.
+    pub fn spec_with_types_at(&self, at: Snapshot) -> Option<TableSpec> {
+        let (then, place) =
+            (self.column_names_at(at), |at| self.spec.rules(at).place.unwrap_or(at));
+        // A column's name changes for the last time when it is dropped.
+        let was_shown = |old: usize| then[old] != self.spec.columns[old].name;
+        let mut former = None;
+        for (new, _) in self.spec.shown().into_iter().filter(|(at, _)| then.len() <= *at) {
+            let Some(old) =
+                (0..then.len()).rfind(|&old| place(old) == place(new) && was_shown(old))
+            else {
+                continue;
+            };
+            let spec = former.get_or_insert_with(|| self.spec.clone());
+            for (to, from) in [(new, old), (old, new)] {
+                spec.columns[to].name.clone_from(&self.spec.columns[from].name);
+                spec.change_rules(to, |rules| rules.is_dropped = to == new);
+            }
+        }
+        former
+    }
 }
 
 impl TableSpec {

@@ -7,7 +7,7 @@ use arrow::{array::RecordBatch, ipc::reader::StreamReader};
 use futures::{StreamExt, TryStreamExt};
 use indicatif::ProgressBar;
 use tallyfold_client::{self as client, Answer, Client, Listed, Missing, QueryRequest};
-use tallyfold_model::{Catalog, PlainView, Snapshot, Table, TableId, View, ViewId};
+use tallyfold_model::{Catalog, PlainView, Snapshot, Table, TableId, TableSpec, View, ViewId};
 use tallyfold_sql::{Planner, Statement};
 
 use crate::winners::winners;
@@ -111,14 +111,31 @@ pub async fn rows(
             progress.inc(1);
             fetched.with_context(|| format!("batch {}/{} of {table}", batch.producer, batch.seq))
         });
-        let mut batches = fetches.buffered(FETCHES_AT_ONCE).try_collect().await?;
-        if let Some(key) = &catalog.table(table)?.spec.primary_key {
+        let spec = &catalog.table(table)?.spec;
+        let fetched = fetches.buffered(FETCHES_AT_ONCE).map(|shown| as_stored(spec, &shown?));
+        let mut batches = fetched.try_collect().await?;
+        if let Some(key) = &spec.primary_key {
             batches = winners(key, batches)?;
         }
         rows.insert(table.clone(), batches);
         progress.finish_and_clear();
     }
     Ok(rows)
+}
+
+/// A fetched batch with each column at its position in the table, and NULL in the dropped ones.
+fn as_stored(spec: &TableSpec, shown: &RecordBatch) -> Result<RecordBatch> {
+    let schema = spec.arrow_schema();
+    let columns = schema.fields().iter().enumerate().map(|(at, field)| {
+        if spec.rules(at).is_dropped {
+            return Ok(arrow::array::new_null_array(field.data_type(), shown.num_rows()));
+        }
+        let column = shown.column_by_name(field.name()).cloned();
+        column.with_context(|| {
+            format!("a batch lacks the column {:?}; has the table been altered?", field.name())
+        })
+    });
+    Ok(RecordBatch::try_new(schema.clone(), columns.collect::<Result<_>>()?)?)
 }
 
 async fn one_batch(
