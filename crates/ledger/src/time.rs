@@ -72,7 +72,7 @@ async fn keep_anchored(node: Arc<Node>) {
     }
 }
 
-/// Whether the last anchor is old, or most wall clocks have something new to say.
+/// Whether the last anchor is old, a token has expired since, or most wall clocks have something new to say.
 async fn is_stale(node: &Node, clock: &Clock, now: Time) -> bool {
     let own_wall_micros = node.host.wall_clock_micros();
     // The others are asked only on some cue, of which this machine's clock may be the wrong one.
@@ -85,8 +85,19 @@ async fn is_stale(node: &Node, clock: &Clock, now: Time) -> bool {
             || node
                 .state(|state| state.time.is_doubt_over(steady_micros, wall_micros, &state.shards))
     };
-    now.steady_micros.saturating_sub(clock.anchored_micros) >= ANCHOR_EVERY_MICROS
+    let age_micros = now.steady_micros.saturating_sub(clock.anchored_micros);
+    age_micros >= ANCHOR_EVERY_MICROS
+        || has_a_token_expired(node, clock, age_micros)
         || has_cue && poll(node).await.is_ok_and(|(anchor, _)| is_news(anchor))
+}
+
+/// Whether one has in the time since the last anchor. A gateway with a slow clock learns it from the next.
+fn has_a_token_expired(node: &Node, clock: &Clock, age_micros: i64) -> bool {
+    let (then, now) = (clock.latest_micros(), clock.latest_micros().saturating_add(age_micros));
+    node.state(|state| {
+        let mut tokens = state.tokens.by_hash.values();
+        tokens.any(|it| it.rights_at(then).is_some() && it.rights_at(now).is_none())
+    })
 }
 
 /// The time by this machine alone, if it has an offset. It only tells when to ask the voters.

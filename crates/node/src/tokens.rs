@@ -75,10 +75,9 @@ impl Tokens {
                     *current_at = current_at.max(since);
                 }
                 let left = TOKEN_LEASE.saturating_sub(since.unwrap_or(asked).elapsed());
-                let rights = ledger
-                    .tokens()
-                    .get(&hash)
-                    .and_then(|it| it.rights_at(host.wall_clock_micros()));
+                // This machine's clock may be slow.
+                let now_micros = host.wall_clock_micros().max(ledger.recorded_micros());
+                let rights = ledger.tokens().get(&hash).and_then(|it| it.rights_at(now_micros));
                 Ok(rights.map(|rights| (rights, left)))
             }
             Self::ByRelay { relay, vouched } => {

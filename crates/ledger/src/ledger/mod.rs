@@ -286,6 +286,12 @@ impl Ledger {
         time::agreed_if(&self.0, |now| now.steady_micros >= steady_micros).await.is_some()
     }
 
+    /// A time that has come by the voters' account, in microseconds since 1970. It passes the end of
+    /// each token at once, and otherwise lags by up to a minute.
+    pub fn recorded_micros(&self) -> i64 {
+        self.0.state(|state| state.time.clock.as_ref().map_or(i64::MIN, |it| it.latest_micros()))
+    }
+
     /// How far most voters' wall clocks were lately ahead of the time that retention goes by.
     pub fn clock_gap_micros(&self) -> i64 {
         self.0.state(|state| state.time.clock.as_ref().map_or(0, |clock| clock.gap_micros()))
