@@ -349,6 +349,11 @@ impl Cluster {
             && foreign > self.seeds.len() / 2
             && !self.has_company().await
         {
+            // Just after a start it knows no other replica yet, and they may be starting too.
+            sleep(JOIN_TIMEOUT).await;
+            if self.has_company().await {
+                return;
+            }
             let message =
                 format!("this node's data is of cluster {:08x}, and its seeds are not", ours.0);
             self.refuse(Error::new(Code::AlreadyExists, message));

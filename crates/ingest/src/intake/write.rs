@@ -181,6 +181,11 @@ impl<'a> Copier<'a> {
                 Ok(mut others) => {
                     let beside = self.rest.as_ref().map(|rest| rest.beside);
                     let parts = Parts { first: others.remove(0), others, beside };
+                    // A partition's epoch vouches for every earlier rise of the watermark, so the
+                    // receipt must count the rows that those hide. A keyed batch has left them out.
+                    if !self.table.is_keyed() && self.table.spec.expires_by_row() {
+                        self.refresh_table();
+                    }
                     return Ok(Copies { parts, attempts });
                 }
                 Err((_, error)) if error.code == Code::SerializationFailure => return Err(error),
@@ -199,6 +204,12 @@ impl<'a> Copier<'a> {
             sleep(Duration::from_millis(20) * tries).await;
         }
         Err(last_error)
+    }
+
+    fn refresh_table(&mut self) {
+        if let Some(now) = self.intake.ledger.catalog().tables.get(&self.table.id) {
+            self.latest = now.clone();
+        }
     }
 
     /// The best partition for rows that may go to any.
@@ -366,8 +377,7 @@ impl Shared {
                 Outcome::Conflict => return Err(conflict(&parcel.batch)),
                 Outcome::Stale => {
                     self.ledger.newest().await?;
-                    let now = self.ledger.catalog().tables.get(&table.id).cloned();
-                    copier.latest = now.unwrap_or(copier.latest);
+                    copier.refresh_table();
                 }
                 Outcome::Fenced => self.ledger.was_fenced(copies.parts.first.attempt).await,
                 Outcome::Misrouted(at) => {

@@ -39,7 +39,7 @@ fn readings(meters: impl IntoIterator<Item = i64>, time: i64) -> Rows {
     meters.into_iter().map(|meter| (meter, time)).collect()
 }
 
-fn spec(key: &[usize]) -> TableSpec {
+pub fn spec(key: &[usize]) -> TableSpec {
     let mut spec = table_of("meter");
     let column_type = ColumnType::Timestamp;
     spec.columns.push(Column { name: "ts".into(), column_type, nullable: false });

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use tallyfold_ingest::Receipt;
-use tallyfold_model::{Code, NodeId};
+use tallyfold_ingest::{Format, Receipt};
+use tallyfold_model::{BatchId, Code, Expiry, NodeId, TableSpec};
 use tallyfold_net::{Purpose, Weather};
 use tokio::time::{Instant, timeout};
 
@@ -119,4 +119,35 @@ async fn lost_doubled_and_late_messages_change_nothing() {
     seconds(70).await;
     assert_eq!(cluster.total(uncommitted), 0);
     cluster.assert_holds(60).await;
+}
+
+/// The table is looked up, then a row expires and a replica restarts, and only then is the batch copied.
+#[tokio::test(start_paused = true)]
+async fn a_new_epoch_does_not_hide_that_rows_have_expired_on_the_way() {
+    let mut cluster = Cluster::of(3).await;
+    let (retention, expiry) = (Some(Duration::from_secs(20)), Expiry::Row);
+    let spec = TableSpec { retention, expiry, primary_key: None, ..crate::keys::spec(&[]) };
+    replace_table(cluster.ledger(0), spec).await;
+    let ledger = cluster.ledger(0).clone();
+    let table = || ledger.catalog().table("t").unwrap().clone();
+    let before = table();
+    let time = arrow::temporal_conversions::timestamp_us_to_datetime(before.limit.0).unwrap();
+    let csv = format!("meter,ts\n1,{time}\n2,2027-01-01 12:00:00");
+    assert_eq!(cluster.save_csv(0, 0, &csv).await.unwrap().expired_rows, 0);
+
+    let intake = cluster.intake(0).clone();
+    let mut save = std::pin::pin!(intake.save(
+        "t",
+        BatchId { producer: "new".into(), seq: 0 },
+        Format::Csv,
+        csv.into()
+    ));
+    assert!(futures::poll!(&mut save).is_pending());
+    while table().watermark == before.watermark {
+        seconds(1).await;
+    }
+    let machine = cluster.kill(3);
+    cluster.start(3, machine).await;
+    cluster.heal().await;
+    assert_eq!(save.await.unwrap().expired_rows, 1);
 }

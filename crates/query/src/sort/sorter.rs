@@ -6,9 +6,11 @@ use arrow::array::RecordBatch;
 use futures::{StreamExt, TryStreamExt, stream};
 use tallyfold_host::Host;
 use tallyfold_model::Result;
+use tallyfold_sql::widest_bytes;
 
 use super::{
     Page, RowFormat, SortedRows,
+    coded::take_front,
     column_merge::ColumnMerge,
     columnar::ColumnSorter,
     cutoffs::Cutoffs,
@@ -17,7 +19,7 @@ use super::{
 use crate::{
     memory::{Grant, Memory},
     tree::Tree,
-    tuning::sort::{MERGE_FAN_IN, RUN_PAGE_BYTES, SLICES_PER_RUN},
+    tuning::sort::{LARGE_ROW_BYTES, MERGE_FAN_IN, RUN_PAGE_BYTES, SLICES_PER_RUN},
 };
 
 pub struct Sorter {
@@ -91,6 +93,18 @@ impl Sorter {
 
     /// Takes rows that may be coded. It may block, to sort the buffer and write it.
     pub fn add(&mut self, rows: &RecordBatch) -> Result<()> {
+        if self.cutoffs.is_none() && ColumnSorter::takes(rows) {
+            return self.add_piece(rows);
+        }
+        // These rows will be spelled out, and may then take many times what their dictionaries do.
+        let mut rest = rows.clone();
+        while rest.num_rows() > 0 {
+            self.add_piece(&take_front(&mut rest, LARGE_ROW_BYTES))?;
+        }
+        Ok(())
+    }
+
+    fn add_piece(&mut self, rows: &RecordBatch) -> Result<()> {
         match &mut self.cutoffs {
             Some(cutoffs) => cutoffs.offer(&self.format.spelled_out(rows)?)?,
             None => self.keep(rows)?,
@@ -106,10 +120,21 @@ impl Sorter {
         self.spill_if_due(is_granted)
     }
 
+    /// Holds memory for the two copies that adding the largest of some rows makes, or fails with `TooLarge`.
+    pub fn reserve_for(&self, rows: &RecordBatch) -> Result<Option<Grant>> {
+        let row_bytes: usize = rows.columns().iter().map(|column| widest_bytes(column)).sum();
+        let grant = (row_bytes > LARGE_ROW_BYTES).then(|| self.memory.grant());
+        grant.map(|grant| grant.resize(2 * row_bytes).map(|()| grant)).transpose()
+    }
+
     fn keep(&mut self, rows: &RecordBatch) -> Result<()> {
         match ColumnSorter::takes(rows) {
             true => self.columns.add(rows),
-            false => self.buffer.extend(&self.format.convert(&self.format.spelled_out(rows)?)?),
+            false => {
+                // A row may be huge, so its spelled copy is dropped before the next is made.
+                let converted = self.format.convert(&self.format.spelled_out(rows)?)?;
+                self.buffer.extend(&converted);
+            }
         }
         Ok(())
     }

@@ -101,6 +101,9 @@ impl Fold for SortFold {
             let columns = layout.inputs.iter().map(|&at| distinct[at].clone()).collect();
             let rows = self.own_share(coded_batch(columns, slice.rows())?)?;
             drop((distinct, slice));
+            // A row that was confirmed must be sent whatever its size, but a computed one may be refused.
+            let _copies =
+                if self.stream.is_as_stored { None } else { self.sorter.reserve_for(&rows)? };
             self.sorter.add(&rows)?;
         }
         Ok(if self.is_fork && self.sorter.has_wide_rows() {

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use datafusion::{
     common::tree_node::{Transformed, TransformedResult, TreeNode},
     error::Result,
-    logical_expr::{Expr, Join, JoinType, LogicalPlan, expr_rewriter::NamePreserver},
+    logical_expr::{
+        Expr, Join, JoinType, LogicalPlan, Projection, Window, expr_rewriter::NamePreserver, ident,
+    },
 };
 
 use super::{
@@ -15,12 +17,17 @@ use super::{
     hidden::Names,
     row_functions,
 };
-use crate::{subquery::lateral, typing::renamed};
+use crate::{cut::position, subquery::lateral, typing::renamed};
 
 /// The typed plan without such subqueries. One of another form stays as it is.
 pub(crate) fn without_laterals(plan: LogicalPlan) -> Result<LogicalPlan> {
     let mut names = Names::default();
-    let rewritten = plan.transform_up_with_subqueries(|step| {
+    // This comes first, since the copies of a subquery differ once each has hidden names of its own.
+    let plan = plan.transform_down_with_subqueries(|step| {
+        let LogicalPlan::Window(window) = &step else { return Ok(Transformed::no(step)) };
+        Ok(with_shared_keys(window, &mut names)?.map_or(Transformed::no(step), Transformed::yes))
+    });
+    let rewritten = plan.data()?.transform_up_with_subqueries(|step| {
         let joined = match &step {
             LogicalPlan::Join(join) => match row_functions::applied(join, &mut names)? {
                 None => lateral_join(join, &mut names)?,
@@ -52,6 +59,33 @@ fn lateral_join(join: &Join, names: &mut Names) -> Result<Option<LogicalPlan>> {
     };
     let columns = [columns_of(join.left.schema()), values].concat();
     renamed(columns, Arc::new(joined), &join.schema).map(Some)
+}
+
+/// Works out a window's keys that have subqueries once, below its functions. With a copy each, they would
+/// be sorted apart, and might take rows that tie in different orders.
+fn with_shared_keys(window: &Window, names: &mut Names) -> Result<Option<LogicalPlan>> {
+    if window.window_expr.iter().filter(|call| has_subquery(call)).count() < 2 {
+        return Ok(None);
+    }
+    let (prefix, mut shared, mut calls) = (names.next(), Vec::new(), Vec::new());
+    for named in &window.window_expr {
+        let Expr::WindowFunction(mut call) = named.clone().unalias() else { return Ok(None) };
+        let sorted = call.params.order_by.iter_mut().map(|key| &mut key.expr);
+        for key in call.params.partition_by.iter_mut().chain(sorted).filter(|it| has_subquery(it)) {
+            *key = ident(format!("{prefix} {}", position(&mut shared, key.clone())));
+        }
+        calls.push(
+            NamePreserver::new_for_projection().save(named).restore(Expr::WindowFunction(call)),
+        );
+    }
+    if shared.is_empty() {
+        return Ok(None);
+    }
+    let keys = shared.into_iter().enumerate().map(|(at, key)| key.alias(format!("{prefix} {at}")));
+    let columns = columns_of(window.input.schema()).into_iter().chain(keys).collect();
+    let input = LogicalPlan::Projection(Projection::try_new(columns, window.input.clone())?);
+    let step = LogicalPlan::Window(Window::try_new(calls, Arc::new(input))?);
+    renamed(columns_of(&window.schema), Arc::new(step), &window.schema).map(Some)
 }
 
 /// Joins each such subquery in a step's expressions to the step's input.

@@ -98,7 +98,8 @@ impl Windows {
     pub(crate) fn add_filter(&mut self, condition: Expr) -> Option<Expr> {
         let keys = self.shared_keys();
         let is_key = |column| keys.iter().any(|key| key.try_as_col() == Some(column));
-        let is_on_keys = condition.column_refs().into_iter().all(is_key);
+        let is_on_keys =
+            condition.column_refs().into_iter().all(is_key) && !condition.is_volatile();
         let is_first = self.passes.iter().all(|pass| pass.filter.is_empty());
         match self.passes.last_mut() {
             Some(last) if !(is_on_keys && is_first) => last.filter.push(condition),
