@@ -44,6 +44,7 @@ mod tuning;
 mod windows;
 mod worker;
 
+pub use error::HIDDEN_BUGS;
 pub use gateway::{
     Answer, BegunRead, CachedRows, EncodedRows, Gateway, Missing, OnUnreachable, Overlay, OwnRows,
     QueryRequest, RefreshSharing, Stats, authorize_step, check_renames, shape_of,

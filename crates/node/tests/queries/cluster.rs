@@ -181,7 +181,7 @@ pub struct Cluster {
     pub ledger: Ledger,
     pub machines: Vec<MemoryMachine>,
     pub stores: Vec<Store>,
-    hosts: Vec<Host>,
+    nodes: Vec<Node>,
     fronts: Vec<Front>,
     requests: AtomicUsize,
 }
@@ -201,7 +201,6 @@ impl Cluster {
         }
         let fronts = nodes.iter().filter_map(|node| node.front().ok()).cloned().collect();
         let ledger = nodes[0].ledger().unwrap().clone();
-        let hosts = nodes.iter().map(|node| node.host().clone()).collect();
         let stores = nodes.iter().map(|node| node.store().unwrap().clone()).collect();
         Self {
             setup,
@@ -209,14 +208,18 @@ impl Cluster {
             ledger,
             machines,
             stores,
-            hosts,
+            nodes,
             fronts,
             requests: AtomicUsize::new(0),
         }
     }
 
-    pub fn kill(&self, NodeId(id): NodeId) {
-        self.hosts[id as usize].stop();
+    pub fn node(&self, NodeId(id): NodeId) -> &Node {
+        &self.nodes[id as usize]
+    }
+
+    pub fn kill(&self, node: NodeId) {
+        self.node(node).host().stop();
     }
 
     /// Kills a node, and starts it again on its disk.
@@ -239,11 +242,10 @@ impl Cluster {
         NodeId(id): NodeId,
         next: impl FnOnce(&MemoryMachine) -> MemoryMachine,
     ) {
-        let (host, machine) = (&mut self.hosts[id as usize], &mut self.machines[id as usize]);
-        host.stop();
+        self.kill(NodeId(id));
+        let machine = &mut self.machines[id as usize];
         *machine = next(machine);
         let node = self.setup.boot(id, machine, &self.wires).await;
-        *host = node.host().clone();
         self.stores[id as usize] = node.store().unwrap().clone();
         if let Ok(front) = node.front() {
             self.fronts[id as usize] = front.clone();
@@ -251,6 +253,7 @@ impl Cluster {
         if id == 0 {
             self.ledger = node.ledger().unwrap().clone();
         }
+        self.nodes[id as usize] = node;
     }
 
     /// Each request goes to the next gateway.

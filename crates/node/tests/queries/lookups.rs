@@ -1,8 +1,8 @@
 //! One meter's history asks only the partitions that have it, and misses none that has just gained it.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::{FutureExt, TryStreamExt};
 use tallyfold_query::QueryRequest;
 
@@ -15,9 +15,16 @@ pub const STORIES: &[(&str, Story)] = &[
     ("keyed", || only_holders_are_asked(", PRIMARY KEY (meter, ts)").boxed_local()),
     ("unkeyed", || only_holders_are_asked("").boxed_local()),
     ("a_look_back_finds_a_deleted_meter", || a_look_back_finds_a_deleted_meter().boxed_local()),
+    ("a_sliding_window_asks_each_owner_of_a_meter", || sliding().boxed_local()),
+    ("no_shortcut_waits_for_the_owners_of_other_meters", || {
+        beside_a_dead_partition().boxed_local()
+    }),
 ];
 
 const SETUP: Setup = Setup { name: "lookups", nodes: 6, sites: 1, tune: |_| {} };
+const WIDE: Setup = Setup { name: "wide", nodes: 18, sites: 3, tune: |_| {} };
+const KEYED: &str = "CREATE TABLE r (meter BIGINT, ts TIMESTAMP, wh INT, PRIMARY KEY (meter, ts)) \
+                     WITH (time_column = 'ts')";
 const PRODUCERS: u64 = 12;
 const METERS_EACH: u64 = 40;
 
@@ -90,5 +97,71 @@ async fn a_look_back_finds_a_deleted_meter() -> Result<()> {
     look_up_most(&cluster).await?;
     ensure!(cluster.put_at(0, sum_of(450)).await?.rows[0][0].is_null());
     ensure!(value(&cluster, QueryRequest { as_of: Some(before), ..sum_of(450) }).await? == "450");
+    Ok(())
+}
+
+/// Meter 7 changes its collector. Each end of a window passes the hand-over between two aligned times.
+async fn sliding() -> Result<()> {
+    const TICKS: u64 = 50;
+    let cluster = Cluster::start(&SETUP).await;
+    cluster.ask(KEYED, None).await?;
+    let time = |second: u64| format!("2026-12-31 00:{:02}:{:02}", second / 60, second % 60);
+    for tick in 0..TICKS {
+        for (producer, own, has_it) in [("a", 1, tick < 23), ("b", 11, tick >= 23)] {
+            let meters = (own..own + 3).chain(has_it.then_some(7));
+            let rows = String::from_iter(meters.map(|it| format!("{it},{},1\n", time(3 * tick))));
+            cluster.save("r", producer, tick, &format!("meter,ts,wh\n{rows}")).await?;
+        }
+    }
+    for tick in 0..TICKS - 1 {
+        for (comparison, due) in [("<", tick + 1), (">=", TICKS - tick - 1)] {
+            let bound = time(3 * tick + 1);
+            let sql =
+                format!("SELECT count(*) FROM r WHERE meter = 7 AND ts {comparison} '{bound}'");
+            let count = value(&cluster, QueryRequest::new(&sql)).await?;
+            ensure!(count == due.to_string(), "{sql} gave {count}, not {due}");
+        }
+    }
+    Ok(())
+}
+
+/// Neither a wider partial nor rounds may make a lookup need a partition that lacks its meter.
+async fn beside_a_dead_partition() -> Result<()> {
+    let cluster = Cluster::start(&WIDE).await;
+    cluster.ask(KEYED, None).await?;
+    for producer in 0..PRODUCERS {
+        let meters = 1000 * producer..1000 * (producer + 1);
+        let day = |meter| (0..5).map(move |hour| format!("{meter},2026-12-31 0{hour}:00,{hour}\n"));
+        let rows = String::from_iter(meters.flat_map(day));
+        cluster.save("r", &producer.to_string(), 0, &format!("meter,ts,wh\n{rows}")).await?;
+    }
+    let (homes, layout) = (cluster.partitions_of("r").await?, cluster.layout());
+    let replicas = |partition| &layout.partitions[partition].replicas;
+    let dead = homes.values().find(|&it| replicas(it).iter().all(|node| node.0 > 2));
+    let dead = dead.context("every partition is on a gateway")?;
+    let ((producer, _), _) = homes.iter().find(|it| it.1 != dead).context("there is one home")?;
+    let timeout = Duration::from_secs(5);
+    let ask =
+        async |sql: &str| value(&cluster, QueryRequest { timeout, ..QueryRequest::new(sql) }).await;
+    let dashboard = "SELECT meter, sum(wh) FROM r GROUP BY 1";
+    for _ in 0..3 {
+        ask(dashboard).await?;
+    }
+    for producer in 0..PRODUCERS {
+        let row = format!("meter,ts,wh\n{},2026-12-31 05:00,5", 1000 * producer + 1);
+        cluster.save("r", &producer.to_string(), 1, &row).await?;
+    }
+    replicas(dead).iter().for_each(|&node| cluster.kill(node));
+    ensure!(ask(dashboard).await.is_err());
+
+    let rows = format!("FROM r WHERE meter = {}", 1000 * producer.parse::<u64>()?);
+    ensure!(ask(&format!("SELECT sum(wh) {rows}")).await? == "10");
+    ensure!(
+        ask(&format!("SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY wh) {rows}")).await?
+            == "2"
+    );
+    ensure!(
+        ask(&format!("SELECT sum(wh) {rows} GROUP BY ts ORDER BY 1 DESC LIMIT 1")).await? == "4"
+    );
     Ok(())
 }

@@ -48,6 +48,7 @@ mod erased_keys;
 mod erasure;
 mod frozen;
 mod given_up;
+mod hidden_bugs;
 mod joins;
 mod leader_loss;
 mod lookups;
@@ -60,6 +61,7 @@ mod repeats;
 mod results;
 mod rounds;
 mod script;
+mod secrets;
 mod sharing;
 mod shortcuts;
 mod shuffles;
@@ -102,6 +104,7 @@ fn main() {
         ("crowds", crowds::STORIES),
         ("windows", windows::STORIES),
         ("lookups", lookups::STORIES),
+        ("secrets", secrets::STORIES),
         ("moves", moves::STORIES),
         ("results", results::STORIES),
         ("shuffles", shuffles::STORIES),
@@ -187,7 +190,8 @@ fn main() {
 fn trial(name: String, test: impl AsyncFnOnce() -> anyhow::Result<()> + Send + 'static) -> Trial {
     let run = || {
         let mut runtime = tokio::runtime::Builder::new_current_thread();
-        let outcome = runtime.enable_time().start_paused(true).build()?.block_on(test());
+        let runtime = runtime.enable_time().start_paused(true).build()?;
+        let outcome = hidden_bugs::forbidden(|| runtime.block_on(test()));
         outcome.map_err(|error| format!("{error:#}").into())
     };
     Trial::test(name, || {

@@ -15,12 +15,15 @@ use tokio_util::sync::CancellationToken;
 use super::{
     cache::{Definition, Method, Request, Served},
     gathering::{Fanout, Gathering},
+    lookups::Holders,
     planner::{self, FragmentPlan, Reason, Statistics, Step},
     rounds,
     run::Run,
     validity::{Footprint, ReadPoint},
 };
-use crate::{plan::Plan, stream::Rows, tree::cut_off, tuning::gateway::BRIEF_VALUES};
+use crate::{
+    error::log_hidden, plan::Plan, stream::Rows, tree::cut_off, tuning::gateway::BRIEF_VALUES,
+};
 
 /// Why a step has no rows to give.
 #[derive(Clone, Debug)]
@@ -105,7 +108,7 @@ impl Run<'_> {
             self.stats.costs().partitions_with_rows = None;
             let mut statistics = self.probed_statistics(fragment).await?;
             if is_lookup {
-                // Rounds would ask every partition.
+                // The estimate of its rows counts every other key's too.
                 statistics.rounds.from_entries = u64::MAX as _;
             }
             let planned = planner::plan(&self.gateway.planner, fragment, &statistics)?;
@@ -168,8 +171,10 @@ impl Run<'_> {
         let table = self.table_of(fragment)?;
         let may_cache = self.may_cache && gateway.cache.is_enabled();
         let cached = may_cache.then(|| gateway.cache.partials(&table, &self.left_out));
+        let shards = gateway.shards(&table, self.snapshot)?;
         Ok(Statistics {
-            shards: gateway.shards(&table, self.snapshot)?,
+            holders: Holders::of(gateway, &table, fragment, &shards)?,
+            shards,
             left_out: self.left_out.clone(),
             may_cache,
             cached: cached.unwrap_or_default(),
@@ -284,7 +289,8 @@ impl<'a> Execution<'a, '_, '_> {
                 let apply = move || projection.apply(&sheet);
                 let rows = self.run.gateway.tree.host.compute_unless(is_brief, apply);
                 // An error may lie in a group that the query does not ask about.
-                vec![rows.await.ok().flatten().ok_or(Stop::GaveUp)?]
+                let rows = rows.await.inspect_err(|it| log_hidden("projecting a partial", it));
+                vec![rows.ok().flatten().ok_or(Stop::GaveUp)?]
             }
             Step::Union(parts) => {
                 let mut rows = Vec::new();

@@ -27,7 +27,8 @@ use super::{
     Shared, Stats,
     directory::Directory,
     execute::{Attempt, Stop},
-    scope::{Held, Scope},
+    lookups::Holders,
+    scope::{Held, Scope, Widening},
 };
 use crate::{
     fold::identifying_column,
@@ -62,6 +63,8 @@ pub struct Gathering {
     number: Option<u32>,
     /// What it asks for, if it is one of several rounds.
     focus: Option<Focus>,
+    /// Those that all rounds of a query ask. Any other gathering finds its own.
+    holders: Option<Arc<Holders>>,
     /// What the workers were told. The partial means nothing under any other terms.
     privacy: Privacy,
     /// Only ever absent while it is away being worked on.
@@ -76,7 +79,7 @@ pub struct Gathering {
     /// The newest snapshot that it has been taken towards.
     pub furthest: Snapshot,
     /// The earliest time in any of its extensions so far. Its directories must reach back to that.
-    extended_to: i64,
+    extended_to: Option<i64>,
 }
 
 impl Gathering {
@@ -86,13 +89,14 @@ impl Gathering {
             plan,
             number: None,
             focus: None,
+            holders: None,
             privacy: Privacy::Alone,
             held: BTreeMap::new(),
             notes: BTreeMap::new(),
             expected: Coverage::default(),
             is_anew: true,
             furthest: Snapshot::EMPTY,
-            extended_to: i64::MAX,
+            extended_to: None,
         })
     }
 
@@ -100,8 +104,13 @@ impl Gathering {
         Ok(Self { number: Some(number), ..Self::new(gateway, plan)? })
     }
 
-    pub fn focused(gateway: &Shared, plan: Arc<Plan>, focus: Focus) -> Result<Self> {
-        Ok(Self { focus: Some(focus), ..Self::new(gateway, plan)? })
+    pub fn focused(
+        gateway: &Shared,
+        plan: Arc<Plan>,
+        focus: Focus,
+        holders: Arc<Holders>,
+    ) -> Result<Self> {
+        Ok(Self { focus: Some(focus), holders: Some(holders), ..Self::new(gateway, plan)? })
     }
 
     pub fn heap_bytes(&self) -> usize {
@@ -133,14 +142,17 @@ impl Gathering {
         assert!(self.furthest <= snapshot, "a partial cannot give batches back");
         self.furthest = snapshot;
         self.extended_to =
-            extensions.iter().flatten().map(|it| it.first).fold(self.extended_to, i64::min);
+            extensions.iter().flatten().map(|it| it.first).chain(self.extended_to).min();
         self.notes.clear();
         let mut registers_all = false;
         loop {
-            // To drop a partition would begin the partial again, and all rounds must ask the same ones.
-            let is_kept = |partition| self.focus.is_some() || self.held.contains_key(&partition);
-            let scope =
-                Scope::keeping(gateway, &self.plan, snapshot, left_out, self.extended_to, is_kept)?;
+            let widening = Widening {
+                holders: self.holders.as_deref(),
+                held: self.partitions().collect(),
+                extensions,
+                extended_to: self.extended_to,
+            };
+            let scope = Scope::widened(gateway, &self.plan, snapshot, left_out, widening)?;
             let is_asked = |held: &PartitionId| {
                 scope.asked.binary_search_by_key(held, |it| it.partition).is_ok()
             };

@@ -1,12 +1,13 @@
 //! Which partitions a fragment must ask, and for what.
 
 use std::{
+    borrow::Cow,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
 use tallyfold_ledger::ShardStatus;
-use tallyfold_model::{Code, Error, PartitionId, Result, Snapshot, Span};
+use tallyfold_model::{Code, Error, PartitionId, Result, Snapshot, Span, TimeSpan};
 
 use super::{Shared, Stats, directory::Directory, lookups::Holders};
 use crate::{
@@ -28,6 +29,19 @@ pub struct Held {
     pub folds: u32,
 }
 
+/// What a gathering needs besides the partitions that have its keys within its plan's window.
+#[derive(Default)]
+pub struct Widening<'a> {
+    /// The holders of its keys, if it must ask the same ones as other gatherings.
+    pub holders: Option<&'a Holders>,
+    /// The partitions that it has asked before. To drop one would begin its partial again.
+    pub held: BTreeSet<PartitionId>,
+    /// Times beyond the window, at which its keys may have other owners.
+    pub extensions: &'a [Vec<TimeSpan>],
+    /// The earliest time of any extension so far.
+    pub extended_to: Option<i64>,
+}
+
 /// The shards that a query must ask, and the terms on which.
 pub struct Scope {
     pub all: Vec<ShardStatus>,
@@ -42,28 +56,34 @@ impl Scope {
         at: Snapshot,
         left_out: &BTreeSet<PartitionId>,
     ) -> Result<Self> {
-        Self::keeping(gateway, plan, at, left_out, i64::MAX, |_| false)
+        Self::widened(gateway, plan, at, left_out, Widening::default())
     }
 
-    /// The same, with some partitions even if they are known to lack the keys that the plan names.
-    /// Its window may be extended back to the time `extended_to`.
-    pub fn keeping(
+    /// The same for a gathering, which may need more partitions than its plan does.
+    pub fn widened(
         gateway: &Shared,
         plan: &Plan,
         at: Snapshot,
         left_out: &BTreeSet<PartitionId>,
-        extended_to: i64,
-        is_kept: impl Fn(PartitionId) -> bool,
+        Widening { holders, held, extensions, extended_to }: Widening,
     ) -> Result<Self> {
         let all = gateway.shards(&plan.table, at)?;
-        let holders = Holders::of(gateway, plan, &all)?;
+        let holders = match holders {
+            Some(holders) => Cow::Borrowed(holders),
+            None => Cow::Owned(Holders::of(gateway, &plan.table, &plan.fragment, &all)?),
+        };
+        let extended = extensions.iter().flatten().map(|&times| plan.region.during(times));
+        let mut needed = held;
+        for region in extended.chain([plan.region.clone()]) {
+            needed.extend(holders.shards_in(&region, &all).map(|shard| shard.partition));
+        }
         let asked = all.iter().filter(|shard| {
             plan.region.meets(&shard.zone_map)
+                && needed.contains(&shard.partition)
                 && !left_out.contains(&shard.partition)
-                && (holders.may_include(shard.partition) || is_kept(shard.partition))
         });
         let asked: Vec<_> = asked.cloned().collect();
-        let earliest = plan.region.times.map(|times| times.first.min(extended_to));
+        let earliest = plan.region.times.map(|it| it.first.min(extended_to.unwrap_or(i64::MAX)));
         let directories = if asked.len() > 1 {
             gateway.directories.for_plan(plan, &all, earliest)
         } else {

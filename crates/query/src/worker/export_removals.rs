@@ -2,7 +2,7 @@
 
 use arrow::{array::ArrayRef, compute::concat};
 use bytes::Bytes;
-use tallyfold_codec::Writer;
+use tallyfold_codec::{Writer, spelled_out};
 use tallyfold_model::Result;
 
 use super::{
@@ -98,7 +98,10 @@ impl Export {
         }
         let mut gained = self.open_groups(added)?;
         gained.retain(|&group| added.is_small(group, most_rows) && !has_set_values(added, group));
-        let (new_rows, mut rows) = (added.rows_of(&gained)?, removed.rows_of(&lost)?);
+        let rows_of = |cells: &Cells, groups| -> Result<Vec<ArrayRef>> {
+            cells.rows_of(groups)?.iter().map(spelled_out).collect()
+        };
+        let (new_rows, mut rows) = (rows_of(added, &gained)?, rows_of(removed, &lost)?);
         for (new, old) in new_rows.iter().zip(&mut rows) {
             *old = concat(&[new, old]).or_model()?;
         }

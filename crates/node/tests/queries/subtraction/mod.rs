@@ -22,6 +22,7 @@ use crate::{
 pub const STORIES: &[(&str, Story)] = &[
     ("a_refresh_after_a_removal_moves_what_has_changed", || refreshes().boxed_local()),
     ("a_correction_travels_as_its_two_values", || correction().boxed_local()),
+    ("corrections_of_several_batches_share_a_refresh", || several_corrections().boxed_local()),
     ("a_partial_in_use_is_kept_although_the_cache_is_full", || full_cache().boxed_local()),
     ("a_delete_of_no_row_leaves_no_trace", || no_row().boxed_local()),
     ("a_deletion_travels_once_and_only_to_its_partition", || feed().boxed_local()),
@@ -114,6 +115,27 @@ async fn correction() -> Result<()> {
     let kept = cluster.put_at(0, QueryRequest::new(&sql)).await?.rows;
     let fresh = cluster.put_at(1, QueryRequest::new(&sql)).await?.rows;
     ensure!(kept.len() == fresh.len() && kept.iter().zip(&fresh).all(|(a, b)| a[..5] == b[..5]));
+    Ok(())
+}
+
+/// The rows of several batches have their text as a dictionary, and those of one do not.
+async fn several_corrections() -> Result<()> {
+    let cluster = Cluster::start(&WIDE).await;
+    let table = "CREATE TABLE t (meter INT, ts TIMESTAMP, wh INT, tariff TEXT DEFAULT 'night', \
+                 PRIMARY KEY (meter, ts)) WITH (time_column = 'ts')";
+    cluster.ask(table, None).await?;
+    for producer in 0..PRODUCERS {
+        cluster.save("t", &format!("p{producer}"), 0, &batch(producer, 0..HOURS)).await?;
+    }
+    let (sql, mut scanned) = ("SELECT tariff, count(*), sum(wh) FROM t GROUP BY 1", Vec::new());
+    for seq in 1..10 {
+        let row = format!("meter,ts,wh\n{},2026-12-31 01:00:00,7", 340 + seq);
+        cluster.save("t", "p3", seq, &row).await?;
+        if seq % 3 == 0 {
+            scanned.push(cost(&cluster, 0, sql).await?.1);
+        }
+    }
+    ensure!(scanned[2] < METERS_EACH, "{scanned:?} rows");
     Ok(())
 }
 

@@ -16,7 +16,7 @@ use super::{
     shared::Subscriber,
 };
 use crate::{
-    error::contained,
+    error::{contained, log_hidden},
     fold::Keys,
     gateway::{
         Shared,
@@ -301,7 +301,10 @@ impl Refresher {
         match outcome {
             // The fault may lie in rows or measures that a waiter does not ask about. If it does
             // ask about them, its fallback will meet the same error.
-            Err(Stop::Failed(error)) if !error.code.is_retryable() => Err(Stop::GaveUp),
+            Err(Stop::Failed(error)) if !error.code.is_retryable() => {
+                log_hidden("refreshing a cached partial", &error);
+                Err(Stop::GaveUp)
+            }
             outcome => outcome,
         }
     }
@@ -337,7 +340,7 @@ fn latest_for(
     Err(Stop::GaveUp)
 }
 
-/// Gives up if a partition has rows in the request's extension, but none in the entry's window. A
+/// Gives up if a partition's zone map meets the request's extension, but not the entry's window. A
 /// refresh would not ask that partition, and the others may have been told that they are alone.
 fn check_scope(entry: &Entry, gateway: &Shared, request: &Request, at: Snapshot) -> Attempt<()> {
     let plan = &entry.definition.plan;

@@ -4,11 +4,11 @@
 //! [directory](crate::gateway::directory), which vouches only for the partitions that have not changed
 //! since they last registered. So lookups share a refresh of those that have.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{borrow::Cow, collections::BTreeSet, sync::Arc};
 
 use datafusion::scalar::ScalarValue;
 use tallyfold_ledger::ShardStatus;
-use tallyfold_model::{Code, Error, PartitionId, Result, Table, TimeSpan};
+use tallyfold_model::{Code, Error, Owners, PartitionId, Result, Table, TimeSpan};
 use tallyfold_sql::Fragment;
 use tokio::time::timeout;
 
@@ -20,30 +20,59 @@ use crate::{
         directory::{Directory, maintenance},
         run::Run,
     },
-    plan::Plan,
-    region::keys_of,
+    region::{Region, keys_of},
     tuning::lookups::{LONGEST_REFRESH, MOST_ROUTED_KEYS},
 };
 
-/// The partitions that may have rows which pass a filter.
-pub struct Holders(Option<BTreeSet<PartitionId>>);
+/// The partitions that may have the keys which a filter names. It holds for any window of time.
+#[derive(Clone, Default)]
+pub enum Holders {
+    /// Nothing is known of the keys, or none is named.
+    #[default]
+    Any,
+    /// By the directories.
+    Among(BTreeSet<PartitionId>),
+    /// By the ledger, for each key that has been claimed.
+    Owners(Vec<Owners>),
+}
 
 impl Holders {
-    /// Those among some shards, as they are at a snapshot that this gateway has applied.
-    pub fn of(gateway: &Shared, plan: &Plan, shards: &[ShardStatus]) -> Result<Self> {
-        let named = NamedKeys::of(&plan.fragment, &plan.table);
-        if let Some(keys) = series_keys(&plan.table, &named).filter(|_| shards.len() > 1) {
-            return owners(gateway, plan, keys).map(|owners| Self(Some(owners)));
+    /// Those among a table's shards, as they are at a snapshot that this gateway has applied.
+    pub fn of(
+        gateway: &Shared,
+        table: &Table,
+        fragment: &Fragment,
+        shards: &[ShardStatus],
+    ) -> Result<Self> {
+        let named = NamedKeys::of(fragment, table);
+        if let Some(keys) = series_keys(table, &named).filter(|_| shards.len() > 1) {
+            return owners(gateway, table, keys).map(Self::Owners);
         }
         let holders =
-            directories(gateway, &plan.table, &named, shards).filter_map(|(keys, directory)| {
+            directories(gateway, table, &named, shards).filter_map(|(keys, directory)| {
                 directory.holders(keys_of(&keys.values)?.iter(), shards)
             });
-        Ok(Self(holders.reduce(|some, others| &some & &others)))
+        Ok(holders.reduce(|some, others| &some & &others).map_or(Self::Any, Self::Among))
     }
 
-    pub fn may_include(&self, partition: PartitionId) -> bool {
-        self.0.as_ref().is_none_or(|holders| holders.contains(&partition))
+    /// The shards that may have a row of the keys within a region.
+    pub fn shards_in<'a>(
+        &'a self,
+        region: &'a Region,
+        shards: &'a [ShardStatus],
+    ) -> impl Iterator<Item = &'a ShardStatus> {
+        let times = region.times.unwrap_or(TimeSpan::ALL);
+        let partitions: Option<Cow<BTreeSet<PartitionId>>> = match self {
+            Self::Any => None,
+            Self::Among(partitions) => Some(Cow::Borrowed(partitions)),
+            Self::Owners(owners) => {
+                Some(Cow::Owned(owners.iter().flat_map(|it| it.during(times)).collect()))
+            }
+        };
+        shards.iter().filter(move |shard| {
+            region.meets(&shard.zone_map)
+                && partitions.as_ref().is_none_or(|it| it.contains(&shard.partition))
+        })
     }
 }
 
@@ -65,17 +94,11 @@ fn series_keys(table: &Table, named: &[NamedKeys]) -> Option<Vec<Vec<ScalarValue
     Some(columns.collect())
 }
 
-fn owners(
-    gateway: &Shared,
-    plan: &Plan,
-    keys: Vec<Vec<ScalarValue>>,
-) -> Result<BTreeSet<PartitionId>> {
+fn owners(gateway: &Shared, table: &Table, keys: Vec<Vec<ScalarValue>>) -> Result<Vec<Owners>> {
     let rows = keys[0].len();
     let columns = keys.into_iter().map(|values| ScalarValue::iter_to_array(values).or_model());
-    let fingerprints = plan.table.fingerprints(&columns.collect::<Result<Vec<_>>>()?, rows)?;
-    let times = plan.region.times.unwrap_or(TimeSpan::ALL);
-    let owners = gateway.ledger.owners(plan.table.id, &fingerprints)?;
-    Ok(owners.iter().flatten().flat_map(|owners| owners.during(times)).collect())
+    let fingerprints = table.fingerprints(&columns.collect::<Result<Vec<_>>>()?, rows)?;
+    Ok(gateway.ledger.owners(table.id, &fingerprints)?.into_iter().flatten().collect())
 }
 
 /// The directories that there are of the named columns.

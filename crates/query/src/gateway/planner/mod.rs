@@ -29,7 +29,10 @@ pub use self::{
     step::{Reason, Step},
     window::{gap_end, gap_probe},
 };
-use super::cache::{CachedPartial, Compiled, CompiledFragments, Definition, Key};
+use super::{
+    cache::{CachedPartial, Compiled, CompiledFragments, Definition, Key},
+    lookups::Holders,
+};
 use crate::{RoundsConfig, plan::Plan, region::Region};
 
 /// Gives an equivalent fragment, and the times whose emptiness makes it so.
@@ -53,6 +56,8 @@ pub struct Statistics {
     pub table: Arc<Table>,
     /// Every shard of the table at the query's snapshot.
     pub shards: Vec<ShardStatus>,
+    /// Which of them may have the keys that the fragment names.
+    pub holders: Holders,
     /// The partitions that a partial answer does without.
     pub left_out: BTreeSet<PartitionId>,
     /// Whether the query may use the cache.
@@ -127,9 +132,9 @@ pub fn plan(
 
 impl Statistics {
     /// The shards that must be asked about a region.
-    pub fn shards_in(&self, region: &Region) -> impl Iterator<Item = &ShardStatus> {
-        let shards = self.shards.iter().filter(|shard| !self.left_out.contains(&shard.partition));
-        shards.filter(|shard| region.meets(&shard.zone_map))
+    pub fn shards_in<'a>(&'a self, region: &'a Region) -> impl Iterator<Item = &'a ShardStatus> {
+        let shards = self.holders.shards_in(region, &self.shards);
+        shards.filter(|shard| !self.left_out.contains(&shard.partition))
     }
 
     /// Whether a step reads its rows from the beginning, and not only those that a partial lacks.

@@ -68,6 +68,7 @@ impl Case {
         let statistics = Statistics {
             table: table.clone(),
             shards: (0..4).map(shard).collect(),
+            holders: Default::default(),
             left_out: Default::default(),
             may_cache: true,
             cached: Vec::new(),

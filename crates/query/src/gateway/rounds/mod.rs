@@ -16,6 +16,7 @@ use self::{narrowing::Brackets, thresholds::Candidates};
 use super::{
     execute::{Attempt, Stop},
     gathering::{Fanout, Gathering},
+    lookups::Holders,
 };
 use crate::{
     plan::{GroupPlan, Plan},
@@ -69,7 +70,14 @@ pub async fn run(
     history: Option<&History>,
 ) -> Attempt<(Vec<RecordBatch>, History)> {
     let groups = plan.groups().ok_or(Stop::GaveUp)?;
-    let rounds = Rounds { fanout, plan, groups };
+    let shards = fanout.gateway.shards(&plan.table, fanout.snapshot)?;
+    let holders = Arc::new(Holders::of(fanout.gateway, &plan.table, &plan.fragment, &shards)?);
+    // The planner has seen several partitions, but perhaps at another snapshot.
+    let asked = holders.shards_in(&plan.region, &shards);
+    if asked.filter(|shard| !fanout.left_out.contains(&shard.partition)).count() < 2 {
+        return Err(Stop::GaveUp);
+    }
+    let rounds = Rounds { fanout, plan, groups, holders };
     let mut history = history.cloned().unwrap_or_default();
     let bytes_before = fanout.stats.bytes_moved();
     let seed = history.seed.take();
@@ -83,7 +91,6 @@ pub async fn run(
         history.unseeded_bytes = bytes;
     }
     history.seed = Some(found.seed).filter(|_| bytes <= history.unseeded_bytes);
-    let shards = fanout.gateway.shards(&plan.table, fanout.snapshot)?;
     let rows = shards.iter().map(|shard| plan.region.rows_in(shard) as u64).sum::<u64>();
     let delta_bytes = MERGE_BYTES_A_ROW * rows.saturating_sub(history.rows);
     history.excess_bytes = (history.excess_bytes + bytes).saturating_sub(delta_bytes + FREE_BYTES);
@@ -96,6 +103,7 @@ struct Rounds<'a> {
     fanout: &'a Fanout<'a>,
     plan: &'a Arc<Plan>,
     groups: &'a Arc<GroupPlan>,
+    holders: Arc<Holders>,
 }
 
 struct Found {
@@ -123,7 +131,12 @@ impl Rounds<'_> {
     }
 
     async fn round(&self, focus: Focus) -> Attempt<Gathering> {
-        let mut gathering = Gathering::focused(self.fanout.gateway, self.plan.clone(), focus)?;
+        let mut gathering = Gathering::focused(
+            self.fanout.gateway,
+            self.plan.clone(),
+            focus,
+            self.holders.clone(),
+        )?;
         gathering.cover(self.fanout, &[]).await?;
         Ok(gathering)
     }

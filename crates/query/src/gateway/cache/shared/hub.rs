@@ -10,6 +10,7 @@ use tokio::time::{Instant, timeout};
 
 use super::{Base, Patched, Ping, SharedRefresh, digest_of, patch};
 use crate::{
+    error::log_hidden,
     gateway::{
         Shared, Stats,
         cache::{Definition, Key, Method, Request, Served, Sheet},
@@ -43,7 +44,13 @@ pub fn serve(net: &Net, gateway: &Arc<Shared>) {
     // An error would be held against this node as a worker too.
     serve_scheduled(net, &gateway.tree.host, move |request| {
         let hub = hub.clone();
-        async move { Ok(refresh(&hub, request).await.ok()) }
+        async move {
+            let outcome = refresh(&hub, request).await;
+            if let Err(Stop::Failed(error)) = &outcome {
+                log_hidden("sharing a refresh", error);
+            }
+            Ok(outcome.ok())
+        }
     });
     net.serve(|_, Ping| std::future::ready(Ok(())));
     let hub = gateway.clone();

@@ -8,6 +8,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{Base, Patched, Ping, RefreshSharing, SharedRefresh, digest_of, patch};
 use crate::{
+    error::log_hidden,
     gateway::{
         Shared, Stats,
         cache::{Sheet, entry::Entry},
@@ -203,7 +204,8 @@ impl Subscriber {
         let is_brief = earlier.as_ref().is_some_and(|it| it.values() <= BRIEF_VALUES);
         let definition = entry.definition.clone();
         let apply = move || patch::apply(&definition, earlier.as_deref(), &patch);
-        let sheet = Arc::new(tree.host.compute_unless(is_brief, apply).await.ok()?);
+        let sheet = tree.host.compute_unless(is_brief, apply).await;
+        let sheet = Arc::new(sheet.inspect_err(|it| log_hidden("applying a patch", it)).ok()?);
 
         let (began, mut traffic) = match &self.current {
             Some(current) => (current.began, current.traffic),
