@@ -1,7 +1,7 @@
 # What a stream of corrections costs
 
 `bench --variant corrected` sends 2% of the readings again with other values, and lets meters move. It should take at most 1.5 times the bytes and the CPU
-of the plain run. [Subtraction](subtraction.md) left it at two to four times, with the bytes untraced.
+of the plain run. [Subtraction](subtraction.md) left it at two to four times, with the bytes untraced. [Corrections at the mark](corrections-at-the-mark.md) goes on from here, and has the cause that this entry did not find.
 
 ## Where it went
 
@@ -74,4 +74,4 @@ At the full scale, `corrected` had not ended within 400 s and gave no figure. `k
 
 ## Shared refreshes are not the cause
 
-Four runs side by side on afb63b49, at a load of over 300, of which none counts: seed 11 moved 1.11 MB/s with shared refreshes and 1.63 without, and seed 12 moved 1.55 and 1.57. Queries took 0.80 to 1.34 of that. So the excess comes with or without sharing, and is larger on a starved machine. Its cause is still unknown.
+Four runs side by side on afb63b49, at a load of over 300, of which none counts: seed 11 moved 1.11 MB/s with shared refreshes and 1.63 without, and seed 12 moved 1.55 and 1.57. Queries took 0.80 to 1.34 of that. So the excess comes with or without sharing, and is larger on a starved machine. Its cause was [a bug](bugs/query/corrections-of-several-batches-void-the-cache.md).

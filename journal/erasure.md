@@ -48,3 +48,33 @@ The first 24 seeds of the simulation kept every promise about answers, and six n
 
 **The mark was first an empty file**, which vouched for whatever stood beside it. The independent check copied an old backup over a live folder, as `cp`, `tar` and `rsync` do, and 27 removed rows were back for good in 177 answers.
 Our own tests had only ever replaced a folder whole. The mark now lists a fingerprint of each older segment, and a new one is added before it gets its name. Beside any other segment the mark is void, and the folder counts as an old disk.
+
+## No erasure waits for a later one
+
+*This is about work that was [never released](unreleased-work.md).*
+
+Every history with a short `erase_within_ms` broke P32. We suspected one place, the purge of vacated keys. Reading the whole way of a round showed one mistake in six places: a step followed the newest goal, or answered "nothing" while any later work was pending.
+
+Two stories retract a batch every 0.2 s or so, from one keyed table or from eight in turn, under an `erase_within` of 3 s on a paused clock. Each old behaviour was put back by itself, in one run. A run was ended once a removal had waited 14 s.
+
+| put back | what is done now | longest wait, one table | eight |
+| --- | --- | --- | --- |
+| nothing | | 12.8 s | 9.1 s |
+| Each finished round moved the goal of the confirmation. | The oldest rounds are confirmed by themselves, and then all that have finished meanwhile. | over 14 | over 14 |
+| Any search for absent keys held it up. | Only one that those rounds have called for. | over 14 | over 14 |
+| The log was erased only through the newest goal of all tables. | Each sweep erases what the last one's checkpoint covers, so it needs no goal of its own. | over 14 | over 14 |
+| A pending purge of any table's keys hid all progress. | A replica says how far it has purged that table's. | 13.9 | over 14 |
+| So did any dictionary that awaited its rewriting. | It says after which erasure that one was begun. | over 14 | 9.8 |
+| So did any garbage in a shard's log. | A shard remembers its mark of when it was last tidy. | 12.7 | 8.8 |
+
+These stories leave no garbage, so the last row has a story of its own, which fails with it. The stories allow those 14 s, where the history check allows 18.
+What remains is the pace of the chores: two sweeps of 2 s for each confirmation, and a removal may need two. Faster sweeps would purge entries that a lagging gateway still needs, and so send it the whole ledger.
+
+Two simpler designs fell to arguments. To begin no round until the last is confirmed lets one dead member stop all erasing. To have the leader remember each node's best answer forgets that the node may have restarted on an old disk.
+
+**Other tables' chores.** Searches for absent keys ran one after another, and may take half an hour each. They and the steps of erasures now have a task for each table. No test shows that by itself.
+
+**The half minute.** A fence was a low-water mark. So one attempt that was slow to end kept all later garbage of its gateway, and an erasure waits for garbage. That could be a lease, for up to 30 s, or the fold of another table.
+During an erasure the fence now passes over such attempts by name. Later garbage then goes within 8 s in a story, and without the change it does not.
+That this was the cause in seed 860238 is not proven: on processes, erasures took 5.9 to 9.8 s after drops under saves, kills and pauses, even before this change. An erasure still waits up to 30 s for garbage in the very lease that has a slow attempt.
+To end that lease sooner would keep a large batch on a slow link from ever committing while an erasure is stuck.

@@ -1280,3 +1280,135 @@ The check had two errors of its own. It left out from the start a batch that was
 
 Of 71 errors that were planted in seed 930688, 70 were caught. The other changed nothing, since no batch of its table had been saved again: after a `DELETE` nearly all such retries are rightly refused.
 So a table without `DELETE` was added. In seed 491734, 68 batches were saved again, and all 21 errors for keys were caught, with the 3 for upgrades.
+
+## Before release 0.2.0
+
+*This is about work that was [never released](unreleased-work.md).*
+
+Somebody who wrote none of the engine read each change after `02dc40cf`, and widened the history check. The machine's load was 65 to 290 on 32 cores.
+
+### What the history had never tried
+
+Its batches had 60 rows at most. So they made no full tiles, no join was too large to travel, and nothing showed which shortcuts a run had taken.
+It now also has three tables of 40,000 meters, with regular batches, corrections, moves, retractions and erasures. The confirmations tell which rows count at each snapshot, and DuckDB answers the same query over those.
+
+| promise | added | the sign that the path was taken |
+| --- | --- | --- |
+| P18: large joins, in passes, and of many rows to many | joins that read 40 empty columns, so that the planner takes 120,000 rows for 76 MiB | `EXPLAIN ANALYZE` |
+| P22: partitioned aggregation, windows, exports | queries about every meter | `EXPLAIN ANALYZE` names a shuffle, where the seed has drawn small slices |
+| P17: subtraction | cached totals, top groups and estimates under corrections | rows have left a total's one group, and its refresh scanned under a twentieth of the table |
+| P17: one meter's lookups | ever new 14-digit ids, as constants and prepared, with and without a key | the trace has one worker |
+| P10: more producers than have homes | `--throng`: 39,600 of them, while the faults go on | their number; a shared home cannot be seen from outside |
+| P65, P52: a rolling upgrade | `--upgrade-to`: one node changes its release after each fault, and some go back | the logs name the new message and command only after `finalize` |
+| P26: `wait` | a query that asks to wait may not be sent away for want of the ledger | |
+
+All 17 errors that were planted for these, in seeds 362629 and 382393, were caught.
+The fleet's tables get no partial answers and no sessions, and are purged before the fault `destroy`. Avro is still not tried.
+
+### What broke
+
+**A confirmed row was lost, once, in seed 761176.** In a table with `expiry = 'row'`, a gateway that had just restarted confirmed a batch without `expired_rows`. One of its rows was below the watermark, and so never reached the view that outlives it.
+A commit names the later of the partition's epoch and the watermark's last rise, so a replica's restart vouched for a rise that the sender had not seen. Five runs of three designs of a case all missed the window.
+A story of the intake shows it, and `df764031` mends it.
+
+The check had three errors of its own. It demanded that `finalize` fail when every node had gone back, where it rightly does nothing. A second restored cluster met a port that the first still held.
+And `run` killed one whole history after 900 s, just before it was judged; a single script now gets an hour.
+
+### New shortcuts against old features
+
+Each is a case in `tests/promises/cases/pairs/`. None found a wrong answer.
+
+| case | tries |
+| --- | --- |
+| `looks-past-erased-meters` | 2,880 looks back past random removals; about half are answered |
+| `own-row-hides-an-erasure` | whether a transaction's own row passes for a meter's survivor. We guessed from the code that it would, wrongly. |
+| `erased-through-amid-steady-removals` | a search of all folders each time that `erased_through` moves, under restarts |
+| `point-queries-match-scans` | 3,150 lookups on seven kinds of table, then transactions and partial answers |
+| `cached-partials-under-roaming` | opened groups and abridged samples, with views and projections |
+| `long-series-match-duckdb` | windows, sorts, groups and joins of many rows to many, on nodes of 256 MiB |
+
+### Changes to tests
+
+| change | as strict as before? |
+| --- | --- |
+| `is_sent_away` | Stricter than either earlier form. An explicit `wait` is never sent away, and a query without the option only at a gateway that a fault has cut off. Three planted bugs show it. The queries of the corrected table skip this rule, as they did. |
+| `memory_pool.rs` | It has the deleted test's inequality again, over a real node's claims. |
+| `renames.rs`, `private_by_claims`, the set-ups `sealed` and `outlined` | Each has what it had lost. |
+| the greedy run reads a child's command line before its memory | Yes. Only a parent's pages are no longer counted twice. |
+| `clean-restart-reads-the-disk` allows the damaged file 30 s | Stricter about P50: the other two copies are destroyed at the moment of `healthy`. |
+| the stories of steady erasure got 16 s in place of 14 | **No**, and nothing had called for it. `a498185e` put it back. |
+
+### The runs before the last fixes
+
+A `+` marks a build that also had changes which landed later. `F` stands for `--without small_tables,keys,lasting_views,looks_far_back`, which leaves the cores to the fleet.
+
+| commit | seed | options | faults | answers: small tables, fleet | broken |
+| --- | --- | --- | --- | --- | --- |
+| `02dc40cf` | 351937 | `--faults none --seconds 45` | 0 | 2,439, 432 | none |
+| `02dc40cf` | 426079 | small slices | all | | **not judged**: killed after 900 s |
+| `02dc40cf` | 761176 | `--throng --seconds 200`, of which a quarter got through | 14 | 6,821, 1,027 | **P33, P64**: the lost row |
+| `02dc40cf`+ | 362629 | `--upgrade-to`, `--nodes 6 --seconds 240` | 22 | 9,035, 1,684 | **P32**, the known late erasure; **P65**, the check's own error |
+| `c8f33743`+ | 687763 | `F --throng --seconds 150` | 12 | 153, 1,659 | none, but it **ended early** at the check's own port |
+| `df764031`+ | 942562 | `--upgrade-from febcaf38 --seconds 200`, erasures within 9 s | 21 | 10,455, 1,594 | none |
+| `df764031`+ | 382393 | `F --throng`, with 6,930 producers beyond those with homes | 17 | 243, 1,542 | none |
+| `0f4bdd48`+ | 246394 | `F --nodes 6 --faults kill,cut,power,old-disk` | 12 | 195, 1,167 | none |
+| `0f4bdd48`+ | 194446 | `--secure --nodes 6 --seconds 170`, erasures within 3 s | 11 | 4,601, 888 | none |
+
+| commit | run | result |
+| --- | --- | --- |
+| `02dc40cf`, `c8f33743`+, `df764031`+ | all 400 cases of that time: 77, 282 and 41 | 396 hold. The other four were listed as open. |
+| `df764031`+ | the three cases in `upgrades/`; `lost-site-leaves-no-spare-voter` | all hold |
+| `df764031`+ | `bench --differential 180`, seed 1363958032 | every promise kept, over 15,654 answers |
+| `df764031`+ | `shapes.py`, seed 1; `keys.py`, seed 4417 | 909 and 1,435 answers agree |
+| about `52fbe13e` | a developer's `bench --faults --nodes 9`, seed 3127561967, at a load of 190 | **Service broke**: with a worker cut off, gateways had no answer from the ledger for 4.5 s. Requests had taken 1.5 s just before the fault, so we blame the load, which is not proven. |
+
+### The final runs, on `baaefa48`
+
+**No answer was wrong and no confirmed row was lost**, in eleven histories with 102,203 answers about the small tables, 23,744 about the keyed ones and 25,114 about the fleet. **But three of the eleven broke a promise**, and so did the greedy run.
+None of those was run again. Five histories ran at a time, beside the fault runs and the simulation, mostly at a load of 80 to 230. All but the one of power losses had their disks' images in memory.
+
+| seed | options | faults | writes | answers: small tables, fleet | broken |
+| --- | --- | --- | --- | --- | --- |
+| 750916 | erasures within 3 s | 39 | 8,142 | 15,763, 3,482 | none |
+| 541018 | `--secure` | 41 | 8,667 | 18,928, 4,042 | **P26**, once: [a token's check ended a wait](bugs/query/token-check-ends-an-explicit-wait.md) |
+| 755506 | `--secure --nodes 6 --seconds 180` | 12 | 2,938 | 7,999, 1,749 | none |
+| 598987 | `--regions 2 --nodes 12 --seconds 240` | 12 | 2,860 | 5,918, 1,179 | none |
+| 508510 | `--upgrade-from febcaf38 --seconds 240` | 15 | 6,146 | 9,097, 2,008 | **P44, P45**: [an old file stopped a voter](bugs/ledger/old-head-stops-a-migrated-voter.md). The run ended there, without its last reading of all rows. |
+| 878599 | `--upgrade-from febcaf38 --nodes 6 --seconds 180` | 26 | 6,938 | 15,836, 2,925 | none |
+| 659035 | `--nodes 6 --seconds 150 --faults held-syncs,kill,ambush,commit` | 14 | 2,605 | 5,082, 1,085 | none |
+| 607303 | `--seconds 180 --faults slow,slow:leader,stutter,overload,lossy,pause,cut,kill` | 16 | 3,755 | 9,345, 1,862 | none |
+| 472600 | `--nodes 4 --seconds 240` | 21 | 4,934 | 10,951, 2,242 | none |
+| 466768 | `F --throng` | 29 | 105 | 450, 3,907 | none |
+| 486343 | `--nodes 6 --seconds 150 --faults power,power:all,failing-disk,failing-reads` | 8 | 1,467 | 2,834, 633 | **P32**: [erasures were late](bugs/pairs/erasure-outlasts-a-short-deadline.md), at a load of 220. They were in time in the nine others that judged them. |
+
+The writes are those to the small tables. Each of the three bugs has a case that shows it, and is an expected failure.
+
+| run | result |
+| --- | --- |
+| all 408 cases | 406 hold, and two were listed as open. Seven first found no golden folders, as we had copied the tests elsewhere, and held in their own place. |
+| the three cases in `upgrades/`; `lost-site-leaves-no-spare-voter` | all hold |
+| `bench --faults --seconds 22`, seed 563644 | every promise kept, over 44,937 batches and 33,489 answers |
+| `bench --differential 600`, seed 944385 | kept, over 12,143 batches and 99,067 answers |
+| `bench --faults --nodes 9`, seed 3127561967, which had broken above | kept, at a load of 100 to 185. That does not show why it broke. |
+| `bench --faults --round-trip-ms 30`, seed 1068602804, which [had broken](overload.md) before a fix | kept |
+| `bench --greedy 200` | **[2 of 259 statements did harm](bugs/safety/greedy-statement-passes-the-memory.md)** |
+| `backlogs-starve-dashboards`, on a quiet machine | holds: the dashboards' p99 is 215 ms in the storm, and 117 in the calm |
+| `kills-hold-other-sites`, likewise | holds: the longest request at another site took 0.50 s |
+| `overload-holds-elections`, likewise | **broken: 11 elections**, with right answers. [Its fix is not in this release](overload.md). |
+
+No rolling upgrade was run on this commit, as that takes a second build.
+
+`differ.py` became looser in two ways. The operands of standard deviations and powers stay under 10,000, so larger ones are no longer compared at all, where a tolerance would have kept them.
+And a statement with a rank that differs is put to PostgreSQL again, with the rank hidden from its planner. That one is sound, since our answer must still equal PostgreSQL's.
+
+### The simulation, on `baaefa48`
+
+**4 of 7,120 fresh seeds failed**, and 10,000 were wanted. They were about 590 of each kind, from 420,000 past its first. None reported a wrong answer or a lost batch. The build did not seed tokio, so these runs do not replay exactly.
+
+| seed | failure | outcome |
+| --- | --- | --- |
+| 30420027 | Rows did not expire. | [A likely cause](bugs/ledger/lost-call-holds-an-expiry.md) is mended in `efefb4a8`. That is the only later change of code, and only the usual tests ran on it. |
+| 6420169, 6420297 | A 503 did not name the awaited nodes. | [open](bugs/ledger/refusal-does-not-name-the-awaited.md) |
+| 4420408 | "nobody leads" | **open, and not traced** |
+
+200 seeds of an earlier build had passed.

@@ -104,7 +104,7 @@ part, so none of this grows with the cluster; we did not run 600 nodes. At the s
 
 ## Under more load
 
-`benchmarks/kills-hold-other-sites.py` offers 600 requests a second with 30 ms between sites. **It has not yet held**, and has run only on a machine with a load of 130 to 260. The longest at other sites, in ms, of live writes and of dashboards:
+`benchmarks/kills-hold-other-sites.py` offers 600 requests a second with 30 ms between sites. At first it did not hold, on a machine with a load of 130 to 260. The longest at other sites, in ms, of live writes and of dashboards:
 
 | killed | before the [window's slack](scheduler.md#between-far-sites) was mended | after |
 | --- | --- | --- |
@@ -115,3 +115,19 @@ part, so none of this grows with the cluster; we did not run 600 nodes. At the s
 
 The second run broke the mark by its scans, which took 5 s even with no fault, and by two 429s while a worker was frozen. A third had waits of 19 s with no fault, and says nothing.
 In `bench --faults --round-trip-ms 30` at a load of over 200, nine such kills failed no request at a sound node. The longest waits there were 0.6 to 1.3 s seven times, and 2.7 and 2.8 s. At a load of 90, three kills took 0.5 to 0.7 s.
+
+### The generator was late
+
+*This is about work that was [never released](unreleased-work.md).*
+
+Part of those waits was the benchmark's own. A schedule that was behind started one request for each turn of its event loop, so it fell up to 2.7 s behind, and a time runs from when a request is due. It now starts all that are due.
+Nothing in the nodes changed between these four runs. The longest wait of any request at another site:
+
+| run | the machine's load | the generator's lag | longest | failed |
+| --- | --- | --- | --- | --- |
+| the old generator | 200 | 2.7 s | 4.55 s | none |
+| the new one | 160 to 200 | 0.8 s | 7.72 s | 427, with a 429 |
+| the same, with debug logs | 150 | 2.8 s | 28 s | 4,212 |
+| the same | 80 | 0.08 s | **0.69 s** | none |
+
+The load needs 1.5 cores, and 2.1 just after the leader's death. In the second and third runs other programs left the nodes 1.3 to 1.7 of their four, so those measure an overload.

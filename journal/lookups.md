@@ -76,3 +76,58 @@ One run of `--nodes 200 --lookups 6000` each, at rest, on 32 cores that four sma
 | --- | --- | --- |
 | no key | 3.5–3.8 | 627–682 |
 | keyed | 3.3–3.8 | 627–650 |
+
+## Point queries
+
+*This is about work that was [never released](unreleased-work.md).*
+
+A slice of the regional scale (nine nodes that are all gateways, 12,000 producers, 500 lookups a second beside the batches) had no hot spot. A lookup went the way of a query over 200 partitions, and each step took a little:
+
+| share of all CPU | where |
+| --- | --- |
+| 17% | the scan, which evaluated its expressions and looked up its groups for each tile, and the marks of every batch there |
+| about 17% | waking threads, for six or seven jobs |
+| 11% | compiling the fragment, on both nodes |
+| 10% | HTTP, through two routers |
+| 4% | counting the WAL's batches, walking their Bloom filters, and hashing each segment's metadata |
+| 22% | the batches and dashboards beside it |
+
+To trim each step would have left most of them, so a lookup of one partition got [a path of its own](../crates/query/src/point.rs): a template that is compiled once, one call, and one job that folds all rows at a stroke.
+
+| option | verdict |
+| --- | --- |
+| The worker sends the key's rows, and needs no plan | By arithmetic five times the bytes for hourly sums of five-minute readings. Not built. |
+| The worker sends finished values | A mean takes 8 B where its state takes 3. So groups travel as they do on the long path. |
+| The job runs on the socket's thread | It would spare two or three context switches of six, but a cold disk would then stall heartbeats. Not built. |
+| A cache of decoded tiles | Each lookup has a new id, and a regional partition would need about 100 MB. Not built. |
+
+With it came a count of batches that does not walk the WAL, Bloom filters that are interleaved, marks for only the batches that have the series, and one router. They were timed only together, and the shares above are what each could gain at most.
+Fewer branches in decoding a tile, kept offsets of the key index, and no task to watch a small answer's deadline each had 1 to 3% in the profile. That is below the noise of these runs.
+
+After a restart a gateway took its first 300 lookups for dashboards, and cached a partial for each. At 600 a second workers refused some, in four starts of six. A new key of a keyed table is now a point query at once.
+
+### Figures
+
+The machine had a load of 65 to 170 on 32 cores, and the same build differed by half from one run to the next. The runs of `bench` and of the script check each answer.
+
+| ms of CPU | before | after |
+| --- | --- | --- |
+| that slice, live, in turn | 3.69, 2.30 | 1.64, 1.51, 1.23 |
+| one partition of 15,000 producers, live, 300 a second | | 1.20 |
+| the slice at rest, 1,000 a second, with the idle nodes' share | | 1.04, 1.16; 1.66 under the profiler |
+| the same at 3,500 a second | | 0.78 |
+| `one-meter-lookups.py`, 24 nodes: keyed; no key; no key and `--live 50` | | 1.46–1.96; 1.39–1.66; 1.34–1.72 |
+| the same, 200 nodes, keyed | 3.3–3.8, on another day | 2.05–2.21, and 434–465 B |
+
+**The mark of 1 ms is still missed**, but at the highest rate.
+
+### The floor, and what is left
+
+A lookup needs about 70 reads of the page cache, six system calls on sockets, and 100,000 small integers decoded, since a tile's counts are stored for all its 3,200 series together. With warm caches we estimate 0.25 ms for that.
+But a gateway has only a dozen lookups in each beat, so it is likely that little is warm. A query that the result cache answers takes 0.39 to 0.49 ms at 1,000 a second or fewer, and 0.22 at 3,500.
+
+Of what is left, a third is the scan, a fifth HTTP, a sixth the gateway's statement, and a sixth waking threads. No function has over 3%.
+The script's eight clients ask in a loop, so nearly every lookup also pays for a round of heartbeats. Leases would spare that, and would trust clocks.
+The next gain in the scan needs a new format: an offset for every 64th series of a tile.
+
+A key that two partitions hold, a history of over some 9,000 rows, and windows or joins still take the long path. An unkeyed table still refreshes its directory from each changed partition on every beat.

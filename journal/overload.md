@@ -85,3 +85,26 @@ One such worker is enough to stop all of a gateway's dashboards. A shard now cou
 | after | 0.5, 0.7, 0.5 | none |
 
 What is left lasts two or three seconds, while 30 processes start on three cores; we did not take it apart. Repair begins at once and keeps its priority, as before.
+
+## Elections in an overload
+
+*This is about work that was [never released](unreleased-work.md).*
+
+An overloaded `regional` held 32 elections in five minutes. `benchmarks/overload-holds-elections.py` shows the same on one machine: nine nodes with 30 ms between sites get one core for 20 s, twice, under floods.
+**It has not held yet.** Five things take starvation for something else.
+
+| what | mistakes it for | now |
+| --- | --- | --- |
+| The hand-over from a slow leader, which probably caused the one election in a storm of backlogs | a slow machine | It goes by how late a sleeping *thread* wakes. That was 0.1 to 1.5 ms on the one core, and a throttled leader is still replaced. |
+| The hand-over for a slow disk, and that for a gateway which cannot reach the leader | those | Both allow for the node's own lag. Not measured since. |
+| A gateway's test of whether it is cut off. The fault run of seed 1068602804 caught one that sent a query away after its start, at a load of 250. | a cut | It allows for its lag too. The cause is inferred, and the run was not repeated. |
+| Raft's own timers, after 0.7 to 1 s. The failure detector began none of those elections. | a dead leader | Unchanged. |
+| The fitting of the lease, which restarts a replica: at 220 ms, and ten seconds later at 90 | distance | Unchanged. |
+
+Commit `3eba3b03` mends the last two, and is left out. Raft there trusts a leader four times as long, and a node whose timers are late keeps its lease.
+The benchmark had four elections before. With that change it had four again, on a busier machine, but all were hand-overs of the second row, which was not yet mended.
+
+Longer timers alone slowed the first election of a new cluster, and the other founders then took themselves for restarted. So in that commit a voter that starts without a leader asks once, as soon as it used to.
+The ledger's tests and the simulation's usual seeds pass with it. But `a_ledger_that_its_disks_have_stopped_says_so` fails about one time in four, since its batch waits where it should fail.
+We guessed that the gateway had yet to open its writer. With a batch saved first the test still failed once in 40, so that is not the whole cause.
+The commit's price would be that a split vote is retried after up to 2 s in place of 0.5, and that a fault which the detector cannot see costs up to 4 s in place of 1.

@@ -39,10 +39,12 @@ That last race cannot be removed in HTTP/1.1. `Connection: close` begins only on
 | --- | --- | --- | --- | --- |
 | the first | 11,447 | **7** | 0.85 s | 1.2 s at most |
 | the second, at a load of 225 | 15,191 | **3** | **5.9 s** | 4.0 s at most |
+| the next three, in a row, at a load of about 100 | 12,209, 10,981 and 10,777 | none | 1.49, 0.93 and 1.10 s | 1.6, 1.2 and 1.2 s |
 
 The seven were all in the last step: the old binary opened its ports before it looked at the marker, and reset its first clients. It now looks first, and the second run had no reset.
-Its three were batches that got "this worker can reach no gateway". A worker that had just started said so if it had not heard of the layout within a second. It now waits for that, as its calls do. The benchmark has not run since, and so **has not yet held**.
+Its three were batches that got "this worker can reach no gateway". A worker that had just started said so if it had not heard of the layout within a second. It now waits for that, as its calls do.
 The long waits were of queries, and were not traced. A guess is that a restarted gateway fills its caches by scans, whose low priority gets no core on such a machine.
+In the first run that held, the longest waits were of the first clients of a node that had just started. With cores to spare those take 0.4 to 0.8 s.
 About ten connections are refused at each restart, as no load balancer is in the way. Those clients have sent nothing, and their second try counts in their time.
 
 The first method id that we chose was taken, and so was the second. Only a node's panic at its start tells.

@@ -134,3 +134,36 @@ The price is that these producers are back to a batch for each short beat, 28 a 
 
 A whole run then passed with the original check, at a load of 120 to 150: no harm in 259 statements. The worst were 0.7 cores of 0.8, 219 ms of 250, and 567 MiB of 640.
 The margin is thin. With no greedy statement at all, the bystanders reached 0.70 cores for half a second in eight minutes, probably as all replicas compact or seal at once.
+
+### Three more causes
+
+*This is about work that was [never released](unreleased-work.md).*
+
+A later run, at a load of 70 to 200, had harm in 3 of 259 statements, and two more came to the very limit of 0.8 cores.
+
+| seen | cause | now |
+| --- | --- | --- |
+| Two known statements with 300 computed texts took a node to 4 GB. | A sort kept texts as dictionaries, which passed for small, and then spelled out a whole slice. | The case `query/many-computed-texts-outgrow-memory` guards its fix. |
+| 672 MiB of 640 | Probably the measure. A child shows its parent's memory until it has loaded its program, and the check read the memory first and the name second. Alone, that statement took the node to 304 MiB, and a starting child showed the same figure in four tries of four. | The name is read first. |
+| 0.8 cores after a large `GROUP BY` | A cancelled aggregation went on for a second, in case a shuffle claimed it. That is exactly the check's grace. | It goes on for 250 ms, and is kept paused for the rest. |
+
+## Priorities
+
+*This is about work that was [never released](unreleased-work.md).*
+
+Three tokens with twelve clients each, of low, normal and high priority, got 24, 33 and 132 scans in 20 s (`benchmarks/priorities-share-scans.py`). The shares should be 1, 4 and 16.
+Every eighth turn went to the oldest waiter, which is always of the lowest priority. That turn now goes to the oldest waiter's *class*, in fair order, and they got 14, 59 and 237.
+
+## The storms, once more
+
+*This is about work that was [never released](unreleased-work.md).*
+
+Compilers still shared the four cores. One run of the scans kept the dashboards' p99 at 2.0 times the calm at twice the load, and 1.4 at five times, with 21 scans a second where eight clients had got 14.
+
+| backlogs | dashboards' p99, times the calm | new readings' | goodput | cores that the nodes got | elections |
+| --- | --- | --- | --- | --- | --- |
+| before the changes above | 7.0 | 6.2 | 105% | 1.9 | 1 |
+| after | 11.6 | 10.5 | 140% | 1.3 | 0 |
+| after, as the machine's load rose | 7.1 | 6.2 | 36% | 2.3 | 0 |
+
+So the aim of three times is missed, and the last run broke the benchmark's own mark of 50%. The slow requests came in bursts of some seconds. We could not tell how much of that is the storm's.

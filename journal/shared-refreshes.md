@@ -50,3 +50,31 @@ Three alternating runs on a quiet machine are still owed.
 **One hub moves more bytes between sites** than none does, if each site has all partitions, and adds a round trip between them. Where that matters more than all bytes, choose `site`.
 
 What is left grows with the gateways because each has a copy of the ledger: 44 KB/s for twelve against 21 for three, and their headers.
+
+## Calm and starved, on six cores
+
+*This is about work that was [never released](unreleased-work.md).*
+
+The same command, in turn, on six cores that only compilers shared. All runs kept their limits on latency, and no answer was wrong.
+
+| KB/s | 3 sites, 3 gateways | 3 sites, 12 gateways | 9 sites in 3 regions |
+| --- | --- | --- | --- |
+| first round | 145.7 | 203.5, or 1.40 times | 191.2, or 1.31 times |
+| second round | 144.7 | 203.7, or 1.41 times | 188.9, or 1.31 times |
+
+Busy loops on the same cores starve a cluster at will. With 150 of them the guess above proved to be only a part: the ledger's payload grew most, from 20 to 56 KB/s with three gateways and from 40 to 122 with twelve.
+The code has three ways in which being late makes more work:
+
+- A slow round of consensus was taken for distance, and shortened the beat to 35 ms.
+- A commit that missed its beat took an entry of its own, and each entry goes to every gateway.
+- A subscriber left a slow hub, and gathered its whole partial again.
+
+Now a node whose threads wake 10 ms late keeps the long beat, lets late commits wait for the next, and waits up to eight times as long for its hub. One run of each, with 60 busy loops:
+
+| KB/s in all; of the ledger; failures of 1,800 Q2 | 3 gateways | 12 gateways |
+| --- | --- | --- |
+| before | 228; 28; 333 | 336; 52; 307 |
+| after | 201; 23; 66 | 347; 45; 172 |
+
+The later build also has cheaper frames, which take as much off the ledger when it is calm. So **no gain in bytes is shown under starvation**, and twelve gateways moved 1.7 times the bytes of three.
+Half of those bytes are headers. The probes of overdue calls are the next suspect, since each gateway sends its own after 60 ms.

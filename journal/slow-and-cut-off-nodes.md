@@ -56,3 +56,21 @@ All were batches that a producer had sent to the struck worker itself, by its hi
 | the same at the other nodes | 246, 269 and 893 | 500, 604 and 610 |
 
 The report now counts the failures at the other nodes apart.
+
+## A query that asks to wait
+
+*This is about work that was [never released](unreleased-work.md).*
+
+To send every waiting query away broke the interface, where `wait` gives its 503 at the timeout, and the fault run had been loosened to allow it.
+
+| option | verdict |
+| --- | --- |
+| Hold them all again | The dashboards of a cut site then wait 30 s. |
+| A fourth value of `on_unreachable`, as the default | Only one place would treat it otherwise than `wait`, and a dozen would have to name it. |
+| **Send away only those that leave the option out** | Chosen. A session counts as leaving it out until it sets it, and again after `RESET`. So does the shell. |
+
+The fault run has one more querier, which never names the option. Each fault records whom it cuts off from most voters, and only those gateways may send that querier away, after two seconds.
+An explicit `wait` may be sent away in no fault at all, where only those of a dark partition used to be looked at. The simulation's random storms cannot say whom they cut off, so any gateway counts there.
+In six faults on processes, 9 of 172 queries without the option met such a refusal, and none of 261 with `wait` was refused before its timeout by a gateway that was cut off.
+
+A gateway that is cut off cannot check a token either, and refuses it before it has read the request. So on a secure cluster only the root token is held.

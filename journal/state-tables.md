@@ -75,6 +75,9 @@ It is one run, on a machine with a load of 130 to 200, and profiling queries dis
 From the first whole year on, saving, the year's lookup, the report and the restart are flat. A meter's day with a count, a sum and a peak adds 3.9 bytes to a disk.
 The ledger's figure is mostly its log, which rises until it is cut. Its index had 0.55 MB after 16 months.
 
+A later run of that command, with `detailed_batches=30000` and at a load of 130 to 180, was right too. From 14 to 28 months saving went from 15.9 to 17.0 µs, the year's lookup took 90, 66 and 145 ms, the report 120, 124 and 186, and the restart 0.65, 0.67 and 1.02 s.
+Replicas fetched about 200 B a day in two of the four quarters.
+
 ## At a partition's full width
 
 24 days of 750,000 meters, with one reading each, showed two faults that the narrow run could not.
@@ -84,3 +87,14 @@ The ledger's figure is mostly its log, which rises until it is cut. Its index ha
 - **The rollup was slower than its rows.** With 18 million cells, a lookup and `count(*)` each took 5 to 7 s while that fold ran, and about 1 s from rows before it. A rollup with over 65,536 cells is now used only if each stands for 16 rows, or 1,024 in a lookup.
 
 Neither remedy has been timed, and those two numbers are estimates. That is the next thing to measure. A view whose single day does not fit in memory still pays for its passes, and should spill instead.
+
+## Three flaws that an independent check left
+
+*This is about work that was [never released](unreleased-work.md).*
+
+- **A view whose query fails on a row stopped its table's expiry in silence.** The leader now remembers the refusal, and every gateway's `problems` names the view and what to do. The cluster stays `healthy`, which only says that the next disk may go.
+  The leader's log had the whole error, which may quote the row. It now has only the kind.
+- **A dropped view's column could be dropped**, and `UNDROP` then failed. Such a change is now refused until the view is purged.
+- **Groups that were too old when they were folded stayed until the view's next step**, up to a day. Its limit had passed them, but a watermark rises only when there are rows below it. The fold's own entry now raises it.
+
+The tests are `state_tables::expiry` and `a_dropped_view_comes_back_whole`, in the node's `queries`.

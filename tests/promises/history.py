@@ -4,6 +4,7 @@
     run history.py --secure              the same over TLS, while tokens are made, used and revoked
     run history.py --regions 2 --nodes 12    the same in two regions
     run history.py --upgrade-from BINARY the same on a cluster that begins on an earlier release
+    run history.py --upgrade-to BINARY   the same while the nodes go to the next release one by one, and some go back
     run history.py --seed N --seconds S --faults a,b --without c,d --set NAME=VALUE    to narrow a break down
     run history.py --judge FILE [--show EVENT | --plant]
 
@@ -30,6 +31,8 @@ def arguments():
     parser.add_argument("--secure", action="store_true", help="a secure cluster, with the clients of tokens and the fault `revoke`")
     parser.add_argument("--upgrade-from", type=os.path.realpath, metavar="BINARY", help="the cluster begins on this binary, and has the fault `upgrade`")
     parser.add_argument("--upgrade-after", type=int, default=45, metavar="SECONDS", help="of load and faults on that binary")
+    parser.add_argument("--upgrade-to", type=os.path.realpath, metavar="BINARY", help="a build of this tree as upgrades/_next_release.py changes it")
+    parser.add_argument("--throng", action="store_true", help="40,000 more producers; give it --set epoch_batches=256 or more")
     parser.add_argument("--faults", default=",".join(USUAL_FAULTS), help=f"none, or some of {', '.join(FAULTS)}; `kill:leader` picks the victims too")
     parser.add_argument("--without", type=lambda names: names.split(","), default=[],
                         help=f"leaves out faults, or some of {', '.join(trial.OPTIONAL_REQUESTS)}, to see past a known bug; such a run does not count as passed")

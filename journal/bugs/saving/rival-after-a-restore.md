@@ -18,4 +18,4 @@
 
 **Cost.** One more file for each shard and change of columns, and a restore waits for all files of one declaration before the next.
 
-**Test.** `backup::renames` in `end_to_end`, with a backup that febcaf38 wrote. The ingest story that was expected to fail passes; its helper now restores in the new order.
+**Test.** `backup::renames` in `end_to_end`, with a backup that febcaf38 wrote. The ingest story that was expected to fail passes; its setup now restores in the new order.

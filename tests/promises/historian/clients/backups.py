@@ -27,6 +27,7 @@ class Archivist(Client):
         self.folder = self.stage.folder / "backup"
         self.biller = None    # reads the keyed tables, once there are any
         self.annalist = None  # and the views with a retention
+        self.surveyor = None  # and the fleet
 
     def run_command(self, *words):
         """What it said if it failed, and else None."""
@@ -76,7 +77,7 @@ class Archivist(Client):
     @contextlib.contextmanager
     def restored(self, nodes):
         """Another cluster that has been filled from a new backup, or None."""
-        with Cluster(nodes, "--base-port", "9000") as other:
+        with Cluster(nodes, "--base-port", str(9000 + 100 * nodes)) as other:  # A node that was just killed may still hold its port.
             is_done = self.demand([53], "to finish a backup while it was healthy", *self.backup_words()) and self.demand(
                 [54], "to be restored from its backup", "restore", "--from", self.folder, "--url", f"http://{other.nodes['n0']['http']}")
             yield other if is_done else None
@@ -85,6 +86,8 @@ class Archivist(Client):
         with self.restored(6) as other:
             if other and self.annalist:
                 self.annalist.read_restored(other, self.manifest()["snapshot"])
+            if other and self.surveyor:
+                self.surveyor.read_restored(other, self.manifest()["snapshot"])
             if other and self.biller:
                 self.biller.read_backup(self.folder, self.manifest()["snapshot"])
                 self.biller.read_restored(other, self.manifest()["snapshot"])

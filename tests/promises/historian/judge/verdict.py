@@ -7,7 +7,7 @@ PROMISES = {
     7: "listings are exact", 8: "fetches are exact", 9: "late rows count", 10: "any node takes a batch", 11: "offsets leave no gap or overlap",
     13: "exact statistics equal a recomputation", 14: "estimates state and keep their bounds", 15: "frequent values' counts keep theirs",
     16: "materialized views are never stale", 17: "caches change no answer", 18: "joins read one snapshot", 19: "streamed rows are exact",
-    20: "as_of looks back exactly", 21: "portals and parameters are as in PostgreSQL",
+    20: "as_of looks back exactly", 21: "portals and parameters are as in PostgreSQL", 22: "no group or row is dropped",
     24: "a session never goes backwards", 25: "complete answers never go backwards",
     26: "never silently incomplete", 27: "a partial answer says exactly what it lacks", 28: "removed rows stay removed",
     29: "a removal takes no other row", 30: "a replacement is atomic, and has one winner", 31: "a removed identity stays taken",
@@ -17,10 +17,11 @@ PROMISES = {
     41: "UNDROP brings everything back", 42: "faults never cost a right answer", 43: "nor does an old, empty or damaged disk",
     44: "the cluster recovers by itself", 45: "no exit, panic or internal error", 46: "the loss of a node or site is survived",
     47: "wrong clocks change no answer", 48: "nodes come and go without loss", 49: "given-up batches are named, and the rest is exact",
-    50: "healthy means that the next disk may go", 53: "a backup is one snapshot, and stays whole", 54: "a restore gives the same answers and identities",
+    50: "healthy means that the next disk may go", 52: "an old release is refused",
+    53: "a backup is one snapshot, and stays whole", 54: "a restore gives the same answers and identities",
     56: "a load adds only the missing rows", 57: "verify calls no right answer wrong", 59: "a token has its rights, and none once it is revoked",
     61: "one row counts for a key, and the right one", 62: "a batch in parts counts whole", 63: "SQL overwrites no row that it has not read",
-    64: "a view outlives its rows, and has each once", 65: "an earlier release's folders open whole",
+    64: "a view outlives its rows, and has each once", 65: "upgrades lose nothing, and can be made in turn",
 }
 
 
@@ -30,6 +31,7 @@ class Verdict:
         self.judged = collections.Counter()
         self.breaks = []
         self.notes = collections.Counter()
+        self.paths = {}  # how often each shortcut was seen to be taken
 
     def check(self, promises, holds, event, why, detail=""):
         """One observation of each of these promises. `why` is the same for all breaks of one kind."""
@@ -56,6 +58,8 @@ class Verdict:
         errors = collections.Counter(event["code"] for event in requests if "code" in event)
         print(f"\nfaults: {dict(faults)}\n{len(requests)} requests, of which failed: {dict(errors)}")
         print(*(f"{count} {note}" for note, count in self.notes.items()), sep="; ", end="\n\n")
+        if self.paths:
+            print("seen to be taken:", "; ".join(f"{path} {count or 'NEVER'}" for path, count in self.paths.items()), end="\n\n")
         broken = collections.Counter(number for _, promises, breaks in self.kinds() for number in promises for _ in breaks)
         for number, promise in PROMISES.items():
             state = "BROKEN" if broken[number] else "holds" if self.judged[number] else "not judged"
@@ -63,7 +67,7 @@ class Verdict:
         self.show_breaks(command)
         seconds = "".join(f"{event['seconds']} s of load, " for event in self.events if event["kind"] == "load")
         print(f"\n{seconds}{faults.total()} faults, {sum(map(is_confirmed_write, requests))} writes confirmed, {self.notes['answers recomputed']} answers judged")
-        unjudged = [f"P{number}" for number in PROMISES if not self.judged[number]]
+        unjudged = [f"P{number}" for number in PROMISES if not self.judged[number]] + [f"({path})" for path, count in self.paths.items() if not count]
         if self.breaks:
             print("BROKEN:", *(f"P{number}" for number in sorted(broken)), f"(kinds of break: {len(list(self.kinds()))})")
         else:

@@ -1,0 +1,35 @@
+# The work that was never released
+
+**The problem.** Work toward 0.2.0 went on after `02dc40cf`, up to `7a12138a` and `f506ed5c`. It failed two tests and never landed. It mixed fixes with features and changes for speed, and changed the ledger's formats with no new version.
+Its commits are gone, but its tree is kept as **`7c508f85`**. The next commit, `a17e1d27`, takes it out again. Hashes that its entries cite are those of the lost commits.
+
+To keep that tree and mend it would have meant checking 15,000 lines, and migrating formats that no release had. So each fix came back by itself.
+
+## Fixes
+
+| bug | now |
+| --- | --- |
+| [pairs/new-epoch-hides-expired-rows](bugs/pairs/new-epoch-hides-expired-rows.md), a lost row | back, with its test |
+| [sql/window-key-with-a-subquery](bugs/sql/window-key-with-a-subquery.md), a wrong answer | back, with its test |
+| [query/corrections-of-several-batches-void-the-cache](bugs/query/corrections-of-several-batches-void-the-cache.md) | back, and fallbacks now log what they hide |
+| [query/many-computed-texts-outgrow-memory](bugs/query/many-computed-texts-outgrow-memory.md) | back, with its case |
+| [ledger/foreign-seed-at-a-start](bugs/ledger/foreign-seed-at-a-start.md) | back |
+| a condition with `random()` was moved below a window | back |
+
+## Tests
+
+The history check has its fleet of 40,000 meters, `--throng`, `--upgrade-to` and the strict rule for `wait`. Fifteen cases came back. Four things did not:
+
+- the joins of many rows to many, and `users/everyday-statements`, which test features
+- `memory_pool.rs`, which needs a new metric
+- `benchmarks/overload-holds-elections.py`, whose fix was unproven
+- the changes to `differ.py`, which test features, and compare fewer operands of `stddev` and `power`
+
+## What stays out
+
+All of this is in `7c508f85`, and its entries say so under their headings.
+
+- **Features:** [everyday statements](everyday-statements.md), [joins of many rows to many](many-to-many-joins.md), and the ledger's usage by kind.
+- **Speed:** the feed's delay and other [fixed costs](fixed-costs.md), [those of a batch](fixed-cost-of-a-batch.md), [series order](series-order.md), [aggregation](rooflines-of-aggregation.md), point queries, [corrections](corrections-at-the-mark.md), and the patience of overloaded nodes. `a_burst_of_deltas_may_overtake…`, which failed there, belongs to that work.
+- **Bugs that cost only speed:** [a second home](bugs/ledger/a-correction-gives-a-second-home.md), [an overtaken opening](bugs/saving/overtaken-opening-ends-a-stream.md) and [lost ticks](bugs/scan/a-tiny-first-batch-loses-the-ticks.md).
+- **Its measurements:** [timings](runs-of-0.2.md) and [the national fleet](national-fleet.md).
