@@ -207,6 +207,11 @@ impl Ledger {
         self.0.state(|state| state.locks.held.len())
     }
 
+    /// Whether a transaction has given keys of a table new rows in place of their old ones since a snapshot.
+    pub fn has_overwritten(&self, table: TableId, since: Snapshot) -> bool {
+        self.0.state(|state| state.locks.last_overwrites.get(&table).is_some_and(|&at| since < at))
+    }
+
     /// Others wait for as long as a lock lasts, so its commands wait for no tick.
     pub(crate) async fn submit_at_once(&self, command: Command) -> Result<(Snapshot, Done)> {
         let (snapshot, mut answers) = Arrival::Awaited.scope(self.0.submit(vec![command])).await?;

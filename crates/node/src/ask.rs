@@ -16,7 +16,7 @@ use tallyfold_model::{Code, Error, Result};
 use tallyfold_query::{Answer, CachedRows, EncodedRows, QueryRequest, Stats};
 use tallyfold_sql::{
     Clock, LONG_TEXT_BYTES, OutputColumn, Planned, Statement, Subject, SystemQuery, batch_bytes,
-    query_keyword, with_statement_time,
+    with_statement_time,
 };
 use tokio::time::{Instant, timeout_at};
 
@@ -127,13 +127,14 @@ impl Front {
         caller: Caller<'_>,
     ) -> Result<(Answer, Option<Facts>)> {
         let _charge = self.charge_text(&request)?;
+        request.started.get_or_insert_with(Instant::now);
         let (deadline, late) = (request.deadline(), request.too_late());
-        let may_change = query_keyword(&request.sql).is_none();
+        let commit_sent = request.commit_sent.clone();
         let mut listing = self.activity.list(&mut request, &caller);
         let (work, stop) = (listing.work().clone(), listing.stop().clone());
         let answering = work.run(self.answer_listed(writes, request, caller, &mut listing).boxed());
-        let cut_short = || Err(if may_change { Error::in_doubt(stopped()) } else { stopped() });
-        let outcome = stop.run_until_cancelled(answering).await.unwrap_or_else(cut_short);
+        let outcome = stop.run_until_cancelled(answering).await.unwrap_or_else(|| Err(stopped()));
+        let outcome = outcome.map_err(|error| commit_sent.qualify(error));
         let (mut answer, facts) = outcome.inspect_err(|error| listing.end(Some(error)))?;
 
         // Rows that the result cache keeps hold nothing else.

@@ -66,12 +66,13 @@ impl Connection {
             Ok(Ending::Terminated) => None,
             Ok(Ending::Revoked(why)) => {
                 // It lets go of all that it holds, and tells its client when that next listens.
+                let why = self.session.qualify(why.into());
                 drop(self.session);
                 self.link.allowance = Allowance::default();
                 closing.run_until_cancelled(self.link.readable()).await;
-                Some(why.into())
+                Some(why)
             }
-            Err(why) => Some(why),
+            Err(why) => Some(self.session.qualify(why)),
         };
         self.link.close(why).await;
     }
@@ -105,6 +106,9 @@ impl Connection {
                 self.session.cancel.forget();
             }
             let (message, checked) = self.link.receive().await?;
+            if !matches!(message, Frontend::Sync(_) | Frontend::Flush(_)) {
+                self.session.commit_sent.clear();
+            }
             is_between_requests = matches!(message, Frontend::Query(_) | Frontend::Sync(_));
             let outcome = match message {
                 Frontend::Terminate(_) => return Ok(Ending::Terminated),
@@ -120,7 +124,7 @@ impl Connection {
                 Err(report) if report.severity == Severity::Fatal => return Err(report),
                 Err(report) => {
                     self.session.note_error();
-                    self.link.send(report.into()).await?;
+                    self.link.send(self.session.qualify(report).into()).await?;
                     self.link.flush().await?;
                 }
                 Ok(()) => {}
@@ -169,6 +173,8 @@ impl Connection {
         }
         let status = self.session.status();
         self.link.send(Backend::ReadyForQuery(ReadyForQuery::new(status))).await?;
+        // Drivers show the outcome of a request only now, and a later error in its place until then.
+        self.session.commit_sent.clear();
         self.link.flush().await
     }
 
@@ -190,6 +196,7 @@ impl Connection {
         for bytes in &statements {
             // Some statements never wait for anything, and so would notice no cancel and no hang-up.
             if Some(bytes) != statements.first() {
+                self.session.commit_sent.clear();
                 self.session.cancel.or(&mut self.link, tokio::task::yield_now()).await?;
             }
             let sql = &text[bytes.clone()];

@@ -294,6 +294,9 @@ impl Connection {
         }
         let is_first_run = portal.rows.get_mut().is_none();
         let mut rows = self.rows_of(&mut portal, false).await?;
+        if !rows.columns.is_empty() {
+            portal.formats.are_binary(rows.columns.len())?;
+        }
         // A write that commits before the client has heard its outcome can run again if it loses to a rival.
         let is_sent_whole = max_rows <= 0 || !rows.is_table();
         if is_first_run

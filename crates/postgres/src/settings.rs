@@ -192,10 +192,6 @@ impl Settings {
         duration(&self.values[IDLE_TIMEOUT].to_lowercase()).expect("it was checked when it was set")
     }
 
-    pub fn looks_back(&self) -> bool {
-        !self.values["as_of"].eq_ignore_ascii_case("newest")
-    }
-
     pub fn isolation(&self) -> Isolation {
         Isolation::named(&self.values["transaction_isolation"])
             .expect("it was checked when it was set")

@@ -6,14 +6,15 @@
 //! This module does no I/O: the session does the committing.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     sync::{Arc, OnceLock},
+    time::Duration,
 };
 
 use pgwire::messages::response::TransactionStatus;
-use tallyfold_model::{Catalog, Snapshot, Table, TableId};
+use tallyfold_model::{Catalog, Snapshot, Table};
 use tallyfold_node::Writes;
-use tallyfold_query::BegunRead;
+use tallyfold_query::{QueryRequest, ReadSet};
 use tallyfold_sql::words;
 
 use crate::{
@@ -35,13 +36,10 @@ pub struct Transaction {
     pub writes: Writes,
     /// The snapshot of its first statement, if all the others must read the same.
     pub pinned: Option<Snapshot>,
-    /// The tables that it has read, each with the snapshot at which it first did. A rollback to a
-    /// savepoint does not forget them.
-    pub tables_read: BTreeMap<TableId, (Arc<Table>, Snapshot)>,
+    /// What it has read. A rollback to a savepoint does not forget that.
+    pub reads: ReadSet,
     /// What `now()` stands for, once a statement has run.
     pub began_micros: Arc<OnceLock<i64>>,
-    /// The names of the tables and views by which it has read them.
-    pub names_read: BTreeSet<String>,
     /// How many statements the gateway has run in it.
     pub statements_run: usize,
     /// The last of those statements that made a write.
@@ -58,9 +56,10 @@ pub struct Transaction {
 
 /// A statement that has made a write.
 pub struct Write {
-    pub sql: String,
-    /// The snapshot or the time that it has looked back at. A later `SET` has no say in that.
-    pub as_of: (Option<Snapshot>, Option<i64>),
+    /// With the settings under which it ran, in which a later `SET` has no say, and without its transaction.
+    pub request: QueryRequest,
+    /// How much of its timeout it has used.
+    pub elapsed: Duration,
     /// What kind of statement the client is told that it was.
     pub tag: String,
     /// How many rows it has added, changed or removed, if it is of such a kind.
@@ -88,9 +87,8 @@ impl Transaction {
             status: TransactionStatus::Idle,
             writes: Default::default(),
             pinned: None,
-            tables_read: BTreeMap::new(),
+            reads: ReadSet::default(),
             began_micros: Arc::default(),
-            names_read: BTreeSet::new(),
             statements_run: 0,
             last_write: None,
             settings_before: settings.clone(),
@@ -104,8 +102,11 @@ impl Transaction {
     /// About the memory of its steps, texts, savepoints and cursors.
     pub fn bytes(&self) -> usize {
         let saved = self.savepoints.iter().map(|savepoint| savepoint.bytes);
-        let texts =
-            self.cursors.keys().chain(self.last_write.iter().map(|it| &it.sql)).map(String::len);
+        let texts = self
+            .cursors
+            .keys()
+            .chain(self.last_write.iter().map(|it| &it.request.sql))
+            .map(String::len);
         let rows = self.cursors.values().map(Cursor::bytes);
         self.writes.steps().bytes() + saved.chain(texts).chain(rows).sum::<usize>()
     }
@@ -131,29 +132,40 @@ impl Transaction {
         self.statements_run > 0 || !self.savepoints.is_empty()
     }
 
+    /// Takes note of a statement that has ended well, and has read at this snapshot if it has read the present.
+    pub fn note_done(&mut self, reads: ReadSet, snapshot: Option<Snapshot>, isolation: Isolation) {
+        self.statements_run += 1;
+        self.note_reads(reads, snapshot, isolation);
+    }
+
     /// A rollback to a savepoint lets it go on with what an error has told it of the rows.
-    pub fn note_failed(&mut self, read: BegunRead) {
-        let since = *self.pinned.get_or_insert(read.snapshot);
-        self.names_read.extend(read.names);
-        for table in read.tables {
-            self.tables_read.entry(table.id).or_insert((table, since));
-        }
+    pub fn note_failed(&mut self, mut reads: ReadSet, isolation: Isolation) {
+        reads.note_unwritten(|_| true);
+        let oldest = reads.tables().map(|(_, at)| at).min();
+        self.note_reads(reads, oldest, isolation);
+    }
+
+    fn note_reads(&mut self, reads: ReadSet, snapshot: Option<Snapshot>, isolation: Isolation) {
+        self.pinned = self.pinned.or(snapshot).filter(|_| isolation != Isolation::ReadCommitted);
+        self.reads.merge(reads);
     }
 
     /// Takes its writes, with the conditions under which they may commit.
     pub fn take_writes(&mut self, isolation: Isolation, committed: &Catalog) -> Result<Writes> {
         let mut writes = std::mem::take(&mut self.writes);
-        for (table, since) in self.tables_read.values() {
-            let steps = writes.steps();
+        let steps = writes.steps().clone();
+        let is_displaced =
+            |table: &Table| committed.tables.get(&table.id).is_some_and(|it| steps.displaces(it));
+        if isolation == Isolation::Serializable {
+            self.reads.note_unwritten(is_displaced);
+        }
+        for (table, since) in self.reads.tables() {
             // What it has read may be all that it keeps of a table, which must lack no later batch.
-            let is_displaced =
-                committed.tables.get(&table.id).is_some_and(|it| steps.displaces(it));
-            if is_displaced || isolation == Isolation::Serializable {
-                writes.require_unchanged(table, *since)?;
+            if is_displaced(table) || isolation == Isolation::Serializable {
+                writes.require_unchanged(table, since)?;
             }
         }
-        let tables = self.tables_read.values().map(|(table, _)| table.spec.name.clone());
-        let names = BTreeSet::from_iter(tables.chain(self.names_read.clone()));
+        let names = self.reads.names();
         if let Some(pinned) = self.pinned
             && isolation == Isolation::Serializable
             && !names.is_empty()
@@ -202,7 +214,8 @@ impl Transaction {
             cursor.statements_before < self.savepoints[position].statements_run
         });
         self.portals.retain(|_, it| it.portals_before < self.savepoints[position].portals_bound);
-        self.writes = self.savepoints[position].writes.clone();
+        let undone = std::mem::replace(&mut self.writes, self.savepoints[position].writes.clone());
+        self.reads.note_unwritten(|table| undone.has_more_keys_than(&self.writes, table.id));
         *settings = self.savepoints[position].settings.clone();
         self.status = TransactionStatus::Transaction;
         Ok(())

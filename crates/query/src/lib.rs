@@ -46,8 +46,8 @@ mod worker;
 
 pub use error::HIDDEN_BUGS;
 pub use gateway::{
-    Answer, BegunRead, CachedRows, EncodedRows, Gateway, Missing, OnUnreachable, Overlay, OwnRows,
-    QueryRequest, RefreshSharing, Stats, authorize_step, check_renames, shape_of,
+    Answer, CachedRows, CommitSent, EncodedRows, Gateway, Missing, OnUnreachable, Overlay, OwnRows,
+    QueryRequest, ReadSet, RefreshSharing, Stats, authorize_step, check_renames, shape_of,
 };
 pub use log::QueryId;
 pub use memory::Memory;

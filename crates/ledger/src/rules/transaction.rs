@@ -153,6 +153,15 @@ impl Transaction {
         })
     }
 
+    /// The same, to be changed just before the commit.
+    pub fn deletions_mut(&mut self, table: TableId) -> impl Iterator<Item = &mut CountedRows> {
+        (self.applied, self.bytes) = Default::default();
+        Arc::make_mut(&mut self.steps).iter_mut().filter_map(move |step| match step {
+            Step::DeleteCounted(rows) if rows.id == table => Some(rows),
+            _ => None,
+        })
+    }
+
     /// The catalog as this transaction sees it: the committed one, with the steps applied. The
     /// result keeps the committed catalog's version, so nothing may be cached under that version.
     pub fn applied_to(&self, committed: Arc<Catalog>) -> Result<Arc<Catalog>> {

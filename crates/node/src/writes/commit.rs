@@ -35,7 +35,7 @@ impl Front {
             check_renames(&self.ledger, writes.steps.steps())?;
             let steps = before(deadline, Box::pin(validation.checked_steps(&writes))).await?;
             let committing = self.ledger.transact_with(steps, writes.staged());
-            match before(deadline, committing).await {
+            match request.commit_sent.during(before(deadline, committing)).await {
                 Ok(snapshot) => {
                     let batches = writes.rows.values().flat_map(|rows| &rows.staged);
                     batches.for_each(|batch| batch.note_committed());
@@ -49,7 +49,7 @@ impl Front {
                         return Err(error);
                     }
                 }
-                Err(error) => return Err(error.at_commit()),
+                Err(error) => return Err(error),
             }
         }
     }

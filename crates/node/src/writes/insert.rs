@@ -9,7 +9,7 @@ use futures::{
 };
 use tallyfold_ingest::{CheckEvaluator, conform};
 use tallyfold_ledger::{Step, Transaction};
-use tallyfold_model::{Result, Right, Table};
+use tallyfold_model::{Result, Right, Snapshot, Table};
 use tallyfold_query::QueryRequest;
 use tallyfold_sql::{batch_bytes, table_to_write};
 
@@ -24,19 +24,21 @@ const IDLE_BUFFER_BYTES: usize = 1 << 20;
 const VALUES_A_SLICE: usize = 1 << 18;
 
 impl Front {
-    /// The table that a `COPY` names, as its transaction sees it, if the client may add rows to it.
+    /// The table that a `COPY` names, as its transaction sees it, if the client may add rows to it. Also
+    /// gives the newest snapshot.
     pub async fn table_to_write(
         &self,
         name: &[String],
         request: &QueryRequest,
-    ) -> Result<Arc<Table>> {
+    ) -> Result<(Arc<Table>, Snapshot)> {
         request.require_writable()?;
         request.rights.require_somewhere(Right::Write)?;
         let committed = before(request.deadline(), self.catalog()).await?;
+        request.now_micros(self.host.wall_clock_micros());
         let catalog = request.catalog(committed)?;
         let name = catalog.resolve(name)?;
         request.rights.require_on(Right::Write, &name)?;
-        table_to_write(&catalog, &name).cloned()
+        Ok((table_to_write(&catalog, &name)?.clone(), self.ledger.applied()))
     }
 
     /// Adds rows to a transaction, and says how many. Their columns are matched to the table's by

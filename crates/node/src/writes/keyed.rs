@@ -46,11 +46,16 @@ impl Writer<'_> {
         on_conflict: &OnConflict,
     ) -> Result<RecordBatch> {
         let proposed = self.look_up(key, rows).await?;
-        match on_conflict {
-            OnConflict::Fail => self.add_all(key, &proposed).await,
-            OnConflict::DoNothing => self.add_fresh(key, &proposed).await,
-            OnConflict::DoUpdate(part) => self.upsert(key, &proposed, part).await,
+        let written = match on_conflict {
+            OnConflict::Fail => self.add_all(key, &proposed).await?,
+            OnConflict::DoNothing => self.add_fresh(key, &proposed).await?,
+            OnConflict::DoUpdate(part) => self.upsert(key, &proposed, part).await?,
+        };
+        // The commit checks only the keys that are written, so one that is passed over is a plain read.
+        if written.num_rows() < proposed.rows.num_rows() && proposed.committed.num_rows() > 0 {
+            self.request.reads.lock().note_table(self.table, proposed.snapshot);
         }
+        Ok(written)
     }
 
     /// The old rows were found at this snapshot. To change a key is to delete one and to insert another.
@@ -165,8 +170,13 @@ impl Writer<'_> {
                 table.spec.name
             )));
         }
+        self.request.reads.lock().note_lookup(self.table, at);
         let mut found = front.gateway.rows(&self.request, &table, overlay, at).await?;
-        HeldRows::read(&front.sandboxed, &mut found, usize::MAX).await
+        let found = HeldRows::read(&front.sandboxed, &mut found, usize::MAX).await?;
+        if !found.pieces().is_empty() {
+            self.request.reads.lock().note_covered(at);
+        }
+        Ok(found)
     }
 
     async fn add_all(&mut self, key: &PrimaryKey, proposed: &Proposed) -> Result<RecordBatch> {

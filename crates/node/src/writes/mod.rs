@@ -98,6 +98,13 @@ impl Writes {
         self.steps.require_same_names(names, since)
     }
 
+    /// Whether it has written keys of a table that it had not at an earlier savepoint.
+    pub fn has_more_keys_than(&self, earlier: &Self, table: TableId) -> bool {
+        let last_keys = |it: &Self| it.reads.get(&table)?.keys.last().map(Arc::as_ptr);
+        // A `TRUNCATE` forgets the keys.
+        last_keys(self) != last_keys(earlier) || self.steps.has_truncated(table)
+    }
+
     pub(crate) fn holds_lock(&self, key: i64) -> bool {
         self.locks.contains_key(&key)
     }
@@ -120,7 +127,7 @@ impl Writes {
                 let reads = self.reads.entry(table.id).or_default();
                 let times = rows.predicate.zone_map.times.unwrap_or(TimeSpan::ALL);
                 match table.spec.primary_key {
-                    Some(_) => reads.unread_keys = Some(rows.through),
+                    Some(_) => _ = reads.unread_keys.get_or_insert(rows.through),
                     None => reads.note_write(table, times, None, rows.through),
                 }
             }
@@ -130,7 +137,7 @@ impl Writes {
 
     /// What its commit would have to lock.
     fn write_sets(&self) -> Vec<WriteSet> {
-        self.reads.values().filter_map(|reads| Some(reads.written.as_ref()?.0.clone())).collect()
+        self.reads.values().filter_map(Reads::write_set).collect()
     }
 
     fn staged_batches(&self) -> usize {
@@ -148,7 +155,6 @@ impl Front {
         deadline: Instant,
     ) -> Result<()> {
         let alters = matches!(answer.uncommitted, Some(Step::AlterTable(_)));
-        let as_of = request.as_of.filter(|_| !alters);
         if let Some(Step::AlterTable(alter)) =
             answer.uncommitted.as_ref().filter(|_| !answer.parts.is_empty())
             && let Some(table) = self.ledger.catalog().tables.get(&alter.id)
@@ -159,12 +165,15 @@ impl Front {
         }
         self.add_change(writes, answer, request, deadline).await?;
         for sql in std::mem::take(&mut answer.parts) {
-            let part = self.within(writes, QueryRequest { sql, as_of, ..request.clone() });
+            // A new declaration must hold for the rows of the present.
+            let part = if alters { request.part(sql).at_present() } else { request.part(sql) };
+            let part = self.within(writes, part);
             *answer = before(deadline, Box::pin(self.gateway.ask(part.clone()))).await?;
             before(deadline, require_no_flaw(answer)).await?;
             Box::pin(self.carry_out(answer, writes, &part, deadline)).await?;
         }
         answer.rows_affected.take_if(|_| alters);
+        request.reads.lock().describe(answer);
         Ok(())
     }
 
@@ -188,7 +197,7 @@ impl Front {
             writes.steps.depend_on(std::mem::take(&mut answer.dependencies));
         }
         if let Some(write) = answer.write.take() {
-            let table = answer.tables.pop().ok_or_else(Error::met_a_bug)?;
+            let table = answer.tables.first().cloned().ok_or_else(Error::met_a_bug)?;
             let writer = Writer::new(self, writes, &table, Some(&write), request);
             before(deadline, Box::pin(writer.run(&write, answer))).await?;
         }

@@ -29,8 +29,10 @@ pub(super) struct Reads {
     pub own_keys: KeyStates,
     /// What those keys had before.
     pub keys: Vec<Arc<KeysRead>>,
-    /// The snapshot of a `DELETE` of keys that were too many to read.
+    /// The snapshot of the first `DELETE` of keys that were too many to read.
     pub unread_keys: Option<Snapshot>,
+    /// Which of its deletions, counted from 0, name their rows by a `WHERE` rather than by a list.
+    pub deletions_by_where: BTreeSet<usize>,
 }
 
 /// Some keys, and the committed rows that they had.
@@ -46,6 +48,13 @@ pub(super) struct KeysRead {
 }
 
 impl Reads {
+    /// What its commit must keep others from. The ledger takes that for all of the transaction's writes
+    /// to the table, so it includes any key that a `DELETE` has taken without reading it.
+    pub fn write_set(&self) -> Option<WriteSet> {
+        let (set, _) = self.written.as_ref()?;
+        Some(self.unread_keys.map_or_else(|| set.clone(), |_| WriteSet::during(set.table, None)))
+    }
+
     /// Notes a write to the rows with these hashes, or to unknown ones.
     pub fn note_write(
         &mut self,

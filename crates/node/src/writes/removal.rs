@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use arrow::array::RecordBatch;
+use arrow::array::{Array, ArrayRef, RecordBatch};
 use tallyfold_ledger::{CountedRows, Step, Transaction};
 use tallyfold_model::{PartitionId, Result, RowKeys, Snapshot};
 use tallyfold_query::predicate_among;
@@ -20,6 +20,14 @@ use super::{
 
 /// Up to so many rows are listed whole, which is what conflicts least with others and prunes best.
 const FEW_ROWS: usize = 4096;
+/// The same in bytes. A list is part of the commit, of which it may take only a share.
+const FEW_BYTES: usize = 256 << 10;
+
+/// Whether a list of these rows would be too long.
+fn is_long(columns: &[ArrayRef]) -> bool {
+    let bytes = |it: &ArrayRef| it.to_data().get_slice_memory_size().unwrap_or(FEW_BYTES);
+    columns[0].len() > FEW_ROWS || columns.iter().map(bytes).sum::<usize>() > FEW_BYTES
+}
 
 impl Writer<'_> {
     /// In a table without a key, a changed row is removed and another is added.
@@ -34,8 +42,7 @@ impl Writer<'_> {
         let width = self.front.gateway.committed_width(table);
         let old = rows_where(&old, |row| old.columns()[width..].iter().all(|it| it.is_null(row)))?;
         if old.num_rows() > 0 && self.sees_committed_rows() {
-            let tested =
-                self.write.filter(|_| old.num_rows() > FEW_ROWS).map(|it| &it.tested_columns);
+            let tested = self.write.filter(|_| is_long(old.columns())).map(|it| &it.tested_columns);
             let columns =
                 Vec::from_iter((0..width).filter(|at| tested.is_none_or(|it| it.contains(at))));
             self.remove_committed(&old, &columns, snapshot).await?;
@@ -59,12 +66,18 @@ impl Writer<'_> {
         }
         let table = self.table;
         let removes_all_found = |verb| verb == Verb::Delete || table.spec.primary_key.is_none();
+        let named_by = match table.is_keyed() {
+            true => columns_at(rows, columns),
+            false => rows.columns().to_vec(),
+        };
         if let Some(write) =
-            self.write.filter(|it| rows.num_rows() > FEW_ROWS && removes_all_found(it.verb))
+            self.write.filter(|it| is_long(&named_by) && removes_all_found(it.verb))
             && let Some(by_where) =
                 self.front.gateway.rows_by_where(&self.request, write, through).await?
         {
             self.is_removed_by_where = true;
+            let nth = self.writes.steps.deletions(table.id).count();
+            self.writes.reads.entry(table.id).or_default().deletions_by_where.insert(nth);
             return self.writes.steps.push(Step::DeleteCounted(by_where));
         }
         let listed =

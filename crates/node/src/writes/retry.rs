@@ -8,7 +8,7 @@ use std::time::Duration;
 use tallyfold_ledger::{Lock, WriteSet};
 use tallyfold_model::{Code, Error, Result};
 use tallyfold_query::{Answer, QueryRequest};
-use tallyfold_sql::Verb;
+use tallyfold_sql::{Verb, Write};
 use tokio::time::{Instant, sleep};
 
 use super::Writes;
@@ -27,14 +27,18 @@ impl Front {
         request: &QueryRequest,
         deadline: Instant,
     ) -> Result<Answer> {
+        let request = &QueryRequest {
+            began_micros: Some(request.began_micros.clone().unwrap_or_default()),
+            ..request.clone()
+        };
         let Some(writes) = open else {
             let answer = self.gateway.ask(request.clone()).await?;
             return match has_changes(&answer) {
-                true => Box::pin(self.run_alone(answer, request, deadline)).await,
+                true => Box::pin(self.run_alone(answer, request.clone(), deadline)).await,
                 false => Ok(answer),
             };
         };
-        let mut answer = match self.answer_by_kept_plan(writes, request)? {
+        let mut answer = match self.answer_by_kept_plan(writes, request).await? {
             Some(answer) => answer,
             None => self
                 .gateway
@@ -63,24 +67,22 @@ impl Front {
     async fn run_alone(
         &self,
         mut answer: Answer,
-        request: &QueryRequest,
+        mut request: QueryRequest,
         deadline: Instant,
     ) -> Result<Answer> {
-        let in_time_left = || QueryRequest {
-            timeout: deadline.saturating_duration_since(Instant::now()),
-            is_looping: true,
-            ..request.clone()
-        };
+        request.is_looping = true;
         let mut lock = None;
         while has_changes(&answer) {
             let is_keyed = answer.tables.iter().any(|it| it.is_keyed());
-            let may_repeat = is_compound(&answer)
-                || answer.write.as_ref().is_some_and(|it| is_keyed || it.verb != Verb::Insert);
+            let reads_again =
+                |it: &Write| is_keyed || it.verb != Verb::Insert || it.returning.is_some();
+            let may_repeat =
+                is_compound(&answer) || answer.write.as_deref().is_some_and(reads_again);
             let (began, mut writes) = (Instant::now(), Writes::default());
-            let mut outcome = self.carry_out(&mut answer, &mut writes, request, deadline).await;
+            let mut outcome = self.carry_out(&mut answer, &mut writes, &request, deadline).await;
             let (sets, is_quick) = (writes.write_sets(), began.elapsed() < LONGEST_UNDER_LOCK);
             if outcome.is_ok() && !writes.is_empty() {
-                let committed = self.commit_under(lock.take(), writes, &in_time_left()).await;
+                let committed = self.commit_under(lock.take(), writes, &request).await;
                 outcome = committed.map(|snapshot| answer.snapshot = snapshot);
             }
             match outcome {
@@ -95,7 +97,9 @@ impl Front {
                 |it: WriteSet| if is_keyed { it } else { WriteSet::during(it.table, None) };
             let sets = Vec::from_iter(sets.into_iter().map(widened).filter(|_| is_quick));
             lock = before(deadline, self.wait_for_lock(sets)).await?;
-            answer = self.gateway.ask(in_time_left()).await?;
+            // Each try is a transaction of its own, with its own `now()`.
+            (request.began_micros, request.reads) = (Some(Default::default()), Default::default());
+            answer = self.gateway.ask(request.clone()).await?;
         }
         Ok(answer)
     }

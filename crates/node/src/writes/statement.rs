@@ -40,7 +40,8 @@ pub(super) struct Writer<'a> {
     pub table: &'a Arc<Table>,
     /// `None` for a `COPY`.
     pub write: Option<&'a Write>,
-    /// It sees the transaction as it was before the statement. Once rows have been found, it is pinned.
+    /// It sees the transaction as it was before the statement, and is pinned before any key is looked up.
+    /// Only a `COPY` under `READ COMMITTED` stays unpinned, since its client may take hours.
     pub request: QueryRequest,
     /// Whether the transaction had added rows to the table by then.
     pub had_own_rows: bool,
@@ -66,13 +67,7 @@ impl<'a> Writer<'a> {
         write: Option<&'a Write>,
         request: &QueryRequest,
     ) -> Self {
-        let request = QueryRequest {
-            sql: String::new(),
-            on_unreachable: request.on_unreachable.never_partial(),
-            // All its queries must agree on `now()`.
-            began_micros: Some(request.began_micros.clone().unwrap_or_default()),
-            ..request.clone()
-        };
+        let request = request.part("");
         let had_own_rows = writes.rows.get(&table.id).is_some_and(|it| it.bytes > 0);
         let (upserted, returned) = (KeyStates::default(), HeldRows::new(&front.sandboxed));
         Self {
@@ -89,14 +84,17 @@ impl<'a> Writer<'a> {
         }
     }
 
-    /// Notes in `outcome` what the statement has read and written. After an error the transaction has some
+    /// Notes in `outcome` what the statement has written. After an error the transaction has some
     /// of the changes, so it must be rolled back.
     pub async fn run(mut self, write: &'a Write, outcome: &mut Answer) -> Result<()> {
         let spec = &self.table.spec;
         match &write.parts[..] {
             [part] if write.verb == Verb::Insert => {
                 let rows = match part.values.source()? {
-                    InsertSource::Constants(rows) => stream::iter([Ok(rows)]).boxed(),
+                    InsertSource::Constants(rows) => {
+                        self.pin(outcome);
+                        stream::iter([Ok(rows)]).boxed()
+                    }
                     InsertSource::Query(select) => {
                         converted(self.query(select, outcome).await?, |it| part.values.assign(it))
                     }
@@ -226,7 +224,7 @@ impl<'a> Writer<'a> {
         !Transaction::is_pending(self.table.id) && !self.writes.steps.has_truncated(self.table.id)
     }
 
-    /// The snapshot at which the statement finds its rows. An `INSERT` looks its keys up at the newest.
+    /// The snapshot at which the statement finds its rows, and looks its keys up.
     pub fn snapshot(&self) -> Snapshot {
         self.request.pinned.unwrap_or_else(|| self.front.ledger.applied())
     }
@@ -241,13 +239,7 @@ impl<'a> Writer<'a> {
 
     /// Runs a query of rows that the statement has in hand.
     pub async fn query_given(&self, sql: &str, overlay: Overlay) -> Result<Answer> {
-        let request = QueryRequest {
-            sql: sql.into(),
-            overlay,
-            cache: false,
-            is_looping: true,
-            ..self.request.clone()
-        };
+        let request = QueryRequest { overlay, cache: false, ..self.request.part(sql) };
         Box::pin(self.front.gateway.ask(request)).await
     }
 
@@ -271,12 +263,19 @@ impl<'a> Writer<'a> {
         Ok(())
     }
 
+    /// Runs one of the queries that find the statement's rows. The first chooses the snapshot of all.
     async fn query(&mut self, select: &str, outcome: &mut Answer) -> Result<Rows<'static>> {
-        let request = QueryRequest { sql: select.into(), is_looping: true, ..self.request.clone() };
-        let answer = Box::pin(self.front.gateway.ask(request)).await?;
-        outcome.snapshot = answer.snapshot;
-        note_read(outcome, &answer);
+        let answer = Box::pin(self.front.gateway.ask(self.request.part(select))).await?;
+        if !self.request.looks_back() {
+            outcome.snapshot = answer.snapshot;
+        }
+        self.pin(outcome);
         Ok(answer.rows)
+    }
+
+    /// Has all later reads see the outcome's snapshot, unless they are held to another already.
+    fn pin(&mut self, outcome: &mut Answer) {
+        outcome.snapshot = *self.request.pinned.get_or_insert(outcome.snapshot);
     }
 
     async fn changes_by(&mut self, part: &'a Part, outcome: &mut Answer) -> Result<Rows<'a>> {
@@ -284,7 +283,6 @@ impl<'a> Writer<'a> {
             return Err(Error::met_a_bug());
         };
         let rows = self.query(select, outcome).await?;
-        self.request.pinned = Some(outcome.snapshot);
         outcome.counted_through = Some(outcome.snapshot);
         // The query has been planned anew, perhaps under a later catalog than the statement.
         let table = self.table;
@@ -368,7 +366,6 @@ impl<'a> Writer<'a> {
             let overlay =
                 Overlay::default().giving(Given::Returned, self.table, rows.columns().to_vec())?;
             let mut answer = self.query_given(&returning.select, overlay).await?;
-            note_read(outcome, &answer);
             outcome.columns = answer.columns;
             while let Some(piece) = answer.rows.try_next().await? {
                 results.push(piece).await?;
@@ -376,12 +373,6 @@ impl<'a> Writer<'a> {
         }
         Ok(results)
     }
-}
-
-fn note_read(outcome: &mut Answer, answer: &Answer) {
-    let known = Vec::from_iter(outcome.tables.iter().map(|it| it.id));
-    outcome.tables.extend(answer.tables.iter().filter(|it| !known.contains(&it.id)).cloned());
-    Arc::make_mut(&mut outcome.names).relations.extend(answer.names.relations.iter().cloned());
 }
 
 fn converted<'a>(

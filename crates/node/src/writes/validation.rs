@@ -6,11 +6,14 @@
 //! | without | no later removal has taken a row that was removed here | the rows that match both are counted |
 //!
 //! Neither takes a query unless the ledger shows a change at the same times. If others are writing to the
-//! table, the last check is made under a short [lock](tallyfold_ledger::Lock), so they cannot starve it.
+//! table, the last check is made under a [lock](tallyfold_ledger::Lock), so they cannot starve it.
+//!
+//! A key may have gained versions that leave its row as it was. So the removal of a key takes all of its
+//! versions through the snapshot that was checked, and not only those that its statement saw.
 
 use std::sync::Arc;
 
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join, stream};
 use tallyfold_host::aside;
 use tallyfold_ledger::{
     CheckedWrites, CountedRows, Lock, LockRequest, Step, Transaction, conflict,
@@ -50,45 +53,102 @@ impl<'a> Validation<'a> {
 
     /// The transaction's steps, after those that tell the ledger what has been checked.
     pub async fn checked_steps(&mut self, writes: &Writes) -> Result<Transaction> {
-        let ledger = &self.front.ledger;
-        let written =
-            writes.reads.values().filter_map(|reads| Some((reads, reads.written.as_ref()?)));
-        let written = Vec::from_iter(written);
-        let mut steps = writes.steps.clone();
-        while !written.is_empty() {
-            let through = ledger.applied();
-            let mut checks = Vec::new();
-            for &(reads, (set, first_read)) in &written {
-                let table = self.front.gateway.committed_table(set.table)?;
-                self.check(&table, reads, &writes.steps, through).await?;
-                self.needs_lock |= self.is_written_since(&table, *first_read)?;
-                let (id, name) = (table.id, table.spec.name.clone());
-                checks.extend(reads.unread_keys.map(|since| Step::Unchanged {
-                    id,
-                    name: name.clone(),
-                    since,
-                }));
-                checks.push(Step::NoLoss { id, name, since: *first_read });
-                let lock = self.lock.as_ref().map(Lock::id);
-                let overwrites = reads.overwrites && table.spec.primary_key.is_some();
-                checks.push(Step::Checked(CheckedWrites {
-                    writes: set.clone(),
-                    through,
-                    lock,
-                    overwrites,
-                }));
-            }
-            self.through = through;
-            if self.lock.is_some() || !self.needs_lock {
-                steps.put_first(checks);
-                break;
+        if writes.write_sets().is_empty() {
+            return Ok(writes.steps.clone());
+        }
+        loop {
+            let through = self.front.ledger.applied();
+            let mut lock = self.lock.take();
+            let checking = self.check_all(writes, through);
+            let checked = match &mut lock {
+                Some(lock) => lock.held_during(checking).await,
+                None => Some(checking.await),
+            };
+            if let Some(mut steps) = checked.transpose()? {
+                (self.through, self.lock) = (through, lock);
+                let checks = self.checks(writes)?;
+                if self.lock.is_some() || !self.needs_lock {
+                    steps.put_first(checks);
+                    return Ok(steps);
+                }
             }
             self.lock = self.lock_request.try_take(writes.write_sets()).await?;
             if self.lock.is_none() {
                 self.front.pause().await;
             }
         }
+    }
+
+    /// Checks every table through a snapshot, and gives the steps that are to be committed then.
+    async fn check_all(&self, writes: &Writes, through: Snapshot) -> Result<Transaction> {
+        let mut steps = writes.steps.clone();
+        for (&id, reads) in writes.reads.iter().filter(|(_, it)| it.written.is_some()) {
+            let table = self.front.gateway.committed_table(id)?;
+            self.check(&table, reads, &writes.steps, through).await?;
+            // After a `DELETE` of unread keys, the whole table must be unchanged.
+            if !table.is_keyed() || reads.unread_keys.is_some() {
+                continue;
+            }
+            let adds_rows = writes.steps.has_inserted(id);
+            for (nth, rows) in steps.deletions_mut(id).enumerate() {
+                if !reads.deletions_by_where.contains(&nth)
+                    || self.matches_no_new_key(&table, rows, through).await?
+                {
+                    rows.through = rows.through.max(through);
+                } else if self.front.ledger.has_overwritten(id, rows.through)
+                    || adds_rows
+                        && table.spec.primary_key.iter().any(|it| it.version_column.is_some())
+                {
+                    // Later batches keep their rows, which must not undo the deletion or outrank a new row.
+                    return Err(conflict(format!("written to the same keys of {:?}", rows.name)));
+                }
+            }
+        }
         Ok(steps)
+    }
+
+    /// The steps that tell the ledger what has been checked. Also learns whether they need a lock.
+    fn checks(&mut self, writes: &Writes) -> Result<Vec<Step>> {
+        let mut checks = Vec::new();
+        for reads in writes.reads.values() {
+            let (Some(set), Some((_, first_read))) = (reads.write_set(), &reads.written) else {
+                continue;
+            };
+            let table = self.front.gateway.committed_table(set.table)?;
+            self.needs_lock |= self.is_written_since(&table, *first_read)?;
+            let (id, name) = (table.id, &table.spec.name);
+            let unchanged = |since| Step::Unchanged { id, name: name.clone(), since };
+            checks.extend(reads.unread_keys.map(unchanged));
+            checks.push(Step::NoLoss { id, name: name.clone(), since: *first_read });
+            checks.push(Step::Checked(CheckedWrites {
+                writes: set,
+                through: self.through,
+                lock: self.lock.as_ref().map(Lock::id),
+                overwrites: reads.overwrites && table.is_keyed(),
+            }));
+        }
+        Ok(checks)
+    }
+
+    /// Whether a deletion by `WHERE` would take the same keys at a later snapshot. Those that it has found
+    /// are known to be still there, so it is enough to count them.
+    async fn matches_no_new_key(
+        &self,
+        table: &Arc<Table>,
+        rows: &CountedRows,
+        through: Snapshot,
+    ) -> Result<bool> {
+        let gateway = &self.front.gateway;
+        let times = rows.predicate.zone_map.times.unwrap_or(TimeSpan::ALL);
+        if gateway.has_same_rows(table, times, Span { after: rows.through.min(through), through }) {
+            return Ok(true);
+        }
+        let matching = Overlay::default().matching(gateway, table, &rows.predicate)?;
+        let count = |at| gateway.count(self.request, table, matching.clone(), at);
+        match try_join(count(rows.through), count(through)).await {
+            Err(error) if is_untried(&error) => Ok(false),
+            counts => counts.map(|(then, now)| then == now),
+        }
     }
 
     /// The commit has failed, so the next try needs a lock, and this one has none any more.
@@ -178,7 +238,9 @@ impl<'a> Validation<'a> {
         }
         for later in removals.deletions_in(span) {
             let predicate = later.predicate.as_ref().ok_or_else(taken)?;
-            if predicate.may_overlap(&rows.predicate)
+            // A trim is no rival's work: it takes rows that have expired, and so count no more.
+            if !predicate.is_expiry
+                && predicate.may_overlap(&rows.predicate)
                 && self.may_share_rows(table, rows, predicate).await?
             {
                 return Err(taken());
@@ -201,9 +263,13 @@ impl<'a> Validation<'a> {
             return Ok(false);
         }
         match gateway.count(self.request, table, both, rows.through).await {
-            // The other predicate has not been tried on these rows.
-            Err(Error { code: Code::BadValue | Code::Overflow | Code::TooLarge, .. }) => Ok(true),
+            Err(error) if is_untried(&error) => Ok(true),
             counted => Ok(counted? > 0),
         }
     }
+}
+
+/// Whether a predicate has failed on rows that it had not been tried on.
+fn is_untried(error: &Error) -> bool {
+    matches!(error.code, Code::BadValue | Code::Overflow | Code::TooLarge)
 }

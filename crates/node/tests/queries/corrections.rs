@@ -26,6 +26,12 @@ use crate::{
 pub const STORIES: &[(&str, Story)] = &[
     ("only_writes_to_the_same_rows_conflict", || same_rows().boxed_local()),
     ("a_row_that_comes_back_the_same_is_updated_once", || same_again().boxed_local()),
+    ("a_deleted_key_loses_versions_that_left_it_the_same", || equal_versions().boxed_local()),
+    ("many_deleted_keys_lose_them_too_and_new_keys_stay", || many_keys().boxed_local()),
+    ("a_reload_waits_for_the_lock_of_a_rival", || reload().boxed_local()),
+    ("a_slow_check_keeps_its_lock", || slow_check().boxed_local()),
+    ("wide_rows_are_not_listed", || wide_rows().boxed_local()),
+    ("a_trim_of_expired_rows_is_no_rival", || trimmed().boxed_local()),
     ("an_update_brings_no_retracted_row_back", || retracted().boxed_local()),
     ("a_transaction_hides_no_later_batch_from_itself", || later_match().boxed_local()),
     ("counters_and_live_batches_all_get_through", || busy().boxed_local()),
@@ -77,6 +83,104 @@ async fn same_again() -> Result<()> {
     cluster.ask("UPDATE t SET n = n WHERE k = 1", None).await?;
     ensure!(open.meets_a_rival().await);
     expect(&cluster, json!([[1, 10], [2, 20]])).await
+}
+
+async fn equal_versions() -> Result<()> {
+    for (ours, left) in [
+        ("DELETE FROM t WHERE k = 1", json!([[2, 20]])),
+        ("UPDATE t SET k = 3 WHERE k = 1", json!([[2, 20], [3, 10]])),
+    ] {
+        let cluster = with_rows(KEYED).await?;
+        let open = Open::with(&cluster, &[ours]).await?;
+        cluster.ask("UPDATE t SET n = n", None).await?;
+        open.commit().await?;
+        expect(&cluster, left).await?;
+    }
+    let cluster = with_rows(&format!("{KEYED}) WITH (version_column = 'n'")).await?;
+    let lower = ["DELETE FROM t WHERE k = 1", "INSERT INTO t VALUES (1, 1)"];
+    let open = Open::with(&cluster, &lower).await?;
+    cluster.save("t", "p", 1, "k,n\n1,5").await?;
+    open.commit().await?;
+    expect(&cluster, json!([[1, 1], [2, 20]])).await
+}
+
+/// So many keys are removed by the statement's `WHERE`, which must take no key that it has not found.
+async fn many_keys() -> Result<()> {
+    let (update, insert) = ("UPDATE t SET n = n", "INSERT INTO t VALUES (0, 0)");
+    for (theirs, left) in [(&[update][..], 0), (&[insert], 1), (&[update, insert], 5001)] {
+        let cluster = with_rows(KEYED).await?;
+        cluster.ask("INSERT INTO t SELECT g, 0 FROM generate_series(3, 5000) g", None).await?;
+        let open = Open::with(&cluster, &["DELETE FROM t WHERE k < 9000"]).await?;
+        for sql in theirs {
+            cluster.ask(sql, None).await?;
+        }
+        ensure!(open.meets_a_rival().await == (left > 1));
+        ensure!(cluster.ask("SELECT count(*) FROM t", None).await?.rows == [[left]]);
+    }
+    Ok(())
+}
+
+async fn reload() -> Result<()> {
+    let cluster = with_rows(KEYED).await?;
+    cluster.ask("INSERT INTO t SELECT g, 0 FROM generate_series(100, 100100) g", None).await?;
+    let editor = Open::with(&cluster, &["UPDATE t SET n = 11 WHERE k = 1"]).await?;
+    cluster.ask("UPDATE t SET n = 21 WHERE k = 2", None).await?;
+    let loader = Open::with(&cluster, &["DELETE FROM t", "INSERT INTO t VALUES (0, 0)"]).await?;
+    let mut editing = pin!(editor.commit());
+    until_locked(&cluster, editing.as_mut()).await?;
+    let late = async {
+        sleep(Duration::from_millis(500)).await;
+        editing.await
+    };
+    let (is_refused, edited) = tokio::join!(loader.meets_a_rival(), late);
+    ensure!(is_refused && edited.is_ok());
+    expect(&cluster, json!([[1, 11], [2, 21]])).await
+}
+
+/// The check under the lock has to wait for the workers, for longer than a dead gateway's lock lasts.
+async fn slow_check() -> Result<()> {
+    let (cluster, is_done) =
+        (Cluster::start(&Setup { nodes: 12, ..SMALL }).await, Cell::new(false));
+    cluster.ask(&format!("CREATE TABLE t ({KEYED})"), None).await?;
+    cluster.ask("INSERT INTO t SELECT -g, 0 FROM generate_series(1, 200) g", None).await?;
+    let open = Open::with(&cluster, &["UPDATE t SET n = 1"]).await?;
+    let committing = async {
+        sleep(Duration::from_secs(1)).await;
+        let mut committing = pin!(open.commit());
+        until_locked(&cluster, committing.as_mut()).await?;
+        (3..12).for_each(|node| cluster.wires.isolate(NodeId(node)));
+        ensure!(timeout(Duration::from_secs(6), &mut committing).await.is_err());
+        ensure!(cluster.ledger.held_locks() == 1, "its lock was taken for stale");
+        cluster.wires.heal();
+        Ok(committing.await?)
+    };
+    let feeds = join_all((0..16).map(|nth| feed(&cluster, nth, &is_done)));
+    tokio::join!(committing.inspect(|_| is_done.set(true)), feeds).0.map(drop)
+}
+
+async fn wide_rows() -> Result<()> {
+    let cluster = Cluster::start(&SMALL).await;
+    let body = Vec::from_iter((0..50).map(|nth| format!("md5((g * 50 + {nth})::TEXT)"))).join(", ");
+    let rows = format!("SELECT 0 AS n, concat({body}) AS body FROM generate_series(1, 3000) g");
+    cluster.ask(&format!("CREATE TABLE t AS {rows}"), None).await?;
+    cluster.ask("UPDATE t SET n = 1", None).await?;
+    cluster.ask("UPDATE t SET n = n + 1 WHERE n IN (SELECT max(n) FROM t)", None).await?;
+    ensure!(cluster.ask("SELECT n, count(*) FROM t GROUP BY 1", None).await?.rows == [[2, 3000]]);
+    Ok(())
+}
+
+async fn trimmed() -> Result<()> {
+    let cluster = Cluster::start(&SMALL).await;
+    let options = "time_column = 'ts', retention = '24 seconds', expiry = 'row'";
+    cluster.ask(&format!("CREATE TABLE t ({PLAIN}, ts TIMESTAMP) WITH ({options})"), None).await?;
+    cluster.ask("INSERT INTO t VALUES (1, 10, now()), (2, 20, '2030-01-01')", None).await?;
+    let open = Open::with(&cluster, &["DELETE FROM t WHERE k = 2"]).await?;
+    sleep(Duration::from_secs(60)).await;
+    ensure!(cluster.ask("SELECT count(*) FROM system.erasures", None).await?.rows == [[1]]);
+    match open.commit().await {
+        Err(error) if error.code == Code::SerializationFailure => Ok(()),
+        outcome => outcome.map(|_| expect(&cluster, json!([])))?.await,
+    }
 }
 
 async fn retracted() -> Result<()> {

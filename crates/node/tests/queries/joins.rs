@@ -26,6 +26,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("two_large_tables_are_refused_with_their_sizes", || two_large_tables().boxed_local()),
     ("a_large_table_is_aggregated_before_it_moves", || aggregated_first().boxed_local()),
     ("a_partial_answer_says_what_both_sides_lack", || a_partial_answer().boxed_local()),
+    ("a_large_side_lacks_the_rows_that_its_transaction_deleted", || own_delete().boxed_local()),
     ("restarted_workers_fetch_the_side_again", || restarts().boxed_local()),
     ("a_long_joined_text_is_computed_with", || a_long_text().boxed_local()),
 ];
@@ -241,6 +242,18 @@ async fn changed_customers() -> Result<()> {
             ensure!(bytes < first / 10, "{bytes} bytes after {change}, and {first} at first");
         }
     }
+    Ok(())
+}
+
+async fn own_delete() -> Result<()> {
+    let utility = Utility::start(&PARTITIONED).await?;
+    let joined = "SELECT count(*), sum(segment) FROM readings JOIN customers USING (meter)";
+    let mut writes = tallyfold_node::Writes::default();
+    let delete = QueryRequest::new("DELETE FROM customers WHERE meter < 100");
+    utility.0.put_in(0, &mut writes, delete).await?;
+    let own = utility.0.put_in(0, &mut writes, QueryRequest::new(joined)).await?.rows;
+    ensure!(text(&own[0][0]) == ((METERS - 100) * HOURS).to_string(), "{own:?}");
+    ensure!(utility.ask(joined).await?.0[0][0] == (METERS * HOURS).to_string());
     Ok(())
 }
 

@@ -66,6 +66,7 @@ mod sharing;
 mod shortcuts;
 mod shuffles;
 mod state_tables;
+mod statements;
 mod streams;
 mod subsets;
 mod subtraction;
@@ -113,6 +114,7 @@ fn main() {
         ("summaries", summaries::STORIES),
         ("tiles", tiles::STORIES),
         ("joins", joins::STORIES),
+        ("statements", statements::STORIES),
         ("transactions", transactions::STORIES),
         ("erased_keys", erased_keys::STORIES),
         ("corrections", corrections::STORIES),

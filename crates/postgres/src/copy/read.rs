@@ -206,9 +206,13 @@ impl RowReader {
                 false => field.is_null && !self.is_never_null[at],
             };
             let is_written = self.options.format != CopyFormat::Binary;
-            match self.columns[at].column_type {
+            let Column { name, column_type, .. } = &self.columns[at];
+            match column_type {
                 _ if is_null => builder.append_null(),
-                ColumnType::Text if value.contains(&0) => {
+                // The binary form of a `TIME` is a number.
+                ColumnType::Text
+                    if (is_written || !self.times.contains(name)) && value.contains(&0) =>
+                {
                     return Err(malformed("a zero byte is not UTF-8 that a text may hold"));
                 }
                 ColumnType::Timestamp

@@ -156,63 +156,66 @@ impl Session {
             let ended = Box::pin(self.end_temporaries(link)).await;
             ended.inspect_err(|_| self.transaction.status = TransactionStatus::Idle)?;
         }
-        let Transaction { statements_run, tables_read, .. } = &self.transaction;
-        let is_lone = !self.transaction.is_explicit()
+        let Transaction { statements_run, reads, .. } = &self.transaction;
+        let is_implicit = !self.transaction.is_explicit();
+        let is_lone = is_implicit
             && *statements_run == 1
-            && (self.settings.isolation() == Isolation::ReadCommitted || tables_read.is_empty());
-        // Another try might return other rows than those which the client has been given.
-        let may_repeat = |write: &Write| is_lone && (count == Count::Untold || !write.has_rows);
-        let lone_write = self.transaction.last_write.take().filter(may_repeat);
+            && (self.settings.isolation() == Isolation::ReadCommitted
+                || reads.tables().next().is_none());
+        let own_write = self.transaction.last_write.take();
+        let own_write = own_write.filter(|write| is_lone || is_implicit && write.is_last);
         self.transaction.status = TransactionStatus::Idle;
         let mut completion = None;
         if !self.transaction.writes.is_empty() {
-            completion = self.commit_writes(link, lone_write, count).await?;
-            // A cancel was too late for the commit, and its error would say that nothing took effect.
+            completion = self.commit_writes(link, own_write, is_lone, count).await?;
+            // A cancel was too late for the commit, and must not stop the next statement of the request.
             self.cancel.forget();
         }
         self.transaction = Transaction::implicit(&mut self.settings);
         Ok(completion)
     }
 
+    /// An implicit commit is a part of `own_write`, and has only the time that this has left.
     async fn commit_writes(
         &mut self,
         link: &mut Link,
-        lone_write: Option<Write>,
+        own_write: Option<Write>,
+        is_lone: bool,
         count: Count,
     ) -> Result<Option<Rows>> {
-        let request = self.request(link, "COMMIT").await?;
+        let mut request = self.request(link, "COMMIT").await?;
+        if let Some(write) = &own_write {
+            let started = Instant::now().checked_sub(write.elapsed);
+            request = QueryRequest { rights: request.rights, started, ..write.request.clone() };
+        }
+        // Another try might return other rows than those which the client has been given.
+        let may_repeat = |write: &Write| is_lone && (count == Count::Untold || !write.has_rows);
         let front = &self.door.front;
         let writes =
             self.transaction.take_writes(self.settings.isolation(), &front.last_catalog())?;
+        let zone = request.zone;
         let committing = async {
-            match (front.commit(writes, &request).await, lone_write) {
+            match (front.commit(writes, &request).await, own_write.filter(may_repeat)) {
                 (Err(Error { code: Code::SerializationFailure, .. }), Some(write)) => {
                     let told = write.rows_affected.filter(|_| count == Count::Told);
-                    let alone = QueryRequest {
-                        sql: write.sql,
-                        as_of: write.as_of.0,
-                        as_of_micros: write.as_of.1,
-                        transaction: None,
-                        pinned: None,
-                        ..request
-                    };
-                    let zone = alone.zone;
-                    Ok::<_, Error>(Some(rows_of(
-                        write_again(front, alone, told).await?,
-                        &write.tag,
-                        zone,
-                    )))
+                    Ok(Some((write_again(front, request, told).await?, write.tag)))
                 }
                 (outcome, _) => outcome.map(|_| None),
             }
         };
-        match self.cancel.or(link, committing.boxed()).await {
-            Ok(outcome) => Ok(outcome?),
-            // Clients take any other error at a commit to mean that the transaction was rolled back.
-            Err(interruption) => {
-                let in_doubt = Report::from(Error::in_doubt(&interruption.message));
-                Err(Report { severity: interruption.severity, ..in_doubt })
-            }
+        Ok(self.cancel.or(link, committing.boxed()).await??.map(|(answer, tag)| {
+            self.seen = Some(answer.session.clone());
+            rows_of(answer, &tag, zone)
+        }))
+    }
+
+    /// What the client is told in the place of an error. It takes any other than 08007 to mean that
+    /// nothing has taken effect.
+    pub fn qualify(&self, report: Report) -> Report {
+        let in_doubt = Report::from(Error::in_doubt(&report.message));
+        match self.commit_sent.is_set() && report.state != in_doubt.state {
+            true => Report { severity: report.severity, ..in_doubt },
+            false => report,
         }
     }
 }
@@ -221,7 +224,7 @@ impl Session {
 /// it has seen of the first try, so only a try with the same count may commit.
 async fn write_again(
     front: &Front,
-    mut request: QueryRequest,
+    request: QueryRequest,
     told: Option<u64>,
 ) -> tallyfold_model::Result<Answer> {
     let caller = || Caller::plain(super::PROTOCOL);
@@ -240,6 +243,5 @@ async fn write_again(
             Err(Error { code: Code::SerializationFailure, .. }) if Instant::now() < deadline => {}
             outcome => return outcome.map(|_| answer),
         }
-        request.timeout = deadline.saturating_duration_since(Instant::now());
     }
 }

@@ -8,6 +8,7 @@ use crate::{
     link::Link,
     report::{Report, Result},
     rows::Rows,
+    transaction::Isolation,
 };
 
 impl Session {
@@ -30,9 +31,13 @@ impl Session {
         columns: &[String],
         options: CopyOptions,
     ) -> Result<u64> {
-        let request = self.request(link, sql).await?;
+        let mut request = self.request(link, sql).await?;
         let front = &self.door.front;
-        let table = self.cancel.or(link, front.table_to_write(table, &request)).await??;
+        let (table, newest) = self.cancel.or(link, front.table_to_write(table, &request)).await??;
+        let isolation = self.settings.isolation();
+        if isolation != Isolation::ReadCommitted {
+            request.pinned = Some(*self.transaction.pinned.get_or_insert(newest));
+        }
         let reader = copy::begin_in(
             link,
             options,
@@ -41,13 +46,17 @@ impl Session {
             request.zone,
         )
         .await?;
-        self.transaction.statements_run += 1;
 
         let mut failure = None;
         let rows = copy::incoming(link, reader, &mut failure);
         let adding = front.add_rows(&mut self.transaction.writes, &table, rows, &request);
-        let added = self.cancel.or_requested(Box::pin(adding)).await?;
-        added.map_err(|error| failure.unwrap_or_else(|| error.into()))
+        let added = self.cancel.or_requested(Box::pin(adding)).await;
+        let reads = std::mem::take(&mut *request.reads.lock());
+        match added {
+            Ok(Ok(_)) => self.transaction.note_done(reads, request.pinned, isolation),
+            _ => self.transaction.note_failed(reads, isolation),
+        }
+        added?.map_err(|error| failure.unwrap_or_else(|| error.into()))
     }
 
     async fn copy_out(

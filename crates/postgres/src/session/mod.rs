@@ -13,8 +13,9 @@ use arrow::datatypes::DataType;
 use futures::{FutureExt, future::BoxFuture};
 use tallyfold_model::time::SessionZone;
 use tallyfold_node::{Cadence, Caller, Facts};
-use tallyfold_query::{Answer, QueryRequest};
+use tallyfold_query::{Answer, CommitSent, QueryRequest};
 use tallyfold_sql::{Fact, OutputColumn, has_returning, query_keyword, words, writing_verb};
+use tokio::time::Instant;
 
 pub use self::cursors::Cursor;
 use crate::{
@@ -24,7 +25,7 @@ use crate::{
     rows::{Cancel, Rows},
     settings::Settings,
     statements::Statements,
-    transaction::{Control, Isolation, Transaction, Write},
+    transaction::{Control, Transaction, Write},
 };
 
 const PROTOCOL: &str = "postgres";
@@ -43,8 +44,12 @@ pub struct Session {
     pub settings: Settings,
     pub statements: Statements,
     pub cancel: Cancel,
-    /// The last answer about data, which the next must not go back on.
+    /// The last answer about data that had rows.
     last: Option<Facts>,
+    /// What its statements have read, which the next must not go back on.
+    seen: Option<String>,
+    /// Set from a commit until its client goes on, and so has been told of it.
+    pub commit_sent: CommitSent,
     pub transaction: Transaction,
     cadence: Cadence,
     temporary_schema: Option<String>,
@@ -113,6 +118,8 @@ impl Session {
             statements,
             cancel,
             last: None,
+            seen: None,
+            commit_sent: CommitSent::default(),
             transaction,
             cadence,
             temporary_schema: None,
@@ -172,11 +179,20 @@ impl Session {
             }
             _ => {}
         }
-        let (answer, notice) = self.ask(link, sql, original).await?;
-        if words.first().is_some_and(|verb| WRITING_VERBS.contains(verb)) {
+        let (started, request) = (Instant::now(), self.request(link, sql).await?);
+        let is_write = words.first().is_some_and(|verb| WRITING_VERBS.contains(verb));
+        let alone = is_write.then(|| QueryRequest {
+            transaction: None,
+            pinned: None,
+            began_micros: None,
+            reads: Arc::default(),
+            ..request.clone()
+        });
+        let (answer, notice) = self.answer(link, request, original).await?;
+        if let Some(request) = alone {
             self.transaction.last_write = Some(Write {
-                sql: sql.into(),
-                as_of: self.settings.request("").map(|it| (it.as_of, it.as_of_micros))?,
+                request,
+                elapsed: started.elapsed(),
                 tag: tag_of(&words),
                 rows_affected: answer.rows_affected,
                 has_rows: has_rows(&answer),
@@ -202,38 +218,38 @@ impl Session {
         sql: &str,
         original: &str,
     ) -> Result<(Answer, Option<Report>)> {
-        let is_looping = self.cadence.note_query();
-        let began_micros = Some(self.transaction.began_micros.clone());
-        let is_serializable = self.settings.isolation() == Isolation::Serializable;
-        let reads = (is_serializable && !self.settings.looks_back()).then(Arc::default);
-        let begun_reads = reads.clone();
-        let request = QueryRequest {
-            is_looping,
-            began_micros,
-            begun_reads,
-            ..self.request(link, sql).await?
-        };
-        let pid = Some(self.pid);
+        let request = self.request(link, sql).await?;
+        self.answer(link, request, original).await
+    }
+
+    async fn answer(
+        &mut self,
+        link: &mut Link,
+        mut request: QueryRequest,
+        original: &str,
+    ) -> Result<(Answer, Option<Report>)> {
+        request.is_looping = self.cadence.note_query();
+        let (sql, reads, pid) = (request.sql.clone(), request.reads.clone(), Some(self.pid));
+        let looks_back = request.looks_back();
         let Self { door, settings, last, transaction, cancel, .. } = self;
         let caller = Caller { protocol: PROTOCOL, pid, settings: &|| all_settings(settings, last) };
-        let querying =
-            cancel.or(link, Box::pin(door.front.ask_in(&mut transaction.writes, request, caller)));
-        let outcome = querying.await?;
-        if let (Err(_), Some(reads)) = (&outcome, reads) {
-            reads.lock().drain(..).for_each(|read| self.transaction.note_failed(read));
-        }
-        let (answer, facts) = outcome.map_err(|error| Report::located(error, sql, original))?;
-        self.cadence.note_answer();
-        self.transaction.statements_run += 1;
+        let querying = Box::pin(door.front.ask_in(&mut transaction.writes, request, caller));
+        let outcome = cancel.or(link, querying).await;
+        let outcome = outcome.and_then(|it| it.map_err(|it| Report::located(it, &sql, original)));
+        let (reads, isolation) = (std::mem::take(&mut *reads.lock()), settings.isolation());
+        let (answer, facts) = match outcome {
+            Ok(answered) => answered,
+            Err(report) => {
+                transaction.note_failed(reads, isolation);
+                return Err(report);
+            }
+        };
         // An answer about the system, or a look back, does not say what the newest snapshot is.
-        let is_newest = facts.is_some() && !self.settings.looks_back();
-        if is_newest && self.settings.isolation() != Isolation::ReadCommitted {
-            self.transaction.pinned.get_or_insert(answer.snapshot);
-            self.transaction.names_read.extend(answer.names.relations.iter().cloned());
-        }
-        for table in answer.tables.iter().filter(|_| is_newest) {
-            let since = self.transaction.pinned.unwrap_or(answer.snapshot);
-            self.transaction.tables_read.entry(table.id).or_insert_with(|| (table.clone(), since));
+        let newest = (facts.is_some() && !looks_back).then_some(answer.snapshot);
+        transaction.note_done(reads, newest, isolation);
+        self.cadence.note_answer();
+        if facts.is_some() {
+            self.seen = Some(answer.session.clone());
         }
         let has_rows = has_rows(&answer);
         let is_wanted = |it: &Report| {
@@ -283,11 +299,12 @@ impl Session {
         link.allowance.work_on_text(sql)?;
         let rights = (self.door.rights)(self.token.clone()).await.map_err(Report::of_token)?;
         let token = self.cancel.bearer.digest();
-        let session = self.last.as_ref().map(|last| last.session.clone());
         let transaction = Some(self.transaction.writes.steps().clone());
         let pinned = self.transaction.pinned;
         self.with_temporary(QueryRequest {
-            session,
+            session: self.seen.clone(),
+            began_micros: Some(self.transaction.began_micros.clone()),
+            commit_sent: self.commit_sent.clone(),
             rights,
             token,
             transaction,
@@ -322,7 +339,7 @@ impl Session {
                     return Err(Report::error("25001", message));
                 }
                 self.settings.reset_all();
-                (self.statements, self.last) = Default::default();
+                (self.statements, self.last, self.seen) = Default::default();
                 Rows::none("DISCARD ALL")
             }
             ["deallocate", .., "all"] => {

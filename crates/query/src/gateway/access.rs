@@ -32,11 +32,13 @@ pub fn authorize_query(rights: &Rights, query: &PlannedQuery) -> Result<()> {
 /// Fails unless a client with these rights may commit the step.
 pub fn authorize_step(rights: &Rights, step: &Step) -> Result<()> {
     match step {
-        Step::Unchanged { .. }
-        | Step::SameNames { .. }
-        | Step::SameDependencies(_)
-        | Step::Checked(_)
-        | Step::NoLoss { .. } => rights.require(Right::Read),
+        // A client that may only write still reads the keys that its rows meet.
+        Step::Unchanged { .. } | Step::SameNames { .. } => {
+            rights.require(Right::Read).or_else(|_| rights.require_somewhere(Right::Write))
+        }
+        Step::SameDependencies(_) | Step::Checked(_) | Step::NoLoss { .. } => {
+            rights.require(Right::Read)
+        }
         Step::StillLocked(_) => rights.require_somewhere(Right::Write),
         Step::Insert { name, .. } | Step::Advance { name, .. } => {
             rights.require_on(Right::Write, name)

@@ -38,7 +38,9 @@ pub async fn run_or_pass_on(statement: &Statement<'_>, write: Box<Write>) -> Res
     let snapshot = rows.as_ref().map_or(answer.snapshot, |rows| rows.through);
     let rows = rows.filter(|it| it.predicate.partitions.as_ref().is_none_or(|it| !it.is_empty()));
     let (uncommitted, counted_through) = (rows.map(Step::DeleteCounted), Some(snapshot));
-    Ok(Answer { uncommitted, rows_affected: Some(count), counted_through, snapshot, ..answer })
+    let session = statement.session.after(snapshot, std::iter::empty()).to_string();
+    let rows_affected = Some(count);
+    Ok(Answer { uncommitted, rows_affected, counted_through, snapshot, session, ..answer })
 }
 
 impl Statement<'_> {

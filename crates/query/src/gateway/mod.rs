@@ -16,6 +16,7 @@ mod names;
 mod overlay;
 mod own_writes;
 mod planner;
+mod progress;
 mod request;
 mod results;
 mod rounds;
@@ -42,7 +43,8 @@ pub use self::access::{authorize_step, check_renames};
 pub use self::cache::RefreshSharing;
 pub use self::overlay::Overlay;
 pub use self::own_writes::OwnRows;
-pub use self::request::{Answer, BegunRead, Missing, OnUnreachable, QueryRequest, Stats};
+pub use self::progress::{CommitSent, ReadSet};
+pub use self::request::{Answer, Missing, OnUnreachable, QueryRequest, Stats};
 pub use self::results::{CachedRows, EncodedRows};
 pub use self::scans::shape_of;
 use self::{

@@ -107,6 +107,7 @@ impl Gateway {
             overlay,
             on_unreachable: request.on_unreachable.never_partial(),
             timeout: request.timeout,
+            started: request.started,
             token: request.token,
             is_looping: true,
             ..QueryRequest::new(format!("SELECT {items} FROM {}", stored_rows(name)))

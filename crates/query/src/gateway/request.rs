@@ -19,7 +19,7 @@ use tallyfold_model::{
 use tallyfold_sql::{Caveat, NamesRead, OutputColumn, Write};
 use tokio::time::Instant;
 
-use super::{CachedRows, Overlay, OwnRows};
+use super::{CachedRows, CommitSent, Overlay, OwnRows, ReadSet};
 use crate::{Edge, QueryId};
 
 /// Longer than anyone waits, and short enough to add to the clock.
@@ -43,6 +43,9 @@ pub struct QueryRequest {
     pub on_unreachable: OnUnreachable,
     /// How long the client will wait, for the last row as for the first.
     pub timeout: Duration,
+    /// When that time began to run, for all its queries, its commit and its retries. Without this, each
+    /// step has the whole timeout.
+    pub started: Option<Instant>,
     /// Whether it may use what earlier queries left behind, and leave something for later ones.
     /// Even so, workers keep their folds from one of its rounds to the next, and a while longer.
     pub cache: bool,
@@ -60,8 +63,10 @@ pub struct QueryRequest {
     pub zone: SessionZone,
     /// Where its session looks for names, unless that is only `public`.
     pub search_path: Option<Arc<SearchPath>>,
-    /// Where it notes what it begins to read. Even if it then fails, its error may tell of those rows.
-    pub begun_reads: Option<Arc<Mutex<Vec<BegunRead>>>>,
+    /// What it has begun to read. Even if it then fails, its error may tell of those rows.
+    pub reads: Arc<Mutex<ReadSet>>,
+    /// Whether its commit may have taken effect.
+    pub commit_sent: CommitSent,
     /// Where each query that is run for it notes its costs, as soon as it begins.
     pub runs: Option<Arc<Mutex<Vec<Stats>>>>,
     /// Whether that transaction must change nothing.
@@ -73,9 +78,26 @@ pub struct QueryRequest {
 }
 
 impl QueryRequest {
-    /// When its time is up, if it is asked now.
+    /// When its time is up.
     pub fn deadline(&self) -> Instant {
-        Instant::now() + self.allowed_time().min(LONGEST_TIMEOUT)
+        self.started.unwrap_or_else(Instant::now) + self.allowed_time().min(LONGEST_TIMEOUT)
+    }
+
+    /// A query or a statement that is run as a part of this one, with the same names, snapshot, clock and
+    /// deadline. What is made of a partial answer could not say what it lacks, so it accepts none.
+    pub fn part(&self, sql: impl Into<String>) -> Self {
+        let on_unreachable = self.on_unreachable.never_partial();
+        Self { sql: sql.into(), on_unreachable, is_looping: true, ..self.clone() }
+    }
+
+    /// Whether it reads an earlier snapshot, which it names by its number or by a time.
+    pub fn looks_back(&self) -> bool {
+        self.as_of.is_some() || self.as_of_micros.is_some()
+    }
+
+    /// The same without a look back.
+    pub fn at_present(self) -> Self {
+        Self { as_of: None, as_of_micros: None, ..self }
     }
 
     /// Its timeout, or its token's if that is shorter.
@@ -145,6 +167,7 @@ impl QueryRequest {
             pinned: None,
             on_unreachable: OnUnreachable::Wait,
             timeout: Duration::from_secs(30),
+            started: None,
             cache: true,
             is_looping: false,
             rights: Rights::ALL,
@@ -153,24 +176,14 @@ impl QueryRequest {
             began_micros: None,
             zone: SessionZone::UTC,
             search_path: None,
-            begun_reads: None,
+            reads: Arc::default(),
+            commit_sent: CommitSent::default(),
             runs: None,
             is_read_only: false,
             own_rows: None,
             overlay: Overlay::default(),
         }
     }
-}
-
-/// What a statement has begun to read.
-#[derive(Debug)]
-pub struct BegunRead {
-    /// The oldest snapshot that it may have seen.
-    pub snapshot: Snapshot,
-    /// The tables.
-    pub tables: Vec<Arc<Table>>,
-    /// The names by which it has reached them.
-    pub names: BTreeSet<String>,
 }
 
 /// What to do when no replica of a partition can be reached.

@@ -12,7 +12,7 @@ use tallyfold_sql::{Clock, LONG_TEXT_BYTES, Planned, PlannedQuery};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{
-    Answer, BegunRead, Gateway, OnUnreachable, Overlay, QueryRequest, Shared, Stats,
+    Answer, Gateway, OnUnreachable, Overlay, QueryRequest, Shared, Stats,
     access::{authorize, authorize_query, check_renames},
     admitter::Admitter,
     names::{check_bindings, check_names, plan_again},
@@ -59,6 +59,12 @@ impl Gateway {
             }
         };
         let answer = line.note(work.run(answering.boxed()).await)?;
+        // The result cache answers without a run.
+        if answer.is_read && !answer.tables.is_empty() && !request.looks_back() {
+            let mut reads = request.reads.lock();
+            reads.note_query(&answer.tables, &answer.names.relations, answer.snapshot);
+            reads.note_covered(answer.snapshot);
+        }
         let rows = work.read(answer.rows).map(move |rows| line.note(rows));
         Ok(Answer { rows: rows.boxed(), ..answer })
     }
@@ -248,8 +254,9 @@ impl<'a> Statement<'a> {
     /// Commits a change that is a transaction by itself. After any error but `InDoubt`, it never will.
     async fn commit(&self, change: Transaction) -> Result<Snapshot> {
         check_renames(&self.gateway.ledger, change.steps())?;
-        let outcome = timeout_at(self.deadline, self.gateway.ledger.transact(change)).await;
-        outcome.unwrap_or_else(|_| Err(self.request.too_late())).map_err(Error::at_commit)
+        let sending = timeout_at(self.deadline, self.gateway.ledger.transact(change));
+        let sending = sending.map(|it| it.unwrap_or_else(|_| Err(self.request.too_late())));
+        self.request.commit_sent.during(sending).await
     }
 
     /// Answers a query from the tables, at the newest snapshot.
@@ -272,11 +279,11 @@ impl<'a> Statement<'a> {
     pub fn start(&self, query: &PlannedQuery) -> Result<Run<'a>> {
         authorize_query(&self.request.rights, query)?;
         check_names(self.request, &self.committed, &query.names)?;
-        if let Some(reads) = &self.request.begun_reads {
+        if !self.request.looks_back() {
             let ids = query.fragments.iter().map(|it| &it.table).chain(query.later_tables());
-            let tables = ids.filter_map(|id| self.catalog.tables.get(id)).cloned().collect();
-            let names = query.names.relations.clone();
-            reads.lock().push(BegunRead { snapshot: self.required, tables, names });
+            let tables = ids.filter_map(|id| self.catalog.tables.get(id));
+            let oldest = self.request.pinned.unwrap_or(self.required);
+            self.request.reads.lock().note_query(tables, &query.names.relations, oldest);
         }
         let catalog = self.catalog.clone();
         let stats = self.stats.clone();

@@ -24,6 +24,8 @@ pub struct RepeatedInsert {
     cells: Vec<Expr>,
     /// Which token each literal of the cells is, in the order of a walk.
     literals: Vec<usize>,
+    /// The parts of the table's name, as they were written.
+    name: Vec<String>,
     write: Write,
 }
 
@@ -60,6 +62,8 @@ impl RepeatedInsert {
         let ast::Statement::Insert(insert) = guarded(sql, || syntax::parse(sql)).ok()? else {
             return None;
         };
+        let ast::TableObject::TableName(name) = &insert.table else { return None };
+        let name = syntax::parts_of(name);
         let mut query = insert.source?;
         let [cells] = &mut plain_values(&mut query)?[..] else { return None };
         let mut literals = Vec::new();
@@ -70,8 +74,14 @@ impl RepeatedInsert {
             cells: std::mem::take(cells),
             literals: literals.into_iter().collect::<Option<_>>()?,
             tokens: tokens.into_iter().map(|it| it.token).collect(),
+            name,
             write: write.clone(),
         })
+    }
+
+    /// What it calls its table. Under another path or catalog, that may be another table.
+    pub fn written_name(&self) -> &[String] {
+        &self.name
     }
 
     /// The plan of another statement, if only its literals differ. One that has a bad value has none,

@@ -17,7 +17,7 @@ use serde_json::{Value, json};
 use tallyfold_model::{Catalog, Code, Column, Error, Right, Rights, Snapshot, Table};
 use tallyfold_node::{Bearer, Caller};
 use tallyfold_query::{OnUnreachable, QueryRequest};
-use tallyfold_sql::{batch_bytes, query_keyword};
+use tallyfold_sql::batch_bytes;
 use tokio::time::Instant;
 
 use super::{
@@ -51,7 +51,6 @@ pub async fn ask(
 ) -> Reply {
     let form = Form::wanted_by(&request);
     let asked: Asked = bearer.while_honoured(app.uploads.json(request)).await??;
-    let may_change = query_keyword(&asked.sql).is_none();
     let arrived = Instant::now();
     let token = bearer.digest().filter(|_| rights.require(Right::Admin).is_err());
     let as_of = asked.as_of.as_ref().and_then(Value::as_u64).map(Snapshot);
@@ -74,6 +73,7 @@ pub async fn ask(
         token: bearer.digest(),
         ..QueryRequest::new(asked.sql)
     };
+    let commit_sent = request.commit_sent.clone();
     let answering = async {
         let (mut answer, _) = app.node.front()?.ask(request, Caller::plain("http")).await?;
         let is_read = answer.is_read;
@@ -86,8 +86,8 @@ pub async fn ask(
         }
         Ok::<_, Error>(response)
     };
-    let cut_short = |why| if may_change { Error::in_doubt(why) } else { why };
-    let response = bearer.while_honoured(Box::pin(answering)).await.map_err(cut_short)??;
+    let outcome = bearer.while_honoured(Box::pin(answering)).await.flatten();
+    let response = outcome.map_err(|error| commit_sent.qualify(error))?;
     cadence.lock().note_answer();
     Ok(response)
 }

@@ -6,6 +6,7 @@ mod limits;
 mod operator;
 mod rivals;
 mod sessions;
+mod statements;
 mod transactions;
 mod zones;
 

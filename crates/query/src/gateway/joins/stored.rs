@@ -22,7 +22,8 @@ pub fn stored_side(
     metadata: &SideMetadata,
     schema: &Schema,
 ) -> Result<Option<SideVersion>> {
-    let (Some(picks), [fragment]) = (&metadata.stored_columns, &query.fragments[..]) else {
+    let fragments = run.overlay.fragments(&query.fragments);
+    let (Some(picks), [fragment]) = (&metadata.stored_columns, &fragments[..]) else {
         return Ok(None);
     };
     let (gateway, table) = (run.gateway, run.table_of(fragment)?);

@@ -29,7 +29,7 @@ async fn a_table_that_was_copied_is_taken_away_only_if_it_has_gained_nothing() {
 }
 
 /// Sends a statement by the extended protocol, and hears how it has ended before it is committed.
-fn execute(client: &mut Client<TcpStream>, sql: &str) {
+pub fn execute(client: &mut Client<TcpStream>, sql: &str) {
     client.say(b'P', format!("\0{sql}\0\0\0")).say(b'B', [0; 8]).say(b'E', [0; 5]).say(b'H', "");
     client.next_tag();
 }

@@ -1,0 +1,156 @@
+//! A statement has one snapshot, one clock and one deadline, and its answer says what it has read and done.
+
+use std::{future::poll_fn, pin::pin, task::Poll};
+
+use anyhow::{Context, Result, ensure};
+use futures::FutureExt;
+use serde_json::json;
+use tallyfold_model::{Code, NodeId};
+use tallyfold_node::{Caller, Writes};
+use tallyfold_query::{OnUnreachable, QueryRequest};
+use tokio::time::{Duration, Instant, sleep};
+
+use crate::{
+    Story,
+    cluster::{Cluster, Setup},
+};
+
+pub const STORIES: &[(&str, Story)] = &[
+    ("a_repeated_insert_meets_no_key_that_was_deleted", || repeated().boxed_local()),
+    ("an_upsert_overwrites_nothing_that_its_source_has_not_seen", || upsert().boxed_local()),
+    ("a_new_rule_is_tried_on_all_rows_of_the_present", || new_rule().boxed_local()),
+    ("a_write_moves_the_session_as_far_as_it_has_read", || session().boxed_local()),
+    ("a_commit_has_only_the_time_that_its_statement_has_left", || time_left().boxed_local()),
+    ("a_cancelled_write_is_in_doubt_once_its_commit_is_sent", || cancelled().boxed_local()),
+];
+
+const SMALL: Setup = Setup { name: "statements", nodes: 3, sites: 3, tune: |_| {} };
+/// So many nodes that the replicas of some partitions are no gateways.
+const WIDE: Setup = Setup { nodes: 12, ..SMALL };
+
+async fn repeated() -> Result<()> {
+    let cluster = Cluster::start(&SMALL).await;
+    cluster.ask("CREATE TABLE t (k INT PRIMARY KEY)", None).await?;
+    for gateway in 0..3 {
+        cluster.ask("TRUNCATE t", None).await?;
+        cluster.ask("INSERT INTO t SELECT * FROM generate_series(1, 5)", None).await?;
+        let mut writes = Writes::default();
+        for key in 1..=5 {
+            let delete = QueryRequest::new(format!("DELETE FROM t WHERE k = {key}"));
+            cluster.put_at(gateway + 1, delete).await?;
+            let insert = QueryRequest::new(format!("INSERT INTO t VALUES ({key})"));
+            cluster.put_in(gateway, &mut writes, insert).await?;
+        }
+        cluster.nth_front(gateway).commit(writes, &QueryRequest::new("COMMIT")).await?;
+    }
+    Ok(())
+}
+
+/// A rival commits after each of the statement's steps in turn.
+async fn upsert() -> Result<()> {
+    let cluster = Cluster::start(&SMALL).await;
+    cluster.ask("CREATE TABLE t (k INT PRIMARY KEY, n INT)", None).await?;
+    cluster.ask("INSERT INTO t VALUES (1, 0)", None).await?;
+    let upsert =
+        "INSERT INTO t SELECT k, n + 1 FROM t ON CONFLICT (k) DO UPDATE SET n = excluded.n";
+    for steps in 1..=20 {
+        let mut upserting = pin!(cluster.put_at(0, QueryRequest::new(upsert)).fuse());
+        let mut left = steps;
+        let early = poll_fn(|task| match upserting.poll_unpin(task) {
+            Poll::Pending if left == 1 => Poll::Ready(None),
+            other => {
+                left -= 1;
+                other.map(Some)
+            }
+        });
+        let early = early.await;
+        cluster.put_at(1, QueryRequest::new("UPDATE t SET n = n + 1")).await?;
+        match early {
+            Some(outcome) => outcome?,
+            None => upserting.await?,
+        };
+        let rows = cluster.ask("SELECT n FROM t", None).await?.rows;
+        ensure!(json!(rows) == json!([[2 * steps]]), "{rows:?} after {steps} rounds");
+    }
+    Ok(())
+}
+
+async fn new_rule() -> Result<()> {
+    let cluster = Cluster::start(&WIDE).await;
+    cluster.ask("CREATE TABLE t (n INT) WITH (placement = 'scattered')", None).await?;
+    sleep(Duration::from_secs(130)).await;
+    let now = cluster.ask("SELECT extract(epoch FROM now())::BIGINT", None).await?.rows;
+    let then = now[0][0].as_i64().context("no time")? * 1_000_000 - 1_000_000;
+    for n in 0..40 {
+        cluster.save("t", "p", n, &format!("n\n{n}")).await?;
+    }
+    let rule = |n: u64| QueryRequest::new(format!("ALTER TABLE t ADD CHECK (n <> {n})"));
+    let outcome = cluster.put(QueryRequest { as_of_micros: Some(then), ..rule(0) }).await;
+    ensure!(outcome.is_err_and(|it| it.code == Code::BadRow));
+
+    let (homes, layout) = (cluster.partitions_of("t").await?, cluster.layout());
+    let replicas = |partition| &layout.partitions[partition].replicas;
+    let apart = homes.iter().find(|(_, it)| replicas(it).iter().all(|node| node.0 > 2));
+    let ((_, n), partition) = apart.context("every partition is on a gateway")?;
+    replicas(partition).iter().for_each(|&node| cluster.kill(node));
+    let partial = QueryRequest { on_unreachable: OnUnreachable::Partial, ..rule(*n) };
+    ensure!(cluster.put(partial).await.is_err_and(|it| it.code == Code::Unavailable));
+    Ok(())
+}
+
+async fn session() -> Result<()> {
+    let cluster = Cluster::start(&SMALL).await;
+    cluster.ask("CREATE TABLE t (k INT PRIMARY KEY, n INT)", None).await?;
+    cluster.ask("CREATE TABLE plain (n INT)", None).await?;
+    let session = async |sql| {
+        let asking = cluster.nth_front(0).ask(QueryRequest::new(sql), Caller::plain("test"));
+        anyhow::Ok(asking.await?.0.session)
+    };
+    ensure!(session("INSERT INTO t VALUES (1, 1)").await? == "s0");
+    for write in [
+        "UPDATE t SET n = 2 RETURNING n",
+        "INSERT INTO t VALUES (1, 1) ON CONFLICT (k) DO UPDATE SET n = t.n + 1 RETURNING n",
+        "INSERT INTO plain SELECT n FROM t",
+        "DELETE FROM plain",
+        "CREATE TABLE copy AS SELECT * FROM t",
+    ] {
+        let read = session("SELECT * FROM t").await?;
+        let written = session(write).await?;
+        ensure!(written[1..].parse::<u64>()? >= read[1..].parse()?, "{written} after {write}");
+    }
+    Ok(())
+}
+
+async fn time_left() -> Result<()> {
+    let cluster = Cluster::start(&SMALL).await;
+    let (mut writes, started) = (Writes::default(), Instant::now());
+    let create =
+        QueryRequest { started: Some(started), ..QueryRequest::new("CREATE TABLE t (n INT)") };
+    cluster.put_in(0, &mut writes, create.clone()).await?;
+    sleep(create.timeout - Duration::from_secs(1)).await;
+    cluster.wires.isolate(NodeId(0));
+    ensure!(cluster.nth_front(0).commit(writes, &create).await.is_err());
+    ensure!(started.elapsed() < create.timeout + Duration::from_millis(100));
+    Ok(())
+}
+
+async fn cancelled() -> Result<()> {
+    let cluster = Cluster::start(&SMALL).await;
+    cluster.ask("CREATE TABLE t (n INT)", None).await?;
+    for (is_sent, code) in [(false, Code::Cancelled), (true, Code::InDoubt)] {
+        let insert = QueryRequest::new("WITH new AS (SELECT 1) INSERT INTO t SELECT * FROM new");
+        let commit_sent = insert.commit_sent.clone();
+        let mut inserting = pin!(cluster.put_at(0, insert));
+        poll_fn(|task| match inserting.poll_unpin(task) {
+            Poll::Pending if commit_sent.is_set() != is_sent => Poll::Pending,
+            other => Poll::Ready(other.is_pending().then_some(())),
+        })
+        .await
+        .context("it has ended too soon")?;
+        let cancel = "SELECT pg_cancel_backend(pid) FROM system.queries WHERE sql LIKE 'WITH%'";
+        cluster.put_at(1, QueryRequest::new(cancel)).await?;
+        let outcome = inserting.await.map(drop).map_err(|it| it.code);
+        ensure!(outcome == Err(code) || is_sent && outcome.is_ok(), "{outcome:?}");
+    }
+    Ok(())
+}

@@ -1,0 +1,134 @@
+//! A statement keeps its names, settings, clock and snapshot, and its transaction knows all that it has read.
+
+use std::{io::Read, net::TcpStream};
+
+use super::{Client, rivals::execute, transactions::expect};
+use crate::harness::{Cluster, eventually, text};
+
+const SERIALIZABLE: &str = "BEGIN ISOLATION LEVEL SERIALIZABLE";
+
+fn two_clients(cluster: &Cluster, setup: &str) -> [Client<TcpStream>; 2] {
+    let mut clients = [(); 2].map(|()| Client::ready(cluster));
+    assert!(clients[0].ask(setup).ends_with("C Z"));
+    clients
+}
+
+fn copy(client: &mut Client<TcpStream>, target: &str, rows: &str) -> String {
+    client.say(b'Q', format!("COPY {target} FROM STDIN\0")).say(b'd', rows).say(b'c', "").hear()
+}
+
+#[test]
+fn a_repeated_insert_goes_to_the_table_that_its_name_means_now() {
+    let cluster = Cluster::start(1);
+    let setup = "CREATE SCHEMA s; CREATE TABLE t (n INT); CREATE TABLE s.t (n INT)";
+    let [mut client, _] = two_clients(&cluster, setup);
+    client.ask("BEGIN; INSERT INTO t VALUES (1); SET search_path = s; INSERT INTO t VALUES (2)");
+    client.ask("CREATE TEMP TABLE t (n INT); INSERT INTO t VALUES (3); COMMIT");
+    expect(
+        &mut client,
+        &[
+            ("SELECT n FROM public.t", "T N 1 C Z"),
+            ("SELECT n FROM s.t", "T N 2 C Z"),
+            ("SELECT n FROM t", "T N 3 C Z"),
+        ],
+    );
+}
+
+#[test]
+fn a_lone_write_is_tried_again_under_its_own_settings() {
+    let cluster = Cluster::start(1);
+    let setup = "CREATE SCHEMA s; CREATE TABLE t (k INT PRIMARY KEY, day TEXT);
+        CREATE TABLE s.t (k INT PRIMARY KEY, day TEXT);
+        INSERT INTO t VALUES (1, 'old'); INSERT INTO s.t VALUES (1, 'old')";
+    let [mut client, mut rival] = two_clients(&cluster, setup);
+    for sql in [
+        "SET search_path = s",
+        "SET TIME ZONE 'Asia/Tokyo'",
+        "UPDATE t SET day = TIMESTAMPTZ '2026-01-01 20:00+00'::DATE::TEXT",
+        "RESET ALL",
+    ] {
+        execute(&mut client, sql);
+    }
+    assert_eq!(rival.ask("UPDATE s.t SET day = 'rival'"), "C Z");
+    assert_eq!(client.say(b'S', "").hear(), "Z");
+    let both = "SELECT day FROM t; SELECT day FROM s.t";
+    assert_eq!(rival.ask(both), "T N old C T N 2026-01-02 C Z");
+}
+
+#[test]
+fn copy_has_the_clock_and_the_snapshot_of_its_transaction() {
+    let cluster = Cluster::start(1);
+    let setup = "CREATE TABLE t (n INT, loaded TIMESTAMPTZ DEFAULT now())";
+    let [mut client, mut rival] = two_clients(&cluster, setup);
+    client.ask("BEGIN ISOLATION LEVEL REPEATABLE READ");
+    assert_eq!(copy(&mut client, "t (n)", "1\n"), "G C ZT");
+    assert_eq!(rival.ask("INSERT INTO t VALUES (2)"), "C Z");
+    assert_eq!(client.ask("SELECT n || '/' || (loaded = now()) FROM t"), "T N 1/true C ZT");
+}
+
+#[test]
+fn serializable_knows_every_key_and_subquery_that_a_write_has_read() {
+    let cluster = Cluster::start(1);
+    let setup = "CREATE TABLE k (id INT PRIMARY KEY, n INT); CREATE TABLE log (n INT);
+        CREATE TABLE other (id INT PRIMARY KEY, n INT); INSERT INTO other VALUES (1, 0)";
+    let [mut client, mut rival] = two_clients(&cluster, setup);
+    let (delete, take) = ("DELETE FROM k", "INSERT INTO k VALUES (2, 0)");
+    let upsert = "INSERT INTO k VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET n = 1";
+    for (ours, theirs, heard) in [
+        (&["INSERT INTO k VALUES (1, 0) ON CONFLICT DO NOTHING"][..], delete, "40001 Z"),
+        (&[&format!("{upsert} WHERE k.n = 9")], delete, "40001 Z"),
+        (&["SAVEPOINT s; INSERT INTO k VALUES (1, 0)", "ROLLBACK TO s"], delete, "40001 Z"),
+        (&["SAVEPOINT s; INSERT INTO k VALUES (2, 0); ROLLBACK TO s"], take, "40001 Z"),
+        (&["SAVEPOINT s", "COPY", "ROLLBACK TO s"], delete, "40001 Z"),
+        (&[&format!("{upsert} + (SELECT n FROM other)")], "UPDATE other SET n = n + 1", "40001 Z"),
+        // Keys that are written are checked one by one.
+        (&[upsert, "INSERT INTO k VALUES (3, 0); SAVEPOINT s; ROLLBACK TO s"], take, "C Z"),
+    ] {
+        assert_eq!(rival.ask("DELETE FROM k; INSERT INTO k VALUES (1, 0)"), "C C Z");
+        client.ask(SERIALIZABLE);
+        for &sql in ours {
+            _ = if sql == "COPY" { copy(&mut client, "k", "1\t0\n") } else { client.ask(sql) };
+        }
+        assert_eq!(client.ask("INSERT INTO log VALUES (1)"), "C ZT");
+        assert_eq!(rival.ask(theirs), "C Z");
+        assert_eq!(client.ask("COMMIT"), heard, "{ours:?}");
+    }
+}
+
+#[test]
+fn formats_that_do_not_fit_fail_a_write_before_its_commit() {
+    let cluster = Cluster::start(1);
+    let [mut client, _] = two_clients(&cluster, "CREATE TABLE t (a INT, b INT)");
+    client.say(b'P', "\0INSERT INTO t VALUES (1, 2) RETURNING *\0\0\0");
+    // In one piece, so that the Sync has arrived when the statement ends.
+    let rest = b"B\0\0\0\x12\0\0\0\0\0\0\0\x03\0\x01\0\x01\0\x01E\0\0\0\x09\0\0\0\0\0S\0\0\0\x04";
+    std::io::Write::write_all(&mut client.socket, rest).unwrap();
+    assert_eq!(client.hear(), "1 2 08P01 Z");
+    assert_eq!(client.ask("SELECT count(*) FROM t"), "T N 0 C Z");
+}
+
+/// Its rows are more than the sockets hold, so the session is still sending them when it is ended.
+#[test]
+fn a_session_that_is_ended_after_its_commit_is_not_told_of_a_failure() {
+    let cluster = Cluster::start(1);
+    let [mut client, mut operator] = two_clients(&cluster, "CREATE TABLE t (s TEXT)");
+    let pid = client.ask("SELECT pg_backend_pid()").split(' ').nth(1).unwrap().to_owned();
+    let rows = "SELECT repeat('x', 10000) FROM generate_series(1, 1500)";
+    client.say(b'Q', format!("INSERT INTO t {rows} RETURNING s\0"));
+    eventually("it has committed", || operator.ask("SELECT count(*) FROM t") == "T N 1500 C Z");
+    assert_eq!(operator.ask(&format!("SELECT pg_terminate_backend({pid})")), "T t C Z");
+    let mut heard = Vec::new();
+    client.socket.read_to_end(&mut heard).ok();
+    assert!(!text(&heard[heard.len().saturating_sub(300)..]).contains("57P01"));
+}
+
+#[test]
+fn a_binary_copy_takes_a_time_of_day() {
+    let cluster = Cluster::start(1);
+    let [mut client, _] = two_clients(&cluster, "CREATE TABLE t (at TIME)");
+    let header = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0\0\x01\0\0\0\x08";
+    let data = [&header[..], &3_600_000_000_i64.to_be_bytes(), b"\xff\xff"].concat();
+    client.say(b'Q', "COPY t FROM STDIN (FORMAT binary)\0").say(b'd', data).say(b'c', "");
+    assert_eq!(client.hear(), "G C Z");
+    assert_eq!(client.ask("SELECT at FROM t"), "T N 01:00:00 C Z");
+}
