@@ -64,6 +64,12 @@ pub struct Rights {
     holder: Option<Arc<str>>,
 }
 
+impl Default for Rights {
+    fn default() -> Self {
+        Self::none()
+    }
+}
+
 impl Rights {
     const UNLISTED: Self = Self { bits: 0, scope: None, schemas: None, limits: None, holder: None };
 

@@ -79,7 +79,7 @@ impl Front {
         let system = System {
             tables: self.host.compute(move || known.tables()).await?,
             settings: (caller.settings)(),
-            rights: request.rights.listed(),
+            rights: request.rights.clone(),
             table_bytes,
         };
         let clock = Clock::new(request.now_micros(self.host.wall_clock_micros()), request.zone);

@@ -67,7 +67,7 @@ pub(crate) fn plan(alter: &ast::AlterTable, catalog: &Catalog, clock: Clock) -> 
     }
     let mut draft = Draft::of(table.spec.clone(), clock);
     alter.operations.iter().try_for_each(|operation| apply(operation, &mut draft))?;
-    let (spec, then) = draft.finish(&table.spec);
+    let (spec, then) = draft.finish();
     if spec == table.spec && then.is_empty() {
         return Ok(Statement::Nothing);
     }

@@ -19,7 +19,8 @@ use crate::{
     names::Names,
     plain_view, quoted_name,
     syntax::{self, sql_of},
-    types::{is_numeric, is_wall_clock},
+    type_name,
+    types::{MOST_DIGITS, UNDECLARED_DIGITS, is_numeric, is_wall_clock},
     typing,
 };
 
@@ -45,6 +46,7 @@ pub(crate) fn create_table(
             let types = columns.iter().zip(own_types).map(|(column, own)| match own {
                 DataType::Null => "TEXT".into(),
                 _ if is_numeric(&own) => "NUMERIC".into(),
+                DataType::Decimal128(..) => type_name(&own),
                 _ => column.type_name(),
             });
             (
@@ -86,10 +88,18 @@ pub(crate) fn create_table(
     Ok(Statement::Several(Right::Admin, parts.collect()))
 }
 
-/// The types that typing gives a query's columns. Fails if a table could hold one only with another meaning.
+/// The types that a table is to have for a query's columns. Fails if a table could hold one only with another meaning.
 fn own_types(query: Box<ast::Query>, catalog: &Catalog, clock: Clock) -> Result<Vec<DataType>> {
     let plan = Names::new(catalog, None, Some(clock)).plan(query)?;
-    let types = typing::typed_with_kinds(plan, Some(clock))?.1;
+    let mut types = typing::typed_with_kinds(plan.clone(), Some(clock))?.1;
+    for (at, own) in types.iter_mut().enumerate() {
+        // The digits of a computed decimal fit this query's values, and would round those of later rows.
+        if let DataType::Decimal128(_, scale @ 0..) = *own
+            && typing::declared_type(&plan, at).as_ref() != Some(own)
+        {
+            *own = DataType::Decimal128(MOST_DIGITS, scale.max(UNDECLARED_DIGITS.1 as i8));
+        }
+    }
     match types.iter().position(is_wall_clock).filter(|_| clock.zone != SessionZone::UTC) {
         Some(at) => Err(unsupported(format!(
             "column {} of the query is a wall-clock time, and a table holds instants; cast it to TIMESTAMPTZ or to DATE",
@@ -143,12 +153,11 @@ fn after_its_readers(name: &str, catalog: &Catalog, order: &mut Vec<String>) {
     }
 }
 
-/// A `TRUNCATE` of several tables.
-pub(crate) fn truncate(
-    targets: &[ast::TruncateTableTarget],
-    catalog: &Catalog,
-) -> Result<Statement> {
-    let names = targets.iter().map(|target| relation_name(&target.name, catalog));
-    let parts = names.map(|name| Ok(format!("TRUNCATE {}", full_name(&name?))));
-    Ok(Statement::Several(Right::Remove, parts.collect::<Result<_>>()?))
+/// A `TRUNCATE` of several tables, each with all the statement's options.
+pub(crate) fn truncate(whole: &ast::Truncate) -> Statement {
+    let parts = whole.table_names.iter().map(|table| {
+        let table_names = vec![table.clone()];
+        sql_of(&ast::Statement::Truncate(ast::Truncate { table_names, ..whole.clone() }))
+    });
+    Statement::Several(Right::Remove, parts.collect())
 }

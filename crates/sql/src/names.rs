@@ -136,6 +136,8 @@ pub(crate) fn scanned_size(scan: &TableScan) -> InputSize {
     scan.source.downcast_ref::<Stored>().map(|stored| stored.size).unwrap_or_default()
 }
 
+type Source = Arc<dyn TableSource>;
+
 /// What a query's names may stand for.
 pub(crate) struct Names<'a> {
     pub(crate) catalog: &'a Catalog,
@@ -148,11 +150,20 @@ pub(crate) struct Names<'a> {
     pub(crate) relations: RefCell<BTreeSet<String>>,
     /// If the catalog has former names of columns: the present one, whose names the views' texts use.
     pub(crate) catalog_of_views: Option<&'a Catalog>,
-    /// The plain views that have been named. One that is still being planned has no source yet.
-    plain_views: RefCell<BTreeMap<String, Option<Arc<dyn TableSource>>>>,
-    /// Whether the text at hand is that of a view, to which the search path does not apply.
-    is_in_view: Cell<bool>,
+    /// The plain views that have been named, and in which text. One that is still being planned has no source yet.
+    plain_views: RefCell<BTreeMap<(String, Text), Option<Source>>>,
+    /// Whose text is at hand.
+    text: Cell<Text>,
     relation_planners: [Arc<dyn RelationPlanner>; 1],
+}
+
+/// The search path applies only to a statement's own text, and the session's zone [not to every view](Clock::within_view).
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Text {
+    Statement,
+    View,
+    /// That of a materialized view, or of any view that one reads.
+    MaterializedView,
 }
 
 impl<'a> Names<'a> {
@@ -169,25 +180,24 @@ impl<'a> Names<'a> {
             relations: RefCell::default(),
             catalog_of_views: None,
             plain_views: RefCell::default(),
-            is_in_view: Cell::new(false),
+            text: Cell::new(Text::Statement),
             relation_planners: [Arc::new(OpaqueRelations::default())],
         }
     }
 
     /// Those for the text of a view.
     pub(crate) fn of_view(catalog: &'a Catalog, clock: Option<Clock>) -> Self {
-        Self { is_in_view: Cell::new(true), ..Self::new(catalog, None, clock) }
+        Self { text: Cell::new(Text::View), ..Self::new(catalog, None, clock) }
     }
 
     /// The catalog's name for a table or a view. Any name will do for the database, as it does in a connection.
     fn resolve(&self, parts: &[String]) -> tallyfold_model::Result<String> {
+        let is_in_view = self.text.get() != Text::Statement;
         match &parts[parts.len().saturating_sub(2)..] {
-            [schema, name]
-                if [layout::STORED, layout::RAW].contains(&&**schema) && !self.is_in_view.get() =>
-            {
+            [schema, name] if [layout::STORED, layout::RAW].contains(&&**schema) && !is_in_view => {
                 Ok(name.clone())
             }
-            [name] if self.is_in_view.get() => self.catalog.resolve(&[PUBLIC.into(), name.clone()]),
+            [name] if is_in_view => self.catalog.resolve(&[PUBLIC.into(), name.clone()]),
             parts => self.catalog.resolve(parts),
         }
     }
@@ -215,54 +225,65 @@ impl<'a> Names<'a> {
         Some(schema.fields().iter().map(|field| field.name().clone()).collect())
     }
 
-    pub(crate) fn view(&self, select: &str) -> Result<Arc<dyn TableSource>> {
+    pub(crate) fn view(&self, select: &str) -> Result<Source> {
         let query = syntax::parse_query(select)?;
-        let was_in_view = self.is_in_view.replace(true);
-        let plan = self.plan(query);
-        self.is_in_view.set(was_in_view);
+        let plan = self.within(Text::View, || self.plan(query));
         match (plan, self.catalog_of_views) {
             (Err(_), Some(catalog)) => Names::new(catalog, None, self.clock).view(select),
             (plan, _) => Ok(Arc::new(Expanded(plan?))),
         }
     }
 
+    fn within<T>(&self, text: Text, plan: impl FnOnce() -> T) -> T {
+        let outer = self.text.replace(text.max(self.text.get()));
+        let planned = plan();
+        self.text.set(outer);
+        planned
+    }
+
+    /// The clock by which the text at hand is read.
+    fn own_clock(&self) -> Option<Clock> {
+        self.clock.map(|clock| match self.text.get() {
+            Text::Statement => clock,
+            view => clock.within_view(view == Text::MaterializedView),
+        })
+    }
+
+    fn is_in_zone(&self) -> bool {
+        self.clock.is_some_and(|clock| clock.zone != SessionZone::UTC)
+    }
+
     /// Outside UTC, puts a step around a view by which typing knows where [its clock](Clock::within_view) holds.
-    fn marked_as_view(
-        &self,
-        view: Arc<dyn TableSource>,
-        is_materialized: bool,
-    ) -> Result<Arc<dyn TableSource>> {
-        let is_in_zone = self.clock.is_some_and(|clock| clock.zone != SessionZone::UTC);
-        let Some(plan) = view.get_logical_plan().filter(|_| is_in_zone) else { return Ok(view) };
-        if !is_materialized {
-            // The view's readings of the time would be typed by the wrong clock, so the time itself is one.
-            self.evaluated.borrow_mut().push(scalar::call("now", Vec::new()));
-        }
+    fn marked_as_view(&self, view: Source, is_materialized: bool) -> Result<Source> {
+        let Some(plan) = view.get_logical_plan().filter(|_| self.is_in_zone()) else {
+            return Ok(view);
+        };
         let mark = TableReference::bare(VIEW_MARKS[usize::from(is_materialized)]);
         let marked = SubqueryAlias::try_new(Arc::new(plan.into_owned()), mark)?;
         Ok(Arc::new(Expanded(LogicalPlan::SubqueryAlias(marked))))
     }
 
     #[recursive::recursive]
-    fn plain_view(&self, name: &str, select: &str) -> Result<Arc<dyn TableSource>> {
-        if let Some(known) = self.plain_views.borrow().get(name) {
+    fn plain_view(&self, name: &str, select: &str) -> Result<Source> {
+        let key = (name.to_owned(), self.text.get());
+        if let Some(known) = self.plain_views.borrow().get(&key) {
             return known
                 .clone()
                 .ok_or_else(|| bad_sql(format!("the view \"{name}\" reads itself")));
         }
-        self.plain_views.borrow_mut().insert(name.to_owned(), None);
+        self.plain_views.borrow_mut().insert(key.clone(), None);
         let source = self.view(select);
         let mut plain_views = self.plain_views.borrow_mut();
         match &source {
-            Ok(source) => plain_views.insert(name.to_owned(), Some(source.clone())),
-            Err(_) => plain_views.remove(name),
+            Ok(source) => plain_views.insert(key, Some(source.clone())),
+            Err(_) => plain_views.remove(&key),
         };
         source
     }
 }
 
 /// What a scan of a table reads.
-fn stored(table: &Arc<Table>) -> Arc<dyn TableSource> {
+fn stored(table: &Arc<Table>) -> Source {
     // Every column may hold NULL, so that a plan never rests on there being none.
     let nullable = |c: &tallyfold_model::Column| Field::new(&c.name, c.column_type.arrow(), true);
     let schema = Schema::new(table.spec.columns.iter().map(nullable).collect::<Vec<_>>());
@@ -270,14 +291,14 @@ fn stored(table: &Arc<Table>) -> Arc<dyn TableSource> {
 }
 
 /// Rows that the gateway has at hand.
-pub(crate) fn in_memory(rows: RecordBatch) -> Result<Arc<dyn TableSource>> {
+pub(crate) fn in_memory(rows: RecordBatch) -> Result<Source> {
     let schema = rows.schema();
     let batches = in_batches(rows).collect::<Result<_>>()?;
     Ok(provider_as_source(Arc::new(MemTable::try_new(schema, vec![batches])?)))
 }
 
 /// A table's rows as they are stored, with what the transaction has added or truncated.
-pub(crate) fn rows_of(table: &Arc<Table>, catalog: &Catalog) -> Result<Arc<dyn TableSource>> {
+pub(crate) fn rows_of(table: &Arc<Table>, catalog: &Catalog) -> Result<Source> {
     Ok(match catalog.uncommitted.get(&table.id) {
         Some(uncommitted) => Arc::new(Expanded(with_uncommitted(stored(table), uncommitted)?)),
         None => stored(table),
@@ -285,7 +306,7 @@ pub(crate) fn rows_of(table: &Arc<Table>, catalog: &Catalog) -> Result<Arc<dyn T
 }
 
 impl ContextProvider for Names<'_> {
-    fn get_table_source(&self, name: TableReference) -> Result<Arc<dyn TableSource>> {
+    fn get_table_source(&self, name: TableReference) -> Result<Source> {
         if let Some(system) = self.system
             && let Some(source) = system::source(&name, self, system)?
         {
@@ -323,8 +344,14 @@ impl ContextProvider for Names<'_> {
             return self.marked_as_view(source, true);
         }
         if let Some(view) = self.catalog.plain_views.get(&relation) {
-            let source = self.plain_view(&relation, &present_text(view, self.catalog))?;
-            return self.marked_as_view(source, false);
+            let text = if view.is_materialized { Text::MaterializedView } else { Text::View };
+            let select = present_text(view, self.catalog);
+            let source = self.within(text, || self.plain_view(&relation, &select))?;
+            if self.is_in_zone() {
+                // The view's readings of the time would be typed by the wrong clock, so the time itself is one.
+                self.evaluated.borrow_mut().push(scalar::call("now", Vec::new()));
+            }
+            return self.marked_as_view(source, view.is_materialized);
         }
         let known =
             self.catalog.relation_names().filter(|it| !self.catalog.is_of_other_session(it));
@@ -332,20 +359,16 @@ impl ContextProvider for Names<'_> {
         Err(carry(Error::new(Code::UnknownTable, message)))
     }
 
-    fn get_table_function_source(
-        &self,
-        name: &str,
-        arguments: Vec<Expr>,
-    ) -> Result<Arc<dyn TableSource>> {
+    fn get_table_function_source(&self, name: &str, arguments: Vec<Expr>) -> Result<Source> {
         if name == "generate_series" {
             self.evaluated.borrow_mut().extend(arguments.iter().cloned());
-            let typer = Typer { schema: &DFSchema::empty(), clock: self.clock };
+            let typer = Typer { schema: &DFSchema::empty(), clock: self.own_clock() };
             return Ok(Arc::new(Expanded(series(arguments, &typer)?)));
         }
         Err(unsupported(format!("\"{name}\" cannot stand in FROM: only tables and views can")))
     }
 
-    fn create_cte_work_table(&self, _: &str, schema: SchemaRef) -> Result<Arc<dyn TableSource>> {
+    fn create_cte_work_table(&self, _: &str, schema: SchemaRef) -> Result<Source> {
         Ok(Arc::new(WorkTable(schema)))
     }
 

@@ -95,7 +95,7 @@ pub(crate) fn create(
     let names = Names::of_view(&with_view, Some(clock));
     let plan = typing::typed(names.plan(syntax::parse_query(&select)?)?, Some(clock))?;
     let fields = plan.schema().fields();
-    check_view_in_zone(&select, catalog, clock, false)?;
+    check_view_in_zone(&select, catalog, clock, create.materialized)?;
 
     if create.columns.len() > fields.len() {
         return Err(bad_sql(format!("\"{name}\" names more columns than its query has")));

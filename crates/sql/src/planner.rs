@@ -175,11 +175,16 @@ impl Planner {
                 it if write::is_write(&it) => {
                     write::infer_parameters(it, catalog, clock, &mut types)
                 }
-                ast::Statement::Query(mut query) => {
-                    crate::system::take_signals(&mut query)?;
-                    parameters::infer(query, names, false, &mut types)
+                mut other => {
+                    if let ast::Statement::Query(query) = &mut other {
+                        crate::system::take_signals(query)?;
+                    }
+                    let queries_of = |statement| match statement {
+                        ast::Statement::Query(query) => Ok(vec![query]),
+                        _ => Err(unsupported("only a query or a write has typed parameters")),
+                    };
+                    parameters::infer(other, queries_of, &names, &mut types)
                 }
-                _ => Ok(()),
             };
             if guarded(sql, infer).is_ok() {
                 break;
@@ -354,7 +359,12 @@ pub(crate) fn check_view_in_zone(
     clock: Clock,
     is_materialized: bool,
 ) -> datafusion::error::Result<()> {
-    let plan = |clock| typed(syntax::parse_query(select)?, catalog, Some(clock));
+    // Without a search path, a statement's names mean what a view's do.
+    let catalog = &Catalog { search_path: None, ..catalog.clone() };
+    let plan = |clock| {
+        let plan = Names::new(catalog, None, Some(clock)).plan(syntax::parse_query(select)?)?;
+        typing::typed(plan, Some(clock))
+    };
     if clock.zone == SessionZone::UTC || plan(clock)? == plan(clock.within_view(is_materialized))? {
         return Ok(());
     }

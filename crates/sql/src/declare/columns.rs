@@ -31,9 +31,11 @@ pub(crate) const CONSTRAINTS: &str = "the only constraints are PRIMARY KEY, NOT 
 /// A declaration while a statement changes it.
 pub(crate) struct Draft {
     pub spec: TableSpec,
+    /// The declaration from before the statement.
+    former: TableSpec,
     clock: Clock,
-    /// The value that each existing row is to get in some columns, as SQL.
-    fills: BTreeMap<usize, String>,
+    /// The value that each existing row is to get in some columns.
+    fills: BTreeMap<usize, Fill>,
     /// The checks that existing rows must pass.
     unproven_checks: BTreeSet<String>,
     /// The columns in which they must have values.
@@ -41,10 +43,30 @@ pub(crate) struct Draft {
     is_tightened: bool,
 }
 
+/// An expression over a row as it was before the statement.
+struct Fill {
+    value: ast::Expr,
+    /// The position of each column that it names. Later parts of the statement may give those names to others.
+    columns: BTreeMap<String, usize>,
+}
+
+impl Fill {
+    /// Its text under the names that its columns have in the end.
+    fn into_sql(mut self, table: &TableSpec) -> String {
+        rules::visit_columns(&mut self.value, |column| {
+            if let Some(&at) = self.columns.get(&name_of(column)) {
+                *column = ast::Ident::with_quote('"', &table.columns[at].name);
+            }
+        });
+        sql_of(&self.value)
+    }
+}
+
 impl Draft {
     pub fn of(spec: TableSpec, clock: Clock) -> Self {
         let (fills, unproven_checks, unproven_columns) = Default::default();
-        Self { spec, clock, fills, unproven_checks, unproven_columns, is_tightened: false }
+        let former = spec.clone();
+        Self { spec, former, clock, fills, unproven_checks, unproven_columns, is_tightened: false }
     }
 
     /// Adds a column without its `CHECK`s, which may name later ones. Rows from before a column
@@ -92,7 +114,10 @@ impl Draft {
         {
             return Err(bad_sql(format!("the column \"{name}\" cannot be both NULL and NOT NULL")));
         }
-        self.fills.extend(self.spec.rules(at).default.as_ref().map(|_| (at, "DEFAULT".into())));
+        if is_added && self.spec.rules(at).default.is_some() {
+            let value = syntax::parse_expr(&rules::default_sql(&self.spec, at))?;
+            self.fills.insert(at, Fill { value, columns: BTreeMap::new() });
+        }
         Ok(())
     }
 
@@ -187,10 +212,12 @@ impl Draft {
         Ok(())
     }
 
-    /// The declaration of a table that was `former`, and the statements that must follow its change. A
-    /// query among those gives a row only to say what is wrong.
-    pub fn finish(self, former: &TableSpec) -> (TableSpec, Vec<String>) {
-        let Self { mut spec, fills, unproven_checks, unproven_columns, is_tightened, .. } = self;
+    /// The new declaration, and the statements that must follow its change. A query among those gives
+    /// a row only to say what is wrong.
+    pub fn finish(self) -> (TableSpec, Vec<String>) {
+        let Self {
+            mut spec, former, fills, unproven_checks, unproven_columns, is_tightened, ..
+        } = self;
         let declared = Arc::make_mut(&mut spec.declared);
         declared.tightenings += u32::from(is_tightened || !fills.is_empty());
         declared.last_filled = declared.last_filled.max(fills.keys().copied().max());
@@ -208,8 +235,9 @@ impl Draft {
         let name = |at: usize| quoted_name(&spec.columns[at].name);
         if !fills.is_empty() {
             // Each row is written anew, and so is held to every rule.
-            let values =
-                Vec::from_iter(fills.iter().map(|(&at, value)| format!("{} = {value}", name(at))));
+            let assignment =
+                |(at, fill): (_, Fill)| format!("{} = {}", name(at), fill.into_sql(&spec));
+            let values = Vec::from_iter(fills.into_iter().map(assignment));
             let update = format!("UPDATE {} SET {}", full_name(&spec.name), values.join(", "));
             return (spec, vec![update]);
         }
@@ -248,7 +276,14 @@ impl Draft {
         }
         let (takes_null, default) = (self.spec.takes_null(at), rules::default_sql(&self.spec, at));
         let (new, checks) = (self.spec.columns.len(), self.spec.declared.checks.clone());
-        self.fills.insert(new, using.map_or_else(|| quoted_name(&former.name), sql_of));
+        let fill = match using {
+            Some(value) => self.over_former_row(value.clone())?,
+            None => Fill {
+                value: ast::Expr::Identifier(ast::Ident::with_quote('"', &former.name)),
+                columns: [(former.name.clone(), at)].into(),
+            },
+        };
+        self.fills.insert(new, fill);
         self.hide(at)?;
         self.spec.columns.push(Column { column_type, nullable: true, ..former });
         let place = rules.place.or(Some(at));
@@ -261,6 +296,22 @@ impl Draft {
         }
         Arc::make_mut(&mut self.spec.declared).checks = checks;
         check_width(new + 1)
+    }
+
+    /// Binds a `USING` to the columns that have values, which those that the statement adds do not.
+    fn over_former_row(&self, mut value: ast::Expr) -> Result<Fill> {
+        rules::require_plain(&mut value)?;
+        let mut names = BTreeSet::new();
+        rules::visit_columns(&mut value, |column| names.extend([name_of(column)]));
+        let place = |table: &TableSpec, at: usize| table.rules(at).place.unwrap_or(at);
+        let bound = names.into_iter().map(|name| {
+            // A column keeps its place under a new name or type.
+            let own = column_position(&self.spec, &name).ok().map(|at| place(&self.spec, at));
+            let mut former = self.former.shown().into_iter().map(|(at, _)| at);
+            let found = former.find(|&at| Some(place(&self.former, at)) == own);
+            found.map_or_else(|| column_position(&self.former, &name), Ok).map(|at| (name, at))
+        });
+        Ok(Fill { value, columns: bound.collect::<Result<_>>()? })
     }
 
     fn hide(&mut self, at: usize) -> Result<()> {
@@ -288,8 +339,7 @@ impl Draft {
 
     fn rename(&mut self, at: usize, name: String) -> Result<()> {
         let former = std::mem::replace(&mut self.spec.columns[at].name, name.clone());
-        let checks = Arc::make_mut(&mut self.spec.declared).checks.values_mut();
-        for text in checks.chain(self.fills.values_mut().filter(|value| *value != "DEFAULT")) {
+        for text in Arc::make_mut(&mut self.spec.declared).checks.values_mut() {
             *text = rules::with_column_renamed(text, &former, &name)?;
         }
         Ok(())

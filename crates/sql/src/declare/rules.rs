@@ -10,7 +10,7 @@ use arrow::array::{Array, AsArray, RecordBatch};
 use datafusion::{
     error::Result,
     logical_expr::{lit, utils::conjunction},
-    sql::sqlparser::ast::{Expr, Ident},
+    sql::sqlparser::ast::{Expr, Function, FunctionArg, FunctionArguments, Ident},
 };
 use parking_lot::Mutex;
 use tallyfold_model::{
@@ -132,9 +132,9 @@ pub(super) fn condition(condition: &Expr, table: &TableSpec, clock: Clock) -> Re
     check_view_in_zone(&select, &catalog, clock, true).map(|()| text)
 }
 
-fn require_plain(value: &mut Expr) -> Result<()> {
+pub(super) fn require_plain(value: &mut Expr) -> Result<()> {
     if walk_expressions(value, find_subquery).is_break() {
-        return Err(unsupported("a DEFAULT or a CHECK cannot have a subquery"));
+        return Err(unsupported("a DEFAULT, a CHECK or a USING cannot have a subquery"));
     }
     require_one_for_each_row(value)
 }
@@ -157,7 +157,6 @@ pub(crate) fn columns_in(condition: &str) -> Result<BTreeSet<String>> {
 
 pub(super) fn with_column_renamed(value: &str, former: &str, name: &str) -> Result<String> {
     let mut value = syntax::parse_expr(value)?;
-    require_plain(&mut value)?;
     visit_columns(&mut value, |column| {
         if name_of(column) == former {
             *column = Ident::with_quote('"', name);
@@ -166,7 +165,21 @@ pub(super) fn with_column_renamed(value: &str, former: &str, name: &str) -> Resu
     Ok(sql_of(&value))
 }
 
-fn visit_columns(value: &mut Expr, mut visit: impl FnMut(&mut Ident)) {
+/// Calls `visit` for the name of each column that an expression without subqueries reads.
+pub(super) fn visit_columns(value: &mut Expr, mut visit: impl FnMut(&mut Ident)) {
+    // The parser takes the `days` of `make_interval(days => 1)` for an expression.
+    let _ = walk_expressions_mut(value, |expr| {
+        if let Expr::Function(Function { args: FunctionArguments::List(list), .. }) = expr {
+            for argument in &mut list.args {
+                if let FunctionArg::ExprNamed { name: Expr::Identifier(name), arg, operator } =
+                    argument.clone()
+                {
+                    *argument = FunctionArg::Named { name, arg, operator };
+                }
+            }
+        }
+        ControlFlow::<()>::Continue(())
+    });
     let _ = walk_expressions_mut(value, |expr| {
         match expr {
             Expr::Identifier(column) => visit(column),

@@ -14,7 +14,7 @@ use arrow::{
 };
 use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Catalog, Code, Error, Result, Right, TableId};
+use tallyfold_model::{Catalog, Code, Error, Result, Rights, TableId};
 use tallyfold_summary::{hash_seed, set_hash_seed};
 
 use crate::{
@@ -46,7 +46,7 @@ pub(super) struct Source {
 pub(super) struct SystemRows {
     tables: Vec<(String, Bytes)>,
     settings: Vec<(String, String)>,
-    rights: Vec<Right>,
+    rights: Rights,
     table_bytes: BTreeMap<TableId, u64>,
 }
 

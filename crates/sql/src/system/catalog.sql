@@ -224,11 +224,10 @@ CREATE FUNCTION pg_is_in_recovery AS false;
 CREATE FUNCTION pg_type_is_visible AS true;
 CREATE FUNCTION pg_collation_is_visible AS true;
 
--- The last argument of these is a pattern for the privileges that the session's token has.
-CREATE FUNCTION has_table_privilege AS
-  CASE WHEN listed('relation names', $1::REGCLASS::BIGINT::TEXT) IS NOT NULL THEN $2 ~* $3 END;
-CREATE FUNCTION has_schema_privilege AS $2 ~* $3;
-CREATE FUNCTION has_database_privilege AS $2 ~* $3;
+-- These lists have a pattern for the privileges that the session's token has on each thing.
+CREATE FUNCTION has_table_privilege AS $2 ~* listed('table privileges', $1::REGCLASS::BIGINT::TEXT);
+CREATE FUNCTION has_schema_privilege AS $2 ~* listed('schema privileges', $1::TEXT);
+CREATE FUNCTION has_database_privilege AS $2 ~* listed('database privileges', '');
 
 CREATE FUNCTION pg_advisory_unlock_all AS NULL::TEXT;
 CREATE FUNCTION obj_description AS listed('comments', $1::BIGINT::TEXT || ' 0');

@@ -3,9 +3,9 @@
 //! A list becomes a constant of the query. So unlike a subquery, a look-up may stand anywhere.
 
 use datafusion::sql::sqlparser::ast::{Expr, Value};
-use tallyfold_model::{Catalog, Right};
+use tallyfold_model::Catalog;
 
-use super::{System, keys::keys, relations, tables};
+use super::{System, keys::keys, privileges, relations, tables};
 use crate::{
     scalar::catalog::{LOOK_UP, SEPARATOR},
     syntax,
@@ -37,22 +37,6 @@ const ENCODINGS: &str = "SQL_ASCII EUC_JP EUC_CN EUC_KR EUC_TW EUC_JIS_2004 UTF8
     LATIN1 LATIN2 LATIN3 LATIN4 LATIN5 LATIN6 LATIN7 LATIN8 LATIN9 LATIN10 WIN1256 WIN1258 \
     WIN866 WIN874 KOI8R WIN1251 WIN1252 ISO_8859_5 ISO_8859_6 ISO_8859_7 ISO_8859_8 WIN1250 \
     WIN1253 WIN1254 WIN1255 WIN1257 KOI8U SJIS BIG5 GBK UHC GB18030 JOHAB SHIFT_JIS_2004";
-
-/// The right that stands for each of PostgreSQL's privileges, if it takes any.
-const PRIVILEGES: [(&str, Option<Right>); 12] = [
-    ("connect", None),
-    ("usage", None),
-    ("select", Some(Right::Read)),
-    ("insert", Some(Right::Write)),
-    ("delete", Some(Right::Remove)),
-    ("truncate", Some(Right::Remove)),
-    ("update", Some(Right::Remove)),
-    ("references", Some(Right::Admin)),
-    ("trigger", Some(Right::Admin)),
-    ("create", Some(Right::Admin)),
-    ("temp", Some(Right::Admin)),
-    ("temporary", Some(Right::Admin)),
-];
 
 /// The text that the list with this name has for a key, or NULL.
 pub(super) fn look_up(list: &str, key: Expr, catalog: &Catalog, system: &System) -> Option<Expr> {
@@ -96,6 +80,20 @@ pub(super) fn look_up(list: &str, key: Expr, catalog: &Catalog, system: &System)
             ];
             own.into_iter().filter_map(|(which, name)| Some([which.into(), name?.into()])).collect()
         }
+        "table privileges" => {
+            let of_catalog = tables::catalog_oids().map(|(name, id)| (id, name));
+            let own =
+                relations::relations(catalog, system).into_iter().map(|it| (it.oid, it.key()));
+            let held = |name: &str| privileges::on_table(name, catalog, &system.rights);
+            of_catalog.chain(own).map(|(id, name)| [id.to_string(), held(&name)]).collect()
+        }
+        "schema privileges" => (relations::schemas(catalog).into_iter())
+            .flat_map(|(id, name)| {
+                let held = privileges::on_schema(name, catalog, &system.rights);
+                [id.to_string(), name.into()].map(|key| [key, held.clone()])
+            })
+            .collect(),
+        "database privileges" => vec![[String::new(), privileges::on_database(&system.rights)]],
         "type ids" => named_types().map(|(name, id)| [name, id.to_string()]).collect(),
         "type names" => named_types().rev().map(|(name, id)| [id.to_string(), name]).collect(),
         "encodings" => {
@@ -113,15 +111,4 @@ fn named_types() -> impl DoubleEndedIterator<Item = (String, i32)> {
             [(name.into(), id), (format!("{name}[]"), of_arrays), (format!("_{name}"), of_arrays)]
         })
     })
-}
-
-/// A regular expression that matches a list of privileges if the session has any of them.
-pub(super) fn held_privileges(system: &System) -> String {
-    let is_admin = system.rights.contains(&Right::Admin);
-    let held = PRIVILEGES.iter().filter(|(_, needed)| {
-        is_admin || needed.is_none_or(|needed| system.rights.contains(&needed))
-    });
-    let held = Vec::from_iter(held.map(|(name, _)| *name)).join("|");
-    let option = if is_admin { "( with grant option)?" } else { "" };
-    format!("(^|,) *({held}){option} *(,|$)")
 }

@@ -11,6 +11,7 @@
 mod empty;
 mod keys;
 mod lists;
+mod privileges;
 mod relations;
 mod respell;
 mod signals;
@@ -34,7 +35,7 @@ use datafusion::{
 };
 use serde::{Deserialize, Serialize};
 pub use signals::{Action, Signal};
-use tallyfold_model::{Right, TableId};
+use tallyfold_model::{Rights, TableId};
 
 use crate::{
     syntax::{self, name_of, parts_of},
@@ -49,7 +50,7 @@ pub struct System {
     /// The session's settings, by name.
     pub settings: Vec<(String, String)>,
     /// What the session's token allows.
-    pub rights: Vec<Right>,
+    pub rights: Rights,
     /// What one copy of each table takes on disk, if the query [asks](Self::SIZES).
     pub table_bytes: BTreeMap<TableId, u64>,
 }
@@ -161,12 +162,13 @@ fn qualified(parts: &[String]) -> Option<String> {
 }
 
 /// The functions that look up tables and views, beside those of sizes and of `regclass`.
-const READING_RELATIONS: [&str; 8] = [
+const READING_RELATIONS: [&str; 9] = [
     "col_description",
     "current_schema",
     "current_schemas",
     "obj_description",
     "to_regnamespace",
+    "has_schema_privilege",
     "has_table_privilege",
     "pg_get_viewdef",
     "pg_table_is_visible",

@@ -273,7 +273,6 @@ impl Respeller<'_> {
         if name.ends_with("_privilege") {
             // There is only one role, so it need not be named.
             arguments.drain(..arguments.len().saturating_sub(2));
-            arguments.push(quoted(&lists::held_privileges(self.system)));
         }
         if name == "pg_get_indexdef" && arguments.len() == 1 {
             arguments.push("0".into());

@@ -42,13 +42,18 @@ pub(super) fn exists(name: &str) -> bool {
     view(name).is_some()
 }
 
+/// The name and the id of each relation of the catalog itself.
+pub(super) fn catalog_oids() -> impl Iterator<Item = (String, i32)> {
+    let names = definitions("CREATE VIEW ").map(|(name, _)| name).chain(empty::names());
+    names.map(String::from).zip(FIRST_OF_CATALOG..)
+}
+
 /// Each [name](shortest_name) by which the session can call a relation, with its id. The last for an id is the one to show.
 pub(super) fn named_oids(
     catalog: &Catalog,
     system: &System,
 ) -> impl Iterator<Item = (String, i32)> {
-    let of_catalog = definitions("CREATE VIEW ").map(|(name, _)| name).chain(empty::names());
-    let mut named = Vec::from_iter(of_catalog.map(String::from).zip(FIRST_OF_CATALOG..));
+    let mut named = Vec::from_iter(catalog_oids());
     let all = relations::relations(catalog, system);
     let keys = BTreeSet::from_iter(all.iter().map(Relation::key));
     for relation in all {

@@ -8,6 +8,7 @@ mod arrays;
 mod bucket;
 mod calls;
 mod compare;
+mod declared;
 mod erase;
 mod expr;
 mod functions;
@@ -40,6 +41,7 @@ use datafusion::{
         utils::{grouping_set_to_exprlist, merge_schema},
     },
 };
+pub(crate) use declared::declared_type;
 pub(crate) use erase::relabel;
 use expr::is_quoted;
 pub(crate) use expr::{PROPERTIES, Typer, compile, fold, guarded_logic, may_fail};

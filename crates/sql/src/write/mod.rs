@@ -99,16 +99,21 @@ pub struct Part {
 impl Write {
     /// What its client must be allowed. If it turns out to change a key, its commit needs `Remove` too.
     pub fn rights(&self, table: &TableSpec) -> Vec<Right> {
-        let mut rights = Vec::new();
-        for part in self.parts.iter().chain(self.on_conflict.part()) {
-            let keeps_rows = part.verb == Verb::Insert
-                || part.verb == Verb::Update && table.primary_key.is_some();
-            rights.extend((part.verb != Verb::Delete).then_some(Right::Write));
-            rights.extend((!keeps_rows).then_some(Right::Remove));
-            rights.extend((part.verb != Verb::Insert).then_some(Right::Read));
+        let parts = self.parts.iter().chain(self.on_conflict.part());
+        let rights = parts.flat_map(|part| part.verb.rights(table.primary_key.is_some())).copied();
+        rights.chain(self.returning.is_some().then_some(Right::Read)).collect()
+    }
+}
+
+impl Verb {
+    /// What it takes to do this to the rows of a table. Without a key, an updated row is removed and added again.
+    pub(crate) fn rights(self, has_key: bool) -> &'static [Right] {
+        match self {
+            Self::Insert => &[Right::Write],
+            Self::Update if has_key => &[Right::Write, Right::Read],
+            Self::Update | Self::Merge => &[Right::Write, Right::Remove, Right::Read],
+            Self::Delete => &[Right::Remove, Right::Read],
         }
-        rights.extend(self.returning.is_some().then_some(Right::Read));
-        rights
     }
 }
 
@@ -207,37 +212,25 @@ pub(crate) fn plan(
     })))
 }
 
-/// Learns the types of a statement's parameters. Each has that of the first query in which it stands.
+/// Learns the types of a statement's parameters.
 pub(crate) fn infer_parameters(
     statement: ast::Statement,
     catalog: &Catalog,
     clock: Clock,
     types: &mut [Option<DataType>],
 ) -> Result<()> {
-    let Draft { target, source, parts, on_conflict, returning, .. } =
-        Draft::of(statement, catalog)?;
-    let mut queries = Vec::new();
-    if let Some(insert) = source {
-        queries.push((insert::query_with_typed_parameters(insert, target.table)?, true));
-    }
-    for part in parts.iter().chain(on_conflict.part()) {
-        queries.push((part.query_with_typed_parameters(&target)?, false));
-    }
-    if let Some(returning) = returning.filter(|it| it.carried.is_empty()) {
-        queries.push((syntax::parse_query(&returning.select)?, false));
-    }
-    let catalog = given::without_rows(catalog, target.table, &[])?;
-    for (query, is_stored) in queries {
-        let used = parameters::used_in(&query);
-        let mut own = vec![None; types.len()];
-        let outcome =
-            parameters::infer(query, Names::new(&catalog, None, Some(clock)), is_stored, &mut own);
-        for at in used {
-            types[at] = types[at].take().or(own[at].take());
-        }
-        outcome?;
-    }
-    Ok(())
+    let queries_of = |statement| {
+        let Draft { target, source, parts, on_conflict, returning, .. } =
+            Draft::of(statement, catalog)?;
+        let source = source.map(|insert| insert::query_with_typed_parameters(insert, target.table));
+        let parts = parts.iter().chain(on_conflict.part());
+        let parts = parts.map(|part| part.query_with_typed_parameters(&target));
+        let returning = returning.map(|it| syntax::parse_query(&it.as_written));
+        source.into_iter().chain(parts).chain(returning).collect()
+    };
+    let table = Draft::of(statement.clone(), catalog)?.target.table;
+    let with_given = given::without_rows(catalog, table, &[])?;
+    parameters::infer(statement, queries_of, &Names::new(&with_given, None, Some(clock)), types)
 }
 
 impl<'a> Draft<'a> {

@@ -55,7 +55,9 @@ impl Returning {
 pub(super) struct ReturningDraft {
     /// What the statement's queries must carry.
     pub carried: Vec<String>,
-    pub select: String,
+    select: String,
+    /// A query of the same items that needs nothing carried.
+    pub as_written: String,
     picks: Option<Vec<usize>>,
 }
 
@@ -95,6 +97,7 @@ impl ReturningDraft {
                 other => listed.push(other),
             }
         }
+        let items = Vec::from_iter(listed.iter().map(sql_of)).join(", ");
         let (mut carried, mut texts, mut picks) = (Vec::new(), Vec::new(), Some(Vec::new()));
         for item in listed {
             let (mut value, name) = with_name(item)?;
@@ -114,7 +117,11 @@ impl ReturningDraft {
         let (rows, alias) = (Given::Returned.in_sql(), quoted_name(&target.alias));
         let select = format!("{} SELECT {} FROM {rows} AS {alias}", target.with, texts.join(", "));
         let picks = picks.filter(|_| crate::layout::is_as_stored(&target.table.spec));
-        Ok(Self { carried, select, picks })
+        let as_written = match carried.is_empty() {
+            true => select.clone(),
+            false => format!("{} SELECT {items} {from}", target.with),
+        };
+        Ok(Self { carried, select, as_written, picks })
     }
 
     pub fn plan(

@@ -5,11 +5,11 @@ use std::{collections::BTreeSet, ops::ControlFlow, sync::Arc};
 use arrow::datatypes::DataType;
 use datafusion::{
     error::Result,
-    sql::sqlparser::ast::{self, AssignmentTarget, Expr, Ident, SetExpr, TableFactor, VisitorMut},
+    sql::sqlparser::ast::{self, AssignmentTarget, Expr, Ident, TableFactor, VisitorMut},
 };
 use tallyfold_model::{Catalog, Column, PUBLIC, Table};
 
-use super::{Part, Verb, table_to_write};
+use super::{Part, Verb, given::extra_name, table_to_write};
 use crate::{
     Clock, Planner, Values,
     ddl::{column_position, relation_name},
@@ -115,7 +115,7 @@ impl<'a> Target<'a> {
             match target {
                 AssignmentTarget::ColumnName(name) => pairs.push((name, value.clone())),
                 AssignmentTarget::Tuple(names) => {
-                    let values = fields_of(value).filter(|it| it.len() == names.len());
+                    let values = fields_of(value).transpose()?.filter(|it| it.len() == names.len());
                     let rule = "\"SET\" (a, b) takes as many values in brackets, or a SELECT that lists them";
                     pairs.extend(names.iter().zip(values.ok_or_else(|| bad_sql(rule))?));
                 }
@@ -218,29 +218,28 @@ impl PartDraft {
 }
 
 /// The values of `(1, 2)`, `ROW(1, 2)` or `(SELECT a, b …)`.
-fn fields_of(row: &Expr) -> Option<Vec<Expr>> {
+fn fields_of(row: &Expr) -> Option<Result<Vec<Expr>>> {
     match row {
-        Expr::Tuple(values) => Some(values.clone()),
+        Expr::Tuple(values) => Some(Ok(values.clone())),
         Expr::Subquery(query) => {
             let select = query.body.as_select()?;
             let is_listed = |it: &_| {
                 !matches!(it, ast::SelectItem::Wildcard(_) | ast::SelectItem::QualifiedWildcard(..))
             };
-            // Each column is asked for by itself, so no clause may depend on the others.
+            // Each column is asked for by itself, and must come from the same row as the others.
             let is_plain = select.distinct.is_none()
                 && query.limit_clause.is_none()
                 && query.fetch.is_none()
                 && select.group_by == ast::GroupByExpr::Expressions(Vec::new(), Vec::new());
-            let alone = |item: &ast::SelectItem| {
-                let projection = vec![item.clone()];
-                let body =
-                    SetExpr::Select(ast::Select { projection, ..select.clone() }.into()).into();
-                Expr::Subquery(ast::Query { body, order_by: None, ..*query.clone() }.into())
-            };
+            // One aggregate among the items makes a single row of them all, so the subquery stays whole.
+            let names = Vec::from_iter((0..select.projection.len()).map(extra_name));
+            let names = Vec::from_iter(names.iter().map(|name| quoted_name(name)));
+            let row = format!("({}) AS \"\u{2}row\" ({})", sql_of(query), names.join(", "));
+            let field = |name| syntax::parse_expr(&format!("(SELECT {name} FROM {row})"));
             (is_plain && select.projection.iter().all(is_listed))
-                .then(|| select.projection.iter().map(alone).collect())
+                .then(|| names.iter().map(field).collect())
         }
-        other => Some(syntax::fields(other)?.into_iter().cloned().collect()),
+        other => Some(Ok(syntax::fields(other)?.into_iter().cloned().collect())),
     }
 }
 

@@ -18,7 +18,7 @@ pub(crate) fn plan_truncate(truncate: &ast::Truncate, catalog: &Catalog) -> Resu
         return Err(unsupported("\"TRUNCATE\" takes a table, and nothing else"));
     };
     let [target] = &table_names[..] else {
-        return crate::compound::truncate(table_names, catalog);
+        return Ok(crate::compound::truncate(truncate));
     };
     let name = relation_name(&target.name, catalog)?;
     let table = catalog

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch};
 use tallyfold_model::{Code, Placement, PrimaryKey, View, ViewId};
-use tallyfold_sql::{InsertSource, Statement, Subject, System, quoted};
+use tallyfold_sql::{InsertSource, Statement, Subject, System, quoted, type_name};
 
 use crate::harness::Database;
 
@@ -245,5 +245,27 @@ fn no_option_of_a_table_or_a_column_is_ignored() {
         ] {
             assert!(database.plan(&sql).is_ok(), "{sql}");
         }
+    }
+}
+
+#[test]
+fn a_parameter_has_the_type_of_the_use_that_postgresql_reads_first() {
+    let database = Database::new();
+    let merge = "MERGE INTO r USING (SELECT 1 AS n) s ON id = n WHEN MATCHED";
+    for (sql, wanted) in [
+        ("UPDATE r SET day = $1::date WHERE ts < $1".into(), "TIMESTAMP"),
+        ("UPDATE r SET ts = $1 WHERE day < $1".into(), "DATE"),
+        ("UPDATE r SET feeder = $1::int WHERE volts > $1".into(), "DOUBLE PRECISION"),
+        ("UPDATE r SET day = $1::date RETURNING ts < $1".into(), "TIMESTAMP"),
+        ("UPDATE r SET day = $1::date FROM r o RETURNING o.ts < $1".into(), "TIMESTAMP"),
+        ("UPDATE r SET day = $1, ts = $1".into(), "TIMESTAMP"),
+        ("UPDATE r SET ts = $1 WHERE $1 IS NOT NULL".into(), "TIMESTAMP"),
+        ("WITH w AS (SELECT $1::date) UPDATE r SET ok = true WHERE ts < $1".into(), "DATE"),
+        ("INSERT INTO r (day, ts) VALUES ($1, $1)".into(), "TIMESTAMP"),
+        (format!("{merge} AND ts < $1 THEN UPDATE SET day = $1::date"), "TIMESTAMP"),
+    ] as [(String, _); _]
+    {
+        let types = database.planner.parameter_types(&sql, &database.catalog, 0).unwrap();
+        assert_eq!(types[0].as_ref().map(type_name).as_deref(), Some(wanted), "{sql}");
     }
 }

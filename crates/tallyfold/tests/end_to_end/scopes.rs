@@ -177,3 +177,34 @@ async fn a_rename_brings_no_table_within_reach_of_a_token() {
     assert_eq!(refusal(cluster.client(0).ask(&rename).await).code, "forbidden");
     cluster.ask("ALTER TABLE staged RENAME TO shown").await;
 }
+
+#[tokio::test]
+async fn a_token_has_the_privileges_whose_statements_it_may_run() {
+    let cluster = Cluster::secure(1);
+    for sql in [
+        "CREATE SCHEMA s",
+        "CREATE TABLE s.t (x INT)",
+        "CREATE TABLE k (id INT PRIMARY KEY, x INT)",
+    ] {
+        cluster.ask(sql).await;
+    }
+    for grants in ["read --schemas s", "read,write", "read,remove", "write", "remove"] {
+        let name = grants.replace([' ', ','], "-");
+        let token = cluster.token(&format!("create {name} --rights {grants}"));
+        let client = cluster.bearer(0, Some(&token));
+        for (question, trial) in [
+            ("has_table_privilege('s.t', 'insert')", "INSERT INTO s.t VALUES (1)"),
+            ("has_table_privilege('s.t', 'update')", "UPDATE s.t SET x = 2"),
+            ("has_table_privilege('k', 'update')", "UPDATE k SET x = 2"),
+            ("has_table_privilege('k', 'delete')", "DELETE FROM k WHERE x = 2"),
+            ("has_table_privilege('k', 'truncate')", "TRUNCATE k"),
+            ("has_schema_privilege('s', 'create')", "CREATE TABLE s.made (x INT)"),
+            ("has_schema_privilege('public', 'create')", "CREATE TABLE made (x INT)"),
+            ("has_database_privilege('tallyfold', 'create')", "CREATE SCHEMA other"),
+        ] {
+            let said = client.ask(&QueryRequest::new(format!("SELECT {question}"))).await.unwrap();
+            let works = client.ask(&QueryRequest::new(trial)).await.is_ok();
+            assert_eq!(said.rows, [[works]], "{grants}: {question}");
+        }
+    }
+}

@@ -15,7 +15,10 @@ async fn a_table_is_made_from_a_query_whole_or_not_at_all() {
         SELECT n, n * 0.5 AS half, 'a' AS text FROM generate_series(0, 3) n WITH DATA";
     cluster.ask(create).await;
     cluster.ask(create).await;
-    assert_eq!(cluster.rows("SELECT sum(half), max(text) FROM t").await, json!([["3.0", "a"]]));
+    assert_eq!(
+        cluster.rows("SELECT sum(half), max(text) FROM t").await,
+        json!([["3.0000000000000000", "a"]])
+    );
 
     let mut client = Client::ready(&cluster);
     assert_eq!(client.ask("CREATE TABLE broken AS SELECT 1 / n AS x FROM t"), "22012 Z");

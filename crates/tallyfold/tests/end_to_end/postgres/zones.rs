@@ -105,3 +105,19 @@ fn a_date_is_local_midnight_wherever_it_meets_an_instant() {
     }
     assert_eq!(client.ask("CREATE TABLE local AS SELECT ts::timestamp FROM t"), "0A000 Z");
 }
+
+#[test]
+fn a_materialized_view_is_in_utc_however_it_is_kept() {
+    let cluster = Cluster::start(1);
+    let mut client = Client::ready(&cluster);
+    let script = "CREATE TABLE t (ts TIMESTAMP); INSERT INTO t VALUES ('2026-10-31 18:00+00');
+        CREATE VIEW plain AS SELECT ts::date AS day FROM t;
+        CREATE VIEW hours AS SELECT * FROM generate_series(TIMESTAMPTZ '2026-10-31 18:00', '2026-10-31 18:00', '1 hour') ts;
+        CREATE MATERIALIZED VIEW joined AS SELECT ts::date AS day, count(*) FROM t JOIN hours USING (ts) GROUP BY 1;
+        CREATE MATERIALIZED VIEW nested AS SELECT * FROM plain; SET TIME ZONE 'Asia/Tokyo'";
+    assert_eq!(client.ask(script), "C C C C C C C Z");
+    assert_eq!(client.ask("SELECT day FROM joined"), "T N 2026-10-31 C Z");
+    let both = "SELECT n.day || '/' || p.day FROM nested n, plain p";
+    assert_eq!(client.ask(both), "T N 2026-10-31/2026-11-01 C Z");
+    assert_eq!(client.ask("CREATE MATERIALIZED VIEW local AS SELECT ts::date FROM t"), "0A000 Z");
+}

@@ -4,6 +4,8 @@
 //! statement is typed with a marked constant for each parameter, which like any quoted constant takes
 //! the type that it meets, and each such conversion is noted.
 
+mod first_uses;
+
 use std::{
     cell::RefCell,
     collections::{BTreeMap, BTreeSet},
@@ -18,12 +20,8 @@ use datafusion::{
     sql::sqlparser::ast::{self, Expr, VisitorMut},
 };
 
-use crate::{
-    names::Names,
-    text::parameter_at,
-    types, typing,
-    walk::{WalkMut, walk_expressions},
-};
+use self::first_uses::keep_first_uses;
+use crate::{names::Names, text::parameter_at, types, typing, walk::WalkMut};
 
 /// Some places want a constant of a certain form: a unit of time, a quantile, a zone.
 const EXAMPLES: [&str; 3] = ["day", "1", "UTC"];
@@ -41,24 +39,24 @@ struct Trial {
 }
 
 /// As in PostgreSQL, a parameter has the type that it is first cast to or meets, and is otherwise a
-/// text. If that use shows none, or if `is_stored` says that its value goes into columns, it has the
-/// narrowest type that holds all those which it meets.
+/// text. If that use shows none, or if its value goes into columns, it has the narrowest type that holds
+/// all those which it meets. `queries_of` gives the queries that have all the expressions of a statement.
 pub(crate) fn infer(
-    query: Box<ast::Query>,
-    names: Names,
-    is_stored: bool,
+    statement: ast::Statement,
+    queries_of: impl Fn(ast::Statement) -> Result<Vec<Box<ast::Query>>>,
+    names: &Names,
     types: &mut [Option<DataType>],
 ) -> Result<()> {
-    let mut first_uses = FirstUses::default();
-    let mut used_once = query.clone();
-    let _ = used_once.walk_mut(&mut first_uses);
-    let is_typed = learn_from(query, &names, types)?;
+    let learn = |statement, types: &mut [Option<DataType>]| {
+        let mut queries = queries_of(statement)?.into_iter();
+        queries.try_fold(true, |all, query| learn_from(query, names, types).map(|own| all && own))
+    };
+    let mut used_once = statement.clone();
+    let repeated = keep_first_uses(&mut used_once);
+    let is_typed = learn(statement, types)?;
     let mut firsts = vec![None; types.len()];
-    if !is_stored
-        && !first_uses.repeated.is_empty()
-        && learn_from(used_once, &names, &mut firsts).is_ok()
-    {
-        for at in first_uses.repeated {
+    if !repeated.is_empty() && learn(used_once, &mut firsts).is_ok() {
+        for at in repeated {
             types[at] = firsts[at].take().or(types[at].take());
         }
     }
@@ -66,16 +64,6 @@ pub(crate) fn infer(
         *unknown = Some(DataType::Utf8);
     }
     Ok(())
-}
-
-/// The parameters that stand in a query, counted from 0.
-pub(crate) fn used_in(query: &ast::Query) -> BTreeSet<usize> {
-    let mut used = BTreeSet::new();
-    let _ = walk_expressions(query, |expr| {
-        used.extend(parameter(expr));
-        ControlFlow::<()>::Continue(())
-    });
-    used
 }
 
 /// Notes the types that the parameters are cast to or meet. Whether the whole query could be typed.
@@ -103,40 +91,6 @@ fn learn_from(
     // A text can be written for any type, so it widens none.
     as_texts.into_iter().for_each(|at| found.learn(at, Some(DataType::Utf8)));
     Ok(is_typed)
-}
-
-/// Leaves each parameter only where PostgreSQL meets it first. It reads `FROM` before the columns.
-#[derive(Default)]
-struct FirstUses {
-    met: BTreeSet<usize>,
-    repeated: BTreeSet<usize>,
-    /// Those of the open `SELECT`s, which have been visited ahead of their turn.
-    froms: Vec<Vec<ast::TableWithJoins>>,
-}
-
-impl VisitorMut for FirstUses {
-    type Break = ();
-
-    fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<()> {
-        select.from.walk_mut(self)?;
-        self.froms.push(std::mem::take(&mut select.from));
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<()> {
-        select.from = self.froms.pop().unwrap_or_default();
-        ControlFlow::Continue(())
-    }
-
-    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
-        if let Some(at) = parameter(expr)
-            && !self.met.insert(at)
-        {
-            self.repeated.insert(at);
-            *expr = Expr::value(ast::Value::Placeholder("$again".into()));
-        }
-        ControlFlow::Continue(())
-    }
 }
 
 /// After a panic too, no later statement must be given examples for values that it lacks.
