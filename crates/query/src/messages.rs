@@ -78,6 +78,8 @@ pub enum Wording {
     Focused(Bytes, Focus),
     /// Spelled, for a shuffle whose mergers count the values of the last key.
     Counted(Bytes),
+    /// Spelled, for a stream of only those batches that outlast a watermark. It needs version 11.
+    Outlasting(Bytes, RetentionWatermark),
 }
 
 /// How a worker can know that no other partition holds a value.

@@ -37,9 +37,15 @@ pub struct StagedBatch {
     copies: Copies,
     /// The table as the transaction saw it.
     table: Arc<Table>,
+    lasts_until: Option<i64>,
 }
 
 impl StagedBatch {
+    /// The time that it was [given](Intake::stage_until) to expire by, if any.
+    pub fn lasts_until(&self) -> Option<i64> {
+        self.lasts_until
+    }
+
     /// What the transaction must ask of the ledger: one commit for each part.
     pub fn commits(&self) -> impl Iterator<Item = &Commit> + Clone {
         self.copies.parts.iter()
@@ -92,6 +98,16 @@ impl Intake {
     /// The batches of a keyed table count in the order in which these calls are first polled, once
     /// they have been through [`Self::restage`].
     pub async fn stage(&self, table: &Arc<Table>, rows: RecordBatch) -> Result<StagedBatch> {
+        self.stage_until(table, rows, None).await
+    }
+
+    /// The same for a batch that lasts as if it also had a row of this time.
+    pub async fn stage_until(
+        &self,
+        table: &Arc<Table>,
+        rows: RecordBatch,
+        lasts_until: Option<i64>,
+    ) -> Result<StagedBatch> {
         let reserved = self.0.reserve_attempts(table).await?;
         let mut batch = self.0.sql_producer.next_batch(table.id);
         while self.abandon_if_taken(table.id, &batch).await {
@@ -101,7 +117,8 @@ impl Intake {
         let _reservation = budget::wait_for(&self.0.budget, size_bytes).await;
         let packed_table = table.clone();
         let pack = move || Parcel::of(&packed_table, batch, rows);
-        let parcel = self.0.host.bulk_of(size_bytes, pack).await?;
+        let mut parcel = self.0.host.bulk_of(size_bytes, pack).await?;
+        parcel.outlast(lasts_until);
         // Unlike a batch's reply, a statement's has no way to say that some rows never count.
         if parcel.expired_rows > 0 {
             let message =
@@ -112,7 +129,7 @@ impl Intake {
         copier.reserved = reserved;
         let copies = copier.copy().await?;
         copies.attempts.iter().for_each(OpenAttempt::staged);
-        Ok(StagedBatch { copies, table: table.clone() })
+        Ok(StagedBatch { copies, table: table.clone(), lasts_until })
     }
 
     /// The same for a client's Arrow stream, which is checked and bounded as a batch is.
@@ -121,7 +138,7 @@ impl Intake {
         let _reservation = budget::admit(&self.0.budget, body.len())?;
         let (parcel, _reservation) = self.0.packer.pack(table, &batch, Format::Arrow, body).await?;
         let mut copier = Copier::new(&self.0, table, &parcel, Transfer::Staged).await?;
-        Ok(StagedBatch { copies: copier.copy().await?, table: table.clone() })
+        Ok(StagedBatch { copies: copier.copy().await?, table: table.clone(), lasts_until: None })
     }
 
     /// The rows of a staged batch, read back from its replicas.
@@ -179,7 +196,8 @@ impl Intake {
             {
                 self.0.forget_ceded(shard.table, misrouted, ledger.applied()).await?;
                 let rows = self.staged_rows(staged).await?;
-                *staged = Arc::new(self.stage(&staged.table, rows).await?);
+                *staged =
+                    Arc::new(self.stage_until(&staged.table, rows, staged.lasts_until).await?);
                 has_restaged = true;
             }
             previous = Some(staged.copies.parts.first.attempt);

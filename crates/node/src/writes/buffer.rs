@@ -31,10 +31,6 @@ struct Piece {
 }
 
 impl Buffer {
-    pub fn is_empty(&self) -> bool {
-        self.pieces.is_empty()
-    }
-
     pub fn bytes(&self) -> usize {
         self.bytes
     }

@@ -2,13 +2,16 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use tallyfold_ledger::{CheckedWrites, Lock, Staged, Step, conflict};
 use tallyfold_model::{Catalog, Code, Result, Snapshot, Table};
 use tallyfold_query::{QueryRequest, authorize_step, check_renames};
 
 use super::{PendingRows, Writes, validation::Validation};
 use crate::{Front, ask::before};
+
+/// What is left for the commit to stage is small.
+const BATCHES_AT_ONCE: usize = 32;
 
 impl Front {
     /// Commits a transaction, with a query's rights and timeout. After `InDoubt` it may yet take
@@ -69,12 +72,14 @@ impl Front {
 impl PendingRows {
     async fn stage_all(&mut self, front: &Front) -> Result<bool> {
         let has_restaged = front.intake.restage(&mut self.staged).await?;
-        if self.buffer.is_empty() {
-            return Ok(has_restaged);
+        let mut staging = Vec::new();
+        while let Some((&lifetime, _)) = self.buffers.first_key_value() {
+            staging.push(self.take_batch(lifetime, front).await?);
         }
-        let staging = self.take_batch(front).await?;
-        self.staged.push(staging.await?);
-        Ok(true)
+        let staged: Vec<_> = stream::iter(staging).buffered(BATCHES_AT_ONCE).try_collect().await?;
+        let has_staged = !staged.is_empty();
+        self.staged.extend(staged);
+        Ok(has_restaged || has_staged)
     }
 }
 

@@ -13,12 +13,14 @@ use tallyfold_model::{Result, Right, Snapshot, Table};
 use tallyfold_query::QueryRequest;
 use tallyfold_sql::{batch_bytes, table_to_write};
 
-use super::{MOST_BATCHES, PendingRows, Writes, statement::Writer, too_many_batches};
+use super::{
+    Buffer, Lifetime, MOST_BATCHES, PendingRows, Writes, statement::Writer, too_many_batches,
+};
 use crate::{Front, ask::before};
 
 /// So many batches of one statement are copied at once, while the next is being read.
 const BATCHES_IN_FLIGHT: usize = 3;
-/// Between statements a table's rows take no more memory than this, however long the client waits.
+/// Between statements a table's rows of one lifetime take no more memory than this, however long the client waits.
 const IDLE_BUFFER_BYTES: usize = 1 << 20;
 /// Rows are checked in slices of this many values, counting the NULLs of the columns that they lack.
 const VALUES_A_SLICE: usize = 1 << 18;
@@ -61,9 +63,11 @@ impl Front {
         writes: &mut Writes,
         table: &Arc<Table>,
         rows: impl Stream<Item = Result<RecordBatch>>,
+        lifetime: Lifetime,
         request: &QueryRequest,
     ) -> Result<u64> {
-        let mut reservation = MOST_BATCHES.saturating_sub(writes.staged_batches());
+        let mut reservation =
+            MOST_BATCHES.checked_sub(writes.batches()).ok_or_else(too_many_batches)?;
         let pending = writes.pending_rows(table)?;
         let mut slices = pin!(rows.map_ok(|rows| slices_of(rows, table)).try_flatten().fuse());
         let mut staging = FuturesOrdered::new();
@@ -90,12 +94,16 @@ impl Front {
                 let checked = self.host.bulk_of(bytes, check).await?;
                 count += checked.num_rows();
                 pending.bytes += batch_bytes(&checked);
-                pending.buffer.push(checked, &table.spec, &self.intake)?;
+                pending.buffers.entry(lifetime).or_default().push(
+                    checked,
+                    &table.spec,
+                    &self.intake,
+                )?;
             }
-            let is_too_large_to_keep = is_last && pending.buffer.bytes() > IDLE_BUFFER_BYTES;
-            if pending.buffer.is_full() || is_too_large_to_keep {
+            let is_due = |it: &Buffer| it.is_full() || is_last && it.bytes() > IDLE_BUFFER_BYTES;
+            if pending.buffers.get(&lifetime).is_some_and(is_due) {
                 reservation = reservation.checked_sub(1).ok_or_else(too_many_batches)?;
-                let batch = before(request.deadline(), pending.take_batch(self)).await?;
+                let batch = before(request.deadline(), pending.take_batch(lifetime, self)).await?;
                 staging.push_back(before(request.deadline(), batch));
             }
         }

@@ -19,6 +19,7 @@ mod held;
 mod insert;
 mod key_states;
 mod keyed;
+mod lifetime;
 mod own_rows;
 mod reads;
 mod removal;
@@ -43,7 +44,7 @@ use tokio::time::Instant;
 
 pub use self::append::Append;
 pub(crate) use self::own_rows::RowsSoFar;
-use self::{buffer::Buffer, reads::Reads, statement::Writer};
+use self::{buffer::Buffer, lifetime::Lifetime, reads::Reads, statement::Writer};
 use crate::{Front, ask::before};
 
 /// The commit names each batch, and other commits wait while it is replicated.
@@ -71,7 +72,8 @@ struct PendingRows {
     /// The table as it was at the last insert. Once a pending one has staged rows, it has the id here
     /// that the ledger has reserved for it.
     table: Arc<Table>,
-    buffer: Buffer,
+    /// None of them is empty.
+    buffers: BTreeMap<Lifetime, Buffer>,
     staged: Vec<Arc<StagedBatch>>,
     /// What all of them would take in memory.
     bytes: usize,
@@ -140,8 +142,11 @@ impl Writes {
         self.reads.values().filter_map(Reads::write_set).collect()
     }
 
-    fn staged_batches(&self) -> usize {
-        self.rows.values().map(|rows| rows.staged.len()).sum()
+    /// Those that it has staged, and those that its commit will stage for rows that were updated.
+    fn batches(&self) -> usize {
+        let updated = |it: &&Lifetime| **it != Lifetime::OfNewBatch;
+        let of = |it: &PendingRows| it.staged.len() + it.buffers.keys().filter(updated).count();
+        self.rows.values().map(of).sum()
     }
 }
 
@@ -207,7 +212,7 @@ impl Front {
 
 impl PendingRows {
     fn new(table: Arc<Table>) -> Self {
-        Self { table, buffer: Buffer::default(), staged: Vec::new(), bytes: 0 }
+        Self { table, buffers: BTreeMap::new(), staged: Vec::new(), bytes: 0 }
     }
 
     /// Gives a pending table an id under which workers will keep its rows.
@@ -221,16 +226,20 @@ impl PendingRows {
         Ok(())
     }
 
-    /// Takes the buffered rows, and gives the work of staging them.
+    /// Takes the buffered rows of one lifetime, and gives the work of staging them.
     async fn take_batch(
         &mut self,
+        lifetime: Lifetime,
         front: &Front,
     ) -> Result<impl Future<Output = Result<Arc<StagedBatch>>> + Send + use<>> {
         self.reserve_id(front).await?;
-        let buffer = std::mem::take(&mut self.buffer);
+        let buffer = self.buffers.remove(&lifetime).unwrap_or_default();
         let table = self.table.clone();
         let intake = front.intake.clone();
-        Ok(async move { intake.stage(&table, buffer.rows(&table.spec)?).await.map(Arc::new) })
+        Ok(async move {
+            let rows = buffer.rows(&table.spec)?;
+            intake.stage_until(&table, rows, lifetime.last_time()).await.map(Arc::new)
+        })
     }
 }
 
@@ -247,6 +256,9 @@ async fn require_no_flaw(answer: &mut Answer) -> Result<()> {
 }
 
 fn too_many_batches() -> Error {
-    let message = format!("a transaction may write {MOST_BATCHES} batches, of about 8 MiB each");
+    let message = format!(
+        "a transaction may write {MOST_BATCHES} batches, of about 8 MiB each; updated rows share one \
+         only if they expire together"
+    );
     Error::new(Code::TooLarge, message)
 }

@@ -6,7 +6,7 @@ use tallyfold_ingest::Intake;
 use tallyfold_model::{Code, Error, Result, Table, TableId};
 use tallyfold_query::OwnRows;
 
-use super::{PendingRows, Writes, buffer::joined};
+use super::{Lifetime, PendingRows, Writes, buffer::joined};
 
 /// They are read into memory, and sent whole to the sandbox that plans the statement.
 const MOST_READ_BYTES: usize = 16 << 20;
@@ -26,9 +26,18 @@ impl OwnRows for RowsSoFar {
 impl Writes {
     /// The rows that it has added to a table.
     pub(super) async fn rows_of(&self, table: &Table, intake: &Intake) -> Result<RecordBatch> {
+        joined(&table.spec, self.pieces_of(table, intake).await?.iter().map(|(_, rows)| rows))
+    }
+
+    /// The same in pieces, each with its lifetime.
+    pub(super) async fn pieces_of(
+        &self,
+        table: &Table,
+        intake: &Intake,
+    ) -> Result<Vec<(Lifetime, RecordBatch)>> {
         match self.rows.get(&table.id) {
             Some(pending) => pending.read(table, intake).await,
-            None => joined(&table.spec, []),
+            None => Ok(Vec::new()),
         }
     }
 
@@ -39,7 +48,7 @@ impl Writes {
 
 impl PendingRows {
     /// All of them, in order, with the columns that the table has by now.
-    async fn read(&self, table: &Table, intake: &Intake) -> Result<RecordBatch> {
+    async fn read(&self, table: &Table, intake: &Intake) -> Result<Vec<(Lifetime, RecordBatch)>> {
         if self.bytes > MOST_READ_BYTES {
             let message = format!(
                 "a transaction can read back {} MiB of the rows that it has added to {:?}; commit first",
@@ -50,9 +59,12 @@ impl PendingRows {
         }
         let mut pieces = Vec::new();
         for staged in &self.staged {
-            pieces.push(intake.staged_rows(staged).await?);
+            let rows = table.spec.padded(&intake.staged_rows(staged).await?)?;
+            pieces.push((Lifetime::of(staged, table), rows));
         }
-        pieces.push(self.buffer.rows(&table.spec)?);
-        joined(&table.spec, &pieces)
+        for (&lifetime, buffer) in &self.buffers {
+            pieces.push((lifetime, buffer.rows(&table.spec)?));
+        }
+        Ok(pieces)
     }
 }

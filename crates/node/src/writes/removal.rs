@@ -12,6 +12,7 @@ use tallyfold_query::predicate_among;
 use tallyfold_sql::{RowSet, Verb, row_hashes};
 
 use super::{
+    Lifetime,
     buffer::joined,
     held::{columns_at, rows_where},
     reads::times_of,
@@ -24,7 +25,7 @@ const FEW_ROWS: usize = 4096;
 const FEW_BYTES: usize = 256 << 10;
 
 /// Whether a list of these rows would be too long.
-fn is_long(columns: &[ArrayRef]) -> bool {
+pub(super) fn is_long(columns: &[ArrayRef]) -> bool {
     let bytes = |it: &ArrayRef| it.to_data().get_slice_memory_size().unwrap_or(FEW_BYTES);
     columns[0].len() > FEW_ROWS || columns.iter().map(bytes).sum::<usize>() > FEW_BYTES
 }
@@ -35,6 +36,13 @@ impl Writer<'_> {
         let (table, snapshot) = (self.table, self.snapshot());
         let pairs = all.iter().map(|it| self.old_and_new(it)).collect::<Result<Vec<_>>>()?;
         let old = joined(&table.spec, pairs.iter().flat_map(|[old, _]| old))?;
+        let mut added = Vec::new();
+        for pair in &pairs {
+            match pair {
+                [Some(old), Some(new)] => added.extend(self.by_lifetime(old, new).await?),
+                [_, new] => added.extend(new.clone().map(|rows| (Lifetime::OfNewBatch, rows))),
+            }
+        }
         if self.had_own_rows {
             self.remove_own(&old, &Vec::from_iter(0..old.num_columns())).await?;
         }
@@ -51,7 +59,10 @@ impl Writer<'_> {
             reads.note_write(table, times_of(table, &old), hashes.as_deref(), snapshot);
             reads.overwrites |= all.iter().any(|it| it.verb == Verb::Update);
         }
-        self.add(&joined(&table.spec, pairs.iter().flat_map(|[_, new]| new))?).await
+        for (lifetime, rows) in added {
+            self.add_for(lifetime, &rows).await?;
+        }
+        Ok(())
     }
 
     /// Removes the committed rows that agree with one of these in some columns, through a snapshot.
@@ -112,12 +123,18 @@ impl Writer<'_> {
         if rows.num_rows() == 0 {
             return Ok(());
         }
-        let own = self.own_rows().await?;
-        let found =
-            RowSet::new(&columns_at(rows, columns))?.positions(&columns_at(&own, columns))?;
-        if found.iter().any(Option::is_some) {
+        let removed = RowSet::new(&columns_at(rows, columns))?;
+        let (mut kept, mut has_lost_rows) = (Vec::new(), false);
+        for (lifetime, own) in self.writes.pieces_of(self.table, &self.front.intake).await? {
+            let found = removed.positions(&columns_at(&own, columns))?;
+            has_lost_rows |= found.iter().any(Option::is_some);
+            kept.push((lifetime, rows_where(&own, |row| found[row].is_none())?));
+        }
+        if has_lost_rows {
             self.writes.forget_rows(self.table.id);
-            self.add(&rows_where(&own, |row| found[row].is_none())?).await?;
+            for (lifetime, rows) in kept {
+                self.add_for(lifetime, &rows).await?;
+            }
         }
         Ok(())
     }

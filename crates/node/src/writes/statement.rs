@@ -19,7 +19,7 @@ use tallyfold_sql::{
 };
 
 use super::{
-    Writes,
+    Lifetime, Writes,
     held::{HeldRows, columns_at, rows_where, with_defaults},
     insert::slices_of,
     key_states::KeyStates,
@@ -164,7 +164,10 @@ impl<'a> Writer<'a> {
         }
         let rows = rows.and_then(move |rows| front.numbered(rows, table, id)).boxed();
         if table.spec.primary_key.is_none() && self.write.is_none_or(|it| it.returning.is_none()) {
-            self.count = self.front.buffer_rows(self.writes, table, rows, &self.request).await?;
+            self.count = self
+                .front
+                .buffer_rows(self.writes, table, rows, Lifetime::OfNewBatch, &self.request)
+                .await?;
             return Ok(self.count);
         }
         let mut seen = 0;
@@ -230,9 +233,13 @@ impl<'a> Writer<'a> {
     }
 
     pub async fn add(&mut self, rows: &RecordBatch) -> Result<()> {
+        self.add_for(Lifetime::OfNewBatch, rows).await
+    }
+
+    pub async fn add_for(&mut self, lifetime: Lifetime, rows: &RecordBatch) -> Result<()> {
         if rows.num_rows() > 0 {
             let rows = stream::iter([Ok(rows.clone())]);
-            self.front.buffer_rows(self.writes, self.table, rows, &self.request).await?;
+            self.front.buffer_rows(self.writes, self.table, rows, lifetime, &self.request).await?;
         }
         Ok(())
     }

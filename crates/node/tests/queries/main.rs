@@ -51,6 +51,7 @@ mod given_up;
 mod hidden_bugs;
 mod joins;
 mod leader_loss;
+mod lifetimes;
 mod lookups;
 mod losses;
 mod medley;
@@ -104,6 +105,7 @@ fn main() {
         ("repeats", repeats::STORIES),
         ("crowds", crowds::STORIES),
         ("windows", windows::STORIES),
+        ("lifetimes", lifetimes::STORIES),
         ("lookups", lookups::STORIES),
         ("secrets", secrets::STORIES),
         ("moves", moves::STORIES),

@@ -3,18 +3,22 @@
 use std::{borrow::Cow, collections::BTreeMap, sync::Arc};
 
 use arrow::array::ArrayRef;
+use bytes::Bytes;
 use datafusion::logical_expr::{Expr, lit, utils::conjunction};
-use tallyfold_model::{Catalog, Predicate, Result, Table, TableId, Uncommitted};
+use tallyfold_model::{
+    Catalog, Predicate, Result, RetentionWatermark, Table, TableId, Uncommitted,
+};
 use tallyfold_sql::{Fragment, Given, Planner, RowSet, among, lists_exclude_each_other};
 
 use super::Gateway;
-use crate::predicate::mismatch;
+use crate::{messages::Wording, predicate::mismatch};
 
 /// Conditions on the committed rows of some tables, and rows that stand for further tables.
 #[derive(Clone, Debug, Default)]
 pub struct Overlay {
     filters: BTreeMap<TableId, Vec<Expr>>,
     given: BTreeMap<TableId, Arc<Uncommitted>>,
+    outlasting: Option<RetentionWatermark>,
 }
 
 impl Overlay {
@@ -37,6 +41,19 @@ impl Overlay {
             predicate,
         )?);
         Ok(self)
+    }
+
+    /// Has [`Gateway::rows`] leave out the batches that would expire under a watermark. It needs version 11.
+    pub fn outlasting(self, watermark: RetentionWatermark) -> Self {
+        Self { outlasting: Some(watermark), ..self }
+    }
+
+    /// How workers are told to stream an encoded fragment.
+    pub(super) fn wording(&self, fragment: Bytes) -> Wording {
+        match self.outlasting {
+            Some(watermark) => Wording::Outlasting(fragment, watermark),
+            None => Wording::Spelled(fragment),
+        }
     }
 
     /// Whether it is plain without a query that none of a table's rows is left.
@@ -83,7 +100,7 @@ impl Overlay {
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.filters.is_empty() && self.given.is_empty()
+        self.filters.is_empty() && self.given.is_empty() && self.outlasting.is_none()
     }
 
     pub(super) fn catalog(&self, catalog: Arc<Catalog>) -> Arc<Catalog> {

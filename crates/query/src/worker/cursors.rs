@@ -26,7 +26,9 @@ use crate::{
     Memory,
     error::OrModelError,
     fold::expression,
-    messages::{Consumer, Keep, LEASE, NextRows, OpenRows, Privacy, RowPage, Share, Ticket},
+    messages::{
+        Consumer, Keep, LEASE, NextRows, OpenRows, Privacy, RowPage, Share, Ticket, Wording,
+    },
     plan::Plan,
     sort::{Page, Ranker, RowFormat, SortedRows, Sorter},
     stream::StreamPlan,
@@ -79,7 +81,10 @@ impl Worker {
         let OpenRows { task, piece, .. } = &request;
         let shard = Shard { table: task.table, partition: piece.partition };
         let terms = (task.watermark, task.erased);
-        let reader = self.reader(terms, shard, piece.span.through, piece.batches).await?;
+        let mut reader = self.reader(terms, shard, piece.span.through, piece.batches).await?;
+        if let Wording::Outlasting(_, watermark) = task.fragment {
+            [_, reader] = reader.split_at(watermark);
+        }
         let plan = self.plan(task).await?;
         let stream = plan.stream().ok_or_else(|| Error::corrupt("only rows can be streamed"))?;
         let (mut rows, rows_scanned) = self.sort_input(&plan, stream, reader, &request).await?;

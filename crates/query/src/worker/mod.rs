@@ -262,7 +262,9 @@ impl Worker {
             .await
         };
         let number = match &task.fragment {
-            Wording::Spelled(encoded) | Wording::Focused(encoded, _) => {
+            Wording::Spelled(encoded)
+            | Wording::Focused(encoded, _)
+            | Wording::Outlasting(encoded, _) => {
                 return compile(encoded).await.map(Arc::new);
             }
             Wording::Counted(encoded) => return compile(encoded).await?.counting().map(Arc::new),

@@ -36,7 +36,7 @@ use super::{run::Run, scope::Scope};
 use crate::{
     error::OrModelError,
     memory::Grant,
-    messages::{Piece, Privacy, RowWatermark, Share, Task, Wording},
+    messages::{Piece, Privacy, RowWatermark, Share, Task},
     plan::Plan,
     sort::Page,
     stream::{Pages, Rows, StreamPlan},
@@ -117,7 +117,7 @@ async fn open_sources(
             table: plan.table.id,
             watermark: RowWatermark::of(&plan.table),
             erased: gateway.check_readable(plan, run.snapshot)?,
-            fragment: Wording::Spelled(plan.encoded.clone()),
+            fragment: run.overlay.wording(plan.encoded.clone()),
             privacy,
             extensions: Vec::new(),
         },

@@ -1,0 +1,104 @@
+//! A row that is rewritten expires when it would have. Each story holds a table to a twin that is left alone.
+
+use anyhow::{Result, ensure};
+use futures::FutureExt;
+use tokio::time::{Duration, sleep};
+
+use crate::{
+    Story,
+    cluster::{Cluster, Setup},
+    removals::Open,
+};
+
+pub const STORIES: &[(&str, Story)] = &[
+    ("updated_rows_expire_with_their_batches", || twins(BY_BATCH, UPDATE).boxed_local()),
+    ("a_new_type_changes_no_expiry", || twins(BY_BATCH, RETYPE).boxed_local()),
+    ("rows_that_are_updated_again_and_again_keep_it", || twins(BY_BATCH, AGAIN).boxed_local()),
+    ("rows_without_a_time_keep_it_where_others_go_alone", || twins(BY_ROW, UPDATE).boxed_local()),
+    ("a_later_retention_spares_rows_that_had_no_times", || later().boxed_local()),
+    ("a_row_that_is_given_another_time_goes_by_that", || moved().boxed_local()),
+];
+
+const SETUP: Setup =
+    Setup { name: "lifetimes", nodes: 6, sites: 3, tune: |it| it.store.segment_batches = 2 };
+const BY_BATCH: &str = ", retention = '4 minutes'";
+const BY_ROW: &str = ", retention = '4 minutes', expiry = 'row'";
+const UPDATE: &[&str] = &["UPDATE t SET n = n + 1 WHERE k <> 2"];
+const RETYPE: &[&str] = &["ALTER TABLE t ALTER n TYPE BIGINT"];
+const AGAIN: &[&str] = &[
+    "UPDATE t SET n = 1, s = repeat('x', 1100000) WHERE k = 1 OR k = 7",
+    "UPDATE t SET s = NULL WHERE k % 2 = 1",
+    "MERGE INTO t USING (VALUES (1), (4), (9)) v (k) ON t.k = v.k WHEN MATCHED THEN UPDATE SET n = 5",
+];
+
+/// The rows of each batch, with their times in seconds from the start of the cluster's day.
+const BATCHES: &[&[(u32, Option<i32>)]] = &[
+    &[(1, Some(-200)), (2, Some(5))],
+    &[(3, Some(-150)), (4, None), (9, Some(-150))],
+    &[(5, Some(-100)), (9, Some(-150)), (4, None)],
+    &[(6, Some(200)), (9, Some(-150))],
+    &[(7, None), (4, None)],
+];
+
+async fn filled(options: &str) -> Result<Cluster> {
+    let cluster = Cluster::start(&SETUP).await;
+    let row = |&(k, seconds): &(u32, Option<i32>)| {
+        let time = seconds.map(|it| match it.rem_euclid(86_400) {
+            of_day if it < 0 => format!("2026-12-31 23:{:02}:{:02}", of_day / 60 % 60, of_day % 60),
+            of_day => format!("2027-01-01 00:{:02}:{:02}", of_day / 60, of_day % 60),
+        });
+        format!("\n{k},0,{}", time.unwrap_or_default())
+    };
+    for table in ["t", "twin"] {
+        let columns = "k INT, n INT, s TEXT, ts TIMESTAMP";
+        let create = format!("CREATE TABLE {table} ({columns}) WITH (time_column = 'ts'{options})");
+        cluster.ask(&create, None).await?;
+        for (seq, rows) in (0..).zip(BATCHES) {
+            let csv = format!("k,n,ts{}", String::from_iter(rows.iter().map(row)));
+            cluster.save(table, "p", seq, &csv).await?;
+        }
+    }
+    Ok(cluster)
+}
+
+/// The keys that a table has, each time that they have changed, until all that can expire have.
+async fn history(cluster: &Cluster, table: &str) -> Result<Vec<String>> {
+    let mut history = Vec::new();
+    for _ in 0..100 {
+        let keys = cluster.ask(&format!("SELECT k FROM {table} ORDER BY 1"), None).await?.rows;
+        history.push(serde_json::to_string(&keys)?);
+        sleep(Duration::from_secs(5)).await;
+    }
+    history.dedup();
+    Ok(history)
+}
+
+async fn twins(options: &str, statements: &[&str]) -> Result<()> {
+    let cluster = filled(options).await?;
+    if options == BY_BATCH {
+        // The first row is older than the retention by now, and counts only with its batch.
+        sleep(Duration::from_secs(65)).await;
+    }
+    Open::with(&cluster, statements).await?.commit().await?;
+    let (ours, theirs) = tokio::try_join!(history(&cluster, "t"), history(&cluster, "twin"))?;
+    ensure!(ours == theirs && theirs.len() >= 5, "{ours:?} is not {theirs:?}");
+    ensure!(ours.last().is_some_and(|it| it == "[[4],[7]]"), "{ours:?}");
+    Ok(())
+}
+
+async fn later() -> Result<()> {
+    let cluster = filled("").await?;
+    cluster.ask("UPDATE t SET n = 1", None).await?;
+    cluster.ask("ALTER TABLE t SET (retention = '4 minutes')", None).await?;
+    let history = history(&cluster, "t").await?;
+    ensure!(history.last().is_some_and(|it| it == "[[4],[7]]"), "{history:?}");
+    Ok(())
+}
+
+async fn moved() -> Result<()> {
+    let cluster = filled(BY_BATCH).await?;
+    cluster.ask("UPDATE t SET ts = now() - INTERVAL '200 seconds' WHERE k = 6", None).await?;
+    sleep(Duration::from_secs(80)).await;
+    ensure!(cluster.ask("SELECT count(*) FROM t WHERE k = 6", None).await?.rows == [[0]]);
+    Ok(())
+}
