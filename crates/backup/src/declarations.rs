@@ -1,13 +1,17 @@
-//! What a backup has of the catalog beside its tables and views: schemas, comments and indexes. Also how a restore
-//! gives a table its defaults and constraints, which it does last, since stored rows may be older than those.
+//! What a backup has of the catalog, and how a restore declares it again. Tables go to the ledger as
+//! they were stored, since SQL refuses some of what the cluster itself has made. They get their defaults
+//! and constraints last, since stored rows may be older than those.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tallyfold_ledger::{AlterTable, Ledger, Step, Transaction};
 use tallyfold_model::{
-    Catalog, Declaration, Declared, Note, Notes, Result, TableSpec, TemporarySchema, name_in,
+    Catalog, Code, Column, ColumnType, Declaration, Declared, Error, Note, Notes, Result, Table,
+    TableSpec, TemporarySchema, name_in,
 };
+
+use crate::{location::refused, manifest::column_changes};
 
 /// One thing that a restore has the cluster declare. Each is safe to repeat.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -15,6 +19,10 @@ use tallyfold_model::{
 pub enum RestoredDeclaration {
     /// A schema.
     Schema(String),
+    /// A table, with its first columns.
+    Table(TableSpec),
+    /// A table's columns after so many changes to them. It has had all the earlier ones.
+    Columns(String, usize, Vec<Column>),
     /// A table's rules. It has all its columns by now.
     Rules(String, Arc<Declared>),
     /// A comment or an index, and the [name](Catalog::noted_id) of what it is on.
@@ -46,25 +54,36 @@ pub(crate) async fn restore(ledger: &Ledger, restored: RestoredDeclaration) -> R
         RestoredDeclaration::Schema(name) => {
             (!catalog.has_schema(&name)).then_some(Step::Declare(Declaration::CreateSchema(name)))
         }
+        RestoredDeclaration::Table(spec) => {
+            require_columns(&spec)?;
+            catalog.table(&spec.name).is_err().then_some(Step::CreateTable(spec))
+        }
+        RestoredDeclaration::Columns(name, changes, columns) => {
+            let table = catalog.table(&name)?;
+            let had = column_changes(table).count();
+            if had >= changes {
+                return Ok(());
+            }
+            let shapes = |of: &[Column]| Vec::from_iter(of.iter().map(|it| it.column_type));
+            if had + 1 != changes || !shapes(&columns).starts_with(&shapes(&table.spec.columns)) {
+                return Err(refused(format!("the table {name:?} has other columns")));
+            }
+            alteration(table, TableSpec { columns, ..table.spec.clone() })
+        }
         RestoredDeclaration::Rules(name, declared) => {
             let table = catalog.table(&name)?;
-            let (id, alterations) = (table.id, table.history.alterations.len());
-            let spec = Some(TableSpec { declared, ..table.spec.clone() })
-                .filter(|spec| *spec != table.spec);
-            spec.map(|spec| {
-                Step::AlterTable(AlterTable {
-                    id,
-                    alterations,
-                    spec,
-                    views: Vec::new(),
-                    only_renames: false,
-                })
-            })
+            alteration(table, TableSpec { declared, ..table.spec.clone() })
         }
         RestoredDeclaration::Note(name, note) => {
             let id = catalog
                 .noted_id(&name)
                 .map_or_else(|| catalog.table(&name).map(|it| it.id.0), Ok)?;
+            if let Note::Index(index, _) = &note
+                && let index = name_in(catalog.split(&name).0, index)
+                && catalog.indexes().get(&index).is_some_and(|&(_, holder)| holder != id)
+            {
+                return Err(Error::new(Code::AlreadyExists, format!("{index:?} already exists")));
+            }
             let before = catalog.notes.get(&id).cloned().unwrap_or_default();
             let mut after = Notes::clone(&before);
             after.apply(note.clone());
@@ -75,4 +94,24 @@ pub(crate) async fn restore(ledger: &Ledger, restored: RestoredDeclaration) -> R
         Some(step) => ledger.transact(Transaction::from(step)).await.map(drop),
         None => Ok(()),
     }
+}
+
+fn alteration(table: &Table, spec: TableSpec) -> Option<Step> {
+    let (id, alterations) = (table.id, table.history.alterations.len());
+    let alter = AlterTable { id, alterations, spec, views: Vec::new(), only_renames: false };
+    (alter.spec != table.spec).then_some(Step::AlterTable(alter))
+}
+
+/// Every node relies on a table having the columns that its options name, with types that suit them.
+fn require_columns(spec: &TableSpec) -> Result<()> {
+    use ColumnType::{Date, Double, Timestamp};
+    let type_at = |at: usize| spec.columns.get(at).map(|column| column.column_type);
+    let mut of_key =
+        spec.primary_key.iter().flat_map(|it| it.columns.iter().chain(&it.version_column));
+    let is_sound = !spec.columns.is_empty()
+        && of_key.all(|&at| type_at(at).is_some())
+        && spec.time_column.is_none_or(|at| matches!(type_at(at), Some(Date | Timestamp)))
+        && spec.cluster_by.is_none_or(|at| type_at(at).is_some_and(|it| it != Double));
+    let refusal = || refused(format!("the table {:?} lacks a column that it names", spec.name));
+    is_sound.then_some(()).ok_or_else(refusal)
 }

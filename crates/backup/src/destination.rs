@@ -1,34 +1,30 @@
 //! Where a backup is kept: a folder that all workers share, or a prefix in an S3 bucket.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    fs::{File, TryLockError},
-    io::{
-        self,
-        ErrorKind::{NotADirectory, NotFound},
-    },
-    path::PathBuf,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::{ObjectStore, ObjectStoreExt, PutMode, UpdateVersion, path::Path};
+use object_store::{
+    ObjectMeta, ObjectStore, ObjectStoreExt, UpdateVersion,
+    client::{HttpError, HttpErrorKind},
+    path::Path,
+};
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Code, Error, Result, TableSpec};
-use tokio::time::sleep;
+use tallyfold_model::{Error, Result, TableSpec};
+use tokio::time::{Instant, sleep};
 
 use crate::{
-    Manifest, Part, PartFile, PartName,
+    ETags, Manifest, PartFile, PartName,
     location::{S3_SCHEME, refused},
 };
 
-const TABLES_FOLDER: &str = "tables";
+pub(crate) const TABLES_FOLDER: &str = "tables";
 /// It lies within a table's, where a pattern for that table's files does not reach.
-const SUPERSEDED_FOLDER: &str = "superseded";
-/// A folder has no conditional write, so its manifest is replaced only while this file is locked.
-const LOCK_FILE: &str = "manifest.lock";
+pub(crate) const SUPERSEDED_FOLDER: &str = "superseded";
+/// As many as S3 takes in one request.
+const DELETED_AT_ONCE: usize = 1000;
+const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
+const LONGEST_PAUSE: Duration = Duration::from_secs(15);
 
 /// A part's file, as a listing shows it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -49,7 +45,7 @@ pub struct StoredFile {
 pub struct StoredManifest {
     /// What it says.
     pub manifest: Manifest,
-    version: UpdateVersion,
+    pub(crate) version: UpdateVersion,
 }
 
 /// An open [`Location`](crate::Location). Each file appears whole or not at all. Every error names its file.
@@ -59,141 +55,56 @@ pub struct Destination {
     /// The same place, with more patience.
     pub(crate) uploads: Arc<dyn ObjectStore>,
     pub(crate) prefix: Path,
+    /// How long a request is repeated.
+    pub(crate) longest_outage: Duration,
 }
 
 impl Destination {
     /// The manifest, unless no backup has been completed here.
     pub async fn read_manifest(&self) -> Result<Option<StoredManifest>> {
-        let path = self.prefix.clone().join(Manifest::FILE);
+        self.read_manifest_at(&self.prefix.clone().join(Manifest::FILE)).await
+    }
+
+    pub(crate) async fn read_manifest_at(&self, path: &Path) -> Result<Option<StoredManifest>> {
         let decode = |(bytes, version): (Bytes, _)| {
-            let manifest = Manifest::decode(&bytes).map_err(|it| it.at(self.shown(&path)))?;
+            let manifest = Manifest::decode(&bytes).map_err(|it| it.at(self.shown(path)))?;
             Ok(StoredManifest { manifest, version })
         };
-        self.read(&path).await?.map(decode).transpose()
-    }
-
-    /// Completes a backup, unless another has been completed since `previous` was read. It then deletes
-    /// the parts that are no longer listed, and says how many there were.
-    pub async fn complete(
-        &self,
-        previous: Option<&StoredManifest>,
-        manifest: &Manifest,
-    ) -> Result<usize> {
-        // These are listed first, since a file that appears after the manifest may be the next backup's.
-        let (mut unlisted, mut etags) = self.list(&self.prefix.clone().join(TABLES_FOLDER)).await?;
-        let leftovers = self.folder().map(|it| leftovers(&it.join(TABLES_FOLDER), manifest));
-        let leftovers =
-            leftovers.transpose().map_err(|why| refused(format!("{}: {why}", self.url)))?;
-        let is_whole = |(path, part): (Path, PartFile)| match unlisted.remove(&path) {
-            Some(file) if file.bytes == part.bytes => Ok(()),
-            _ => {
-                Err(Error::corrupt("it is missing or incomplete; do all workers share this place?")
-                    .at(self.shown(&path)))
-            }
-        };
-        let checked = self.paths_in(manifest).try_for_each(is_whole);
-        let lock = self.lock().await?;
-        // A file is also missing if the backup that has been faster has deleted it.
-        let checksum = |stored: Option<&StoredManifest>| stored.map(|it| it.manifest.checksum());
-        if checksum(self.read_manifest().await?.as_ref()) != checksum(previous) {
-            return Err(self.overtaken());
-        }
-        checked?;
-        let mode = match previous {
-            _ if lock.is_some() => PutMode::Overwrite,
-            Some(previous) => PutMode::Update(previous.version.clone()),
-            None => PutMode::Create,
-        };
-        etags.retain(|path, _| !unlisted.contains_key(path));
-        let etags = etags.into_iter().map(|(path, etag)| (path.into(), etag)).collect();
-        self.write_manifest(&Manifest { etags, ..manifest.clone() }, mode).await?;
-        drop(lock);
-
-        let paths = Vec::from_iter(unlisted.keys().cloned().map(Ok));
-        let mut deletions = self.store.delete_stream(stream::iter(paths).boxed());
-        while let Some(outcome) = deletions.next().await {
-            match outcome {
-                Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
-                Err(why) => return Err(self.failure(&self.prefix, &why)),
-            }
-        }
-        for file in leftovers.into_iter().flatten() {
-            if let Err(why) = std::fs::remove_file(&file)
-                && why.kind() != NotFound
-            {
-                return Err(refused(format!("{}: {why}", file.display())));
-            }
-        }
-        Ok(unlisted.len())
-    }
-
-    async fn write_manifest(&self, manifest: &Manifest, mode: PutMode) -> Result<()> {
-        use object_store::Error::{AlreadyExists, Precondition};
-        let path = self.prefix.clone().join(Manifest::FILE);
-        let Err(why) = self.uploads.put_opts(&path, manifest.encode().into(), mode.into()).await
-        else {
-            return Ok(());
-        };
-        // If an answer was lost, the next try has met this very manifest.
-        let is_stored = self
-            .read_manifest()
-            .await
-            .ok()
-            .flatten()
-            .is_some_and(|it| it.manifest.checksum() == manifest.checksum());
-        match why {
-            _ if is_stored && self.folder().is_none() => Ok(()),
-            AlreadyExists { .. } | Precondition { .. } => Err(self.overtaken()),
-            _ => Err(self.failure(&path, &why)),
-        }
+        self.read(path).await?.map(decode).transpose()
     }
 
     pub(crate) async fn require_connection(&self) -> Result<()> {
-        use object_store::client::{HttpError, HttpErrorKind};
         let path = self.prefix.clone().join(Manifest::FILE);
-        let Err(why) = self.store.get(&path).await else { return Ok(()) };
-        let mut causes =
-            std::iter::successors(std::error::Error::source(&why), |cause| cause.source());
-        match causes.any(|it| {
-            it.downcast_ref::<HttpError>().is_some_and(|it| it.kind() == HttpErrorKind::Connect)
-        }) {
-            true => Err(self.failure(&path, &why)),
-            false => Ok(()),
-        }
-    }
-
-    /// Waits for a folder's lock, which lasts until it is dropped or the process ends.
-    async fn lock(&self) -> Result<Option<File>> {
-        let Some(path) = self.folder().map(|folder| folder.join(LOCK_FILE)) else {
-            return Ok(None);
-        };
-        let failure = |why: io::Error| refused(format!("{}: {why}", path.display()));
-        let file = File::options().create(true).append(true).open(&path).map_err(failure)?;
-        loop {
-            match file.try_lock() {
-                Ok(()) => return Ok(Some(file)),
-                Err(TryLockError::WouldBlock) => sleep(Duration::from_millis(100)).await,
-                Err(TryLockError::Error(why)) => return Err(failure(why)),
+        match self.store.get(&path).await {
+            Err(why) if transport_error(&why) == Some(HttpErrorKind::Connect) => {
+                Err(self.failure(&path, &why))
             }
+            _ => Ok(()),
         }
     }
 
-    fn folder(&self) -> Option<PathBuf> {
+    pub(crate) fn folder(&self) -> Option<PathBuf> {
         (!self.url.starts_with(S3_SCHEME)).then(|| PathBuf::from(&self.url))
-    }
-
-    fn overtaken(&self) -> Error {
-        let url = &self.url;
-        Error::new(
-            Code::Conflict,
-            format!("another backup to {url} has finished meanwhile; run this one again"),
-        )
     }
 
     /// The contents of a part, if they are what was written. `Corrupt` if they are not.
     pub async fn read_part(&self, table: &str, file: PartFile) -> Result<Bytes> {
-        let (path, PartFile { name, bytes: size, .. }) = (self.path_of(table, file), file);
-        let flaw = match self.read(&path).await? {
+        Ok(self.read_tagged(table, file).await?.0)
+    }
+
+    /// The same with their ETag.
+    pub(crate) async fn read_tagged(&self, table: &str, file: PartFile) -> Result<(Bytes, ETags)> {
+        let path = self.path_of(table, file);
+        let (bytes, version) = self.read_checked(&path, file).await?;
+        Ok((bytes, self.etag_of(&path, version.e_tag)))
+    }
+
+    pub(crate) async fn read_checked(
+        &self,
+        path: &Path,
+        PartFile { name, bytes: size, .. }: PartFile,
+    ) -> Result<(Bytes, UpdateVersion)> {
+        let flaw = match self.read(path).await? {
             None => "it is missing".into(),
             Some((bytes, _)) if bytes.len() as u64 != size => {
                 format!("it is damaged: it has {} bytes, and should have {size}", bytes.len())
@@ -201,18 +112,26 @@ impl Destination {
             Some((bytes, _)) if PartName::checksum_of(&bytes) != name.checksum => {
                 "it is damaged: its checksum does not match".into()
             }
-            Some((bytes, _)) => return Ok(bytes),
+            Some(read) => return Ok(read),
         };
-        Err(Error::corrupt(flaw).at(self.shown(&path)))
+        Err(Error::corrupt(flaw).at(self.shown(path)))
     }
 
-    pub(crate) async fn write_part(&self, table: &str, file: PartFile, bytes: Bytes) -> Result<()> {
+    pub(crate) async fn write_part(
+        &self,
+        table: &str,
+        file: PartFile,
+        bytes: Bytes,
+    ) -> Result<ETags> {
         let path = self.path_of(table, file);
-        self.uploads
-            .put(&path, bytes.into())
-            .await
-            .map(drop)
-            .map_err(|why| self.failure(&path, &why))
+        let written = self.uploads.put(&path, bytes.into()).await;
+        Ok(self.etag_of(&path, written.map_err(|why| self.failure(&path, &why))?.e_tag))
+    }
+
+    /// A folder's ETags say nothing of a file's contents, and are left out.
+    fn etag_of(&self, path: &Path, etag: Option<String>) -> ETags {
+        let etag = etag.filter(|_| self.folder().is_none());
+        ETags::from_iter(etag.map(|etag| (path.to_string(), etag)))
     }
 
     /// The first file of each part of one table, in the order of their names. `previous` is the manifest that is there.
@@ -229,7 +148,9 @@ impl Destination {
         {
             let has_same_etag = |file| {
                 let path = self.path_of(table, file);
-                etags.get(&path).is_some_and(|etag| previous.etags.get(path.as_ref()) == Some(etag))
+                // A manifest without a series took its ETags from a listing, and may vouch for damage.
+                let sound = previous.etags.get(path.as_ref()).filter(|_| previous.series.is_some());
+                sound.is_some() && sound == etags.get(path.as_ref())
             };
             for part in before.parts.iter().filter(|_| before.spec.name == table) {
                 if let Some(file) = part
@@ -253,39 +174,20 @@ impl Destination {
         Ok(files)
     }
 
-    fn paths_in(&self, manifest: &Manifest) -> impl Iterator<Item = (Path, PartFile)> {
-        manifest.tables.iter().flat_map(move |table| {
-            let files = table.parts.iter().flat_map(Part::files);
-            files.map(move |file| (self.path_of(&table.spec.name, file), file))
-        })
-    }
-
-    fn path_of(&self, table: &str, file: PartFile) -> Path {
+    pub(crate) fn path_of(&self, table: &str, file: PartFile) -> Path {
         let folder = self.prefix.clone().join(TABLES_FOLDER).join(table);
         let folder = if file.is_superseded { folder.join(SUPERSEDED_FOLDER) } else { folder };
         folder.join(file.name.to_string())
     }
 
-    /// Files that are not named as parts are someone else's, and are never touched.
-    /// Also gives a bucket's ETags. Those of a folder say nothing of a file's contents.
-    async fn list(
-        &self,
-        folder: &Path,
-    ) -> Result<(BTreeMap<Path, StoredFile>, BTreeMap<Path, String>)> {
-        let (mut files, mut etags) = (BTreeMap::new(), BTreeMap::new());
-        let mut objects = self.store.list(Some(folder));
-        while let Some(object) =
-            objects.try_next().await.map_err(|why| self.failure(folder, &why))?
-        {
+    /// The parts in a folder, and their ETags. Files that are named otherwise are someone else's, and are never touched.
+    pub(crate) async fn list(&self, folder: &Path) -> Result<(BTreeMap<Path, StoredFile>, ETags)> {
+        let (mut files, mut etags) = (BTreeMap::new(), ETags::new());
+        for object in self.objects_in(folder).await? {
             let Some(name) = object.location.filename().and_then(|name| name.parse().ok()) else {
                 continue;
             };
-            etags.extend(
-                object
-                    .e_tag
-                    .filter(|_| self.folder().is_none())
-                    .map(|etag| (object.location.clone(), etag)),
-            );
+            etags.extend(self.etag_of(&object.location, object.e_tag));
             files.insert(
                 object.location,
                 StoredFile { name, bytes: object.size, is_listed: false, is_unchanged: false },
@@ -294,86 +196,99 @@ impl Destination {
         Ok((files, etags))
     }
 
-    async fn read(&self, path: &Path) -> Result<Option<(Bytes, UpdateVersion)>> {
-        let reading = async {
-            let object = self.store.get(path).await?;
-            let version = UpdateVersion { e_tag: object.meta.e_tag.clone(), version: None };
-            Ok((object.bytes().await?, version))
-        };
-        match reading.await {
-            Ok(read) => Ok(Some(read)),
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
-            Err(why) => Err(self.failure(path, &why)),
+    /// A bucket lists in order, so a listing that has broken off goes on after its last object.
+    pub(crate) async fn objects_in(&self, folder: &Path) -> Result<Vec<ObjectMeta>> {
+        let (mut objects, mut began) = (Vec::<ObjectMeta>::new(), Instant::now());
+        loop {
+            let mut listing = match objects.last() {
+                Some(last) => self.store.list_with_offset(Some(folder), &last.location),
+                None => self.store.list(Some(folder)),
+            };
+            let why = loop {
+                match listing.try_next().await {
+                    Ok(Some(object)) => objects.push(object),
+                    Ok(None) => return Ok(objects),
+                    Err(why) => break why,
+                }
+                began = Instant::now();
+            };
+            self.wait_to_repeat(folder, &why, began).await?;
         }
     }
 
-    fn shown(&self, path: &Path) -> String {
+    /// It is no error if some are gone already.
+    pub(crate) async fn delete(&self, paths: &[Path]) -> Result<()> {
+        for paths in paths.chunks(DELETED_AT_ONCE) {
+            let deletion = || async {
+                let paths = stream::iter(paths.to_vec()).map(Ok).boxed();
+                let mut deletions = self.store.delete_stream(paths);
+                while let Some(outcome) = deletions.next().await {
+                    unless_missing(outcome)?;
+                }
+                Ok(())
+            };
+            self.repeating(&self.prefix, deletion).await?;
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn read(&self, path: &Path) -> Result<Option<(Bytes, UpdateVersion)>> {
+        let reading = || async {
+            let Some(object) = unless_missing(self.store.get(path).await)? else { return Ok(None) };
+            let version = UpdateVersion { e_tag: object.meta.e_tag.clone(), version: None };
+            unless_missing(object.bytes().await.map(|bytes| (bytes, version)))
+        };
+        self.repeating(path, reading).await
+    }
+
+    async fn repeating<T, Request: Future<Output = object_store::Result<T>>>(
+        &self,
+        path: &Path,
+        request: impl Fn() -> Request,
+    ) -> Result<T> {
+        let began = Instant::now();
+        loop {
+            match request().await {
+                Ok(reply) => return Ok(reply),
+                Err(why) => self.wait_to_repeat(path, &why, began).await?,
+            }
+        }
+    }
+
+    /// Fails unless a request is worth repeating. The library does that only until a reply has begun.
+    async fn wait_to_repeat(
+        &self,
+        path: &Path,
+        why: &object_store::Error,
+        began: Instant,
+    ) -> Result<()> {
+        if transport_error(why).is_none() || self.longest_outage <= began.elapsed() {
+            return Err(self.failure(path, why));
+        }
+        sleep(began.elapsed().clamp(SHORTEST_PAUSE, LONGEST_PAUSE)).await;
+        Ok(())
+    }
+
+    pub(crate) fn shown(&self, path: &Path) -> String {
         let relative = Path::from_iter(path.prefix_match(&self.prefix).into_iter().flatten());
         format!("{}/{relative}", self.url)
     }
 
-    /// The library has already retried whatever could pass, so this is for the operator to mend.
-    fn failure(&self, path: &Path, why: &object_store::Error) -> Error {
+    /// Whatever could pass has been repeated, so this is for the operator to mend.
+    pub(crate) fn failure(&self, path: &Path, why: &object_store::Error) -> Error {
         refused(format!("{}: {why}", self.shown(path)))
     }
 }
 
-/// The files of a folder that the manifest does not list, and that the library may hide: those that workers
-/// died while writing, which it names `NAME#1`, and any part that it fails to examine.
-fn leftovers(tables: &std::path::Path, manifest: &Manifest) -> io::Result<Vec<PathBuf>> {
-    let entries = |folder: &std::path::Path| match std::fs::read_dir(folder) {
-        Err(why) if matches!(why.kind(), NotFound | NotADirectory) => Ok(Vec::new()),
-        entries => entries?.collect(),
-    };
-    let parts = manifest.tables.iter().flat_map(|table| &table.parts);
-    let listed = BTreeSet::from_iter(parts.flat_map(Part::files).map(|file| file.name.to_string()));
-    let mut found = Vec::new();
-    for table in entries(tables)? {
-        let superseded = entries(&table.path().join(SUPERSEDED_FOLDER))?;
-        for file in entries(&table.path())?.into_iter().chain(superseded) {
-            let Ok(name) = file.file_name().into_string() else { continue };
-            let part = name.split_once('#').map_or(&*name, |(part, _)| part);
-            if part.parse::<PartName>().is_ok() && !listed.contains(&name) {
-                found.push(file.path());
-            }
-        }
+fn unless_missing<T>(outcome: object_store::Result<T>) -> object_store::Result<Option<T>> {
+    match outcome {
+        Err(object_store::Error::NotFound { .. }) => Ok(None),
+        outcome => outcome.map(Some),
     }
-    Ok(found)
 }
 
-#[cfg(test)]
-mod tests {
-    use tallyfold_model::Snapshot;
-
-    use super::*;
-    use crate::Location;
-
-    #[tokio::test]
-    async fn a_former_part_is_deleted_though_it_could_not_be_examined() {
-        let folder = tempfile::tempdir().unwrap();
-        let table = folder.path().join("tables/t");
-        std::fs::create_dir_all(&table).unwrap();
-        let name = "p0-2.2.7-40-77c53b9681f90730-bc0a966672f0a32e.parquet";
-        // The library passes over a broken link just as over a file on a failing disk.
-        std::os::unix::fs::symlink("nowhere", table.join(name)).unwrap();
-        for other in [table.join("notes"), table.with_file_name("notes")] {
-            std::fs::write(other, "someone else's").unwrap();
-        }
-        let url = folder.path().display().to_string();
-        let destination = Location::of_argument(&url).unwrap().open().unwrap();
-        let manifest = Manifest {
-            schemas: Vec::new(),
-            etags: BTreeMap::new(),
-            notes: Default::default(),
-            cluster: 1,
-            snapshot: Snapshot(3),
-            generation: 1,
-            tables: Vec::new(),
-            materialized_views: Vec::new(),
-            plain_views: Vec::new(),
-        };
-        destination.complete(None, &manifest).await.unwrap();
-        let left = Vec::from_iter(table.read_dir().unwrap().map(|it| it.unwrap().file_name()));
-        assert_eq!(left, ["notes"]);
-    }
+/// What has gone wrong with the connection, if that is why a request has failed.
+fn transport_error(why: &object_store::Error) -> Option<HttpErrorKind> {
+    let mut causes = std::iter::successors(std::error::Error::source(why), |it| it.source());
+    causes.find_map(|cause| Some(cause.downcast_ref::<HttpError>()?.kind()))
 }

@@ -10,7 +10,7 @@ use tallyfold_model::{
 use tallyfold_net::Net;
 
 use crate::{
-    Location, LostRows, Manifest, Part, PartName, Position, RestoredDeclaration, StoredFile,
+    ETags, Location, LostRows, Manifest, Part, PartName, Position, RestoredDeclaration, StoredFile,
     TableManifest, ViewManifest, declarations,
     manifest::column_changes,
     worker::{ListedBatch, WritePart},
@@ -75,6 +75,8 @@ pub enum PartReply {
     NoBatches,
     /// The part that the last manifest lists with this file is still right, and has not been read.
     Unchanged(PartName),
+    /// A part that was written or kept, with what a bucket has called the very bytes that were moved.
+    Tagged(Box<PartReply>, ETags),
 }
 
 /// A materialized view whose states a restore has put into a table.
@@ -163,6 +165,7 @@ impl Backups {
             cluster: self.ledger.cluster_id().await,
             snapshot: head.snapshot,
             generation: 0,
+            series: None,
             etags: Default::default(),
             tables,
             materialized_views: catalog
@@ -354,12 +357,14 @@ impl Backups {
 }
 
 /// Leaves a part only the batches that were saved under the same columns as its first, and only
-/// those existing files that end among them. A transaction's rows may have the columns that it has added.
+/// those existing files that end among them. The snapshot of a change may have batches from both
+/// sides of it, and so has parts of its own.
 fn end_at_column_change(table: &Table, entries: &mut Vec<Entry>, existing: &mut Vec<StoredFile>) {
     let Some(first) = entries.first().map(|entry| entry.snapshot) else { return };
-    if let Some((change, _)) = column_changes(table).find(|&(at, _)| first < at) {
-        entries.retain(|entry| entry.snapshot < change);
-        existing.retain(|file| file.name.through.snapshot < change);
+    let mut ends = column_changes(table).flat_map(|(at, _)| [at, Snapshot(at.0 + 1)]);
+    if let Some(end) = ends.find(|&end| first < end) {
+        entries.retain(|entry| entry.snapshot < end);
+        existing.retain(|file| file.name.through.snapshot < end);
     }
 }
 

@@ -4,6 +4,7 @@
 //! manifest.json                        the snapshot, the declarations, and the list of parts
 //! tables/readings/p3-812.2.77-….parquet  a part: the rows of consecutive batches of one shard
 //! tables/readings/superseded/p3-….parquet  in a keyed table, those of its rows that no longer count
+//! restores/17.json                     the manifest that a restore into the cluster 17 is reading
 //! ```
 //!
 //! The command `tallyfold backup` leads, and the cluster keeps no state about it. The command asks
@@ -25,9 +26,11 @@
 //!
 //! This crate must not know about HTTP or SQL.
 
+mod completion;
 mod declarations;
 mod destination;
 mod gateway;
+mod hold;
 mod location;
 mod manifest;
 mod merge;
@@ -35,11 +38,13 @@ mod part;
 mod part_file;
 mod worker;
 
+pub use completion::{Completed, Completion};
 pub use declarations::RestoredDeclaration;
 pub use destination::{Destination, StoredFile, StoredManifest};
 pub use gateway::{Backups, Inventory, PartReply, PartRequest, RestoredStates, ShardSize};
+pub use hold::Hold;
 pub use location::{LONGEST_PART, Location};
-pub use manifest::{LostRows, Manifest, TableManifest, ViewManifest};
+pub use manifest::{ETags, LostRows, Manifest, TableManifest, ViewManifest};
 pub use merge::MergedBatches;
 pub use part::{Part, PartFile, PartName, Position};
 pub use part_file::{BatchRecord, PartReader};

@@ -100,7 +100,7 @@ impl Location {
             }),
         };
         let ([store, uploads], prefix) = opened.map_err(|why| refused(format!("{self}: {why}")))?;
-        Ok(Destination { url: self.url.clone(), store, uploads, prefix })
+        Ok(Destination { url: self.url.clone(), store, uploads, prefix, longest_outage: outage })
     }
 
     /// `own` has the settings of this process, which fill in for those that the location lacks.

@@ -1,13 +1,16 @@
 //! The manifest: the one file that says what a backup consists of. Without it, a backup is incomplete.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tallyfold_ledger::{IdentitySet, OLD_BACKUP_NOTE};
 use tallyfold_model::{
-    Amount, Code, Error, InheritedLoss, Notes, Result, RetentionWatermark, Snapshot, StateSource,
-    Table, TableId, TableSpec, ZoneMap,
+    Amount, Code, Column, Error, InheritedLoss, Notes, RESTORING, Result, RetentionWatermark,
+    Snapshot, StateSource, Table, TableId, TableSpec, ZoneMap,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -16,6 +19,9 @@ use crate::Part;
 /// Formats 1 and 2 are still read. Neither says when columns were changed, and format 1 has no
 /// generations and no losses. Format 3 has no primary keys.
 const FORMAT: u32 = 4;
+
+/// What a bucket has called the contents of some files, by their paths, when those were known to be sound.
+pub type ETags = BTreeMap<String, String>;
 
 /// One snapshot of all that clients can see of a cluster, apart from its tokens.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,15 +33,18 @@ pub struct Manifest {
     /// How many backups to its destination have been completed, with this one.
     #[serde(default)]
     pub generation: u64,
+    /// See [`Self::series`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub series: Option<String>,
     /// The tables.
     pub tables: Vec<TableManifest>,
     /// The materialized views.
     pub materialized_views: Vec<ViewManifest>,
     /// The plain views, oldest first.
     pub plain_views: Vec<ViewManifest>,
-    /// What a bucket has said of each file's contents, by the file's path. One that it still says the same of is not read again.
+    /// A file that still has the same is not read again.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub etags: BTreeMap<String, String>,
+    pub etags: ETags,
     /// The schemas other than `public`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub schemas: Vec<String>,
@@ -82,6 +91,53 @@ impl TableManifest {
     pub fn column_changes_before(&self, part: &Part) -> usize {
         let later = self.columns_changed_at.iter().filter(|&&at| part.file.through.snapshot < at);
         self.former_columns.len().saturating_sub(later.count())
+    }
+
+    /// The names that its columns have had, from the first to the present ones.
+    pub fn column_history(&self) -> Vec<Vec<String>> {
+        let present = self.spec.columns.iter().map(|column| column.name.clone()).collect();
+        self.former_columns.iter().cloned().chain([present]).collect()
+    }
+
+    /// Its columns after so many changes.
+    pub fn columns_after(&self, changes: usize) -> Vec<Column> {
+        let Some(names) = self.former_columns.get(changes) else {
+            return self.spec.columns.clone();
+        };
+        let named = |(name, it): (&String, &Column)| Column { name: name.clone(), ..it.clone() };
+        names.iter().zip(&self.spec.columns).map(named).collect()
+    }
+
+    /// Rewrites its history so that the batches of a change's own snapshot come before that change.
+    ///
+    /// A producer's batch there was read by the earlier names, which a replay is tried under only if
+    /// the batch is older than the change. The rows of the changing transaction may fill the columns
+    /// that it has added, so those are added beforehand, under names that no batch uses.
+    pub fn postpone_changes_beside_batches(&mut self) {
+        if self.columns_changed_at.len() != self.former_columns.len() {
+            return;
+        }
+        let history = self.column_history();
+        let ends = BTreeSet::from_iter(self.parts.iter().map(|it| it.file.through.snapshot));
+        let (mut changes, mut first) = (Vec::new(), 0);
+        for together in self.columns_changed_at.chunk_by(Snapshot::eq) {
+            let (at, next) = (together[0], first + together.len());
+            let (former, width) = (&history[first..next], history[next].len());
+            first = next;
+            if !ends.contains(&at) {
+                changes.extend(former.iter().map(|names| (at, names.clone())));
+                continue;
+            }
+            if former[0].len() < width {
+                changes.push((at, former[0].clone()));
+            }
+            for names in former {
+                let unnamed =
+                    (names.len()..width).map(|position| format!("#{RESTORING}{position}"));
+                changes.push((Snapshot(at.0 + 1), names.iter().cloned().chain(unnamed).collect()));
+            }
+        }
+        (self.columns_changed_at, self.former_columns) = changes.into_iter().unzip();
     }
 }
 
@@ -150,6 +206,12 @@ impl Manifest {
         format!("{:016x}", xxh3_64(&serde_json::to_vec(self).expect("a manifest is plain data")))
     }
 
+    /// What all the backups to one destination have in common, wherever that is mounted or moved. A
+    /// manifest that names none begins a series.
+    pub fn series(&self) -> String {
+        self.series.clone().unwrap_or_else(|| self.checksum())
+    }
+
     pub(crate) fn encode(&self) -> Vec<u8> {
         let envelope = Envelope { format: FORMAT, checksum: self.checksum(), backup: self };
         serde_json::to_vec_pretty(&envelope).expect("a manifest is plain data")
@@ -211,4 +273,32 @@ pub(crate) fn spec_at(table: &Table, snapshot: Snapshot) -> TableSpec {
         alteration.former_names.iter().for_each(|(at, name)| spec.columns[*at].name = name.clone());
     }
     spec
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+    use tallyfold_model::ColumnType;
+
+    use super::*;
+
+    #[test]
+    fn batches_of_the_snapshot_of_a_change_get_its_columns_and_keep_the_earlier_names() {
+        let column =
+            |name: &str| Column { name: name.into(), column_type: ColumnType::Int, nullable: true };
+        let part = |snapshot: u64| {
+            let file = format!("p0-{snapshot}.1.1-1-{0:016x}-{0:016x}.parquet", 0);
+            json!({"file": file, "bytes": 1})
+        };
+        let mut table: TableManifest = serde_json::from_value(json!({
+            "id": 1, "spec": TableSpec::plain("t", vec![column("old"), column("kwh")]),
+            "former_columns": [["a"], ["kwh"]], "columns_changed_at": [3, 7],
+            "floor": RetentionWatermark::NONE, "offsets": {}, "parts": [part(2), part(6), part(7), part(8)],
+        }))
+        .unwrap();
+        table.postpone_changes_beside_batches();
+        let history = table.column_history();
+        let names = table.parts.iter().map(|it| history[table.column_changes_before(it)].join(" "));
+        assert_eq!(Vec::from_iter(names), ["a", "kwh", "kwh #restoring_1", "old kwh"]);
+    }
 }

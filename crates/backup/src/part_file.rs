@@ -5,7 +5,7 @@
 use std::vec;
 
 use arrow::{
-    array::{RecordBatch, RecordBatchReader},
+    array::{AsArray, RecordBatch},
     compute::concat_batches,
     datatypes::{Schema, SchemaRef},
 };
@@ -13,7 +13,9 @@ use bytes::Bytes;
 use parquet::{
     arrow::{
         ArrowWriter,
-        arrow_reader::{ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder},
+        arrow_reader::{
+            ArrowReaderMetadata, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
+        },
     },
     basic::{Compression, ZstdLevel},
     file::{metadata::KeyValue, properties::WriterProperties},
@@ -28,6 +30,8 @@ const BATCHES_KEY: &str = "tallyfold.batches";
 const GENERATION_KEY: &str = "tallyfold.generation";
 const SUPERSEDED_KEY: &str = "tallyfold.superseded";
 const ROWS_READ_AT_ONCE: usize = 8192;
+/// A file ends once its texts take so much when decoded, however well they compress.
+pub(crate) const MOST_TEXT_BYTES: usize = 256 << 20;
 
 /// What the footer says of one batch.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -49,6 +53,8 @@ pub struct BatchRecord {
 pub(crate) struct PartWriter {
     writer: ArrowWriter<Vec<u8>>,
     records: Vec<BatchRecord>,
+    /// What its texts take when decoded.
+    pub text_bytes: usize,
 }
 
 impl PartWriter {
@@ -56,11 +62,13 @@ impl PartWriter {
         let compression = Compression::ZSTD(ZstdLevel::default());
         let properties = WriterProperties::builder().set_compression(compression).build();
         let writer = ArrowWriter::try_new(Vec::new(), schema, Some(properties));
-        Ok(Self { writer: writer.map_err(unwritable)?, records: Vec::new() })
+        Ok(Self { writer: writer.map_err(unwritable)?, records: Vec::new(), text_bytes: 0 })
     }
 
     pub fn add(&mut self, record: BatchRecord, rows: &RecordBatch) -> Result<()> {
         self.records.push(record);
+        let texts = rows.columns().iter().filter_map(|column| column.as_string_opt::<i32>());
+        self.text_bytes += texts.flat_map(|it| it.offsets().lengths()).sum::<usize>();
         self.writer.write(rows).map_err(unwritable)
     }
 
@@ -92,10 +100,14 @@ fn unwritable(why: parquet::errors::ParquetError) -> Error {
 
 /// Gives back the batches of a part's file, each with the columns that its table had at the time.
 pub struct PartReader {
-    reader: ParquetRecordBatchReader,
+    contents: Bytes,
+    metadata: ArrowReaderMetadata,
     records: vec::IntoIter<BatchRecord>,
-    /// Rows that have been decoded, and belong to the next batches.
-    ahead: RecordBatch,
+    /// How many rows the batches so far have had.
+    rows_taken: usize,
+    /// Decodes across batches, which is cheaper for small ones. A file with much text has none, since
+    /// only the rows of one batch are known to fit memory and Arrow's offsets.
+    stream: Option<RowStream>,
     /// That of the manifest for which it was written. Files of format 1 have none.
     pub(crate) generation: Option<u64>,
     /// See [`crate::Part::superseded`].
@@ -105,34 +117,56 @@ pub struct PartReader {
 impl PartReader {
     /// `contents` must have passed their checksum.
     pub fn new(contents: Bytes) -> Result<Self> {
-        let builder = ParquetRecordBatchReaderBuilder::try_new(contents).map_err(unreadable)?;
-        let entries = builder.metadata().file_metadata().key_value_metadata();
+        Self::streaming_within(contents, MOST_TEXT_BYTES)
+    }
+
+    fn streaming_within(contents: Bytes, most_text_bytes: usize) -> Result<Self> {
+        let metadata =
+            ArrowReaderMetadata::load(&contents, Default::default()).map_err(unreadable)?;
+        let entries = metadata.metadata().file_metadata().key_value_metadata();
         let value = |key| entries?.iter().find(|entry| entry.key == key)?.value.as_deref();
         let generation = value(GENERATION_KEY).and_then(|text| text.parse().ok());
         let superseded = value(SUPERSEDED_KEY).map(serde_json::from_str).transpose();
         let superseded = superseded.map_err(unreadable)?;
         let records = value(BATCHES_KEY).unwrap_or_default();
         let records: Vec<BatchRecord> = serde_json::from_str(records).map_err(unreadable)?;
-        let reader = builder.with_batch_size(ROWS_READ_AT_ONCE).build().map_err(unreadable)?;
-        let ahead = RecordBatch::new_empty(reader.schema());
-        Ok(Self { reader, records: records.into_iter(), ahead, generation, superseded })
-    }
-
-    /// Whether its columns are the first of these.
-    pub(crate) fn fits(&self, schema: &Schema) -> bool {
-        schema.fields().starts_with(self.ahead.schema_ref().fields())
-    }
-
-    fn take_rows(&mut self, mut count: usize) -> Result<RecordBatch> {
-        let mut pieces = Vec::new();
-        while self.ahead.num_rows() < count {
-            let next = self.reader.next().ok_or_else(|| unreadable("it has too few rows"))?;
-            count -= self.ahead.num_rows();
-            pieces.push(std::mem::replace(&mut self.ahead, next.map_err(unreadable)?));
+        let chunks = metadata.metadata().row_groups().iter().flat_map(|group| group.columns());
+        let text_bytes: i64 = chunks.filter_map(|it| it.unencoded_byte_array_data_bytes()).sum();
+        let records = records.into_iter();
+        let mut reader = Self {
+            contents,
+            metadata,
+            records,
+            rows_taken: 0,
+            stream: None,
+            generation,
+            superseded,
+        };
+        if text_bytes as usize <= most_text_bytes {
+            reader.stream = Some(RowStream::new(reader.rest().with_batch_size(ROWS_READ_AT_ONCE))?);
         }
-        pieces.push(self.ahead.slice(0, count));
-        self.ahead = self.ahead.slice(count, self.ahead.num_rows() - count);
-        concat_batches(self.ahead.schema_ref(), &pieces).map_err(unreadable)
+        Ok(reader)
+    }
+
+    /// The columns that its table had when it was written.
+    pub fn schema(&self) -> &Schema {
+        self.metadata.schema()
+    }
+
+    /// Prepares to read the rows that have not been taken.
+    fn rest(&self) -> ParquetRecordBatchReaderBuilder<Bytes> {
+        let (contents, metadata) = (self.contents.clone(), self.metadata.clone());
+        let all = ParquetRecordBatchReaderBuilder::new_with_metadata(contents, metadata);
+        if self.rows_taken == 0 { all } else { all.with_offset(self.rows_taken) }
+    }
+
+    fn take_rows(&mut self, count: usize) -> Result<RecordBatch> {
+        let rows = match &mut self.stream {
+            Some(stream) => stream.take(count),
+            None => RowStream::new(self.rest().with_batch_size(count.max(1)))?.take(count),
+        };
+        self.rows_taken += count;
+        rows
     }
 }
 
@@ -145,6 +179,32 @@ impl Iterator for PartReader {
     }
 }
 
+/// Consecutive rows of a file.
+struct RowStream {
+    reader: ParquetRecordBatchReader,
+    /// Rows that have been decoded, and not yet taken.
+    ahead: RecordBatch,
+}
+
+impl RowStream {
+    fn new(builder: ParquetRecordBatchReaderBuilder<Bytes>) -> Result<Self> {
+        let ahead = RecordBatch::new_empty(Schema::new(builder.schema().fields().clone()).into());
+        Ok(Self { reader: builder.build().map_err(unreadable)?, ahead })
+    }
+
+    fn take(&mut self, mut count: usize) -> Result<RecordBatch> {
+        let mut pieces = Vec::new();
+        while self.ahead.num_rows() < count {
+            let next = self.reader.next().ok_or_else(|| unreadable("it has too few rows"))?;
+            count -= self.ahead.num_rows();
+            pieces.push(std::mem::replace(&mut self.ahead, next.map_err(unreadable)?));
+        }
+        pieces.push(self.ahead.slice(0, count));
+        self.ahead = self.ahead.slice(count, self.ahead.num_rows() - count);
+        concat_batches(self.ahead.schema_ref(), &pieces).map_err(unreadable)
+    }
+}
+
 fn unreadable(why: impl std::fmt::Display) -> Error {
     Error::corrupt(format!("it is not a part of a backup: {why}"))
 }
@@ -153,26 +213,41 @@ fn unreadable(why: impl std::fmt::Display) -> Error {
 mod tests {
     use std::sync::Arc;
 
-    use arrow::array::{ArrayRef, Int64Array};
+    use arrow::array::{ArrayRef, StringArray};
 
     use super::*;
 
-    #[test]
-    fn batches_of_any_size_come_back_as_they_were() {
-        let sizes = [0, 1, ROWS_READ_AT_ONCE - 1, 0, 3 * ROWS_READ_AT_ONCE, 5, 0];
-        let batches = sizes.map(|size| {
-            let values = Int64Array::from_iter_values((0..size as i64).map(|it| it * size as i64));
-            RecordBatch::try_from_iter([("n", Arc::new(values) as ArrayRef)]).unwrap()
-        });
+    fn texts(values: impl Iterator<Item = impl AsRef<str>>) -> RecordBatch {
+        let values = Arc::new(StringArray::from_iter_values(values)) as ArrayRef;
+        RecordBatch::try_from_iter([("text", values)]).unwrap()
+    }
+
+    fn file_of(batches: &[RecordBatch]) -> Bytes {
         let mut writer = PartWriter::new(batches[0].schema()).unwrap();
-        for (seq, rows) in (0..).zip(&batches) {
+        for (seq, rows) in (0..).zip(batches) {
             let batch = BatchId { producer: "p".into(), seq };
             let record = BatchRecord { batch, rows: rows.num_rows(), original: None, within: None };
             writer.add(record, rows).unwrap();
         }
-        let read = PartReader::new(writer.finish(0, None).unwrap()).unwrap().map(Result::unwrap);
-        let (records, rows): (Vec<_>, Vec<_>) = read.unzip();
-        assert_eq!(rows, batches);
-        assert!(records.iter().map(|record| record.batch.seq).eq(0..sizes.len() as u64));
+        writer.finish(0, None).unwrap()
+    }
+
+    #[test]
+    fn batches_of_any_size_come_back_as_they_were() {
+        let sizes = [0, 1, ROWS_READ_AT_ONCE - 1, 0, 3 * ROWS_READ_AT_ONCE, 5, 0];
+        let batches = sizes.map(|size| texts((0..size).map(|it| (it * size).to_string())));
+        for most_text_bytes in [0, MOST_TEXT_BYTES] {
+            let read = PartReader::streaming_within(file_of(&batches), most_text_bytes).unwrap();
+            let (records, rows): (Vec<_>, Vec<_>) = read.map(Result::unwrap).unzip();
+            assert_eq!(rows, batches);
+            assert!(records.iter().map(|record| record.batch.seq).eq(0..sizes.len() as u64));
+        }
+    }
+
+    #[test]
+    fn a_file_whose_texts_outgrow_32_bit_offsets_is_read() {
+        let batch = texts(std::iter::repeat_n("7".repeat(1 << 20), 10));
+        let read = PartReader::new(file_of(&vec![batch.clone(); 210])).unwrap();
+        assert_eq!(read.filter(|it| it.as_ref().unwrap().1 == batch).count(), 210);
     }
 }

@@ -14,7 +14,7 @@ use tallyfold_host::Host;
 use tallyfold_ingest::{CopyDecoder, Original, Placed, PredicateCompiler, positions};
 use tallyfold_ledger::{Follower, ShardStatus};
 use tallyfold_model::{
-    self as model, Code, Digest, Entry, Error, Removals, Result, Snapshot, Table, TimeSpan,
+    self as model, Digest, Entry, Error, Removals, Result, Snapshot, Table, TimeSpan, Version,
 };
 use tallyfold_net::{Method, Net, Purpose, Request};
 use tallyfold_store::{BatchCopy, ShardReader, Store, Wanted};
@@ -22,8 +22,10 @@ use tokio::{sync::Semaphore, time::timeout};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use crate::{
-    BatchRecord, Destination, Part, PartFile, PartName, PartReader, PartReply, PartRequest,
-    Position, StoredFile, manifest::spec_at, part_file::PartWriter,
+    BatchRecord, Destination, ETags, Part, PartFile, PartName, PartReader, PartReply, PartRequest,
+    Position, StoredFile,
+    manifest::spec_at,
+    part_file::{MOST_TEXT_BYTES, PartWriter},
 };
 
 const PARTS_AT_ONCE: usize = 2;
@@ -59,6 +61,7 @@ impl Request for WritePart {
 /// Writes parts for the gateways.
 pub struct PartWorker {
     host: Host,
+    net: Net,
     store: Store,
     follower: Follower,
     compiler: PredicateCompiler,
@@ -74,8 +77,8 @@ impl PartWorker {
         follower: Follower,
         compiler: PredicateCompiler,
     ) {
-        let worker =
-            Self { host, store, follower, compiler, permits: Semaphore::new(PARTS_AT_ONCE) };
+        let permits = Semaphore::new(PARTS_AT_ONCE);
+        let worker = Self { host, net: net.clone(), store, follower, compiler, permits };
         net.serve_with(Arc::new(worker), |worker, _, task: WritePart| async move {
             worker.write(Arc::new(task)).await
         });
@@ -97,11 +100,20 @@ impl PartWorker {
         let files = self.encode(&task, &reader).await?;
         let finishing = task.clone();
         let (part, contents) = self.host.background(move || files.finish(&finishing)).await?;
+        let mut etags = ETags::new();
         // The first file names the other, and so is written last.
         for (file, bytes) in Vec::from_iter(part.files().zip(contents)).into_iter().rev() {
-            destination.write_part(&request.table_name, file, bytes).await?;
+            etags.extend(destination.write_part(&request.table_name, file, bytes).await?);
         }
-        Ok(PartReply::Written(part))
+        Ok(self.tagged(PartReply::Written(part), etags))
+    }
+
+    /// Without the ETags, the next backup reads the files once more.
+    fn tagged(&self, reply: PartReply, etags: ETags) -> PartReply {
+        match etags.is_empty() || !self.net.versions().has(Version::V11) {
+            true => reply,
+            false => PartReply::Tagged(reply.into(), etags),
+        }
     }
 
     /// An existing part that has all the batches as they are now, and is undamaged.
@@ -120,10 +132,9 @@ impl PartWorker {
             if file.is_unchanged {
                 return Ok(Some(PartReply::Unchanged(file.name)));
             }
-            match task.sound_part(file, destination).await {
-                Ok(Some(part)) => return Ok(Some(PartReply::Kept(part))),
-                Err(error) if error.code != Code::Corrupt => return Err(error),
-                _ => {}
+            // A file that cannot be read, for whatever reason, is of no more use than a damaged one.
+            if let Ok(Some((part, etags))) = task.sound_part(file, destination).await {
+                return Ok(Some(self.tagged(PartReply::Kept(part), etags)));
             }
         }
         Ok(None)
@@ -263,8 +274,9 @@ struct Files {
 impl Files {
     fn are_full(&self, task: &WritePart) -> bool {
         let bytes = self.counting.heap_bytes() + self.superseded.heap_bytes();
-        self.remains.len() == task.batches.len()
-            || !self.remains.is_empty() && task.most_bytes <= bytes
+        let text_bytes = self.counting.text_bytes + self.superseded.text_bytes;
+        let are_large = task.most_bytes <= bytes || MOST_TEXT_BYTES <= text_bytes;
+        self.remains.len() == task.batches.len() || !self.remains.is_empty() && are_large
     }
 
     /// Adds the next batch.
@@ -346,23 +358,25 @@ impl WritePart {
         rows.all().filter_map(|it| Some(TimeSpan::of(it.rows.column(column))?.last)).max()
     }
 
-    /// The part of an existing file, if this backup may list it. `Corrupt` if a file of it is damaged.
+    /// The part of an existing file, if this backup may list it. Fails if a file of it is damaged.
     async fn sound_part(
         &self,
         file: StoredFile,
         destination: &Destination,
-    ) -> Result<Option<Part>> {
+    ) -> Result<Option<(Part, ETags)>> {
         let PartRequest { table_name, generation, .. } = &self.request;
         let first = PartFile { name: file.name, bytes: file.bytes, is_superseded: false };
-        let read = PartReader::new(destination.read_part(table_name, first).await?)?;
-        if !read.fits(&self.schema()) || !file.is_listed && read.generation != Some(*generation) {
+        let (contents, mut etags) = destination.read_tagged(table_name, first).await?;
+        let read = PartReader::new(contents)?;
+        let fits = self.schema().fields().starts_with(read.schema().fields());
+        if !fits || !file.is_listed && read.generation != Some(*generation) {
             return Ok(None);
         }
         let part = Part { file: file.name, bytes: file.bytes, superseded: read.superseded };
         for other in part.files().skip(1) {
-            destination.read_part(table_name, other).await?;
+            etags.extend(destination.read_tagged(table_name, other).await?.1);
         }
-        Ok(Some(part))
+        Ok(Some((part, etags)))
     }
 
     /// That of a part with the first batches, of which this is left.

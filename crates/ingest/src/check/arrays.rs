@@ -27,6 +27,13 @@ use super::{
     numbers, place_of, text,
 };
 
+/// Whether values that have their column's type must also lie within its range.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Values {
+    Checked,
+    Stored,
+}
+
 /// Gathers the record batches of one body.
 pub(super) struct Gatherer<'a> {
     table: &'a TableSpec,
@@ -37,6 +44,7 @@ pub(super) struct Gatherer<'a> {
     rows: usize,
     /// Rows that were gathered elsewhere, and that errors count too.
     pub rows_before: usize,
+    pub values: Values,
     budget: Budget,
 }
 
@@ -62,6 +70,7 @@ impl<'a> Gatherer<'a> {
             pieces: vec![Vec::new(); table.columns.len()],
             rows: 0,
             rows_before: 0,
+            values: Values::Checked,
             budget,
         })
     }
@@ -76,7 +85,11 @@ impl<'a> Gatherer<'a> {
         for (array, &at) in batch.columns().iter().zip(&self.present) {
             self.budget.spend(Self::PIECE_BYTES)?;
             let column = &self.table.columns[at];
-            let conversion = Conversion { column, rows_before: self.rows_before + self.rows };
+            let conversion = Conversion {
+                column,
+                rows_before: self.rows_before + self.rows,
+                values: self.values,
+            };
             self.pieces[at].push(conversion.run(array, &mut self.budget)?);
         }
         self.rows += batch.num_rows();
@@ -166,6 +179,7 @@ fn spelling_at(array: &ArrayRef, at: usize) -> Option<&[u8]> {
 struct Conversion<'a> {
     column: &'a Column,
     rows_before: usize,
+    values: Values,
 }
 
 impl Conversion<'_> {
@@ -184,6 +198,9 @@ impl Conversion<'_> {
         let cast = |array: &ArrayRef, to: &DataType| cast(array, to).map_err(bad);
         match (from, to) {
             (DataType::Null, _) => Ok(new_null_array(&to.arrow(), array.len())),
+            _ if self.values == Values::Stored && from.is_primitive() && *from == to.arrow() => {
+                Ok(array.clone())
+            }
             _ if is_valid_as_it_is(array, to) => Ok(array.clone()),
             _ if let Some(converted) = numbers::converted(array, to) => Ok(converted),
             // A dictionary's long strings must not be copied before they are paid for.

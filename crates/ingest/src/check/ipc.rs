@@ -24,7 +24,11 @@ use bytes::Bytes;
 use flatbuffers::VerifierOptions;
 use tallyfold_model::{Result, TableSpec};
 
-use super::{Budget, arrays::Gatherer, bad};
+use super::{
+    Budget,
+    arrays::{Gatherer, Values},
+    bad,
+};
 
 /// The parts of a header may share their bytes. Counted once for each use, they may take this many
 /// times the header's size.
@@ -34,11 +38,17 @@ const SCHEMA_GROWTH: usize = 3 * MOST_SHARING;
 /// A dictionary is copied whenever it grows. That takes time and no memory, and so is cheaper.
 const COPIED_BYTES_PER_BYTE_PAID: usize = 64;
 
-pub(super) fn read(table: &TableSpec, body: &Bytes, budget: Budget) -> Result<Vec<ArrayRef>> {
+pub(super) fn read(
+    table: &TableSpec,
+    body: &Bytes,
+    budget: Budget,
+    values: Values,
+) -> Result<Vec<ArrayRef>> {
     let mut claims = budget.clone();
     let mut stream = Stream { body, rest: body };
     let schema = Arc::new(stream.schema(&mut claims)?);
     let mut gatherer = Gatherer::new(table, &schema, budget)?;
+    gatherer.values = values;
     let mut dictionaries = HashMap::<i64, ArrayRef>::new();
     while let Some((message, data)) = stream.next().map_err(|error| gatherer.unreadable(error))? {
         let version = message.version();

@@ -31,7 +31,7 @@ use bytes::Bytes;
 use tallyfold_host::job;
 use tallyfold_model::{Code, Column, ColumnDefault, Error, Result, TableSpec};
 
-use self::parquet::Int96;
+use self::{arrays::Values, parquet::Int96};
 pub use self::{
     csv::CsvRecords, parquet::require_one_parquet_file, rules::CheckEvaluator,
     text::timestamp as parse_timestamp,
@@ -51,6 +51,9 @@ pub enum Format {
     /// The same with `INT96` times cut to microseconds and not rounded, as earlier versions saved
     /// them. It serves only to recognise a replay of such a batch.
     ParquetWithCutTimes,
+    /// An Arrow stream of rows that a cluster has stored. Values of a column's own type are taken as
+    /// they are, since a view's expressions may give some that no batch may have.
+    StoredArrow,
 }
 
 impl Format {
@@ -84,7 +87,8 @@ pub fn check(
     let read = || match format {
         Format::Csv => csv::read(table, body, budget),
         Format::Ndjson => ndjson::read(table, body, budget),
-        Format::Arrow => ipc::read(table, body, budget),
+        Format::Arrow => ipc::read(table, body, budget, Values::Checked),
+        Format::StoredArrow => ipc::read(table, body, budget, Values::Stored),
         Format::Parquet => parquet::read(table, body, budget, Int96::Rounded),
         Format::ParquetWithCutTimes => parquet::read(table, body, budget, Int96::Cut),
     };

@@ -84,7 +84,7 @@ impl Intake {
             column.name = position.to_string();
         }
         let (mut parcel, reservation) =
-            self.0.restorer.pack(&Arc::new(narrow), batch, Format::Arrow, body).await?;
+            self.0.restorer.pack(&Arc::new(narrow), batch, Format::StoredArrow, body).await?;
         parcel.outlast(original.and_then(|it| it.last_time));
         Ok((parcel, reservation))
     }

@@ -2,8 +2,10 @@
 
 mod admin;
 mod batch;
+mod check;
 mod declarations;
 mod keyed;
+mod marker;
 mod progress;
 pub mod restore;
 pub mod save;

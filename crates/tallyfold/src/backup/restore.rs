@@ -7,11 +7,11 @@
 //! A table's columns are changed between its batches, in the order in which that first happened. The
 //! cluster then knows by which names each batch was saved, and so can tell its replay from other rows.
 //!
-//! While tables are given their own names, a view marks them as this restore's by listing their ids. A
-//! later run takes a name for its own work only if it finds one of those ids under it.
+//! The restore leaves a [marker](super::marker) in the cluster and a [hold](tallyfold_backup::Hold) in the
+//! backup, so that no later backup takes away the files that it has yet to read.
 
 use std::{
-    cell::{Cell, RefCell},
+    cell::{Cell, OnceCell, RefCell},
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
     time::{Duration, Instant},
@@ -23,15 +23,17 @@ use tallyfold_backup::{
     BatchRecord, Destination, Location, Manifest, Part, PartFile, PartReader, RestoredDeclaration,
     TableManifest, ViewManifest,
 };
-use tallyfold_client::{Client, Failure};
+use tallyfold_client::{Client, Failure, QueryRequest};
 use tallyfold_ledger::IdentitySet;
-use tallyfold_model::{Code, RESTORING, RetentionWatermark, TableId};
-use tokio::task::spawn_blocking;
+use tallyfold_model::{Code, RetentionWatermark, TableId};
+use tokio::{task::spawn_blocking, time::sleep};
 
 use super::{
     admin::Admin,
     batch::Batch,
-    declarations::{self, identifier},
+    check::{Twins, check_files, rows_in},
+    declarations::{self, identifier, indexes_in},
+    marker::Marker,
     progress::Progress,
     states::defer_retentions,
 };
@@ -44,6 +46,7 @@ use crate::{
 pub(super) const TIMEOUT: Duration = Duration::from_secs(60);
 /// The batches of one file that are on their way at once. Each waits for a tick of the ledger.
 const BATCHES_AT_ONCE: usize = 16;
+const HOLD_RENEWAL: Duration = Duration::from_secs(600);
 const OFFSETS_AT_ONCE: usize = 256;
 /// A block takes up to 6 KiB of JSON.
 const IDENTITY_BLOCKS_AT_ONCE: usize = 512;
@@ -69,30 +72,52 @@ pub async fn run(args: Args) -> Result<()> {
     let began = Instant::now();
     let location = Location::of_argument(&args.from)?;
     location.require_reachable().await?;
-    let source = location.open()?;
-    let stored = source.read_manifest().await?.with_context(|| {
-        format!("{location}/{} is missing: no backup was completed there", Manifest::FILE)
-    })?;
-    let mut manifest = stored.manifest;
-    declarations::write_out_renames(&mut manifest);
-    let restore = Restore {
-        admin: Admin::new(&args.connect),
-        source: source.into(),
-        id: manifest.checksum(),
-        deferred_retentions: defer_retentions(&mut manifest),
-        manifest,
-        jobs: args.jobs.into(),
-        expired_rows: Cell::new(0),
-        trimmed: RefCell::default(),
-        expired_through: RefCell::default(),
+    let (source, jobs) = (location.open()?, args.jobs.into());
+    let newest = async || {
+        let missing =
+            || format!("{location}/{} is missing: no backup was completed there", Manifest::FILE);
+        anyhow::Ok(source.read_manifest().await?.with_context(missing)?.manifest)
     };
-    let snapshot = restore.manifest.snapshot;
+    let mut backup = newest().await?;
     if args.check {
-        restore.check_files().await?;
+        check_files(&source, &backup, jobs).await?;
+        let snapshot = backup.snapshot;
         println!("the backup of snapshot {snapshot} in {location} is complete and undamaged");
         return Ok(());
     }
-    restore.run().await?;
+    let admin = Admin::new(&args.connect);
+    let present = admin.inventory().await?.manifest;
+    let cluster = present.cluster;
+    match source.held_for(cluster).await.filter(|it| Marker::new(it).found_in(&present).is_some()) {
+        Some(begun) => {
+            backup = begun;
+            hold(&source, cluster, &backup).await;
+        }
+        None => loop {
+            hold(&source, cluster, &backup).await;
+            let held = std::mem::replace(&mut backup, newest().await?);
+            if held.checksum() == backup.checksum() {
+                break;
+            }
+        },
+    }
+    let restore = Restore::new(admin, source, backup.clone(), jobs);
+    let renewals = async {
+        loop {
+            sleep(HOLD_RENEWAL).await;
+            hold(&restore.source, cluster, &backup).await;
+        }
+    };
+    let outcome = tokio::select! {
+        outcome = restore.run(&present) => outcome,
+        never = renewals => never,
+    };
+    if !restore.is_unfinished.get() {
+        // A hold that stays ends by itself.
+        restore.source.release(cluster).await.ok();
+    }
+    outcome?;
+    let snapshot = backup.snapshot;
     for TableManifest { spec, parts, .. } in &restore.manifest.tables {
         let rows = count(parts.iter().map(|part| part.file.rows).sum(), "row", "rows");
         println!("{}: {rows}", spec.name);
@@ -107,14 +132,26 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
+/// Whoever may only read a backup can still restore it.
+async fn hold(source: &Destination, cluster: u32, backup: &Manifest) {
+    if let Err(error) = source.hold(cluster, backup).await {
+        eprintln!(
+            "{error}\nThe restore goes on, but a backup to that place could take its files away."
+        );
+    }
+}
+
 pub(super) struct Restore {
     pub admin: Admin,
     pub source: Arc<Destination>,
     pub manifest: Manifest,
     /// See [`defer_retentions`].
     deferred_retentions: Vec<(String, Duration)>,
-    /// It is a part of every temporary name.
-    id: String,
+    marker: Marker,
+    /// Whether the cluster may have the marker.
+    is_unfinished: Cell<bool>,
+    /// Known once the files have been checked.
+    twins: OnceCell<Twins>,
     jobs: usize,
     pub expired_rows: Cell<u64>,
     /// For each keyed table, the batches that have lost rows, which no retry may bring back.
@@ -147,7 +184,10 @@ fn begun_in<'a>(
 
 /// Whether the further changes to a table's columns would give it the history of a backup's.
 fn is_on_the_way_to(begun: &TableManifest, table: &TableManifest) -> bool {
-    declarations::column_history(table).starts_with(&declarations::column_history(begun))
+    let types =
+        |of: &TableManifest| Vec::from_iter(of.spec.columns.iter().map(|it| it.column_type));
+    table.column_history().starts_with(&begun.column_history())
+        && types(table).starts_with(&types(begun))
 }
 
 /// The ids of a backup's tables in a cluster, where they must have had all their changes.
@@ -163,21 +203,55 @@ fn ids_in(
 }
 
 impl Restore {
-    async fn run(&self) -> Result<()> {
-        let present = self.admin.inventory().await?.manifest;
-        let taken = &(&names_in(&self.manifest) & &names_in(&present)) - &self.published(&present);
-        if let Some(name) = taken.first() {
-            bail!("the cluster has a table or view {name:?} already; nothing was restored");
+    fn new(admin: Admin, source: Destination, mut manifest: Manifest, jobs: usize) -> Self {
+        let marker = Marker::new(&manifest);
+        declarations::write_out_renames(&mut manifest);
+        manifest.tables.iter_mut().for_each(TableManifest::postpone_changes_beside_batches);
+        Self {
+            admin,
+            source: source.into(),
+            marker,
+            is_unfinished: Cell::new(false),
+            twins: OnceCell::new(),
+            deferred_retentions: defer_retentions(&mut manifest),
+            manifest,
+            jobs,
+            expired_rows: Cell::new(0),
+            trimmed: RefCell::default(),
+            expired_through: RefCell::default(),
+        }
+    }
+
+    async fn run(&self, present: &Manifest) -> Result<()> {
+        let is_resumed = self.marker.found_in(present).is_some();
+        let mut superseded = Marker::of_series(present, &self.marker.series);
+        superseded.retain(|marker| marker.id != self.marker.id);
+        self.is_unfinished.set(is_resumed);
+        self.require_free_names(present, &superseded)?;
+        if !is_resumed {
+            self.is_unfinished.set(true);
+            self.execute(&self.marker.statement_to_create()).await?;
+        }
+        match check_files(&self.source, &self.manifest, self.jobs).await {
+            Ok(twins) => _ = self.twins.set(twins),
+            Err(flaws) if is_resumed => {
+                let abandon = self.marker.statements_to_abandon(present).join("; ");
+                bail!("{flaws:#}\nTo abandon the unfinished restore, run: {abandon}")
+            }
+            Err(flaws) => return self.unmark().await.and(Err(flaws)),
         }
         let mut waiting = Vec::from_iter(&self.manifest.tables);
         waiting.retain(|table| present.tables.iter().all(|it| it.spec.name != table.spec.name));
-        self.check_files().await?;
         let finishing = async {
-            self.create_tables(&waiting, &present).await?;
+            for statement in superseded.iter().flat_map(|it| it.statements_to_abandon(present)) {
+                self.execute(&statement).await?;
+            }
+            self.create_tables(&waiting, present).await?;
             let present = self.admin.inventory().await?.manifest;
             let begun = begun_in(&present, &waiting, |table| self.temporary_name(table))?;
-            self.fill_tables(&waiting, &begun).await?;
-            self.publish(&waiting, &Vec::from_iter(begun.iter().map(|it| it.id))).await
+            self.fill_tables(&waiting).await?;
+            self.publish(&waiting, &Vec::from_iter(begun.iter().map(|it| it.id))).await?;
+            self.unmark().await
         };
         match finishing.await {
             Err(error) => {
@@ -187,16 +261,36 @@ impl Restore {
         }
     }
 
-    fn marker(&self) -> String {
-        format!("{}{}", tallyfold_ledger::Config::RESTORE_MARKER, self.id)
+    /// `superseded` are unfinished restores of earlier backups to the same place, which are no longer held.
+    fn require_free_names(&self, present: &Manifest, superseded: &[Marker]) -> Result<()> {
+        let own = self.published(present);
+        if let Some(name) = (&(&names_in(&self.manifest) & &names_in(present)) - &own).first() {
+            let table = present.tables.iter().find(|it| it.spec.name == *name);
+            let is_left =
+                table.is_some_and(|it| superseded.iter().any(|by| by.filled.contains(&it.id)));
+            let advice = "\nAn unfinished restore of an earlier backup has made it. Drop or rename it, and run this again.";
+            let advice = if is_left { advice } else { "" };
+            bail!("the cluster has a table or view {name:?} already; nothing was restored{advice}");
+        }
+        let wanted = indexes_in(&self.manifest, &BTreeSet::new());
+        if let Some(name) = (&wanted & &indexes_in(present, &own)).first() {
+            bail!("the cluster has an index {name:?} already; nothing was restored");
+        }
+        Ok(())
+    }
+
+    /// It is repeated if its answer is lost, since no later run could tell that this one had finished.
+    async fn unmark(&self) -> Result<()> {
+        let request = &QueryRequest::new(self.marker.statement_to_drop());
+        self.admin.request(|to: Client| async move { to.ask_unparsed(request).await }).await?;
+        self.is_unfinished.set(false);
+        Ok(())
     }
 
     /// The names that an earlier run has given, and that still stand for what it gave them to.
     fn published(&self, present: &Manifest) -> BTreeSet<String> {
-        let marker = present.plain_views.iter().find(|view| view.name == self.marker());
-        let Some(marker) = marker else { return BTreeSet::new() };
-        let ids = BTreeSet::from_iter(marker.select.split([' ', '\'']));
-        let tables = present.tables.iter().filter(|table| ids.contains(&*table.id.to_string()));
+        let Some(marker) = self.marker.found_in(present) else { return BTreeSet::new() };
+        let tables = present.tables.iter().filter(|table| marker.filled.contains(&table.id));
         let views = |of: &Manifest| {
             let all = of.materialized_views.iter().chain(&of.plain_views);
             BTreeSet::from_iter(all.map(|view| (view.name.clone(), view.select.clone())))
@@ -205,30 +299,8 @@ impl Restore {
         tables.map(|table| table.spec.name.clone()).chain(views).collect()
     }
 
-    fn files(&self) -> impl Iterator<Item = (&TableManifest, PartFile)> {
-        let tables = self.manifest.tables.iter();
-        tables.flat_map(|it| it.parts.iter().flat_map(Part::files).map(move |file| (it, file)))
-    }
-
-    fn progress(&self, activity: &'static str) -> Progress {
-        Progress::new(activity, self.files().map(|(_, file)| file.name.rows).sum())
-    }
-
     pub fn temporary_name(&self, table: &TableManifest) -> String {
-        format!("{RESTORING}{}_{}", self.id, table.id)
-    }
-
-    async fn check_files(&self) -> Result<()> {
-        let progress = self.progress("checking");
-        let checks = stream::iter(self.files()).map(async |(table, file)| {
-            let read = self.source.read_part(&table.spec.name, file).await;
-            progress.advance(file.name.rows);
-            read.err().map(|error| error.message)
-        });
-        let flaws: Vec<_> =
-            checks.buffered(self.jobs).filter_map(std::future::ready).collect().await;
-        ensure!(flaws.is_empty(), "the backup cannot be restored:\n{}", flaws.join("\n"));
-        Ok(())
+        self.marker.temporary_name(table.id)
     }
 
     /// Creates each table with its first columns, unless an earlier run has.
@@ -237,31 +309,25 @@ impl Restore {
             let name = self.temporary_name(table);
             match present.tables.iter().find(|it| it.spec.name == name) {
                 Some(begun) if is_on_the_way_to(begun, table) => continue,
-                // Two rival runs have both made one change to its columns.
+                // Someone else has made or changed it.
                 Some(_) => self.execute(&format!("DROP TABLE {name} PURGE")).await?,
                 None => {}
             }
-            self.execute(&declarations::table(table, &name)[0]).await?;
+            self.declare(RestoredDeclaration::Table(declarations::first_spec(table, name))).await?;
         }
         Ok(())
     }
 
-    /// Saves all batches, and between them makes the changes to the columns that `begun` lacks.
-    async fn save_batches(
-        &self,
-        tables: &[&TableManifest],
-        begun: &[&TableManifest],
-    ) -> Result<()> {
-        let progress = self.progress("restoring");
-        let statements = tables.iter().map(|it| declarations::table(it, &self.temporary_name(it)));
-        let statements = Vec::from_iter(statements);
-        for changes in 0..statements.iter().map(Vec::len).max().unwrap_or(0) {
+    /// Saves all batches, and between them makes the changes to the columns.
+    async fn save_batches(&self, tables: &[&TableManifest]) -> Result<()> {
+        let progress = Progress::new("restoring", rows_in(&self.manifest));
+        for changes in 0..=tables.iter().map(|it| it.former_columns.len()).max().unwrap_or(0) {
             let mut parts = Vec::new();
-            for ((table, begun), statements) in tables.iter().zip(begun).zip(&statements) {
-                if changes > begun.former_columns.len()
-                    && let Some(change) = statements.get(changes)
-                {
-                    self.execute(change).await?;
+            for table in tables.iter().filter(|it| changes <= it.former_columns.len()) {
+                if changes > 0 {
+                    let (name, columns) =
+                        (self.temporary_name(table), table.columns_after(changes));
+                    self.declare(RestoredDeclaration::Columns(name, changes, columns)).await?;
                 }
                 let due =
                     table.parts.iter().filter(|it| table.column_changes_before(it) == changes);
@@ -281,13 +347,13 @@ impl Restore {
         Ok(())
     }
 
-    async fn fill_tables(&self, tables: &[&TableManifest], begun: &[&TableManifest]) -> Result<()> {
+    async fn fill_tables(&self, tables: &[&TableManifest]) -> Result<()> {
         for table in tables {
             self.restore_state(table)
                 .await
                 .with_context(|| format!("table {}", table.spec.name))?;
         }
-        self.save_batches(tables, begun).await?;
+        self.save_batches(tables).await?;
         for table in tables {
             // These go last, since some batches that count may be among them.
             let trimmed = self.trimmed.borrow_mut().remove(&table.id).unwrap_or_default();
@@ -359,7 +425,10 @@ impl Restore {
             Ok(())
         });
         let batches = stream::poll_fn(move |task| receiver.poll_recv(task));
-        let saves = batches.map(async |batch: Batch| {
+        let saves = batches.enumerate().map(async |(at, mut batch): (_, Batch)| {
+            if let Some(own) = self.twins.get().and_then(|it| it.get(&(table.id, file.name, at))) {
+                batch.record.batch = own.clone();
+            }
             let saved = self.save_batch(table, &batch).await;
             saved.with_context(|| format!("batch {}", batch.record.batch))?;
             progress.advance(batch.record.rows as u64);
@@ -403,9 +472,8 @@ impl Restore {
         let mut own = self.published(&present);
         own.extend(tables.iter().map(|table| self.temporary_name(table)));
         let ids = present.tables.iter().filter(|table| own.contains(&table.spec.name));
-        let ids = String::from_iter(ids.map(|table| format!(" {}", table.id)));
-        let marker = self.marker();
-        self.execute(&format!("CREATE OR REPLACE VIEW {marker} AS SELECT '{ids}' AS ids")).await?;
+        let marker = Marker { filled: ids.map(|table| table.id).collect(), ..self.marker.clone() };
+        self.execute(&marker.statement_to_create()).await?;
 
         for schema in &self.manifest.schemas {
             self.declare(RestoredDeclaration::Schema(schema.clone())).await?;
@@ -444,7 +512,7 @@ impl Restore {
         for (table, retention) in &self.deferred_retentions {
             self.execute(&declarations::retention(table, *retention)).await?;
         }
-        self.execute(&format!("DROP VIEW {marker}")).await
+        Ok(())
     }
 
     async fn declare(&self, declaration: RestoredDeclaration) -> Result<()> {

@@ -1,29 +1,31 @@
 //! `tallyfold backup`: has the workers write each shard part by part, and then writes the manifest.
 
 use std::{
-    cell::Cell,
+    cell::{Cell, RefCell},
     collections::BTreeMap,
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::HumanBytes;
 use tallyfold_backup::{
-    Destination, Inventory, Location, Manifest, Part, PartName, PartReply, PartRequest, Position,
-    StoredFile, StoredManifest, TableManifest,
+    Completed, Destination, ETags, Hold, Inventory, Location, Manifest, Part, PartName, PartReply,
+    PartRequest, Position, StoredFile, StoredManifest, TableManifest,
 };
 use tallyfold_client::Failure;
 use tallyfold_model::{Code, Shard, Snapshot};
 use tokio::time::sleep;
 
-use super::{admin::Admin, progress::Progress};
+use super::{admin::Admin, marker::Marker, progress::Progress};
 use crate::{connect, shell::show::count};
 
 /// A gateway may try three holders in turn.
 const PART_TIMEOUT: Duration = tallyfold_backup::LONGEST_PART.saturating_mul(4);
 /// An erasure, a loss, a correction or an expiry ends a snapshot's backup. The next try keeps all that it did not change.
 const MOST_SNAPSHOTS: usize = 10;
+/// A pass is repeated if a file has been damaged during it.
+const MOST_PASSES: usize = 3;
 const HOLD_TIMEOUT: Duration = Duration::from_secs(3);
 const HOLD_RENEWAL: Duration = Duration::from_secs(1);
 
@@ -63,6 +65,7 @@ pub async fn run(args: Args) -> Result<()> {
     let parts = previous.iter().flat_map(|it| &it.manifest.tables).flat_map(|table| &table.parts);
     let backup = Backup {
         previous_parts: parts.map(|part| (part.file, part.clone())).collect(),
+        etags: previous.as_ref().map(|it| it.manifest.etags.clone()).unwrap_or_default().into(),
         admin,
         location,
         destination,
@@ -71,17 +74,8 @@ pub async fn run(args: Args) -> Result<()> {
         written_files: Cell::new(0),
         written_bytes: Cell::new(0),
     };
-    let jobs = args.jobs.into();
-    let written = match backup.write_parts(jobs).await {
-        Err(error) if is_overtaken(&error) => backup.catch_up(error, jobs).await,
-        outcome => outcome,
-    };
-    let manifest = written.map_err(|error| match error.is::<Failure>() {
-        true => anyhow!("{error:#}\nRun this again to resume: finished files are kept."),
-        false => error,
-    })?;
-    let deleted = backup.destination.complete(backup.previous.as_ref(), &manifest).await?;
-    backup.report(&manifest, deleted, began.elapsed());
+    let (manifest, completed) = backup.run(args.jobs.into()).await?;
+    backup.report(&manifest, completed, began.elapsed());
     Ok(())
 }
 
@@ -99,11 +93,35 @@ struct Backup {
     /// Its parts, by their first files. Such a name has a checksum of all that the part holds.
     previous_parts: BTreeMap<PartName, Part>,
     reads_all: bool,
+    /// Those of the previous manifest, and of the files that workers have written or verified since.
+    etags: RefCell<ETags>,
     written_files: Cell<u64>,
     written_bytes: Cell<u64>,
 }
 
 impl Backup {
+    async fn run(&self, jobs: usize) -> Result<(Manifest, Completed)> {
+        let mut passes = 1..MOST_PASSES;
+        loop {
+            let written = match self.write_parts(jobs).await {
+                Err(error) if is_overtaken(&error) => self.catch_up(error, jobs).await,
+                outcome => outcome,
+            };
+            let manifest = written.map_err(|error| match error.is::<Failure>() {
+                true => anyhow!("{error:#}\nRun this again to resume: finished files are kept."),
+                false => error,
+            })?;
+            // A restore may have begun meanwhile.
+            self.require_no_restore(&self.admin.inventory().await?.manifest)?;
+            match self.destination.prepare(self.previous.as_ref(), &manifest).await {
+                Err(flaw) if flaw.code == Code::Corrupt && passes.next().is_some() => {
+                    eprintln!("{flaw}; writing it again");
+                }
+                prepared => return Ok((manifest, self.destination.complete(prepared?).await?)),
+            }
+        }
+    }
+
     /// Goes on with a newer snapshot. Erasure and expiry wait meanwhile, since they could overtake
     /// that one too.
     async fn catch_up(&self, mut overtaken: anyhow::Error, jobs: usize) -> Result<Manifest> {
@@ -134,8 +152,13 @@ impl Backup {
 
     /// Backs up the newest snapshot, and gives its manifest.
     async fn write_parts(&self, jobs: usize) -> Result<Manifest> {
-        let Inventory { mut manifest, shards } = self.admin.inventory().await?;
+        let Inventory { mut manifest, mut shards } = self.admin.inventory().await?;
         manifest.generation = self.generation_after_previous(&manifest)?;
+        let series = self.previous.as_ref().map(|it| it.manifest.series());
+        manifest.series = series.or_else(|| Some(format!("{:016x}", rand::random::<u64>())));
+        self.require_no_restore(&manifest)?;
+        Marker::leave_out_work(&mut manifest);
+        shards.retain(|size| manifest.tables.iter().any(|it| it.id == size.shard.table));
         let mut tables = BTreeMap::new();
         for table in &manifest.tables {
             tables.insert(table.id, (table, self.existing(table, manifest.snapshot).await?));
@@ -164,7 +187,21 @@ impl Backup {
                 table.parts.extend(parts.clone());
             }
         }
-        Ok(manifest)
+        Ok(Manifest { etags: self.etags.borrow().clone(), ..manifest })
+    }
+
+    /// Fails if the cluster still lacks tables that it is being given from the previous backup.
+    fn require_no_restore(&self, present: &Manifest) -> Result<()> {
+        let Some(StoredManifest { manifest: previous, .. }) = &self.previous else { return Ok(()) };
+        if let Some(marker) = Marker::of_series(present, &previous.series()).first() {
+            let location = &self.location;
+            bail!(
+                "a restore from {location} into this cluster is unfinished, so that backup is left as it is.\n\
+                 Let it end, or run it again. To abandon it, run: {}",
+                marker.statements_to_abandon(present).join("; ")
+            );
+        }
+        Ok(())
     }
 
     /// Fails if the previous backup may have rows that this cluster has never had, or has lost.
@@ -203,7 +240,11 @@ impl Backup {
         loop {
             request.existing = next_files(existing, request.shard, request.after).to_vec();
             let reply = self.admin.post("/v1/backup/parts", &request, PART_TIMEOUT).await?;
-            let reply = serde_json::from_slice(&reply)?;
+            let mut reply = serde_json::from_slice(&reply)?;
+            if let PartReply::Tagged(part, etags) = reply {
+                self.etags.borrow_mut().extend(etags);
+                reply = *part;
+            }
             if let PartReply::Written(part) = &reply {
                 self.written_files.update(|files| files + 1);
                 self.written_bytes.update(|bytes| bytes + part.bytes);
@@ -215,6 +256,7 @@ impl Backup {
                     continue;
                 }
                 (PartReply::Written(part) | PartReply::Kept(part), _) => part,
+                (PartReply::Tagged(..), _) => bail!("a worker has tagged a part twice"),
                 (PartReply::Unchanged(name), _) => self
                     .previous_parts
                     .get(&name)
@@ -226,12 +268,16 @@ impl Backup {
         }
     }
 
-    fn report(&self, manifest: &Manifest, deleted: usize, elapsed: Duration) {
+    fn report(&self, manifest: &Manifest, completed: Completed, elapsed: Duration) {
+        let Completed { deleted, holds } = completed;
         for TableManifest { spec, parts, .. } in &manifest.tables {
             let rows = count(parts.iter().map(|part| part.file.rows).sum(), "row", "rows");
             let files = count(parts.len() as u64, "file", "files");
             let bytes = HumanBytes(parts.iter().map(|part| part.bytes).sum());
             println!("{}: {rows} in {files}, {bytes}", spec.name);
+        }
+        for Hold { file } in holds {
+            println!("earlier files are kept for a restore; if it was abandoned, delete {file}");
         }
         println!(
             "snapshot {} is in {} · {} written, {} · {deleted} deleted · {:.1} s",

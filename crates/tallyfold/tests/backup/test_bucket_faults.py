@@ -28,15 +28,15 @@ class Proxy(http.server.ThreadingHTTPServer):
                 if name != "Transfer-Encoding":
                     self.send_header(name, value)
             self.end_headers()
-            self.wfile.write(reply)
+            self.wfile.write(reply[:len(reply) // 2] if self.server.cuts(request) else reply)
 
         do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = pass_on
 
     def __init__(self, target):
-        """`before` and `after` may give a status to answer with, without or after passing a request on."""
+        """`before` and `after` may give a status to answer with, without or after passing a request on. `cuts` may have a reply break off."""
         super().__init__(("127.0.0.1", 0), self.Handler)
         self.target, self.requests = target, []
-        self.before = self.after = lambda request: None
+        self.before = self.after = self.cuts = lambda request: None
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
     def files_by_method(self):
@@ -116,6 +116,28 @@ class BucketFaults(unittest.TestCase):
         self.assertEqual((self.proxy.files_by_method()["DELETE"], files("u")), (0, []))
         self.tallyfold(self.source, "sql", "-c", "DELETE FROM t WHERE n = 7")
         self.back_up()
+        self.check_restores()
+
+    def test_a_file_that_is_damaged_during_a_backup_is_written_again(self):
+        damaged = []
+
+        def damage(request):
+            if request.startswith("PUT") and "/tables/t/" in request and not damaged:
+                damaged.append(key := request.split("/backups/")[1])
+                size = self.s3.head_object(Bucket="backups", Key=key)["ContentLength"]
+                self.s3.put_object(Bucket="backups", Key=key, Body=bytes(size))
+        self.proxy.after = damage
+        self.back_up()
+        self.assertTrue(damaged)
+        self.check_restores()
+
+    def test_replies_that_break_off_only_cost_time(self):
+        self.back_up()
+        self.tallyfold(self.source, "sql", "-c", "DROP TABLE u PURGE")
+        cuts = {"list-type": iter([True]), "?delete": iter([True])}
+        self.proxy.cuts = lambda request: any(next(left, False) for kind, left in cuts.items() if kind in request)
+        self.back_up()
+        self.assertFalse(any(any(left) for left in cuts.values()))
         self.check_restores()
 
     def test_outages_slow_uploads_and_lost_answers_only_cost_time(self):

@@ -1,10 +1,12 @@
 //! `tallyfold backup` and `tallyfold restore`, between real clusters. S3 and DuckDB are in `tests/backup`.
 
 mod expiry;
+mod holds;
 mod keys;
 mod mishaps;
 mod renames;
 mod states;
+mod stored;
 
 use std::{
     collections::BTreeSet,

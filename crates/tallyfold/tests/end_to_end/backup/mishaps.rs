@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// The table `t` with the rows 1, 2 and 3 in the batch `p/1`, and a place for its backup.
-async fn small(nodes: usize, settings: &[&str]) -> (Cluster, TempDir) {
+pub(super) async fn small(nodes: usize, settings: &[&str]) -> (Cluster, TempDir) {
     let cluster = Cluster::with_settings(nodes, settings);
     cluster.ask("CREATE TABLE t (n BIGINT)").await;
     cluster.put(0, 1, "n\n1\n2\n3\n").await.unwrap();
@@ -392,8 +392,8 @@ async fn a_table_that_a_rival_restore_has_begun_anew_is_not_called_restored() {
     cluster.ask("DROP TABLE t").await;
     let mut rival = cluster.command(&["sql", "-c"]);
     let url = relay(cluster.node(0).http, move |request| {
-        if let Some((_, rest)) = request.split_once("CREATE TABLE \\\"") {
-            let name = rest.split_once('\\').unwrap().0;
+        if let Some((_, rest)) = request.split_once(r#"{"table":{"name":""#) {
+            let name = rest.split_once('"').unwrap().0;
             rival.arg(format!("DROP TABLE {name} PURGE; CREATE TABLE {name} (n INT)"));
         } else if request.starts_with("PUT /v1/restore/batch") {
             assert!(rival.output().unwrap().status.success());
@@ -404,4 +404,31 @@ async fn a_table_that_a_rival_restore_has_begun_anew_is_not_called_restored() {
     assert!(!first.arg(folder.path()).output().unwrap().status.success());
     restore(&cluster, folder.path()).unwrap();
     assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[3]]));
+}
+
+#[tokio::test]
+async fn a_file_that_cannot_be_read_is_written_again() {
+    let (cluster, folder) = small(1, &[]).await;
+    back_up(&cluster, folder.path());
+    let file = files(folder.path()).pop_first().unwrap();
+    fs::remove_file(&file).unwrap();
+    // It is listed like any file, and even root cannot open it.
+    let socket = folder.path().join("socket");
+    std::os::unix::net::UnixListener::bind(&socket).unwrap();
+    fs::rename(socket, &file).unwrap();
+    assert!(back_up(&cluster, folder.path()).contains("1 file written"));
+    drop_and_restore(&cluster, folder.path()).await;
+}
+
+#[tokio::test]
+async fn a_taken_name_of_an_index_changes_nothing() {
+    let (cluster, folder) = small(1, &[]).await;
+    cluster.ask("CREATE INDEX by_n ON t (n)").await;
+    back_up(&cluster, folder.path());
+    cluster.ask("ALTER TABLE t RENAME TO spoilt").await;
+    assert!(restore(&cluster, folder.path()).unwrap_err().contains(r#"an index "by_n" already"#));
+    assert_eq!(cluster.client(0).tables().await.unwrap().len(), 1);
+    assert_eq!(cluster.rows("SELECT viewname FROM pg_views").await, json!([]));
+    cluster.ask("DROP INDEX by_n").await;
+    restore(&cluster, folder.path()).unwrap();
 }

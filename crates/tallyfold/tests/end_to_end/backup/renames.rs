@@ -48,7 +48,7 @@ async fn a_restore_goes_on_from_between_two_changes_to_the_columns() {
     let folder = TempDir::new().unwrap();
     back_up(&cluster, folder.path());
     cluster.ask("DROP TABLE t PURGE").await;
-    let url = relay(cluster.node(0).http, |request| !request.contains("ADD COLUMN"));
+    let url = relay(cluster.node(0).http, |request| !request.contains(r#"",2,[{"name":"old""#));
     let mut interrupted = cluster.command(&["restore", "--url", &url, "--from"]);
     assert!(!interrupted.arg(folder.path()).output().unwrap().status.success());
     restore(&cluster, folder.path()).unwrap();

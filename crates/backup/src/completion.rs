@@ -1,0 +1,245 @@
+//! The end of a backup: it checks its files, replaces the manifest, and deletes what nobody needs any more.
+
+use std::{
+    collections::BTreeSet,
+    fs::{File, TryLockError},
+    io::{
+        self,
+        ErrorKind::{NotADirectory, NotFound},
+    },
+    path::PathBuf,
+    time::Duration,
+};
+
+use object_store::{PutMode, path::Path};
+use tallyfold_model::{Code, Error, Result};
+use tokio::time::sleep;
+
+use crate::{
+    Destination, ETags, Hold, Manifest, Part, PartFile, PartName, StoredManifest,
+    destination::{SUPERSEDED_FOLDER, TABLES_FOLDER},
+    location::refused,
+};
+
+/// A folder has no conditional write, so its manifest is replaced only while this file is locked.
+const LOCK_FILE: &str = "manifest.lock";
+
+/// A backup that has all its files, and the right to replace the manifest in a folder.
+pub struct Completion {
+    manifest: Manifest,
+    mode: PutMode,
+    lock: Option<File>,
+    /// The parts that the manifest does not list.
+    unlisted: BTreeSet<Path>,
+    /// See [`leftovers`].
+    leftovers: Vec<PathBuf>,
+}
+
+/// What a completed backup has done with the files of earlier ones.
+pub struct Completed {
+    /// How many it has deleted.
+    pub deleted: usize,
+    /// The restores for whose sake it has kept some.
+    pub holds: Vec<Hold>,
+}
+
+impl Destination {
+    /// Checks a backup's files, and that no other has been completed since `previous` was read. `Corrupt` if a
+    /// file is missing, or has been damaged since it got the ETag that `manifest` has.
+    pub async fn prepare(
+        &self,
+        previous: Option<&StoredManifest>,
+        manifest: &Manifest,
+    ) -> Result<Completion> {
+        // These are listed first, since a file that appears after the manifest may be the next backup's.
+        let (mut unlisted, listed_etags) =
+            self.list(&self.prefix.clone().join(TABLES_FOLDER)).await?;
+        let leftovers = self.folder().map(|it| leftovers(&it.join(TABLES_FOLDER), manifest));
+        let leftovers =
+            leftovers.transpose().map_err(|why| refused(format!("{}: {why}", self.url)))?;
+        let mut etags = ETags::new();
+        let checked = async {
+            for (path, part) in self.paths_in(manifest) {
+                if unlisted.remove(&path).is_none_or(|file| file.bytes != part.bytes) {
+                    let flaw = "it is missing or incomplete; do all workers share this place?";
+                    return Err(Error::corrupt(flaw).at(self.shown(&path)));
+                }
+                let [sound, listed] =
+                    [&manifest.etags, &listed_etags].map(|it| it.get(path.as_ref()));
+                let Some((sound, listed)) = sound.zip(listed) else { continue };
+                // A rival backup may have written the same bytes again.
+                if sound != listed {
+                    self.read_checked(&path, part).await?;
+                }
+                etags.insert(path.into(), listed.clone());
+            }
+            Ok(())
+        };
+        let checked = checked.await;
+        let lock = self.lock().await?;
+        // A file is also missing if the backup that has been faster has deleted it.
+        let checksum = |stored: Option<&StoredManifest>| stored.map(|it| it.manifest.checksum());
+        if checksum(self.read_manifest().await?.as_ref()) != checksum(previous) {
+            return Err(self.overtaken());
+        }
+        checked?;
+        let mode = match previous {
+            _ if lock.is_some() => PutMode::Overwrite,
+            Some(previous) => PutMode::Update(previous.version.clone()),
+            None => PutMode::Create,
+        };
+        Ok(Completion {
+            manifest: Manifest { etags, ..manifest.clone() },
+            mode,
+            lock,
+            unlisted: unlisted.into_keys().collect(),
+            leftovers: leftovers.unwrap_or_default(),
+        })
+    }
+
+    /// Replaces the manifest, and deletes the parts that neither it nor a restore needs.
+    pub async fn complete(&self, completion: Completion) -> Result<Completed> {
+        let Completion { manifest, mode, lock, mut unlisted, mut leftovers } = completion;
+        self.write_manifest(&manifest, mode).await?;
+        drop(lock);
+
+        // A hold that is taken after this look is for the new manifest.
+        let mut holds = Vec::new();
+        for (hold, held) in self.holds().await? {
+            let before = unlisted.len();
+            let names = self.paths_in(&held).map(|(path, file)| {
+                unlisted.remove(&path);
+                file.name.to_string()
+            });
+            let names = BTreeSet::from_iter(names);
+            leftovers.retain(|it| {
+                !it.file_name().is_some_and(|it| names.contains(&*it.to_string_lossy()))
+            });
+            holds.extend((unlisted.len() < before).then_some(hold));
+        }
+        let unneeded = Vec::from_iter(unlisted);
+        self.delete(&unneeded).await?;
+        for file in leftovers {
+            if let Err(why) = std::fs::remove_file(&file)
+                && why.kind() != NotFound
+            {
+                return Err(refused(format!("{}: {why}", file.display())));
+            }
+        }
+        Ok(Completed { deleted: unneeded.len(), holds })
+    }
+
+    async fn write_manifest(&self, manifest: &Manifest, mode: PutMode) -> Result<()> {
+        use object_store::Error::{AlreadyExists, Precondition};
+        let path = self.prefix.clone().join(Manifest::FILE);
+        let Err(why) = self.uploads.put_opts(&path, manifest.encode().into(), mode.into()).await
+        else {
+            return Ok(());
+        };
+        // If an answer was lost, the next try has met this very manifest.
+        let is_stored = self
+            .read_manifest()
+            .await
+            .ok()
+            .flatten()
+            .is_some_and(|it| it.manifest.checksum() == manifest.checksum());
+        match why {
+            _ if is_stored && self.folder().is_none() => Ok(()),
+            AlreadyExists { .. } | Precondition { .. } => Err(self.overtaken()),
+            _ => Err(self.failure(&path, &why)),
+        }
+    }
+
+    /// Waits for a folder's lock, which lasts until it is dropped or the process ends.
+    async fn lock(&self) -> Result<Option<File>> {
+        let Some(path) = self.folder().map(|folder| folder.join(LOCK_FILE)) else {
+            return Ok(None);
+        };
+        let failure = |why: io::Error| refused(format!("{}: {why}", path.display()));
+        let file = File::options().create(true).append(true).open(&path).map_err(failure)?;
+        loop {
+            match file.try_lock() {
+                Ok(()) => return Ok(Some(file)),
+                Err(TryLockError::WouldBlock) => sleep(Duration::from_millis(100)).await,
+                Err(TryLockError::Error(why)) => return Err(failure(why)),
+            }
+        }
+    }
+
+    fn overtaken(&self) -> Error {
+        let url = &self.url;
+        Error::new(
+            Code::Conflict,
+            format!("another backup to {url} has finished meanwhile; run this one again"),
+        )
+    }
+
+    fn paths_in(&self, manifest: &Manifest) -> impl Iterator<Item = (Path, PartFile)> {
+        manifest.tables.iter().flat_map(move |table| {
+            let files = table.parts.iter().flat_map(Part::files);
+            files.map(move |file| (self.path_of(&table.spec.name, file), file))
+        })
+    }
+}
+
+/// The files of a folder that the manifest does not list, and that the library may hide: those that workers
+/// died while writing, which it names `NAME#1`, and any part that it fails to examine.
+fn leftovers(tables: &std::path::Path, manifest: &Manifest) -> io::Result<Vec<PathBuf>> {
+    let entries = |folder: &std::path::Path| match std::fs::read_dir(folder) {
+        Err(why) if matches!(why.kind(), NotFound | NotADirectory) => Ok(Vec::new()),
+        entries => entries?.collect(),
+    };
+    let parts = manifest.tables.iter().flat_map(|table| &table.parts);
+    let listed = BTreeSet::from_iter(parts.flat_map(Part::files).map(|file| file.name.to_string()));
+    let mut found = Vec::new();
+    for table in entries(tables)? {
+        let superseded = entries(&table.path().join(SUPERSEDED_FOLDER))?;
+        for file in entries(&table.path())?.into_iter().chain(superseded) {
+            let Ok(name) = file.file_name().into_string() else { continue };
+            let part = name.split_once('#').map_or(&*name, |(part, _)| part);
+            if part.parse::<PartName>().is_ok() && !listed.contains(&name) {
+                found.push(file.path());
+            }
+        }
+    }
+    Ok(found)
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyfold_model::Snapshot;
+
+    use super::*;
+    use crate::Location;
+
+    #[tokio::test]
+    async fn a_former_part_is_deleted_though_it_could_not_be_examined() {
+        let folder = tempfile::tempdir().unwrap();
+        let table = folder.path().join("tables/t");
+        std::fs::create_dir_all(&table).unwrap();
+        let name = "p0-2.2.7-40-77c53b9681f90730-bc0a966672f0a32e.parquet";
+        // The library passes over a broken link just as over a file on a failing disk.
+        std::os::unix::fs::symlink("nowhere", table.join(name)).unwrap();
+        for other in [table.join("notes"), table.with_file_name("notes")] {
+            std::fs::write(other, "someone else's").unwrap();
+        }
+        let url = folder.path().display().to_string();
+        let destination = Location::of_argument(&url).unwrap().open().unwrap();
+        let manifest = Manifest {
+            schemas: Vec::new(),
+            series: None,
+            etags: ETags::new(),
+            notes: Default::default(),
+            cluster: 1,
+            snapshot: Snapshot(3),
+            generation: 1,
+            tables: Vec::new(),
+            materialized_views: Vec::new(),
+            plain_views: Vec::new(),
+        };
+        let completion = destination.prepare(None, &manifest).await.unwrap();
+        destination.complete(completion).await.unwrap();
+        let left = Vec::from_iter(table.read_dir().unwrap().map(|it| it.unwrap().file_name()));
+        assert_eq!(left, ["notes"]);
+    }
+}

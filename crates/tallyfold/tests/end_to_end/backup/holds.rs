@@ -1,0 +1,94 @@
+//! Backups that run while a restore is unfinished.
+
+use std::{
+    fs::{self, File},
+    path::Path,
+    time::SystemTime,
+};
+
+use serde_json::json;
+use tallyfold_backup::Hold;
+use tempfile::TempDir;
+
+use super::{back_up, files, mishaps::small, restore, run};
+use crate::{harness::Cluster, relay::relay};
+
+/// Runs a restore that ends once the cluster has carried out a statement with these words.
+fn interrupt(cluster: &Cluster, folder: &Path, words: &'static str) {
+    let url = relay(cluster.node(0).http, move |request| !request.contains(words));
+    let mut command = cluster.command(&["restore", "--url", &url, "--from"]);
+    assert!(!command.arg(folder).output().unwrap().status.success());
+}
+
+#[tokio::test]
+async fn a_backup_leaves_alone_the_one_that_its_cluster_is_restored_from() {
+    let (cluster, folder) = small(1, &[]).await;
+    let (folder, elsewhere) = (folder.path(), TempDir::new().unwrap());
+    back_up(&cluster, folder);
+    back_up(&cluster, elsewhere.path());
+    cluster.ask("DROP TABLE t PURGE").await;
+    interrupt(&cluster, folder, "CREATE OR REPLACE VIEW");
+    assert!(run(&cluster, ["backup", "--to"], folder).unwrap_err().contains("is unfinished"));
+    back_up(&cluster, elsewhere.path());
+    let other = fs::read_to_string(elsewhere.path().join("manifest.json")).unwrap();
+    assert!(!other.contains("restored_"), "{other}");
+    restore(&cluster, folder).unwrap();
+    assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[3]]));
+    back_up(&cluster, folder);
+}
+
+#[tokio::test]
+async fn a_refused_backup_says_how_to_abandon_the_restore() {
+    let (cluster, folder) = small(1, &[]).await;
+    cluster.ask("CREATE TABLE u (n INT)").await;
+    back_up(&cluster, folder.path());
+    cluster.ask("DROP TABLE t, u").await;
+    interrupt(&cluster, folder.path(), "RENAME TO");
+    let refusal = run(&cluster, ["backup", "--to"], folder.path()).unwrap_err();
+    let statements = refusal.split_once("run: ").unwrap().1;
+    assert!(cluster.run(&["sql", "-c", statements], b"").status.success());
+    assert_eq!(cluster.client(0).tables().await.unwrap().len(), 1);
+    back_up(&cluster, folder.path());
+}
+
+/// A restore into the second cluster has named `u`, and the first has then lost the rows of `t`.
+async fn overtaken() -> (Cluster, Cluster, TempDir) {
+    let (source, target, folder) = (Cluster::start(1), Cluster::start(1), TempDir::new().unwrap());
+    for table in ["u", "t"] {
+        source.ask(&format!("CREATE TABLE {table} (n INT)")).await;
+        source.ask(&format!("INSERT INTO {table} VALUES (1)")).await;
+    }
+    back_up(&source, folder.path());
+    interrupt(&target, folder.path(), "RENAME TO");
+    source.ask("TRUNCATE t").await;
+    source.ask("INSERT INTO u VALUES (2)").await;
+    assert!(back_up(&source, folder.path()).contains("kept for a restore"));
+    (source, target, folder)
+}
+
+const COUNTS: &str = "SELECT (SELECT count(*) FROM t), (SELECT count(*) FROM u)";
+
+#[tokio::test]
+async fn a_restore_into_another_cluster_finishes_with_the_backup_that_it_began_with() {
+    let (source, target, folder) = overtaken().await;
+    restore(&target, folder.path()).unwrap();
+    assert_eq!(target.rows(COUNTS).await, json!([[1, 1]]));
+    assert_eq!(target.rows("SELECT viewname FROM pg_views").await, json!([]));
+    assert!(back_up(&source, folder.path()).contains("1 deleted"));
+}
+
+#[tokio::test]
+async fn a_hold_ends_by_itself_and_the_restore_then_begins_anew() {
+    let (source, target, folder) = overtaken().await;
+    let (folder, before) = (folder.path(), files(folder.path()).len());
+    let hold = fs::read_dir(folder.join("restores")).unwrap().next().unwrap().unwrap().path();
+    File::open(&hold).unwrap().set_modified(SystemTime::now() - Hold::LIFE * 2).unwrap();
+    back_up(&source, folder);
+    assert_eq!((hold.exists(), files(folder).len()), (false, before - 1));
+    assert!(restore(&target, folder).unwrap_err().contains("of an earlier backup has made it"));
+    target.ask("DROP TABLE u").await;
+    restore(&target, folder).unwrap();
+    assert_eq!(target.rows(COUNTS).await, json!([[0, 2]]));
+    assert_eq!(target.client(0).tables().await.unwrap().len(), 2);
+    assert_eq!(target.rows("SELECT viewname FROM pg_views").await, json!([]));
+}
