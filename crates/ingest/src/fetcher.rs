@@ -11,7 +11,7 @@ use tallyfold_host::Host;
 use tallyfold_ledger::Ledger;
 use tallyfold_model::{
     BatchId, Code, Entry, Error, PartitionId, Removals, Result, Shard, Snapshot, Span, Table,
-    TableSpec,
+    TableSpec, TimeSpan,
 };
 use tallyfold_net::Net;
 use tallyfold_store::{BatchCopy, CompilePredicate, Erasure, undeleted};
@@ -57,15 +57,16 @@ impl Fetcher {
         at: Option<Snapshot>,
         permit: &mut Permit<'_>,
     ) -> Result<RecordBatch> {
-        let erasing = || {
-            let id = self.ledger.catalog().table(table).ok()?.id;
-            Some(self.ledger.removals(id).state()?.erasing)
+        let discarded = || {
+            let table = self.ledger.catalog().table(table).ok()?.clone();
+            Some((table.watermark, self.ledger.removals(table.id).erasing()))
         };
         loop {
-            let before = erasing();
+            let before = discarded();
             let fetched = self.try_fetch(table, batch, only, at, permit).await;
-            let is_out_of_reach = fetched.as_ref().is_err_and(|it| it.code == Code::Unavailable);
-            if !is_out_of_reach || erasing() == before {
+            let may_be_overtaken =
+                matches!(fetched, Err(Error { code: Code::Unavailable | Code::Expired, .. }));
+            if !may_be_overtaken || discarded() == before {
                 return fetched;
             }
         }
@@ -96,6 +97,13 @@ impl Fetcher {
         }
         let mut parts = ledger.find_parts(table.id, batch).await?;
         parts.retain(|(partition, it)| it.snapshot <= at && only.is_none_or(|id| id == *partition));
+        let (saved, times) = extent_of(&table, &parts, only.is_some(), at);
+        if times.is_some_and(|times| ledger.has_expired(table.id, saved, times)) {
+            let message = format!(
+                "retention has removed rows that batch {batch} may have had at snapshot {at}"
+            );
+            return Err(Error::new(Code::Expired, message));
+        }
         let (_, first) = parts.first().ok_or_else(|| {
             let message =
                 format!("batch {batch} has not been saved, or has expired or been given up");
@@ -135,6 +143,24 @@ impl Fetcher {
         };
         host.compute(merge).await
     }
+}
+
+/// When a batch was saved, and the times of those of its rows that can have expired, given the parts that
+/// it still has. A part that has expired whole has left no record, so it may have had any times.
+fn extent_of(
+    table: &Table,
+    parts: &[(PartitionId, Entry)],
+    is_one_part: bool,
+    at: Snapshot,
+) -> (Span, Option<TimeSpan>) {
+    let Some((_, first)) = parts.first() else { return (Span::through(at), Some(TimeSpan::ALL)) };
+    let rows: u32 = parts.iter().map(|(_, it)| it.rows).sum();
+    let times = match is_one_part || first.part.as_ref().is_none_or(|it| it.batch_rows <= rows) {
+        true => parts.iter().filter_map(|(_, it)| it.zone_map.times).reduce(TimeSpan::hull),
+        false => Some(TimeSpan::ALL),
+    };
+    let saved = Span { after: first.snapshot.previous(), through: at };
+    (saved, times.filter(|_| table.spec.expires_by_row()))
 }
 
 /// The columns that clients see, in their order. A dropped one still has its values in the copies.

@@ -63,9 +63,11 @@ async fn expire_and_purge(node: Arc<Node>) {
 }
 
 /// Each rise makes a table's running queries begin again. Expiry by row raises it even while
-/// nothing is written, so with the shortest steps a query of over a second would never end.
+/// nothing is written, so with the shortest steps a query of over a second would never end. A step
+/// that only takes late rows does not recur, and so need not wait.
 fn is_worth_raising(table: &Table, limit: RetentionWatermark) -> bool {
     !table.spec.expires_by_row()
+        || limit == table.limit
         || limit.0.saturating_sub(table.limit.0) >= SHORTEST_KEYED_STEP_MICROS
 }
 

@@ -103,6 +103,13 @@ impl Table {
         self.spec.declared.last_filled.is_some_and(|at| later.any(|it| it.former_width <= at))
     }
 
+    /// Whether a column may have been added and filled since a snapshot, whose rows then lack its values.
+    pub fn was_filled_since(&self, name: &str, at: Snapshot) -> bool {
+        let through_filled = self.spec.declared.last_filled.map_or(0, |last| last + 1);
+        let columns = self.spec.columns.iter().take(through_filled);
+        columns.skip(self.column_names_at(at).len()).any(|it| it.name == name)
+    }
+
     /// Its columns for reading a snapshot, if any has got another type since. The dropped column that had
     /// the values then is shown in the place of that one, and under its name.
     pub fn spec_with_types_at(&self, at: Snapshot) -> Option<TableSpec> {
@@ -167,6 +174,15 @@ impl TableSpec {
         shown.retain(|(at, _)| !self.rules(*at).is_dropped);
         shown.sort_by_key(|(at, _)| self.rules(*at).place.unwrap_or(*at));
         shown
+    }
+
+    /// Whether a column of an earlier declaration has been dropped, or its name has passed to another.
+    pub fn displaces_a_column_of(&self, former: &Self) -> bool {
+        let positions = BTreeMap::from_iter(self.columns.iter().map(|it| &it.name).zip(0..));
+        former.shown().into_iter().any(|(at, column)| {
+            self.rules(at).is_dropped
+                || positions.get(&column.name).is_some_and(|&now: &usize| now != at)
+        })
     }
 
     /// A table with only those columns, which takes the same rows. It has no key and no options.

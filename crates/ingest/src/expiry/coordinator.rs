@@ -137,23 +137,35 @@ impl Coordinator {
             writer,
             serials: serial..serial + MOST_BATCHES,
         };
-        let commit = |(nth, Folded { digest, rows, zone_map }): (u64, _)| Commit {
-            shard: Shard { table: table.id, partition: status.partition },
-            epoch: partition.epoch,
+        let mut commits = Vec::new();
+        for (nth, folded) in (0..).zip(self.agreed(partition, &request).await?) {
+            let Folded { digest, rows, zone_map } = folded;
             // The store keeps a producer's batches together, and each step's nth has about the same keys.
-            // Limits never repeat, not even after a restore.
-            batch: BatchId {
+            let wanted = BatchId {
                 producer: format!("p{}-{nth}", status.partition),
                 seq: expiry.limit.0 as u64 / 1_000_000,
-            },
-            attempt: Attempt { writer, serial: serial + nth },
-            digest,
-            rows,
-            zone_map,
-            route: None,
-        };
-        let batches = self.agreed(partition, &request).await?;
-        Ok(Staged { attempts, commits: (0..).zip(batches).map(commit).collect() })
+            };
+            commits.push(Commit {
+                shard: Shard { table: table.id, partition: status.partition },
+                epoch: partition.epoch,
+                batch: self.first_free(table.id, wanted).await?,
+                attempt: Attempt { writer, serial: serial + nth },
+                digest,
+                rows,
+                zone_map,
+                route: None,
+            });
+        }
+        Ok(Staged { attempts, commits })
+    }
+
+    /// A limit is reached again after a longer retention has lowered it, or when late rows lie below it.
+    /// No rival can take the identity meanwhile, since the ledger accepts only one fold of a step.
+    async fn first_free(&self, table: TableId, mut batch: BatchId) -> Result<BatchId> {
+        while self.ledger.find(table, &batch).await?.is_some() {
+            batch.seq += 1;
+        }
+        Ok(batch)
     }
 
     /// The batches that a write quorum of a partition's replicas have made alike.

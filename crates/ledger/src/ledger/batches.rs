@@ -1,8 +1,8 @@
 //! What a replica knows of a table's batches, and of those that are lost.
 
 use tallyfold_model::{
-    BatchId, Entry, KeySet, Loss, NodeId, PartitionId, Result, Shard, Snapshot, Span, Table,
-    TableId, ZoneMap,
+    BatchId, Entry, Loss, NodeId, PartitionId, Result, Shard, Snapshot, Span, Table, TableId,
+    TimeSpan, ZoneMap,
 };
 
 use super::{Ledger, check_producer};
@@ -38,16 +38,28 @@ impl Ledger {
     /// or been erased since. If there are none, all that was read of that span before this call was
     /// whole.
     pub fn lost(&self, table: TableId, span: Span) -> Result<Vec<ZoneMap>> {
+        self.lost_during(table, span, TimeSpan::ALL)
+    }
+
+    /// The same for a reader that wants only some times. Expired rows of other times are left out.
+    pub fn lost_during(&self, table: TableId, span: Span, times: TimeSpan) -> Result<Vec<ZoneMap>> {
         self.0.state(|state| {
-            let expired = state.statuses(table)?.filter_map(|status| status.lost(span));
+            state.statuses(table).map(drop)?;
             let erased = state.removals.gaps_of(table, span.through).map(|gap| gap.rows.clone());
-            let old_rows = (span.through < state.ownership.rows_expired_at(table)).then(|| {
-                let times = state.definitions.watermark(table).times_below();
-                ZoneMap { times: Some(times), keys: KeySet::Any }
-            });
             let given_up = state.given_up_since(table, span);
-            Ok(expired.chain(old_rows).chain(given_up).chain(erased).collect())
+            Ok(state.expired(table, span, times).chain(given_up).chain(erased).collect())
         })
+    }
+
+    /// Whether retention is among the causes of [`Self::lost_during`].
+    pub fn has_expired(&self, table: TableId, span: Span, times: TimeSpan) -> bool {
+        self.0.state(|state| state.expired(table, span, times).next().is_some())
+    }
+
+    /// Whether a batch that a shard had been given by some snapshot has expired.
+    pub fn has_expired_batch(&self, shard: Shard, saved_by: Snapshot) -> bool {
+        let expired = self.0.state(|state| Some(state.shards.of(shard)?.ages.expired));
+        expired.is_some_and(|it| it.batches > 0 && it.first <= saved_by)
     }
 
     /// Those of [`Self::lost`] that an erasure has taken from a snapshot.

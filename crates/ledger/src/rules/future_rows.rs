@@ -37,6 +37,11 @@ impl FutureRows {
         self.producers.retain(|(known, _)| known != producer);
         self.producers.drain(..self.producers.len().saturating_sub(MOST_NAMED - 1));
         self.producers.push((producer.into(), now));
+        self.note_untrimmed(at, times, now);
+    }
+
+    /// Notes that a partition has batches within these times, which such rows keep.
+    pub(super) fn note_untrimmed(&mut self, at: PartitionId, times: TimeSpan, now: i64) {
         let others = TimeSpan { last: now.saturating_add(TOLERANCE_MICROS), ..times };
         if others.first <= others.last {
             self.untrimmed = Some(self.untrimmed.map_or(others, |known| known.hull(others)));

@@ -18,6 +18,7 @@
 //! | [`Timekeeper`] | the time that retention goes by |
 //! | [`Fences`], [`Homes`], [`ProducerOffsets`] | who may write, where, and from which offset |
 //! | [`Tokens`], [`Answers`], [`TimelineHistory`] | access, repeated changes, and the log's lineage |
+//! | [`Extension`] | what version 11 has added, such as the times that each expiry took |
 //!
 //! A rule that changes several parts at once, as a commit or an expiry does, is in `state`.
 
@@ -32,6 +33,7 @@ mod commit;
 mod declaration;
 mod dependencies;
 mod epochs;
+mod expiries;
 mod fences;
 mod founding;
 mod future_rows;
@@ -88,7 +90,7 @@ pub use refusals::{conflict, too_old};
 pub(crate) use refusals::{dropped, overtaken};
 pub use removals::{ErasureStep, RemovalHistory, Takings, has_capacity_for};
 pub use staged::{Staged, taken};
-pub use state::{FoldedExpiry, State};
+pub use state::{Extension, FoldedExpiry, State};
 pub use step::{CountedRows, FIRST_PENDING_ID, Step};
 pub use tallies::{Ages, ShardStatus, Tallies, Tally, TtlBuckets};
 pub(crate) use timeline_ids::forgotten;

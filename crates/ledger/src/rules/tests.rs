@@ -131,6 +131,43 @@ fn a_batch_does_not_share_a_snapshot_with_an_earlier_statement_on_its_keys() {
     assert!(!story.state.follows_checked(Snapshot(story.at.0 + 1), &in_table(1)[0]));
 }
 
+#[test]
+fn two_batches_of_one_log_share_no_snapshot_of_a_keyed_table() {
+    let mut story = Story::new();
+    story.state.membership.version = versions::ClusterVersion::at(Version::V11);
+    let key = PrimaryKey { name: "k".into(), columns: Vec::new(), version_column: None };
+    let keyed = TableSpec { primary_key: Some(key), ..spec("k") };
+    story.change(transact(&[Step::CreateTable(keyed)])).unwrap();
+    let from = |offset: u64| {
+        let mut batch = commit(offset + 1, 9 - offset, 7);
+        batch.shard.table = TableId(1);
+        batch.route =
+            Some(Route { last_cession: Snapshot::EMPTY, newest_unreserved: None, part: None });
+        let clause = Clause::FromOffset(offset);
+        Command::CommitWith { parts: batch.into(), checked: Snapshot::EMPTY, clause }
+    };
+    assert_eq!(story.apply(from(0)), Ok(Done::Commit(Outcome::Saved(story.at))));
+    assert_eq!(story.state.apply(story.at, from(1), &mut story.records), Ok(Ok(Done::CheckAgain)));
+    assert_eq!(story.apply(from(1)), Ok(Done::Commit(Outcome::Saved(story.at))));
+}
+
+#[test]
+fn the_state_has_its_extension_only_once_version_11_is_active() {
+    let mut story = Story::new();
+    let length_after_batch = |story: &mut Story, seq| {
+        let mut batch = commit(seq, seq, 7);
+        batch.zone_map.times = Some(TimeSpan { first: 1, last: 2 });
+        story.apply(unchecked(batch)).unwrap();
+        let bytes = postcard::to_stdvec(&(&story.state, "next")).unwrap();
+        let (state, next): (State, &str) = postcard::from_bytes(&bytes).unwrap();
+        assert_eq!(postcard::to_stdvec(&(&state, next)).unwrap(), bytes);
+        postcard::to_stdvec(&state.extension).unwrap().len()
+    };
+    let empty = length_after_batch(&mut story, 1);
+    story.state.membership.version = versions::ClusterVersion::at(Version::V11);
+    assert!(length_after_batch(&mut story, 2) > empty);
+}
+
 fn commit(seq: u64, serial: u64, digest: u8) -> Commit {
     Commit {
         shard: Shard { table: TableId(0), partition: PartitionId(0) },

@@ -97,6 +97,7 @@ impl From<State> for rules::State {
             kept_taken: old.kept_taken,
             last_discard: old.last_discard,
             last_split: old.last_split,
+            extension: rules::Extension::default(),
         };
         // Nothing says what the removals so far have taken, so their erasure bars every earlier snapshot.
         for table in Vec::from_iter(state.removals.by_table.keys().copied()) {

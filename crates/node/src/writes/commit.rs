@@ -28,15 +28,28 @@ impl Front {
         request: &QueryRequest,
     ) -> Result<Snapshot> {
         writes.guard_later_batches(self.ledger.catalog())?;
+        let outcome = self.stage_and_commit(lock, &mut writes, request).await;
+        if outcome.as_ref().is_err_and(|error| error.code == Code::Expired) {
+            writes.reads.values().try_for_each(|it| it.require_unexpired(&self.ledger))?;
+        }
+        outcome
+    }
+
+    async fn stage_and_commit(
+        &self,
+        lock: Option<Lock>,
+        writes: &mut Writes,
+        request: &QueryRequest,
+    ) -> Result<Snapshot> {
         let steps = writes.steps.steps();
         steps.iter().try_for_each(|step| authorize_step(&request.rights, step))?;
         let deadline = request.deadline();
-        before(deadline, self.stage_all(&mut writes)).await?;
+        before(deadline, self.stage_all(writes)).await?;
         let mut validation =
             Validation::new(self, request, lock.filter(|it| it.covers(&writes.write_sets())));
         loop {
             check_renames(&self.ledger, writes.steps.steps())?;
-            let steps = before(deadline, Box::pin(validation.checked_steps(&writes))).await?;
+            let steps = before(deadline, Box::pin(validation.checked_steps(writes))).await?;
             let committing = self.ledger.transact_with(steps, writes.staged());
             match request.commit_sent.during(before(deadline, committing)).await {
                 Ok(snapshot) => {
@@ -48,9 +61,14 @@ impl Front {
                 Err(error) if error == CheckedWrites::overtaken() => validation.note_refused(),
                 Err(error) if error.code == Code::SerializationFailure => {
                     validation.note_refused();
-                    if !before(deadline, self.stage_all(&mut writes)).await? {
+                    if !before(deadline, self.stage_all(writes)).await? {
                         return Err(error);
                     }
+                }
+                Err(error) if error.code == Code::Expired => {
+                    // This replica may have yet to hear of the expiry that has refused the commit.
+                    before(deadline, self.ledger.newest()).await?;
+                    return Err(error);
                 }
                 Err(error) => return Err(error),
             }

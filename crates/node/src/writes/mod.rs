@@ -38,8 +38,9 @@ use arrow::array::AsArray;
 use futures::TryStreamExt;
 use tallyfold_ingest::StagedBatch;
 use tallyfold_ledger::{AlterTable, Lock, Step, Transaction, WriteSet};
-use tallyfold_model::{Code, Error, Result, Snapshot, Table, TableId, TimeSpan};
+use tallyfold_model::{Code, Error, Result, Snapshot, Span, Table, TableId, TimeSpan};
 use tallyfold_query::{Answer, QueryRequest};
+use tallyfold_sql::Verb;
 use tokio::time::Instant;
 
 pub use self::append::Append;
@@ -204,7 +205,15 @@ impl Front {
         if let Some(write) = answer.write.take() {
             let table = answer.tables.first().cloned().ok_or_else(Error::met_a_bug)?;
             let writer = Writer::new(self, writes, &table, Some(&write), request);
-            before(deadline, Box::pin(writer.run(&write, answer))).await?;
+            let outcome = before(deadline, Box::pin(writer.run(&write, answer))).await;
+            let has_read_table = table.is_keyed() || write.verb != Verb::Insert;
+            if outcome.as_ref().is_err_and(|error| error.code == Code::Expired)
+                && has_read_table
+                && self.ledger.has_expired(table.id, Span::through(answer.snapshot), TimeSpan::ALL)
+            {
+                return Err(overtaken_by_expiry());
+            }
+            outcome?;
         }
         Ok(())
     }
@@ -253,6 +262,12 @@ async fn require_no_flaw(answer: &mut Answer) -> Result<()> {
     (answer.columns, answer.cached, answer.is_read) = (Vec::new(), None, false);
     answer.rows = Box::pin(futures::stream::empty());
     Ok(())
+}
+
+/// Unlike the refusal of a row that is too old, this has a statement read again.
+fn overtaken_by_expiry() -> Error {
+    let message = "rows that this transaction writes have expired meanwhile, so it changes nothing";
+    Error::new(Code::SerializationFailure, message)
 }
 
 fn too_many_batches() -> Error {

@@ -8,11 +8,11 @@ use arrow::{
     datatypes::DataType,
 };
 use bytes::Bytes;
-use tallyfold_ledger::WriteSet;
-use tallyfold_model::{Result, Snapshot, Table, TimeSpan};
+use tallyfold_ledger::{Ledger, WriteSet};
+use tallyfold_model::{Result, Snapshot, Span, Table, TimeSpan};
 use tallyfold_sql::{RowSet, row_hashes};
 
-use super::{held::too_large, key_states::KeyStates};
+use super::{held::too_large, key_states::KeyStates, overtaken_by_expiry};
 
 /// Beyond so many buckets, a write is taken to meet any other at the same times.
 const MOST_BUCKETS: usize = 1024;
@@ -53,6 +53,16 @@ impl Reads {
     pub fn write_set(&self) -> Option<WriteSet> {
         let (set, _) = self.written.as_ref()?;
         Some(self.unread_keys.map_or_else(|| set.clone(), |_| WriteSet::during(set.table, None)))
+    }
+
+    /// Fails if rows that it has written may have expired since it first read.
+    pub fn require_unexpired(&self, ledger: &Ledger) -> Result<()> {
+        match &self.written {
+            Some((set, read)) if ledger.has_expired(set.table, Span::through(*read), set.times) => {
+                Err(overtaken_by_expiry())
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Notes a write to the rows with these hashes, or to unknown ones.

@@ -84,6 +84,9 @@ impl<'a> Validation<'a> {
         let mut steps = writes.steps.clone();
         for (&id, reads) in writes.reads.iter().filter(|(_, it)| it.written.is_some()) {
             let table = self.front.gateway.committed_table(id)?;
+            if reads.overwrites {
+                reads.require_unexpired(&self.front.ledger)?;
+            }
             self.check(&table, reads, &writes.steps, through).await?;
             // After a `DELETE` of unread keys, the whole table must be unchanged.
             if !table.is_keyed() || reads.unread_keys.is_some() {

@@ -17,6 +17,7 @@
 //! - `catalog::*` renames and replaces tables under statements that have begun.
 //! - `caveats::*` has estimates and missing rows decide which rows an answer has.
 //! - `erasure::*` looks for erased values in summaries and key directories.
+//! - `expiry::*` lets rows expire under those who have read them.
 //! - `subtraction::*` holds caches and views to a recomputation while rows are removed and corrected,
 //!   and holds that to budgets of rows and bytes.
 //! - `state_tables::*` holds views that outlive their rows to the same views of a table that keeps them.
@@ -46,6 +47,7 @@ mod dead_nodes;
 mod dialect;
 mod erased_keys;
 mod erasure;
+mod expiry;
 mod frozen;
 mod given_up;
 mod hidden_bugs;
@@ -125,6 +127,7 @@ fn main() {
         ("catalog", catalog::STORIES),
         ("caveats", caveats::STORIES),
         ("erasure", erasure::STORIES),
+        ("expiry", expiry::STORIES),
         ("years", years::STORIES),
         ("darkness", darkness::STORIES),
         ("dead_nodes", dead_nodes::STORIES),

@@ -23,7 +23,8 @@ pub fn plan_again() -> Error {
     Error::unavailable("the catalog has changed under this statement")
 }
 
-/// Fails if the query reads an earlier snapshot, at which one of its names stood for something else.
+/// Fails if the query reads an earlier snapshot, at which one of its names stood for something else,
+/// or a column lacked the values that it was added with.
 /// The catalog is the committed one, since a transaction knows what its own renames mean.
 pub fn check_names(request: &QueryRequest, committed: &Catalog, names: &NamesRead) -> Result<()> {
     let Some(at) = snapshot_before_ddl(request, committed) else { return Ok(()) };
@@ -35,8 +36,14 @@ pub fn check_names(request: &QueryRequest, committed: &Catalog, names: &NamesRea
         return passed(Code::UnknownTable, "table or view", name);
     }
     for (table, name) in &names.columns {
-        if committed.tables.get(table).is_some_and(|table| table.had_other_column(name, at)) {
+        let Some(table) = committed.tables.get(table) else { continue };
+        if table.had_other_column(name, at) {
             return passed(Code::BadRequest, "column", name);
+        }
+        if table.was_filled_since(name, at) {
+            let message =
+                format!("the column {name:?} has been added and filled since snapshot {at}");
+            return Err(refusal(request, Code::BadRequest, message));
         }
     }
     Ok(())

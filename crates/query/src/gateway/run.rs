@@ -279,7 +279,17 @@ impl<'a> Run<'a> {
                     continue;
                 }
                 let seen = Span::through(session.covered(partition));
-                if !ledger.zone_maps(Shard { table: *table, partition }, seen, 1)?.is_empty() {
+                // States have later snapshots than the rows that they stand for.
+                let has_seen_folded_rows =
+                    self.catalog.tables[table].state_source().is_some_and(|source| {
+                        ledger.has_expired_batch(
+                            Shard { table: source.table, partition },
+                            seen.through,
+                        )
+                    });
+                if has_seen_folded_rows
+                    || !ledger.zone_maps(Shard { table: *table, partition }, seen, 1)?.is_empty()
+                {
                     let message = format!(
                         "partition {partition} is out of reach, and this session has seen its \
                          batches; ask without a session to accept an answer that lacks them"

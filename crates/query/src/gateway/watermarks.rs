@@ -12,7 +12,7 @@
 use std::sync::Arc;
 
 use tallyfold_ledger::{ShardStatus, Transaction};
-use tallyfold_model::{Catalog, Code, Error, Result, Snapshot, Span, Table};
+use tallyfold_model::{Catalog, Code, Error, Result, Snapshot, Span, Table, TimeSpan};
 use tallyfold_sql::{Fragment, PlannedQuery};
 use tokio::time::sleep;
 
@@ -51,7 +51,8 @@ impl Run<'_> {
         }
         self.check_not_overtaken(table)?;
         let (at, region) = (self.snapshot, Region::of(&fragment.filter, &table.spec));
-        let lost = self.gateway.ledger.lost(table.id, Span::through(at))?;
+        let times = region.times.unwrap_or(TimeSpan::ALL);
+        let lost = self.gateway.ledger.lost_during(table.id, Span::through(at), times)?;
         if !lost.iter().any(|zone_map| region.meets(zone_map)) {
             return Ok(());
         }

@@ -218,8 +218,9 @@ impl Draft {
         let Self {
             mut spec, former, fills, unproven_checks, unproven_columns, is_tightened, ..
         } = self;
+        let is_tightened = is_tightened || !fills.is_empty() || spec.displaces_a_column_of(&former);
         let declared = Arc::make_mut(&mut spec.declared);
-        declared.tightenings += u32::from(is_tightened || !fills.is_empty());
+        declared.tightenings += u32::from(is_tightened);
         declared.last_filled = declared.last_filled.max(fills.keys().copied().max());
         let defaults = former.declared.constant_defaults();
         let all_defaults = |it: &tallyfold_model::Declared| {

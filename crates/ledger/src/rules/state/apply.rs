@@ -194,7 +194,13 @@ impl State {
                 self.membership.apply(at, change)?;
                 Arc::make_mut(&mut self.fences).close(at, |_, owner| owner == node);
             }
-            Change::Membership(change) => self.membership.apply(at, change)?,
+            Change::Membership(change) => {
+                let was_extended = self.is_extended();
+                self.membership.apply(at, change)?;
+                if self.is_extended() && !was_extended {
+                    self.extend(at);
+                }
+            }
             Change::Transact { steps, staged, .. }
                 if self.must_wait(at, &steps, &staged.commits) =>
             {
@@ -247,6 +253,7 @@ impl State {
         self.removals.gaps.remove(&table);
         self.future_rows.remove(&table);
         self.kept_taken.remove(&table);
+        self.extension.expiries.remove(&table);
         Arc::make_mut(&mut self.locks).forget(table);
         self.last_discard = at;
     }

@@ -100,6 +100,9 @@ impl State {
             let rule = "a batch's seq is the offset after it, and so must be above from_offset";
             return Ok(Err(Error::new(Code::BadRequest, rule)));
         }
+        if self.follows_in_log(at, table, &batch.producer) {
+            return Ok(Ok(Done::CheckAgain));
+        }
         match self.offsets.offset_to_move(table, &batch.producer, &self.definitions.catalog) {
             Ok(actual) if actual == from => {}
             Ok(actual) => return Ok(Ok(Done::WrongOffset { from, actual })),
@@ -133,6 +136,7 @@ impl State {
             let known = Arc::make_mut(self.future_rows.entry(table.id).or_default());
             known.note(&batch.producer, shard.partition, times, now);
         }
+        self.note_times(at, table, zone_map.times);
         let status = self.shards.of_mut(shard);
         Arc::make_mut(&mut status.zone_map).include(&zone_map);
         status.key_spans.add(Span { after: at.previous(), through: at }, &zone_map.keys);

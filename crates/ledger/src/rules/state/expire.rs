@@ -9,26 +9,34 @@
 //! steps. The watermark never cuts a tally in two, so it waits in front of such a TTL bucket until
 //! the leader has counted its batches again, and has it [split](Split).
 
-use std::{sync::Arc, time::Duration};
+use std::{cell::LazyCell, sync::Arc, time::Duration};
 
 use tallyfold_model::{
-    Alteration, Code, Deletion, Error, Loss, Result, RetentionWatermark, Shard, Snapshot, Table,
-    TableId,
+    Alteration, Code, Deletion, Error, KeySet, Loss, Result, RetentionWatermark, Shard, Snapshot,
+    Span, Table, TableId, TimeSpan, ZoneMap,
 };
 
 use super::State;
 use crate::rules::{
     claims::KeySearch,
     command::{LossTtlBuckets, Split},
+    expiries::Expiries,
+    future_rows::FutureRows,
     removals::has_capacity_for,
     tallies::{ShardStatus, Tally, TtlBuckets},
 };
 
 impl State {
-    /// Where a table's limit belongs at the time `now`, if that is above where it is.
+    /// Where a table's limit belongs at the time `now`, if its retention has a step to take. That is
+    /// where it is already, if the table has been given rows below it.
     pub fn raised_limit(&self, table: &Table, now: i64) -> Option<RetentionWatermark> {
-        let mut limit = RetentionWatermark::at(now, table.spec.retention?);
-        while limit > table.limit {
+        let mut limit = RetentionWatermark::at(now, table.spec.retention?).max(table.limit);
+        let has_late_rows = || {
+            self.is_extended()
+                && table.watermark < table.limit
+                && self.shards_cut_by(table, table.limit).next().is_some()
+        };
+        while limit > table.limit || limit == table.limit && has_late_rows() {
             let statuses = self.statuses(table.id).ok()?.chain(self.retracted.in_table(table.id));
             let below = statuses.flat_map(|status| status.ages.ttl_buckets.range(..limit));
             let cut = below.filter(|(_, ttl_bucket)| limit.0 <= ttl_bucket.newest_time);
@@ -40,6 +48,60 @@ impl State {
         None
     }
 
+    /// The shards that may lose single rows, rather than whole batches, if a table's limit is this one.
+    fn shards_cut_by(
+        &self,
+        table: &Table,
+        limit: RetentionWatermark,
+    ) -> impl Iterator<Item = &ShardStatus> {
+        // A view's watermark stays as low as it can, since it also hides the states that are yet to be made.
+        let may_be_cut = table.spec.expires_by_row()
+            && self.expiries(table.id).is_none_or(|expiries| {
+                table.state_source().is_none() || expiries.are_cut_by(limit)
+            });
+        let has_old_rows = move |it: &&ShardStatus| {
+            may_be_cut && it.zone_map.times.is_some_and(|it| it.first < limit.0)
+        };
+        self.shards.in_table(table.id).filter(has_old_rows)
+    }
+
+    /// `None` before version 11, and for a table that has never had a row with a time.
+    pub(super) fn expiries(&self, table: TableId) -> Option<&Expiries> {
+        self.extension.expiries.get(&table)
+    }
+
+    /// Notes the times of a batch that counts from now on.
+    pub(super) fn note_times(&mut self, at: Snapshot, table: &Table, times: Option<TimeSpan>) {
+        if let Some(span) = times.filter(|_| self.is_extended()) {
+            let ttl_bucket = table.last_watermark_of(at, times);
+            self.extension.expiries.entry(table.id).or_default().note(at, ttl_bucket, span);
+        }
+    }
+
+    /// Zone maps of the rows within some times that a span's batches had at its end, and that have expired since.
+    pub fn expired(
+        &self,
+        table: TableId,
+        span: Span,
+        times: TimeSpan,
+    ) -> impl Iterator<Item = ZoneMap> {
+        let batches = self.shards.in_table(table).filter_map(move |status| status.lost(span));
+        let rows = (span.through < self.ownership.rows_expired_at(table)).then(|| ZoneMap {
+            times: Some(self.definitions.watermark(table).times_below()),
+            keys: KeySet::Any,
+        });
+        let taken = LazyCell::new(move || match self.expiries(table) {
+            Some(expiries) => {
+                expiries.since(span.through).filter(|it| it.overlaps(times)).reduce(TimeSpan::hull)
+            }
+            None => Some(TimeSpan::ALL),
+        });
+        batches.chain(rows).filter_map(move |ZoneMap { times: below, keys }| {
+            let lost = below?.intersection((*taken)?);
+            lost.overlaps(times).then_some(ZoneMap { times: Some(lost), keys })
+        })
+    }
+
     /// Raises a table's limit to where it belongs at the time `now`, and its watermark past the
     /// batches below that.
     pub(super) fn expire(&mut self, at: Snapshot, id: TableId, now: i64) {
@@ -49,14 +111,10 @@ impl State {
         let Some(table) = table else { return };
         let Some(limit) = self.raised_limit(table, now) else { return };
         let mut watermark = self.watermark_past_batches(table, limit);
-        let has_old_rows =
-            |it: &&ShardStatus| it.zone_map.times.is_some_and(|it| it.first < limit.0);
-        for status in
-            self.shards.in_table(id).filter(|it| table.spec.expires_by_row() && has_old_rows(it))
-        {
+        for partition in Vec::from_iter(self.shards_cut_by(table, limit).map(|it| it.partition)) {
             watermark = limit;
             self.ownership.0.entry(id).or_default().rows_expired_at = at;
-            let shard = Shard { table: id, partition: status.partition };
+            let shard = Shard { table: id, partition };
             self.ownership.call_search(table, KeySearch { shard, due: at, erasure: None });
         }
         self.definitions.pass_losses_on(at, id, watermark);
@@ -64,7 +122,22 @@ impl State {
         self.trim_expired_rows(at, id);
     }
 
-    /// Has the expired rows erased whose batches are kept by [rows from the future](crate::rules::FutureRows).
+    /// Notes the [rows from the future](FutureRows) that a table was given before it had a retention.
+    pub(super) fn find_future_rows(&mut self, id: TableId) {
+        let spec = self.definitions.table(id).map(|table| &table.spec);
+        let is_trimmed = spec.is_some_and(|it| it.retention.is_some() && it.expires_by_row());
+        let Some(clock) = self.time.clock.as_ref().filter(|_| is_trimmed) else { return };
+        let now = clock.latest_micros();
+        for status in self.shards.in_table(id) {
+            if let Some(times) = status.zone_map.times.filter(|&it| FutureRows::are_among(it, now))
+            {
+                let known = Arc::make_mut(self.future_rows.entry(id).or_default());
+                known.note_untrimmed(status.partition, times, now);
+            }
+        }
+    }
+
+    /// Has the expired rows erased whose batches are kept by [rows from the future](FutureRows).
     fn trim_expired_rows(&mut self, at: Snapshot, id: TableId) {
         let table = &self.definitions.catalog.tables[&id];
         let is_trimming = |it: &Arc<Deletion>| it.predicate.as_ref().is_some_and(|it| it.is_expiry);
@@ -91,6 +164,9 @@ impl State {
         let mut table = Table::clone(&self.definitions.catalog.tables[&id]);
         if table.watermark < watermark {
             table.last_rise = at;
+            if let Some(expiries) = self.extension.expiries.get_mut(&id) {
+                expiries.rise(at, &table, watermark);
+            }
         }
         let table = Arc::new(Table { watermark, limit, ..table });
         self.definitions.catalog_mut(at).tables.insert(id, table);

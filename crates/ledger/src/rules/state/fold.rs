@@ -8,7 +8,10 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Generation, Result, RetentionWatermark, Snapshot, Table, TableId, TimeSpan};
+use tallyfold_model::{
+    Code, Error, Generation, Result, RetentionWatermark, Snapshot, Table, TableId, TimeSpan,
+    ViewChange,
+};
 
 use super::State;
 use crate::rules::{
@@ -72,7 +75,7 @@ impl State {
         })
     }
 
-    fn has_state_tables(&self, table: TableId) -> bool {
+    pub(super) fn has_state_tables(&self, table: TableId) -> bool {
         self.definitions.catalog.state_tables(table).next().is_some()
     }
 
@@ -115,6 +118,37 @@ impl State {
         Ok(Done::Changed(at))
     }
 
+    /// Fails if a view's longer retention would be broken as soon as more rows expire. The watermark of its
+    /// states cannot fall, and would hide the groups of rows that its table still has.
+    pub(super) fn require_keepable(&self, change: &ViewChange) -> Result<()> {
+        if let ViewChange::Alter { states, spec, .. } = change
+            && let Some(states) = self.definitions.table(*states)
+            && let Some((source, former)) = states.state_source().zip(states.spec.retention)
+            && spec.retention.is_none_or(|new| former < new)
+            && let Some(table) = self.definitions.table(source.table)
+            && let Some(mut oldest) = self.expiries(table.id).and_then(|it| it.oldest_time())
+        {
+            if table.spec.expires_by_row() {
+                oldest = oldest.max(table.watermark.0);
+            }
+            // A group goes by the start of its bucket of time, so its states are kept longer by that width.
+            let bucket = former.saturating_sub(source.retention.unwrap_or(former));
+            let now = self.time.clock.as_ref().map(|it| it.latest_micros());
+            let due = now.zip(spec.retention).map(|(now, kept)| RetentionWatermark::at(now, kept));
+            if oldest.saturating_sub(bucket.as_micros() as i64) < states.watermark.0
+                && due < Some(states.watermark)
+            {
+                let message = format!(
+                    "{:?} has dropped groups as old as some rows of {:?}, and so cannot keep those \
+                     rows; give it the longer retention once they have expired, or make a new view",
+                    spec.name, table.spec.name
+                );
+                return Err(Error::new(Code::Conflict, message));
+            }
+        }
+        Ok(())
+    }
+
     /// Whether a change to a table's rows at some times must wait for their expiry.
     pub(super) fn is_being_folded(&self, table: TableId, times: Option<TimeSpan>) -> bool {
         let is_locked =
@@ -146,7 +180,8 @@ impl State {
     }
 
     /// Fails if rows that a transaction removes or replaces may have been folded since it found them. An
-    /// `UPDATE` would otherwise leave the old row in the view.
+    /// `UPDATE` would otherwise leave the old row in the view. From version 11 on, the rows that it replaces
+    /// are left to [`Self::require_checked`].
     pub(super) fn require_unfolded(&self, steps: &[Step]) -> Result<()> {
         for step in steps {
             let (id, name, since, times) = match step {
@@ -155,7 +190,8 @@ impl State {
                 }
                 Step::Truncate { id, name, since: Some(since) } => (*id, name, *since, None),
                 Step::Checked(CheckedWrites { writes, through, overwrites: true, .. })
-                    if let Some(table) = self.definitions.table(writes.table) =>
+                    if !self.is_extended()
+                        && let Some(table) = self.definitions.table(writes.table) =>
                 {
                     (table.id, &table.spec.name, *through, Some(writes.times))
                 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tallyfold_model::{Result, Snapshot, TableId};
+use tallyfold_model::{Result, Snapshot, Span, TableId};
 
 use super::State;
 use crate::rules::{
@@ -48,6 +48,10 @@ impl State {
             removed.chain(commits.iter().filter_map(|it| self.written_by(it))).filter(is_unchecked);
         checks(steps).any(|it| self.locks.exclude(&it.writes, it.lock))
             || self.changes_fold(steps, commits)
+            || steps.iter().any(|step| {
+                matches!(step, Step::Advance { advance, .. }
+                    if self.follows_in_log(at, advance.table, &advance.producer))
+            })
             || unchecked.any(|it| self.locks.exclude(&it, None))
             || commits.iter().any(|commit| {
                 is_unchecked(&WriteSet::during(commit.shard.table, None))
@@ -57,7 +61,15 @@ impl State {
 
     /// Fails if rows may have changed since a transaction's gateway has checked them.
     pub(super) fn require_checked(&self, steps: &[Step]) -> Result<()> {
-        for CheckedWrites { writes: WriteSet { table, .. }, through, lock, .. } in checks(steps) {
+        for CheckedWrites { writes, through, lock, overwrites } in checks(steps) {
+            let WriteSet { table, times, .. } = writes;
+            // No lock holds an expiry up, and the new row would bring an expired one back.
+            if self.is_extended()
+                && *overwrites
+                && self.expired(*table, Span::through(*through), *times).next().is_some()
+            {
+                return Err(CheckedWrites::overtaken());
+            }
             let is_changed = match self.is_keyed(*table) {
                 true => self.was_written_since(*table, *through),
                 false => self.last_removal(*table) > *through,
@@ -101,6 +113,13 @@ impl State {
     ) -> bool {
         self.locks.follows_checked(at, &WriteSet::during(shard.table, zone_map.times))
             && self.is_keyed(shard.table)
+    }
+
+    /// Whether a producer's offset in a keyed table has moved in this very snapshot. The batches of one
+    /// snapshot rank by their attempts, so its next rows must wait, or they might lose to earlier ones.
+    pub(super) fn follows_in_log(&self, at: Snapshot, table: TableId, producer: &str) -> bool {
+        let offset = self.offsets.0.get(&table).and_then(|offsets| offsets.get(producer));
+        self.is_extended() && self.is_keyed(table) && offset.is_some_and(|it| it.snapshot == at)
     }
 
     /// The rows that a batch may replace. Without a key it replaces none.

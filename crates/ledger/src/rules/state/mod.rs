@@ -4,6 +4,7 @@ mod apply;
 mod commit;
 mod erase;
 mod expire;
+mod extension;
 mod fold;
 mod give_up;
 mod lock;
@@ -15,7 +16,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Result, Shard, Snapshot, TableId};
 
-pub use self::fold::FoldedExpiry;
+pub use self::{extension::Extension, fold::FoldedExpiry};
 use super::{
     answers::Answers,
     catalog::Definitions,
@@ -38,6 +39,7 @@ use crate::IdentitySet;
 
 /// All that the ledger knows, apart from its records of single batches. Cheap to clone.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct State {
     pub definitions: Definitions,
     pub membership: Membership,
@@ -64,6 +66,9 @@ pub struct State {
     pub last_discard: Snapshot,
     /// The last snapshot at which TTL buckets were [split](super::Split).
     pub last_split: Snapshot,
+    /// Stored after the other fields, and only once its version is active.
+    #[serde(skip)]
+    pub extension: Extension,
 }
 
 impl State {

@@ -96,7 +96,11 @@ impl State {
                 }
                 Step::AlterTable(alter) => {
                     let id = TableId(resolve(alter.id.0));
+                    let had_retention = self.has_retention(id);
                     self.definitions.alter_table(at, AlterTable { id, ..alter }, now_micros)?;
+                    if self.is_extended() && !had_retention {
+                        self.find_future_rows(id);
+                    }
                 }
                 Step::Unchanged { id, name, since } => {
                     if self.has_changed(id, since) {
@@ -105,6 +109,7 @@ impl State {
                 }
                 Step::Checked(_) | Step::StillLocked(_) => {}
                 Step::ChangeView(change) => {
+                    self.require_keepable(&change)?;
                     let now_micros = self.time.start_of_grace(now_micros.unwrap_or(i64::MAX));
                     let resolve = |id: TableId| TableId(resolve(id.0));
                     if let Some(purged) =
@@ -202,6 +207,10 @@ impl State {
         Ok(())
     }
 
+    fn has_retention(&self, id: TableId) -> bool {
+        self.definitions.table(id).is_some_and(|table| table.spec.retention.is_some())
+    }
+
     /// Whether a plain view has been dropped, and nothing has taken its name.
     fn is_gone(&self, id: u32, name: &str) -> bool {
         let catalog = &self.definitions.catalog;
@@ -293,8 +302,12 @@ impl State {
                     .zone_map
                     .times
                     .is_some_and(|it| it.first < table.watermark.0 || it.last < table.limit.0);
-            if has_expired_rows && self.definitions.catalog.state_tables(table.id).next().is_some()
-            {
+            // Rows are staged before a retention that their own transaction declares has a limit.
+            let has_rows_below_new_limit = self.is_extended()
+                && table.is_keyed()
+                && (table.history.last_altered() == at || !table.was_visible_at(at.previous()))
+                && commit.zone_map.times.is_some_and(|it| it.first < table.limit.0);
+            if has_rows_below_new_limit || has_expired_rows && self.has_state_tables(table.id) {
                 return Err(too_old(&table));
             } else if table.limit.is_above(commit.zone_map.times) {
                 // The rows of a keyed table expire one by one, and so spoil no others.

@@ -7,6 +7,7 @@ mod answers;
 mod catalog;
 mod durability;
 mod removals;
+mod retentions;
 
 use std::time::Duration;
 
@@ -43,6 +44,11 @@ pub const STORIES: &[(&str, Story)] = &[
     ("rivals_erase_other_meters", || removals::rivals().boxed_local()),
     ("rows_without_a_time_are_folded_with_their_batch", || removals::by_row().boxed_local()),
     ("a_dropped_view_comes_back_whole", || catalog::dropped().boxed_local()),
+    ("folds_at_one_limit_have_their_own_identities", || retentions::same_limit().boxed_local()),
+    ("a_view_keeps_all_rows_under_a_longer_retention", || retentions::lengthened().boxed_local()),
+    ("a_view_refuses_a_retention_that_it_cannot_keep", || retentions::too_late().boxed_local()),
+    ("groups_that_are_folded_too_old_expire_at_once", || retentions::born_old().boxed_local()),
+    ("a_session_keeps_the_rows_that_were_folded", || retentions::in_session().boxed_local()),
     ("rights_go_by_the_table", || catalog::rights().boxed_local()),
     ("mistakes_are_refused", || catalog::mistakes().boxed_local()),
     ("states_are_repaired_listed_and_given_up", || durability::wiped().boxed_local()),
@@ -75,7 +81,7 @@ struct Twins {
 }
 
 /// The time so many seconds after the cluster's start.
-fn at(seconds: i64) -> String {
+pub fn at(seconds: i64) -> String {
     let seconds = seconds + 86_400;
     let day = if seconds < 86_400 { "2026-12-31" } else { "2027-01-01" };
     format!("{day} {:02}:{:02}:{:02}", seconds / 3600 % 24, seconds / 60 % 60, seconds % 60)

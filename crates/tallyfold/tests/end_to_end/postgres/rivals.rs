@@ -87,3 +87,29 @@ async fn a_lone_write_is_tried_again_at_the_snapshot_that_it_has_asked_for() {
     let rows = cluster.rows("SELECT n FROM copy").await;
     assert_eq!(rows, if heard == "Z" { json!([[7]]) } else { json!([]) }, "{heard}");
 }
+
+#[tokio::test]
+async fn a_column_that_is_replaced_by_hand_loses_no_rivals_value() {
+    let cluster = with_one_row(1).await;
+    let (mut client, mut rival) = (Client::ready(&cluster), Client::ready(&cluster));
+    let migration = "BEGIN; ALTER TABLE t ADD wide BIGINT; UPDATE t SET wide = n; \
+        ALTER TABLE t DROP n; ALTER TABLE t RENAME wide TO n";
+    expect(&mut client, &[(migration, "C C C C C ZT")]);
+    expect(&mut rival, &[("INSERT INTO t (n) VALUES (20)", "C Z")]);
+    expect(&mut client, &[("COMMIT", "40001 Z")]);
+
+    expect(&mut rival, &[("BEGIN; INSERT INTO t (n) VALUES (30)", "C C ZT")]);
+    expect(&mut client, &[(migration, "C C C C C ZT"), ("COMMIT", "C Z")]);
+    expect(&mut rival, &[("COMMIT", "40001 Z")]);
+    assert_eq!(cluster.rows("SELECT n FROM t ORDER BY 1").await, json!([[7], [20]]));
+}
+
+#[tokio::test]
+async fn an_old_snapshot_is_not_read_without_an_added_default() {
+    let cluster = with_one_row(1).await;
+    let mut client = Client::ready(&cluster);
+    client.ask("BEGIN ISOLATION LEVEL REPEATABLE READ");
+    let before = client.ask("SELECT n FROM t");
+    cluster.ask("ALTER TABLE t ADD factor INT NOT NULL DEFAULT 1").await;
+    expect(&mut client, &[("SELECT n FROM t", &before), ("SELECT factor FROM t", "40001 ZE")]);
+}

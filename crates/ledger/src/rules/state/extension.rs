@@ -1,0 +1,83 @@
+//! The section of the state that version 11 has added, and the layout of the state as a whole.
+//!
+//! The state is stored and sent by position. Until version 11 is active, an older binary must be able to
+//! read it, so the [`Extension`] is neither filled nor written. Afterwards it follows the other fields,
+//! and a reader knows that from the version among them.
+
+use std::{collections::BTreeMap, fmt};
+
+use serde::{
+    Deserialize, Deserializer, Serialize, Serializer,
+    de::{Error, SeqAccess, Visitor},
+    ser::SerializeTuple,
+};
+use tallyfold_model::{Snapshot, TableId, Version};
+
+use super::State;
+use crate::rules::expiries::Expiries;
+
+/// What the ledger keeps only once version 11 is active. A rule must not change it before then.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Extension {
+    /// For each table that has had a row with a time.
+    pub(super) expiries: BTreeMap<TableId, Expiries>,
+}
+
+impl State {
+    /// Whether the rules and the [`Extension`] of version 11 are in use.
+    pub fn is_extended(&self) -> bool {
+        self.membership.version.has(Version::V11)
+    }
+
+    /// Fills the [`Extension`] from the other fields, as version 11 becomes active.
+    pub(super) fn extend(&mut self, at: Snapshot) {
+        for table in self.definitions.catalog.clone().tables.values() {
+            let expiries = Expiries::of_older_table(at, table, self.shards.in_table(table.id));
+            self.extension.expiries.insert(table.id, expiries);
+            self.find_future_rows(table.id);
+        }
+    }
+}
+
+/// The fields of version 10.
+#[derive(Serialize)]
+struct BaseRef<'a>(#[serde(with = "State")] &'a State);
+
+#[derive(Deserialize)]
+struct Base(#[serde(with = "State")] State);
+
+impl Serialize for State {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut sections = serializer.serialize_tuple(1 + usize::from(self.is_extended()))?;
+        sections.serialize_element(&BaseRef(self))?;
+        if self.is_extended() {
+            sections.serialize_element(&self.extension)?;
+        }
+        sections.end()
+    }
+}
+
+impl<'de> Deserialize<'de> for State {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(2, Sections)
+    }
+}
+
+struct Sections;
+
+impl<'de> Visitor<'de> for Sections {
+    type Value = State;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("the sections of the ledger's state")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut sections: A) -> Result<State, A::Error> {
+        let missing = |nth| A::Error::invalid_length(nth, &self);
+        let Base(mut state) = sections.next_element()?.ok_or_else(|| missing(0))?;
+        if state.is_extended() {
+            state.extension = sections.next_element()?.ok_or_else(|| missing(1))?;
+        }
+        Ok(state)
+    }
+}

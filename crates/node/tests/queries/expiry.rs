@@ -1,0 +1,129 @@
+//! What an expiry means for those who have read its rows, and for rows that come late.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::FutureExt;
+use serde_json::{Value, json};
+use tallyfold_model::{BatchId, Code, Snapshot};
+use tallyfold_node::Writes;
+use tallyfold_query::QueryRequest;
+use tokio::time::sleep;
+
+use crate::{
+    Story,
+    cluster::{Cluster, Setup},
+    state_tables::at,
+};
+
+pub const STORIES: &[(&str, Story)] = &[
+    ("an_update_of_expired_rows_is_a_serialization_failure", || overtaken().boxed_local()),
+    ("a_fetch_lacks_no_row_that_has_expired_since", || fetched().boxed_local()),
+    ("late_rows_expire_before_the_next_step", || late_rows().boxed_local()),
+    ("a_new_table_refuses_its_transactions_old_rows", || born_old().boxed_local()),
+    ("an_expiry_bars_a_look_back_only_at_its_own_times", || looked_back().boxed_local()),
+];
+
+const SETUP: Setup = Setup { name: "expiry", nodes: 3, sites: 3, tune: |_| {} };
+const KEYED: (&str, &str) = (", PRIMARY KEY (meter, ts)", "");
+const BY_ROW: (&str, &str) = ("", ", expiry = 'row'");
+const BY_BATCH: (&str, &str) = ("", "");
+
+fn create((key, option): (&str, &str), retention: &str) -> String {
+    format!(
+        "CREATE TABLE t (meter INT, ts TIMESTAMP, n INT{key}) \
+         WITH (time_column = 'ts', retention = '{retention}'{option})"
+    )
+}
+
+async fn start(kind: (&str, &str), retention: &str) -> Result<Cluster> {
+    let cluster = Cluster::start(&SETUP).await;
+    cluster.ask(&create(kind, retention), None).await?;
+    Ok(cluster)
+}
+
+/// Saves a batch with a row for each time, in seconds after the cluster's start.
+async fn save(cluster: &Cluster, seq: u64, times: &[i64]) -> Result<Snapshot> {
+    let rows = String::from_iter(times.iter().map(|&time| format!("1,{},0\n", at(time))));
+    Ok(cluster.save("t", "p", seq, &format!("meter,ts,n\n{rows}")).await?.snapshot)
+}
+
+async fn count(cluster: &Cluster, filter: &str, as_of: Option<Snapshot>) -> Result<Value, Code> {
+    let reply = cluster.ask(&format!("SELECT count(*) FROM t WHERE {filter}"), as_of).await;
+    reply.map(|it| it.rows[0][0].clone()).map_err(|error| error.code)
+}
+
+async fn overtaken() -> Result<()> {
+    for kind in [KEYED, BY_ROW, BY_BATCH] {
+        let (cluster, mut writes) = (start(kind, "60 seconds").await?, Writes::default());
+        save(&cluster, 1, &[-30]).await?;
+        cluster.put_in(0, &mut writes, QueryRequest::new("UPDATE t SET n = n + 1")).await?;
+        sleep(Duration::from_secs(45)).await;
+        let outcome = cluster.nth_front(0).commit(writes, &QueryRequest::new("COMMIT")).await;
+        let outcome = outcome.map_err(|error| error.code);
+        ensure!(outcome == Err(Code::SerializationFailure), "{kind:?}: {outcome:?}");
+    }
+    Ok(())
+}
+
+async fn fetched() -> Result<()> {
+    for kind in [KEYED, BY_ROW] {
+        let cluster = start(kind, "60 seconds").await?;
+        save(&cluster, 1, &[-30, 30]).await?;
+        save(&cluster, 2, &[-31]).await?;
+        let then = Some(save(&cluster, 3, &[31, 32]).await?);
+        sleep(Duration::from_secs(45)).await;
+        for (seq, snapshot, expected) in [
+            (1, None, Ok(1)),
+            (1, then, Err(Code::Expired)),
+            (2, then, Err(Code::Expired)),
+            (3, then, Ok(2)),
+        ] {
+            let (batch, permit) = (BatchId { producer: "p".into(), seq }, &mut Default::default());
+            let rows = cluster.nth_front(0).fetcher.fetch("t", &batch, snapshot, permit).await;
+            let rows = rows.map(|it| it.num_rows()).map_err(|error| error.code);
+            ensure!(rows == expected, "{kind:?}, {batch} at {snapshot:?}: {rows:?}");
+        }
+    }
+    Ok(())
+}
+
+async fn late_rows() -> Result<()> {
+    let cluster = start(BY_ROW, "12 hours").await?;
+    sleep(Duration::from_secs(5)).await;
+    save(&cluster, 1, &[-20 * 3600, 0]).await?;
+    sleep(Duration::from_secs(5)).await;
+    let rows = count(&cluster, "true", None).await;
+    ensure!(rows == Ok(json!(1)), "{rows:?}");
+    Ok(())
+}
+
+async fn born_old() -> Result<()> {
+    let cluster = Cluster::start(&SETUP).await;
+    for others in ["", ", (2, now(), 0)"] {
+        let insert = format!("INSERT INTO t VALUES (1, now() - interval '90 days', 0){others}");
+        let mut writes = Writes::default();
+        for sql in [create(KEYED, "30 days"), insert] {
+            cluster.put_in(0, &mut writes, QueryRequest::new(sql)).await?;
+        }
+        let outcome = cluster.nth_front(0).commit(writes, &QueryRequest::new("COMMIT")).await;
+        ensure!(outcome.as_ref().is_err_and(|it| it.code == Code::Expired), "{outcome:?}");
+    }
+    Ok(())
+}
+
+async fn looked_back() -> Result<()> {
+    for kind in [KEYED, BY_ROW, BY_BATCH] {
+        let cluster = start(kind, "60 seconds").await?;
+        save(&cluster, 1, &[-40, -30]).await?;
+        let then = Some(save(&cluster, 2, &[60]).await?);
+        sleep(Duration::from_secs(45)).await;
+        for (test, time, expected) in
+            [("<", -45, Ok(json!(0))), ("<", -35, Err(Code::Expired)), (">", -25, Ok(json!(1)))]
+        {
+            let rows = count(&cluster, &format!("ts {test} '{}'", at(time)), then).await;
+            ensure!(rows == expected, "{kind:?}, {test} {time}: {rows:?}");
+        }
+    }
+    Ok(())
+}

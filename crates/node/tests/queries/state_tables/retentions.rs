@@ -1,0 +1,113 @@
+//! Retentions that change, of a view and of its table.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::{Value, json};
+use tallyfold_model::{Code, Shard, Span};
+use tallyfold_node::Caller;
+use tallyfold_query::{OnUnreachable, QueryRequest};
+use tokio::time::sleep;
+
+use super::{METERS, SETUP, THREE, Twins};
+use crate::cluster::Cluster;
+
+impl Twins {
+    /// A table without a retention, and a view of it by day.
+    async fn by_day(retention: &str) -> Result<Self> {
+        let twins = Self { cluster: Cluster::start(&THREE).await };
+        twins.ask("CREATE TABLE t (ts TIMESTAMP, age INT) WITH (time_column = 'ts')").await?;
+        let view = format!(
+            "CREATE MATERIALIZED VIEW v WITH (retention = '{retention}') AS \
+             SELECT ts::date AS day, max(age) AS age FROM t GROUP BY 1"
+        );
+        twins.ask(&view).await.map(|_| twins)
+    }
+
+    /// Adds one batch, with rows of so many days ago.
+    async fn add_aged(&self, ages: &[u32]) -> Result<()> {
+        let row = |age| format!("(now() - interval '{age} days', {age})");
+        let rows = Vec::from_iter(ages.iter().map(row)).join(", ");
+        self.ask(&format!("INSERT INTO t VALUES {rows}")).await.map(drop)
+    }
+
+    async fn keep(&self, relation: &str, retention: &str) -> Result<()> {
+        self.ask(&format!("ALTER {relation} SET (retention = '{retention}')")).await?;
+        sleep(Duration::from_secs(20)).await;
+        Ok(())
+    }
+
+    async fn expect_ages(&self, expected: Value) -> Result<()> {
+        let ages = self.ask("SELECT age FROM v ORDER BY day").await?;
+        ensure!(ages == expected, "{ages}");
+        Ok(())
+    }
+}
+
+pub async fn same_limit() -> Result<()> {
+    let twins = Twins::by_day("forever").await?;
+    for age in [100, 60] {
+        twins.keep("TABLE t", "1 year").await?;
+        twins.add_aged(&[age]).await?;
+        twins.keep("TABLE t", "30 days").await?;
+    }
+    let ledger = &twins.cluster.ledger;
+    let table = ledger.catalog().states_named("v").context("it has no states")?.id;
+    let newest = ledger.newest().await?;
+    let shard = Shard { table, partition: ledger.shards(table, newest)?[0].partition };
+    let entries = ledger.entries(shard, Span::through(newest), 10).await?;
+    ensure!(matches!(&entries[..], [a, b] if a.batch != b.batch), "{entries:?}");
+    Ok(())
+}
+
+pub async fn lengthened() -> Result<()> {
+    let twins = Twins::by_day("forever").await?;
+    for age in [200, 60, 40, 1] {
+        twins.add_aged(&[age]).await?;
+    }
+    twins.keep("TABLE t", "100 days").await?;
+    twins.keep("MATERIALIZED VIEW v", "10 days").await?;
+    twins.keep("MATERIALIZED VIEW v", "forever").await?;
+    twins.keep("TABLE t", "30 days").await?;
+    twins.expire_to(1).await?;
+    twins.expect_ages(json!([[60], [40], [1]])).await
+}
+
+pub async fn too_late() -> Result<()> {
+    let twins = Twins::by_day("forever").await?;
+    twins.add_aged(&[200]).await?;
+    twins.add_aged(&[300, 50]).await?;
+    twins.keep("TABLE t", "100 days").await?;
+    twins.keep("MATERIALIZED VIEW v", "150 days").await?;
+    twins.keep("MATERIALIZED VIEW v", "160 days").await?;
+    twins.refuses("ALTER MATERIALIZED VIEW v SET (retention = 'forever')", Code::Conflict).await?;
+    twins.keep("TABLE t", "30 days").await?;
+    twins.keep("MATERIALIZED VIEW v", "forever").await?;
+    twins.expect_ages(json!([[50]])).await
+}
+
+pub async fn born_old() -> Result<()> {
+    let twins = Twins::by_day("100 days").await?;
+    twins.add_aged(&[200, 50]).await?;
+    sleep(Duration::from_secs(5)).await;
+    twins.keep("TABLE t", "30 days").await?;
+    twins.expect_ages(json!([[50]])).await
+}
+
+pub async fn in_session() -> Result<()> {
+    let twins = Twins::start(&SETUP, "", METERS).await?;
+    twins.fill().await?;
+    let (cluster, total) = (&twins.cluster, || QueryRequest::new("SELECT sum(n) FROM v"));
+    let session = cluster.nth_front(0).ask(total(), Caller::plain("test")).await?.0.session;
+    let (used, layout) = (cluster.partitions_of("t").await?, cluster.layout());
+    twins.expire_to(0).await?;
+    let mut used = used.values().map(|id| &layout.partitions[id]);
+    let apart =
+        used.find(|it| it.holders().all(|node| node.0 > 2)).context("all are on gateways")?;
+    apart.holders().for_each(|node| cluster.kill(node));
+    let partial = || QueryRequest { on_unreachable: OnUnreachable::Partial, ..total() };
+    ensure!(!cluster.put(partial()).await?.missing.is_empty());
+    let outcome = cluster.put(QueryRequest { session: Some(session), ..partial() }).await;
+    ensure!(outcome.as_ref().is_err_and(|it| it.code == Code::WouldGoBackwards), "{outcome:?}");
+    Ok(())
+}
