@@ -35,7 +35,7 @@ pub fn split(script: &str) -> Vec<Statement<'_>> {
 /// Whether a statement is certain to change nothing, and so may be sent twice.
 pub fn only_reads(statement: &str) -> bool {
     const VERBS: [&str; 7] = ["select", "with", "values", "table", "show", "(", "\\"];
-    const WRITING: [&str; 2] = ["into", "delete"];
+    const WRITING: [&str; 5] = ["into", "insert", "update", "delete", "merge"];
     let is_among =
         |words: &[&str], token: &str| words.iter().any(|it| it.eq_ignore_ascii_case(token));
     let rests = std::iter::successors(Some(statement), |rest| Some(&rest[token(rest).len()..]));
@@ -138,6 +138,9 @@ mod tests {
             "INSERT INTO t VALUES (1)",
             "WITH a AS (SELECT 1) INSERT INTO t TABLE a",
             "TRUNCATE t",
+            "WITH a AS (SELECT 1) UPDATE t SET n = n + 1",
+            "WITH a AS (UPDATE t SET n = n + 1 RETURNING n) TABLE a",
+            "WITH a AS (SELECT 1) MERGE t USING a ON true WHEN NOT MATCHED THEN INSERT VALUES (1)",
         ];
         assert!(!writes.into_iter().any(only_reads));
     }
