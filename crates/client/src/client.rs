@@ -19,6 +19,7 @@ use crate::metrics::Metrics;
 
 /// Longer than the server's own default, so that its reason for giving up is heard.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(40);
+const LISTING_RETRIES: u32 = 8;
 
 /// Added to a query's own timeout, for the same reason.
 const GRACE: Duration = Duration::from_secs(1);
@@ -153,7 +154,7 @@ impl Client {
     }
 
     /// Saves the rows of a range of offsets, and its rejects in the table that they come with, in one
-    /// snapshot. Both are Arrow streams, but `rows` may be empty.
+    /// snapshot. Both are Arrow streams, but `rows` may be empty. Gives how many of those were too old.
     pub async fn append_with_rejects(
         &self,
         table: &str,
@@ -161,7 +162,7 @@ impl Client {
         Range { start, end }: Range<u64>,
         rows: &[u8],
         (rejects_table, rejects): (&str, &[u8]),
-    ) -> Result<(), Failure> {
+    ) -> Result<u64, Failure> {
         let path = format!(
             "/v1/tables/{}/offsets/{}?from={start}&to={end}&rows_bytes={}&rejects_table={}",
             escaped(table),
@@ -169,9 +170,8 @@ impl Client {
             rows.len(),
             escaped(rejects_table),
         );
-        self.send(self.putting(&path, Format::Arrow, [rows, rejects].concat().into()))
-            .await
-            .map(drop)
+        let request = self.putting(&path, Format::Arrow, [rows, rejects].concat().into());
+        expired_rows_in(&self.send(request).await?)
     }
 
     /// The offsets of a table's producers, or of one of them.
@@ -201,7 +201,8 @@ impl Client {
         let response = request.timeout(self.timeout.unwrap_or(DEFAULT_TIMEOUT)).send().await?;
         let home = response.headers().get("tallyfold-home").and_then(|url| url.to_str().ok());
         let home = home.map(String::from);
-        Ok(Saved { receipt: parse(&body_of(response).await?)?, home })
+        let reply = body_of(response).await?;
+        Ok(Saved { receipt: parse(&reply)?, expired_rows: expired_rows_in(&reply)?, home })
     }
 
     /// A client of another node of the same cluster, unless its token would travel without TLS.
@@ -259,7 +260,14 @@ impl Client {
 
     /// The batches whose identities are taken, also if they have been removed.
     pub async fn identities(&self, table: &str) -> Result<Vec<Identity>, Failure> {
-        self.list(table, "?identities=true").await
+        let mut retries = 0..LISTING_RETRIES;
+        loop {
+            match self.list(table, "?identities=true").await {
+                // Retention has overtaken the snapshot that was the newest.
+                Err(Failure::Refused(it)) if it.status == 410 && retries.next().is_some() => {}
+                outcome => return outcome,
+            }
+        }
     }
 
     /// The batches first held by the snapshots in `(after, snapshot]`.
@@ -306,6 +314,15 @@ impl Client {
     async fn send(&self, request: RequestBuilder) -> Result<Bytes, Failure> {
         send(request.timeout(self.timeout.unwrap_or(DEFAULT_TIMEOUT))).await
     }
+}
+
+fn expired_rows_in(reply: &[u8]) -> Result<u64, Failure> {
+    #[derive(Deserialize)]
+    struct Counted {
+        #[serde(default)]
+        expired_rows: u64,
+    }
+    parse(reply).map(|reply: Counted| reply.expired_rows)
 }
 
 fn batch_path(table: &str, producer: &str, seq: u64) -> String {

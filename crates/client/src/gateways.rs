@@ -29,6 +29,12 @@ pub struct Tried<T> {
     pub retries: u32,
 }
 
+impl Tried<Saved> {
+    fn receipt(self) -> Tried<Receipt> {
+        Tried { outcome: self.outcome.map(|saved| saved.receipt), retries: self.retries }
+    }
+}
+
 /// The gateways of one cluster.
 #[derive(Debug)]
 pub struct Gateways {
@@ -67,6 +73,12 @@ impl Gateways {
         Self { homes: None, ..self }
     }
 
+    /// Leaves the first so many gateways out until they are ready, since they have just failed.
+    pub fn passing_over(self, count: usize) -> Self {
+        self.all.iter().take(count).for_each(Node::pass_over);
+        self
+    }
+
     /// Each gateway, whether or not it answers.
     pub fn clients(&self) -> impl Iterator<Item = &Client> + Clone {
         self.all.iter().map(|gateway| &gateway.client)
@@ -90,7 +102,7 @@ impl Gateways {
             let client = client.with_timeout(timeout);
             async move { client.put_for_hint(table, producer, seq, Format::Arrow, body.clone()).await }
         };
-        self.save(table, producer, attempt).await
+        self.save(table, producer, attempt).await.receipt()
     }
 
     /// The same in the place of another batch of the producer, whose seq is the second.
@@ -106,7 +118,7 @@ impl Gateways {
             let client = client.with_timeout(timeout);
             async move { client.replace(table, producer, seqs, Format::Arrow, body.clone()).await }
         };
-        self.save(table, producer, attempt).await
+        self.save(table, producer, attempt).await.receipt()
     }
 
     /// Saves a producer's batch by any request that is safe to repeat, at its home if it has one.
@@ -115,7 +127,7 @@ impl Gateways {
         table: &str,
         producer: &str,
         attempt: impl Fn(&Client) -> Attempt,
-    ) -> Tried<Receipt> {
+    ) -> Tried<Saved> {
         let key = (table.to_owned(), producer.to_owned());
         let home =
             self.homes.as_ref().and_then(|homes| homes.lock().of_producer.get(&key).cloned());
@@ -136,7 +148,7 @@ impl Gateways {
         if let Some(homes) = &self.homes {
             homes.lock().follow(key, hint, &self.all[0].client);
         }
-        Tried { outcome: outcome.map(|Saved { receipt, .. }| receipt), retries }
+        Tried { outcome, retries }
     }
 
     /// Asks, and goes elsewhere only if a gateway is silent: a refusal is the cluster's answer.
@@ -182,7 +194,9 @@ async fn persist<T, Attempt: Future<Output = Result<T, Failure>>>(
         if let Err(Failure::Unanswered(_)) = outcome {
             node.pass_over();
         }
-        if !outcome.as_ref().is_err_and(&is_worth_retrying) || began.elapsed() > PATIENCE {
+        // One frozen node may use up all the patience, and says nothing about the others.
+        let is_weary = retries > 0 && began.elapsed() > PATIENCE;
+        if !outcome.as_ref().is_err_and(&is_worth_retrying) || is_weary {
             return Tried { outcome, retries };
         }
         sleep(pause).await;

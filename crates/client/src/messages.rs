@@ -56,6 +56,8 @@ pub struct Receipt {
 pub struct Saved {
     /// Its body.
     pub receipt: Receipt,
+    /// How many of its rows had passed the table's retention, and so never count.
+    pub expired_rows: u64,
     /// The URL in its header `Tallyfold-Home`.
     pub home: Option<String>,
 }
@@ -195,6 +197,12 @@ pub struct Table {
     /// It changes when the name passes to another table, or a column is renamed.
     #[serde(default)]
     pub version: String,
+    /// It changes with a column's default. A cluster that has not been finalized gives none.
+    pub defaults_version: Option<String>,
+    /// Where its retention ends, in microseconds since 1970.
+    pub retention_limit: Option<i64>,
+    /// How it has been altered. Only the tools of the same release can read this.
+    pub alterations: Option<serde_json::Value>,
     /// Its columns, in order.
     pub columns: Vec<TableColumn>,
     /// The name of its column of times.
@@ -282,10 +290,19 @@ pub struct Identity {
     /// What any listing says of it.
     #[serde(flatten)]
     pub listed: Listed,
-    /// The hash of its rows, in hexadecimal.
+    /// How many rows it was sent with. See [`Self::rows`].
+    sent_rows: Option<u64>,
+    /// The hash of those rows, in hexadecimal.
     pub digest: String,
     /// Whether it has been retracted, replaced or truncated.
     pub removed: bool,
+}
+
+impl Identity {
+    /// How many rows its digest is of. A keyed table lists only those that it has kept.
+    pub fn rows(&self) -> u64 {
+        self.sent_rows.unwrap_or(self.listed.rows)
+    }
 }
 
 /// How far a producer has come in the log that it copies from.

@@ -4,11 +4,12 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use arrow::array::RecordBatch;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Attempt, Code, Entry, Error, Generation, HiddenReason, History, Loss, LostBatches, NameHistory,
-    Notes, PartitionId, PlainView, Result, RetentionWatermark, SearchPath, Snapshot, TableId,
-    TableSpec, TimeSpan, ViewId,
+    Attempt, Code, ColumnDefault, Entry, Error, Generation, HiddenReason, History, Loss,
+    LostBatches, NameHistory, Notes, PartitionId, PlainView, Result, RetentionWatermark,
+    SearchPath, Snapshot, TableId, TableSpec, TimeSpan, ViewId,
 };
 
 /// A table that the ledger has recorded.
@@ -55,19 +56,31 @@ impl Table {
         format!("{}.{}", self.id, renames.count())
     }
 
+    /// A text that stays the same for as long as a row that leaves a column out gets the same value.
+    pub fn defaults_version(&self) -> String {
+        let spelled = self.spec.declared.columns.iter().filter_map(|(at, rules)| {
+            Some(match rules.default.as_ref()? {
+                ColumnDefault::Constant(text) => format!("{at}={}:{text}", text.len()),
+                _ => format!("{at};"),
+            })
+        });
+        format!("{:016x}", xxh3_64(String::from_iter(spelled).as_bytes()))
+    }
+
     /// Fails if a client has read its rows by another [version](Self::version) than the present one.
-    /// After a colon it may add the most columns that the table may have.
+    /// After a colon it may add the most columns that the table may have, and after another the
+    /// [version of the defaults](Self::defaults_version) that it has filled in.
     pub fn require_version(&self, version: Option<&str>) -> Result<()> {
         let Some(version) = version else { return Ok(()) };
-        let (version, widest) = version
-            .split_once(':')
-            .map_or((version, None), |(version, widest)| (version, Some(widest)));
+        let mut parts = version.splitn(3, ':');
         let fits = |widest: &str| widest.parse().is_ok_and(|it| self.spec.columns.len() <= it);
         let name = &self.spec.name;
-        let message = if version != self.version() {
+        let message = if parts.next() != Some(&self.version()) {
             format!("{name:?} is another table by now, or a column has been renamed")
-        } else if !widest.is_none_or(fits) {
+        } else if !parts.next().is_none_or(fits) {
             format!("a column has been added to {name:?}")
+        } else if parts.next().is_some_and(|it| it != self.defaults_version()) {
+            format!("a default of {name:?} has changed")
         } else {
             return Ok(());
         };

@@ -36,7 +36,10 @@ pub struct Listed {
     /// In a keyed table, each partition that has some of its rows.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub parts: Vec<ListedPart>,
-    /// The hash of its rows.
+    /// How many rows it was sent with, of which a keyed table may have kept fewer.
+    #[serde(skip)]
+    pub sent_rows: u32,
+    /// The hash of all those rows.
     #[serde(skip)]
     pub digest: Digest,
     /// Whether it had been retracted or truncated by the snapshot, which leaves its identity taken.
@@ -68,6 +71,7 @@ impl Cursor {
         let listed = Listed {
             is_removed: self.removed.as_ref().is_some_and(|removed| removed.has(&entry)),
             digest: entry.batch_digest(),
+            sent_rows: entry.part.as_ref().map_or(entry.rows, |part| part.batch_rows),
             producer: entry.batch.producer,
             seq: entry.batch.seq,
             rows: entry.rows,

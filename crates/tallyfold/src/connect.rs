@@ -1,10 +1,13 @@
 //! How the shell and the loader find a cluster, and what it tells them about its tables.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, anyhow};
-use tallyfold_client::{Client, Credentials, Failure, Table, TableColumn};
-use tallyfold_model::{Column, ColumnType, TableSpec};
+use tallyfold_client::{Client, Credentials, Failure, Gateways, Table, TableColumn};
+use tallyfold_model::{Code, Column, ColumnType, Snapshot, TableId, TableSpec};
 
 pub const USUAL_URL: &str = "http://127.0.0.1:7001";
 pub const IN_DOUBT: &str = "The statement may or may not take effect. Look before you repeat it.";
@@ -23,25 +26,43 @@ pub struct Args {
 /// The gateways that the user named.
 pub struct Connection {
     pub clients: Vec<Client>,
+    /// The one that served the last request, and is asked first.
+    preferred: AtomicUsize,
 }
 
 impl Connection {
     pub fn new(args: &Args) -> Self {
-        Self { clients: args.url.iter().map(|url| args.credentials.client(url)).collect() }
+        let clients = args.url.iter().map(|url| args.credentials.client(url)).collect();
+        Self { clients, preferred: 0.into() }
     }
 
-    /// Makes a request that is safe to repeat, of the first gateway that answers.
+    /// The same gateways, for requests that take turns at them and are repeated.
+    pub fn gateways(&self) -> Gateways {
+        Gateways::new(self.clients.clone()).passing_over(self.preferred.load(Relaxed))
+    }
+
+    /// Makes a request that is safe to repeat, of one gateway after another until one can serve it.
     /// A refusal is the error's [`Failure`].
     pub async fn request<T>(&self, send: impl AsyncFn(&Client) -> Result<T, Failure>) -> Result<T> {
-        let mut silences = Vec::new();
-        for client in &self.clients {
+        let (mut silences, mut refusal) = (Vec::new(), None);
+        let preferred = self.preferred.load(Relaxed);
+        for at in (preferred..self.clients.len()).chain(0..preferred) {
+            let client = &self.clients[at];
             match send(client).await {
                 Err(Failure::Unanswered(why)) => {
                     let cause = why.rsplit(": ").next().unwrap_or_default();
                     silences.push(format!("{} does not answer: {cause}", client.url()));
                 }
-                outcome => return Ok(outcome?),
+                // It may be cut off from its peers, or about to stop.
+                Err(Failure::Refused(it)) if it.status == 503 => refusal = Some(it),
+                outcome => {
+                    self.preferred.store(at, Relaxed);
+                    return Ok(outcome?);
+                }
             }
+        }
+        if let Some(refusal) = refusal {
+            return Err(Failure::Refused(refusal).into());
         }
         let advice = "Name a gateway with --url, or start one with `tallyfold node`.";
         Err(anyhow!("{}\n{advice}", silences.join("\n")))
@@ -53,11 +74,22 @@ impl Connection {
         &self,
         send: impl AsyncFnOnce(&Client) -> Result<T, Failure>,
     ) -> Result<T> {
-        let probe = async |to: &Client| match to.with_timeout(PROBE_TIMEOUT).get("/healthz").await {
+        let probe = async |to: &Client, path| {
+            to.with_timeout(PROBE_TIMEOUT).get(path).await.map(|_| to.clone())
+        };
+        let is_up = async |to: &Client| match probe(to, "/healthz").await {
             Err(silence @ Failure::Unanswered(_)) => Err(silence),
             _ => Ok(to.clone()),
         };
-        let client = self.request(probe).await?;
+        // Of several it takes one that is ready. If none is, any that is up may still wait for that.
+        let ready = match self.clients.len() {
+            1 => None,
+            _ => self.request(async |to| probe(to, "/readyz").await).await.ok(),
+        };
+        let client = match ready {
+            Some(client) => client,
+            None => self.request(is_up).await?,
+        };
         match send(&client).await {
             Err(Failure::Unanswered(why)) => {
                 let cause = why.rsplit(": ").next().unwrap_or_default();
@@ -72,13 +104,20 @@ impl Connection {
     }
 }
 
+/// Whether the cluster has refused a request for this reason.
+pub fn is_refusal(failure: &Failure, code: Code) -> bool {
+    matches!(failure, Failure::Refused(refusal) if refusal.code == code.name())
+}
+
 /// What a tool knows of a table whose rows it reads by itself.
 #[derive(Clone, PartialEq)]
 pub struct KnownTable {
-    /// As much of its declaration as checking rows needs.
+    /// As much of its declaration as checking rows needs, with the columns that clients see.
     pub spec: TableSpec,
-    /// Each batch names it, so that none is saved under columns for which it was not read.
-    pub version: String,
+    /// The same with its dropped columns and its history. A batch's digest is of these columns.
+    pub stored: tallyfold_model::Table,
+    version: String,
+    defaults_version: Option<String>,
     /// Whether its batches could ever expire.
     pub has_times: bool,
     /// Whether a later row replaces an earlier one, so that the order of its batches matters.
@@ -87,19 +126,57 @@ pub struct KnownTable {
 
 impl KnownTable {
     pub fn of(table: &Table) -> Result<Self> {
-        let version = table.version.clone();
+        let mut stored = tallyfold_model::Table::new(TableId(0), Snapshot::EMPTY, spec_of(table)?);
+        if let Some(alterations) = &table.alterations {
+            stored.history.alterations = serde_json::from_value(alterations.clone())?;
+        }
         Ok(Self {
-            spec: spec_of(table)?,
-            version,
+            spec: stored.spec.as_shown(),
+            stored,
+            version: table.version.clone(),
+            defaults_version: table.defaults_version.clone(),
             has_times: table.time_column.is_some(),
             is_keyed: table.primary_key.is_some(),
         })
+    }
+
+    #[cfg(test)]
+    pub fn plain(spec: TableSpec) -> Self {
+        Self {
+            stored: tallyfold_model::Table::new(TableId(0), Snapshot::EMPTY, spec.clone()),
+            spec,
+            version: String::new(),
+            defaults_version: None,
+            has_times: false,
+            is_keyed: false,
+        }
+    }
+
+    /// What a batch names, so that it is not saved under columns for which it was not read. The table
+    /// may grow to `widest` columns, and may get other defaults unless the rows have them filled in.
+    pub fn condition(&self, widest: usize, has_defaults: bool) -> String {
+        let dropped = self.stored.spec.columns.len() - self.spec.columns.len();
+        let defaults = self.defaults_version.as_ref().filter(|_| has_defaults);
+        let defaults = defaults.map(|it| format!(":{it}")).unwrap_or_default();
+        format!("{}:{}{defaults}", self.version, widest + dropped)
+    }
+
+    /// Whether a [condition](Self::condition) can name its defaults.
+    pub fn guards_defaults(&self) -> bool {
+        self.defaults_version.is_some()
+    }
+
+    /// Each declaration under which a saved batch may have been read, from the present one back.
+    /// They are those by which the cluster recognises a replay.
+    pub fn declarations(&self) -> impl Iterator<Item = TableSpec> {
+        let former = std::iter::once_with(|| self.stored.specs_before_renames(Snapshot::EMPTY));
+        std::iter::once(self.stored.spec.clone()).chain(former.flatten())
     }
 }
 
 fn spec_of(table: &Table) -> Result<TableSpec> {
     if let Some(declaration) = &table.declaration {
-        return Ok(serde_json::from_value::<TableSpec>(declaration.clone())?.as_shown());
+        return Ok(serde_json::from_value(declaration.clone())?);
     }
     let column = |TableColumn { name, sql_type, nullable }: &TableColumn| {
         let column_type = type_named(sql_type);

@@ -19,7 +19,10 @@ use arrow::{
     },
     util::display::array_value_to_string,
 };
-use tallyfold_model::{Column, ColumnType, Error, Result, TableSpec, TimeSpan, time::Zone};
+use tallyfold_model::{
+    Column, ColumnType, Error, Result, TableSpec, TimeSpan,
+    time::{Zone, clock_text},
+};
 
 use super::{
     Budget, Matcher, bad,
@@ -57,8 +60,8 @@ impl<'a> Gatherer<'a> {
         for field in schema.fields() {
             let at = matcher.position(field.name())?;
             let (from, column) = (field.data_type(), &table.columns[at]);
-            if !converts(from, column.column_type) {
-                let what = format!("values of type {from} do not fit {}", column.column_type);
+            if !(converts(from, column.column_type) || table.rules(at).is_time && is_clock(from)) {
+                let what = format!("values of type {from} do not fit {}", table.type_name(at));
                 return Err(bad(what).at(place_of(column)));
             }
             present.push(at);
@@ -124,6 +127,14 @@ fn converts(from: &DataType, to: ColumnType) -> bool {
         }
         _ if from.is_numeric() => matches!(to, Int | BigInt | Decimal { .. } | Double),
         _ => is_spelled(from),
+    }
+}
+
+/// Whether its values are times of day, which only a `TIME` takes.
+fn is_clock(from: &DataType) -> bool {
+    match from {
+        DataType::Dictionary(_, values) => is_clock(values),
+        _ => matches!(from, DataType::Time32(_) | DataType::Time64(_)),
     }
 }
 
@@ -238,6 +249,16 @@ impl Conversion<'_> {
                         text::micros_of(nanos(it))
                     })
                 }
+            }
+            // The column's rules refuse what lies outside a day.
+            (DataType::Time32(_) | DataType::Time64(_), _) => {
+                let is_narrow = matches!(from, DataType::Time32(_));
+                let ticks = if is_narrow { &cast(array, &DataType::Int32)? } else { array };
+                let tick_nanos = i128::from(tick_nanos(from));
+                self.spell::<Int64Type>(&cast(ticks, &DataType::Int64)?, budget, |ticks| {
+                    let micros = text::micros_of(i128::from(ticks) * tick_nanos);
+                    micros.map_or_else(|| format!("{ticks} ticks"), clock_text)
+                })
             }
             (DataType::UInt64, _) => self.spell::<UInt64Type>(array, budget, |it| it.to_string()),
             _ if from.is_integer() => {
@@ -364,9 +385,14 @@ fn day_in(zone: Option<&Zone>, nanos: i128) -> Option<i32> {
 fn tick_nanos(time: &DataType) -> i64 {
     match time {
         DataType::Date32 => TimeSpan::MICROS_PER_DAY * 1000,
-        DataType::Timestamp(TimeUnit::Second, _) => 1_000_000_000,
-        DataType::Timestamp(TimeUnit::Microsecond, _) => 1000,
-        DataType::Timestamp(TimeUnit::Nanosecond, _) => 1,
+        DataType::Timestamp(unit, _) | DataType::Time32(unit) | DataType::Time64(unit) => {
+            match unit {
+                TimeUnit::Second => 1_000_000_000,
+                TimeUnit::Millisecond => 1_000_000,
+                TimeUnit::Microsecond => 1000,
+                TimeUnit::Nanosecond => 1,
+            }
+        }
         _ => 1_000_000,
     }
 }

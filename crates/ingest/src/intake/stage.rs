@@ -10,10 +10,11 @@ use std::{
     time::Duration,
 };
 
-use arrow::array::RecordBatch;
+use arrow::{array::RecordBatch, compute::filter_record_batch};
 use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
+use tallyfold_codec::Reader;
 use tallyfold_host::{Host, Reservation};
 use tallyfold_ledger::{Commit, Inventory, TakeInventory};
 use tallyfold_model::{
@@ -26,7 +27,10 @@ use super::{
     write::{Copier, Copies, Parcel, Transfer},
     writer::OpenAttempt,
 };
-use crate::{Format, Permit, Placed, budget, copies::Fetch};
+use crate::{
+    Format, Permit, Placed, budget,
+    copies::{self, Fetch},
+};
 
 /// A replica that takes longer to say which copies it has is taken to have none.
 const INVENTORY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -54,6 +58,17 @@ impl StagedBatch {
     /// Says that its transaction has committed.
     pub fn note_committed(&self) {
         self.copies.attempts.iter().for_each(OpenAttempt::committed);
+    }
+}
+
+impl Parcel {
+    /// The same without the rows that it counts as expired.
+    fn without_expired(self, table: &Table) -> Result<Self> {
+        let Some(times) = &self.times else { return Ok(self) };
+        let least = if table.is_keyed() { table.limit } else { table.watermark };
+        let rows = copies::read(&table.spec, Reader::new(&self.copy))?;
+        let kept = filter_record_batch(&rows, &least.spares(times));
+        Self::of(table, self.batch, kept.map_err(|_| Error::met_a_bug())?)
     }
 }
 
@@ -132,13 +147,28 @@ impl Intake {
         Ok(StagedBatch { copies, table: table.clone(), lasts_until })
     }
 
-    /// The same for a client's Arrow stream, which is checked and bounded as a batch is.
-    pub async fn stage_stream(&self, table: &Arc<Table>, body: &Bytes) -> Result<StagedBatch> {
+    /// The same for a client's Arrow stream, which is checked and bounded as a batch is. The rows that
+    /// would never count are left out, which may be all of them. It also gives their number.
+    pub async fn stage_stream(
+        &self,
+        table: &Arc<Table>,
+        body: &Bytes,
+    ) -> Result<(Option<StagedBatch>, u32)> {
         let batch = self.0.sql_producer.next_batch(table.id);
         let _reservation = budget::admit(&self.0.budget, body.len())?;
-        let (parcel, _reservation) = self.0.packer.pack(table, &batch, Format::Arrow, body).await?;
+        let (mut parcel, _reservation) =
+            self.0.packer.pack(table, &batch, Format::Arrow, body).await?;
+        let Parcel { rows, expired_rows, .. } = parcel;
+        if table.limit.is_above(parcel.zone_map.times) {
+            return Ok((None, rows));
+        } else if expired_rows > 0 {
+            let (table, bytes) = (table.clone(), parcel.heap_bytes());
+            parcel = self.0.host.bulk_of(bytes, move || parcel.without_expired(&table)).await?;
+        }
         let mut copier = Copier::new(&self.0, table, &parcel, Transfer::Staged).await?;
-        Ok(StagedBatch { copies: copier.copy().await?, table: table.clone(), lasts_until: None })
+        let staged =
+            StagedBatch { copies: copier.copy().await?, table: table.clone(), lasts_until: None };
+        Ok((Some(staged), expired_rows))
     }
 
     /// The rows of a staged batch, read back from its replicas.

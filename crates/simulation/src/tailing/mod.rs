@@ -270,7 +270,7 @@ async fn save(node: Node, stretch: Stretch) -> tallyfold_model::Result<Fate> {
         Kind::TwoTables => {
             let table = "records".into();
             let append = Append { table, table_version: None, producer, offsets: from..to, bodies };
-            (node.front()?.append(append, &QueryRequest::new("")).await?, true)
+            (node.front()?.append(append, &QueryRequest::new("")).await?.0, true)
         }
         Kind::Empty => (node.front()?.advance("records", producer, from..to).await?, false),
     };

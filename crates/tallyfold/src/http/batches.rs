@@ -185,6 +185,7 @@ pub async fn list(
         let mut line = json!(batch);
         if range.identities {
             line["digest"] = hex::encode(batch.digest.0).into();
+            line["sent_rows"] = batch.sent_rows.into();
             line["removed"] = batch.is_removed.into();
         }
         (range.identities || !batch.is_removed).then(|| format!("{line}\n"))

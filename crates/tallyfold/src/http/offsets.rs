@@ -92,7 +92,7 @@ pub async fn append_with_rejects(
     let append = Append { table, table_version, producer, offsets: from..to, bodies };
     let request = QueryRequest { rights, timeout: TIMEOUT, ..QueryRequest::new("") };
     let appending = app.node.front()?.append(append, &request);
-    let snapshot =
+    let (snapshot, expired_rows) =
         within(TIMEOUT, "the rows may or may not be saved; ask again", appending).await?;
-    Ok(Json(json!({"snapshot": snapshot})))
+    Ok(Json(json!({"snapshot": snapshot, "expired_rows": expired_rows})))
 }

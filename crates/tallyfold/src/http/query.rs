@@ -129,6 +129,15 @@ pub async fn tables(
         let mut described = describe(&table, &catalog);
         if wanted.versions {
             described["version"] = table.version().into();
+            if front.checks_defaults() {
+                described["defaults_version"] = table.defaults_version().into();
+            }
+            if table.spec.retention.is_some() {
+                described["retention_limit"] = json!(table.limit);
+            }
+            if !table.history.alterations.is_empty() {
+                described["alterations"] = json!(table.history.alterations);
+            }
             if table.spec.declared != Default::default() {
                 described["declaration"] = json!(table.spec);
             }

@@ -5,11 +5,12 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use anyhow::Result;
 use bytes::Bytes;
-use tallyfold_client::{Client, Failure, Format, Gateways, Identity, QueryRequest};
+use tallyfold_client::{Client, Failure, Format, Gateways, Identity, QueryRequest, Table};
+use tallyfold_model::Code;
 
 use super::persist;
 use crate::{
-    connect::{self, Connection, KnownTable},
+    connect::{self, Connection, KnownTable, is_refusal},
     load::LISTING_TIMEOUT,
 };
 
@@ -23,21 +24,30 @@ pub struct Cluster {
 /// What became of a batch.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Appended {
-    /// It counts, and its producer's offset has passed its end.
-    Saved,
+    /// It counts, but for so many rows that were too old, and its producer's offset has passed its end.
+    Saved(u64),
     /// Its producer's offset was not at its start. Another consumer has most likely been faster.
     Overtaken,
 }
 
 impl Cluster {
     pub fn new(args: &connect::Args) -> Self {
-        Self { gateways: Gateways::new(Connection::new(args).clients) }
+        Self { gateways: Connection::new(args).gateways() }
     }
 
     /// The columns that a table has now, if it exists.
     pub async fn table(&self, name: &str) -> Result<Option<KnownTable>> {
+        self.described(name).await?.as_ref().map(KnownTable::of).transpose()
+    }
+
+    /// Where a table's retention ends now, in microseconds since 1970, if the gateway says so.
+    pub async fn retention_limit(&self, name: &str) -> Result<Option<i64>> {
+        Ok(self.described(name).await?.and_then(|table| table.retention_limit))
+    }
+
+    async fn described(&self, name: &str) -> Result<Option<Table>> {
         let tables = self.request(|client| async move { client.tables().await }).await?;
-        tables.iter().find(|table| table.name == name).map(KnownTable::of).transpose()
+        Ok(tables.into_iter().find(|table| table.name == name))
     }
 
     pub async fn execute(&self, sql: &str) -> Result<()> {
@@ -68,12 +78,12 @@ impl Cluster {
     /// Saves the rows of a range of offsets, given as an Arrow stream.
     pub async fn append(
         &self,
-        KnownTable { spec, version, .. }: &KnownTable,
+        table: &KnownTable,
         producer: &str,
         offsets: &Range<u64>,
         body: &Bytes,
     ) -> Result<Appended, Failure> {
-        let table = &spec.name;
+        let (version, table) = (&condition(table), &table.spec.name);
         let attempt = |client: &Client| {
             let client = client.with_timeout(TIMEOUT).for_version(version);
             async move {
@@ -81,33 +91,38 @@ impl Cluster {
             }
         };
         let save = || async { self.gateways.save(table, producer, attempt).await.outcome };
-        verdict(persist("saving a batch", save, Failure::is_retryable).await)
+        let saved = persist("saving a batch", save, Failure::is_retryable).await;
+        verdict(saved.map(|saved| saved.expired_rows))
     }
 
     /// The same together with dead letters and their table's name. `rows` may be empty.
     pub async fn append_with_rejects(
         &self,
-        KnownTable { spec, version, .. }: &KnownTable,
+        table: &KnownTable,
         producer: &str,
         offsets: &Range<u64>,
         rows: &[u8],
         rejects: (&str, &[u8]),
     ) -> Result<Appended, Failure> {
+        let (version, table) = (&condition(table), &table.spec.name);
         let append = |client: Client| async move {
             let client = client.for_version(version);
-            client.append_with_rejects(&spec.name, producer, offsets.clone(), rows, rejects).await
+            client.append_with_rejects(table, producer, offsets.clone(), rows, rejects).await
         };
         verdict(self.request(append).await)
     }
 
     /// Raises an offset to a value, unless it is there or beyond.
     pub async fn raise(&self, table: &str, producer: &str, to: u64) -> Result<()> {
-        loop {
-            let from = self.offset(table, producer).await?;
-            if from >= to || self.advance(table, producer, &(from..to)).await? == Appended::Saved {
-                return Ok(());
-            }
+        self.raise_from(table, producer, self.offset(table, producer).await?..to).await
+    }
+
+    /// The same for an offset that is most likely at the start of this range.
+    pub async fn raise_from(&self, table: &str, producer: &str, mut by: Range<u64>) -> Result<()> {
+        while !by.is_empty() && self.advance(table, producer, &by).await? == Appended::Overtaken {
+            by.start = self.offset(table, producer).await?;
         }
+        Ok(())
     }
 
     /// Passes over a range of offsets that has no rows to save.
@@ -119,7 +134,7 @@ impl Cluster {
     ) -> Result<Appended, Failure> {
         let advance =
             |client: Client| async move { client.advance(table, producer, offsets.clone()).await };
-        verdict(self.request(advance).await)
+        verdict(self.request(advance).await.map(|()| 0))
     }
 
     async fn request<T, Attempt: Future<Output = Result<T, Failure>>>(
@@ -132,14 +147,15 @@ impl Cluster {
     }
 }
 
-fn verdict<T>(outcome: Result<T, Failure>) -> Result<Appended, Failure> {
-    match outcome {
-        Ok(_) => Ok(Appended::Saved),
-        Err(failure) if is_refusal(&failure, "conflict") => Ok(Appended::Overtaken),
-        Err(failure) => Err(failure),
-    }
+/// Rows are refused once the table has another column or default, since their records then mean others.
+fn condition(table: &KnownTable) -> String {
+    table.condition(table.spec.columns.len(), true)
 }
 
-pub fn is_refusal(failure: &Failure, code: &str) -> bool {
-    matches!(failure, Failure::Refused(refusal) if refusal.code == code)
+fn verdict(expired_rows: Result<u64, Failure>) -> Result<Appended, Failure> {
+    match expired_rows {
+        Ok(expired_rows) => Ok(Appended::Saved(expired_rows)),
+        Err(failure) if is_refusal(&failure, Code::Conflict) => Ok(Appended::Overtaken),
+        Err(failure) => Err(failure),
+    }
 }

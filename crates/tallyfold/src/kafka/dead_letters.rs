@@ -11,8 +11,9 @@ use arrow::array::{
 };
 use bytes::Bytes;
 use chrono::Utc;
+use krafka::ConsumerRecord;
 
-use super::{cluster::Cluster, decoder::Reject};
+use super::{cluster::Cluster, decoder::Reject, mapping::lacks_its_time};
 
 const COLUMNS: &str = "kafka_topic TEXT, kafka_partition INT, kafka_offset BIGINT, \
                        produced TIMESTAMP, key TEXT, value TEXT, error TEXT";
@@ -35,30 +36,34 @@ pub async fn create(cluster: &Cluster, table: &str) -> Result<()> {
 pub struct Form {
     /// Keys, values and errors are cut short here.
     pub longest_bytes: usize,
-    /// Whether they get the present time, since their own are older than their table's retention.
-    pub is_restamped: bool,
+    /// Those from before this get the present time, since their table's retention would take them.
+    pub oldest_micros: i64,
 }
 
 impl Form {
-    pub const USUAL: Self = Self { longest_bytes: LONGEST_VALUE_BYTES, is_restamped: false };
+    pub const USUAL: Self = Self { longest_bytes: LONGEST_VALUE_BYTES, oldest_micros: i64::MIN };
 }
 
 pub fn rows(rejects: &[Reject], form: Form) -> Result<RecordBatch> {
     let printable = |bytes: &Bytes| printable(bytes, form.longest_bytes);
-    let now = form.is_restamped.then(|| Utc::now().timestamp_micros());
+    let now = Utc::now().timestamp_micros();
+    let is_restamped = |record: &ConsumerRecord| {
+        lacks_its_time(record) || micros(record.timestamp).is_some_and(|it| it < form.oldest_micros)
+    };
     let error = |Reject { record, why }: &Reject| {
         let why = why[..why.floor_char_boundary(form.longest_bytes)].replace('\0', "\\0");
-        match now {
-            Some(_) => format!("{why} (its own timestamp was {} ms)", record.timestamp),
-            None => why,
+        match is_restamped(record) {
+            true => format!("{why} (its own timestamp was {} ms)", record.timestamp),
+            false => why,
         }
     };
     let records = || rejects.iter().map(|reject| &reject.record);
     let topics = StringArray::from_iter_values(records().map(|it| &*it.topic));
     let partitions = Int32Array::from_iter_values(records().map(|it| it.partition));
     let offsets = Int64Array::from_iter_values(records().map(|it| it.offset));
-    let times =
-        TimestampMicrosecondArray::from_iter(records().map(|it| now.or(micros(it.timestamp))));
+    let time =
+        |it: &ConsumerRecord| if is_restamped(it) { Some(now) } else { micros(it.timestamp) };
+    let times = TimestampMicrosecondArray::from_iter(records().map(time));
     let keys = StringArray::from_iter(records().map(|it| it.key.as_ref().map(printable)));
     let values = StringArray::from_iter(records().map(|it| it.value.as_ref().map(printable)));
     let errors = rejects.iter().map(error);

@@ -16,7 +16,7 @@ use arrow::{array::RecordBatch, compute::concat_batches};
 use krafka::ConsumerRecord;
 use serde_json::value::RawValue;
 use tallyfold_ingest::{Format, check, conform};
-use tallyfold_model::Error;
+use tallyfold_model::{Error, TableSpec};
 use tallyfold_sql::Planner;
 use tokio::task::spawn_blocking;
 
@@ -120,6 +120,13 @@ impl Decoder {
         Self { table, ..self.clone() }.checked()
     }
 
+    /// The same by any declaration that the table has had, with its dropped columns.
+    pub fn under(&self, spec: TableSpec) -> Self {
+        let mut decoder = self.clone();
+        decoder.table.spec = spec;
+        decoder
+    }
+
     /// A header or a mapping that does not fit is no record's fault.
     fn checked(self) -> Result<Self> {
         self.mapping.check(&self.table.spec)?;
@@ -134,6 +141,7 @@ impl Decoder {
         all: Arc<Vec<ConsumerRecord>>,
         positions: Range<usize>,
     ) -> Result<Option<Decoded>> {
+        self.mapping.check_is_known(&all[positions.clone()])?;
         let schemas = match &self.registry {
             Some(registry) => registry.schemas_of(&all[positions.clone()]).await?,
             None => Schemas::new(),
@@ -231,7 +239,9 @@ impl Decoder {
                 avro::schema_id(&alike[0]).ok_or("it does not begin with the id of a schema")?;
             let schema =
                 schemas.get(&id).ok_or_else(|| format!("the registry has no Avro schema {id}"))?;
-            let rows = avro::rows(alike, (id, schema), table, &self.mapping)?;
+            let schema = Result::as_ref(schema)
+                .map_err(|why| format!("its schema {id} is not supported: {why}"))?;
+            let rows = avro::rows(alike, schema, table, &self.mapping)?;
             parts.push(conform(table, &rows, 0).map_err(|error| error.message)?);
         }
         concat_batches(&table.arrow_schema(), &parts).map_err(|error| error.to_string())
@@ -283,7 +293,7 @@ fn reason(Error { message, .. }: Error, is_one_line: bool) -> String {
 #[cfg(test)]
 mod tests {
     use arrow::{array::AsArray, datatypes::Int32Type};
-    use tallyfold_model::{Column, ColumnType, TableSpec};
+    use tallyfold_model::{Column, ColumnType};
 
     use super::*;
 
@@ -291,13 +301,7 @@ mod tests {
         let n = Column { name: "n".into(), column_type: ColumnType::Int, nullable: false };
         let note = Column { name: "note".into(), column_type: ColumnType::Text, nullable: true };
         let spec = TableSpec::plain("t", vec![n, note]);
-        Decoder::new(
-            KnownTable { spec, version: String::new(), has_times: false, is_keyed: false },
-            format,
-            columns,
-            Mapping::default(),
-            None,
-        )
+        Decoder::new(KnownTable::plain(spec), format, columns, Mapping::default(), None)
     }
 
     /// Decodes the values with every length of batch, and expects the same rows and rejects of each.
@@ -353,10 +357,59 @@ mod tests {
             let mut spec = decoder.table.spec.clone();
             spec.columns[0].name = "note".into();
             spec.columns[1].name = "n".into();
-            let swapped =
-                KnownTable { spec, version: String::new(), has_times: false, is_keyed: false };
+            let swapped = KnownTable::plain(spec);
             assert_eq!(decoder.for_table(swapped).is_ok(), are_named);
         }
+    }
+
+    /// The `note` of the row that one record gives, or why it is bad.
+    fn note_of(format: RecordFormat, schemas: &Schemas, value: Vec<u8>) -> Result<String, String> {
+        let record = ConsumerRecord::new("topic", 0, 0, None, Some(value.into()));
+        let rows = decoder(format, None).unwrap().read(schemas, &[record])?;
+        Ok(rows.column(1).as_string::<i32>().value(0).into())
+    }
+
+    #[test]
+    fn an_avro_value_is_read_as_its_schema_says_or_is_bad() {
+        let read = |kind: &str, value: &[u8]| {
+            let fields =
+                format!(r#"{{"name": "n", "type": "int"}}, {{"name": "note", "type": {kind}}}"#);
+            let schema = format!(r#"{{"type": "record", "name": "R", "fields": [{fields}]}}"#);
+            let schemas = Schemas::from([(1, avro::Schema::new(1, schema).into())]);
+            note_of(RecordFormat::Avro, &schemas, [b"\0\0\0\0\x01\x02", value].concat())
+        };
+        let serial = r#"{"type": "fixed", "name": "S", "size": 16}"#;
+        assert_eq!(read(serial, b"1ESY116000012345").unwrap(), "1ESY116000012345");
+        let uuid = serial.replace('}', r#", "logicalType": "uuid"}"#);
+        assert_eq!(read(&uuid, &[0; 16]).unwrap(), uuid::Uuid::nil().to_string());
+        let day = r#"["null", {"type": "int", "connect.name": "io.debezium.time.Date"}]"#;
+        assert_eq!(read(day, b"\x02\x04").unwrap(), "1970-01-03");
+        assert!(read(day, b"\x0a\x04").unwrap_err().contains("not one value"));
+        let decimal = r#"{"type": "record", "name": "io.debezium.data.VariableScaleDecimal",
+            "fields": [{"name": "scale", "type": "int"}, {"name": "value", "type": "bytes"}]}"#;
+        assert_eq!(read(decimal, b"\x04\x04\x30\x39").unwrap(), "123.45");
+        assert!(read(r#"["null", "R"]"#, b"\0").unwrap_err().contains("refers to itself"));
+    }
+
+    #[test]
+    fn connects_logical_types_are_spelled_as_in_a_batch() {
+        let read = |name: &str, value: &str| {
+            let field =
+                format!(r#"{{"field": "note", "name": "{name}", "parameters": {{"scale": "3"}}}}"#);
+            let record = format!(
+                r#"{{"schema": {{"fields": [{field}]}}, "payload": {{"n": 1, "note": {value}}}}}"#
+            );
+            note_of(RecordFormat::Connect, &Schemas::new(), record.into())
+        };
+        for (name, value, expected) in [
+            ("io.debezium.data.VariableScaleDecimal", r#"{"scale": 2, "value": "MDk="}"#, "123.45"),
+            ("org.apache.kafka.connect.data.Decimal", r#""+w==""#, "-0.005"),
+            ("io.debezium.time.Date", "2932896", "9999-12-31"),
+            ("io.debezium.time.Timestamp", "253402300799000", "9999-12-31T23:59:59Z"),
+        ] {
+            assert_eq!(read(name, value).unwrap(), expected);
+        }
+        assert!(read("", r#""a", "note": "b""#).unwrap_err().contains("twice"));
     }
 
     #[test]

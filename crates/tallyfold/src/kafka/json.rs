@@ -6,11 +6,28 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use krafka::ConsumerRecord;
 use serde::Deserialize;
 use serde_json::{json, value::RawValue};
-use tallyfold_model::{ColumnType, TableSpec, time::clock_text};
+use tallyfold_model::{ColumnType, TableSpec};
 
-use super::mapping::{EpochUnit, Mapping, Source};
+use super::{
+    logical::{self, Logical},
+    mapping::{EpochUnit, Mapping, Source},
+};
+use crate::load::members;
 
-type Object<'a> = BTreeMap<String, &'a RawValue>;
+struct Object<'a>(Vec<(String, &'a RawValue)>);
+
+impl<'a> Object<'a> {
+    fn of(value: &'a RawValue) -> Result<Self, String> {
+        Ok(Self(members(value.get().as_bytes()).ok_or("bad JSON: expected an object")?))
+    }
+
+    /// As in a batch, neither of two fields with one name wins.
+    fn get(&self, name: &str) -> Result<Option<&'a RawValue>, String> {
+        let mut named = self.0.iter().filter(|(it, _)| it == name).map(|&(_, value)| value);
+        let first = named.next();
+        named.next().map_or(Ok(first), |_| Err(format!("the field {name:?} is given twice")))
+    }
+}
 
 /// What Kafka Connect's `JsonConverter` writes.
 #[derive(Deserialize)]
@@ -29,6 +46,13 @@ struct ConnectSchema {
     name: Option<String>,
     parameters: BTreeMap<String, String>,
     fields: Vec<ConnectSchema>,
+}
+
+#[derive(Deserialize)]
+struct VariableScaleDecimal<'a> {
+    scale: i32,
+    #[serde(borrow)]
+    value: &'a RawValue,
 }
 
 pub struct Rewriter<'a> {
@@ -65,15 +89,16 @@ impl Rewriter<'_> {
         };
         let root = &self.mapping.root;
         let row = within(payload, root)?.filter(|row| row.get() != "null");
-        let row: Object =
-            parsed(row.ok_or_else(|| format!("it has no row at {:?}", root.join(".")))?)?;
+        let row = Object::of(row.ok_or_else(|| format!("it has no row at {:?}", root.join(".")))?)?;
         let mut members = Vec::new();
-        for (column, source) in self.mapping.columns(self.table, row.keys().map(String::as_str))? {
+        for (column, source) in
+            self.mapping.columns(self.table, row.0.iter().map(|(name, _)| name.as_str()))?
+        {
             let value = match source {
                 Source::Kafka(attribute) => json!(attribute.text(record)?).to_string().into(),
                 Source::Path(path) => {
                     let Some(value) =
-                        row.get(&path[0]).map_or(Ok(None), |it| within(it, &path[1..]))?
+                        row.get(&path[0])?.map_or(Ok(None), |it| within(it, &path[1..]))?
                     else {
                         continue;
                     };
@@ -101,7 +126,7 @@ fn within<'a>(value: &'a RawValue, path: &[String]) -> Result<Option<&'a RawValu
         [] => Ok(Some(value)),
         _ if value.get() == "null" => Ok(None),
         [first, rest @ ..] => {
-            parsed::<Object>(value)?.get(first).map_or(Ok(None), |it| within(it, rest))
+            Object::of(value)?.get(first)?.map_or(Ok(None), |it| within(it, rest))
         }
     }
 }
@@ -112,51 +137,38 @@ fn spelled<'a>(
     declared: Option<&ConnectSchema>,
     unit: Option<EpochUnit>,
 ) -> Result<Cow<'a, str>, String> {
-    use EpochUnit::{Ms, Ns, S, Us};
-    let instant = |unit: EpochUnit| unit.instant(value.trim_matches('"'));
-    let timestamp = |unit| instant(unit).map(|it| it.to_string());
-    let time = |unit| instant(unit).map(|it| clock_text(it.as_microsecond()));
+    let number = value.trim_matches('"');
     let name =
         declared.and_then(|it| it.name.as_deref()).filter(|_| value != "null").unwrap_or_default();
-    let text = match name
-        .strip_prefix("org.apache.kafka.connect.data.")
-        .or(name.strip_prefix("io.debezium.time."))
-    {
-        Some("Timestamp") => timestamp(Ms),
-        Some("MicroTimestamp") => timestamp(Us),
-        Some("NanoTimestamp") => timestamp(Ns),
-        Some("Time") => time(Ms),
-        Some("MicroTime") => time(Us),
-        Some("NanoTime") => time(Ns),
-        Some("Date") => {
-            let midnight = value
-                .parse::<i32>()
-                .ok()
-                .and_then(|days| S.instant(&(i64::from(days) * 86_400).to_string()));
-            midnight.map(|it| it.strftime("%F").to_string())
-        }
-        Some("Decimal") => {
+    let text = match Logical::named(name) {
+        Some(Logical::Decimal) => {
             declared.and_then(|it| decimal(value, it.parameters.get("scale")?.parse().ok()?))
         }
-        _ => {
-            return Ok(unit
-                .and_then(timestamp)
-                .map_or(value.into(), |text| json!(text).to_string().into()));
+        Some(Logical::VariableScaleDecimal) => {
+            let parts = serde_json::from_str(value).ok();
+            parts.and_then(|VariableScaleDecimal { scale, value }| decimal(value.get(), scale))
+        }
+        Some(logical) => logical.spell(number),
+        None => {
+            let instant = unit
+                .filter(|_| !is_compact_date(value))
+                .and_then(|it| Logical::Timestamp(it).spell(number));
+            return Ok(instant.map_or(value.into(), |text| json!(text).to_string().into()));
         }
     };
     text.map(|text| json!(text).to_string().into()).ok_or_else(|| format!("the value is no {name}"))
 }
 
+/// Whether it is a text such as `"20260105"`, which is no count since 1970.
+fn is_compact_date(value: &str) -> bool {
+    value.len() == r#""YYYYMMDD""#.len()
+        && chrono::NaiveDate::parse_from_str(value, r#""%Y%m%d""#).is_ok()
+}
+
 /// Connect writes a decimal as a number, or as the bytes of its digits in Base64.
-fn decimal(value: &str, scale: i16) -> Option<String> {
+fn decimal(value: &str, scale: i32) -> Option<String> {
     let Ok(encoded) = serde_json::from_str::<String>(value) else { return Some(value.into()) };
-    let bytes = BASE64_STANDARD.decode(encoded).ok().filter(|it| it.len() <= size_of::<i128>())?;
-    let sign = i128::from(*bytes.first()? as i8 >> 7);
-    Some(format!(
-        "{}e{}",
-        bytes.into_iter().fold(sign, |units, byte| units << 8 | i128::from(byte)),
-        -i32::from(scale)
-    ))
+    logical::decimal(&BASE64_STANDARD.decode(encoded).ok()?, scale)
 }
 
 fn parsed<'a, T: Deserialize<'a>>(value: &'a RawValue) -> Result<T, String> {

@@ -1,12 +1,14 @@
 //! Which of a record's fields fills which column, whatever the record's format.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use arrow::datatypes::TimeUnit;
-use jiff::Timestamp;
-use krafka::ConsumerRecord;
+use jiff::{SignedDuration, Timestamp, civil::DateTime};
+use krafka::{ConsumerRecord, TimestampType};
 use tallyfold_model::{Column, TableSpec};
 
 use crate::load::column_named;
+
+pub const EPOCH: DateTime = DateTime::constant(1970, 1, 1, 0, 0, 0, 0);
 
 #[derive(Clone, Default, PartialEq, clap::Args)]
 #[group(skip)]
@@ -61,7 +63,25 @@ pub fn field_named(flag: &str) -> Result<(String, Source), String> {
     Ok((column.into(), attribute.map_or_else(path, Source::Kafka)))
 }
 
+/// Whether Kafka's time for a record is its broker's. The library gives only the producer's.
+pub fn lacks_its_time(record: &ConsumerRecord) -> bool {
+    record.timestamp_type == TimestampType::LogAppendTime
+}
+
 impl Mapping {
+    /// Fails if it takes a value from some records that cannot be known. That is no record's fault.
+    pub fn check_is_known(&self, records: &[ConsumerRecord]) -> Result<()> {
+        let takes_time = self.fields.iter().any(|it| it.1 == Source::Kafka(Attribute::Timestamp));
+        match records.iter().find(|record| takes_time && lacks_its_time(record)) {
+            Some(record) => bail!(
+                "offset {}: the topic has message.timestamp.type=LogAppendTime, and @timestamp cannot \
+                 read the broker's time. Take the time from a field of the records",
+                record.offset
+            ),
+            None => Ok(()),
+        }
+    }
+
     /// Fails unless each column that it names is the table's, and is named once.
     pub fn check(&self, table: &TableSpec) -> Result<()> {
         for (at, (name, _)) in self.fields.iter().enumerate() {
@@ -137,13 +157,13 @@ impl EpochUnit {
             [self as usize]
     }
 
-    /// The instant for a number of these, which may have a fraction or an exponent.
-    pub fn instant(self, number: &str) -> Option<Timestamp> {
+    /// The time in UTC for a number of these, which may have a fraction or an exponent.
+    pub fn instant(self, number: &str) -> Option<DateTime> {
         use arrow::{compute::kernels::cast_utils::parse_decimal, datatypes::Decimal128Type};
         number.parse::<f64>().ok().filter(|it| it.abs() < 1e21)?;
-        Timestamp::from_nanosecond(
-            parse_decimal::<Decimal128Type>(number, 38, 9 - 3 * self as i8).ok()?,
-        )
-        .ok()
+        let nanos = parse_decimal::<Decimal128Type>(number, 38, 9 - 3 * self as i8).ok()?;
+        // A `Timestamp` ends before the last day of 9999, which often stands for "for ever".
+        let since = SignedDuration::try_from_nanos_i128(nanos)?;
+        EPOCH.checked_add(since).ok()
     }
 }

@@ -19,7 +19,9 @@ mod avro;
 mod cluster;
 mod dead_letters;
 mod decoder;
+mod fingerprint;
 mod json;
+mod logical;
 mod mapping;
 mod progress;
 mod reader;
@@ -126,6 +128,7 @@ async fn consume(args: Args) -> Result<()> {
         decoder: decoder.into(),
         dead_letter_table: args.dead_letter_table,
         epochs: Mutex::default(),
+        fingerprints: Mutex::default(),
         progress: progress.clone(),
     };
     let linger = Duration::from_millis(args.reading.linger_ms);
@@ -136,6 +139,7 @@ async fn consume(args: Args) -> Result<()> {
     let reading = tokio::spawn(async move { reader.await?.run(rounds).await });
     tokio::select! {
         outcome = writer.run(to_save) => outcome?,
+        error = writer.watch_offsets() => return Err(error),
         never = progress.watch(&topic, linger) => match never {},
     }
     progress.report();

@@ -33,7 +33,7 @@ pub enum Fate {
     DeadLetter,
     /// It has no value, as a tombstone has not.
     Empty,
-    /// All of its batch was older than the table's retention.
+    /// It was older than the table's retention.
     Expired,
     /// Kafka deleted its offset before it was read.
     Deleted,
@@ -69,6 +69,10 @@ impl Position {
 impl Progress {
     pub fn saved(&self, partition: Partition) -> u64 {
         self.partitions.lock().get(&partition).map_or(0, |position| position.saved)
+    }
+
+    pub fn all_saved(&self) -> Vec<(Partition, u64)> {
+        self.partitions.lock().iter().map(|(&partition, it)| (partition, it.saved)).collect()
     }
 
     pub fn note_saved(&self, partition: Partition, offset: u64) {

@@ -5,7 +5,8 @@
 //! read. The one gap that loses data, where Kafka's retention has overtaken the table, is an error.
 //!
 //! So is a record below the table's offset that the table has never seen, since Kafka has lost the end
-//! of the log and filled it anew. To find one, reading begins where the last saved leader epoch ends.
+//! of the log and filled it anew. To find one, reading begins where the last saved leader epoch ends, and
+//! the last record's [fingerprint] is compared before any that has come over a new connection is taken.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -15,7 +16,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use krafka::{
     ConsumerRecord, KrafkaError,
     consumer::{AutoOffsetReset, Consumer, IsolationLevel},
@@ -28,6 +29,7 @@ use tokio::{
 use super::{
     Partition,
     cluster::Cluster,
+    fingerprint::{self, Fingerprint},
     progress::{Fate, Progress},
     topic::Topic,
 };
@@ -44,6 +46,7 @@ const MOST_RECORDS_IN_A_POLL: i32 = 131_072;
 pub const POLL_WAIT: Duration = Duration::from_millis(100);
 /// Brokers that are up are read on while the list of partitions is out of reach.
 const METADATA_PATIENCE: Duration = Duration::from_secs(1);
+const CHECKS_AT_ONCE: usize = 16;
 pub const UNREADABLE: &str = "undecodable record batch";
 
 #[derive(clap::Args)]
@@ -67,12 +70,15 @@ pub struct Args {
 }
 
 /// A range of one partition's log, with those of its records that have a value.
+#[derive(Default)]
 pub struct Chunk {
     pub partition: Partition,
     pub offsets: Range<u64>,
     pub records: Vec<ConsumerRecord>,
     /// The leader epoch of its last record, with or without a value.
     pub epoch: Option<u64>,
+    /// That of the last record that has been read, here or in an earlier chunk.
+    pub fingerprint: Fingerprint,
 }
 
 /// What ends a round early. All that was read before it is sound.
@@ -94,6 +100,8 @@ pub struct Reader {
     chunks: BTreeMap<Partition, Chunk>,
     /// The partitions that are being read below their chunks, where they should have no record.
     checking: BTreeSet<Partition>,
+    /// For each partition, how many connections had been made when its fingerprint was last compared.
+    compared_at: BTreeMap<Partition, u64>,
     /// How many partitions the topic had when the table first read it.
     first_partitions: Option<u64>,
     /// How many it had at the last look.
@@ -136,6 +144,7 @@ impl Reader {
             progress,
             chunks: BTreeMap::new(),
             checking: BTreeSet::new(),
+            compared_at: BTreeMap::new(),
             first_partitions: None,
             all_partitions: 0,
         })
@@ -145,10 +154,7 @@ impl Reader {
         while self.chunks.is_empty() {
             self.take_new_partitions().await?;
         }
-        let ends = match self.args.stop_at_end {
-            true => Some(self.topic.stable_ends(&self.partitions()).await?),
-            false => None,
-        };
+        let ends = if self.args.stop_at_end { Some(self.goal().await?) } else { None };
         loop {
             let interruption = self.read_round().await?;
             let round = self.end_round().await?;
@@ -176,6 +182,31 @@ impl Reader {
         }
     }
 
+    /// The ends of the logs. Committed records may stand behind a transaction that is still open.
+    async fn goal(&self) -> Result<BTreeMap<Partition, u64>> {
+        let ends = self.topic.ends(&self.partitions()).await?;
+        for (partition, stable) in self.topic.stable_ends(&self.partitions()).await? {
+            if stable < ends[&partition] {
+                tracing::warn!(
+                    "partition {partition}: waiting for the transaction at offset {stable}"
+                );
+            }
+        }
+        Ok(ends)
+    }
+
+    /// Compares the fingerprints of those partitions whose brokers may have been replaced since the last time.
+    async fn check_logs(&mut self, partitions: impl Iterator<Item = Partition>) -> Result<()> {
+        let Self { cluster, table, topic, chunks, compared_at, .. } = self;
+        let connections = topic.kafka.metrics().connections.connections_created;
+        let due = partitions.filter(|&it| compared_at.insert(it, connections) != Some(connections));
+        let checks = Vec::from_iter(due.map(|partition| {
+            let read = chunks.get(&partition).map(|chunk| chunk.fingerprint).unwrap_or_default();
+            fingerprint::check(cluster, table, topic, partition, read)
+        }));
+        stream::iter(checks).buffer_unordered(CHECKS_AT_ONCE).try_collect().await
+    }
+
     fn partitions(&self) -> Vec<Partition> {
         self.chunks.keys().copied().collect()
     }
@@ -187,10 +218,8 @@ impl Reader {
         loop {
             match self.consumer.poll(POLL_WAIT).await {
                 Ok(records) => {
-                    for record in records {
-                        bytes += size_of::<ConsumerRecord>() + payload_bytes(&record);
-                        self.add(record)?;
-                    }
+                    bytes += records.iter().map(memory_of).sum::<usize>();
+                    self.add_all(records).await?;
                 }
                 Err(KrafkaError::NoOffset { partitions, .. }) => {
                     let partitions = partitions.into_iter().map(|(_, partition)| partition);
@@ -212,12 +241,24 @@ impl Reader {
         }
     }
 
+    async fn add_all(&mut self, records: Vec<ConsumerRecord>) -> Result<()> {
+        let runs = records.chunk_by(|one, next| one.partition == next.partition);
+        let lasts = runs.filter_map(<[_]>::last).map(|it| (it.partition, Fingerprint::of(it)));
+        let lasts = BTreeMap::from_iter(lasts);
+        self.check_logs(lasts.keys().copied()).await?;
+        records.into_iter().try_for_each(|record| self.add(record))?;
+        for (partition, last) in lasts {
+            self.chunks.entry(partition).and_modify(|chunk| chunk.fingerprint = last);
+        }
+        Ok(())
+    }
+
     fn add(&mut self, record: ConsumerRecord) -> Result<()> {
         let chunk = self.chunks.get_mut(&record.partition).context("an unassigned partition")?;
         chunk.extend_to(record.offset as u64, &self.topic)?;
         chunk.offsets.end += 1;
         chunk.epoch = record.leader_epoch.and_then(|epoch| epoch.try_into().ok());
-        match record.value.as_ref().is_some_and(|value| !value.is_empty()) {
+        match has_value(&record) {
             true => chunk.records.push(record),
             false => self.progress.count(Fate::Empty, 1),
         }
@@ -241,8 +282,7 @@ impl Reader {
                 chunk.extend_to(position as u64, &self.topic)?;
             }
             if !chunk.offsets.is_empty() {
-                let next = Chunk::at(partition, chunk.offsets.end);
-                round.push(std::mem::replace(chunk, next));
+                round.push(chunk.begin_next(chunk.offsets.end));
             }
         }
         Ok(round)
@@ -253,7 +293,7 @@ impl Reader {
         for (&partition, chunk) in &mut self.chunks {
             let saved = self.progress.saved(partition);
             if saved > chunk.offsets.end {
-                *chunk = Chunk::at(partition, saved);
+                chunk.begin_next(saved);
                 self.checking.remove(&partition);
                 self.consumer.seek(&self.topic.name, partition, saved as i64).await?;
             }
@@ -337,7 +377,10 @@ impl Reader {
                 tracing::warn!("{loss}");
                 self.progress.count(Fate::Deleted, (start - next) as usize);
             }
-            self.chunks.insert(partition, Chunk::at(partition, next));
+            self.chunks
+                .entry(partition)
+                .or_insert(Chunk { partition, ..Chunk::default() })
+                .begin_next(next);
             let mut from = next;
             if let Some(&noted @ 1..) = epochs.get(&self.topic.epoch_producer(partition))
                 && let end = self.topic.end_of_epoch(partition, noted - 1).await?
@@ -348,7 +391,7 @@ impl Reader {
             }
             self.consumer.seek(&self.topic.name, partition, from.max(start) as i64).await?;
         }
-        Ok(())
+        self.check_logs(partitions.iter().copied()).await
     }
 
     /// The table's offset for each partition. One that has none is given the start of its log, so that
@@ -373,8 +416,13 @@ impl Reader {
 }
 
 impl Chunk {
-    fn at(partition: Partition, offset: u64) -> Self {
-        Self { partition, offsets: offset..offset, records: Vec::new(), epoch: None }
+    /// Takes what has been read, and leaves an empty chunk at an offset.
+    fn begin_next(&mut self, offset: u64) -> Self {
+        let Self { partition, fingerprint, .. } = *self;
+        std::mem::replace(
+            self,
+            Self { partition, offsets: offset..offset, fingerprint, ..Self::default() },
+        )
     }
 
     /// The library goes back by itself if a new leader lacks records that the old one has served.
@@ -388,6 +436,11 @@ impl Chunk {
     }
 }
 
-fn payload_bytes(record: &ConsumerRecord) -> usize {
-    record.serialized_key_size().unwrap_or(0) + record.serialized_value_size().unwrap_or(0)
+pub fn has_value(record: &ConsumerRecord) -> bool {
+    record.value.as_ref().is_some_and(|value| !value.is_empty())
+}
+
+fn memory_of(record: &ConsumerRecord) -> usize {
+    let payload = [record.serialized_key_size(), record.serialized_value_size()];
+    size_of::<ConsumerRecord>() + payload.into_iter().flatten().sum::<usize>()
 }

@@ -33,8 +33,8 @@ pub struct Args {
     registry_ca: Option<String>,
 }
 
-/// The texts of Avro schemas, by their ids.
-pub type Schemas = BTreeMap<u32, Arc<str>>;
+/// Avro schemas by their ids, or why they cannot be read. That makes each of their records a bad one.
+pub type Schemas = BTreeMap<u32, Arc<Result<avro::Schema, String>>>;
 
 pub struct Registry {
     client: reqwest::Client,
@@ -88,7 +88,7 @@ impl Registry {
         Ok(schemas)
     }
 
-    async fn fetch(&self, id: u32) -> Result<Option<String>> {
+    async fn fetch(&self, id: u32) -> Result<Option<Result<avro::Schema, String>>> {
         let ask = || async {
             let mut request = self.client.get(format!("{}/schemas/ids/{id}", self.url));
             if let Some(login) = &self.login {
@@ -116,11 +116,9 @@ impl Registry {
         if schema_type.is_some_and(|it| it != "AVRO") {
             return Ok(None);
         }
-        ensure!(
-            references.unwrap_or_default().is_empty(),
-            "it refers to other schemas, which is not supported"
-        );
-        avro::decoder(id, &schema, 1)?;
-        Ok(Some(schema))
+        Ok(Some(match references.unwrap_or_default().is_empty() {
+            true => avro::Schema::new(id, schema),
+            false => Err("it refers to other schemas".into()),
+        }))
     }
 }

@@ -8,7 +8,7 @@ use tokio::time::sleep;
 
 use super::{
     Partition,
-    reader::{POLL_WAIT, UNREADABLE, consumer_of},
+    reader::{POLL_WAIT, UNREADABLE, consumer_of, has_value},
     topic::Topic,
 };
 
@@ -54,6 +54,13 @@ impl<'a> Scan<'a> {
 
     /// The next records that have a value, or `None` if the range cannot be read on.
     pub async fn poll(&self) -> Result<Option<Vec<ConsumerRecord>>> {
+        let mut records = self.poll_with_empty().await?;
+        records.iter_mut().for_each(|records| records.retain(has_value));
+        Ok(records)
+    }
+
+    /// The same with those that have no value.
+    pub async fn poll_with_empty(&self) -> Result<Option<Vec<ConsumerRecord>>> {
         let mut records = match self.consumer.poll(POLL_WAIT).await {
             Ok(records) => records,
             Err(KrafkaError::NoOffset { .. }) => return Ok(None),
@@ -66,7 +73,6 @@ impl<'a> Scan<'a> {
             Err(error) => return Err(error.into()),
         };
         records.retain(|it| it.offset < self.end);
-        records.retain(|it| it.value.as_ref().is_some_and(|value| !value.is_empty()));
         Ok(Some(records))
     }
 }

@@ -8,7 +8,10 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use krafka::{
     Kafka, KrafkaError,
-    admin::{DescribeTopicsOptions, ListOffsetsOptions, OffsetForLeaderEpochOptions, OffsetSpec},
+    admin::{
+        ConfigResource, DescribeConfigsOptions, DescribeTopicsOptions, ListOffsetsOptions,
+        OffsetForLeaderEpochOptions, OffsetSpec,
+    },
     auth::AuthConfig,
     consumer::TopicPartition,
     error::ErrorCode,
@@ -82,6 +85,11 @@ impl Topic {
         format!("{}:epoch", self.producer(partition))
     }
 
+    /// The producer whose offset is the [fingerprint](super::fingerprint) of a partition's last record.
+    pub fn fingerprint_producer(&self, partition: Partition) -> String {
+        format!("{}:last", self.producer(partition))
+    }
+
     /// The producer whose offset is the number of partitions that the topic had when it was first read.
     pub fn partitions_producer(&self) -> String {
         format!("{}partitions", self.producer_prefix())
@@ -89,6 +97,15 @@ impl Topic {
 
     /// The offset at which the records of later leader epochs than this one begin.
     pub async fn end_of_epoch(&self, partition: Partition, epoch: u64) -> Result<u64> {
+        Ok(self.last_epoch_through(partition, epoch).await?.1)
+    }
+
+    /// The last leader epoch up to this one that a log has, and the offset at which that ends.
+    pub async fn last_epoch_through(
+        &self,
+        partition: Partition,
+        epoch: u64,
+    ) -> Result<(Option<u64>, u64)> {
         let key = TopicPartition::new(&self.name, partition);
         let ask = || async {
             let wanted = [(key.clone(), epoch as i32)];
@@ -98,8 +115,20 @@ impl Topic {
         };
         let what = format!("topic {:?}, partition {partition}, leader epoch {epoch}", self.name);
         let may_pass = |error: &KrafkaError| error.is_retriable() || is_unknown_topic(error);
-        let end = persist(&what, ask, may_pass).await.context(what.clone())?.end_offset;
-        end.try_into().ok().with_context(|| format!("{what}: Kafka has lost that epoch's records"))
+        let found = persist(&what, ask, may_pass).await.context(what.clone())?;
+        let end = found.end_offset.try_into().ok();
+        let end = end.with_context(|| format!("{what}: Kafka has lost that epoch's records"))?;
+        Ok((found.leader_epoch.try_into().ok(), end))
+    }
+
+    /// Whether records may go from the middle of its logs. The user need not have the right to ask.
+    pub async fn may_be_compacted(&self) -> bool {
+        let (admin, resource) = (self.kafka.admin(), ConfigResource::topic(&self.name));
+        let described =
+            admin.describe_configs([resource.clone()], DescribeConfigsOptions::default());
+        let settings = described.await.ok().and_then(|mut all| all.remove(&resource)?.ok());
+        let policy = settings.into_iter().flatten().find(|it| it.name == "cleanup.policy");
+        policy.and_then(|it| it.value).is_none_or(|policy| policy.contains("compact"))
     }
 
     /// The leader epoch that has written the offset just before this one.

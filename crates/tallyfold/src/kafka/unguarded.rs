@@ -99,23 +99,30 @@ async fn compare_last_batch(
     let producer = topic.producer(partition);
     let own = |it: &&Identity| it.listed.producer == producer && it.listed.seq <= kept.end;
     let mut batches = by_seq.iter().rev().filter(own);
-    let Some(Identity { listed, digest, .. }) = batches.next() else { return Ok(None) };
-    let (end, digest) = (listed.seq, Digest(hex::FromHex::from_hex(digest)?));
+    let Some(last) = batches.next() else { return Ok(None) };
+    let (end, count) = (last.listed.seq, last.rows() as usize);
+    let digest = Digest(hex::FromHex::from_hex(&last.digest)?);
     let previous = batches.next().map_or(0, |it| it.listed.seq);
     let from = previous.max(kept.start).max(end.saturating_sub(MOST_OFFSETS));
     // A restored batch may be listed with fewer rows than its digest is of.
-    if from >= end || listed.rows == 0 || digest.is_of_remains() {
+    if from >= end || count == 0 || digest.is_of_remains() {
         return Ok(None);
     }
-    let rows = last_rows(topic, decoder, partition, from..end, listed.rows as usize).await?;
-    let Some(rows) = rows else { return Ok(None) };
+    let mut has_rows = false;
+    for spec in decoder.table.declarations() {
+        let decoder = Arc::new(decoder.under(spec));
+        match last_rows(topic, &decoder, partition, from..end, count).await? {
+            Some(rows) if was_saved_with(digest, &rows) => return Ok(Some(end)),
+            rows => has_rows |= rows.is_some(),
+        }
+    }
     ensure!(
-        was_saved_with(digest, &rows),
+        !has_rows,
         "the records just before offset {end} are not those that were saved. Either Kafka has lost \
          the end of the log and filled it anew, or they are now read in another way; to go on, see \
          the documents on Kafka"
     );
-    Ok(Some(end))
+    Ok(None)
 }
 
 /// The last so many rows of a range of offsets, if it still has that many.

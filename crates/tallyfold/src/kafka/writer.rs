@@ -1,31 +1,35 @@
 //! Saves the chunks that the reader has cut, each partition's in order.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use arrow::array::RecordBatch;
 use futures::{StreamExt, stream};
 use krafka::ConsumerRecord;
 use parking_lot::Mutex;
 use tallyfold_client::{Failure, arrow_stream};
-use tokio::sync::mpsc;
+use tallyfold_model::Code;
+use tokio::{sync::mpsc, time::sleep};
 
 use super::{
     Partition,
-    cluster::{Appended, Cluster, is_refusal},
+    cluster::{Appended, Cluster},
     dead_letters::{self, Form},
     decoder::{Decoded, Decoder, Reject},
+    fingerprint::Fingerprint,
     progress::{Fate, Progress},
     reader::Chunk,
     scan::may_have_records,
     topic::Topic,
 };
+use crate::connect::is_refusal;
 
 const PARTITIONS_AT_ONCE: usize = 64;
 /// A batch has fewer if the cluster finds it too large.
 const MOST_RECORDS_IN_A_BATCH: usize = 65_536;
 /// A dead letter is cut no shorter than this to fit a batch.
 const SHORTEST_LETTER_BYTES: usize = 64;
+const READ_OFFSETS_EVERY: Duration = Duration::from_secs(3);
 
 pub struct Writer {
     pub cluster: Arc<Cluster>,
@@ -36,6 +40,8 @@ pub struct Writer {
     pub dead_letter_table: Option<String>,
     /// The leader epochs that the table is known to have noted.
     pub epochs: Mutex<BTreeMap<Partition, u64>>,
+    /// The same for the fingerprints.
+    pub fingerprints: Mutex<BTreeMap<Partition, Fingerprint>>,
     pub progress: Arc<Progress>,
 }
 
@@ -62,6 +68,10 @@ impl Writer {
     /// Returns once the reader has stopped and all that it read is saved.
     pub async fn run(&self, mut rounds: mpsc::Receiver<Vec<Chunk>>) -> Result<()> {
         while let Some(round) = rounds.recv().await {
+            let decoder = self.decoder.lock().clone();
+            if !decoder.table.guards_defaults() {
+                self.table_has_changed(&decoder).await?;
+            }
             let saving = stream::iter(round).map(|chunk| self.save_chunk(chunk));
             // One partition's bad record does not cut the others' batches short.
             let outcomes: Vec<_> = saving.buffer_unordered(PARTITIONS_AT_ONCE).collect().await;
@@ -70,9 +80,30 @@ impl Writer {
         Ok(())
     }
 
+    /// Returns once the table lacks records that it had, which no batch shows while a partition is quiet.
+    pub async fn watch_offsets(&self) -> anyhow::Error {
+        loop {
+            sleep(READ_OFFSETS_EVERY).await;
+            let known = self.progress.all_saved();
+            // A table that has been dropped may come back as it was.
+            let Ok(offsets) = self.cluster.offsets(&self.table).await else { continue };
+            for (partition, saved) in known {
+                let offset = offsets.get(&self.topic.producer(partition)).copied().unwrap_or(0);
+                if offset < saved {
+                    return gone_back(saved, offset).context(self.place(partition));
+                }
+            }
+        }
+    }
+
+    fn place(&self, partition: Partition) -> String {
+        format!("topic {:?}, partition {partition}", self.topic.name)
+    }
+
     async fn save_chunk(&self, chunk: Chunk) -> Result<()> {
-        let Chunk { partition, offsets, records, epoch } = chunk;
+        let Chunk { partition, offsets, records, epoch, fingerprint } = chunk;
         self.note_epoch(partition, epoch).await?;
+        self.note_fingerprint(partition, fingerprint).await?;
         let all = Arc::new(records);
         let mut from = offsets.start.max(self.progress.saved(partition));
         let mut most = MOST_RECORDS_IN_A_BATCH;
@@ -81,8 +112,7 @@ impl Writer {
             let end = all.len().min(first + most);
             let to = all.get(end).map_or(offsets.end, |record| record.offset as u64);
             let cut = Cut { partition, offsets: from..to, all: all.clone(), positions: first..end };
-            let place = || format!("topic {:?}, partition {partition}", self.topic.name);
-            match self.save_cut(&cut).await.with_context(place)? {
+            match self.save_cut(&cut).await.with_context(|| self.place(partition))? {
                 Next::GoOnFrom(offset) => {
                     from = offset;
                     // One large record should not leave all after it in batches of their own.
@@ -106,6 +136,15 @@ impl Writer {
                 .await?;
             self.epochs.lock().insert(partition, epoch);
         }
+        Ok(())
+    }
+
+    /// Comes before the records are saved, so that it vouches for all that ever are.
+    async fn note_fingerprint(&self, partition: Partition, last: Fingerprint) -> Result<()> {
+        let noted = self.fingerprints.lock().get(&partition).copied().unwrap_or_default();
+        let producer = self.topic.fingerprint_producer(partition);
+        self.cluster.raise_from(&self.table, &producer, noted.0..last.0).await?;
+        self.fingerprints.lock().insert(partition, last);
         Ok(())
     }
 
@@ -136,7 +175,7 @@ impl Writer {
             return Ok(Next::CutAtMost(records / 2));
         };
         let mut form = Form::USUAL;
-        let mut fate = Fate::Saved;
+        let mut has_expired = false;
         loop {
             if let Some(Reject { record, why }) = rejects.first() {
                 // The record may be bad only because it has a column that was added a moment ago.
@@ -148,8 +187,12 @@ impl Writer {
                 }
             }
             let failure = match self.commit(cut, &decoder, &rows, &rejects, form).await? {
-                Ok(Appended::Saved) => {
-                    self.progress.count(fate, records - rejects.len());
+                Ok(Appended::Saved(expired_rows)) => {
+                    let good = records - rejects.len();
+                    // The cluster counts rows, of which a record nearly always has one.
+                    let expired = if has_expired { good } else { good.min(expired_rows as usize) };
+                    self.progress.count(Fate::Saved, good - expired);
+                    self.progress.count(Fate::Expired, expired);
                     self.progress.count(Fate::DeadLetter, rejects.len());
                     return Ok(Next::GoOnFrom(cut.offsets.end));
                 }
@@ -157,16 +200,15 @@ impl Writer {
                 Err(failure) => failure,
             };
             let has_rows = rows.num_rows() > 0;
-            let is_expired = is_refusal(&failure, "expired");
-            let is_too_large = is_refusal(&failure, "too_large");
-            if is_expired && !rejects.is_empty() && !form.is_restamped {
-                form.is_restamped = true;
-            } else if is_expired && has_rows {
-                // Had the rows been saved, retention would have removed them at once.
+            let is_expired = is_refusal(&failure, Code::Expired);
+            let is_too_large = is_refusal(&failure, Code::TooLarge);
+            if is_expired && !rejects.is_empty() && self.restamp(&mut form).await? {
+                continue;
+            } else if is_expired && has_rows && rejects.is_empty() {
+                // Only a plain batch is refused because all of its rows are too old.
                 rows = rows.slice(0, 0);
-                fate = Fate::Expired;
-                form.is_restamped = false;
-            } else if is_too_large && records > 1 {
+                has_expired = true;
+            } else if (is_expired || is_too_large) && records > 1 {
                 return Ok(Next::CutAtMost(records / 2));
             } else if is_too_large && has_rows {
                 rows = rows.slice(0, 0);
@@ -177,12 +219,22 @@ impl Writer {
                 && form.longest_bytes > SHORTEST_LETTER_BYTES
             {
                 form.longest_bytes /= 4;
-            } else if is_refusal(&failure, "bad_row") && self.table_has_changed(&decoder).await? {
+            } else if is_refusal(&failure, Code::BadRow) && self.table_has_changed(&decoder).await?
+            {
                 return Ok(Next::TryAgain);
             } else {
                 return Err(failure).context(format!("offset {}", cut.offsets.start));
             }
         }
+    }
+
+    /// Has those dead letters get the present time that are too old for their table. Says whether
+    /// that may be more of them than before.
+    async fn restamp(&self, form: &mut Form) -> Result<bool> {
+        let Some(table) = &self.dead_letter_table else { return Ok(false) };
+        let limit = self.cluster.retention_limit(table).await?;
+        let oldest = limit.filter(|&it| it > form.oldest_micros).unwrap_or(i64::MAX);
+        Ok(std::mem::replace(&mut form.oldest_micros, oldest) < oldest)
     }
 
     /// Saves the rows, the dead letters and the offset after them, or none of these.
@@ -231,11 +283,7 @@ impl Writer {
         let producer = self.topic.producer(cut.partition);
         let offset = self.cluster.offset(&self.table, &producer).await?;
         let Range { start, end } = cut.offsets;
-        if offset < start {
-            bail!(
-                "the table's offset has gone back from {start} to {offset}, so it is another table"
-            );
-        }
+        ensure!(offset >= start, gone_back(start, offset));
         ensure!(
             offset > start,
             "the table has a batch {producer}/{end} that did not set an offset"
@@ -254,6 +302,13 @@ impl Writer {
         }
         Ok(has_changed)
     }
+}
+
+fn gone_back(from: u64, to: u64) -> anyhow::Error {
+    anyhow!(
+        "the table's offset has gone back from {from} to {to}, so it is another table. \
+         Start the consumer again to fill in the rest"
+    )
 }
 
 impl Cut {

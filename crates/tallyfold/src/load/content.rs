@@ -2,7 +2,7 @@
 
 use std::{
     fs::File,
-    io::{self, Cursor, Read, Seek, SeekFrom},
+    io::{self, BufRead, BufReader, Cursor, Read, Seek, SeekFrom},
 };
 
 use anyhow::{Result, bail};
@@ -11,12 +11,13 @@ use encoding_rs_io::DecodeReaderBytesBuilder;
 use flate2::read::MultiGzDecoder;
 use indicatif::ProgressBar;
 
-use super::dialect;
+use super::dialect::{self, sample::SAMPLE_BYTES};
 
-/// How much of a text is read ahead, from which its columns' types can be guessed.
+/// How much of a text is read ahead, from which its columns' types can be guessed. Of a pipe, which may
+/// be slow, no more is read than is needed.
 pub const OPENING_BYTES: usize = 16 << 20;
 
-type Reader = Box<dyn Read + Send>;
+pub type Reader = Box<dyn Read + Send>;
 
 #[derive(Clone, Copy, Default, PartialEq, clap::ValueEnum)]
 pub enum Format {
@@ -45,6 +46,8 @@ impl Content {
             progress.set_length(metadata.len());
         }
         let start = if metadata.is_file() { file.stream_position()? } else { 0 };
+        let ahead_bytes = if metadata.is_file() { OPENING_BYTES } else { SAMPLE_BYTES + 1 };
+        let split = |reader| split(reader, ahead_bytes);
         let (mut opening, mut rest) = split(Box::new(progress.wrap_read(file.try_clone()?)))?;
         let unpacker = unpacker_for(&opening);
         if let Some(unpack) = unpacker {
@@ -81,6 +84,33 @@ impl Content {
         let format = args.format.unwrap_or(if is_json { Format::Ndjson } else { Format::Csv });
         Ok(Self::Text { format, encoding, opening, rest })
     }
+
+    /// Reads all of a text's [`OPENING_BYTES`].
+    pub fn read_ahead(&mut self) -> io::Result<()> {
+        let Self::Text { opening, rest, .. } = self else { return Ok(()) };
+        io::copy(&mut Opening { opening, rest }, &mut io::sink()).map(drop)
+    }
+}
+
+/// Reads on after a text's opening, and adds what it has read to that, up to [`OPENING_BYTES`].
+pub struct Opening<'a> {
+    pub opening: &'a mut Vec<u8>,
+    pub rest: &'a mut Reader,
+}
+
+impl Read for Opening<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let wanted = buffer.len().min(OPENING_BYTES.saturating_sub(self.opening.len()));
+        if wanted == 0 {
+            return Ok(0);
+        }
+        let length = self.rest.read(&mut buffer[..wanted])?;
+        self.opening.extend_from_slice(&buffer[..length]);
+        if length == 0 {
+            *self.rest = Box::new(io::empty());
+        }
+        Ok(length)
+    }
 }
 
 fn unpacker_for(opening: &[u8]) -> Option<fn(Reader) -> io::Result<Reader>> {
@@ -111,11 +141,14 @@ fn spool(mut reader: impl Read) -> io::Result<File> {
     Ok(file)
 }
 
-/// The opening of some bytes, and the rest.
-fn split(mut reader: Reader) -> io::Result<(Vec<u8>, Reader)> {
-    let mut opening = Vec::new();
-    (&mut reader).take(OPENING_BYTES as u64).read_to_end(&mut opening)?;
+/// So many bytes and the rest of their line, but at most [`OPENING_BYTES`], and what follows them.
+fn split(reader: Reader, bytes: usize) -> io::Result<(Vec<u8>, Reader)> {
+    let (mut opening, mut reader) = (Vec::new(), BufReader::new(reader));
+    let mut is_open = (&mut reader).take(bytes as u64).read_to_end(&mut opening)? == bytes;
+    if is_open && !opening.ends_with(b"\n") {
+        (&mut reader).take((OPENING_BYTES - bytes) as u64).read_until(b'\n', &mut opening)?;
+        is_open = opening.ends_with(b"\n") || opening.len() == OPENING_BYTES;
+    }
     // A first row that lacked its line break must be saved as it is known, though it grows.
-    let rest = if opening.len() < OPENING_BYTES { Box::new(io::empty()) } else { reader };
-    Ok((opening, rest))
+    Ok((opening, if is_open { Box::new(reader) } else { Box::new(io::empty()) }))
 }

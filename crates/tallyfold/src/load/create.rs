@@ -43,6 +43,7 @@ pub async fn table(
         return Ok(table);
     }
     ensure!(args.create, "there is no table \"{name}\"; --create makes it from the file");
+    input.content.read_ahead().with_context(|| format!("cannot read {}", input.shown))?;
     input.find_dialect(dialect, None)?;
     let columns =
         guess::columns(&input.content, &input.dialect).with_context(|| input.shown.clone())?;

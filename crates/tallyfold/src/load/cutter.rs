@@ -29,21 +29,41 @@ pub fn widest_alike(columns: usize) -> usize {
     columns.max(MOST_VALUES / MOST_ROWS)
 }
 
+/// The rows and bytes since the last regular place.
+pub struct Filling {
+    most_rows: usize,
+    rows: usize,
+    bytes: usize,
+}
+
+impl Filling {
+    pub fn new(columns: usize) -> Self {
+        Self { most_rows: MOST_ROWS.min(MOST_VALUES / columns.max(1)), rows: 0, bytes: 0 }
+    }
+
+    /// Counts a row of so many bytes, and says whether a regular place follows it.
+    pub fn is_filled_by(&mut self, bytes: usize) -> bool {
+        (self.rows, self.bytes) = (self.rows + 1, self.bytes + bytes);
+        let is_full = self.rows >= self.most_rows || self.bytes >= MOST_BYTES;
+        if is_full {
+            (self.rows, self.bytes) = (0, 0);
+        }
+        is_full
+    }
+}
+
 /// A file's pieces, in order, up to the first error. Each comes with whether its end is regular.
 pub struct Cutter {
     rows: Box<dyn Rows>,
     saved: Record,
-    most_rows: usize,
     position: u64,
-    /// The rows and bytes since the last regular place.
-    filled: (usize, usize),
+    filling: Filling,
     has_ended: bool,
 }
 
 impl Cutter {
     pub fn new(rows: Box<dyn Rows>, columns: usize, saved: Record) -> Self {
-        let most_rows = MOST_ROWS.min(MOST_VALUES / columns.max(1));
-        Self { rows, saved, most_rows, position: 0, filled: (0, 0), has_ended: false }
+        Self { rows, saved, position: 0, filling: Filling::new(columns), has_ended: false }
     }
 
     fn cut(&mut self) -> Result<Option<(Piece, bool)>> {
@@ -59,11 +79,7 @@ impl Cutter {
         let is_new = span.is_none();
         while let Some(bytes) = self.rows.advance()? {
             self.position += 1;
-            self.filled = (self.filled.0 + 1, self.filled.1 + bytes);
-            let is_full = self.filled.0 >= self.most_rows || self.filled.1 >= MOST_BYTES;
-            if is_full {
-                self.filled = (0, 0);
-            }
+            let is_full = self.filling.is_filled_by(bytes);
             if Some(self.position) == end
                 || (is_full && self.position >= least_end)
                 || (is_new && self.rows.is_at_open_line()?)

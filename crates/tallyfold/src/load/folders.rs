@@ -17,6 +17,8 @@ const NULLS: [&str; 2] = ["__HIVE_DEFAULT_PARTITION__", "NULL"];
 pub struct Folder {
     pub name: String,
     pub value: Option<String>,
+    /// The value as a batch spells it.
+    pub spelled: Option<String>,
     /// Whether the table has that column. If not, the folder still tells equal files apart.
     pub is_column: bool,
 }
@@ -49,7 +51,8 @@ pub fn of(file: &Path, own: &[String], table: Option<&TableSpec>) -> Result<Vec<
             "two of its folders name the column {name:?}; move it, or add --ignore-folders"
         );
         let value = (!NULLS.contains(&value)).then(|| decoded(value)).transpose()?;
-        folders.push(Folder { name, value: value.map(String::from), is_column });
+        let value = value.map(String::from);
+        folders.push(Folder { name, spelled: value.clone(), value, is_column });
     }
     Ok(folders)
 }

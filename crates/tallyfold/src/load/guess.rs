@@ -71,8 +71,9 @@ fn of_column(
     if cells.iter().all(|cell| is_address(cell.text.trim_ascii())) {
         return Ok(ColumnType::Text);
     }
-    let types =
-        Vec::from_iter(cells.iter().map(|it| of_cell(it, dialect).unwrap_or(ColumnType::Text)));
+    let types = Vec::from_iter(
+        cells.iter().map(|it| of_cell(it, name, dialect).unwrap_or(ColumnType::Text)),
+    );
     match types.iter().copied().reduce(wider) {
         Some(ColumnType::Double) if cells.iter().any(|cell| is_no_double(&cell.text)) => {
             return Ok(ColumnType::Text);
@@ -94,7 +95,7 @@ fn of_column(
     let is_text = typed().find(|(_, it)| **it == ColumnType::Text);
     let odd = is_text.or_else(|| typed().find(|(_, it)| wider(**it, types[0]) == ColumnType::Text));
     let (odd, _) = odd.expect("some value has made the column text");
-    let why = of_cell(odd, dialect).err().map_or_else(
+    let why = of_cell(odd, name, dialect).err().map_or_else(
         || {
             format!(
                 "{:?} would make text of what looks like numbers or times. Mend it, or say how it is \
@@ -107,11 +108,11 @@ fn of_column(
     bail!("line {}: {why}.\nIf the column is text, add --type '{name}=TEXT'", odd.line)
 }
 
-fn of_cell(cell: &Cell, dialect: &Dialect) -> Result<ColumnType> {
+fn of_cell(cell: &Cell, column: &str, dialect: &Dialect) -> Result<ColumnType> {
     let word = cell.text.trim_ascii();
     let guess = match dialect.format {
         _ if cell.is_json => return Ok(of_json(word)),
-        Format::Csv => of_spelling(&dialect.decimal_mark.respell(word)?),
+        Format::Csv => of_spelling(&dialect.numbers.respell(word, column)?),
         _ => ColumnType::Text,
     };
     match guess {

@@ -136,7 +136,8 @@ impl Span {
     }
 }
 
-/// Whether a batch was saved with these very rows. Columns that were added since are all NULL.
+/// Whether a batch was saved with these very rows, which have the table's stored columns. Those that
+/// were added since are all NULL.
 pub fn was_saved_with(digest: Digest, rows: &RecordBatch) -> bool {
     let narrower = |rows: &RecordBatch| {
         let last = rows.num_columns().checked_sub(1).filter(|&last| last > 0)?;
@@ -158,15 +159,14 @@ pub struct Record {
 }
 
 impl Record {
-    /// The lengths at which a saved row may be half of its line. Rows after it show that it was whole,
-    /// unless it had been removed by then, and so was not replaced.
+    /// The lengths at which a saved row may be half of its line.
     pub fn halves(&self, rows_before: u64) -> &[usize] {
-        let is_last = self.spans.last_key_value().is_some_and(|(&last, _)| last == rows_before);
-        let is_removed = self.spans.get(&rows_before).is_some_and(|span| span.is_removed);
-        self.open_lines
-            .get(&rows_before)
-            .filter(|_| is_last || is_removed)
-            .map_or(&[], Vec::as_slice)
+        self.open_lines.get(&rows_before).map_or(&[], Vec::as_slice)
+    }
+
+    /// Whether the row after a line is saved, so that a load has seen the line's end.
+    pub fn has_passed(&self, rows_before: u64) -> bool {
+        self.spans.contains_key(&(rows_before + 1))
     }
 
     fn counts(&self) -> bool {
@@ -195,8 +195,10 @@ impl Saved {
         // Where half a line has been replaced, the batch that counts comes last and stays.
         listed.sort_by_key(|it| (!it.removed, it.listed.snapshot));
         let mut saved = Self::default();
-        for Identity { listed, digest, removed } in listed {
-            let Listed { producer, seq, rows, snapshot, .. } = listed;
+        for identity in listed {
+            let rows = identity.rows();
+            let Identity { listed, digest, removed, .. } = identity;
+            let Listed { producer, seq, snapshot, .. } = listed;
             let ["load", label, hash, part] = producer.split('~').collect::<Vec<_>>()[..] else {
                 continue;
             };

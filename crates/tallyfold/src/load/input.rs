@@ -13,7 +13,8 @@ use indicatif::{ProgressBar, ProgressStyle};
 use tallyfold_model::TableSpec;
 
 use super::{
-    content::{Content, OPENING_BYTES},
+    content::{Content, OPENING_BYTES, Opening},
+    cutter::Filling,
     dialect::{self, Dialect},
     folders,
     parquet::{Parquet, require_whole},
@@ -96,6 +97,18 @@ impl Input {
     pub fn find_dialect(&mut self, args: &dialect::Args, table: Option<&TableSpec>) -> Result<()> {
         let dialect = Dialect::of(&self.content, self.path.as_deref(), args, table);
         self.dialect = Arc::new(dialect.with_context(|| self.shown.clone())?);
+        Ok(())
+    }
+
+    /// Reads a pipe until its opening has the rows of its first batch.
+    pub fn read_first_batch(&mut self, table: &TableSpec) -> Result<()> {
+        let Content::Text { opening, rest, .. } = &mut self.content else { return Ok(()) };
+        let text = BufReader::new(Cursor::new(opening.clone()).chain(Opening { opening, rest }));
+        let mut rows = Text::new(text, self.dialect.clone()).with_context(|| self.shown.clone())?;
+        let mut filling = Filling::new(table.columns.len());
+        while let Some(bytes) = rows.advance().with_context(|| self.shown.clone())?
+            && !filling.is_filled_by(bytes)
+        {}
         Ok(())
     }
 

@@ -19,6 +19,7 @@ mod identity;
 mod input;
 mod parquet;
 mod piece;
+mod ready;
 mod recognition;
 mod send;
 mod stub;
@@ -34,7 +35,7 @@ use tallyfold_model::BatchId;
 use tokio::time::Instant;
 
 pub use self::{
-    dialect::column_named,
+    dialect::{column_named, members},
     identity::{LISTING_TIMEOUT, was_saved_with},
 };
 use self::{
@@ -92,7 +93,7 @@ pub async fn run(args: Args) -> Result<()> {
     let loader = Loader {
         forgotten: Forgotten::of(&connection, &table).await?.filter(|_| !args.never_loaded),
         table,
-        gateways: Gateways::new(connection.clients),
+        gateways: connection.gateways(),
         jobs: args.jobs.into(),
         alias: args.alias,
         may_share_names: args.another,
@@ -102,6 +103,7 @@ pub async fn run(args: Args) -> Result<()> {
     for input in [Ok(first)].into_iter().chain(inputs) {
         let mut input = input?;
         input.find_dialect(&args.dialect, Some(&loader.table.spec))?;
+        input.read_first_batch(&loader.table.spec)?;
         let (shown, dialect) = (input.shown.clone(), input.dialect.clone());
         let summary = loader.load(input, &mut saved).await;
         // Only now is it known which words have stood for NULL.
@@ -138,15 +140,22 @@ impl Loader {
         if !saved.knows(&source) {
             self.claim(&input, &source, &first_row, saved).await?;
         }
+        let given = input.dialect.given_columns(&self.table.stored.spec);
         let (rows, progress) = input.rows()?;
         progress.set_draw_target(ProgressDrawTarget::stderr());
         progress.enable_steady_tick(Duration::from_millis(100));
-        let load = Load::new(self, source.clone(), saved.record(&source), progress.clone());
+        let load = Load::new(self, source.clone(), saved.record(&source), given, progress.clone());
         let outcome = load.send_all(rows, saved.record_mut(&source)).await;
         progress.finish_and_clear();
         let summary = load.summary();
         if let Err(error) = outcome {
             bail!("{error:#}\n{summary}. Running this again never counts a row twice.");
+        }
+        if let Some(place) = load.left_half() {
+            bail!(
+                "{place} was saved as half a line, and that row has since been updated or deleted, so \
+                 it is not replaced. If the table still has it, correct it by hand.\n{summary}"
+            );
         }
         let (snapshot, seconds) = (load.snapshot(), began.elapsed().as_secs_f64());
         Ok(format!("{summary} · snapshot {snapshot} · {seconds:.1} s"))

@@ -180,7 +180,7 @@ impl Parquet {
             columns.push((field.name(), column, true));
         }
         for folder in self.dialect.folder_columns() {
-            let values = std::iter::repeat_n(folder.value.as_deref(), rows.num_rows());
+            let values = std::iter::repeat_n(folder.spelled.as_deref(), rows.num_rows());
             columns.push((&folder.name, Arc::new(StringArray::from_iter(values)), true));
         }
         Ok(RecordBatch::try_from_iter_with_nullable(columns)?)
@@ -227,6 +227,7 @@ impl Rows for Parquet {
             format: Format::Arrow,
             dialect: self.dialect.clone(),
             body: arrow_stream(loaded[0].schema_ref(), &loaded)?,
+            lines: Vec::new(),
             header_bytes: 0,
             last_row_at: 0,
             empty_row: None,

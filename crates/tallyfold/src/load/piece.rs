@@ -1,14 +1,18 @@
 //! Some rows of a file, and their check by the code that a gateway would use.
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    ops::Range,
+    sync::{Arc, LazyLock},
+};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use arrow::{array::RecordBatch, datatypes::Schema, ipc::writer::StreamWriter};
 use bytes::Bytes;
 use tallyfold_ingest::Format;
 use tallyfold_model::TableSpec;
+use tallyfold_sql::Planner;
 
-use super::dialect::Dialect;
+use super::dialect::{Dialect, times::may_have_named_offset};
 
 const UNPACKED_BYTES: usize = 256 << 20;
 
@@ -38,6 +42,8 @@ pub struct Piece {
     pub body: Bytes,
     /// Where they stand in the file: at which lines, or at which rows if it has no lines.
     pub places: Range<u64>,
+    /// The line in which each row begins, if it has lines.
+    pub lines: Vec<u64>,
     /// How much of the body comes before the rows.
     pub header_bytes: usize,
     /// Where in the body its last row begins, if it has lines.
@@ -47,13 +53,14 @@ pub struct Piece {
 }
 
 /// Rows that fit the table.
+#[derive(Clone)]
 pub struct Batch {
     pub rows: Range<u64>,
     /// Such as `lines 2 to 900`.
     pub place: String,
     pub values: RecordBatch,
-    /// How the file has it, if it is a single row of CSV.
-    pub line: Option<Piece>,
+    /// As for a [`Piece`].
+    lines: Vec<u64>,
     /// The length of its last line, if that lacks its line break.
     pub open_bytes: Option<usize>,
 }
@@ -66,22 +73,47 @@ impl Batch {
             return (self, None);
         }
         let part = |rows: Range<u64>, open_bytes| {
-            let values =
-                self.values.slice((rows.start - self.rows.start) as usize, rows.clone().count());
-            Self { rows, place: self.place.clone(), values, line: None, open_bytes }
+            let (first, count) = ((rows.start - self.rows.start) as usize, rows.clone().count());
+            let lines = self.lines.iter().skip(first).take(count).copied().collect();
+            let values = self.values.slice(first, count);
+            Self { rows, place: self.place.clone(), values, lines, open_bytes }
         };
         (part(self.rows.start..middle, None), Some(part(middle..self.rows.end, self.open_bytes)))
     }
 
-    /// What a single row would have been, had it been read when its line had only so many bytes.
-    pub fn half_line(&self, bytes: usize, table: &TableSpec) -> Option<RecordBatch> {
-        let line = self.line.as_ref()?;
-        let half = line.body.get(..line.last_row_at.checked_add(bytes)?)?;
-        Piece { body: line.body.slice_ref(half), ..line.clone() }.read(table).ok()
+    /// Where one of its rows stands in the file, counted from 1.
+    pub fn place_of(&self, row: u64) -> String {
+        place_of(row, self.rows.start, &self.lines)
+    }
+
+    /// Fails if a row breaks a `CHECK`. The gateway would say so only once later batches are on their way.
+    pub fn require_checks(&self, table: &TableSpec) -> Result<()> {
+        static PLANNER: LazyLock<Planner> = LazyLock::new(Planner::default);
+        PLANNER.check_rows(table, &self.values).map_err(|error| {
+            let in_row = error.message.strip_prefix("row ").and_then(|it| it.split_once(' '));
+            match in_row.and_then(|(row, what)| Some((row.parse().ok()?, what))) {
+                Some((row, what)) => anyhow!("{} {what}", self.place_of(row)),
+                None => anyhow!("{}: {}", self.place, error.message),
+            }
+        })
+    }
+}
+
+fn place_of(row: u64, rows_before: u64, lines: &[u64]) -> String {
+    match lines.get(row.saturating_sub(1) as usize) {
+        Some(line) => format!("line {line}"),
+        None => format!("row {}", rows_before + row),
     }
 }
 
 impl Piece {
+    /// What a single row of CSV was when its line had only so many bytes.
+    pub fn half_line(&self, bytes: usize) -> Option<Self> {
+        let is_line = self.rows.end - self.rows.start == 1 && self.format == Format::Csv;
+        let half = self.body.get(..self.last_row_at.checked_add(bytes)?).filter(|_| is_line)?;
+        Some(Self { body: self.body.slice_ref(half), ..self.clone() })
+    }
+
     /// Whether its last line lacks its line break, and so may be half of one.
     pub fn ends_in_open_line(&self) -> bool {
         self.format == Format::Csv && !self.body.ends_with(b"\n")
@@ -98,21 +130,14 @@ impl Piece {
         }
     }
 
-    pub fn check(self, table: &TableSpec) -> Result<Batch> {
+    pub fn check(&self, table: &TableSpec) -> Result<Batch> {
         let values = self.read(table)?;
         let place = format!("{}s {} to {}", self.unit(), self.places.start, self.places.end - 1);
         // The next batch's identity rests on this count.
         let counted = self.rows.end - self.rows.start;
         ensure!(values.num_rows() as u64 == counted, "{place} cannot be cut into rows");
-        let is_line = counted == 1 && self.format == Format::Csv;
         let open_bytes = self.ends_in_open_line().then(|| self.body.len() - self.last_row_at);
-        Ok(Batch {
-            rows: self.rows.clone(),
-            place,
-            values,
-            open_bytes,
-            line: is_line.then_some(self),
-        })
+        Ok(Batch { rows: self.rows.clone(), place, values, open_bytes, lines: self.lines.clone() })
     }
 
     pub fn read(&self, table: &TableSpec) -> Result<RecordBatch> {
@@ -126,6 +151,7 @@ impl Piece {
             _ => return check(&self.body),
         };
         if !self.dialect.overrides_batches()
+            && !may_have_named_offset(&self.body)
             && let Ok(rows) = check(&self.body)
         {
             return Ok(rows);
@@ -139,6 +165,9 @@ impl Piece {
     fn relocate(&self, message: &str) -> Option<String> {
         let (place, what) = message.strip_prefix("row ")?.split_once(": ")?;
         let nth: u64 = place.trim_end_matches(')').rsplit(' ').next()?.parse().ok()?;
+        if !place.ends_with(')') {
+            return Some(format!("{}: {what}", place_of(nth, self.rows.start, &self.lines)));
+        }
         let header_lines = self.body[..self.header_bytes].iter().filter(|&&it| it == b'\n').count();
         Some(format!(
             "{} {}: {what}",

@@ -9,7 +9,7 @@ use arrow::{
     ipc::reader::StreamReader,
 };
 use tallyfold_client::Client;
-use tallyfold_model::BatchId;
+use tallyfold_model::{BatchId, TableSpec};
 use tokio::time::sleep;
 
 use super::{
@@ -17,6 +17,7 @@ use super::{
     cutter::{Cutter, MOST_ROWS},
     identity::{Record, Saved, Source, Span, in_doubt, was_saved_with},
     input::{self, FirstRow, Input},
+    piece::Piece,
     stub::may_be_cut_from,
 };
 
@@ -112,8 +113,8 @@ impl Loader {
         let mut pieces = Cutter::new(input.opening_rows()?, spec.columns.len(), Record::default());
         // A first batch that cannot be saved must leave no claim in the way of a mended one.
         let Some(first) = pieces.next() else { return Ok(()) };
-        let no_rows = first?.0.check(spec)?.values.slice(0, 0);
-        self.put(&source.claim(), None, &no_rows).await?.outcome?;
+        first?.0.check(spec)?.require_checks(spec)?;
+        self.mark(&source.claim()).await?;
 
         let may_be_stub = first_row.is_open && !self.may_share_names;
         let mut looks = BTreeMap::new();
@@ -142,7 +143,7 @@ impl Loader {
     }
 
     /// The first row that is left of a saved batch, and how many are.
-    async fn first_row_of(&self, batch: &BatchId) -> Result<(Option<RecordBatch>, u64)> {
+    pub(super) async fn first_row_of(&self, batch: &BatchId) -> Result<(Option<RecordBatch>, u64)> {
         if let Some(known) = self.fetched.borrow().get(batch) {
             return Ok(known.clone());
         }
@@ -172,6 +173,9 @@ impl Loader {
         let mut rows = input.opening_rows()?;
         rows.advance()?;
         let row = rows.take(0..1)?.read(spec)?;
+        // What the file leaves out has the default of its day.
+        let given = input.dialect.given_columns(spec);
+        let row = given.map_or(Ok(row.clone()), |given| row.project(&given))?;
         for (other, span) in firsts {
             let lacks_rows = || {
                 let why = "its line has no end, and it may have been cut from an expired or deleted row of";
@@ -200,10 +204,10 @@ impl Loader {
         if files.is_empty() {
             return Ok(None);
         }
-        let rows = self.first_rows(input, files.iter().filter_map(|(_, first)| *first))?;
-        let is_alike = |it: &Span| {
-            it.may_be_longer() || (rows.num_rows() as u64) < it.end || it.length_in(&rows).is_some()
-        };
+        let pieces = self.first_pieces(input, files.iter().filter_map(|(_, first)| *first))?;
+        let rows = sound_rows(&pieces, &self.table.spec)?.num_rows() as u64;
+        let is_alike =
+            |it: &Span| it.may_be_longer() || rows < it.end || self.begins_with(&pieces, it);
         Ok(files.iter().find(|(_, first)| first.is_none_or(is_alike)).map(|(source, _)| *source))
     }
 
@@ -213,11 +217,11 @@ impl Loader {
         if firsts.is_empty() {
             return Ok(());
         }
-        let rows = self.first_rows(input, firsts.iter().map(|(_, first)| *first))?;
+        let pieces = self.first_pieces(input, firsts.iter().map(|(_, first)| *first))?;
+        let rows = sound_rows(&pieces, &self.table.spec)?;
         for (Source { label, .. }, first) in firsts {
             let length = if first.may_be_longer() { usize::MAX } else { first.end as usize };
-            let mut is_alike =
-                was_saved_with(first.digest, &rows.slice(0, length.min(rows.num_rows())));
+            let mut is_alike = self.begins_with(&pieces, first);
             let is_shorter = (1..length).contains(&rows.num_rows());
             // Of a removed batch no row is left that could tell a shorter copy from another file.
             is_alike |= is_shorter && first.is_removed;
@@ -241,20 +245,31 @@ impl Loader {
         Ok(())
     }
 
-    /// As many of a file's whole and sound rows as a first batch could have.
-    fn first_rows<'a>(
+    /// Whether a first batch has the rows that some pieces begin with, under any declaration that the
+    /// table has had.
+    fn begins_with(&self, pieces: &[Piece], first: &Span) -> bool {
+        let length = if first.may_be_longer() { usize::MAX } else { first.end as usize };
+        let mut readings = self.table.declarations().filter_map(|it| sound_rows(pieces, &it).ok());
+        readings.any(|it| was_saved_with(first.digest, &it.slice(0, length.min(it.num_rows()))))
+    }
+
+    /// As many of a file's whole rows as a first batch could have.
+    fn first_pieces<'a>(
         &self,
         input: &Input,
         firsts: impl Iterator<Item = &'a Span>,
-    ) -> Result<RecordBatch> {
-        let spec = &self.table.spec;
+    ) -> Result<Vec<Piece>> {
         // A bad row then hides only the batches that would have had it.
         let record = Record { cuts: firsts.map(|it| it.end).collect(), ..Record::default() };
-        let pieces = Cutter::new(input.opening_rows()?, spec.columns.len(), record);
+        let pieces = Cutter::new(input.opening_rows()?, self.table.spec.columns.len(), record);
         let pieces = pieces.map_while(Result::ok).map(|(piece, _)| piece);
         let pieces = pieces.take_while(|piece| piece.rows.start < MOST_ROWS as u64);
-        let pieces = pieces.take_while(|piece| !piece.ends_in_open_line());
-        let checked = Vec::from_iter(pieces.map_while(|piece| piece.read(spec).ok()));
-        Ok(concat_batches(&spec.arrow_schema(), &checked)?)
+        Ok(pieces.take_while(|piece| !piece.ends_in_open_line()).collect())
     }
+}
+
+/// The rows of some pieces, up to the first piece that does not fit a declaration.
+fn sound_rows(pieces: &[Piece], spec: &TableSpec) -> Result<RecordBatch> {
+    let checked = Vec::from_iter(pieces.iter().map_while(|piece| piece.read(spec).ok()));
+    Ok(concat_batches(&spec.arrow_schema(), &checked)?)
 }

@@ -1,22 +1,28 @@
 //! One file on its way into the table.
 
-use std::{cell::Cell, mem::replace, pin::pin, time::Duration};
+use std::{
+    cell::{Cell, OnceCell},
+    mem::replace,
+    pin::pin,
+    time::Duration,
+};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result};
 use arrow::array::RecordBatch;
-use futures::{Stream, StreamExt, TryStreamExt, future::ready, stream};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, future::ready, stream};
 use indicatif::ProgressBar;
-use tallyfold_client::{Client, Failure, Format, Receipt, Tried, arrow_stream};
-use tallyfold_model::{BatchId, Code, Digest, TableSpec};
+use tallyfold_client::{Client, Format, Receipt, Tried, arrow_stream};
+use tallyfold_model::{BatchId, Code};
 use tokio::{sync::oneshot, task::spawn_blocking};
 
 use super::{
     Loader, MOST_JOBS,
     cutter::{Cutter, widest_alike},
-    identity::{LISTING_TIMEOUT, Record, Saved, Source, Span, changed, in_doubt, was_saved_with},
+    identity::{LISTING_TIMEOUT, Record, Saved, Source, Span, changed, in_doubt},
     piece::{Batch, Rows},
+    ready::{Ready, Standing},
 };
-use crate::shell::show::count;
+use crate::{connect::is_refusal, shell::show::count};
 
 const BATCH_TIMEOUT: Duration = Duration::from_secs(40);
 
@@ -25,25 +31,20 @@ pub struct Load<'a> {
     source: Source,
     /// What the table had of the file at the start.
     known: Record,
+    /// The positions of the stored columns that the file has, unless each row has its own.
+    given: Option<Vec<usize>>,
     progress: ProgressBar,
     new_rows: Cell<u64>,
     old_rows: Cell<u64>,
     /// Those of batches that have been retracted or truncated since they were loaded.
     removed_rows: Cell<u64>,
-    /// Those of batches that lie wholly beyond the table's retention.
+    /// Those that lie beyond the table's retention.
     expired_rows: Cell<u64>,
     /// The new rows that have taken the place of half a line.
     grown_rows: Cell<u64>,
+    /// The place of a line that has grown, and whose half a statement has taken out of its batch.
+    left_half: OnceCell<String>,
     snapshot: Cell<u64>,
-}
-
-/// A batch that is ready to be sent.
-struct Ready {
-    batch: Batch,
-    digest: Digest,
-    has_regular_end: bool,
-    /// Whether it is a line of which only the beginning was saved.
-    has_grown: bool,
 }
 
 impl<'a> Load<'a> {
@@ -51,18 +52,21 @@ impl<'a> Load<'a> {
         loader: &'a Loader,
         source: Source,
         known: Record,
+        given: Option<Vec<usize>>,
         progress: ProgressBar,
     ) -> Self {
         Self {
             loader,
             source,
             known,
+            given,
             progress,
             new_rows: Cell::new(0),
             old_rows: Cell::new(0),
             removed_rows: Cell::new(0),
             expired_rows: Cell::new(0),
             grown_rows: Cell::new(0),
+            left_half: OnceCell::new(),
             snapshot: Cell::new(0),
         }
     }
@@ -118,11 +122,7 @@ impl<'a> Load<'a> {
                 let halves = known.halves(start).to_vec();
                 let check = move || -> Result<_> {
                     let (piece, has_regular_end) = cut?;
-                    if span.is_none() {
-                        piece.require_only_rows()?;
-                    }
-                    let batch = piece.check(&table.spec)?;
-                    Ok(Ready::all_of(batch, has_regular_end, span.as_ref(), &halves, &table.spec))
+                    Ready::all_of(&piece, has_regular_end, span.as_ref(), &halves, &table)
                 };
                 if sender.blocking_send(spawn_blocking(check)).is_err() {
                     break;
@@ -141,98 +141,146 @@ impl<'a> Load<'a> {
     ) -> Result<()> {
         let mut failed = false;
         let sound = batches.take_while(|batch| ready(!replace(&mut failed, batch.is_err())));
-        // Until an irregular end is saved, another run may save a batch that reaches over it. And in a
-        // keyed table a file's last row must win, so each batch waits for the one before.
-        let mut unsaved_end = None;
+        // Until an irregular end is saved, another run may save a batch that reaches over it. The first
+        // new batch is the one that meets whatever such a run has saved since the listing. And in a
+        // keyed table a file's last row must win. So all that follows any of these waits for it.
+        let (mut awaited, mut has_sent_new) = (None, false);
         let sending = sound.map(|batch| {
+            let new = batch.as_ref().ok().filter(|it| self.span_of(it).is_none());
             let must_be_awaited = self.loader.table.is_keyed
-                || batch.as_ref().is_ok_and(|it| {
-                    !it.has_regular_end && !self.known.spans.contains_key(&it.batch.rows.start)
-                });
+                || new.is_some_and(|it| !replace(&mut has_sent_new, true) || !it.has_regular_end);
             let (is_saved, saving) = oneshot::channel();
-            let previous = replace(&mut unsaved_end, must_be_awaited.then_some(saving));
+            let previous = match must_be_awaited {
+                true => awaited.replace(saving.shared()),
+                false => awaited.clone(),
+            };
             async move {
                 if let Some(previous) = previous {
                     previous.await?;
                 }
-                self.save(batch?).await.inspect(|_| _ = is_saved.send(()))
+                self.save_in_parts(batch?).await.inspect(|_| _ = is_saved.send(()))
             }
         });
         let mut spans = pin!(sending.buffered(self.loader.jobs));
-        while let Some(span) = spans.try_next().await? {
-            saved.spans.insert(span.batch.seq, span);
+        while let Some(spans) = spans.try_next().await? {
+            saved.spans.extend(spans.into_iter().map(|span| (span.batch.seq, span)));
         }
         Ok(())
     }
 
-    async fn save(&self, ready: Ready) -> Result<Span> {
-        let Ready {
-            batch: Batch { rows, place, values, line, open_bytes },
-            digest,
-            has_regular_end,
-            has_grown,
-        } = ready;
-        // With no earlier row in common, only its name says that it is the same file.
-        if has_grown && rows.start == 0 && self.loader.alias.is_none() {
-            return Err(in_doubt(
-                "its first row may have grown from the only row of",
-                &self.source,
-            ));
+    fn span_of(&self, ready: &Ready) -> Option<&Span> {
+        self.known.spans.get(&ready.batch.rows.start)
+    }
+
+    /// Halves a batch for as long as the cluster finds it too large. Each half waits for the one before.
+    async fn save_in_parts(&self, whole: Ready) -> Result<Vec<Span>> {
+        let (mut unsaved, mut spans) = (vec![whole], Vec::new());
+        while let Some(ready) = unsaved.pop() {
+            let error = match self.save(&ready).await {
+                Ok(span) => {
+                    spans.push(span);
+                    continue;
+                }
+                Err(error) => error,
+            };
+            let is_too_large =
+                error.downcast_ref().is_some_and(|it| is_refusal(it, Code::TooLarge));
+            let halves = ready.halved().filter(|_| is_too_large && self.span_of(&ready).is_none());
+            unsaved.extend(halves.ok_or(error)?.into_iter().rev());
         }
-        let known = self.known.spans.get(&rows.start);
-        let is_cut =
-            self.loader.table.has_times && !has_regular_end && !self.known.cuts.contains(&rows.end);
-        let open_bytes = open_bytes.filter(|_| known.is_none() || has_grown);
-        let open_line = open_bytes.map(|bytes| self.source.open_line(rows.start, bytes));
-        for mark in is_cut.then(|| self.source.cut(rows.end)).into_iter().chain(open_line) {
-            if let Err(failure) = self.loader.put(&mark, None, &values.slice(0, 0)).await?.outcome {
-                bail!("{place} may not be saved: {failure}");
-            }
-        }
-        let is_removed = known.is_some_and(|span| span.is_removed);
+        Ok(spans)
+    }
+
+    async fn save(&self, ready: &Ready) -> Result<Span> {
+        let Ready { batch: Batch { rows, place, values, .. }, standing, .. } = ready;
+        let known = self.span_of(ready);
         let mut batch = known.map_or_else(|| self.source.batch(rows.start), |it| it.batch.clone());
-        let replaced = match line.filter(|_| has_grown) {
-            Some(_) if is_removed => {
+        let mut replaced = None;
+        if let (&Standing::Grown(bytes), Some(half)) = (standing, known) {
+            if !self.is_replaceable(&ready.batch, half).await? {
                 self.tally(&self.removed_rows, 1);
-                return Ok(self.known.spans[&rows.start].clone());
+                return Ok(half.clone());
             }
-            Some(line) => {
-                Some(replace(&mut batch, self.source.grown_line(rows.start, line.body.len())))
-            }
-            None => None,
-        };
-        let mut tried = self.loader.put(&batch, replaced.as_ref(), &values).await?;
-        // It is known by the names that it was saved under only without the columns that came later.
-        if matches!(&tried.outcome, Err(Failure::Refused(it)) if it.code == Code::Conflict.name())
-            && let Some(narrower) = without_unused_columns(&values)
-        {
-            tried = self.loader.put(&batch, replaced.as_ref(), &narrower).await?;
+            replaced = Some(replace(&mut batch, self.source.grown_line(rows.start, bytes)));
         }
-        let tally = match tried.outcome {
-            Ok(Receipt { snapshot, duplicate, .. }) => {
+        let in_doubt = || format!("{place} may not be saved");
+        self.mark_end(ready).await.with_context(in_doubt)?;
+        // A replay has the values of its own day. Otherwise the cluster fills in the defaults.
+        let (given, digest) = match *standing {
+            Standing::Replay(digest) => (None, digest),
+            _ => (self.given.as_deref(), tallyfold_codec::digest(values)),
+        };
+        let sent = self.loader.without_dropped(values, given)?;
+        let has_defaults = self.given.is_none();
+        let tried = self.loader.put(&batch, replaced.as_ref(), &sent, has_defaults).await?;
+        let is_removed = known.is_some_and(|span| span.is_removed);
+        let count = rows.end - rows.start;
+        match tried.outcome {
+            Ok(tallyfold_client::Saved { receipt, expired_rows, .. }) => {
+                let Receipt { snapshot, duplicate, .. } = receipt;
                 self.snapshot.update(|newest| newest.max(snapshot));
                 self.grown_rows.update(|rows| rows + u64::from(replaced.is_some()));
-                match duplicate {
+                self.expired_rows.update(|rows| rows + expired_rows);
+                let tally = match duplicate {
                     true if is_removed => &self.removed_rows,
                     // After a retry, a duplicate may be this run's own first attempt.
-                    true if tried.retries == 0 => &self.old_rows,
+                    true if tried.retries == 0 || known.is_some() && replaced.is_none() => {
+                        &self.old_rows
+                    }
                     _ => &self.new_rows,
-                }
+                };
+                self.tally(tally, count.saturating_sub(expired_rows));
             }
-            Err(Failure::Refused(refusal)) if refusal.code == Code::Expired.name() => {
+            Err(failure) if is_refusal(&failure, Code::Expired) => {
                 // Half a line may lack its time, and must not outlive the whole one.
                 if let Some(half) = &replaced {
                     self.retract(half).await?;
                 }
-                &self.expired_rows
+                self.tally(&self.expired_rows, count);
             }
-            Err(Failure::Refused(refusal)) if refusal.code == Code::Conflict.name() => {
-                return Err(changed(&format!("something in {place} has changed")));
-            }
-            Err(failure) => bail!("{place} may not be saved: {failure}"),
-        };
-        self.tally(tally, rows.end - rows.start);
+            Err(failure) if is_refusal(&failure, Code::Conflict) => return Err(changed_in(place)),
+            Err(failure) => return Err(failure).with_context(in_doubt),
+        }
         Ok(Span { batch, end: rows.end, digest, is_removed })
+    }
+
+    /// Whether a line that has grown is to take the place of its half, which must still be in its batch.
+    /// After an `UPDATE` the table would have both, and after a `DELETE` the row would come back.
+    async fn is_replaceable(&self, line: &Batch, half: &Span) -> Result<bool> {
+        // With no earlier row in common, only its name says that it is the same file.
+        if line.rows.start == 0 && self.loader.alias.is_none() {
+            let why = "its first row may have grown from the only row of";
+            return Err(in_doubt(why, &self.source));
+        } else if half.is_removed {
+            return Ok(false);
+        }
+        let has_passed = self.known.has_passed(line.rows.start);
+        match self.loader.first_row_of(&half.batch).await {
+            Ok((None, _)) if has_passed => Ok(false),
+            Ok((None, _)) => {
+                self.left_half.get_or_init(|| line.place_of(1));
+                Ok(false)
+            }
+            Err(error) if !error.downcast_ref().is_some_and(|it| is_refusal(it, Code::Expired)) => {
+                Err(error)
+            }
+            _ if has_passed => Err(changed_in(&line.place)),
+            _ => Ok(true),
+        }
+    }
+
+    /// Saves the marks that a batch needs: of a cut at an irregular place, and of a line without its end.
+    async fn mark_end(&self, ready: &Ready) -> Result<()> {
+        let Batch { rows, open_bytes, .. } = &ready.batch;
+        let is_irregular = self.loader.table.has_times && !ready.has_regular_end;
+        if is_irregular && !self.known.cuts.contains(&rows.end) {
+            self.loader.mark(&self.source.cut(rows.end)).await?;
+        }
+        let is_new = self.span_of(ready).is_none() || matches!(ready.standing, Standing::Grown(_));
+        match open_bytes.filter(|_| is_new && rows.end - rows.start == 1) {
+            Some(bytes) => self.loader.mark(&self.source.open_line(rows.start, bytes)).await,
+            None => Ok(()),
+        }
     }
 
     async fn retract(&self, BatchId { producer, seq }: &BatchId) -> Result<()> {
@@ -242,7 +290,7 @@ impl<'a> Load<'a> {
             async move { client.retract(&table.spec.name, producer, *seq).await }
         };
         match gateways.request(attempt).await.outcome {
-            Err(Failure::Refused(refusal)) if refusal.code == Code::Expired.name() => Ok(()),
+            Err(failure) if is_refusal(&failure, Code::Expired) => Ok(()),
             outcome => Ok(outcome.map(drop)?),
         }
     }
@@ -250,6 +298,11 @@ impl<'a> Load<'a> {
     fn tally(&self, tally: &Cell<u64>, rows: u64) {
         tally.update(|before| before + rows);
         self.progress.set_message(self.summary());
+    }
+
+    /// A line that the table may have only the beginning of, and that this run is the first to pass.
+    pub fn left_half(&self) -> Option<&String> {
+        self.left_half.get()
     }
 
     /// One that holds all that has been saved so far.
@@ -274,11 +327,8 @@ impl<'a> Load<'a> {
     }
 }
 
-/// The rows without the columns that are all NULL, if only some are.
-fn without_unused_columns(rows: &RecordBatch) -> Option<RecordBatch> {
-    let is_used = |&at: &usize| rows.column(at).null_count() < rows.num_rows();
-    let used = Vec::from_iter((0..rows.num_columns()).filter(is_used));
-    (1..rows.num_columns()).contains(&used.len()).then(|| rows.project(&used).ok())?
+fn changed_in(place: &str) -> anyhow::Error {
+    changed(&format!("something in {place} has changed"))
 }
 
 impl Loader {
@@ -291,17 +341,36 @@ impl Loader {
         Saved::of(gateways.request(attempt).await.outcome?)
     }
 
-    pub(super) async fn put(
+    /// Saves a batch without rows.
+    pub(super) async fn mark(&self, batch: &BatchId) -> Result<()> {
+        let no_rows = RecordBatch::new_empty(self.table.spec.arrow_schema());
+        Ok(self.put(batch, None, &no_rows, false).await?.outcome.map(drop)?)
+    }
+
+    /// The `given` columns of some rows, or else all that had not been dropped when they were read.
+    fn without_dropped(&self, rows: &RecordBatch, given: Option<&[usize]>) -> Result<RecordBatch> {
+        let stored = &self.table.stored.spec;
+        let is_shown = |&at: &usize| {
+            !stored.rules(at).is_dropped
+                || *rows.schema_ref().field(at).name() != stored.columns[at].name
+        };
+        let shown = Vec::from_iter((0..rows.num_columns()).filter(is_shown));
+        Ok(rows.project(given.unwrap_or(&shown))?)
+    }
+
+    /// Rows that have the table's defaults filled in are saved only while it has those.
+    async fn put(
         &self,
         batch: &BatchId,
         replaced: Option<&BatchId>,
         rows: &RecordBatch,
-    ) -> Result<Tried<Receipt>> {
+        has_defaults: bool,
+    ) -> Result<Tried<tallyfold_client::Saved>> {
         let Self { table, gateways, .. } = self;
         let name = &table.spec.name;
         let BatchId { producer, seq } = batch;
         let body = &arrow_stream(rows)?;
-        let version = &format!("{}:{}", table.version, widest_alike(table.spec.columns.len()));
+        let version = &table.condition(widest_alike(table.spec.columns.len()), has_defaults);
         let attempt = |client: &Client| {
             let client = client.with_timeout(BATCH_TIMEOUT).for_version(version);
             async move {
@@ -319,40 +388,5 @@ impl Loader {
             }
         };
         Ok(gateways.save(name, producer, attempt).await)
-    }
-}
-
-impl Ready {
-    /// A batch that begins where `span` does. It is cut if it goes on beyond that, and again before an open line.
-    fn all_of(
-        batch: Batch,
-        has_regular_end: bool,
-        span: Option<&Span>,
-        halves: &[usize],
-        table: &TableSpec,
-    ) -> Vec<Self> {
-        let length =
-            span.filter(|it| it.may_be_longer()).and_then(|it| it.length_in(&batch.values));
-        let rows = length.unwrap_or(batch.values.num_rows());
-        let (first, rest) = batch.split(rows);
-        let has_grown = span.is_some_and(|span| {
-            let mut halves = halves.iter().filter_map(|&bytes| first.half_line(bytes, table));
-            halves.any(|half| was_saved_with(span.digest, &half))
-                && !was_saved_with(span.digest, &first.values)
-        });
-        let ready = |batch: Batch, has_regular_end, has_grown| Self {
-            digest: tallyfold_codec::digest(&batch.values),
-            batch,
-            has_regular_end,
-            has_grown,
-        };
-        let mut all = vec![ready(first, has_regular_end && rest.is_none(), has_grown)];
-        if let Some(rest) = rest {
-            let whole_rows = rest.values.num_rows() - usize::from(rest.open_bytes.is_some());
-            let (rest, line) = rest.split(whole_rows.max(1));
-            all.push(ready(rest, has_regular_end && line.is_none(), false));
-            all.extend(line.map(|line| ready(line, has_regular_end, false)));
-        }
-        all
     }
 }

@@ -13,9 +13,10 @@ use tallyfold_model::TimeSpan;
 /// A time that is cut after its date lacks less than a day, and so does one without its offset.
 const MOST_CUT_MICROS: u64 = 2 * TimeSpan::MICROS_PER_DAY as u64;
 
-/// Compares the first rows of two batches. `line` is how the stub's file has it.
+/// Compares the first rows of two batches, in the columns that the stub has. `line` is how the stub's file has it.
 pub fn may_be_cut_from(line: &str, delimiter: u8, stub: &RecordBatch, whole: &RecordBatch) -> bool {
-    let pairs = stub.columns().iter().zip(whole.columns());
+    let named = stub.schema_ref().fields().iter().zip(stub.columns());
+    let pairs = named.filter_map(|(field, stub)| Some((stub, whole.column_by_name(field.name())?)));
     let pairs = pairs.map(|(stub, whole)| (stub.slice(0, 1), whole.slice(0, 1)));
     let last_field =
         line.rsplit(char::from(delimiter)).next().unwrap_or(line).trim_matches(['"', ' ']);

@@ -30,6 +30,10 @@ pub struct Text<R> {
     body: Vec<u8>,
     /// The numbers of those lines in the file.
     lines: Range<u64>,
+    /// The line in which the last record begins.
+    record_line: u64,
+    /// The same for each row since the last piece.
+    row_lines: Vec<u64>,
     /// The length of a row that was read ahead.
     ahead: Option<usize>,
     /// Where in the body the row begins that was last passed over.
@@ -80,6 +84,8 @@ impl<R: BufRead> Text<R> {
             empty_row: None,
             body: Vec::new(),
             lines: 0..title_lines.saturating_add(1),
+            record_line: 0,
+            row_lines: Vec::new(),
             ahead: None,
             last_row_at: 0,
             has_ended: false,
@@ -117,6 +123,7 @@ impl<R: BufRead> Text<R> {
                 break;
             }
         }
+        self.record_line = line;
         Ok(self.body.len() - start)
     }
 
@@ -146,6 +153,7 @@ impl<R: BufRead + Send> Rows for Text<R> {
             self.ahead.take().map_or_else(|| self.read_row(), |length| Ok(Some(length)))?;
         let Some(length) = length else { return Ok(None) };
         self.last_row_at = self.body.len() - length;
+        self.row_lines.push(self.record_line);
         if self.format == Format::Csv && self.dialect.is_empty_row(&self.body[self.last_row_at..]) {
             self.empty_row.get_or_insert(self.lines.end - 1);
         }
@@ -171,6 +179,7 @@ impl<R: BufRead + Send> Rows for Text<R> {
             dialect: self.dialect.clone(),
             body,
             places,
+            lines: std::mem::take(&mut self.row_lines),
             header_bytes: self.header.len(),
             last_row_at: self.last_row_at,
             empty_row: self.empty_row.take(),

@@ -75,6 +75,17 @@ impl Cluster {
         self.client(gateway).put("t", "p", seq, Format::Csv, csv.to_owned().into()).await
     }
 
+    /// Waits until a table refuses some old rows, which its retention does only after a moment.
+    pub async fn await_retention(&self, table: &str, old_csv: &'static str) {
+        for seq in 0.. {
+            let saved = self.client(0).put(table, "old", seq, Format::Csv, old_csv.into()).await;
+            if saved.is_err() {
+                return assert_eq!(refusal(saved).status, 410);
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    }
+
     /// A client command, aimed at the first gateway and run in the cluster's folder.
     pub fn command(&self, args: &[&str]) -> Command {
         let mut command = Command::new(BINARY);

@@ -1,18 +1,22 @@
 //! `tallyfold load` counts every row once, whatever happens to it or to its file.
 
 mod again;
+mod altered;
 mod dialects;
 
 use std::{io::Write, ops::Range, process::Stdio, sync::Arc};
 
-use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
+use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray, Time32SecondArray};
 use flate2::{Compression, write::GzEncoder};
 use nix::sys::signal::Signal;
 use parquet::arrow::ArrowWriter;
 use serde_json::json;
-use tallyfold_client::{Format, Listed};
+use tallyfold_client::{Format, Listed, arrow_stream};
 
-use crate::harness::{Cluster, signal, text};
+use crate::{
+    harness::{Cluster, eventually, signal, text},
+    relay::forging_relay,
+};
 
 /// The rows of a batch, in a table as narrow as these.
 const BATCH: u64 = 1 << 16;
@@ -179,4 +183,51 @@ async fn every_format_is_known_by_its_bytes_and_can_make_a_table() {
     says(load(&cluster, "two", &[one(-1), one(-2)].concat(), &[]).unwrap_err(), "joined");
     let words = parquet(Arc::new(StringArray::from(vec!["1", "two"])));
     says(load(&cluster, "w", &words, &[]).unwrap_err(), "w: row 2: column \"n\"");
+}
+
+#[tokio::test]
+async fn a_gateway_that_cannot_serve_is_passed_over_and_an_overtaken_listing_is_repeated() {
+    let cluster = Cluster::start(1);
+    let refusal = |status: u16, code: &str| {
+        let body = json!({"error": {"code": code, "message": "", "retryable": status == 503}});
+        format!("HTTP/1.1 {status} No\r\nconnection: close\r\n\r\n{body}").into_bytes()
+    };
+    let cut_off = forging_relay(cluster.node(0).http, move |_, reply| {
+        *reply = refusal(503, "timeout");
+        true
+    });
+    let mut has_listed = false;
+    let overtaken = forging_relay(cluster.node(0).http, move |request, reply| {
+        if request.contains("identities") && !std::mem::replace(&mut has_listed, true) {
+            *reply = refusal(410, "expired");
+        }
+        true
+    });
+    load(&cluster, "a", csv(0..3).as_bytes(), &["--url", &format!("{cut_off},{overtaken}")])
+        .unwrap();
+    holds_once_each(&cluster, 3).await;
+}
+
+#[tokio::test]
+async fn a_full_batch_is_saved_while_its_pipe_is_open() {
+    let cluster = Cluster::start(1);
+    cluster.ask("CREATE TABLE t (n BIGINT, s TEXT)").await;
+    let mut running = cluster.command(&["load", "t"]).stdin(Stdio::piped()).spawn().unwrap();
+    running.stdin.as_mut().unwrap().write_all(csv(0..BATCH + 9).as_bytes()).unwrap();
+    let count = ["sql", "--format=csv", "-c", "SELECT count(*) FROM t"];
+    eventually("a batch is saved", || text(&cluster.run(&count, b"").stdout) != "count\n0\n");
+    assert!(running.wait().unwrap().success());
+    holds_once_each(&cluster, BATCH + 9).await;
+}
+
+#[tokio::test]
+async fn a_column_of_times_of_day_is_not_taken_for_text() {
+    let cluster = Cluster::start(1);
+    cluster.ask("CREATE TABLE t (slot TIME)").await;
+    let slots: ArrayRef = Arc::new(Time32SecondArray::from(vec![3600]));
+    let body = arrow_stream(&RecordBatch::try_from_iter([("slot", slots)]).unwrap()).unwrap();
+    cluster.client(0).put("t", "p", 1, Format::Arrow, body).await.unwrap();
+    load(&cluster, "a", b"slot\n10:15\nNA\n", &[]).unwrap();
+    let slots = cluster.rows("SELECT slot FROM t ORDER BY 1").await;
+    assert_eq!(slots, json!([["01:00:00"], ["10:15:00"], [null]]));
 }

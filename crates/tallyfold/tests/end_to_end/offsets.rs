@@ -2,7 +2,7 @@
 
 use std::{net::TcpListener, ops::Range, sync::Arc};
 
-use arrow::array::{ArrayRef, Int64Array, RecordBatch};
+use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
 use futures::future::join_all;
 use nix::sys::signal::Signal;
 use serde_json::json;
@@ -113,6 +113,55 @@ async fn rows_rejects_and_their_offset_are_saved_together_or_not_at_all() {
     let counts = "SELECT (SELECT count(*) FROM t), (SELECT count(*) FROM bad)";
     assert_eq!(cluster.rows(counts).await, json!([[1, 1]]));
     assert_eq!(offset(&client).await, 2);
+}
+
+#[tokio::test]
+async fn old_rows_beside_rejects_are_left_out_and_counted_but_old_rejects_are_refused() {
+    let cluster = Cluster::start(1);
+    let tables =
+        [("keyed", "PRIMARY KEY", ""), ("t", "", ", expiry = 'row'"), ("bad", "PRIMARY KEY", "")];
+    for (table, key, expiry) in tables {
+        cluster
+            .ask(&format!(
+                "CREATE TABLE {table} (day DATE {key}) WITH (time_column = 'day'{expiry})"
+            ))
+            .await;
+        cluster.ask(&format!("INSERT INTO {table} VALUES ('2010-01-01')")).await;
+        cluster.ask(&format!("INSERT INTO {table} VALUES (current_date)")).await;
+        cluster.ask(&format!("ALTER TABLE {table} SET (retention = '35 days')")).await;
+        while cluster.rows(&format!("SELECT count(*) FROM {table}")).await != json!([[1]]) {}
+    }
+    let body = |days: &[&str]| {
+        let column: ArrayRef = Arc::new(StringArray::from(days.to_vec()));
+        arrow_stream(&RecordBatch::try_from_iter([("day", column)]).unwrap()).unwrap()
+    };
+    let (client, old, new) = (cluster.client(0), "2001-01-01", "9000-01-01");
+    for table in ["keyed", "t"] {
+        let append = async |offsets, rows: &[&str], rejects: &[&str]| {
+            client
+                .append_with_rejects(table, "p", offsets, &body(rows), ("bad", &body(rejects)))
+                .await
+        };
+        assert_eq!(refusal(append(0..1, &[new], &[old, new]).await).status, 410);
+        assert_eq!(append(0..1, &[old, new], &[new]).await.unwrap(), 1);
+        assert_eq!(append(1..2, &[old, old], &[new]).await.unwrap(), 2);
+        assert_eq!(cluster.rows(&format!("SELECT count(*) FROM {table}")).await, json!([[2]]));
+    }
+}
+
+#[tokio::test]
+async fn a_batch_that_has_former_defaults_filled_in_is_refused() {
+    let cluster = Cluster::start(1);
+    cluster.ask("CREATE TABLE t (n INT, ts TIMESTAMP, tariff TEXT)").await;
+    for (at, change) in (0..).zip(["SET DEFAULT 'winter'", "SET DEFAULT 'summer'", "DROP DEFAULT"])
+    {
+        let table = cluster.client(0).tables().await.unwrap().remove(0);
+        let version = format!("{}:3:{}", table.version, table.defaults_version.unwrap());
+        let client = cluster.client(0).for_version(&version);
+        append(&client, at..at + 1, "").await.unwrap();
+        cluster.ask(&format!("ALTER TABLE t ALTER tariff {change}")).await;
+        assert_eq!(refusal(append(&client, at + 1..at + 2, "").await).code, "bad_row");
+    }
 }
 
 #[tokio::test]

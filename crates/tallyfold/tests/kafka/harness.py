@@ -87,7 +87,7 @@ class Consumer:
     def __init__(self, pipe, *options):
         with socket.create_server(("127.0.0.1", 0)) as probe:
             self.address = "127.0.0.1:%d" % probe.getsockname()[1]
-        self.log = tempfile.TemporaryFile("w+")
+        self.log = tempfile.TemporaryFile("a+")
         self.process = subprocess.Popen(pipe.command("--metrics", self.address, *options), stderr=self.log)
         atexit.register(self.kill)
 

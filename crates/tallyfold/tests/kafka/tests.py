@@ -1,6 +1,6 @@
 """`tallyfold kafka` between three brokers and three nodes. Name some tests to run only those."""
 
-import functools, json, os, random, signal, struct, subprocess, sys, threading, time, traceback
+import functools, json, os, random, shutil, signal, struct, subprocess, sys, threading, time, traceback
 from concurrent.futures import ThreadPoolExecutor
 
 import records
@@ -298,6 +298,91 @@ def the_table_may_change_under_a_consumer():
     same(it.numbers(), [4])
 
 
+def a_running_consumer_follows_new_columns_and_defaults():
+    it = pipe("following", 1, "(n INT, tariff TEXT DEFAULT 'winter')")
+    consumer = Consumer(it, "--linger-ms=50", "--ignore-extra-fields")
+    for n, change in enumerate(["ADD COLUMN volts INT", "ALTER tariff SET DEFAULT 'summer'", "ALTER tariff DROP DEFAULT", "ADD COLUMN last INT"]):
+        it.send([json.dumps({"n": n, "volts": 230})])
+        eventually("the rows", lambda: len(it.numbers()), n + 1)
+        cluster.ask(f"ALTER TABLE following {change}")
+    consumer.kill()
+    same(it.rows("SELECT tariff, volts FROM following ORDER BY n"), [["winter", None], ["winter", 230], ["summer", 230], [None, 230]])
+
+
+def an_old_record_takes_no_other_with_it():
+    retention = "WITH (time_column = '{}', retention = '35 days')".format
+    it = pipe("late", 1, "(n INT, day DATE PRIMARY KEY) " + retention("day"))
+    cluster.ask("""CREATE TABLE late_letters (kafka_topic TEXT, kafka_partition INT, kafka_offset BIGINT, produced TIMESTAMP,
+                   key TEXT, value TEXT, error TEXT, PRIMARY KEY (kafka_offset, produced)) """ + retention("produced"))
+    producer = it.producer()
+    producer.produce(it.name, "bad and old", partition=0, timestamp=1000)
+    it.send(["bad", '{"n": 2, "day": "2001-01-01"}', '{"n": 3, "day": "9000-01-01"}'], producer=producer)
+    consumer = Consumer(it, "--dead-letter-table=late_letters")
+    fates = ["saved", "expired", "dead_letter"]
+    eventually("the fates", lambda: [consumer.metric(f'records_total{{fate="{fate}"') for fate in fates], [1, 1, 2])
+    consumer.kill()
+    same(it.numbers(), [3])
+    same(it.rows("SELECT kafka_offset, error LIKE '%own timestamp%' FROM late_letters ORDER BY 1"), [[0, True], [1, False]])
+
+
+def a_producers_time_is_not_taken_for_the_brokers():
+    it = pipe("stamped", 1, "(n INT, ts TIMESTAMP)", **{"message.timestamp.type": "LogAppendTime"})
+    it.send([1])
+    says(it.drain("--field=ts=@timestamp"), "LogAppendTime")
+    same((it.drain(), it.numbers()), (None, [1]))
+
+
+def the_end_of_a_topic_lies_behind_its_open_transactions():
+    it = pipe("unended")
+    producer = it.producer(**{"transactional.id": "unended", "transaction.timeout.ms": 600_000})
+    producer.init_transactions(60)
+    producer.begin_transaction()
+    it.send([1], producer=producer)
+    it.send([2])
+    consumer = Consumer(it, "--linger-ms=50", "--stop-at-end")
+    eventually("its warning", lambda: "waiting for the transaction" in consumer.said())
+    producer.abort_transaction()
+    same((consumer.process.wait(120), it.numbers()), (0, [2]))
+
+
+def an_idle_consumer_notices_that_its_table_is_another():
+    it = pipe("replaced")
+    consumer = Consumer(it, "--linger-ms=50")
+    it.send([1])
+    eventually("the offset", lambda: consumer.metric("offset"), 1)
+    cluster.ask("DROP TABLE replaced")
+    cluster.ask("CREATE TABLE replaced (n INT)")
+    same(consumer.process.wait(120), 1)
+    says(consumer.said(), "gone back from 1 to 0")
+    same((it.drain(), it.numbers()), (None, [1]))
+
+
+def brokers_that_are_put_back_from_a_copy_are_noticed():
+    own = Brokers(1)
+    it = Pipe(own, cluster, "put_back")
+    def restart_after(change, *folders):
+        own.kill(0)
+        change(*(own.dir / folder for folder in folders))
+        own.start(0)
+        own.wait_until_all_serve()
+    def put_back(copy, data):
+        shutil.rmtree(data)
+        copy.rename(data)
+    running = Consumer(it, "--linger-ms=50")
+    it.send(range(5))
+    restart_after(functools.partial(shutil.copytree, ignore=shutil.ignore_patterns("*index")), "data0", "copy")
+    it.send(range(5, 10))
+    eventually("the offset", lambda: running.metric("offset"), 10)
+    running.process.send_signal(signal.SIGSTOP)
+    restart_after(put_back, "copy", "data0")
+    it.send(range(100, 108))
+    running.process.send_signal(signal.SIGCONT)
+    same(running.process.wait(120), 1)
+    says(it.drain(), "topic \"put_back\", partition 0")
+    same(it.numbers(), list(range(10)))
+    own.stop()
+
+
 def a_restored_table_goes_on_from_the_offsets_of_its_backup():
     it = Pipe(brokers, Cluster(1), "restored", 2)
     def run(command, *words):
@@ -471,6 +556,11 @@ SIDE_BY_SIDE = [
     a_topic_that_is_made_again_is_another_topic,
     an_idle_partition_keeps_its_offset_when_its_batches_expire,
     the_table_may_change_under_a_consumer,
+    a_running_consumer_follows_new_columns_and_defaults,
+    an_old_record_takes_no_other_with_it,
+    a_producers_time_is_not_taken_for_the_brokers,
+    the_end_of_a_topic_lies_behind_its_open_transactions,
+    an_idle_consumer_notices_that_its_table_is_another,
     a_restored_table_goes_on_from_the_offsets_of_its_backup,
     a_token_that_may_only_write_its_tables_will_do,
     tls_and_sasl,
@@ -478,6 +568,7 @@ SIDE_BY_SIDE = [
 ]
 ALONE = [
     offsets_that_kafka_has_filled_anew_are_not_passed_over,
+    brokers_that_are_put_back_from_a_copy_are_noticed,
     the_producer_of_these_tests_writes_each_record_once,
     each_record_counts_once_while_everything_is_killed_under_load,
 ]

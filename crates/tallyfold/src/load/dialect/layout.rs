@@ -1,23 +1,23 @@
 //! Where a CSV file's table begins, what parts its fields, and what they are called.
 //!
-//! If the table exists, nothing is guessed: the header is the first line that names only its columns.
-//! That stays the same however the file grows. Otherwise the delimiter is sniffed, and the header is
-//! the line of names above the numbers and times.
+//! If the table exists, the header is the first line that names only its columns. That stays the same
+//! however the file grows. Otherwise the delimiter is sniffed, and the [header](super::header) is the line
+//! of names above the numbers and times. Where two readings fit, neither is taken.
 
-use std::{collections::BTreeSet, fmt};
+use std::fmt;
 
 use anyhow::{Result, bail, ensure};
 use serde::de::IgnoredAny;
 use tallyfold_model::TableSpec;
 
 use super::{
-    column_named, is_null_word,
+    Field, column_named,
+    header::{header_line, no_names_in, require_titles},
     numbers::may_be_number,
-    sample::{Record, SAMPLE_BYTES, are_mostly, records},
-    times::may_be_time,
+    sample::{Record, SAMPLE_BYTES, records},
 };
+use crate::load::folders::Folder;
 
-/// From the one that is likeliest to stand inside a value.
 const DELIMITERS: [u8; 4] = *b",;|\t";
 /// A header is looked for among so many records.
 const MOST_TITLES: usize = 32;
@@ -93,7 +93,13 @@ impl Default for Layout {
 }
 
 impl Layout {
-    pub fn of(opening: &[u8], args: &Args, table: Option<&TableSpec>) -> Result<Self> {
+    /// That of a file that lies in these folders.
+    pub fn of(
+        opening: &[u8],
+        args: &Args,
+        table: Option<&TableSpec>,
+        folders: &[Folder],
+    ) -> Result<Self> {
         require_lines_of_csv(opening)?;
         let has_header = !args.no_header && args.columns.is_empty();
         let title_lines = args.skip_lines.unwrap_or(0);
@@ -102,19 +108,31 @@ impl Layout {
         let delimiters = args.delimiter.as_ref().map_or(&DELIMITERS[..], std::slice::from_ref);
         let candidates = delimiters.iter().map(|&delimiter| Self { delimiter, ..given.clone() });
         let most_titles = if args.skip_lines.is_some() || args.header { 0 } else { MOST_TITLES };
+        let samples = || {
+            candidates.clone().map(|layout| {
+                let spaced = Self { skips_spaces: true, ..layout.clone() };
+                (layout, records(opening, SAMPLE_BYTES, &spaced))
+            })
+        };
         if let Some(table) = table.filter(|_| has_header) {
-            let found =
-                candidates.clone().filter_map(|it| it.headed_for(table, opening, most_titles));
-            if let Some(layout) = found.min_by_key(|layout| layout.title_lines) {
-                return Ok(layout);
+            let headed =
+                candidates.clone().flat_map(|it| it.headed_for(table, opening, most_titles));
+            // One word may be a title, such as `Meter`.
+            let first = headed.min_by_key(|it| (it.names.len() == 1, it.title_lines));
+            if let Some(layout) = first {
+                return layout.unless_in_doubt(table, samples());
             }
         }
-        let samples = candidates.map(|layout| {
-            let rows =
-                records(opening, SAMPLE_BYTES, &Self { skips_spaces: true, ..layout.clone() });
-            (layout, rows)
-        });
-        let (layout, rows) = most_uniform(samples);
+        let is_of_folder =
+            |name: &str| table.is_some_and(|it| folder_of(it, folders, name).is_some());
+        let expected = match table.filter(|_| !has_header) {
+            _ if !args.columns.is_empty() => vec![args.columns.len()],
+            Some(TableSpec { columns, .. }) => {
+                vec![columns.len(), columns.iter().filter(|it| !is_of_folder(&it.name)).count()]
+            }
+            None => Vec::new(),
+        };
+        let (layout, rows) = most_uniform(samples().collect(), &expected)?;
         let Some(first) = rows.first() else { return Ok(layout) };
         let numbered = Vec::from_iter((0..first.fields.len()).map(numbered_name));
         let was_made_without_header = table.is_some_and(|it| has_columns(it, &numbered));
@@ -130,20 +148,43 @@ impl Layout {
         }
         let names = match table.filter(|_| !was_made_without_header) {
             _ if !args.columns.is_empty() => args.columns.clone(),
-            Some(table) if args.no_header => {
-                table.columns.iter().take(numbered.len()).map(|it| it.name.clone()).collect()
-            }
+            Some(table) if args.no_header => names_by_place(table, folders, &rows)?,
             Some(_) => return Err(no_names_in(first)),
             None => numbered,
         };
         Ok(Self { has_header: false, names, ..layout })
     }
 
-    /// The same with the first line that names only columns of the table as its header.
-    fn headed_for(self, table: &TableSpec, opening: &[u8], most_titles: usize) -> Option<Self> {
+    /// The same with each line as its header that names only columns of the table.
+    fn headed_for(self, table: &TableSpec, opening: &[u8], most_titles: usize) -> Vec<Self> {
         let rows = records(opening, SAMPLE_BYTES, &self).into_iter().take(most_titles + 1);
         rows.map(|row| self.clone().named_by(&row, Some(table)))
-            .find(|layout| !layout.names.is_empty() && has_columns(table, &layout.names))
+            .filter(|layout| !layout.names.is_empty() && has_columns(table, &layout.names))
+            .collect()
+    }
+
+    /// Fails if rows may stand above its header, or if that is one word above lines of several fields.
+    fn unless_in_doubt(
+        self,
+        table: &TableSpec,
+        samples: impl Iterator<Item = Sample>,
+    ) -> Result<Self> {
+        let line = self.title_lines + 1;
+        for (Self { delimiter, .. }, rows) in samples {
+            let (above, rest) = rows.split_at(rows.partition_point(|row| row.line < line));
+            require_titles(above, (line, &self.names), table)?;
+            let below = rest.get(1..).unwrap_or_default();
+            let is_cut = delimiter != self.delimiter && 2 * uniform_rows(below) > below.len();
+            // Decimal commas in a single column cut every row too.
+            let is_text = || self.names.iter().all(|name| Field::of(table, name).is_text());
+            ensure!(
+                !(is_cut && self.width() == 1 && table.columns.len() > 1 && is_text()),
+                "line {line} may be a title above fields that {:?} parts, or the header of one column. \
+                 Say with --skip-lines how many lines stand above the table, or add --delimiter ,",
+                char::from(delimiter)
+            );
+        }
+        Ok(self)
     }
 
     fn named_by(self, header: &Record, table: Option<&TableSpec>) -> Self {
@@ -210,97 +251,70 @@ fn has_columns(table: &TableSpec, names: &[String]) -> bool {
 }
 
 /// The number of fields that is commonest in the later half of some rows, where no titles are.
-fn usual_width(rows: &[Record]) -> usize {
+pub fn usual_width(rows: &[Record]) -> usize {
     let mut widths = Vec::from_iter(rows[rows.len() / 2..].iter().map(|row| row.fields.len()));
     widths.sort_unstable();
     widths.chunk_by(usize::eq).max_by_key(|equal| equal.len()).map_or(0, |equal| equal[0])
 }
 
-/// The delimiter that cuts most rows into one number of fields. Among equals it is the least likely
-/// to stand in a value, and a comma if none cuts anything.
-fn most_uniform(samples: impl Iterator<Item = (Layout, Vec<Record>)>) -> (Layout, Vec<Record>) {
-    let uniform_rows = |(layout, rows): &(Layout, Vec<Record>)| {
-        let width = usual_width(rows);
-        let count = rows.iter().filter(|row| width > 1 && row.fields.len() == width).count();
-        (count, count == 0 && layout.delimiter == b',')
-    };
-    samples.max_by_key(uniform_rows).expect("there is a delimiter to try")
-}
+/// A layout, and a file's first records as it cuts them.
+type Sample = (Layout, Vec<Record>);
 
-fn is_value(field: &str) -> bool {
-    may_be_number(field.trim()) || may_be_time(field.trim())
-}
-
-/// The line of the header, or `None` if there is plainly none. It fails if that is in doubt.
-fn header_line(rows: &[Record], most_titles: usize) -> Result<Option<u64>> {
+/// How many rows have the usual number of fields, if that is more than one.
+fn uniform_rows(rows: &[Record]) -> usize {
     let width = usual_width(rows);
-    let titles = rows.iter().take_while(|row| row.fields.len() != width).count();
-    let table = Vec::from_iter(rows.iter().filter(|row| row.fields.len() == width));
-    let later = &table[(table.len() / 2).max(1)..];
-    let column = |at: usize| later.iter().map(move |row| row.fields[at].trim());
-    let typed = Vec::from_iter((0..width).filter(|&at| are_mostly(column(at), is_value)));
-    if typed.is_empty() || titles > most_titles {
-        // Among texts only custom makes the first line a header, but a column seldom holds its own name.
-        let recurs = |(at, name): (usize, &String)| {
-            !name.is_empty() && rows[1..].iter().any(|row| row.fields.get(at) == Some(name))
-        };
-        ensure!(!rows[0].fields.iter().enumerate().any(recurs), no_names_in(&rows[0]));
-        return Ok(Some(rows[0].line));
-    }
-    if let Some(header) = table_among(&rows[..titles]) {
-        bail!(
-            "line {} begins a table, and line {} one of another width. To load only the later one, \
-             say with --skip-lines how many lines stand above it",
-            header.line,
-            table[0].line
-        );
-    }
-    let is_data = |row: &Record| {
-        let mut fields = typed.iter().map(|&at| row.fields[at].trim());
-        fields.clone().any(is_value) && fields.all(|it| is_value(it) || is_null_word(it))
+    rows.iter().filter(|row| width > 1 && row.fields.len() == width).count()
+}
+
+/// The delimiter that cuts most rows into one number of fields, and a comma if none cuts anything. Among
+/// equals only one may give an `expected` number, or else have more to it than decimal commas.
+fn most_uniform(mut samples: Vec<Sample>, expected: &[usize]) -> Result<Sample> {
+    let most = samples.iter().map(|(_, rows)| uniform_rows(rows)).max().unwrap_or(0);
+    samples.retain(|(_, rows)| uniform_rows(rows) == most);
+    let has_only_decimal_commas = |(layout, rows): &Sample| {
+        let mut fields = rows[rows.len() / 2..].iter().flat_map(|row| &row.fields);
+        layout.delimiter != b',' && fields.all(|it| !it.contains(',') || may_be_number(it.trim()))
     };
-    if is_data(table[0]) {
-        // Years may name columns of numbers, but no time names a column of times.
-        let has_time =
-            |&at: &usize| may_be_time(&table[0].fields[at]) && are_mostly(column(at), may_be_time);
-        ensure!(titles == 0 && typed.iter().any(has_time), no_names_in(table[0]));
-        return Ok(None);
+    if most > 0 && samples.iter().any(has_only_decimal_commas) {
+        samples.retain(|(layout, _)| layout.delimiter != b',');
     }
-    let above_data = table.iter().take_while(|row| !is_data(row)).take(most_titles + 1);
-    match Vec::from_iter(above_data.filter(|row| has_only_names(row)).map(|row| row.line))[..] {
-        [] => Ok(Some(table[0].line)),
-        [line] => Ok(Some(line)),
-        [one, other, ..] => bail!(
-            "line {one} and line {other} may each be the header. Say with --skip-lines how many \
-             lines stand above it, or skip both and name the columns with --columns"
-        ),
+    let is_expected = |(_, rows): &Sample| expected.contains(&usual_width(rows));
+    if samples.iter().any(is_expected) {
+        samples.retain(is_expected);
     }
+    if let [(one, _), (other, _), ..] = &samples[..]
+        && most > 0
+    {
+        let [one, other] = [one, other].map(|layout| char::from(layout.delimiter));
+        bail!("both {one:?} and {other:?} may part its fields; say which does with --delimiter");
+    }
+    Ok(samples.swap_remove(0))
 }
 
-/// A line of names above two or more lines of its width with values. One such line may describe the export.
-fn table_among(titles: &[Record]) -> Option<&Record> {
-    let begins_table = |[header, rows @ ..]: &&[Record; 3]| {
-        let is_row = |row: &Record| {
-            row.fields.len() == header.fields.len() && row.fields.iter().any(|it| is_value(it))
-        };
-        header.fields.len() > 1 && has_only_names(header) && rows.iter().all(is_row)
+/// The folder that stands for a column of a table.
+fn folder_of<'a>(table: &TableSpec, folders: &'a [Folder], column: &str) -> Option<&'a Folder> {
+    folders.iter().find(|it| column_named(table, &it.name).is_some_and(|it| it.name == column))
+}
+
+/// The columns of a file whose fields are in the table's order. Spark and Hive leave out those of its folders.
+fn names_by_place(table: &TableSpec, folders: &[Folder], rows: &[Record]) -> Result<Vec<String>> {
+    let width = rows[0].fields.len();
+    let all = || table.columns.iter().map(|column| column.name.clone());
+    let in_folders = all().take(width).enumerate();
+    let in_folders =
+        in_folders.filter_map(|(at, name)| Some((at, folder_of(table, folders, &name)?)));
+    let in_folders = Vec::from_iter(in_folders);
+    if in_folders.is_empty() || width >= table.columns.len() {
+        return Ok(all().take(width).collect());
+    }
+    let own = Vec::from_iter(all().filter(|name| folder_of(table, folders, name).is_none()));
+    let is_repeated = |&(at, folder): &(usize, &Folder)| {
+        rows.iter().all(|row| row.fields.get(at) == folder.value.as_ref())
     };
-    titles.array_windows().find(begins_table).map(|[header, ..]| header)
-}
-
-/// Whether all fields are distinct names, but for an unnamed index and padding.
-fn has_only_names(row: &Record) -> bool {
-    let fields = row.fields.iter().map(|field| field.trim());
-    let fields = fields.skip(row.fields[0].is_empty().into()).rev().skip_while(|it| it.is_empty());
-    let (names, mut seen) = (Vec::from_iter(fields), BTreeSet::new());
-    2 * names.len() >= row.fields.len()
-        && names.iter().all(|name| !name.is_empty() && !is_value(name) && seen.insert(name))
-}
-
-fn no_names_in(row: &Record) -> anyhow::Error {
-    anyhow::anyhow!(
-        "line {} should be the header, but looks like a row. If it is one, add --no-header or \
-         --columns; if it has the names, add --header",
-        row.line
-    )
+    ensure!(
+        own.len() == width && !in_folders.iter().all(is_repeated),
+        "its {width} fields may or may not include {:?}, which a folder names; name them with --columns",
+        in_folders[0].1.name
+    );
+    Ok(own)
 }

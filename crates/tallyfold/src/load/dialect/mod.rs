@@ -7,6 +7,7 @@
 //! A file that is a valid batch as it stands is read as that batch, unless a flag or its folder says
 //! otherwise. Its identity and its batches therefore do not depend on anything that is sniffed.
 
+mod header;
 mod layout;
 pub mod numbers;
 mod rewrite;
@@ -15,7 +16,8 @@ pub mod times;
 
 use std::{borrow::Cow, collections::BTreeSet, fmt, path::Path};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use arrow::datatypes::DataType;
 use encoding_rs::Encoding;
 use parking_lot::Mutex;
 use tallyfold_model::{Column, ColumnType, TableSpec};
@@ -25,7 +27,7 @@ pub use self::{
     rewrite::members,
 };
 use self::{
-    numbers::DecimalMark,
+    numbers::{DecimalMark, Numbers},
     sample::{SAMPLE_BYTES, SampledColumn},
     times::Times,
 };
@@ -83,7 +85,7 @@ pub struct Dialect {
     pub folders: Vec<Folder>,
     /// The table's name for each column of a Parquet file, unless it is left out.
     pub parquet_names: Vec<Option<String>>,
-    pub decimal_mark: DecimalMark,
+    pub numbers: Numbers,
     pub times: Times,
     null_words: Vec<String>,
     /// Those of [`NULL_WORDS`] that have been met, as the file spells them.
@@ -101,6 +103,10 @@ impl Dialect {
     ) -> Result<Self> {
         let null_words = args.null_words.clone();
         let mut dialect = Self { null_words, ..Self::default() };
+        let folders_beside = |own: &[String]| match path.filter(|_| !args.ignore_folders) {
+            Some(path) => folders::of(path, own, table),
+            None => Ok(Vec::new()),
+        };
         let names = match content {
             Content::Parquet(file) => {
                 let respells = args.decimal_comma || !args.null_words.is_empty();
@@ -116,47 +122,60 @@ impl Dialect {
                 dialect.encoding = *encoding;
                 dialect.format = *format;
                 if *format == Format::Csv {
-                    dialect.layout = Layout::of(opening, &args.layout, table)?;
+                    // Which folders count is settled below, and so is any fault in them.
+                    let folders = folders_beside(&[]).unwrap_or_default();
+                    dialect.layout = Layout::of(opening, &args.layout, table, &folders)?;
                 }
                 let sample = sample::columns(opening, SAMPLE_BYTES, &dialect);
                 dialect.find_spellings(&sample, args, table);
                 sample.into_iter().map(|column| column.name).collect()
             }
         };
-        if let Some(path) = path.filter(|_| !args.ignore_folders) {
-            dialect.folders = folders::of(path, &names, table)?;
+        let mut folders = folders_beside(&names)?;
+        for folder in folders.iter_mut().filter(|folder| folder.is_column) {
+            let (Some(table), Some(value)) = (table, &folder.value) else { continue };
+            let spelled = dialect.respell_folder(value, Field::of(table, &folder.name));
+            folder.spelled =
+                spelled.with_context(|| format!("the folder {}={value}", folder.name))?;
         }
-        Ok(dialect)
+        Ok(Self { folders, ..dialect })
+    }
+
+    /// The positions in a table of the columns that the file or its folders fill. NDJSON has no such
+    /// list, since each of its rows names its own.
+    pub fn given_columns(&self, table: &TableSpec) -> Option<Vec<usize>> {
+        let own = self.layout.names.iter().chain(self.parquet_names.iter().flatten());
+        let names = own.chain(self.folder_columns().map(|folder| &folder.name));
+        let positions = names.filter_map(|name| position_of(table, name));
+        (self.format != Format::Ndjson).then(|| positions.collect())
     }
 
     /// Finds how numbers and times are written, from the columns that have them.
     fn find_spellings(&mut self, sample: &[SampledColumn], args: &Args, table: Option<&TableSpec>) {
-        let values = |is_of_type: fn(ColumnType) -> bool, looks_so: fn(&str) -> bool| {
-            let columns = sample.iter().filter(move |column| match table {
-                Some(table) => {
-                    column_named(table, &column.name).is_some_and(|it| is_of_type(it.column_type))
-                }
+        let columns = |is_of_type: fn(&DataType) -> bool, looks_so: fn(&str) -> bool| {
+            sample.iter().filter(move |column| match table {
+                Some(table) => column_named(table, &column.name)
+                    .is_some_and(|it| is_of_type(&it.column_type.arrow())),
                 None => sample::are_mostly(column.words(), looks_so),
-            });
-            columns.flat_map(SampledColumn::words)
+            })
         };
-        self.decimal_mark = match (args.decimal_comma, args.decimal_point) {
-            (true, _) => DecimalMark::Comma,
-            (_, true) => DecimalMark::Point,
+        self.numbers = match (args.decimal_comma, args.decimal_point) {
+            (true, _) => Numbers::given(DecimalMark::Comma),
+            (_, true) => Numbers::given(DecimalMark::Point),
             _ => {
-                let numbers = values(|it| it.arrow().is_numeric(), numbers::may_be_number);
-                DecimalMark::of(numbers, self.layout.delimiter)
+                let columns = columns(DataType::is_numeric, numbers::may_be_number);
+                Numbers::of(&Vec::from_iter(columns), self.layout.delimiter)
             }
         };
-        let times = values(|it| it.arrow().is_temporal(), times::may_be_time);
-        self.times = Times::of(times, &args.times);
+        let times = columns(DataType::is_temporal, times::may_be_time);
+        self.times = Times::of(times.flat_map(SampledColumn::words), &args.times);
     }
 
     /// Whether a flag or a folder may give a valid batch other values than it has by itself.
     pub fn overrides_batches(&self) -> bool {
         !self.layout.is_that_of_batches()
             || self.folders.iter().any(|folder| folder.is_column)
-            || matches!(self.decimal_mark, DecimalMark::Comma | DecimalMark::InDoubt)
+            || matches!(self.numbers.mark, DecimalMark::Comma | DecimalMark::InDoubt)
             || !self.null_words.is_empty()
             || self.times.overrides_batches()
             || self.encoding.is_some()
@@ -167,27 +186,59 @@ impl Dialect {
         self.null_words.iter().any(|it| it == word)
     }
 
+    /// A folder's value as a batch spells it. The programs that make such folders write numbers with a
+    /// point, whatever their files have.
+    fn respell_folder(&self, value: &str, to: Field) -> Result<Option<String>> {
+        let is_plain = to.column_type.arrow().is_numeric() && numbers::is_plain(value);
+        let is_kept = is_plain && !self.is_given_as_null(value);
+        Ok(if is_kept { Some(value.into()) } else { self.respell(value, to)?.map(String::from) })
+    }
+
     /// A value as a batch spells it, or `None` for NULL. What is no such value at all may be left as it is.
-    fn respell<'a>(&self, value: &'a str, to: ColumnType) -> Result<Option<Cow<'a, str>>> {
+    fn respell<'a>(&self, value: &'a str, to: Field) -> Result<Option<Cow<'a, str>>> {
         let word = value.trim_ascii();
         if let Some(encoding) = self.encoding
             && value.contains(char::REPLACEMENT_CHARACTER)
         {
             bail!("the value is not {}; name its encoding with --encoding", encoding.name());
         }
-        Ok(match to {
+        Ok(match to.column_type {
             _ if self.is_given_as_null(word) => None,
-            ColumnType::Text => Some(value.into()),
+            _ if to.is_text() => Some(value.into()),
             _ if is_null_word(word) => {
                 if !word.is_empty() {
                     self.met_null_words.lock().insert(word.into());
                 }
                 None
             }
-            ColumnType::Boolean => Some(word.into()),
-            ColumnType::Date | ColumnType::Timestamp => Some(self.times.respell(word, to)?),
-            _ => Some(self.decimal_mark.respell(word)?),
+            ColumnType::Boolean | ColumnType::Text => Some(word.into()),
+            ColumnType::Date | ColumnType::Timestamp => {
+                Some(self.times.respell(word, to.column_type)?)
+            }
+            _ => Some(self.numbers.respell(word, to.name)?),
         })
+    }
+}
+
+/// A name in a file, and the declared type of its column.
+#[derive(Clone, Copy)]
+struct Field<'a> {
+    name: &'a str,
+    column_type: ColumnType,
+    /// Whether it is a `TIME`, which is only stored as text.
+    is_time: bool,
+}
+
+impl<'a> Field<'a> {
+    /// The check of the batch refuses a column that the table lacks.
+    fn of(table: &TableSpec, name: &'a str) -> Self {
+        let at = position_of(table, name);
+        let column_type = at.map_or(ColumnType::Text, |at| table.columns[at].column_type);
+        Self { name, column_type, is_time: at.is_some_and(|at| table.rules(at).is_time) }
+    }
+
+    fn is_text(self) -> bool {
+        self.column_type == ColumnType::Text && !self.is_time
     }
 }
 
@@ -197,7 +248,11 @@ pub fn is_null_word(word: &str) -> bool {
 
 /// The column that a name in a file stands for. SQL folds names to lower case.
 pub fn column_named<'a>(table: &'a TableSpec, name: &str) -> Option<&'a Column> {
-    let named = |name: &str| table.columns.iter().find(|column| column.name == name);
+    position_of(table, name).map(|at| &table.columns[at])
+}
+
+fn position_of(table: &TableSpec, name: &str) -> Option<usize> {
+    let named = |name: &str| table.columns.iter().position(|column| column.name == name);
     named(name).or_else(|| named(&name.to_lowercase()))
 }
 
@@ -212,7 +267,7 @@ impl fmt::Display for Dialect {
             Format::Parquet => "Parquet".into(),
         }];
         traits.extend(self.encoding.map(|it| it.name().into()));
-        traits.extend((self.decimal_mark == DecimalMark::Comma).then(|| "decimal comma".into()));
+        traits.extend(self.numbers.to_tell().map(String::from));
         traits.extend(self.times.traits());
         let met = self.met_null_words.lock();
         traits.extend(self.null_words.iter().chain(&*met).map(|it| format!("{it:?} is NULL")));

@@ -1,8 +1,15 @@
 //! Numbers with a decimal comma, or with marks between their thousands.
 
-use std::{borrow::Cow, net::Ipv4Addr};
+use std::{
+    borrow::Cow,
+    collections::BTreeSet,
+    net::Ipv4Addr,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
+
+use super::sample::SampledColumn;
 
 /// These part thousands whichever the decimal mark is.
 const NEUTRAL_SEPARATORS: [char; 4] = [' ', '\u{a0}', '\u{202f}', '\''];
@@ -19,9 +26,59 @@ pub enum DecimalMark {
     Comma,
 }
 
+/// How one file's numbers are read.
+#[derive(Default)]
+pub struct Numbers {
+    pub mark: DecimalMark,
+    /// The columns whose own values show that mark, unless a flag has given it for all.
+    shown_by: Option<BTreeSet<String>>,
+    /// Whether a number has had marks between its thousands.
+    has_met_groups: AtomicBool,
+}
+
+impl Numbers {
+    pub fn given(mark: DecimalMark) -> Self {
+        Self { mark, ..Self::default() }
+    }
+
+    /// By the columns of a file's opening that have numbers.
+    pub fn of(columns: &[&SampledColumn], delimiter: u8) -> Self {
+        let mark = DecimalMark::of(columns.iter().flat_map(|column| column.words()), delimiter);
+        let showing = columns.iter().filter(|it| DecimalMark::of(it.words(), delimiter) == mark);
+        Self { shown_by: Some(showing.map(|it| it.name.clone()).collect()), ..Self::given(mark) }
+    }
+
+    /// A number as a batch spells it. Another column's mark never makes it a thousand times as large,
+    /// since that column may hold versions or codes.
+    pub fn respell<'a>(&self, word: &'a str, column: &str) -> Result<Cow<'a, str>> {
+        let respelled = self.mark.respell(word)?;
+        if respelled.len() < word.len() {
+            let other_mark = if self.mark == DecimalMark::Comma { '.' } else { ',' };
+            let is_shown = self.shown_by.as_ref().is_none_or(|it| it.contains(column));
+            let is_in_doubt =
+                !is_shown && word.contains(other_mark) && plain(word, other_mark).is_some();
+            ensure!(!is_in_doubt, two_ways(word));
+            self.has_met_groups.store(true, Relaxed);
+        }
+        Ok(respelled)
+    }
+
+    /// What the user is told of it.
+    pub fn to_tell(&self) -> Option<&'static str> {
+        match self.mark {
+            DecimalMark::Comma => Some("decimal comma"),
+            _ => self.has_met_groups.load(Relaxed).then_some("decimal point"),
+        }
+    }
+}
+
+fn two_ways(word: &str) -> String {
+    format!("{word:?} can be read in two ways; add --decimal-point or --decimal-comma")
+}
+
 impl DecimalMark {
     /// The mark that some of a file's numbers must have, and that none contradicts.
-    pub fn of<'a>(numbers: impl Iterator<Item = &'a str>, delimiter: u8) -> Self {
+    fn of<'a>(numbers: impl Iterator<Item = &'a str>, delimiter: u8) -> Self {
         let (mut has_point, mut has_comma) = (false, false);
         for word in numbers.filter(|word| word.contains(['.', ',']) && !is_address(word)) {
             let [by_point, by_comma] = ['.', ','].map(|mark| plain(word, mark).is_some());
@@ -38,7 +95,7 @@ impl DecimalMark {
     }
 
     /// A number as a batch spells it. Any other word is left as it is.
-    pub fn respell(self, word: &str) -> Result<Cow<'_, str>> {
+    fn respell(self, word: &str) -> Result<Cow<'_, str>> {
         let respelled = match self {
             Self::Point if word.parse::<f64>().is_err() => plain(word, '.'),
             Self::Comma => match plain(word, ',') {
@@ -48,12 +105,17 @@ impl DecimalMark {
                 respelled => respelled,
             },
             Self::InDoubt if word.contains('.') && plain(word, ',').is_some() => {
-                bail!("{word:?} can be read in two ways; add --decimal-point or --decimal-comma")
+                bail!(two_ways(word))
             }
             _ => None,
         };
         Ok(respelled.map_or(word.into(), Cow::Owned))
     }
+}
+
+/// Whether it is a number as a batch spells it, and no other one by a decimal comma.
+pub fn is_plain(word: &str) -> bool {
+    word.parse::<f64>().is_ok() && !(word.contains('.') && plain(word, ',').is_some())
 }
 
 /// Whether it is a number by either mark.

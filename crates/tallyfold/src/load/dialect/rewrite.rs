@@ -12,9 +12,9 @@ use serde::{
 };
 use serde_json::{json, value::RawValue};
 use tallyfold_ingest::CsvRecords;
-use tallyfold_model::{ColumnType, TableSpec};
+use tallyfold_model::TableSpec;
 
-use super::{Dialect, column_named, layout::EmptyRows};
+use super::{Dialect, Field, layout::EmptyRows};
 use crate::load::folders::Folder;
 
 impl Dialect {
@@ -51,7 +51,7 @@ impl Dialect {
     /// Rows of CSV, without a header, that begin in `first_line` of the file.
     pub fn rewrite_csv(&self, rows: &[u8], first_line: u64, table: &TableSpec) -> Result<Vec<u8>> {
         let (names, width) = (&self.layout.names, self.layout.width());
-        let types = Vec::from_iter(names.iter().map(|name| type_of(table, name)));
+        let types = Vec::from_iter(names.iter().map(|name| Field::of(table, name)));
         let mut reader = CsvRecords::new(rows, self.layout.delimiter, self.layout.skips_spaces);
         let (mut batch, mut fields) = (self.csv_header(), Vec::new());
         loop {
@@ -81,7 +81,7 @@ impl Dialect {
                 let value = field.as_deref().map_or(Ok(None), |it| self.respell(it, to));
                 push_field(&mut batch, value.with_context(|| place(at))?.as_deref());
             }
-            self.folder_columns().for_each(|it| push_field(&mut batch, it.value.as_deref()));
+            self.folder_columns().for_each(|it| push_field(&mut batch, it.spelled.as_deref()));
             end_row(&mut batch);
         }
     }
@@ -96,34 +96,31 @@ impl Dialect {
             };
             let mut written = Vec::new();
             for (name, value) in members {
-                let value = self.respell_json(value.get(), type_of(table, &name));
+                let value = self.respell_json(value.get(), Field::of(table, &name));
                 let value = value.with_context(|| format!("line {line}: column {name:?}"))?;
                 written.push(format!("{}:{value}", json!(name)));
             }
             let folders = self.folder_columns();
-            written.extend(folders.map(|it| format!("{}:{}", json!(it.name), json!(it.value))));
+            written.extend(folders.map(|it| format!("{}:{}", json!(it.name), json!(it.spelled))));
             batch.extend(format!("{{{}}}\n", written.join(",")).bytes());
         }
         Ok(batch)
     }
 
     /// A column of text takes any JSON as it is written, and one of times takes a number in a format.
-    fn respell_json(&self, json: &str, to: ColumnType) -> Result<String> {
+    fn respell_json(&self, json: &str, to: Field) -> Result<String> {
         let text = match serde_json::from_str::<Option<String>>(json) {
             Ok(Some(text)) => text,
             Err(_) if json.starts_with('"') => return Ok(json.into()),
-            Err(_) if to == ColumnType::Text => json.into(),
-            Err(_) if to.arrow().is_temporal() && self.times.has_format_for(json) => json.into(),
+            Err(_) if to.is_text() => json.into(),
+            Err(_) if to.column_type.arrow().is_temporal() && self.times.has_format_for(json) => {
+                json.into()
+            }
             _ if self.is_given_as_null(json) => return Ok("null".into()),
             _ => return Ok(json.into()),
         };
         Ok(json!(self.respell(&text, to)?).to_string())
     }
-}
-
-/// The check of the batch refuses a column that the table lacks.
-fn type_of(table: &TableSpec, name: &str) -> ColumnType {
-    column_named(table, name).map_or(ColumnType::Text, |column| column.column_type)
 }
 
 /// Writes a field and a comma. Only NULL is without quotes.

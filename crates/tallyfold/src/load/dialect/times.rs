@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use anyhow::{Result, bail};
 use jiff::{
-    Timestamp,
+    SignedDuration, Timestamp,
     fmt::{strtime::BrokenDownTime, temporal::DateTimeParser},
     tz::{AmbiguousOffset, Offset, TimeZone},
 };
@@ -36,8 +36,18 @@ pub struct Args {
     #[arg(long, value_parser = zone_named, allow_hyphen_values = true)]
     zone: Option<(String, TimeZone)>,
     /// Which is meant by a time that the zone's clocks show twice [default: refuse it]
-    #[arg(long, value_enum, value_name = "WHICH", requires = "zone")]
+    #[arg(long, value_enum, value_name = "WHICH")]
     repeated_hour: Option<RepeatedHour>,
+    /// On which side of Greenwich a time that ends like UTC+2 is: east as for Java, JavaScript and
+    /// Python, or west as for POSIX and PostgreSQL [default: refuse it]
+    #[arg(long, value_enum, value_name = "SIDE")]
+    utc_plus: Option<Side>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Side {
+    East,
+    West,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -97,16 +107,28 @@ impl Times {
 
     /// A date or a time as a batch spells it. Any other word is left as it is.
     pub fn respell<'a>(&self, word: &'a str, to: ColumnType) -> Result<Cow<'a, str>> {
-        let time = match self.args.formats.iter().find_map(|format| reformat(word, format)) {
-            Some(time) => Cow::Owned(time),
-            None if date_formats_of(word).next().is_none() => word.into(),
+        let (time, own_zone) = match self.args.formats.iter().find_map(|it| reformat(word, it)) {
+            Some((time, zone)) => (Cow::Owned(time), zone),
+            None if date_formats_of(word).next().is_none() => (word.into(), None),
             None => {
                 let flags = date_formats_of(word).map(|it| format!("--time-format '{it}'"));
                 let flags = Vec::from_iter(flags).join(" or ");
                 bail!("the file's other dates do not show how {word:?} is meant; add {flags}");
             }
         };
-        let zone = self.args.zone.as_ref().filter(|_| to == ColumnType::Timestamp);
+        if to != ColumnType::Timestamp {
+            return Ok(time);
+        } else if let Some((clock, offset)) = named_offset(&time) {
+            return Ok(match self.args.utc_plus {
+                Some(Side::East) => format!("{clock}{offset}").into(),
+                Some(Side::West) => time,
+                None => bail!(
+                    "{word:?} may be east or west of Greenwich; add --utc-plus east, or --utc-plus \
+                     west if it is written as by POSIX"
+                ),
+            });
+        }
+        let zone = own_zone.as_ref().or(self.args.zone.as_ref());
         let (Some((name, zone)), true) = (zone, names_no_zone(&time)) else { return Ok(time) };
         let Some(micros) = parse_timestamp(&time) else { return Ok(time) };
         let on_the_clock = Offset::UTC.to_datetime(Timestamp::from_microsecond(micros)?);
@@ -148,20 +170,52 @@ fn names_no_zone(time: &str) -> bool {
     clock.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b':' | b'.' | b' ' | b'T'))
 }
 
-/// A time in some format, written year first. A time of day may follow a format that has only a date.
-fn reformat(word: &str, format: &str) -> Option<String> {
+/// Whether some rows may have a time for which [`named_offset`] holds.
+pub fn may_have_named_offset(rows: &[u8]) -> bool {
+    let mut windows = rows.array_windows();
+    windows.any(|it| matches!(it, [name, b'+' | b'-', b'0'..=b'9'] if name.is_ascii_alphabetic()))
+}
+
+/// What stands before and after the zone's name in a time such as `2026-09-05 10:00 UTC+02:00`, unless
+/// the sign makes no difference. `Etc/GMT+2` is the name of one zone.
+fn named_offset(time: &str) -> Option<(&str, &str)> {
+    let (named, offset) = time.split_at(time.rfind(['+', '-'])?);
+    let clock = named.trim_end_matches(|it: char| it.is_ascii_alphabetic());
+    let has_name = clock.len() < named.len() && !clock.ends_with('/');
+    let is_zero = offset[1..].bytes().all(|byte| matches!(byte, b'0' | b':'));
+    (has_name && !is_zero && parse_timestamp(clock).is_some()).then_some((clock, offset))
+}
+
+/// A time in some format, written year first, and the zone that it names if that is yet to be applied.
+/// A time of day may follow a format that has only a date. Nothing that the format has read is dropped.
+fn reformat(word: &str, format: &str) -> Option<(String, Option<(String, TimeZone)>)> {
     if format == EPOCH_MILLISECONDS {
-        return Some(Timestamp::from_millisecond(word.parse().ok()?).ok()?.to_string());
+        return Some((Timestamp::from_millisecond(word.parse().ok()?).ok()?.to_string(), None));
     }
     let (parts, length) = BrokenDownTime::parse_prefix(format, word).ok()?;
     let rest = word.get(length..).filter(|it| it.is_empty() || it.starts_with([' ', 'T']))?;
-    if let Ok(instant) = parts.to_timestamp() {
-        return rest.is_empty().then(|| instant.to_string());
+    let fraction = parts.subsec_nanosecond();
+    if let Some(seconds) = parts.timestamp() {
+        let sign = if word.trim_start().starts_with('-') { -1 } else { 1 };
+        let fraction = SignedDuration::from_nanos(sign * i64::from(fraction.unwrap_or(0)));
+        let instant = seconds.checked_add(fraction).ok()?;
+        return rest.is_empty().then(|| (instant.to_string(), None));
+    } else if parts.offset().is_some() {
+        let instant = parts.to_timestamp().ok()?;
+        return rest.is_empty().then(|| (instant.to_string(), None));
     }
     // `%Y` also takes the two digits of 1/2/07, which do not mean the year 7.
     let date = parts.to_date().ok().filter(|date| date.year() >= 1000)?;
-    Some(match parts.hour() {
-        Some(_) => format!("{date} {}{rest}", parts.to_time().ok()?),
-        None => format!("{date}{rest}"),
-    })
+    let has_clock = [parts.hour(), parts.minute(), parts.second()].iter().any(Option::is_some);
+    let time = match has_clock || fraction.is_some() {
+        true => format!("{date} {}{rest}", parts.to_time().ok()?),
+        false => format!("{date}{rest}"),
+    };
+    match parts.iana_time_zone() {
+        Some(name) => {
+            let zone = TimeZone::get(name).ok().filter(|_| rest.is_empty())?;
+            Some((time, Some((name.into(), zone))))
+        }
+        None => Some((time, None)),
+    }
 }

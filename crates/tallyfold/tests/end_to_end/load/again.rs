@@ -620,3 +620,23 @@ async fn expired_rows_stay_out_of_a_restored_table(noted: Option<u64>) {
     load(&cluster, "a.csv", b"day\n2020-01-01\n9999-01-02\n", &[]).ok();
     assert!(is_gone(), "an expired row is back");
 }
+
+#[tokio::test]
+async fn a_run_saves_nothing_beyond_a_rivals_half_line() {
+    let cluster = Cluster::start(1);
+    let whole = csv(0..3 * BATCH);
+    load(&cluster, "a.csv", csv(0..2).as_bytes(), &[]).unwrap();
+    std::fs::write(cluster.local.dir().join("half.csv"), csv(0..2) + "2,").unwrap();
+    let mut rival = Some(cluster.command(&["load", "t", "half.csv", "--as", "a.csv"]));
+    let url = relay(cluster.node(0).http, move |request| {
+        if let Some(mut rival) = rival.take_if(|_| request.contains("identities")) {
+            assert!(rival.status().unwrap().success());
+        }
+        true
+    });
+    load(&cluster, "a.csv", whole.as_bytes(), &["--url", &url]).unwrap_err();
+    raw(url.parse().unwrap(), "GET /healthz HTTP/1.1\r\nhost: localhost\r\n\r\n", false);
+    holds_once_each(&cluster, 3).await;
+    load(&cluster, "a.csv", whole.as_bytes(), &[]).unwrap();
+    holds_once_each(&cluster, 3 * BATCH).await;
+}

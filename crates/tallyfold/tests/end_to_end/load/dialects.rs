@@ -83,3 +83,72 @@ async fn a_zone_is_applied_and_its_repeated_hour_is_not_guessed() {
     let times = cluster.rows("SELECT ts FROM t ORDER BY 1").await;
     assert_eq!(times, json!([["2025-07-01T10:00:00Z"], ["2025-10-26T01:30:00Z"]]));
 }
+
+/// The rows that a file gives in a new table of these columns, or why it is refused.
+async fn rows_of(
+    cluster: &Cluster,
+    columns: &str,
+    path: &str,
+    text: &str,
+    flags: &[&str],
+) -> Result<Value, String> {
+    cluster.ask("DROP TABLE IF EXISTS t PURGE").await;
+    cluster.ask(&format!("CREATE TABLE t ({columns})")).await;
+    load(cluster, path, text.as_bytes(), flags)?;
+    Ok(cluster.rows("SELECT * FROM t ORDER BY 1").await)
+}
+
+#[tokio::test]
+async fn fields_without_a_header_pass_over_the_columns_of_folders() {
+    let cluster = Cluster::start(1);
+    let rows = async |text| {
+        rows_of(&cluster, "meter INT, slot INT, wh INT", "meter=2/a", text, &["--no-header"]).await
+    };
+    assert_eq!(rows("47,500\n").await.unwrap(), json!([[2, 47, 500]]));
+    assert_eq!(rows("2,47,500\n").await.unwrap(), json!([[2, 47, 500]]));
+    says(rows("2,47\n").await.unwrap_err(), "--columns");
+    says(rows("47\n").await.unwrap_err(), "--columns");
+}
+
+#[tokio::test]
+async fn the_first_reading_that_fits_is_not_taken_if_another_fits_too() {
+    let cluster = Cluster::start(1);
+    let rows = async |columns, text, flags| rows_of(&cluster, columns, "a", text, flags).await;
+    let readings = "meter TEXT, wh INT";
+    let summed = "meter,wh,quality\nM1,1,good\nM2,2,good\n\nmeter,wh\nTotal,3\n";
+    says(rows(readings, summed, &[]).await.unwrap_err(), "--skip-lines");
+    assert_eq!(rows(readings, "Meter\nmeter;wh\nM1;1\n", &[]).await.unwrap(), json!([["M1", 1]]));
+
+    let three = rows("a TEXT, b TEXT, c TEXT", "M0,day|night,north\n", &["--no-header"]).await;
+    assert_eq!(three.unwrap(), json!([["M0", "day|night", "north"]]));
+    says(
+        rows("a TEXT, b TEXT", "Smith; John,Oslo\n", &["--no-header"]).await.unwrap_err(),
+        "--delimiter",
+    );
+
+    let register = "register;kwh\n1.8;245,318\n";
+    says(rows("register FLOAT8, kwh FLOAT8", register, &[]).await.unwrap_err(), "--decimal-comma");
+
+    cluster.ask("DROP TABLE t PURGE").await;
+    let years =
+        b"meter,site,2024,2025,total\nM1,north,n/a,NA,?\nM2,s,1,2,3\nM3,t,1,2,3\nM4,u,1,2,3\n";
+    says(load(&cluster, "a", years, &[]).unwrap_err(), "--skip-lines");
+}
+
+#[tokio::test]
+async fn no_part_of_a_time_is_dropped_or_guessed() {
+    let cluster = Cluster::start(1);
+    let rows =
+        async |path, text, flags| rows_of(&cluster, "n INT, ts TIMESTAMP", path, text, flags).await;
+    let utc_plus_two = "n,ts\n1,2026-07-01 10:00:00 UTC+02:00\n";
+    says(rows("a", utc_plus_two, &[]).await.unwrap_err(), "--utc-plus");
+    for (path, text, flags) in [
+        ("a", utc_plus_two, &["--utc-plus=east"]),
+        ("a", "n,ts\n1,01.07.2026 10:00 Europe/Berlin\n", &["--time-format=%d.%m.%Y %H:%M %Q"]),
+        ("ts=2026-07-01 10%3A00/a", "n\n1\n", &["--zone=Europe/Berlin"]),
+    ] {
+        assert_eq!(rows(path, text, flags).await.unwrap(), json!([[1, "2026-07-01T08:00:00Z"]]));
+    }
+    let fraction = rows("a", "n,ts\n1,1767225600.25\n", &["--time-format=%s.%f"]).await;
+    assert_eq!(fraction.unwrap(), json!([[1, "2026-01-01T00:00:00.250Z"]]));
+}

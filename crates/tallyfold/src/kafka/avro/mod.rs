@@ -1,11 +1,13 @@
 //! Reads Avro records, framed as a schema registry's clients write them: a zero byte, the id of a schema, and one value.
 
+mod shape;
+
 use std::sync::Arc;
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, RecordBatch, StringArray, StructArray},
     compute::{cast, is_null, nullif},
-    datatypes::{DataType, TimeUnit},
+    datatypes::{DataType, Int32Type, Int64Type, TimeUnit},
     error::ArrowError,
 };
 use arrow_avro::{
@@ -15,7 +17,11 @@ use arrow_avro::{
 use krafka::ConsumerRecord;
 use tallyfold_model::{ColumnType, TableSpec};
 
-use super::mapping::{Mapping, Source};
+use self::shape::Shape;
+use super::{
+    logical::{Logical, decimal},
+    mapping::{Mapping, Source},
+};
 
 /// The id of a value's schema, and the rest of that value.
 pub fn framed(value: &[u8]) -> Option<(u32, &[u8])> {
@@ -27,28 +33,45 @@ pub fn schema_id(record: &ConsumerRecord) -> Option<u32> {
     Some(framed(record.value.as_deref()?)?.0)
 }
 
-/// One for so many values of a schema.
-pub fn decoder(id: u32, schema: &str, values: usize) -> Result<Decoder, ArrowError> {
-    let mut store = SchemaStore::new_with_type(FingerprintAlgorithm::Id);
-    store.set(Fingerprint::Id(id), AvroSchema::new(schema.into()))?;
-    ReaderBuilder::new().with_writer_schema_store(store).with_batch_size(values).build_decoder()
+/// A schema whose values can be read.
+pub struct Schema {
+    id: u32,
+    text: String,
+    shape: Arc<Shape>,
+}
+
+impl Schema {
+    pub fn new(id: u32, text: String) -> Result<Self, String> {
+        let shape = Shape::of(&text).ok_or("it refers to itself, or is malformed")?;
+        let schema = Self { id, text, shape };
+        schema.decoder(1).map_err(|error| error.to_string())?;
+        Ok(schema)
+    }
+
+    /// One for so many values.
+    fn decoder(&self, values: usize) -> Result<Decoder, ArrowError> {
+        let mut store = SchemaStore::new_with_type(FingerprintAlgorithm::Id);
+        store.set(Fingerprint::Id(self.id), AvroSchema::new(self.text.clone()))?;
+        ReaderBuilder::new().with_writer_schema_store(store).with_batch_size(values).build_decoder()
+    }
 }
 
 /// A row for each of some records that have one schema, with the names of the table's columns.
 pub fn rows(
     records: &[ConsumerRecord],
-    (id, schema): (u32, &str),
+    schema: &Schema,
     table: &TableSpec,
     mapping: &Mapping,
 ) -> Result<RecordBatch, String> {
-    let mut decoder = decoder(id, schema, records.len()).map_err(bad_avro)?;
+    let mut decoder = schema.decoder(records.len()).map_err(bad_avro)?;
     for (at, record) in records.iter().enumerate() {
         let value = record.value.as_deref().unwrap_or_default();
         // A value that is cut short would otherwise go on in the next record.
-        if decoder.decode(value).map_err(bad_avro)? != value.len()
+        if !framed(value).is_some_and(|(_, rest)| schema.shape.fits(rest))
+            || decoder.decode(value).map_err(bad_avro)? != value.len()
             || decoder.capacity() != records.len() - at - 1
         {
-            return Err(bad_avro(format_args!("it is not one value of the schema {id}")));
+            return Err(bad_avro(format_args!("it is not one value of the schema {}", schema.id)));
         }
     }
     let values = decoder.flush().map_err(bad_avro)?.ok_or("it has no value")?;
@@ -67,7 +90,9 @@ pub fn rows(
             ),
             Source::Path(path) => {
                 let Some(values) = within(rows.clone(), &path) else { continue };
-                converted(values, column.column_type, mapping.epoch.map(|it| it.arrow()))
+                let mut steps = mapping.root.iter().chain(&path);
+                let shape = steps.try_fold(&*schema.shape, |outer, name| outer.field(name));
+                converted(values, shape, column.column_type, mapping.epoch.map(|it| it.arrow()))
                     .map_err(bad_avro)?
             }
         };
@@ -91,22 +116,54 @@ fn within(values: ArrayRef, path: &[String]) -> Option<ArrayRef> {
 /// Makes the conversions that an Arrow batch would not be given.
 fn converted(
     values: ArrayRef,
+    shape: Option<&Shape>,
     to: ColumnType,
     epoch: Option<TimeUnit>,
 ) -> Result<ArrayRef, ArrowError> {
+    match shape.and_then(|it| it.logical) {
+        Some(Logical::VariableScaleDecimal) => {
+            return spelled(&values, |at| variable_decimal(&values, at));
+        }
+        Some(logical) if values.data_type().is_integer() && !to.arrow().is_numeric() => {
+            let numbers = cast(&values, &DataType::Int64)?;
+            let numbers = numbers.as_primitive::<Int64Type>();
+            return spelled(&values, |at| logical.spell(&numbers.value(at).to_string()));
+        }
+        _ => {}
+    }
     match (values.data_type(), to, epoch) {
         (DataType::Int32 | DataType::Int64, ColumnType::Timestamp, Some(unit)) => {
             cast(&cast(&values, &DataType::Int64)?, &DataType::Timestamp(unit, None))
         }
         (DataType::Time32(_) | DataType::Time64(_), ..) => cast(&values, &DataType::Utf8),
-        (DataType::FixedSizeBinary(16), ColumnType::Text, _) => {
+        (DataType::FixedSizeBinary(16), ColumnType::Text, _)
+            if shape.is_some_and(|it| it.is_uuid) =>
+        {
             let text = |bytes| uuid::Uuid::from_slice(bytes).ok().map(|it| it.to_string());
             Ok(Arc::new(StringArray::from_iter(
                 values.as_fixed_size_binary().iter().map(|it| it.and_then(text)),
             )))
         }
+        (DataType::FixedSizeBinary(_), ..) => cast(&values, &DataType::Binary),
         _ => Ok(values),
     }
+}
+
+/// The text for each value that is not NULL, by its position.
+fn spelled(
+    values: &ArrayRef,
+    text: impl Fn(usize) -> Option<String>,
+) -> Result<ArrayRef, ArrowError> {
+    let misfit = || ArrowError::CastError("a value does not fit its logical type".into());
+    let texts = (0..values.len())
+        .map(|at| values.is_valid(at).then(|| text(at).ok_or_else(misfit)).transpose());
+    Ok(Arc::new(texts.collect::<Result<StringArray, _>>()?))
+}
+
+fn variable_decimal(values: &ArrayRef, at: usize) -> Option<String> {
+    let parts = values.as_struct_opt()?;
+    let scales = parts.column_by_name("scale")?.as_primitive_opt::<Int32Type>()?;
+    decimal(parts.column_by_name("value")?.as_binary_opt::<i32>()?.value(at), scales.value(at))
 }
 
 fn bad_avro(error: impl std::fmt::Display) -> String {
