@@ -14,7 +14,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Code, Error, Limits, PUBLIC, Result, name_in};
+use crate::{Catalog, Code, Error, Limits, PUBLIC, Result, TemporarySchema, name_in};
 
 /// One thing that a client may be allowed. The ledger stores these by position.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -173,6 +173,15 @@ impl Rights {
             return Ok(());
         }
         Err(Error::new(Code::Forbidden, format!("this token is not for the table {name:?}")))
+    }
+
+    /// The same for a request that is of no session, such as a batch. No temporary table is within its reach.
+    pub fn require_without_session(&self, name: &str) -> Result<()> {
+        self.require_table(name)?;
+        match TemporarySchema::of(name) {
+            Some(_) => Err(Error::new(Code::UnknownTable, format!("there is no table {name:?}"))),
+            None => Ok(()),
+        }
     }
 
     /// Fails unless the client may read every table, as it must to see the cluster's row counts.

@@ -96,7 +96,10 @@ impl Front {
         let catalog = request.rights.visible(self.ledger.catalog());
         let bytes = self.controller.table_bytes(&catalog).await.unwrap_or_default();
         let mut described = Vec::new();
-        for table in catalog.tables_in_use() {
+        let session = Catalog { search_path: request.search_path.clone(), ..Catalog::default() };
+        for table in
+            catalog.tables_in_use().filter(|it| !session.is_of_other_session(&it.spec.name))
+        {
             described.push(self.describe(table, &catalog, bytes.get(&table.id).copied(), request));
         }
         stream::iter(described).buffered(COUNTS_AT_ONCE).try_collect().await

@@ -76,7 +76,7 @@ impl Front {
         let (mut writes, mut expired_rows) = (Writes::default(), 0);
         writes.steps.push(Step::Advance { advance, name: own.clone(), alterations })?;
         for (name, body) in bodies {
-            request.rights.require_table(name)?;
+            request.rights.require_without_session(name)?;
             let table = catalog.table(name)?;
             let staged = self.intake.stage_stream(table, body).await;
             let (staged, expired) =

@@ -53,10 +53,11 @@ pub async fn admit(
         return Err(Error::new(Code::Forbidden, "a page of another origin may not call this node"));
     }
     let rights = app.guard.rights(token(headers)).await?;
+    let table = table.unwrap_or_default();
     if route.contains("{table}") {
-        rights.require_table(table.unwrap_or_default())?;
+        rights.require_without_session(table)?;
     }
-    authorize(&rights, method, route)?;
+    authorize(&rights, method, route, table)?;
     if !matches!(route, "/v1/cluster" | "/v1/cluster/accept-loss") {
         app.migration.check_finished()?;
     }
@@ -98,7 +99,7 @@ pub async fn run(app: &App, route: &str, mut request: Request, next: Next) -> Re
 }
 
 /// A route that nobody has listed here is closed to all but admins.
-fn authorize(rights: &Rights, method: &Method, route: &str) -> Result<()> {
+fn authorize(rights: &Rights, method: &Method, route: &str, table: &str) -> Result<()> {
     const BATCH: &str = "/v1/tables/{table}/batches/{producer}/{seq}";
     match (method.as_str(), route) {
         // Writers too need to know a table's columns, and which of their batches are saved.
@@ -106,10 +107,10 @@ fn authorize(rights: &Rights, method: &Method, route: &str) -> Result<()> {
             Ok(())
         }
         ("PUT", BATCH) | ("POST" | "PUT", "/v1/tables/{table}/offsets/{producer}") => {
-            rights.require(Right::Write)
+            rights.require_on(Right::Write, table)
         }
-        ("DELETE", BATCH) => rights.require(Right::Remove),
-        ("GET", BATCH) => rights.require(Right::Read),
+        ("DELETE", BATCH) => rights.require_on(Right::Remove, table),
+        ("GET", BATCH) => rights.require_on(Right::Read, table),
         ("GET", "/v1/cluster") => rights.require_reading_everything(),
         // The gateway decides, once it has planned the statement.
         ("POST", "/v1/query") => Ok(()),

@@ -42,11 +42,11 @@ pub struct Conditions {
 }
 
 impl Conditions {
-    fn clause(&self, rights: &Rights) -> Reply<Option<Clause>> {
+    fn clause(&self, rights: &Rights, table: &str) -> Reply<Option<Clause>> {
         let Some(replaced) = &self.replaces else {
             return Ok(self.from_offset.map(Clause::FromOffset));
         };
-        rights.require(Right::Remove)?;
+        rights.require_on(Right::Remove, table)?;
         let refuse = |why: &str| Failure::new(Code::BadRequest, format!("replaces: {why}"));
         if self.from_offset.is_some() {
             return Err(refuse("it cannot be combined with from_offset"));
@@ -70,7 +70,7 @@ pub async fn save(
         let name = name.map_err(|why| Failure::new(Code::BadRequest, why.body_text()))?;
         let conditions =
             conditions.map_err(|why| Failure::new(Code::BadRequest, why.body_text()))?;
-        let clause = conditions.0.clause(&rights)?;
+        let clause = conditions.0.clause(&rights, &name.table)?;
         Ok((
             app.node.intake()?,
             name.0,
@@ -176,7 +176,7 @@ pub async fn list(
 ) -> Reply {
     // A digest confirms a guess at a batch's rows, as only a replay does otherwise.
     if range.identities {
-        rights.require(Right::Write)?;
+        rights.require_on(Right::Write, &table)?;
     }
     let _permit = app.replies.permit_to_list().await?;
     let listing = app.node.front()?.list(&table, range.after, range.snapshot);

@@ -208,3 +208,18 @@ async fn a_token_has_the_privileges_whose_statements_it_may_run() {
         }
     }
 }
+
+#[tokio::test]
+async fn the_owner_of_a_schema_may_do_everything_with_its_batches() {
+    let cluster = Cluster::secure(1);
+    for sql in ["CREATE SCHEMA s", "CREATE TABLE s.t (n INT)", "CREATE TABLE t (n INT)"] {
+        cluster.ask(sql).await;
+    }
+    let owner = cluster.bearer(0, Some(&cluster.token("create dbt --rights read --schemas s")));
+    for (table, is_allowed) in [("s.t", true), ("t", false)] {
+        let saved = owner.put(table, "p", 0, Format::Csv, "n\n1\n".into()).await;
+        assert_eq!(saved.is_ok(), is_allowed, "{table}");
+        cluster.client(0).put(table, "p", 0, Format::Csv, "n\n1\n".into()).await.unwrap();
+        assert_eq!(owner.retract(table, "p", 0).await.is_ok(), is_allowed, "{table}");
+    }
+}

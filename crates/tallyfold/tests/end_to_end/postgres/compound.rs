@@ -1,9 +1,10 @@
 //! Statements that stand for several, as a tool such as dbt sends them.
 
 use serde_json::json;
+use tallyfold_client::Format;
 
 use super::Client;
-use crate::harness::Cluster;
+use crate::harness::{Cluster, refusal};
 
 const RELATIONS: &str =
     "SELECT string_agg(relname, ',' ORDER BY relname) FROM pg_class WHERE relnamespace = 2200";
@@ -48,4 +49,20 @@ async fn a_cascade_drops_the_views_that_read_what_it_names() {
     assert_eq!(cluster.rows(RELATIONS).await, json!([["a,b,kept,m,other,t"]]));
     cluster.ask("DROP TABLE IF EXISTS t, missing CASCADE").await;
     assert_eq!(cluster.rows(RELATIONS).await, json!([["kept,other"]]));
+}
+
+#[tokio::test]
+async fn a_temporary_table_is_out_of_reach_over_http() {
+    let cluster = Cluster::start(1);
+    let mut client = Client::ready(&cluster);
+    assert_eq!(
+        client.ask("CREATE TEMPORARY TABLE mine (n INT); INSERT INTO mine VALUES (7)"),
+        "C C Z"
+    );
+    let listed = client.ask("SELECT name FROM system.tables");
+    let name = listed.split(' ').find(|word| word.ends_with(".mine")).unwrap();
+    assert_eq!(cluster.rows("SELECT name FROM system.tables").await, json!([]));
+    let saved = cluster.client(0).put(name, "p", 0, Format::Csv, "n\n1\n".into()).await;
+    assert_eq!(refusal(saved).code, "unknown_table");
+    assert_eq!(client.ask("SELECT sum(n) FROM mine"), "T N 7 C Z");
 }
