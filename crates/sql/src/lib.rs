@@ -77,6 +77,7 @@ mod session;
 mod shared_scans;
 mod size;
 pub mod spelling;
+mod spills;
 mod state_tables;
 mod statement;
 mod steps;

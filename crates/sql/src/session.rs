@@ -31,7 +31,7 @@ use parking_lot::Mutex;
 
 use crate::{
     error::{bad_sql, unsupported},
-    steps,
+    spills, steps,
 };
 
 /// The most rows that a step is given at once.
@@ -43,9 +43,7 @@ pub(crate) struct Session {
 }
 
 pub(crate) fn start(memory_bytes: usize, spill_dir: Option<PathBuf>) -> Result<Session> {
-    spill_dir.iter().try_for_each(std::fs::create_dir_all)?;
-    let spills =
-        spill_dir.map_or(DiskManagerMode::Disabled, |dir| DiskManagerMode::Directories(vec![dir]));
+    let spills = spill_dir.map_or(Ok(DiskManagerMode::Disabled), spills::within)?;
     let runtime = RuntimeEnvBuilder::new()
         .with_memory_pool(Arc::new(GreedyMemoryPool::new(memory_bytes)))
         .with_disk_manager_builder(DiskManagerBuilder::default().with_mode(spills))

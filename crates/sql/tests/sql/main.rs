@@ -6,4 +6,5 @@ mod harness;
 mod names;
 mod renames;
 mod reuse;
+mod spills;
 mod statements;
