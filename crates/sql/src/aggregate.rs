@@ -25,7 +25,9 @@ use crate::{
     error::{bad_sql, carry, unsupported},
     names::FUNCTIONS,
     scalar,
-    types::{NUMERIC, canonical, erased, holds, is_numeric, is_of_typing, type_name, with_leaves},
+    types::{
+        NUMERIC, TIME, canonical, erased, holds, is_numeric, is_of_typing, type_name, with_leaves,
+    },
     typing::Typer,
 };
 
@@ -332,7 +334,13 @@ impl AggregateUDFImpl for Summarise {
             {
                 Ok(interval)
             }
-            (_, Some(time @ DataType::Time64(_))) if matches!(name, "min" | "max") => Ok(time),
+            (_, Some(DataType::Time64(_)))
+                if let Ok(result) = self.return_type(&[DataType::Utf8]) =>
+            {
+                let as_given =
+                    |leaf: &DataType| if *leaf == DataType::Utf8 { TIME } else { leaf.clone() };
+                Ok(with_leaves(&result, &as_given))
+            }
             (kind, Some(DataType::Interval(_))) if kind != Kind::Count => Err(unsupported(
                 format!("\"{name}\" does not take an INTERVAL; give it extract(epoch FROM ...)"),
             )),

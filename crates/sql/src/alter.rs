@@ -72,10 +72,13 @@ pub(crate) fn plan(alter: &ast::AlterTable, catalog: &Catalog, clock: Clock) -> 
         return Ok(Statement::Nothing);
     }
     let altered = Table { spec, ..Table::clone(table) };
+    state_tables::check_dropped_views(table, &altered, catalog)?;
     let users = users_of_dropped(table, &altered, catalog, clock);
     // Without the column, not even an `UNDROP` could bring its history back.
     if let Some(view) = users.iter().find(|it| catalog.states_named(it).is_some()) {
-        return Err(cannot_follow(view));
+        return Err(bad_sql(format!(
+            "the view \"{view}\" cannot follow this change; drop it with PURGE first"
+        )));
     }
     if let Some(view) = users.first() {
         let cascades = |it: &_| {

@@ -5,13 +5,12 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use datafusion::{
-    common::TableReference,
     error::Result,
-    logical_expr::{LogicalPlan, LogicalPlanBuilder, TableSource, ident},
+    logical_expr::{LogicalPlan, TableSource, ident},
 };
 use tallyfold_model::TableSpec;
 
-use crate::{quoted_name, scalar, types};
+use crate::{quoted_name, relations::unnamed_scan, scalar, types};
 
 /// In this schema, each table goes by its name in the catalog and has all its columns, in their stored order.
 /// A write finds its rows there, since it must carry the values of dropped columns along.
@@ -46,7 +45,5 @@ pub(crate) fn projected(
         seen if seen == column.column_type.arrow() => Ok(ident(&column.name)),
         seen => Ok(scalar::cast(ident(&column.name), &seen)?.alias(&column.name)),
     });
-    LogicalPlanBuilder::scan(TableReference::bare(STORED), rows, None)?
-        .project(values.collect::<Result<Vec<_>>>()?)?
-        .build()
+    unnamed_scan(STORED, &table.name, rows)?.project(values.collect::<Result<Vec<_>>>()?)?.build()
 }

@@ -219,7 +219,7 @@ impl<'a> Names<'a> {
         lookalikes.check(&plan).map(|()| plan)
     }
 
-    fn columns_of(&self, table: &ast::ObjectName) -> Option<Vec<String>> {
+    pub(crate) fn columns_of(&self, table: &ast::ObjectName) -> Option<Vec<String>> {
         let name = object_name_to_table_reference(table.clone(), true).ok()?;
         let schema = self.get_table_source(name).ok()?.schema();
         Some(schema.fields().iter().map(|field| field.name().clone()).collect())
@@ -300,7 +300,9 @@ pub(crate) fn in_memory(rows: RecordBatch) -> Result<Source> {
 /// A table's rows as they are stored, with what the transaction has added or truncated.
 pub(crate) fn rows_of(table: &Arc<Table>, catalog: &Catalog) -> Result<Source> {
     Ok(match catalog.uncommitted.get(&table.id) {
-        Some(uncommitted) => Arc::new(Expanded(with_uncommitted(stored(table), uncommitted)?)),
+        Some(uncommitted) => {
+            Arc::new(Expanded(with_uncommitted(table.id, stored(table), uncommitted)?))
+        }
         None => stored(table),
     })
 }

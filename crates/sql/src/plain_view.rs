@@ -336,7 +336,7 @@ fn metadata(select: &str, catalog: &Catalog, clock: Clock) -> Option<String> {
     let steps = Vec::from_iter(text.lines().map(str::trim_start).chain([""]));
     // The steps by which a table shows its columns tell nothing of what the query reads.
     let scan = format!("TableScan: {}", crate::layout::STORED);
-    let others = steps.windows(2).filter(|pair| pair[1] != scan).map(|pair| pair[0]);
+    let others = steps.windows(2).filter(|pair| !pair[1].starts_with(&scan)).map(|pair| pair[0]);
     Some(
         others
             .filter(|step| !step.starts_with("TableScan:") && !step.starts_with("SubqueryAlias:"))

@@ -25,7 +25,7 @@ use crate::{
     parameter_count, parameters, plain_view,
     sandboxed::{Sandboxed, SqlService},
     session::{self, Session},
-    state_tables, syntax,
+    state_tables, syntax, ties,
     types::{holds, is_wall_clock},
     typing, wire, write,
 };
@@ -253,6 +253,7 @@ impl Planner {
     }
 
     fn query(&self, select: Box<ast::Query>, names: &Names) -> datafusion::error::Result<Query> {
+        let is_repeatable = ties::is_repeatable(&select);
         let plan = names.plan(select)?;
         let readings = Readings::of(&plan, &names.evaluated.take(), names.clock)?;
         let (typed, sql_types) = typing::typed_with_kinds(plan, names.clock)?;
@@ -260,6 +261,7 @@ impl Planner {
             typed,
             names.catalog,
             readings,
+            is_repeatable,
             self.session().map_err(crate::error::carry)?,
         )?;
         for (column, sql_type) in query.columns.iter_mut().zip(sql_types) {

@@ -122,6 +122,7 @@ impl Query {
         typed: LogicalPlan,
         catalog: &Catalog,
         readings: Readings,
+        is_repeatable: bool,
         session: Arc<Session>,
     ) -> datafusion::error::Result<Self> {
         let expanded = expand(lists::as_statistics(break_ties(typed)?)?)?;
@@ -130,7 +131,7 @@ impl Query {
         // An estimate that only breaks ties takes nothing from what a column promises.
         let promised = promises(&plan, &[], Doubt::Estimates)?;
         let absence = Absence::of(&plan)?;
-        let Transformed { data: whole, transformed, .. } = make_copies_agree(whole)?;
+        let Transformed { data: whole, transformed, .. } = make_copies_agree(whole, is_repeatable)?;
         if transformed {
             plan = without_unread_columns(whole.clone())?;
         }

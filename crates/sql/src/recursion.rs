@@ -30,6 +30,7 @@ use parking_lot::Mutex;
 
 use crate::{
     joins::{columns_of, gather, is_correlated},
+    relations::unnamed_scan,
     session::read_once,
     steps,
     typing::renamed,
@@ -77,6 +78,7 @@ pub(crate) fn at_gateway(step: LogicalPlan) -> Result<LogicalPlan> {
 
 /// The plan with a stream of its rows in the place of each recursion.
 pub(crate) fn as_streams(plan: LogicalPlan, session: &SessionState) -> Result<LogicalPlan> {
+    let mut count = 0;
     let replaced = plan.transform_down_with_subqueries(|step| {
         let LogicalPlan::RecursiveQuery(query) = step else { return Ok(Transformed::no(step)) };
         let names = query.schema.clone();
@@ -87,9 +89,9 @@ pub(crate) fn as_streams(plan: LogicalPlan, session: &SessionState) -> Result<Lo
             })
         });
         let rows = Box::pin(RecordBatchStreamAdapter::new(schema.clone(), rounds.try_flatten()));
+        count += 1;
         let scan =
-            LogicalPlanBuilder::scan("recursion", source_of(read_once(schema, rows))?, None)?;
-        let scan = scan.build()?;
+            unnamed_scan("recursion", count, source_of(read_once(schema, rows))?)?.build()?;
         renamed(columns_of(scan.schema()), Arc::new(scan), &names).map(Transformed::yes)
     });
     replaced.data()

@@ -11,12 +11,12 @@ use std::sync::{
 
 use datafusion::{
     common::{
-        DFSchema, FunctionalDependencies,
+        DFSchema, FunctionalDependencies, TableReference,
         tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion},
     },
     error::Result,
     logical_expr::{
-        Distinct, JoinConstraint, LogicalPlan,
+        Distinct, JoinConstraint, LogicalPlan, LogicalPlanBuilder, TableSource,
         planner::{PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning},
     },
     sql::sqlparser::ast::TableFactor,
@@ -104,4 +104,14 @@ fn forget(mut step: LogicalPlan) -> Result<LogicalPlan> {
         *schema = Arc::new(DFSchema::clone(schema).with_functional_dependencies(none)?);
     }
     Ok(step)
+}
+
+/// A scan that no statement has named. DataFusion takes two scans with one name and schema for equal, whatever
+/// their rows, and may then run only one of them. So `identity` must tell apart all sources of this kind in a plan.
+pub(crate) fn unnamed_scan(
+    kind: &str,
+    identity: impl std::fmt::Debug,
+    source: Arc<dyn TableSource>,
+) -> Result<LogicalPlanBuilder> {
+    LogicalPlanBuilder::scan(TableReference::bare(format!("{kind} {identity:?}")), source, None)
 }

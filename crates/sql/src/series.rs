@@ -8,15 +8,16 @@ use arrow::{
     datatypes::{DataType, IntervalMonthDayNano},
 };
 use datafusion::{
-    common::{ScalarValue, TableReference},
+    common::ScalarValue,
     error::Result,
-    logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, ident},
+    logical_expr::{Expr, LogicalPlan, ident},
 };
 use tallyfold_model::time::Zone;
 
 use crate::{
     error::{bad_sql, unsupported},
     names::in_memory,
+    relations::unnamed_scan,
     scalar,
     types::{INTERVAL, TIMESTAMP, common, digits, wall_clock, with_timestamps},
     typing::{Typer, are_wall_clock, relabel},
@@ -30,10 +31,11 @@ pub(crate) fn series(arguments: Vec<Expr>, typer: &Typer) -> Result<LogicalPlan>
     let types = arguments.iter().map(|argument| typer.type_of(argument));
     let types = types.collect::<Result<Vec<_>>>()?;
     let Types { of, by, shown } = Types::of(&types)?;
+    let misuse = || bad_sql("\"generate_series\" takes three constants: first, last and step");
     let mut constants = Vec::new();
     for (at, argument) in arguments.into_iter().enumerate() {
         let converted = typer.convert(argument, if at < 2 { &of } else { &by })?;
-        constants.push(converted.as_literal().cloned().unwrap_or(ScalarValue::Null));
+        constants.push(converted.as_literal().cloned().ok_or_else(misuse)?);
     }
     let values = match constants[..] {
         [Int64(Some(first)), Int64(Some(last))] => of_integers(first, last, 1),
@@ -48,7 +50,8 @@ pub(crate) fn series(arguments: Vec<Expr>, typer: &Typer) -> Result<LogicalPlan>
             let zone = if of == TIMESTAMP { typer.session_zone().rules() } else { Zone::UTC };
             of_times(first, last, step, &zone)
         }
-        _ => Err(bad_sql("\"generate_series\" takes three constants: first, last and step")),
+        [_, _] | [_, _, _] if constants.iter().any(ScalarValue::is_null) => Ok(Vec::new()),
+        _ => Err(misuse()),
     };
     let values: ArrayRef = Arc::new(Int64Array::from(values?));
     let values = cast(&values, &with_timestamps(&of, &TIMESTAMP))?;
@@ -57,9 +60,8 @@ pub(crate) fn series(arguments: Vec<Expr>, typer: &Typer) -> Result<LogicalPlan>
         true => relabel(ident("value"), &shown)?,
         false => scalar::cast(ident("value"), &shown)?,
     };
-    // Two scans of one name count as equal whatever their rows, and only one of them may be run.
-    let name = TableReference::bare(format!("series {constants:?}"));
-    LogicalPlanBuilder::scan(name, rows, None)?.project([column.alias("generate_series")])?.build()
+    let scan = unnamed_scan("series", (constants, typer.session_zone()), rows)?;
+    scan.project([column.alias("generate_series")])?.build()
 }
 
 /// The types of a series: those in which its ends and its step are counted, and that of its values.

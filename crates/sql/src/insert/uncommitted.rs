@@ -6,13 +6,14 @@ use arrow::array::RecordBatch;
 use datafusion::{
     common::ScalarValue,
     error::Result,
-    logical_expr::{LogicalPlan, LogicalPlanBuilder, TableSource, ident, lit},
+    logical_expr::{LogicalPlan, TableSource, ident, lit},
 };
-use tallyfold_model::Uncommitted;
+use tallyfold_model::{TableId, Uncommitted};
 
 use crate::{
     error::carry,
     names::in_memory,
+    relations::unnamed_scan,
     sandboxed::{read_batch, write_batch},
 };
 
@@ -23,6 +24,7 @@ pub fn encode_rows(rows: &RecordBatch) -> tallyfold_model::Result<Vec<u8>> {
 
 /// The committed rows, with NULL in the columns that are not, and then the transaction's own.
 pub(crate) fn with_uncommitted(
+    table: TableId,
     stored: Arc<dyn TableSource>,
     uncommitted: &Uncommitted,
 ) -> Result<LogicalPlan> {
@@ -30,7 +32,7 @@ pub(crate) fn with_uncommitted(
     let rows = read_batch(uncommitted.rows.clone().into()).map_err(carry)?;
     let has_own_rows = rows.num_rows() > 0;
     let rows = in_memory(RecordBatch::try_new(schema.clone(), rows.columns().to_vec())?)?;
-    let own = LogicalPlanBuilder::scan("uncommitted", rows, None)?.build()?;
+    let own = unnamed_scan("uncommitted", table, rows)?.build()?;
     let Some(committed_width) = uncommitted.committed_width else { return Ok(own) };
 
     let columns = schema.fields().iter().enumerate().map(|(at, field)| {
@@ -40,6 +42,6 @@ pub(crate) fn with_uncommitted(
         })
     });
     let columns = columns.collect::<Result<Vec<_>>>()?;
-    let committed = LogicalPlanBuilder::scan("committed", stored, None)?.project(columns)?;
+    let committed = unnamed_scan("committed", table, stored)?.project(columns)?;
     if has_own_rows { committed.union(own)?.build() } else { committed.build() }
 }

@@ -21,7 +21,7 @@ use crate::{cut::position, subquery::lateral, typing::renamed};
 
 /// The typed plan without such subqueries. One of another form stays as it is.
 pub(crate) fn without_laterals(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let mut names = Names::default();
+    let (plan, mut names) = (row_functions::with_filters_first(plan)?, Names::default());
     // This comes first, since the copies of a subquery differ once each has hidden names of its own.
     let plan = plan.transform_down_with_subqueries(|step| {
         let LogicalPlan::Window(window) = &step else { return Ok(Transformed::no(step)) };

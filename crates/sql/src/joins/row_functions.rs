@@ -4,7 +4,10 @@
 use std::sync::Arc;
 
 use datafusion::{
-    common::DFSchema,
+    common::{
+        DFSchema,
+        tree_node::{Transformed, TransformedResult, TreeNode},
+    },
     error::Result,
     logical_expr::{
         Expr, Join, JoinType, LogicalPlan, Projection, Unnest, expr_rewriter::NamePreserver,
@@ -13,11 +16,68 @@ use datafusion::{
 
 use super::{
     expressions::{
-        columns_of, conjuncts, filtered, has_subquery, hoist, is_correlated, outer_columns,
+        columns_of, conjuncts, filtered, has_subquery, hoist, is_correlated, may_fail,
+        outer_columns, reads_only,
     },
     hidden::Names,
+    reads_table,
 };
 use crate::{subquery::lateral, typing::renamed};
+
+/// Filters the outer rows of each such subquery first, since it may fail on a row that a condition drops.
+pub(super) fn with_filters_first(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let rewritten = plan.transform_up_with_subqueries(|step| match &step {
+        LogicalPlan::Filter(filter) if has_row_function(&filter.input) => {
+            let conditions = conjuncts(filter.predicate.clone());
+            step.map_children(|rows| filtered_first(rows, &conditions).map(Transformed::yes))
+        }
+        LogicalPlan::Join(Join { join_type: JoinType::Inner, filter: Some(on), .. })
+            if has_row_function(&step) =>
+        {
+            let conditions = conjuncts(on.clone());
+            filtered_first(step, &conditions).map(Transformed::yes)
+        }
+        _ => Ok(Transformed::no(step)),
+    });
+    rewritten.data()
+}
+
+fn is_row_function(side: &LogicalPlan) -> bool {
+    lateral(side).is_some_and(|subquery| matches!(reads_table(subquery), Ok(false)))
+}
+
+/// Whether it is a tree of joins, of which one is to such a subquery.
+#[recursive::recursive]
+fn has_row_function(step: &LogicalPlan) -> bool {
+    let LogicalPlan::Join(join) = step else { return false };
+    is_row_function(&join.right) || has_row_function(&join.left) || has_row_function(&join.right)
+}
+
+/// The same joins, for a step that keeps only the rows which meet all these conditions.
+#[recursive::recursive]
+fn filtered_first(step: LogicalPlan, conditions: &[Expr]) -> Result<LogicalPlan> {
+    let LogicalPlan::Join(mut join) = step else { return Ok(step) };
+    let below = |side: Arc<_>| filtered_first(Arc::unwrap_or_clone(side), conditions);
+    // A side that may be padded with NULL does not lose the rows that fail a condition.
+    if matches!(join.join_type, JoinType::Inner | JoinType::Right) {
+        join.right = below(join.right)?.into();
+    }
+    if matches!(join.join_type, JoinType::Inner | JoinType::Left) {
+        let (outer, mut own) = (join.left.schema().clone(), Vec::new());
+        for (at, condition) in conditions.iter().enumerate() {
+            // One that may fail relies on all those before it.
+            if is_row_function(&join.right)
+                && reads_only(condition, &outer)
+                && !has_subquery(condition)
+                && (own.len() == at || !may_fail(condition, &outer))
+            {
+                own.push(condition.clone());
+            }
+        }
+        join.left = filtered(below(join.left)?, own)?.into();
+    }
+    Ok(LogicalPlan::Join(join))
+}
 
 /// The same rows as the join, if its right side is such a subquery.
 pub(super) fn applied(join: &Join, names: &mut Names) -> Result<Option<LogicalPlan>> {

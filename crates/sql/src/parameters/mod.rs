@@ -109,6 +109,11 @@ pub(crate) fn example(name: &str) -> Option<logical_expr::Expr> {
     Some(logical_expr::Expr::Literal(text.into(), Some(mark)))
 }
 
+/// Whether a value is an [`example`].
+pub(crate) fn is_example(value: &logical_expr::Expr) -> bool {
+    matches!(value, logical_expr::Expr::Literal(_, Some(mark)) if mark.inner().contains_key(MARK))
+}
+
 /// If the value is an [`example`], notes that it is wanted as this type, and gives one that can be.
 pub(crate) fn note_conversion(value: logical_expr::Expr, to: &DataType) -> logical_expr::Expr {
     let logical_expr::Expr::Literal(_, Some(mark)) = &value else { return value };

@@ -27,7 +27,7 @@ pub(crate) use self::{
     functions::{MERGED, finished_statistic, merged},
     layout::Layout,
     reading::with_states,
-    statements::{alter, create, purge, undrop},
+    statements::{alter, check_dropped_views, create, purge, undrop},
 };
 
 /// No client can give a table a name that begins like this.

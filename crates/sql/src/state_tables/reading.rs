@@ -40,6 +40,7 @@ use crate::{
     error::{carry, unsupported},
     joins::columns_of,
     names::rows_of,
+    relations::unnamed_scan,
     scalar,
     typing::renamed,
 };
@@ -160,7 +161,7 @@ fn merged_with(
 ) -> Result<LogicalPlan> {
     let table = catalog.origin_of(states);
     let layout = Layout::of(states, table)?;
-    let scan = LogicalPlanBuilder::scan("states", rows_of(states, catalog)?, None)?.build()?;
+    let scan = unnamed_scan("states", states.id, rows_of(states, catalog)?)?.build()?;
     let (kept, rows) = (columns_of(scan.schema()), groups.rows.schema());
     let mut kept_keys = Vec::new();
     for key in 0..groups.keys.len() {

@@ -117,9 +117,7 @@ pub(crate) fn undrop(name: String, catalog: &Catalog) -> Result<Statement> {
         )));
     }
     require_free(&name, catalog)?;
-    let first =
-        View { id: ViewId(0), name: name.clone(), table: table.id, select: source.select.clone() };
-    let select = crate::alter::rewritten(&first, &former_table(&source, table), table)?;
+    let select = select_over(table, &name, &source)?;
     statement(ViewChange::Attach {
         states: states.id,
         name,
@@ -127,4 +125,31 @@ pub(crate) fn undrop(name: String, catalog: &Catalog) -> Result<Statement> {
         source,
         alterations: table.history.alterations.len(),
     })
+}
+
+/// The query of a dropped view, by the names that its table has now.
+fn select_over(table: &Table, name: &str, source: &StateSource) -> Result<String> {
+    let first =
+        View { id: ViewId(0), name: name.into(), table: table.id, select: source.select.clone() };
+    crate::alter::rewritten(&first, &former_table(source, table), table)
+}
+
+/// Fails if a change to a table would keep one of its dropped views from being brought back.
+pub(crate) fn check_dropped_views(
+    former: &Table,
+    altered: &Table,
+    catalog: &Catalog,
+) -> Result<()> {
+    for states in catalog.state_tables(former.id) {
+        let name = &states.spec.name;
+        if let Some(source) = states.state_source().filter(|it| it.is_dropped)
+            && select_over(altered, name, source).is_err()
+            && select_over(former, name, source).is_ok()
+        {
+            return Err(bad_sql(format!(
+                "the dropped view \"{name}\" could not be brought back after this change; drop it with PURGE first"
+            )));
+        }
+    }
+    Ok(())
 }

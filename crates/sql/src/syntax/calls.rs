@@ -28,12 +28,8 @@ pub(super) fn spell_out(function: Function) -> Result<Expr> {
         FunctionArguments::List(list) => list.args.as_slice(),
         _ => &[],
     };
-    let plain = given.iter().map(|argument| match argument {
-        FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => Some(value),
-        _ => None,
-    });
     let with = |arguments: Vec<Expr>| with_arguments(function.clone(), arguments);
-    Ok(match (name.as_str(), &plain.collect::<Option<Vec<_>>>().unwrap_or_default()[..]) {
+    Ok(match (name.as_str(), &plain_arguments(given).unwrap_or_default()[..]) {
         // Typing knows the last three by their types.
         ("time_bucket", _) => {
             let names = ["bucket_width", "ts", "timezone", "origin", "offset"];
@@ -97,6 +93,31 @@ pub(super) fn among_items(value: Expr, array: Expr, negated: bool) -> Expr {
     Expr::Nested(Expr::BinaryOp { left, op: BinaryOperator::NotEq, right }.into())
 }
 
+/// Leaves out the word `LATERAL` before an `unnest`, which may read the tables before it anyhow.
+pub(super) fn spell_out_unnest(from: &mut TableFactor) {
+    if let TableFactor::Function { name, args, alias, with_ordinality, .. } = from
+        && parts_of(name) == ["unnest"]
+        && let Some(arrays) = plain_arguments(args)
+    {
+        *from = TableFactor::UNNEST {
+            alias: alias.take(),
+            array_exprs: arrays.into_iter().cloned().collect(),
+            with_offset: false,
+            with_offset_alias: None,
+            with_ordinality: *with_ordinality,
+        };
+    }
+}
+
+/// The values of some arguments, unless any has a name or is a star.
+fn plain_arguments(given: &[FunctionArg]) -> Option<Vec<&Expr>> {
+    let plain = given.iter().map(|argument| match argument {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => Some(value),
+        _ => None,
+    });
+    plain.collect()
+}
+
 /// Makes a lateral subquery of a `generate_series` in `FROM` whose arguments are not all constants.
 pub(super) fn spell_out_series(from: &mut TableFactor) -> Result<()> {
     let (name, arguments, alias) = match &*from {
@@ -113,10 +134,13 @@ pub(super) fn spell_out_series(from: &mut TableFactor) -> Result<()> {
     Ok(())
 }
 
-/// Whether it reads a column or has a subquery.
+/// Whether it reads a column, or has a subquery or a parameter that is yet to be typed.
 fn varies(part: &impl Walk) -> bool {
     let search = walk_expressions(part, |node| match node {
-        Expr::Identifier(_) | Expr::CompoundIdentifier(_) | Expr::Subquery(_) => {
+        Expr::Identifier(_)
+        | Expr::CompoundIdentifier(_)
+        | Expr::Subquery(_)
+        | Expr::Value(ast::ValueWithSpan { value: Value::Placeholder(_), .. }) => {
             ControlFlow::Break(())
         }
         _ => ControlFlow::Continue(()),

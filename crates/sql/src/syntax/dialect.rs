@@ -41,7 +41,7 @@ pub(crate) fn spell_out(query: &mut Query, tables: Tables) -> Result<Lookalikes>
         lookalikes: Lookalikes::default(),
     };
     query.walk_mut(&mut dialect).break_value().map_or(Ok(()), Err)?;
-    super::hiding::check(query, tables)?;
+    super::hiding::mend(query, tables)?;
     super::labels::add(query);
     Ok(dialect.lookalikes)
 }
@@ -81,6 +81,7 @@ impl VisitorMut for Dialect<'_> {
         if self.inner_depth == 0 {
             name_after_its_table(select);
         }
+        super::schemas::qualify_stars(select);
         let starred = self.scope.of_stars(select);
         name_columns_in(&mut select.projection, starred.as_deref(), &self.scope);
         flow(super::keys::spell_out(select))
@@ -101,6 +102,7 @@ impl VisitorMut for Dialect<'_> {
             let named = alias_of(format!("subquery {}", self.unnamed));
             *alias = Some(ast::TableAlias { columns, ..named });
         }
+        super::calls::spell_out_unnest(from);
         // The one column of a function is called what the function is.
         let alias = match from {
             TableFactor::Table { name, args: Some(_), alias, .. }

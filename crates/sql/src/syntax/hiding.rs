@@ -5,9 +5,9 @@
 //! - It takes an alias `t` for the table in `public.t.a`, and a `WITH` query `"public.t"` for `public.t`.
 //! - It takes a column `t` for the record in `t.a`, although an outer table has that name.
 //!
-//! These are refused. The names of all output columns must have been written out.
+//! In the last case the table is given an alias, and the others are refused. The names of all output columns must have been written out.
 
-use std::ops::ControlFlow;
+use std::{collections::BTreeSet, ops::ControlFlow};
 
 use datafusion::{
     error::{DataFusionError, Result},
@@ -18,6 +18,7 @@ use datafusion::{
 };
 
 use super::{
+    aliases::give_private_alias,
     ambiguity::{check_is_unread, may_be_same},
     called, flow, name_of, parts_of,
     scope::{Column, Scope, Tables},
@@ -25,13 +26,18 @@ use super::{
 };
 use crate::{error::bad_sql, walk::WalkMut};
 
-pub(super) fn check(query: &mut Query, tables: Tables) -> Result<()> {
-    let mut search = Search { scope: Scope::new(tables), levels: Vec::new() };
-    query.walk_mut(&mut search).break_value().map_or(Ok(()), Err)
+pub(super) fn mend(query: &mut Query, tables: Tables) -> Result<()> {
+    let mut search =
+        Search { scope: Scope::new(tables), levels: Vec::new(), hidden: BTreeSet::new() };
+    query.walk_mut(&mut search).break_value().map_or(Ok(()), Err)?;
+    search.hidden.iter().for_each(|table| give_private_alias(query, table));
+    Ok(())
 }
 
 struct Search<'a> {
     scope: Scope<'a>,
+    /// The tables that some column of the same name would hide.
+    hidden: BTreeSet<String>,
     /// One for each query around the visited node, the innermost last.
     levels: Vec<Level>,
 }
@@ -196,7 +202,7 @@ impl VisitorMut for Search<'_> {
         let parts = Vec::from_iter(parts.iter().map(name_of));
         let [schema @ .., table, name] = &parts[..] else { return ControlFlow::Continue(()) };
         let mut levels = self.levels.iter().rev();
-        let is_hidden = if schema.is_empty() {
+        if schema.is_empty() {
             let has_column = |level: &Level| level.find(table, name).is_some();
             // DataFusion passes over a name that several columns have.
             let has_record = |level: &Level| {
@@ -204,17 +210,17 @@ impl VisitorMut for Search<'_> {
                     && level.qualified.iter().filter(|it| it.0.name == *table).count() == 1
             };
             let nearest = levels.find(|level| has_column(level) || has_record(level));
-            nearest.is_some_and(|it| !has_column(it)) && levels.any(has_column)
-        } else {
-            let mut found = levels.filter_map(|level| level.find(table, name));
-            found.next() == Some(false) && found.any(|has_own_name| has_own_name)
-        };
-        let advice = "give the outer table another name";
-        match is_hidden {
-            true => {
-                ControlFlow::Break(bad_sql(format!("an inner \"{table}\" hides a table; {advice}")))
+            if nearest.is_some_and(|it| !has_column(it)) && levels.any(has_column) {
+                self.hidden.insert(table.clone());
             }
-            false => ControlFlow::Continue(()),
+            return ControlFlow::Continue(());
         }
+        let mut found = levels.filter_map(|level| level.find(table, name));
+        if found.next() == Some(false) && found.any(|has_own_name| has_own_name) {
+            return ControlFlow::Break(bad_sql(format!(
+                "an inner \"{table}\" hides a table; give the outer table another name"
+            )));
+        }
+        ControlFlow::Continue(())
     }
 }

@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, convert::Infallible, ops::ControlFlow};
 
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Query, SetExpr,
-    UnaryOperator, Value, VisitorMut,
+    TableFactor, UnaryOperator, Value, VisitorMut,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -43,6 +43,23 @@ pub(super) fn add(query: &mut Query) {
         ControlFlow::Continue(())
     });
     let ControlFlow::Continue(()) = query.walk_mut(&mut QuotedConstants);
+    let ControlFlow::Continue(()) = query.walk_mut(&mut UnnestedArrays);
+}
+
+/// Numbers the arrays of one `unnest`, which may be equal.
+struct UnnestedArrays;
+
+impl VisitorMut for UnnestedArrays {
+    type Break = Infallible;
+
+    fn post_visit_table_factor(&mut self, from: &mut TableFactor) -> ControlFlow<Infallible> {
+        if let TableFactor::UNNEST { array_exprs, .. } = from {
+            for (at, array) in array_exprs.iter_mut().enumerate().skip(1) {
+                wrap(array, Some(number(&at.to_string())));
+            }
+        }
+        ControlFlow::Continue(())
+    }
 }
 
 struct QuotedConstants;
@@ -61,7 +78,11 @@ impl VisitorMut for QuotedConstants {
             Expr::BinaryOp { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq | And | Or, right }
             | Expr::IsDistinctFrom(left, right)
             | Expr::IsNotDistinctFrom(left, right) => hide_quoted(vec![left, right]),
-            Expr::Array(array) => hide_quoted(array.elem.iter_mut().collect()),
+            Expr::Array(array) if !array.elem.is_empty() => {
+                hide_quoted(array.elem.iter_mut().collect());
+                // DataFusion plans the items of `ARRAY[…]` without the outer rows and the `WITH` queries.
+                *expr = call("make_array", std::mem::take(&mut array.elem));
+            }
             Expr::Function(function) => {
                 if let "greatest" | "least" | "nullif" = &*parts_of(&function.name).concat()
                     && let FunctionArguments::List(list) = &mut function.args

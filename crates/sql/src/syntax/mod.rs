@@ -1,5 +1,6 @@
 //! From text to a syntax tree, and from an error back to a place in the text.
 
+mod aliases;
 mod ambiguity;
 mod brackets;
 mod calls;
@@ -45,6 +46,7 @@ pub(crate) use dialect::{call, is_any_numeric, number, spell_out};
 pub(crate) use intervals::check_units;
 pub(crate) use labels::LABEL;
 pub(crate) use limits::{check_text, check_tree};
+pub(crate) use outer_using::joined_columns;
 pub use print::sql_of;
 pub(crate) use rows::{LISTED_ROWS, fields};
 pub(crate) use schemas::{object_name, qualify, tell_namesakes_apart};

@@ -33,6 +33,25 @@ pub(super) fn write_out(query: &mut Query, tables: Tables) -> Result<()> {
     query.walk_mut(&mut Writer(Scope::new(tables))).break_value().map_or(Ok(()), Err)
 }
 
+/// The columns that `*` has for an item of a query's `FROM`, if any of its joins shares columns.
+pub(crate) fn joined_columns(
+    item: &TableWithJoins,
+    mut query: Box<Query>,
+    tables: Tables,
+) -> Result<Option<Vec<SelectItem>>> {
+    if !super::joins::shares_columns(std::slice::from_ref(item))? {
+        return Ok(None);
+    }
+    let mut writer = Writer(Scope::new(tables));
+    writer.0.enter(&query);
+    query.with.walk_mut(&mut writer).break_value().map_or(Ok(()), Err)?;
+    Ok(Some(writer.joined(&mut item.clone())?.into_iter().map(named).collect()))
+}
+
+fn named((name, expr): (String, Expr)) -> SelectItem {
+    SelectItem::ExprWithAlias { expr, alias: Ident::with_quote('"', name) }
+}
+
 struct Writer<'a>(Scope<'a>);
 
 impl VisitorMut for Writer<'_> {
@@ -71,10 +90,6 @@ impl Writer<'_> {
             .map(|item| self.joined(item))
             .collect::<Result<Vec<_>>>()?
             .concat();
-        let named = |(name, expr): (String, Expr)| SelectItem::ExprWithAlias {
-            expr,
-            alias: Ident::with_quote('"', name),
-        };
         for item in std::mem::take(&mut select.projection) {
             match item {
                 SelectItem::Wildcard(_) => {

@@ -7,11 +7,14 @@ use std::{
 
 use datafusion::{
     error::Result,
-    sql::sqlparser::ast::{Expr, Ident, ObjectName, Query, TableFactor},
+    sql::sqlparser::ast::{
+        Expr, Ident, ObjectName, Query, Select, SelectItem, SelectItemQualifiedWildcardKind,
+        TableFactor,
+    },
 };
 use tallyfold_model::Catalog;
 
-use super::{dialect::alias_of, name_of, parts_of, visit_sources};
+use super::{dialect::alias_of, name_of, parts_of, scope::table_called, visit_sources};
 use crate::{error::unsupported, scalar::catalog::quote_ident, walk::walk_expressions};
 
 /// A name of the catalog as a statement would write it with its schema.
@@ -35,6 +38,22 @@ pub(crate) fn qualify(query: &mut Query, catalog: &Catalog) {
             *name = object_name(&found, catalog);
         }
     });
+}
+
+/// Writes the table of each `t.*` as its `FROM` has it. DataFusion finds a column by the last parts of that
+/// name, but a star only by all of them.
+pub(super) fn qualify_stars(select: &mut Select) {
+    for item in &mut select.projection {
+        if let SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(star), _) =
+            item
+            && let parts = parts_of(star)
+            && let Some(TableFactor::Table { name, alias: None, args: None, .. }) =
+                parts.last().and_then(|table| table_called(&select.from, table))
+            && parts.iter().rev().zip(parts_of(name).iter().rev()).all(|(one, other)| one == other)
+        {
+            *star = name.clone();
+        }
+    }
 }
 
 /// Gives aliases to tables of different schemas that have one name. DataFusion takes a table without a

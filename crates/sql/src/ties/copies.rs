@@ -4,8 +4,11 @@
 //! grouping set. Each copy then loses the columns that its reader does not need, and would break ties by
 //! those that are left. So a step that picks or numbers rows, and that the plan has more than once, is
 //! first given an order without ties.
+//!
+//! A write may run one source in several queries, which cannot see each other. Its text marks them as
+//! *repeatable*, and every such step of theirs is treated as a copy.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, ops::ControlFlow, sync::Arc};
 
 use datafusion::{
     common::tree_node::{Transformed, TransformedResult, TreeNode},
@@ -14,6 +17,7 @@ use datafusion::{
         Distinct, DistinctOn, Expr, LogicalPlan, WindowFrame, WindowFrameUnits,
         expr::WindowFunction, expr_rewriter::NamePreserver,
     },
+    sql::sqlparser::ast,
 };
 
 use super::order::{
@@ -22,13 +26,44 @@ use super::order::{
 };
 use crate::{
     joins::{is_correlated, is_in_place},
+    quoted_name, syntax,
     typing::windows_by_order,
+    walk::Walk,
 };
 
 /// These go by a row's position alone, whatever their frame.
 const FRAMELESS: [&str; 4] = ["row_number", "ntile", "lag", "lead"];
 
-pub(crate) fn make_copies_agree(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+/// The name of the `WITH` query that marks a repeatable query. Nothing reads it.
+const REPEATABLE: &str = "\u{2}repeatable";
+
+/// A `WITH` that has only that mark.
+pub(crate) fn repeatable_with() -> Result<ast::With> {
+    let marked = format!("WITH {} AS (SELECT 1) SELECT 1", quoted_name(REPEATABLE));
+    Ok(syntax::parse_query(&marked)?.with.expect("it was written with one"))
+}
+
+/// Whether a query or any of its subqueries has the mark.
+pub(crate) fn is_repeatable(query: &ast::Query) -> bool {
+    struct Search;
+    impl ast::Visitor for Search {
+        type Break = ();
+
+        fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<()> {
+            let mut named = query.with.iter().flat_map(|with| &with.cte_tables);
+            match named.any(|it| it.alias.name.value == REPEATABLE) {
+                true => ControlFlow::Break(()),
+                false => ControlFlow::Continue(()),
+            }
+        }
+    }
+    query.walk(&mut Search).is_break()
+}
+
+pub(crate) fn make_copies_agree(
+    plan: LogicalPlan,
+    is_repeatable: bool,
+) -> Result<Transformed<LogicalPlan>> {
     // Changing one step changes all above it, so the copies are found first, in the same order.
     let mut choosing = Vec::new();
     let plan = plan.transform_up_with_subqueries(|step| {
@@ -37,7 +72,8 @@ pub(crate) fn make_copies_agree(plan: LogicalPlan) -> Result<Transformed<Logical
     });
     let mut counts = HashMap::<_, usize>::new();
     choosing.iter().flatten().for_each(|step| *counts.entry(step).or_default() += 1);
-    let mut are_copies = choosing.iter().map(|step| step.as_ref().is_some_and(|it| counts[it] > 1));
+    let mut are_copies =
+        choosing.iter().map(|step| step.as_ref().is_some_and(|it| is_repeatable || counts[it] > 1));
     plan.data()?.transform_up_with_subqueries(|step| match are_copies.next() {
         Some(true) if !is_correlated(&step) => without_ties(step).map(Transformed::yes),
         _ => Ok(Transformed::no(step)),

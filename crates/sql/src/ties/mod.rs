@@ -21,7 +21,7 @@ use datafusion::{
 };
 
 pub(crate) use self::{
-    copies::make_copies_agree,
+    copies::{is_repeatable, make_copies_agree, repeatable_with},
     gateway::{at_gateway, completed},
     order::is_ordered,
 };

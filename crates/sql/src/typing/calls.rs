@@ -131,7 +131,7 @@ impl Typer<'_> {
             }
         }
         let mut call = ScalarFunction { func, args };
-        time::check_settings(&mut call, &wanted)?;
+        time::check_settings(&mut call, &wanted, self)?;
         match self.call_in_zone(&call, &given, &wanted)? {
             Some(call) => Ok(call),
             None => self.with_kind(call, &given),

@@ -1,22 +1,25 @@
-//! `sum`, `avg`, `min` and `max` of intervals, made of aggregates that workers can fold.
+//! `sum`, `avg`, `min` and `max` of intervals, and the aggregates of a `TIME`, made of aggregates that workers can fold.
 //!
 //! Months, days and microseconds are summed apart, as PostgreSQL does. An extreme is the text of the interval with
-//! the least or the greatest length. The same goes for `min` and `max` of a `TIME`, whose texts sort as it does.
+//! the least or the greatest length. A `TIME` is aggregated as its text, which compares as it does.
 
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use datafusion::{
     error::Result,
-    logical_expr::{Aggregate, Expr, LogicalPlan, Window, WindowFunctionDefinition, ident, lit},
+    logical_expr::{
+        Aggregate, Expr, ExprSchemable, LogicalPlan, Window, WindowFunctionDefinition, ident, lit,
+    },
 };
 
 use super::{Typer, renamed, typed_node};
 use crate::{
-    Clock,
+    Clock, aggregate,
     error::unsupported,
     names::FUNCTIONS,
     scalar,
+    state_tables::MERGED,
     types::{INTERVAL, TIME},
 };
 
@@ -34,6 +37,12 @@ pub(super) fn taken_apart(step: &LogicalPlan, clock: Option<Clock>) -> Result<Op
     let mut columns = Vec::from_iter(step.schema().columns().into_iter().map(Expr::Column));
     let (first, mut parts) = (columns.len() - calls.len(), Vec::new());
     for (at, call) in (first..).zip(calls) {
+        if let Some((of_texts, result)) = of_times(call, &typer)? {
+            let name = format!("\u{2}texts of {at}");
+            parts.push(of_texts.alias(&name));
+            columns[at] = scalar::cast(ident(name), &result)?;
+            continue;
+        }
         let Some((function, value)) =
             of_interval(call, step.schema().field(at).data_type(), &typer)?
         else {
@@ -45,20 +54,16 @@ pub(super) fn taken_apart(step: &LogicalPlan, clock: Option<Clock>) -> Result<Op
             parts.push(like(call, function, arguments).alias(&name));
             ident(name)
         };
-        columns[at] = if *step.schema().field(at).data_type() == TIME {
-            scalar::cast(part(function, vec![scalar::cast(value, &DataType::Utf8)?]), &TIME)?
-        } else if let "min" | "max" = function {
+        columns[at] = if let "min" | "max" = function {
             let text = scalar::cast(value.clone(), &DataType::Utf8)?;
             scalar::cast(part(&format!("arg_{function}"), vec![text, value]), &INTERVAL)?
         } else {
-            let field = |nth: i32| {
+            let totals = [0, 1, 2].map(|nth: i32| {
                 part("sum", vec![scalar::call("interval_field", vec![value.clone(), lit(nth)])])
-            };
-            let total = scalar::call("interval_of_fields", (0..3).map(field).collect());
-            if function == "sum" {
-                total
-            } else {
-                scalar::call("/", vec![total, part("count", vec![value])])
+            });
+            match function {
+                "sum" => scalar::call("interval_of_fields", totals.into()),
+                _ => mean(totals, part("count", vec![value])),
             }
         };
     }
@@ -73,6 +78,41 @@ pub(super) fn taken_apart(step: &LogicalPlan, clock: Option<Clock>) -> Result<Op
         .map(Some)
 }
 
+/// The mean of intervals whose fields have these totals, which may be too large for an interval. So only their
+/// remainders are divided as one. Those leave even quotients, so that a half is rounded as in the whole.
+fn mean(totals: [Expr; 3], count: Expr) -> Expr {
+    let apply =
+        |name, left: &Expr, right: &Expr| scalar::call(name, vec![left.clone(), right.clone()]);
+    let twice = apply("+", &count, &count);
+    let remainders = totals.each_ref().map(|total| apply("%", total, &twice));
+    let quotients = totals.iter().zip(&remainders);
+    let quotients = quotients.map(|(total, rest)| apply("/", &apply("-", total, rest), &count));
+    let whole = scalar::call("interval_of_fields", quotients.collect());
+    apply("+", &whole, &apply("/", &scalar::call("interval_of_fields", remainders.into()), &count))
+}
+
+/// If an aggregate is given a `TIME`: the same call with its text, and the type of the call as it was.
+fn of_times(call: &Expr, typer: &Typer) -> Result<Option<(Expr, DataType)>> {
+    let is_time = |value: &Expr| value.get_type(typer.schema).is_ok_and(|own| own == TIME);
+    let mut call = call.clone().unalias();
+    let Some(function) = aggregate::function_in(&mut call).cloned() else { return Ok(None) };
+    let arguments = match &mut call {
+        _ if function.name() == MERGED || function.name() == "grouping" => return Ok(None),
+        Expr::AggregateFunction(it) => &mut it.params.args,
+        Expr::WindowFunction(it) => &mut it.params.args,
+        _ => return Ok(None),
+    };
+    if !arguments.iter().any(is_time) {
+        return Ok(None);
+    }
+    let types = arguments.iter().map(|value| typer.type_of(&typer.typed(value.clone())?));
+    let result = function.return_type(&types.collect::<Result<Vec<_>>>()?)?;
+    for time in arguments.iter_mut().filter(|value| is_time(value)) {
+        *time = scalar::cast(std::mem::take(time), &DataType::Utf8)?;
+    }
+    Ok(Some((call, result)))
+}
+
 /// The function and the argument of a call that gives `result`, if it is one of those over intervals.
 fn of_interval(
     call: &Expr,
@@ -80,7 +120,7 @@ fn of_interval(
     typer: &Typer,
 ) -> Result<Option<(&'static str, Expr)>> {
     let (name, arguments, is_distinct) = match call {
-        _ if !matches!(result, DataType::Interval(_) | DataType::Time64(_)) => return Ok(None),
+        _ if !matches!(result, DataType::Interval(_)) => return Ok(None),
         Expr::Alias(named) => return of_interval(&named.expr, result, typer),
         Expr::AggregateFunction(it) => (it.func.name(), &it.params.args, it.params.distinct),
         Expr::WindowFunction(it) => (it.fun.name(), &it.params.args, it.params.distinct),
@@ -96,8 +136,7 @@ fn of_interval(
             "\"{function}\" takes no DISTINCT intervals; give it extract(epoch FROM ...)"
         )));
     }
-    Ok([INTERVAL, TIME]
-        .contains(&typer.type_of(&typer.typed(value.clone())?)?)
+    Ok((typer.type_of(&typer.typed(value.clone())?)? == INTERVAL)
         .then(|| (function, value.clone())))
 }
 

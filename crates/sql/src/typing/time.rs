@@ -18,7 +18,7 @@ use datafusion::{
 use super::{Typer, erase::relabel, expr::evaluate, fold};
 use crate::{
     error::unsupported,
-    scalar,
+    parameters, scalar,
     types::{INTERVAL, TIMESTAMP, holds, is_wall_clock, wall_clock},
 };
 
@@ -99,26 +99,44 @@ impl Typer<'_> {
 
 /// Demands that a call's settings other than its zone are constants, and gives each unit its one name. The call is then
 /// tried on NULL, so that a wrong setting shows before any row is read.
-pub(super) fn check_settings(call: &mut ScalarFunction, wanted: &[DataType]) -> Result<()> {
+pub(super) fn check_settings(
+    call: &mut ScalarFunction,
+    wanted: &[DataType],
+    typer: &Typer,
+) -> Result<()> {
     let name = call.func.name();
     if !WITH_SETTINGS.contains(&name) {
         return Ok(());
     }
     let mut trial = Vec::new();
-    for (at, (operand, wanted)) in call.args.iter().zip(wanted).enumerate() {
+    let mut is_null = false;
+    for (at, (operand, wanted)) in call.args.iter_mut().zip(wanted).enumerate() {
         let is_zone =
             matches!((name, at), ("timezone", 0) | ("date_trunc", 2) | ("calendar_bucket", 4));
         let is_setting = *wanted == DataType::Utf8 || name == "timezone" && *wanted == INTERVAL;
+        if is_setting && parameters::is_example(operand) {
+            *operand = lit(ScalarValue::Utf8(None));
+        }
         trial.push(match operand {
             _ if !is_setting => lit(ScalarValue::try_from(wanted)?),
             Expr::Literal(setting, _) if !setting.is_null() => operand.clone(),
             _ if is_zone => lit(ScalarValue::try_from(wanted)?),
+            // With NULL for its time, the call gives NULL under any unit or format.
+            Expr::Literal(..) => {
+                (*operand, is_null) = (lit("day"), true);
+                operand.clone()
+            }
             _ => {
                 return Err(unsupported(format!(
                     "the text given to \"{name}\" must be a constant"
                 )));
             }
         });
+    }
+    for (time, _) in
+        call.args.iter_mut().zip(wanted).filter(|it| is_null && *it.1 != DataType::Utf8)
+    {
+        *time = lit(ScalarValue::try_from(typer.type_of(time)?)?);
     }
     evaluate(&call.func.call(trial))?;
     if let ("date_trunc" | "date_part", [unit, ..]) | ("extract", [_, unit]) =

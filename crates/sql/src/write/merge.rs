@@ -3,12 +3,10 @@
 //! The table may be large and the source small, so the table never has to leave its partitions. The
 //! source's unmatched rows are found against just those of the table's rows that some source row matches.
 
-use std::ops::ControlFlow;
-
 use datafusion::{
     error::Result,
     sql::sqlparser::ast::{
-        self, Expr, MergeAction, MergeClauseKind, MergeInsertKind, OutputClause, Visitor,
+        self, Expr, MergeAction, MergeClauseKind, MergeInsertKind, OutputClause, TableWithJoins,
     },
 };
 use tallyfold_model::Catalog;
@@ -23,7 +21,7 @@ use crate::{
     insert::Targets,
     quoted_name,
     syntax::{NOTHING, parts_of, sql_of},
-    walk::Walk,
+    ties,
 };
 
 pub(super) fn draft(
@@ -31,11 +29,10 @@ pub(super) fn draft(
     with: Option<ast::With>,
     catalog: &Catalog,
 ) -> Result<Draft<'_>> {
-    let target = Target::of(&merge.table, with.as_ref(), catalog)?;
-    if merge.source.walk(&mut AnyRows).is_break() || with.walk(&mut AnyRows).is_break() {
-        return Err(unsupported(
-            "the source of a MERGE is read for each WHEN, so its \"LIMIT\" needs an ORDER BY",
-        ));
+    let mut target = Target::of(&merge.table, with.as_ref(), catalog)?;
+    if with.is_none() {
+        // Each `WHEN` reads the source again, and must find the same rows.
+        target.with = sql_of(&ties::repeatable_with()?);
     }
     let (table, source, on) = (&target.relation, sql_of(&merge.source), sql_of(&*merge.on));
     let joined = format!("FROM {table}, {source} WHERE ({on})");
@@ -69,7 +66,8 @@ pub(super) fn draft(
     }
     let returning = match merge.output {
         Some(OutputClause::Returning { select_items, .. }) => {
-            Some(ReturningDraft::of(select_items, &target, &[Some(&merge.source), None], &joined)?)
+            let source = TableWithJoins { relation: merge.source, joins: Vec::new() };
+            Some(ReturningDraft::of(select_items, &target, &[Some(&source), None], &joined)?)
         }
         Some(OutputClause::Output { .. }) => {
             return Err(unsupported("write RETURNING in place of \"OUTPUT\""));
@@ -131,18 +129,4 @@ fn action(action: &MergeAction, target: &Target) -> Result<Option<(Verb, Assignm
         }
         _ => return Err(form()),
     })
-}
-
-/// Finds a query that may give other rows each time.
-struct AnyRows;
-
-impl Visitor for AnyRows {
-    type Break = ();
-
-    fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<()> {
-        match query.order_by.is_none() && (query.limit_clause.is_some() || query.fetch.is_some()) {
-            true => ControlFlow::Break(()),
-            false => ControlFlow::Continue(()),
-        }
-    }
 }

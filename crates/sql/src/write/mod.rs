@@ -48,7 +48,8 @@ use self::{
     target::{PartDraft, Target},
 };
 use crate::{
-    Clock, Planner, Statement, Values, error::unsupported, insert, names::Names, parameters, syntax,
+    Clock, Planner, Statement, Values, error::unsupported, insert, names::Names, parameters,
+    syntax, ties,
 };
 
 /// A planned statement that adds, changes or removes rows.
@@ -156,6 +157,9 @@ struct Draft<'a> {
     tested_columns: Vec<usize>,
     on_conflict: OnConflict<PartDraft>,
     returning: Option<ReturningDraft>,
+    /// For a `DELETE` from a view: its query over the view itself. The state table has only the view's keys,
+    /// and would leave the name of any other column to another table.
+    over_view: Option<String>,
 }
 
 /// Whether a statement is for [`plan`].
@@ -186,7 +190,11 @@ pub(crate) fn plan(
         tested_columns,
         on_conflict,
         returning,
+        over_view,
     } = Draft::of(statement, catalog)?;
+    if let Some(select) = over_view {
+        Names::new(catalog, None, Some(clock)).plan(syntax::parse_query(&select)?)?;
+    }
     let carried = returning.as_ref().map_or(&[][..], |it| &it.carried);
     let mut planned = Vec::new();
     let mut carried_types = Vec::new();
@@ -235,10 +243,13 @@ pub(crate) fn infer_parameters(
 
 impl<'a> Draft<'a> {
     fn of(statement: ast::Statement, catalog: &'a Catalog) -> Result<Self> {
-        let (with, statement) = match statement {
+        let (mut with, statement) = match statement {
             ast::Statement::Query(query) => without_with(*query)?,
             other => (None, other),
         };
+        if let Some(with) = with.as_mut().filter(|_| has_several_queries(&statement)) {
+            with.cte_tables.extend(ties::repeatable_with()?.cte_tables);
+        }
         match statement {
             ast::Statement::Insert(insert) => conflict::draft_insert(insert, with, catalog),
             ast::Statement::Update(update) => update::draft_update(update, with, catalog),
@@ -260,7 +271,18 @@ impl<'a> Draft<'a> {
             tested_columns: Vec::new(),
             on_conflict: OnConflict::Fail,
             returning: None,
+            over_view: None,
         }
+    }
+}
+
+/// Whether the queries of a write's `WITH` may be run more than once.
+fn has_several_queries(statement: &ast::Statement) -> bool {
+    match statement {
+        ast::Statement::Insert(insert) => insert.on.is_some() || insert.returning.is_some(),
+        ast::Statement::Update(ast::Update { returning, .. })
+        | ast::Statement::Delete(ast::Delete { returning, .. }) => returning.is_some(),
+        _ => true,
     }
 }
 

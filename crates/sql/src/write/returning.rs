@@ -7,7 +7,9 @@ use arrow::{array::new_empty_array, datatypes::DataType};
 use bytes::Bytes;
 use datafusion::{
     error::Result,
-    sql::sqlparser::ast::{Expr, Ident, SelectItem, SelectItemQualifiedWildcardKind, TableFactor},
+    sql::sqlparser::ast::{
+        Expr, Ident, SelectItem, SelectItemQualifiedWildcardKind, TableWithJoins,
+    },
 };
 use serde::{Deserialize, Serialize};
 
@@ -61,8 +63,8 @@ pub(super) struct ReturningDraft {
     picks: Option<Vec<usize>>,
 }
 
-/// The tables that a statement reads. `None` is the one that it writes to.
-pub(super) type Relations<'a> = [Option<&'a TableFactor>];
+/// The items of a statement's `FROM`. `None` is the table that it writes to.
+pub(super) type Relations<'a> = [Option<&'a TableWithJoins>];
 
 impl ReturningDraft {
     /// `from` is where the statement's query finds the `relations`.
@@ -77,11 +79,10 @@ impl ReturningDraft {
             match item {
                 SelectItem::Wildcard(_) => {
                     for relation in relations {
-                        let name = relation
-                            .map_or(Some(target.alias.clone()), |it| called(it).map(name_of));
-                        let name = name
-                            .ok_or_else(|| unsupported("list the columns after \"RETURNING\""))?;
-                        listed.extend(columns_of(&name, target, from)?);
+                        listed.extend(match relation {
+                            Some(item) => columns_of_item(item, target, from)?,
+                            None => columns_of(&target.alias, target, from)?,
+                        });
                     }
                 }
                 SelectItem::QualifiedWildcard(
@@ -145,6 +146,22 @@ impl ReturningDraft {
             types: types.map_err(carry)?.into(),
         })
     }
+}
+
+/// What `*` stands for in one item of a `FROM`.
+fn columns_of_item(item: &TableWithJoins, target: &Target, from: &str) -> Result<Vec<SelectItem>> {
+    let star = syntax::parse_query(&format!("{} SELECT * {from}", target.with))?;
+    let names = Names::new(target.catalog, None, None);
+    if let Some(columns) = syntax::joined_columns(item, star, &|table| names.columns_of(table))? {
+        return Ok(columns);
+    }
+    let mut columns = Vec::new();
+    for table in [&item.relation].into_iter().chain(item.joins.iter().map(|join| &join.relation)) {
+        let name =
+            called(table).ok_or_else(|| unsupported("list the columns after \"RETURNING\""))?;
+        columns.extend(columns_of(&name_of(name), target, from)?);
+    }
+    Ok(columns)
 }
 
 /// What `relation.*` stands for.

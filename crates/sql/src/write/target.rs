@@ -14,6 +14,7 @@ use crate::{
     Clock, Planner, Values,
     ddl::{column_position, relation_name},
     error::{bad_sql, carry, unsupported},
+    full_name,
     insert::{default_of, is_default, type_parameter},
     layout, quoted_name,
     state_tables::internal_name,
@@ -55,18 +56,21 @@ impl<'a> Target<'a> {
         })
     }
 
-    /// The state table of the view that a statement names, if it names one that has any.
+    /// The state table of the view that a statement names, if it names one that has any, and how the
+    /// view itself is written in a `FROM`.
     pub fn of_states(
         relation: &TableFactor,
         with: Option<&ast::With>,
         catalog: &'a Catalog,
-    ) -> Result<Option<Self>> {
+    ) -> Result<Option<(Self, String)>> {
         let (name, alias) = name_and_alias(relation)?;
         Ok(catalog.states_named(&relation_name(name, catalog)?).map(|table| {
             let alias = alias.map(name_of).or(parts_of(name).pop()).unwrap_or_default();
-            let relation =
-                format!("{} AS {}", quoted_name(&internal_name(table)), quoted_name(&alias));
-            Self { catalog, table, alias, relation, with: with.map(sql_of).unwrap_or_default() }
+            let [relation, view] =
+                [quoted_name(&internal_name(table)), full_name(&table.spec.name)]
+                    .map(|name| format!("{name} AS {}", quoted_name(&alias)));
+            let with = with.map(sql_of).unwrap_or_default();
+            (Self { catalog, table, alias, relation, with }, view)
         }))
     }
 

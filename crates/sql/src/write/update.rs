@@ -79,38 +79,45 @@ pub(super) fn draft_delete(
     if !tables.is_empty() || !order_by.is_empty() || !joins.is_empty() {
         return Err(form());
     }
-    let target = match Target::of_states(relation, with.as_ref(), catalog)? {
-        Some(_) if returning.is_some() => {
-            return Err(unsupported("a DELETE from a view has no \"RETURNING\""));
-        }
-        Some(states) => states,
-        None => Target::of(relation, with.as_ref(), catalog)?,
-    };
     let search = Search { others: using.unwrap_or_default(), condition: selection, returning };
-    search.draft(Verb::Delete, target, Vec::new())
+    match Target::of_states(relation, with.as_ref(), catalog)? {
+        Some(_) if search.returning.is_some() => {
+            Err(unsupported("a DELETE from a view has no \"RETURNING\""))
+        }
+        Some((states, view)) => Ok(Draft {
+            over_view: Some(format!("{} SELECT 1 {}", states.with, search.from(&view))),
+            ..search.draft(Verb::Delete, states, Vec::new())?
+        }),
+        None => {
+            search.draft(Verb::Delete, Target::of(relation, with.as_ref(), catalog)?, Vec::new())
+        }
+    }
 }
 
 impl Search {
+    /// Its query from the word `FROM` on, with this relation as the one that is written to.
+    fn from(&self, relation: &str) -> String {
+        let mut from = format!("FROM {relation}");
+        self.others.iter().for_each(|other| from += &format!(", {}", sql_of(other)));
+        self.condition.iter().for_each(|it| from += &format!(" WHERE {}", sql_of(it)));
+        from
+    }
+
     fn draft<'a>(
         self,
         verb: Verb,
         target: Target<'a>,
         assignments: Vec<(usize, Expr)>,
     ) -> Result<Draft<'a>> {
+        let from = self.from(&target.relation);
         let Self { others, condition, returning } = self;
-        let mut from = format!("FROM {}", target.relation);
-        others.iter().for_each(|other| from += &format!(", {}", sql_of(other)));
-        condition.iter().for_each(|it| from += &format!(" WHERE {}", sql_of(it)));
         let is_plain =
             others.is_empty() && walk_expressions(&condition, find_subquery).is_continue();
         let mut tested_columns = target.columns_in(&condition, &from);
         tested_columns.extend(target.columns_in(&others, ""));
         tested_columns.sort_unstable();
         tested_columns.dedup();
-        let relations = others.iter().flat_map(|other| {
-            [&other.relation].into_iter().chain(other.joins.iter().map(|join| &join.relation))
-        });
-        let stars = [None].into_iter().chain(relations.map(Some));
+        let stars = [None].into_iter().chain(others.iter().map(Some));
         let returning = returning
             .map(|items| ReturningDraft::of(items, &target, &Vec::from_iter(stars), &from));
         Ok(Draft {

@@ -269,3 +269,20 @@ fn a_parameter_has_the_type_of_the_use_that_postgresql_reads_first() {
         assert_eq!(types[0].as_ref().map(type_name).as_deref(), Some(wanted), "{sql}");
     }
 }
+
+#[test]
+fn parameters_are_typed_beside_a_unit_and_a_zone_and_in_a_series() {
+    let database = Database::new();
+    for (sql, wanted) in [
+        ("SELECT date_trunc($1, ts AT TIME ZONE $2) FROM r ORDER BY id + $3", "TEXT TEXT BIGINT"),
+        ("SELECT * FROM generate_series($1, $2, INTERVAL '1 hour')", "TIMESTAMP TIMESTAMP"),
+        ("SELECT * FROM generate_series(1::bigint, $1)", "BIGINT"),
+    ] {
+        let types = database.planner.parameter_types(sql, &database.catalog, 0).unwrap();
+        assert_eq!(
+            Vec::from_iter(types.iter().flatten().map(type_name)).join(" "),
+            wanted,
+            "{sql}"
+        );
+    }
+}

@@ -63,6 +63,9 @@ pub async fn dropped() -> Result<()> {
     twins.refuses("SELECT * FROM v", Code::UnknownTable).await?;
     twins.ask("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t").await?;
     twins.run("ALTER TABLE {t} RENAME kwh TO energy").await?;
+    twins.refuses("ALTER TABLE t DROP COLUMN energy", Code::BadSql).await?;
+    twins.refuses("ALTER TABLE t ALTER energy TYPE FLOAT8", Code::BadSql).await?;
+    twins.run("ALTER TABLE {t} DROP COLUMN volts").await?;
     twins.expire_to(150).await?;
     ensure!(twins.ask("SELECT * FROM v").await? == json!([[120]]));
     twins.refuses("UNDROP MATERIALIZED VIEW v", Code::AlreadyExists).await?;
