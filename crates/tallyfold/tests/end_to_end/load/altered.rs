@@ -55,6 +55,10 @@ async fn rows_that_a_keyed_table_has_left_out_are_counted_and_still_belong_to_th
     load(&cluster, "a", format!("{export}9000-01-02,20\n").as_bytes(), &[]).unwrap();
     let kept = cluster.rows("SELECT wh FROM t WHERE day > '2000-01-01' ORDER BY day").await;
     assert_eq!(kept, json!([[99], [20]]));
+
+    cluster.ask("ALTER TABLE t SET (retention = '36500 days')").await;
+    let again = load(&cluster, "a", format!("{export}9000-01-02,20\n").as_bytes(), &[]);
+    says(again.unwrap(), "2 were too old");
 }
 
 #[tokio::test]
