@@ -22,12 +22,14 @@ use arrow_ipc::{
 };
 use bytes::Bytes;
 use flatbuffers::VerifierOptions;
-use tallyfold_model::{Result, TableSpec};
+use tallyfold_model::{Error, Result, TableSpec};
 
 use super::{
     Budget,
     arrays::{Gatherer, Values},
     bad,
+    ipc_layout::{check_buffers, is_plain},
+    text::quoted,
 };
 
 /// The parts of a header may share their bytes. Counted once for each use, they may take this many
@@ -46,23 +48,26 @@ pub(super) fn read(
 ) -> Result<Vec<ArrayRef>> {
     let mut claims = budget.clone();
     let mut stream = Stream { body, rest: body };
-    let schema = Arc::new(stream.schema(&mut claims)?);
+    let (schema, dictionary_types) = stream.schema(&mut claims)?;
     let mut gatherer = Gatherer::new(table, &schema, budget)?;
     gatherer.values = values;
     let mut dictionaries = HashMap::<i64, ArrayRef>::new();
     while let Some((message, data)) = stream.next().map_err(|error| gatherer.unreadable(error))? {
         let version = message.version();
         if let Some(batch) = message.header_as_record_batch() {
-            pay_for_buffers(batch, &data, &mut claims)?;
+            let types = schema.fields().iter().map(|field| field.data_type());
+            pay_for_buffers(batch, types, &data, &mut claims)?;
             let rows =
                 read_record_batch(&data, batch, schema.clone(), &dictionaries, None, &version);
             gatherer.push(&rows.map_err(|error| gatherer.unreadable(error))?)?;
         } else if let Some(dictionary) = message.header_as_dictionary_batch() {
             // The library searches all the fields for the dictionary's.
             claims.spend(schema.fields().len())?;
-            dictionary
+            let (values, data_type) = dictionary
                 .data()
-                .map_or(Ok(()), |values| pay_for_buffers(values, &data, &mut claims))?;
+                .zip(dictionary_types.get(&dictionary.id()))
+                .ok_or_else(malformed)?;
+            pay_for_buffers(values, [data_type].into_iter(), &data, &mut claims)?;
             if let Some(earlier) =
                 dictionaries.get(&dictionary.id()).filter(|_| dictionary.isDelta())
             {
@@ -84,17 +89,34 @@ struct Stream<'a> {
 }
 
 impl<'a> Stream<'a> {
-    fn schema(&mut self, claims: &mut Budget) -> Result<Schema> {
+    /// Beside the schema, it gives the type of each dictionary's values.
+    fn schema(&mut self, claims: &mut Budget) -> Result<(Arc<Schema>, HashMap<i64, DataType>)> {
         let first = self.next()?.and_then(|(message, _)| message.header_as_schema());
         let schema = first.ok_or_else(|| bad("the Arrow stream has no schema"))?;
         if schema.endianness() != Endianness::Little {
             return Err(bad("the Arrow stream is big-endian; send it little-endian"));
         }
         claims.spend((self.body.len() - self.rest.len()).saturating_mul(SCHEMA_GROWTH))?;
+        let stated = schema.fields().ok_or_else(malformed)?;
+        if let Some(field) = stated.iter().find(|&field| !is_plain(field)) {
+            let (name, kind) = (quoted(field.name().unwrap_or_default()), field.type_type());
+            return Err(bad(format_args!(
+                "column {name}: values of type {kind:?} do not fit any column"
+            )));
+        }
         let retyped = |field: &FieldRef| {
             field.as_ref().clone().with_data_type(with_views_as_bytes(field.data_type()))
         };
-        Ok(Schema::new(Vec::from_iter(fb_to_schema(schema).fields().iter().map(retyped))))
+        let schema = Schema::new(Vec::from_iter(fb_to_schema(schema).fields().iter().map(retyped)));
+        let mut dictionaries = HashMap::new();
+        for (stated, field) in stated.iter().zip(schema.fields()) {
+            if let (Some(it), DataType::Dictionary(_, values)) =
+                (stated.dictionary(), field.data_type())
+            {
+                dictionaries.entry(it.id()).or_insert(DataType::clone(values));
+            }
+        }
+        Ok((schema.into(), dictionaries))
     }
 
     /// The next message and its data, which shares the body's memory.
@@ -117,8 +139,8 @@ impl<'a> Stream<'a> {
             max_tables: length / 8,
             ..VerifierOptions::default()
         };
-        let message = arrow_ipc::root_as_message_with_opts(&bounds, header)
-            .map_err(|_| bad("the Arrow stream is malformed"))?;
+        let message =
+            arrow_ipc::root_as_message_with_opts(&bounds, header).map_err(|_| malformed())?;
         let data;
         (data, self.rest) =
             rest.split_at_checked(message.bodyLength() as usize).ok_or_else(cut_off)?;
@@ -138,9 +160,19 @@ fn with_views_as_bytes(data_type: &DataType) -> DataType {
     }
 }
 
-fn pay_for_buffers(batch: arrow_ipc::RecordBatch, data: &[u8], budget: &mut Budget) -> Result<()> {
+fn malformed() -> Error {
+    bad("the Arrow stream is malformed")
+}
+
+fn pay_for_buffers<'a>(
+    batch: arrow_ipc::RecordBatch,
+    types: impl Iterator<Item = &'a DataType>,
+    data: &[u8],
+    budget: &mut Budget,
+) -> Result<()> {
     const NOT_COMPRESSED: i64 = -1;
     let malformed = || bad("a buffer of the Arrow stream is not what its header says");
+    let mut lengths = Vec::new();
     for buffer in batch.buffers().into_iter().flatten() {
         let bytes = data.get(buffer.offset() as usize..);
         let bytes =
@@ -149,10 +181,13 @@ fn pay_for_buffers(batch: arrow_ipc::RecordBatch, data: &[u8], budget: &mut Budg
             batch.compression().zip(bytes.split_first_chunk())
         else {
             budget.spend(bytes.len())?;
+            lengths.push(bytes.len());
             continue;
         };
         let claim = i64::from_le_bytes(*claim);
-        budget.spend(if claim == NOT_COMPRESSED { packed.len() } else { claim as usize })?;
+        let length = if claim == NOT_COMPRESSED { packed.len() } else { claim as usize };
+        budget.spend(length)?;
+        lengths.push(length);
         if claim > 0
             && compression.codec() == CompressionType::LZ4_FRAME
             && !unpacks_to(lz4_flex::frame::FrameDecoder::new(packed), claim as u64)
@@ -160,7 +195,7 @@ fn pay_for_buffers(batch: arrow_ipc::RecordBatch, data: &[u8], budget: &mut Budg
             return Err(malformed());
         }
     }
-    Ok(())
+    check_buffers(batch, &lengths, types).ok_or_else(malformed)
 }
 
 /// Tries a claim in constant memory, for the codecs that the libraries unpack without a bound.

@@ -4,22 +4,17 @@
 //! pages, and recurses as deep as the schema. A failed allocation or a full stack is not a panic
 //! that can be caught: it ends the process. The numbers in patterns are field ids of `parquet.thrift`.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use parquet::{
-    basic::{Compression, Encoding, Type},
-    column::page::Page,
-    file::{
-        metadata::{ColumnChunkMetaData, ParquetMetaData},
-        serialized_reader::SerializedPageReader,
-    },
+    basic::{Compression, Type},
+    file::metadata::ParquetMetaData,
 };
 use tallyfold_model::{Error, Result};
 
 use super::{
     Budget, bad,
     ipc::unpacks_to,
+    parquet_pages::{self, least_bits},
     thrift::{Cursor, Path, Shape, walk},
 };
 
@@ -97,7 +92,7 @@ pub(super) fn pay_for_pages(
             let pages = body.get(start as usize..).ok_or_else(malformed)?;
             let mut pages =
                 Cursor(pages.get(..chunk.compressed_size() as usize).ok_or_else(malformed)?);
-            let (is_text, mut is_delta_coded) = (chunk.column_type() == Type::BYTE_ARRAY, false);
+            let is_text = chunk.column_type() == Type::BYTE_ARRAY;
             while !pages.0.is_empty() {
                 let (header, packed) = PageHeader::read(&mut pages).ok_or_else(malformed)?;
                 let page_bytes = header.unpacked_bytes.max(packed.len());
@@ -110,26 +105,12 @@ pub(super) fn pay_for_pages(
                     budget.clone().spend(header.values.saturating_mul(2 * size_of::<i32>()))?;
                 }
                 header.try_claim(chunk.compression(), packed)?;
-                is_delta_coded |= header.is_delta_coded;
                 *longest = (*longest).max(if is_text { page_bytes } else { 0 });
             }
-            if is_delta_coded {
-                check_delta_counts(body, chunk).ok_or_else(malformed)?;
-            }
+            parquet_pages::check(body, chunk).ok_or_else(malformed)?;
         }
     }
     Ok(longest_page_bytes.iter().sum())
-}
-
-/// The fewest bits that a value takes in a dictionary's page.
-fn least_bits(chunk: &ColumnChunkMetaData) -> usize {
-    match chunk.column_type() {
-        Type::BOOLEAN => 1,
-        Type::INT32 | Type::FLOAT | Type::BYTE_ARRAY => 32,
-        Type::INT64 | Type::DOUBLE => 64,
-        Type::INT96 => 96,
-        Type::FIXED_LEN_BYTE_ARRAY => 8 * chunk.column_descr().type_length().max(1) as usize,
-    }
 }
 
 #[derive(Default)]
@@ -173,47 +154,4 @@ impl PageHeader {
         };
         holds.then_some(()).ok_or_else(malformed)
     }
-}
-
-/// Delta-coded text begins with one or two lists of lengths, each of which states its own count.
-fn check_delta_counts(body: &Bytes, chunk: &ColumnChunkMetaData) -> Option<()> {
-    for page in SerializedPageReader::new(Arc::new(body.clone()), chunk, 0, None).ok()? {
-        let page = page.ok()?;
-        let lists = match page.encoding() {
-            Encoding::DELTA_LENGTH_BYTE_ARRAY => 1,
-            Encoding::DELTA_BYTE_ARRAY => 2,
-            _ => continue,
-        };
-        let mut data = Cursor(page.buffer());
-        let levels_bytes = match page {
-            Page::DataPageV2 { def_levels_byte_len, rep_levels_byte_len: 0, .. } => {
-                def_levels_byte_len
-            }
-            Page::DataPage { .. } if chunk.column_descr().max_def_level() == 0 => 0,
-            Page::DataPage { def_level_encoding: Encoding::RLE, .. } => {
-                u32::from_le_bytes(data.bytes(4)?.try_into().ok()?)
-            }
-            _ => return None,
-        };
-        data.bytes(levels_bytes.into())?;
-        (0..lists).try_for_each(|_| skip_delta_list(&mut data, page.num_values().into()))?;
-    }
-    Some(())
-}
-
-fn skip_delta_list(data: &mut Cursor, most_values: u64) -> Option<()> {
-    let (block_values, miniblocks) = (data.varint()?, data.varint()?);
-    let miniblock_values = block_values.checked_div(miniblocks).filter(|&it| it > 0)?;
-    let mut left = data.varint().filter(|&count| count <= most_values)?.saturating_sub(1);
-    let _first_value = data.varint()?;
-    while left > 0 {
-        let _least_delta = data.varint()?;
-        for &bits in data.bytes(miniblocks)? {
-            if left > 0 {
-                data.bytes(miniblock_values.checked_mul(bits.into())? / 8)?;
-                left = left.saturating_sub(miniblock_values);
-            }
-        }
-    }
-    Some(())
 }

@@ -4,7 +4,7 @@ use arrow::{
     array::{DictionaryArray, Int8Array, Int64Array, NullArray, StringArray, StringViewArray},
     datatypes::Int8Type,
 };
-use tallyfold_mutate::{excusing, for_cases};
+use tallyfold_mutate::for_cases;
 
 use super::*;
 
@@ -50,24 +50,11 @@ fn a_small_body_cannot_unpack_to_a_large_one() {
 #[test]
 fn mutated_bodies_give_rows_or_a_refusal() {
     let (table, bodies) = (every_type(), sample_bodies());
-    let is_in_a_library = |place: &str| !place.starts_with("crates");
     for_cases(18_000, 16 * LIMIT_BYTES, |mut mutator| {
         let (format, body) = mutator.pick(&bodies);
-        if let Err(error) = excusing(is_in_a_library, || read(&table, *format, mutator.bytes(body)))
-        {
+        if let Err(error) = read(&table, *format, mutator.bytes(body)) {
             assert!(matches!(error.code, Code::BadRow | Code::TooLarge), "{error}");
         }
-    });
-}
-
-/// The open bug `safety/library-panics-are-logged`.
-#[test]
-#[should_panic(expected = "/arrow-")]
-fn no_mutated_body_makes_a_library_panic() {
-    let (table, bodies) = (every_type(), sample_bodies());
-    for_cases(2_000, usize::MAX, |mut mutator| {
-        let (format, body) = mutator.pick(&bodies);
-        read(&table, *format, mutator.bytes(body)).ok();
     });
 }
 
