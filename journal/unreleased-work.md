@@ -14,6 +14,9 @@ To keep that tree and mend it would have meant checking 15,000 lines, and migrat
 | [query/corrections-of-several-batches-void-the-cache](bugs/query/corrections-of-several-batches-void-the-cache.md) | back, and fallbacks now log what they hide |
 | [query/many-computed-texts-outgrow-memory](bugs/query/many-computed-texts-outgrow-memory.md) | back, with its case |
 | [ledger/foreign-seed-at-a-start](bugs/ledger/foreign-seed-at-a-start.md) | back |
+| [pairs/erasure-waits-for-other-tables](bugs/pairs/erasure-waits-for-other-tables.md) | back, with no change of a stored format |
+| [known/cut-off-gateway-does-not-wait](bugs/known/cut-off-gateway-does-not-wait.md) | back, with the fault run's strict rule |
+| [known/wider-type-bars-every-look-back](bugs/known/wider-type-bars-every-look-back.md) | back, with its test |
 | a condition with `random()` was moved below a window | back |
 
 ## Tests

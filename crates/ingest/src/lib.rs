@@ -25,6 +25,7 @@ mod permits;
 pub mod positions;
 mod relay;
 mod replica;
+mod table_tasks;
 
 use std::{sync::Arc, time::Duration};
 

@@ -160,17 +160,17 @@ impl TableRemovals {
                     }
                 }
                 (Some(saved), Fate::Retracted(tombstone)) if is_ours(&tombstone) => {
-                    return Ok(parts.verdict_beside(&saved));
+                    return self.node.verdict_beside(&parts, &saved).await;
                 }
                 // The replaced batch has expired since, and its tombstone with it.
                 (Some(saved), Fate::Unknown) if is_fresh && self.may_have_forgotten() => {
-                    return Ok(parts.verdict_beside(&saved));
+                    return self.node.verdict_beside(&parts, &saved).await;
                 }
                 // The same, and its identity has been used again.
                 (Some(saved), fate)
                     if Some(saved.snapshot) < fate.saved_at() && self.may_have_forgotten() =>
                 {
-                    return Ok(parts.verdict_beside(&saved));
+                    return self.node.verdict_beside(&parts, &saved).await;
                 }
                 (_, Fate::Unknown) => unknown(replaced),
                 (Some(_), _) => conflict(format!(

@@ -28,6 +28,11 @@ impl Span {
         Self { after: Snapshot::EMPTY, through }
     }
 
+    /// What one snapshot has added.
+    pub fn only(through: Snapshot) -> Self {
+        Self { after: through.previous(), through }
+    }
+
     /// Whether no snapshot lies in it.
     pub fn is_empty(self) -> bool {
         self.through <= self.after

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Column, Snapshot, Table, TableSpec};
+use crate::{Catalog, Column, Snapshot, Table, TableSpec};
 
 /// The default declares nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,7 +38,7 @@ pub struct ColumnRules {
     pub is_time: bool,
     /// Whether it has been dropped.
     pub is_dropped: bool,
-    /// The position of the dropped column in whose place it is shown.
+    /// The position of the dropped column in whose place it is shown, or was until it was dropped too.
     pub place: Option<usize>,
 }
 
@@ -128,6 +128,20 @@ impl Table {
             for (to, from) in [(new, old), (old, new)] {
                 spec.columns[to].name.clone_from(&self.spec.columns[from].name);
                 spec.change_rules(to, |rules| rules.is_dropped = to == new);
+            }
+        }
+        former
+    }
+}
+
+impl Catalog {
+    /// The same with each column of the type that it had at a snapshot, if any has another now.
+    pub fn with_types_at(&self, at: Snapshot) -> Option<Self> {
+        let mut former = None;
+        for (id, table) in self.tables.iter().filter(|(_, it)| it.history.has_renamed_since(at)) {
+            if let Some(spec) = table.spec_with_types_at(at) {
+                let tables = &mut former.get_or_insert_with(|| self.clone()).tables;
+                Arc::make_mut(tables.get_mut(id)?).spec = spec;
             }
         }
         former

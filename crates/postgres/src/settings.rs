@@ -22,11 +22,13 @@ const MOST_VALUE_BYTES: usize = 1024;
 pub const TIME_ZONE: &str = "TimeZone";
 const SEARCH_PATH: &str = "search_path";
 const IDLE_TIMEOUT: &str = "idle_in_transaction_session_timeout";
+/// `on_unreachable` until it is set. It is shown as `wait`, and differs only at a gateway that is cut off.
+const UNCHOSEN: (&str, &str) = ("on_unreachable", "default");
 
 /// Those that keep what they are set to, with their defaults.
 const FREE: &[(&str, &str)] = &[
     ("as_of", "newest"),
-    ("on_unreachable", "wait"),
+    UNCHOSEN,
     ("cache", "on"),
     ("statement_timeout", "30s"),
     ("client_min_messages", "notice"),
@@ -105,7 +107,12 @@ impl Settings {
     }
 
     pub fn all(&self) -> Vec<(String, String)> {
-        self.values.iter().map(|(&name, value)| (name.into(), value.clone())).collect()
+        self.values.keys().map(|&name| (name.into(), self.shown(name))).collect()
+    }
+
+    fn shown(&self, name: &str) -> String {
+        let value = self.values[name].as_str();
+        if (name, value) == UNCHOSEN { "wait" } else { value }.into()
     }
 
     /// About the memory that a copy takes.
@@ -176,7 +183,7 @@ impl Settings {
     }
 
     pub fn show(&self, words: &[&str]) -> Result<(&'static str, String)> {
-        self.name(words).map(|name| (name, self.values[name].clone()))
+        self.name(words).map(|name| (name, self.shown(name)))
     }
 
     pub fn zone(&self) -> SessionZone {
@@ -290,7 +297,7 @@ fn request(values: &Values, sql: &str) -> Result<QueryRequest> {
         return Err(bad("as_of", "a snapshot, a time or 'newest'"));
     }
     let on_unreachable = match value("on_unreachable").as_str() {
-        "wait" => OnUnreachable::Wait,
+        "wait" | "default" => OnUnreachable::Wait,
         "refuse" => OnUnreachable::Refuse,
         "partial" => OnUnreachable::Partial,
         _ => return Err(bad("on_unreachable", "wait, refuse or partial")),
@@ -304,6 +311,7 @@ fn request(values: &Values, sql: &str) -> Result<QueryRequest> {
         as_of,
         as_of_micros,
         on_unreachable,
+        insists_on_waiting: value("on_unreachable") == "wait",
         timeout,
         cache,
         is_read_only,

@@ -131,6 +131,7 @@ impl Gateways for World {
         query.session = asked.session;
         query.as_of = asked.as_of.map(Snapshot);
         query.timeout = asked.timeout_ms.map_or(query.timeout, Duration::from_millis);
+        query.insists_on_waiting = asked.on_unreachable == Some(client::OnUnreachable::Wait);
         query.on_unreachable = match asked.on_unreachable {
             None | Some(client::OnUnreachable::Wait) => OnUnreachable::Wait,
             Some(client::OnUnreachable::Refuse) => OnUnreachable::Refuse,

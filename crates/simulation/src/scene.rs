@@ -48,7 +48,12 @@ pub async fn play(world: &World, load: &Load<World>) -> Result<()> {
     let harm = harms[world.draw(if expect == Expect::PartitionDark { 5 } else { 6 }) as usize];
     let name = format!("{harm:?} {victims:?}");
     tracing::info!("scene: {name}");
-    load.fault_begins(name, victims.iter().map(|victim| victim.0 as usize).collect(), expect);
+    let numbers = Vec::from_iter(victims.iter().map(|victim| victim.0 as usize));
+    load.fault_begins(name, numbers.clone(), expect);
+    // A pause only holds back a node's messages here, and its timers go on.
+    if matches!(harm, Pause | Cut | Mute | Deafen) {
+        load.fault_cuts_off(&numbers);
+    }
     for &victim in &victims {
         match harm {
             Crash => world.crash(victim, MemoryMachine::power_loss),

@@ -19,13 +19,14 @@ use std::{
 
 use futures::future::{join, join_all};
 use serde::{Deserialize, Serialize};
-use tallyfold_host::rest;
+use tallyfold_host::{Host, rest};
 use tallyfold_ledger::{ErasureStep, Ledger, has_capacity_for};
-use tallyfold_model::{Layout, NodeId, Removals, Result, Roles, Snapshot, Table, TableId};
+use tallyfold_model::{Layout, NodeId, Removals, Result, Roles, Snapshot, Table, TableId, Version};
 use tallyfold_net::{Method, Net, Purpose, Request};
 use tokio::time::timeout;
 
-use super::taken;
+use super::{release::Searched, taken};
+use crate::table_tasks::TableTasks;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -94,17 +95,38 @@ pub struct ErasureStatus {
 }
 
 /// Runs on every node that keeps the ledger, and acts only on its leader.
-pub async fn keep_erasing(net: Net, ledger: Ledger, within: Duration) {
+pub async fn keep_erasing(
+    host: Host,
+    net: Net,
+    ledger: Ledger,
+    searched: Searched,
+    within: Duration,
+) {
     let wait_micros = i64::try_from((within / 3).as_micros()).unwrap_or(i64::MAX);
+    let (rounds, confirmations) = (TableTasks::on(host.clone()), TableTasks::on(host));
     loop {
         rest(LOOK_EVERY).await;
         if ledger.leader() != Some(net.me()) {
             continue;
         }
-        let tables = Vec::from_iter(ledger.catalog().tables.keys().copied());
-        let steps = tables.into_iter().map(|table| tend(&net, &ledger, table, wait_micros));
-        // Whatever fails or is late is found still to do at the next look.
-        drop(timeout(ledger.stretched(STEP_TIMEOUT), join_all(steps)).await);
+        for &table in ledger.catalog().tables.keys() {
+            let removals = ledger.removals(table);
+            let Some(state) = removals.state() else { continue };
+            if state.erased < removals.last().max(state.erasing) || state.scheduled.is_some() {
+                let (net, ledger) = (net.clone(), ledger.clone());
+                rounds.start_unless_running(table, async move {
+                    let step = tend(&net, &ledger, table, wait_micros);
+                    // Whatever fails or is late is found still to do at the next look.
+                    drop(timeout(ledger.stretched(STEP_TIMEOUT), step).await);
+                });
+            }
+            if state.lingering_after.is_some() {
+                let (net, ledger, searched) = (net.clone(), ledger.clone(), searched.clone());
+                confirmations.start_unless_running(table, async move {
+                    confirm(&net, &ledger, table, &searched).await;
+                });
+            }
+        }
     }
 }
 
@@ -132,13 +154,38 @@ async fn tend(net: &Net, ledger: &Ledger, table: TableId, wait_micros: i64) -> R
     if state.erased < state.erasing {
         finish(net, ledger, table, &state).await?;
     }
-    // A later round moves `log_erasing` on, and is then not confirmed by what was seen of this one.
-    if let Some(through) = state.log_erasing.filter(|_| state.lingering_after.is_some())
-        && unconfirmed(net, ledger, table, &state).await.is_empty()
-    {
-        removals.erase(ErasureStep::Confirm(through)).await?;
-    }
     Ok(())
+}
+
+/// Confirms the rounds that are finished by now, once no member has their values. Later rounds wait their
+/// turn, since a goal that followed them might never be reached. `None` if it was not seen to be recorded.
+async fn confirm(net: &Net, ledger: &Ledger, table: TableId, searched: &Searched) -> Option<()> {
+    let removals = ledger.removals(table);
+    let rest_as_leader = || async {
+        rest(LOOK_EVERY).await;
+        removals.state().filter(|_| ledger.leader() == Some(net.me()))
+    };
+    let searches = || {
+        let own = ledger.key_searches().into_iter().filter(|it| it.shard.table == table);
+        BTreeMap::from_iter(own.filter_map(|it| Some((it.shard, it.erasure?))))
+    };
+    let through = removals.state()?.erased;
+    for (shard, called_at) in searches() {
+        while searches().contains_key(&shard) && !searched.covers(shard, called_at) {
+            rest_as_leader().await?;
+        }
+    }
+    // The searches have put the fingerprints of the erased keys into the log, so its goal is fixed only now.
+    ledger.newest().await.ok()?;
+    let log_through = removals.state()?.log_erasing?;
+    while !unconfirmed(net, ledger, table, through, log_through).await.is_empty() {
+        rest_as_leader().await?;
+    }
+    let step = match net.versions().has(Version::V11) {
+        true => ErasureStep::ConfirmThrough(through),
+        false => ErasureStep::Confirm(log_through),
+    };
+    timeout(ledger.stretched(STEP_TIMEOUT), removals.erase(step)).await.ok()?.ok()
 }
 
 /// Records how far the holders of partitions, and all others that answer, have come.
@@ -160,17 +207,19 @@ async fn finish(net: &Net, ledger: &Ledger, table: TableId, state: &Removals) ->
     ledger.removals(table).erase(step).await
 }
 
-/// The members that may still have rows or values of a round that is finished.
+/// The members that may still have rows or values of the removals through a snapshot, or an entry of the
+/// log through another.
 async fn unconfirmed(
     net: &Net,
     ledger: &Ledger,
     table: TableId,
-    state: &Removals,
+    through: Snapshot,
+    log_through: Snapshot,
 ) -> BTreeSet<NodeId> {
     let (layout, of_logs) = (ledger.layout(), ProbeLogErasure(table));
     let logs = survey(net, ledger, &layout, Roles::keeps_ledger, &of_logs);
     let (logs, rows) = join(logs, survey_workers(net, ledger, &layout, table)).await;
-    behind(logs, state.log_erasing.unwrap_or_default()).chain(behind(rows, state.erased)).collect()
+    behind(logs, log_through).chain(behind(rows, through)).collect()
 }
 
 /// The nodes that have not shown that they have erased through a snapshot.
@@ -194,7 +243,8 @@ async fn status(net: &Net, ledger: &Ledger, table: &Table) -> Option<ErasureStat
         awaited.extend(behind(replies, state.erasing));
     }
     if state.lingering_after.is_some() {
-        awaited.extend(unconfirmed(net, ledger, table.id, &state).await);
+        let log_through = state.log_erasing.unwrap_or_default();
+        awaited.extend(unconfirmed(net, ledger, table.id, state.erased, log_through).await);
     }
     Some(ErasureStatus {
         table_name: table.spec.name.clone(),

@@ -85,7 +85,7 @@ impl PlacementController {
             |controller, _, erasure::ProbeLogErasure(table)| {
                 std::future::ready(Ok(match controller.may_have_quarantined(table) {
                     true => Snapshot::EMPTY,
-                    false => controller.ledger.log_erased_through(),
+                    false => controller.ledger.log_erased_through(table),
                 }))
             },
         );
@@ -94,10 +94,18 @@ impl PlacementController {
         host.spawn(controller.clone().keep_watch(config.replace_after, incomplete, is_amiss));
         host.spawn(controller.clone().keep_reporting(to_report));
         host.spawn(controller.clone().keep_mending(to_mend));
-        host.spawn(release::keep_releasing(controller.net.clone(), controller.ledger.clone()));
-        host.spawn(erasure::keep_erasing(
+        let searched = release::Searched::default();
+        host.spawn(release::keep_releasing(
+            host.clone(),
             controller.net.clone(),
             controller.ledger.clone(),
+            searched.clone(),
+        ));
+        host.spawn(erasure::keep_erasing(
+            host.clone(),
+            controller.net.clone(),
+            controller.ledger.clone(),
+            searched,
             config.erase_within,
         ));
         controller

@@ -4,15 +4,17 @@
 //! doubted and fenced, the holder is asked about the batches that have come meanwhile, and the keys that
 //! are still absent are vacated. Every step may be repeated, so a new leader simply begins again.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tallyfold_ledger::{KeyChange, Ledger};
-use tallyfold_model::{Error, KeyFingerprint, Result, Shard, Snapshot, Span};
+use tallyfold_host::{Host, rest};
+use tallyfold_ledger::{KeyChange, KeySearch, Ledger};
+use tallyfold_model::{Error, KeyFingerprint, Result, Shard, Snapshot, Span, TableId};
 use tallyfold_net::{Method, Net, Purpose, Request};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
-use crate::{ask_holder, copies::holders, intake::KEYS_IN_A_COMMAND};
+use crate::{ask_holder, copies::holders, intake::KEYS_IN_A_COMMAND, table_tasks::TableTasks};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// So many keys are held in memory, and looked for in one scan.
@@ -37,23 +39,54 @@ impl Request for ListAbsent {
     const METHOD: Method = Method { id: 174, purpose: Purpose::Maintenance, cancellable: true };
 }
 
-/// Runs on every node that keeps the ledger, and acts only on its leader.
-pub async fn keep_releasing(net: Net, ledger: Ledger) {
-    let mut rested = Instant::now();
+/// For each shard that is still to be searched, the `due` of the last search that this node has ended
+/// there while it leads. The ledger keeps only the newest `due`, which steady removals keep moving on.
+#[derive(Clone, Default)]
+pub struct Searched(Arc<Mutex<BTreeMap<Shard, Snapshot>>>);
+
+impl Searched {
+    /// Whether a shard has been searched for the keys that it lost through a snapshot.
+    pub fn covers(&self, shard: Shard, through: Snapshot) -> bool {
+        self.0.lock().get(&shard).is_some_and(|&due| through <= due)
+    }
+}
+
+/// Runs on every node that keeps the ledger, and acts only on its leader. Each table has its own task,
+/// so that a long search in one delays no erasure of another.
+pub async fn keep_releasing(host: Host, net: Net, ledger: Ledger, searched: Searched) {
+    let tasks = TableTasks::on(host);
     loop {
-        sleep(LOOK_EVERY).await;
-        let has_rested = rested <= Instant::now();
-        for search in ledger.key_searches() {
-            if ledger.leader() != Some(net.me()) || !has_rested && search.erasure.is_none() {
-                continue;
-            }
-            let began = Instant::now();
-            if let Err(error) = release(&net, &ledger, search.shard, search.due).await {
-                let (shard, error) = (search.shard, error.for_log());
+        rest(LOOK_EVERY).await;
+        let is_leader = ledger.leader() == Some(net.me());
+        let due = if is_leader { ledger.key_searches() } else { Vec::new() };
+        searched.0.lock().retain(|&shard, _| due.iter().any(|search| search.shard == shard));
+        for table in due.iter().map(|search| search.shard.table) {
+            let search = search_table(net.clone(), ledger.clone(), table, searched.clone());
+            tasks.start_unless_running(table, search);
+        }
+    }
+}
+
+/// Makes the searches that are due in a table, and then rests. Both give way to one that an erasure awaits.
+async fn search_table(net: Net, ledger: Ledger, table: TableId, searched: Searched) {
+    let due = || ledger.key_searches().into_iter().filter(|search| search.shard.table == table);
+    let is_awaited = || due().any(|search| search.erasure.is_some());
+    let began = Instant::now();
+    for KeySearch { shard, due, erasure, .. } in due() {
+        if ledger.leader() != Some(net.me()) || erasure.is_none() && is_awaited() {
+            continue;
+        }
+        match release(&net, &ledger, shard, due).await {
+            Ok(()) => _ = searched.0.lock().insert(shard, due),
+            Err(error) => {
+                let error = error.for_log();
                 tracing::debug!(%shard, error, "claims were not released, and will be tried again");
             }
-            rested = rested.max(began) + began.elapsed() * SEARCHING_ONE_PART_IN;
         }
+    }
+    let rested = began + began.elapsed() * SEARCHING_ONE_PART_IN;
+    while Instant::now() < rested && !is_awaited() {
+        rest(LOOK_EVERY).await;
     }
 }
 

@@ -134,7 +134,17 @@ struct State {
     /// How often something has been forgotten that may be stored, and how many of those times the file reflects.
     forgotten: u64,
     erased: u64,
+    /// The tables and erasures of the forgotten dictionaries that the file may still have, each with the
+    /// count of `forgotten` that takes it out. What could not be read is of no known table.
+    lingering: BTreeMap<(Option<TableId>, Snapshot), u64>,
     swept: Option<Instant>,
+}
+
+impl State {
+    fn note_forgotten(&mut self, table: Option<TableId>, erased: Snapshot) {
+        self.forgotten += 1;
+        self.lingering.insert((table, erased), self.forgotten);
+    }
 }
 
 impl Dictionaries {
@@ -155,7 +165,7 @@ impl Dictionaries {
         let load = move || Error::instead_of_panic(|| Ok(loaded.load(&disk, now)));
         // What cannot be read may be of any shard, so it is erased at once.
         if host.io(load).await != Ok(true) {
-            dictionaries.0.state.lock().forgotten += 1;
+            dictionaries.0.state.lock().note_forgotten(None, Snapshot::EMPTY);
         }
         host.spawn(dictionaries.clone().keep_writing(host.clone()));
         dictionaries
@@ -206,8 +216,8 @@ impl Dictionaries {
 
     /// A job that is still at work on it changes what nobody will look at again.
     fn forget(&self, state: &mut State, shard: Shard) {
-        if state.shards.remove(&shard).is_some_and(|it| it.may_be_stored()) {
-            state.forgotten += 1;
+        if let Some(old) = state.shards.remove(&shard).filter(|it| it.may_be_stored()) {
+            state.note_forgotten(Some(shard.table), old.generation.erasing);
             self.0.has_changed.notify_one();
         }
     }
@@ -258,8 +268,15 @@ impl Dictionaries {
         }
     }
 
+    /// The first erasure of a table after which the file may still have a forgotten dictionary.
+    pub(crate) fn lingering_after(&self, table: TableId) -> Option<Snapshot> {
+        let state = self.0.state.lock();
+        let own = state.lingering.keys().filter(|(of, _)| of.is_none_or(|of| of == table));
+        own.map(|&(_, erased)| erased).min()
+    }
+
     /// Whether the file may still have something that has been forgotten.
-    pub(crate) fn must_erase(&self) -> bool {
+    fn must_erase(&self) -> bool {
         let state = self.0.state.lock();
         state.erased < state.forgotten
     }
@@ -391,7 +408,9 @@ impl Dictionaries {
             return Ok(file.append(&records)?);
         }
         file.rewrite(&records)?;
-        self.0.state.lock().erased = forgotten;
+        let mut state = self.0.state.lock();
+        state.erased = forgotten;
+        state.lingering.retain(|_, count| forgotten < *count);
         Ok(())
     }
 }

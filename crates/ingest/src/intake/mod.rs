@@ -364,6 +364,11 @@ impl Intake {
         } else {
             None
         };
+        // The parts in a manifest that was made again lack their batch's digest, so only the commit can tell.
+        let may_be_a_part =
+            table.is_keyed() && saved.as_ref().is_some_and(|it| it.1.part.is_none());
+        let is_a_part = may_be_a_part && ledger.find_parts(table.id, batch).await?.len() > 1;
+        let saved = saved.filter(|_| !is_a_part);
         let (parcel, _reservation) = self.0.packer.pack(table, batch, format, body).await?;
         let receipt = match saved {
             None if table.watermark.is_above(parcel.zone_map.times) => return Err(too_old(table)),

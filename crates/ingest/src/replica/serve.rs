@@ -190,7 +190,8 @@ impl Replica {
         let erased = erased.fold(removals.erasing, Snapshot::min);
         // This is asked last, so that a shard which is removed meanwhile is in one list or the other.
         let lingers = self.store.undeleted_shards().iter().any(|shard| shard.table == table);
-        if lingers || self.dictionaries.must_erase() { Snapshot::EMPTY } else { erased }
+        let erased = self.dictionaries.lingering_after(table).map_or(erased, |it| it.min(erased));
+        if lingers { Snapshot::EMPTY } else { erased }
     }
 
     /// How much of the disk a partition takes.

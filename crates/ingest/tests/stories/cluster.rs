@@ -88,7 +88,27 @@ impl Cluster {
         cluster
     }
 
-    /// The same, but it need not be healthy.
+    /// A cluster whose erasures are due within three seconds.
+    pub async fn erasing_promptly(workers: u32) -> Self {
+        let mut cluster = Self::of(workers).await;
+        cluster.config.erase_within = Duration::from_secs(3);
+        for gateway in 0..GATEWAYS {
+            let machine = cluster.kill(gateway);
+            cluster.start(gateway, machine).await;
+            cluster.heal().await;
+        }
+        cluster
+    }
+
+    /// These workers keep no summaries, and nobody else says so.
+    pub fn note_summaries_erased(&self) {
+        for store in self.nodes.values().filter_map(|node| node.store.as_ref()) {
+            let readers = store.shards().into_iter().flat_map(|it| store.local_reader(it));
+            readers.for_each(|reader| reader.note_summaries_erased());
+        }
+    }
+
+    /// A cluster with the table `t` that need not be healthy.
     pub async fn founded(epoch_batches: u64, workers: u32) -> Self {
         let wires = MemoryNetwork::new(1);
         let delay = Duration::from_millis(1)..=Duration::from_millis(15);

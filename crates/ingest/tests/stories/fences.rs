@@ -9,7 +9,7 @@ use tallyfold_ledger::{ErasureStep, Outcome};
 
 use crate::cluster::*;
 
-async fn stage(cluster: &Cluster) -> StagedBatch {
+pub async fn stage(cluster: &Cluster) -> StagedBatch {
     let table = cluster.ledger(0).catalog().table("t").unwrap().clone();
     let values = Arc::new(Int64Array::from(vec![7]));
     let rows = RecordBatch::try_new(table.spec.arrow_schema(), vec![values]).unwrap();

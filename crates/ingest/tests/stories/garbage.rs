@@ -129,10 +129,7 @@ async fn no_erasure_is_done_while_a_former_replica_cannot_delete_its_shard() {
     let is_erased_soon = async || {
         for _ in 0..20 {
             seconds(1).await;
-            for store in [3, 4, 5, 6].map(|worker| cluster.store(worker)) {
-                let readers = store.shards().into_iter().flat_map(|it| store.local_reader(it));
-                readers.for_each(|reader| reader.note_summaries_erased());
-            }
+            cluster.note_summaries_erased();
         }
         cluster.ledger(0).removals(table(&cluster)).state().unwrap().erased == retracted
     };

@@ -275,6 +275,57 @@ async fn a_retry_does_not_bring_back_the_lost_part_of_a_retracted_batch() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn nor_does_it_once_the_retracted_parts_have_expired() {
+    let spec = TableSpec { retention: Some(Duration::from_secs(60)), ..spec(&[0, 1]) };
+    let mut story = Story::of(Cluster::of(9).await, spec).await.settled().await;
+    let (batch, rows) = (id("editor", 1), vec![(12, -30), (3, 60)]);
+    story.save(0, batch.clone(), &rows).await.unwrap();
+    for worker in story.wipe(story.owner(3, 60)) {
+        story.cluster.start(worker, MemoryMachine::new(u64::from(worker) + 20)).await;
+    }
+    seconds(10).await;
+    story.cluster.controller(0).give_up("t", 2).await.unwrap();
+    story.cluster.intake(0).retract("t", &batch).await.unwrap();
+    seconds(45).await;
+    assert!(story.parts(&batch).await.is_empty());
+    assert_eq!(story.save(1, batch.clone(), &rows).await.unwrap_err().code, Code::Conflict);
+    assert!(story.parts(&batch).await.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_in_parts_is_one_batch_after_its_manifests_were_made_again() {
+    for lost_partitions in [1, 3] {
+        let cluster = Cluster::with_epochs_of(4, 9).await;
+        let mut story = Story::of(cluster, spec(&[0, 1])).await.settled().await;
+        let (batch, rows) = (id("editor", 1), readings([21, 3, 12], 0));
+        let saved = story.save(5, batch.clone(), &rows).await.unwrap();
+        for seq in 0..12 {
+            story.save(0, id("filler", seq), &mixed(-1)).await.unwrap();
+        }
+        seconds(10).await;
+        let workers =
+            Vec::from_iter((0..lost_partitions).flat_map(|it| story.cluster.replicas(it)));
+        let disks = Vec::from_iter(workers.iter().map(|&it| story.cluster.kill(it).image()));
+        for (worker, mut disk) in workers.into_iter().zip(disks) {
+            disk.files.retain(|path, _| !path.starts_with("manifests/"));
+            story
+                .cluster
+                .start(worker, MemoryMachine::new(u64::from(worker) + 20).restart_from(disk))
+                .await;
+        }
+        story.cluster.heal().await;
+        for node in [1, 5] {
+            let replay = story.save(node, batch.clone(), &rows).await;
+            assert_eq!(replay, Ok(Receipt { duplicate: true, ..saved }));
+            for &row in &rows {
+                let refusal = story.save(node, batch.clone(), &vec![row]).await.unwrap_err();
+                assert_eq!(refusal.code, Code::Conflict);
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_meter_that_has_moved_is_handed_over_and_its_past_stays() {
     let story = Story::new().await.settled().await;
     let (old, new) = (story.owner(3, 0), story.owner(10, 0));

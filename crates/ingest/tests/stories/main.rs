@@ -5,6 +5,7 @@ mod clock_gap;
 mod cluster;
 mod deltas;
 mod disks;
+mod erasures;
 mod fences;
 mod garbage;
 mod give_ups;

@@ -2,8 +2,6 @@
 //!
 //! Voters that restart together cannot tell a power loss from having been put back to older disks. Only a
 //! member that was not put back can tell them, so they must hear from enough members to be sure of one.
-//! What is left is a limit: if every site answers, but only through nodes that went back or had
-//! lagged, nobody can notice until another returns.
 
 use std::collections::BTreeSet;
 
@@ -15,7 +13,8 @@ use crate::rules::{LogPosition, forgotten};
 ///
 /// 1. Most replicas of each partition have answered, since a confirmed batch is on most of them.
 /// 2. Those may be the voters themselves, whose disks are in doubt, so most other members have answered
-///    too. One absent node is excused, or a small cluster would wait for any dead worker.
+///    too. One absent node is excused, or a small cluster would wait for any dead worker, unless it is the only
+///    member that does not vote, and so the only witness.
 /// 3. Some member of every site has answered. Whole sites are put back from snapshots of their volumes,
 ///    and the one that is absent may be the only one that was not.
 pub(super) fn are_enough(layout: &Layout, voters: &BTreeSet<NodeId>, silent: &[NodeId]) -> bool {
@@ -25,8 +24,9 @@ pub(super) fn are_enough(layout: &Layout, voters: &BTreeSet<NodeId>, silent: &[N
     let others = Vec::from_iter(layout.members.keys().copied().filter(|it| !voters.contains(it)));
     let heard = layout.members.values().filter(|member| !silent.contains(&member.id));
     let heard_sites = BTreeSet::from_iter(heard.map(|member| &member.site));
+    let is_excused = silent.is_empty() || silent.len() == 1 && silent != others;
     layout.partitions.values().all(|partition| have_most_answered(&partition.replicas))
-        && (silent.len() <= 1 || have_most_answered(&others))
+        && (is_excused || have_most_answered(&others))
         && layout.members.values().all(|member| heard_sites.contains(&member.site))
 }
 

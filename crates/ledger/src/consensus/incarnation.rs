@@ -47,6 +47,8 @@ use crate::{
 };
 
 const RESTART_PAUSE: Duration = Duration::from_millis(500);
+/// A leader puts off a purge while it is sending those entries.
+const PURGE_WAIT: Duration = Duration::from_millis(200);
 
 pub(crate) struct Incarnation {
     pub raft: Raft,
@@ -117,10 +119,26 @@ impl Incarnation {
     }
 
     /// Takes a step towards a disk that has no entry through an applied snapshot, nor an older checkpoint.
+    ///
+    /// Each call erases what the checkpoint of the last one covers. So it gets on however fast the goal
+    /// moves, and the other replicas have had the time in between to fetch those entries.
     pub async fn erase_log(&self, through: Snapshot) {
-        if self.log.first_on_disk() <= through.0 && !self.log.erase(through.0).await {
-            let _ = self.raft.trigger().snapshot().await;
-            let _ = self.raft.trigger().purge_log(through.0).await;
+        let (first, mut metrics) = (self.log.first_on_disk(), self.raft.metrics());
+        let checkpoint = metrics.borrow_watched().snapshot.map(|id| id.index);
+        if let Some(last) = checkpoint.min(Some(through.0)).filter(|&last| first <= last) {
+            let _ = self.raft.trigger().purge_log(last).await;
+            let purge = async {
+                while metrics.borrow_watched().purged.is_none_or(|id| id.index < last)
+                    && metrics.changed().await.is_ok()
+                {}
+            };
+            let _ = timeout(PURGE_WAIT, purge).await;
+        }
+        if first <= through.0 {
+            self.log.erase_purged().await;
+            if checkpoint < Some(through.0) {
+                let _ = self.raft.trigger().snapshot().await;
+            }
         }
     }
 

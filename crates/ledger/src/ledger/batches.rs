@@ -130,10 +130,10 @@ impl Ledger {
     }
 
     /// A snapshot through which this replica's disk has no entry of the log any more, nor a key that
-    /// such an entry has erased.
-    pub fn log_erased_through(&self) -> Snapshot {
-        match (self.0.incarnation(), self.0.view().and_then(|view| view.unpurged_through())) {
-            (Ok(incarnation), Ok(None)) => incarnation.log_erased_through(),
+    /// such an entry has erased from a table.
+    pub fn log_erased_through(&self, table: TableId) -> Snapshot {
+        match (self.0.incarnation(), self.0.view().and_then(|view| view.purged_through(table))) {
+            (Ok(incarnation), Ok(purged)) => incarnation.log_erased_through().min(purged),
             _ => Snapshot::EMPTY,
         }
     }

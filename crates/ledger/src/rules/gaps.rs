@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{ClusterKey, KeySet, Snapshot, TableSpec, TimeSpan, ZoneMap};
+use tallyfold_model::{ClusterKey, KeySet, Snapshot, Span, TableSpec, TimeSpan, ZoneMap};
 
 const MOST_GAPS: usize = 512;
 
@@ -68,6 +68,15 @@ impl Gaps {
         self.0.iter().map(Arc::as_ref).filter(move |gap| {
             gap.first_removed <= erasing
                 && (gap.first_saved..gap.last_removed.min(erasing)).contains(&at)
+        })
+    }
+
+    /// Those that may stem from the retraction of a batch which was saved within a span.
+    pub fn of_batch_in(&self, saved: Span) -> impl Iterator<Item = &Gap> {
+        self.0.iter().map(Arc::as_ref).filter(move |gap| {
+            let is_merged = gap.first_removed < gap.last_removed;
+            let last_saved = if is_merged { gap.last_removed } else { gap.first_saved };
+            gap.first_saved <= saved.through && saved.after < last_saved
         })
     }
 

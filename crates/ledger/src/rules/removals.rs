@@ -51,6 +51,9 @@ pub enum ErasureStep {
     },
     /// A `Begin` that knows more of some deletions than their predicates say.
     BeginKnowing(Snapshot, Takings),
+    /// Records that no member has a row, a key or a predicate of the removals through this snapshot.
+    /// Unlike a `Confirm`, it holds whatever later rounds have finished meanwhile.
+    ConfirmThrough(Snapshot),
 }
 
 /// The deletions of each table from which anything was ever removed, and how far erasure has come.

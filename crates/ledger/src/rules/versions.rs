@@ -140,6 +140,7 @@ impl ErasureStep {
             | Self::Confirm(..)
             | Self::FinishAtHolders { .. }
             | Self::BeginKnowing(..) => Version::FIRST,
+            Self::ConfirmThrough(..) => Version::V11,
         }
     }
 }

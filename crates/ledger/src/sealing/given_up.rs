@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use tallyfold_model::{
-    BatchId, Code, Entry, Error, Result, Shard, Snapshot, Span, TableId, ZoneMap,
+    BatchId, Code, Entry, Error, Result, Shard, Snapshot, Span, TableId, TimeSpan, ZoneMap,
 };
 
 use super::lookup::Sought;
@@ -88,6 +88,7 @@ impl View {
         let may_be_removed = match lost {
             Some(lost) if lost.part.is_some() => {
                 self.may_be_removed(table, lost.snapshot, &parts.zone_map())
+                    || self.may_have_outlived_retraction(table, Span::only(lost.snapshot))
             }
             Some(lost) => self.may_be_removed(table, lost.snapshot, &lost.zone_map),
             None => {
@@ -129,7 +130,12 @@ impl View {
                 let entry = record?.entry;
                 let is_lost =
                     !table.watermark.is_above(entry.zone_map.times) && !state.counts(shard, &entry);
-                if is_lost && self.may_be_removed(id, entry.snapshot, &entry.zone_map) {
+                let may_be_removed = || {
+                    self.may_be_removed(id, entry.snapshot, &entry.zone_map)
+                        || entry.part.is_some()
+                            && self.may_have_outlived_retraction(id, Span::only(entry.snapshot))
+                };
+                if is_lost && may_be_removed() {
                     kept.insert(&entry.batch);
                 }
             }
@@ -153,6 +159,17 @@ impl View {
             || state.removals.of(table).is_some_and(|it| it.may_have_matched(batch, zone_map))
     }
 
+    /// Whether a given-up part from within a span may belong to a retracted batch. Only the parts that still
+    /// count get a tombstone, which expires with their rows. Its gap stays.
+    fn may_have_outlived_retraction(&self, id: TableId, saved: Span) -> bool {
+        let state = &self.head.state;
+        let keyed = state.definitions.table(id).filter(|table| table.is_keyed());
+        keyed.zip(state.removals.gaps.get(&id)).is_some_and(|(table, gaps)| {
+            let oldest = |times: TimeSpan| TimeSpan { last: times.first, ..times };
+            gaps.of_batch_in(saved).any(|gap| table.watermark.is_above(gap.rows.times.map(oldest)))
+        })
+    }
+
     /// Whether a loss may have taken a sealed record from some place, of a batch
     /// whose rows may have been removed.
     fn may_hide_a_removal(
@@ -170,7 +187,8 @@ impl View {
         let mut losses = losses.filter(|loss| partition.is_none_or(|it| it == loss.partition));
 
         losses.any(|loss| loss.touches(span))
-            && self.may_be_removed(id, Snapshot(span.after.0 + 1), &ZoneMap::EVERYTHING)
+            && (self.may_be_removed(id, Snapshot(span.after.0 + 1), &ZoneMap::EVERYTHING)
+                || self.may_have_outlived_retraction(id, span))
     }
 }
 

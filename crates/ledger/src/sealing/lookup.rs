@@ -148,7 +148,7 @@ impl Node {
                 (_, Trace::Record(..)) => Snapshot::EMPTY,
                 (view, Trace::Candidates(all)) => {
                     if let Some((_, saved)) = self.search(Sought::Taken, &view, all, batch).await? {
-                        return Ok(parts.verdict_beside(&saved));
+                        return self.verdict_beside(&parts, &saved).await;
                     }
                     match self.after_loss(&parts).await? {
                         AfterLoss::Decided(outcome) => return Ok(outcome),
@@ -183,7 +183,7 @@ impl Node {
             self.reached(at).await;
             // The record may be sealed and not yet swept, and would then be found again.
             if let Some((_, saved)) = self.find(table, batch).await? {
-                return Ok(parts.verdict_beside(&saved));
+                return self.verdict_beside(&parts, &saved).await;
             }
             refusal.map_or(Ok(()), Err)?;
         }

@@ -20,7 +20,7 @@ impl Node {
         table: TableId,
         batch: &BatchId,
     ) -> Result<Vec<(PartitionId, Entry)>> {
-        if !self.state(|state| state.definitions.table(table).is_some_and(|it| it.is_keyed())) {
+        if !self.is_keyed(table) {
             return Ok(Vec::from_iter(self.find(table, batch).await?));
         }
         // A sealed record moves to the filter, so in this order it cannot be missed.
@@ -45,6 +45,31 @@ impl Node {
             }
         }
         Ok(parts.into_values().collect())
+    }
+
+    /// The verdict on some commits, given any part of the batch that has their identity.
+    ///
+    /// In a manifest that was made again from the stores, each part takes itself for a whole batch. The batch's
+    /// digest is then known only from another partition's part. Failing that, the parts are compared one by one.
+    pub(crate) async fn verdict_beside(&self, parts: &Parts, found: &Entry) -> Result<Outcome> {
+        let table = parts.table();
+        if found.part.is_some() || parts.have_made(found) || !self.is_keyed(table) {
+            return Ok(parts.verdict_beside(found));
+        }
+        let saved = self.find_parts(table, parts.batch()).await?;
+        let saved = Vec::from_iter(saved.iter().map(|(_, entry)| entry));
+        let informed = saved.iter().copied().find(|entry| entry.part.is_some());
+        if let Some(entry) = informed.or((saved.len() <= 1).then_some(found)) {
+            return Ok(parts.verdict_beside(entry));
+        }
+        let is_sent =
+            |entry: &&Entry| parts.iter().any(|it| entry.digest.is_replayed_by(it.digest));
+        let is_replay = saved.len() == parts.iter().count() && saved.iter().all(is_sent);
+        Ok(if is_replay { Outcome::Duplicate(saved[0].snapshot) } else { Outcome::Conflict })
+    }
+
+    fn is_keyed(&self, table: TableId) -> bool {
+        self.state(|state| state.definitions.table(table).is_some_and(|it| it.is_keyed()))
     }
 
     /// Has the ledger decide about the rows that a batch has lost, beside its parts through a snapshot.

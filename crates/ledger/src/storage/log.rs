@@ -166,11 +166,14 @@ impl Log {
         self.memory.lock().first_on_disk
     }
 
-    /// If the entry at an index has been purged, has the files rewritten without it, and says so. A
-    /// purge alone leaves the entries that share a file with later ones.
-    pub async fn erase(&self, index: u64) -> bool {
-        let is_purged = index < self.memory.lock().entries.purged.next_index();
-        is_purged && self.enqueue(Write::Rewrite).await.is_ok()
+    /// Has the files rewritten without the entries that have been purged. A purge alone leaves those
+    /// that share a file with later ones.
+    pub async fn erase_purged(&self) {
+        let first_kept = self.memory.lock().entries.purged.next_index();
+        if self.first_on_disk() < first_kept {
+            // If the writer has stopped, so does this incarnation.
+            let _ = self.enqueue(Write::Rewrite).await;
+        }
     }
 
     /// Waits until the log on disk is at least as good as one that ends in `id`.

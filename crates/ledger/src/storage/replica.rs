@@ -208,7 +208,7 @@ impl Replica {
         for table in view.unfolded_tables(self.new_claims_bytes) {
             view.fold_directory(table)?;
         }
-        if view.unpurged_through()?.is_some() {
+        if view.needs_purge()? {
             view.purge_directory()?;
         }
         if !may_hold_garbage {
@@ -240,7 +240,7 @@ impl Replica {
         replay_bytes > MOST_REPLAY_BYTES
             || self.may_hold_garbage(view)
             || !view.unfolded_tables(self.new_claims_bytes).is_empty()
-            || view.unpurged_through() != Ok(None)
+            || view.needs_purge() != Ok(false)
     }
 
     /// Whether a sweep of this view would delete records.

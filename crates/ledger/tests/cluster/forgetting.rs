@@ -710,16 +710,13 @@ async fn voters_that_keep_running_wait_for_no_high_water_mark() {
     cluster.check(0..3).await;
 }
 
-/// Shows a limit: journal/bugs/ledger/only-witnesses-share-an-absent-site.md. Every site answers, but
-/// only through nodes that went back or had lagged.
+/// Every site answers, but only through nodes that went back or had lagged.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "batch 5")]
 async fn no_snapshot_lacks_a_batch_whose_only_observer_is_away() {
     let mut cluster = Cluster::new(16, 4, 3, |_| {}).await;
     forget(&mut cluster, true).await;
-    if let Ok(Ok(_)) = timeout(ms(30_000), cluster.ledger(0).newest()).await {
-        cluster.check([0]).await;
-    }
+    let refusal = timeout(ms(30_000), cluster.ledger(0).newest()).await.unwrap().unwrap_err();
+    assert!(refusal.message.contains("waits for n3"), "{refusal}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -16,7 +16,7 @@ use crate::{
 pub const STORIES: &[(&str, Story)] = &[
     ("a_wider_question_holds_up_none_that_can_do_without", || held_up().boxed_local()),
     ("an_unfinished_wave_counts_against_the_budget", || unfinished().boxed_local()),
-    ("a_gateway_that_hears_nobody_sends_waiting_queries_away", || alone().boxed_local()),
+    ("a_gateway_that_hears_nobody_sends_default_queries_away", || alone().boxed_local()),
 ];
 
 /// Enough partitions that a query about all but one would rather wait than go its own way.
@@ -112,7 +112,17 @@ async fn alone() -> Result<()> {
         ensure!(cluster.put_at(gateway, since(1)).await.is_err());
         ensure!((2..4).contains(&began.elapsed().as_secs()), "it took {:?}", began.elapsed());
         cluster.put_at((gateway + 1) % 3, since(1)).await?;
-        cluster.wires.heal();
+
+        // One that has asked to wait is held until its timeout, or until the cut heals.
+        let (insistent, began) =
+            (QueryRequest { insists_on_waiting: true, ..since(1) }, Instant::now());
+        ensure!(cluster.put_at(gateway, insistent.clone()).await.is_err());
+        ensure!(began.elapsed() >= insistent.timeout, "it took {:?}", began.elapsed());
+        let healing = async {
+            catch_up().await;
+            cluster.wires.heal();
+        };
+        tokio::join!(cluster.put_at(gateway, insistent), healing).0?;
         catch_up().await;
         cluster.put_at(gateway, since(1)).await?;
     }

@@ -23,6 +23,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_frozen_source_is_waited_for_once", || a_frozen_source().boxed_local()),
     ("a_pull_that_is_lost_is_made_again", || lost_pulls().boxed_local()),
     ("a_partition_that_goes_dark_breaks_the_stream", || darkness().boxed_local()),
+    ("a_shuffle_breaks_off_if_a_lost_partition_is_erased", || erased().boxed_local()),
     ("an_abandoned_or_late_question_stops_everywhere", || abandoned().boxed_local()),
     ("groups_beyond_the_budget_are_shuffled", || beyond_the_budget().boxed_local()),
     ("a_query_that_turns_into_a_shuffle_reads_no_row_twice", || read_once().boxed_local()),
@@ -354,5 +355,25 @@ async fn the_better() -> Result<()> {
         rows_won |= bytes[1] * 3 < bytes[0] * 2;
     }
     ensure!(states_won && rows_won, "the test does not try both sides");
+    Ok(())
+}
+
+async fn erased() -> Result<()> {
+    const ERASING: Setup = Setup {
+        name: "sliced_and_erasing",
+        tune: |it| {
+            (SLICED.tune)(it);
+            it.ingest.erase_within = Duration::from_secs(3);
+        },
+        ..SLICED
+    };
+    let mut cluster = filled(&ERASING, skewed).await?;
+    let patient = QueryRequest { timeout: Duration::from_secs(120), ..QueryRequest::new(SUMS) };
+    let (answer, _) = begun(&cluster, patient).await?;
+    cluster.ask("DELETE FROM t WHERE k = 7", None).await?;
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    cluster.restart(NodeId(3)).await;
+    let error = answer.rows.try_collect::<Vec<_>>().await.err();
+    ensure!(error.as_ref().is_some_and(|it| it.message.contains("were erased")), "{error:?}");
     Ok(())
 }

@@ -20,6 +20,8 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_replica_that_fails_in_the_middle_costs_no_row", || a_death().boxed_local()),
     ("a_partition_that_goes_dark_breaks_the_stream", || darkness().boxed_local()),
     ("a_gateway_whose_ledger_fails_drops_no_row", || ledger_fails().boxed_local()),
+    ("a_stream_outlasts_the_erasure_of_other_rows", || beside_an_erasure().boxed_local()),
+    ("a_stream_breaks_off_once_its_table_is_purged", || purged().boxed_local()),
     ("one_that_is_dark_from_the_start_is_left_out", || dark_at_first().boxed_local()),
     ("a_slow_or_absent_client_holds_the_workers_back", || abandoned().boxed_local()),
     ("only_strays_move_for_a_window", || only_strays().boxed_local()),
@@ -377,5 +379,45 @@ async fn large_rows() -> Result<()> {
     ensure!(stored.rows[0][0].as_str().map(str::len) == Some(5 << 20));
     let computed = cluster.ask("SELECT s || s FROM t WHERE id = 0 OR id = 8", None).await;
     ensure!(computed.is_err_and(|error| error.code == Code::TooLarge));
+    Ok(())
+}
+
+async fn beside_an_erasure() -> Result<()> {
+    const ERASING: Setup = Setup {
+        name: "paged_and_erasing",
+        nodes: 3,
+        sites: 3,
+        tune: |it| {
+            (it.query.slice_bytes, it.ingest.erase_within) = (20_000, Duration::from_secs(3))
+        },
+    };
+    let cluster = Cluster::start(&ERASING).await;
+    let create =
+        "CREATE TABLE t (meter BIGINT, tick BIGINT, v BIGINT, day DATE) WITH (time_column = 'day')";
+    cluster.ask(create, None).await?;
+    cluster.save("t", "old", 0, "meter,tick,v,day\n0,0,0,2026-01-10").await?;
+    for tick in 0..TICKS {
+        let line = |meter| format!("\n{meter},{tick},{},2026-02-10", value(meter, tick));
+        let lines = String::from_iter((0..METERS).map(line));
+        cluster.save("t", "p", tick as u64, &format!("meter,tick,v,day{lines}")).await?;
+    }
+    let february = query(&format!("{ROWS} WHERE day >= '2026-02-01'"));
+    let refusing = QueryRequest { on_unreachable: OnUnreachable::Refuse, ..february.clone() };
+    let exports = [begun(&cluster, february).await?, begun(&cluster, refusing).await?];
+    cluster.ask("DELETE FROM t WHERE day < '2026-02-01'", None).await?;
+    sleep(Duration::from_secs(5)).await;
+    for export in exports {
+        check(ROWS, export).await?;
+    }
+    Ok(())
+}
+
+async fn purged() -> Result<()> {
+    let cluster = filled("scattered").await?;
+    let (answer, _) = begun(&cluster, query(ROWS)).await?;
+    cluster.ask("DROP TABLE t PURGE", None).await?;
+    catch_up().await;
+    let error = answer.rows.try_collect::<Vec<_>>().await.err();
+    ensure!(error.as_ref().is_some_and(|it| it.code == Code::UnknownTable), "{error:?}");
     Ok(())
 }

@@ -18,6 +18,7 @@ use crate::{
 pub const STORIES: &[(&str, Story)] = &[
     ("an_erasure_bars_only_what_needs_its_rows", || past_an_erasure("").boxed_local()),
     ("so_it_does_with_keys", || past_an_erasure(", PRIMARY KEY (meter, ts)").boxed_local()),
+    ("a_look_back_reads_a_column_in_its_former_type", || retyped().boxed_local()),
     ("a_time_names_a_snapshot_of_the_minute_before", || by_time().boxed_local()),
     ("outlined_epochs_are_counted_at_every_snapshot", || outlined().boxed_local()),
     ("a_row_from_the_future_keeps_no_other", || future("", ", expiry = 'row'").boxed_local()),
@@ -113,6 +114,32 @@ async fn past_an_erasure(key: &str) -> Result<()> {
             sleep(Duration::from_secs(3)).await;
         }
     }
+    Ok(())
+}
+
+async fn retyped() -> Result<()> {
+    let cluster = Cluster::start(&SETUP).await;
+    cluster
+        .ask("CREATE TABLE t (meter INT PRIMARY KEY, kwh DECIMAL(9,3), note TEXT)", None)
+        .await?;
+    let (sql, mut seen) = ("SELECT *, (SELECT max(kwh) FROM t) AS most FROM t", Vec::new());
+    for change in [
+        "INSERT INTO t VALUES (1, 1.234, 'read')",
+        "ALTER TABLE t ALTER kwh TYPE DECIMAL(9,1)",
+        "ALTER TABLE t ALTER kwh TYPE TEXT USING kwh || ' kWh'",
+    ] {
+        cluster.ask(change, None).await?;
+        seen.push(cluster.ask(sql, None).await?);
+    }
+    for first in &seen {
+        let again = cluster.ask(sql, Some(first.snapshot)).await?;
+        ensure!((&again.columns, &again.rows) == (&first.columns, &first.rows), "{again:?}");
+    }
+    let copy = cluster.ask("CREATE TABLE u AS SELECT kwh FROM t", Some(seen[0].snapshot)).await;
+    ensure!(copy.as_ref().is_err_and(|it| it.code == Code::BadRequest), "{copy:?}");
+    // A change is made to the table as it is, whatever snapshot its session reads.
+    cluster.ask("ALTER TABLE t ALTER note SET DEFAULT ''", Some(seen[0].snapshot)).await?;
+    ensure!(cluster.ask(sql, None).await?.rows == seen[2].rows);
     Ok(())
 }
 

@@ -106,6 +106,7 @@ impl Gateway {
             pinned: Some(at),
             overlay,
             on_unreachable: request.on_unreachable.never_partial(),
+            insists_on_waiting: request.insists_on_waiting,
             timeout: request.timeout,
             started: request.started,
             token: request.token,

@@ -41,6 +41,10 @@ pub struct QueryRequest {
     pub pinned: Option<Snapshot>,
     /// What to do about a partition that is out of reach.
     pub on_unreachable: OnUnreachable,
+    /// Whether the client itself has asked to wait. A gateway that is cut off sends all others away.
+    pub insists_on_waiting: bool,
+    /// Whether it is a [part](Self::part) of another statement.
+    pub is_part: bool,
     /// How long the client will wait, for the last row as for the first.
     pub timeout: Duration,
     /// When that time began to run, for all its queries, its commit and its retries. Without this, each
@@ -87,7 +91,7 @@ impl QueryRequest {
     /// deadline. What is made of a partial answer could not say what it lacks, so it accepts none.
     pub fn part(&self, sql: impl Into<String>) -> Self {
         let on_unreachable = self.on_unreachable.never_partial();
-        Self { sql: sql.into(), on_unreachable, is_looping: true, ..self.clone() }
+        Self { sql: sql.into(), on_unreachable, is_part: true, is_looping: true, ..self.clone() }
     }
 
     /// Whether it reads an earlier snapshot, which it names by its number or by a time.
@@ -166,6 +170,8 @@ impl QueryRequest {
             as_of_micros: None,
             pinned: None,
             on_unreachable: OnUnreachable::Wait,
+            insists_on_waiting: false,
+            is_part: false,
             timeout: Duration::from_secs(30),
             started: None,
             cache: true,

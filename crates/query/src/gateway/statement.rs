@@ -120,7 +120,7 @@ impl<'a> Statement<'a> {
             biased;
             newest = timeout_at(deadline, reading) => newest.ok(),
             () = gateway.ledger.cut_off(LONGEST_ELECTION), if may_give_up => None,
-            why = gateway.ledger.isolated() => Some(Err(why)),
+            why = gateway.ledger.isolated(), if !request.insists_on_waiting => Some(Err(why)),
         };
         let heard = heard.ok_or_else(|| Error::unavailable(Error::NO_LEDGER))??;
         let applied = gateway.ledger.applied();
@@ -152,7 +152,7 @@ impl<'a> Statement<'a> {
         match self.gateway.results.entry(self.request) {
             Some(entry) => entry.answer(self).await,
             None => {
-                let mut planned = self.plan().await?;
+                let mut planned = self.plan_under_former_types().await?;
                 if let Planned::Query(query) | Planned::Explain(query, _) = &planned {
                     let (deadline, late) = (self.deadline, self.request.too_late());
                     let reading = timeout_at(deadline, async {
@@ -167,6 +167,24 @@ impl<'a> Statement<'a> {
                 self.execute(planned).await
             }
         }
+    }
+
+    /// A look back reads each column as it was before any later `ALTER COLUMN TYPE`. A change, and each
+    /// query that it makes, is planned under the present types.
+    async fn plan_under_former_types(&mut self) -> Result<Planned> {
+        let at = self.request.as_of.filter(|_| !self.request.is_part);
+        let former = |catalog: &Catalog| catalog.with_types_at(at?).map(Arc::new);
+        if let Some(both) = former(&self.catalog).zip(former(&self.committed)) {
+            let present = (self.catalog.clone(), self.committed.clone());
+            (self.catalog, self.committed) = both;
+            match Box::pin(self.plan()).await {
+                Ok(Planned::Change(_)) => {}
+                Err(error) if !error.code.is_retryable() => {}
+                outcome => return outcome,
+            }
+            (self.catalog, self.committed) = present;
+        }
+        self.plan().await
     }
 
     /// The newest snapshot that this gateway has, or the required one if the statement's names may

@@ -30,6 +30,7 @@ impl Run<'_> {
         if tables.iter().any(may_discard) {
             ledger.newest().await?;
         }
+        tables.iter().try_for_each(|table| self.gateway.check_not_purged(table))?;
         tables.iter().try_for_each(|table| self.check_not_overtaken(table))?;
         tables.into_iter().try_for_each(|table| self.gateway.check_generation(table))
     }
@@ -147,6 +148,26 @@ impl Shared {
             return Ok(Snapshot::EMPTY);
         }
         self.check_gaps(&plan.table, &plan.region, at).map(|()| erasing)
+    }
+
+    /// Precedes each retry of a query whose rows have begun to go out, so that it cannot begin again. It gives
+    /// the [`Task::erased`](crate::messages::Task::erased) for the retry, and fails if no waiting can help.
+    pub(super) fn renew_terms(&self, plan: &Plan, at: Snapshot) -> Result<Snapshot> {
+        self.check_not_purged(&plan.table)?;
+        self.check_readable(plan, at).map_err(|_| {
+            Error::unavailable("rows expired or were erased before they had been sent")
+        })
+    }
+
+    /// A worker cannot tell a purged table from one that it has yet to hear of, and only asks for a retry.
+    fn check_not_purged(&self, table: &Table) -> Result<()> {
+        if Transaction::is_pending(table.id) || self.ledger.catalog().tables.contains_key(&table.id)
+        {
+            return Ok(());
+        }
+        let message =
+            format!("table {:?} was purged while the query was reading it", table.spec.name);
+        Err(Error::new(Code::UnknownTable, message))
     }
 
     /// Fails if an erasure has taken rows that a snapshot may have held in a region.

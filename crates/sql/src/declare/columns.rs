@@ -333,7 +333,12 @@ impl Draft {
         self.rename(at, name)?;
         self.spec.columns[at].nullable = true;
         self.spec.change_rules(at, |it| {
-            *it = ColumnRules { is_dropped: true, is_time: it.is_time, ..ColumnRules::default() }
+            *it = ColumnRules {
+                is_dropped: true,
+                is_time: it.is_time,
+                place: it.place,
+                ..ColumnRules::default()
+            }
         });
         Ok(())
     }

@@ -19,6 +19,9 @@ pub struct ErasureState {
     pub marked: Snapshot,
     /// The same of its summaries.
     pub summaries: Snapshot,
+    /// What was `marked` when no replaced file and no dead copy was last left on the disk. Those of
+    /// later compactions and rounds have no row of it.
+    tidied: Snapshot,
     pass: Option<Pass>,
 }
 
@@ -97,12 +100,23 @@ impl ShardState {
     }
 
     /// See [`crate::Store::erased`].
-    pub fn erased_on_disk(&self) -> Snapshot {
-        let may_linger = self.quarantine.files() > 0
-            || !self.trash.is_empty()
-            || self.rewrites_done < self.rewrites_ordered
-            || self.stale_copies().next().is_some();
-        if may_linger { Snapshot::EMPTY } else { self.erasure.marked.min(self.erasure.summaries) }
+    pub fn erased_on_disk(&mut self) -> Snapshot {
+        self.note_if_tidy();
+        self.erasure.tidied.min(self.erasure.summaries)
+    }
+
+    fn note_if_tidy(&mut self) {
+        if self.quarantine.files() > 0 || self.stale_copies().next().is_some() {
+            self.erasure.tidied = Snapshot::EMPTY;
+        } else if self.trash.is_empty() && self.rewrites_ordered <= self.rewrites_done {
+            self.erasure.tidied = self.erasure.marked;
+        }
+    }
+
+    /// Has the log rewritten without its dead copies, which holds up no erasure that has ended.
+    pub(super) fn order_rewrite(&mut self) {
+        self.note_if_tidy();
+        self.rewrites_ordered += 1;
     }
 
     /// Deals with a folder that has missed an erasure which the ledger has forgotten. It is new, or
@@ -151,7 +165,7 @@ impl ShardState {
             let (vetted, trimmed) = Default::default();
             self.erasure.pass = Some(Pass { goal, vetted, uncommitted, trimmed });
             // The dead copies of the log must go even if this pass cannot end.
-            self.rewrites_ordered += 1;
+            self.order_rewrite();
         }
         let segment = self.unvetted().find(|segment| self.can_compact(segment.span()));
         let unflushed = || self.unflushed_for_erasure().filter(|&span| self.can_compact(span));

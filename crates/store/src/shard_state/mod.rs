@@ -332,7 +332,7 @@ impl ShardState {
         fenced.iter().for_each(|&name| self.drop_copy(name));
         // Garbage may have erased rows, as when it is the late retry of a batch that has lost some.
         if !fenced.is_empty() && self.erasure.marked > Snapshot::EMPTY {
-            self.rewrites_ordered += 1;
+            self.order_rewrite();
         }
         !fenced.is_empty()
     }

@@ -66,6 +66,7 @@ pub async fn ask(
         as_of,
         as_of_micros,
         on_unreachable: asked.on_unreachable.unwrap_or_default(),
+        insists_on_waiting: asked.on_unreachable == Some(OnUnreachable::Wait),
         timeout: asked.timeout_ms.map_or(TIMEOUT, Duration::from_millis),
         cache: asked.cache.unwrap_or(true),
         is_looping: cadence.lock().note_query(),

@@ -98,7 +98,8 @@ impl<G: Gateways> Client<G> {
     async fn look_at(&mut self, table: Table) {
         let first = self.recorder.history().queries.iter().position(|asked| asked.table == table);
         let ask = self.recorder.plain(first.unwrap_or_default());
-        let (errand, ask) = (self.errand(), Ask { on_unreachable: OnUnreachable::Partial, ..ask });
+        let (errand, ask) =
+            (self.errand(), Ask { on_unreachable: Some(OnUnreachable::Partial), ..ask });
         self.recorder.ask(errand, ask, None).await.ok();
     }
 }
@@ -140,15 +141,22 @@ pub(super) async fn produce<G: Gateways>(recorder: Arc<Recorder<G>>, producer: u
     }
 }
 
-/// Asks at any gateway, mostly in a session and mostly its few favourite queries.
-pub(super) async fn inquire<G: Gateways>(recorder: Arc<Recorder<G>>, querier: u32, seed: u64) {
+/// What each querier chooses from. One that may wait is soon stuck behind a dark partition, so some never do.
+pub(super) const MODES: [&[Option<OnUnreachable>]; 3] = {
     use OnUnreachable::{Partial, Refuse, Wait};
+    [&[Some(Partial)], &[Some(Wait), Some(Refuse), Some(Partial)], &[Some(Refuse), Some(Partial)]]
+};
+
+/// Asks at any gateway, mostly in a session and mostly its few favourite queries.
+pub(super) async fn inquire<G: Gateways>(
+    recorder: Arc<Recorder<G>>,
+    querier: u32,
+    modes: &[Option<OnUnreachable>],
+    seed: u64,
+) {
     let mut client = Client::new(recorder.clone(), querier, seed);
     let queries = recorder.history().queries.len();
     let favourites: [usize; 4] = std::array::from_fn(|_| client.rng.random_range(0..queries));
-    // An asker that may wait is soon stuck behind a dark partition, so some never do.
-    let tempers: &[_] =
-        [&[Partial][..], &[Wait, Refuse, Partial], &[Refuse, Partial]][querier as usize % 3];
     let (mut session, mut token) = (u64::from(querier) << 32, None);
     let mut seen: Vec<u64> = Vec::new();
     while client.rest().await {
@@ -168,7 +176,7 @@ pub(super) async fn inquire<G: Gateways>(recorder: Arc<Recorder<G>>, querier: u3
         let mut ask = Ask {
             session: rng.random_bool(0.7).then_some(session),
             as_of: seen.choose(rng).copied().filter(|_| rng.random_bool(0.1)),
-            on_unreachable: tempers[rng.random_range(0..tempers.len())],
+            on_unreachable: modes[rng.random_range(0..modes.len())],
             ..recorder.plain(query)
         };
         if let Some(haste) = errand.haste {

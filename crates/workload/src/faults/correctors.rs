@@ -115,7 +115,9 @@ pub(super) async fn inquire<G: Gateways>(recorder: Arc<Recorder<G>>, seed: u64) 
                 .choose(rng)
                 .copied()
                 .filter(|_| rng.random_bool(0.2)),
-            on_unreachable: [OnUnreachable::Wait, OnUnreachable::Refuse][rng.random_range(0..2)],
+            on_unreachable: Some(
+                [OnUnreachable::Wait, OnUnreachable::Refuse][rng.random_range(0..2)],
+            ),
             ..recorder.plain(among[rng.random_range(0..among.len())])
         };
         match recorder.ask_corrected(errand, ask).await {

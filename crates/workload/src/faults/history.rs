@@ -209,18 +209,23 @@ pub struct Ask {
     pub session: Option<u64>,
     /// The snapshot looked back to.
     pub as_of: Option<u64>,
-    /// What to do about a partition out of reach.
-    pub on_unreachable: OnUnreachable,
+    /// What to do about a partition out of reach, if the request says so.
+    pub on_unreachable: Option<OnUnreachable>,
     /// How long the gateway was given.
     pub timeout_ms: u64,
 }
 
 impl Ask {
+    /// What it is to do about a partition out of reach, whether or not it says so.
+    pub fn mode(&self) -> OnUnreachable {
+        self.on_unreachable.unwrap_or(OnUnreachable::Wait)
+    }
+
     /// The request, without a session.
     pub fn with_sql(&self, sql: String) -> client::QueryRequest {
         client::QueryRequest {
             as_of: self.as_of,
-            on_unreachable: Some(self.on_unreachable),
+            on_unreachable: self.on_unreachable,
             timeout_ms: Some(self.timeout_ms),
             ..client::QueryRequest::new(sql)
         }
@@ -247,6 +252,9 @@ pub struct Fault {
     pub name: String,
     /// The nodes struck, by number. Gateway `i` is node `i`.
     pub victims: Vec<usize>,
+    /// The nodes that it kept from most voters.
+    #[serde(default)]
+    pub cut_off: Vec<usize>,
     /// What clients may count on meanwhile, beyond right answers.
     pub expect: Expect,
     /// Just before it struck.

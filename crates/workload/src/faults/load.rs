@@ -100,7 +100,8 @@ impl<G: Gateways> Load<G> {
             clients.spawn(clients::produce(recorder.clone(), producer, rng.random()));
         }
         for querier in 0..pace.queriers {
-            clients.spawn(clients::inquire(recorder.clone(), querier, rng.random()));
+            let modes = clients::MODES[querier as usize % clients::MODES.len()];
+            clients.spawn(clients::inquire(recorder.clone(), querier, modes, rng.random()));
         }
         for producer in pace.producers..pace.producers + pace.homing_producers {
             clients.spawn(clients::produce(recorder.clone(), producer, rng.random()));
@@ -109,6 +110,9 @@ impl<G: Gateways> Load<G> {
             clients.spawn(correctors::correct(recorder.clone(), producer, rng.random()));
         }
         clients.spawn(correctors::inquire(recorder.clone(), rng.random()));
+        // One more never says what to do. Its even number makes it patient.
+        let querier = pace.queriers.next_multiple_of(2);
+        clients.spawn(clients::inquire(recorder.clone(), querier, &[None], rng.random()));
         Ok(Self { recorder, clients })
     }
 
@@ -133,8 +137,16 @@ impl<G: Gateways> Load<G> {
     /// Notes that a fault is about to strike.
     pub fn fault_begins(&self, name: String, victims: Vec<usize>, expect: Expect) {
         let (began, ended, healed) = (self.recorder.now(), Moment::NEVER, Moment::NEVER);
-        let fault = Fault { name, victims, expect, began, ended, healed, elections: None };
+        let (cut_off, elections) = (Vec::new(), None);
+        let fault = Fault { name, victims, cut_off, expect, began, ended, healed, elections };
         self.recorder.history().faults.push(fault);
+    }
+
+    /// Notes that the fault cuts these nodes off from most voters.
+    pub fn fault_cuts_off(&self, nodes: &[usize]) {
+        if let Some(fault) = self.recorder.history().faults.last_mut() {
+            fault.cut_off.extend(nodes);
+        }
     }
 
     /// Lets the fault last for `time`, and on until the clients have had the service that it must
@@ -266,7 +278,13 @@ impl<G: Gateways> Recorder<G> {
     /// A query with no session, which waits for a complete answer.
     pub fn plain(&self, query: usize) -> Ask {
         let timeout_ms = self.pace.timeout.as_millis() as u64;
-        Ask { query, session: None, as_of: None, on_unreachable: OnUnreachable::Wait, timeout_ms }
+        Ask {
+            query,
+            session: None,
+            as_of: None,
+            on_unreachable: Some(OnUnreachable::Wait),
+            timeout_ms,
+        }
     }
 
     pub async fn record<Sent, Got: Clone>(

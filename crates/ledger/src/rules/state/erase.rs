@@ -98,6 +98,12 @@ impl State {
             {
                 self.removals.of_mut(at, table).lingering_after = None;
             }
+            ErasureStep::ConfirmThrough(through)
+                if removals.lingering_after.is_some_and(|after| after <= through) =>
+            {
+                let removals = self.removals.of_mut(at, table);
+                removals.lingering_after = (through < removals.erased).then_some(through);
+            }
             _ => {}
         }
     }

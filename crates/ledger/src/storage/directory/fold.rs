@@ -104,27 +104,31 @@ impl View {
         Ok(())
     }
 
-    /// The snapshot through which the files of the index must have no trace of a vacated key, if they
-    /// may still have one. That is called for only by an erasure.
-    pub fn unpurged_through(&self) -> Result<Option<Snapshot>> {
-        let Some(due) = self.erasing_tables().map(|(_, through)| through).max() else {
-            return Ok(None);
-        };
-        let purged = self.index.get(keys::PURGED)?.map(|bytes| decode(&bytes)).transpose()?;
-        Ok((purged < Some(due)).then_some(due))
+    /// The snapshot through which the files of the index have no trace of a table's vacated keys.
+    pub fn purged_through(&self, table: TableId) -> Result<Snapshot> {
+        let (ownership, purged) = (self.head.state.ownership.0.get(&table), self.last_purge()?);
+        let has_traces = ownership.is_some_and(|it| purged < it.vacated_at);
+        Ok(if has_traces { purged } else { self.head.snapshot() })
     }
 
-    fn erasing_tables(&self) -> impl Iterator<Item = (TableId, Snapshot)> {
-        let state = &self.head.state;
-        state.ownership.0.iter().filter_map(|(&table, ownership)| {
-            let through = ownership.vacated_at.min(state.removals.of(table)?.log_erasing?);
-            (through > Snapshot::EMPTY).then_some((table, through))
-        })
+    /// Whether an erasure waits for a purge. Keys that have only expired call for none.
+    pub(in crate::storage) fn needs_purge(&self) -> Result<bool> {
+        let (state, purged) = (&self.head.state, self.last_purge()?);
+        Ok(state.ownership.0.iter().any(|(&table, ownership)| {
+            let erasing = state.removals.of(table).and_then(|it| it.log_erasing);
+            purged < ownership.vacated_at && Some(purged) < erasing
+        }))
+    }
+
+    fn last_purge(&self) -> Result<Snapshot> {
+        self.index.get(keys::PURGED)?.map_or(Ok(Snapshot::EMPTY), |bytes| decode(&bytes))
     }
 
     /// Leaves no trace of the keys that were vacated by this view, before which no replay may begin.
     pub(in crate::storage) fn purge_directory(&self) -> Result<()> {
-        self.erasing_tables().try_for_each(|(table, _)| self.fold_directory(table))?;
+        let purged = self.last_purge()?;
+        let mut vacated = self.head.state.ownership.0.iter().filter(|it| purged < it.1.vacated_at);
+        vacated.try_for_each(|(&table, _)| self.fold_directory(table))?;
         self.index.purge()?;
         let through = encode(&self.head.snapshot()).into();
         self.index.write([(Bytes::from_static(keys::PURGED), Some(through))].into())

@@ -15,7 +15,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use tallyfold_model::{Code, Error, NodeId, PartitionId, Result, Shard};
+use tallyfold_model::{Code, Error, NodeId, PartitionId, Result, Shard, Snapshot};
 
 pub use self::lease::Lease;
 use super::{OnUnreachable, Shared, Stats, run::Run, scope::Scope};
@@ -34,6 +34,7 @@ struct Shuffle {
     gateway: Arc<Shared>,
     plan: Arc<Plan>,
     task: Task,
+    snapshot: Snapshot,
     pieces: Vec<Piece>,
     lease: Lease,
     on_unreachable: OnUnreachable,
@@ -84,6 +85,7 @@ impl Run<'_> {
                 privacy,
                 extensions: Vec::new(),
             },
+            snapshot: self.snapshot,
             pieces: scope.pieces(&BTreeMap::new()),
             lease: Lease::take(&gateway.tree, self.deadline),
             on_unreachable: self.on_unreachable,
@@ -94,7 +96,7 @@ impl Run<'_> {
         gateway.check_readable(plan, self.snapshot)?;
         let (mut samples, mut lacking) = (Vec::new(), shuffle.partitions());
         while !lacking.is_empty() {
-            let unreached = shuffle.spill_groups(&lacking, &mut samples).await;
+            let unreached = shuffle.spill_groups(&shuffle.task, &lacking, &mut samples).await;
             let unreached = unreached.inspect_err(|it| scope.heed(gateway, plan, it))?;
             lacking = unreached.iter().map(|(partition, _)| *partition).collect();
             if !unreached.is_empty() {
@@ -118,6 +120,7 @@ impl Shuffle {
     /// Has some partitions spilled, and returns those that are out of reach.
     async fn spill_groups(
         &self,
+        task: &Task,
         partitions: &[PartitionId],
         all_samples: &mut Vec<Sample>,
     ) -> Result<Vec<(PartitionId, Error)>> {
@@ -125,8 +128,8 @@ impl Shuffle {
         let layout = &ledger.layout();
         let spill_groups = |piece: Piece| async move {
             let (partition, through) = (piece.partition, piece.span.through);
-            let shard = Shard { table: self.task.table, partition };
-            let spill_groups = SpillGroups(self.lease.ticket, self.task.clone(), piece);
+            let shard = Shard { table: task.table, partition };
+            let spill_groups = SpillGroups(self.lease.ticket, task.clone(), piece);
             (partition, tree.ask_holder(layout, shard, through, &spill_groups).await)
         };
         let pieces = self.pieces.iter().filter(|piece| partitions.contains(&piece.partition));
@@ -174,12 +177,15 @@ impl Shuffle {
         let holders = self.lease.holders.lock().clone();
         let still = lost.iter().filter(|(partition, holder)| holders[partition] == *holder);
         let still: Vec<_> = still.map(|(partition, _)| *partition).collect();
-        let unreached =
-            self.spill_groups(&still, &mut Vec::new()).await.map_err(|error| match error.code {
+        let erased = self.gateway.renew_terms(&self.plan, self.snapshot)?;
+        let task = Task { erased, ..self.task.clone() };
+        let unreached = self.spill_groups(&task, &still, &mut Vec::new()).await.map_err(|error| {
+            match error.code {
                 // The terms cannot be kept, and other terms would not fit the rows that have gone out.
                 Code::Conflict => Error::unavailable(error.message),
                 _ => error,
-            });
+            }
+        });
         match unreached?.first() {
             // Rows have gone out already, so it is too late to do without the partition.
             Some((partition, why)) if self.on_unreachable != OnUnreachable::Wait => {

@@ -57,6 +57,8 @@ pub struct Source {
     piece: Piece,
     share: Share,
     range: SnapshotRange,
+    /// What takes the place of its task's, since a later erasure may have begun.
+    erased: Snapshot,
     /// The last of the partition's ranges that has arrived whole.
     last_received: Arc<Mutex<Option<SnapshotRange>>>,
     cursor: Option<RemoteCursor>,
@@ -112,6 +114,7 @@ impl Source {
             piece: piece.clone(),
             share,
             range: SnapshotRange::after(Snapshot::EMPTY, table_rows as u64, terms, piece)?,
+            erased: terms.task.erased,
             last_received: Arc::default(),
             cursor: None,
             first_page: None,
@@ -218,8 +221,8 @@ impl Source {
         }
     }
 
-    /// Rows have gone out by now, so it is too late to do without the partition or to change the terms.
-    async fn wait_to_retry(&self, error: Error) -> Result<()> {
+    /// Rows have gone out by now, so it is too late to do without the partition or to begin again.
+    async fn wait_to_retry(&mut self, error: Error) -> Result<()> {
         let Terms { gateway, plan, snapshot, on_unreachable, .. } = &*self.terms;
         if !error.code.is_retryable() {
             return Err(if error.code == Code::Conflict {
@@ -227,10 +230,10 @@ impl Source {
             } else {
                 error
             });
-        } else if gateway.check_readable(plan, *snapshot).is_err() {
-            return Err(Error::unavailable(
-                "rows expired or were erased before they had been sent",
-            ));
+        }
+        let erased = gateway.renew_terms(plan, *snapshot)?;
+        if std::mem::replace(&mut self.erased, erased) != erased {
+            return Ok(());
         } else if *on_unreachable != OnUnreachable::Wait && error.code != Code::Overloaded {
             let partition = self.partition();
             return Err(Error::unavailable(format!(
@@ -339,13 +342,17 @@ impl Source {
     }
 
     /// The range after its own, which is cut to give about a slice of rows if it is like `last`.
-    async fn next_range(&self, last: &SnapshotRange) -> Result<SnapshotRange> {
-        let Self { terms, piece, range, .. } = self;
-        let wanted_bytes = terms.gateway.tree.config.slice_bytes as f64;
+    async fn next_range(&mut self, last: &SnapshotRange) -> Result<SnapshotRange> {
+        let wanted_bytes = self.terms.gateway.tree.config.slice_bytes as f64;
         let growth = (wanted_bytes / last.received_bytes as f64).min(MOST_RANGE_GROWTH);
         let table_rows = (last.table_rows as f64 * growth) as u64;
         loop {
-            match SnapshotRange::after(range.span.through, table_rows, terms, piece) {
+            match SnapshotRange::after(
+                self.range.span.through,
+                table_rows,
+                &self.terms,
+                &self.piece,
+            ) {
                 Err(error) => self.wait_to_retry(error).await?,
                 next => return next,
             }

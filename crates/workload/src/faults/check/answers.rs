@@ -49,7 +49,7 @@ pub fn check(history: &History, saved: &Saved, verdict: &mut Verdict) {
                     truth.add(&batch.rows);
                 }
             }
-            let outcome = check_coverage(call.sent.as_of, call.sent.on_unreachable, answer)
+            let outcome = check_coverage(call.sent.as_of, call.sent.mode(), answer)
                 .and_then(|()| check_gaps(answer, batches, false, |_| false))
                 .and_then(|()| check_columns(query, answer))
                 .and_then(|()| check_rows(query, answer, &truth, &mut errors));

@@ -121,7 +121,7 @@ fn check_answer(
         return Err((Promise::Fresh, format!("answered as of {snapshot}, after {acknowledged}")));
     }
     let query = history.corrected_query(&call.sent);
-    check_coverage(call.sent.as_of, call.sent.on_unreachable, answer)?;
+    check_coverage(call.sent.as_of, call.sent.mode(), answer)?;
     check_columns(&query, answer)?;
     let certain = effects.iter().filter(|effect| effect.uncertain.end <= snapshot);
     let uncertain = Vec::from_iter(effects.iter().filter(|it| it.uncertain.contains(&snapshot)));
@@ -220,7 +220,7 @@ mod tests {
         let answer = json!({"columns": [{"name": "c0", "type": "BIGINT", "exact": true}], "rows": [[count]],
             "snapshot": snapshot, "complete": true, "missing": [], "session": "",
             "stats": {"bytes_moved": 0, "elapsed_ms": 0}});
-        let on_unreachable = OnUnreachable::Wait;
+        let on_unreachable = Some(OnUnreachable::Wait);
         let ask = Ask { query: 0, session: None, as_of: None, on_unreachable, timeout_ms: 1 };
         history.corrected_asks.push(call(99, ask, Ok(serde_json::from_value(answer).unwrap())));
         let mut verdict = Verdict::default();

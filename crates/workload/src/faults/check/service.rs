@@ -12,6 +12,8 @@ use crate::faults::{
 
 /// A gateway takes itself for cut off no sooner than this.
 const SILENCE: Duration = Duration::from_secs(2);
+/// How the refusal of such a gateway begins.
+pub(super) const NO_LEDGER: &str = "no majority of the ledger";
 
 /// Checks every failure, and the service during every fault.
 pub fn check(history: &History, verdict: &mut Verdict) {
@@ -54,7 +56,7 @@ pub fn was_served(history: &History, fault: &Fault) -> bool {
     // What began at the very start may have slipped through before the fault took hold.
     const ENOUGH: usize = 5;
     let is_answer = |ask: &Ask, answer: &Answer| match fault.expect {
-        Expect::PartitionDark => ask.on_unreachable == OnUnreachable::Partial,
+        Expect::PartitionDark => ask.mode() == OnUnreachable::Partial,
         _ => answer.complete,
     };
     let saves = replies(&history.saves).filter(|(_, receipt)| !receipt.duplicate);
@@ -92,6 +94,17 @@ fn unexcused<Sent, Got>(history: &History, call: &Call<Sent, Got>) -> Option<Str
     (!is_excused).then(|| failure.to_string())
 }
 
+/// Whether a fault had kept the gateway from most voters for long enough when it replied.
+fn was_cut_off(history: &History, visit: Visit) -> bool {
+    history.faults.iter().any(|fault| {
+        // The simulation's storms lose messages at random, and cannot say whom that cuts off.
+        let is_storm = fault.expect == Expect::Outage && fault.victims.is_empty();
+        (is_storm || fault.cut_off.contains(&visit.gateway))
+            && visit.end.since(fault.began) >= SILENCE
+            && visit.start < fault.healed
+    })
+}
+
 /// Whether a query did otherwise than its `on_unreachable` and its session asked.
 fn disobedience(history: &History, call: &Call<Ask, Answer>) -> Option<String> {
     let Call { visit, sent: ask, got } = call;
@@ -105,21 +118,23 @@ fn disobedience(history: &History, call: &Call<Ask, Answer>) -> Option<String> {
     if refusal.code == "would_go_backwards" && ask.session.is_none() {
         return Some("a new client was told that it would go backwards".into());
     }
+    let took = visit.end.since(visit.start);
+    let waited_it_out = took.as_millis() as u64 >= ask.timeout_ms * 9 / 10;
+    let is_sent_away = !waited_it_out && refusal.message.starts_with(NO_LEDGER);
+    if is_sent_away && ask.mode() == OnUnreachable::Wait {
+        let is_right = ask.on_unreachable.is_none() && was_cut_off(history, *visit);
+        return (!is_right)
+            .then(|| format!("{:?} was sent away after {took:?}", ask.on_unreachable));
+    }
     let mut dark = history.faults.iter().filter(|fault| fault.expect == Expect::PartitionDark);
     let dark = dark.find(|fault| refusal.status == 503 && lies_within(*visit, fault))?;
     // A gateway that is itself cut off cannot know what a partial answer lacks, so it must refuse.
-    let due = match ask.on_unreachable {
+    let due = match ask.mode() {
         OnUnreachable::Partial if dark.victims.contains(&visit.gateway) => OnUnreachable::Refuse,
         asked => asked,
     };
-    let took = visit.end.since(visit.start);
-    let waited_it_out = took.as_millis() as u64 >= ask.timeout_ms * 9 / 10;
-    // Such a gateway also sends away those who would wait, once it has heard no voters for long enough.
-    let is_sent_away = dark.victims.contains(&visit.gateway)
-        && refusal.message.starts_with("no majority of the ledger")
-        && visit.end.since(dark.began) >= SILENCE;
     let obeyed = match due {
-        OnUnreachable::Wait => waited_it_out || is_sent_away,
+        OnUnreachable::Wait => waited_it_out,
         OnUnreachable::Refuse => visit.hasty || !waited_it_out,
         OnUnreachable::Partial => visit.hasty || refusal.code == "would_go_backwards",
     };

@@ -11,8 +11,9 @@ use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::Xoshiro256PlusPlus};
 use serde_json::json;
 use tallyfold_client::{self as client, Answer, Failure, Listed, OnUnreachable, Receipt, Refusal};
+use tokio::time::Instant;
 
-use super::{Promise, answers::epsilon, check, truth::Truth};
+use super::{Promise, answers::epsilon, check, service::NO_LEDGER, truth::Truth};
 use crate::faults::{
     data::{Column, Identity, Row, Table},
     history::{Correction, Expect, History, List, Save},
@@ -22,6 +23,8 @@ use crate::faults::{
 
 const SEED: u64 = 1;
 const DARK: u64 = 1;
+/// The gateway that is cut off together with that partition.
+const CUT_OFF: usize = 1;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Bug {
@@ -36,6 +39,9 @@ enum Bug {
     RivalAccepted,
     WildEstimate,
     ImpatientWait,
+    WaitSentAway,
+    SentAwayWithoutACut,
+    SentAwayTooSoon,
     FailureForNoReason,
     RetryRevivesBatch,
 }
@@ -44,7 +50,7 @@ enum Bug {
 struct Sham {
     bug: Bug,
     batches: Mutex<Vec<Save>>,
-    is_dark: Mutex<bool>,
+    dark_since: Mutex<Option<Instant>>,
     corrected: Mutex<Corrected>,
 }
 
@@ -97,6 +103,18 @@ fn refusal(status: u16, code: &str) -> Failure {
 }
 
 impl Sham {
+    fn sends_away(
+        &self,
+        gateway: usize,
+        asked: &client::QueryRequest,
+        dark_since: Instant,
+    ) -> bool {
+        let insists = asked.on_unreachable == Some(OnUnreachable::Wait);
+        (asked.on_unreachable.is_none() || insists && self.bug == Bug::WaitSentAway)
+            && (gateway == CUT_OFF || self.bug == Bug::SentAwayWithoutACut)
+            && (dark_since.elapsed().as_secs() >= 2 || self.bug == Bug::SentAwayTooSoon)
+    }
+
     fn held(&self, table: Table, snapshot: u64) -> Vec<(Listed, Save)> {
         let listed = |(at, save): (u64, &Save)| {
             let (producer, seq) = (save.producer(), save.identity.seq);
@@ -208,8 +226,13 @@ impl Gateways for Arc<Sham> {
         let Some(query) = queries.iter().find(|query| query.sql() == asked.sql) else {
             return Ok(self.answer(&queries[0], 0, false));
         };
-        let is_dark = *self.is_dark.lock();
-        match asked.on_unreachable.filter(|_| is_dark) {
+        let dark_since = *self.dark_since.lock();
+        if dark_since.is_some_and(|since| self.sends_away(gateway, &asked, since)) {
+            let (code, message) = ("unavailable".into(), NO_LEDGER.into());
+            return Err(Failure::Refused(Refusal { status: 503, code, message, retryable: true }));
+        }
+        let is_dark = dark_since.is_some();
+        match asked.on_unreachable.or(Some(OnUnreachable::Wait)).filter(|_| is_dark) {
             Some(OnUnreachable::Wait) if self.bug != Bug::ImpatientWait => {
                 tokio::time::sleep(Duration::from_millis(asked.timeout_ms.unwrap())).await;
                 return Err(refusal(503, "timeout"));
@@ -243,7 +266,7 @@ async fn history_with(bug: Bug) -> History {
     let sham = Arc::new(Sham {
         bug,
         batches: Mutex::default(),
-        is_dark: Mutex::new(false),
+        dark_since: Mutex::default(),
         corrected: Mutex::default(),
     });
     let (rest, second) = (Duration::from_millis(100), Duration::from_secs(1));
@@ -257,11 +280,20 @@ async fn history_with(bug: Bug) -> History {
     };
     let load = Load::start(sham.clone(), SEED, pace).await.unwrap();
     tokio::time::sleep(second).await;
-    load.fault_begins("a dark partition".into(), Vec::new(), Expect::PartitionDark);
-    *sham.is_dark.lock() = true;
-    load.fault_lasts(second).await;
-    *sham.is_dark.lock() = false;
-    load.fault_healed();
+    // The one querier that may be sent away is mostly waiting at another gateway.
+    let (times, lasts) = match bug {
+        Bug::None | Bug::WaitSentAway | Bug::SentAwayWithoutACut => (1, 6 * second),
+        Bug::SentAwayTooSoon => (8, second),
+        _ => (1, second),
+    };
+    for _ in 0..times {
+        load.fault_begins("a dark partition".into(), vec![CUT_OFF], Expect::PartitionDark);
+        load.fault_cuts_off(&[CUT_OFF]);
+        *sham.dark_since.lock() = Some(Instant::now());
+        load.fault_lasts(lasts).await;
+        *sham.dark_since.lock() = None;
+        load.fault_healed();
+    }
     tokio::time::sleep(if bug == Bug::RetryRevivesBatch { 20 * second } else { second }).await;
     load.finish().await
 }
@@ -303,6 +335,9 @@ caught! {
     a_missed_conflict_is_caught: RivalAccepted breaks Replay;
     an_estimate_twice_as_far_off_as_it_may_be_is_caught: WildEstimate breaks Bounded;
     a_wait_that_does_not_wait_is_caught: ImpatientWait breaks Available;
+    a_wait_that_is_sent_away_is_caught: WaitSentAway breaks Available;
+    a_gateway_that_sends_clients_away_without_a_cut_is_caught: SentAwayWithoutACut breaks Available;
+    a_gateway_that_sends_clients_away_too_soon_is_caught: SentAwayTooSoon breaks Available;
     a_failure_without_a_fault_is_caught: FailureForNoReason breaks Available;
     a_removed_batch_that_a_retry_brings_back_is_caught: RetryRevivesBatch breaks Removed;
 }

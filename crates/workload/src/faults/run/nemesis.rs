@@ -28,6 +28,9 @@ pub trait Witness {
     /// Notes that a fault is about to strike.
     fn fault_begins(&self, _name: String, _victims: Vec<usize>, _expect: Expect) {}
 
+    /// Notes that it cuts these nodes off from most voters.
+    fn fault_cuts_off(&self, _nodes: &[usize]) {}
+
     /// Returns when the fault may be undone, which is after `time` at the earliest.
     async fn fault_lasts(&self, time: Duration) {
         sleep(time).await;
@@ -43,6 +46,10 @@ pub trait Witness {
 impl Witness for Load<Doors> {
     fn fault_begins(&self, name: String, victims: Vec<usize>, expect: Expect) {
         Load::fault_begins(self, name, victims, expect);
+    }
+
+    fn fault_cuts_off(&self, nodes: &[usize]) {
+        Load::fault_cuts_off(self, nodes);
     }
 
     async fn fault_lasts(&self, time: Duration) {
@@ -89,6 +96,9 @@ impl<W: Witness> Nemesis<'_, W> {
         };
         let elections_before = self.stage.elections().await?;
         self.load.fault_begins(name, victims.clone(), expect);
+        if !has_quorum {
+            self.load.fault_cuts_off(&Vec::from_iter(self.stage.members()?.into_keys()));
+        }
         self.harm(step.0, &victims).await?;
         self.stage.healthy().await?;
         self.load.fault_healed();
@@ -150,6 +160,7 @@ impl<W: Witness> Nemesis<'_, W> {
                 stage.signal(victims, SIGCONT)?;
             }
             Harm::Cut | Harm::Deafen | Harm::Mute => {
+                self.load.fault_cuts_off(victims);
                 stage.relays.cut(self.cuts(harm, victims)?);
                 a_while.await;
                 stage.relays.cut(Cuts::new());
@@ -174,6 +185,7 @@ impl<W: Witness> Nemesis<'_, W> {
                 let others = self.voters(victims)?;
                 let (laggards, rest) = others.split_at(others.len() / 2);
                 let down = &rest[..rest.len().min(2)];
+                self.load.fault_cuts_off(laggards);
                 stage.relays.cut(self.cuts(Harm::Cut, laggards)?);
                 sleep(self.lasts).await;
                 stage.kill(&[victims, down].concat()).await?;
