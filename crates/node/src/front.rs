@@ -150,6 +150,9 @@ impl Front {
             None if self.ledger.catalog().has_accepted_loss() => {
                 "every partition to be whole, since it may have set rows aside".into()
             }
+            None if layout.members.get(&node).is_some_and(|it| it.roles.gateway) => {
+                "the ledger's leader to remove it, which takes another gateway that is up".into()
+            }
             None => "the ledger's leader to remove it".into(),
         }))
     }

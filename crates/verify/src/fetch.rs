@@ -1,13 +1,13 @@
 //! The tables, and the rows that an answer says it covers, through the public interface.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::{BTreeMap, BTreeSet}, sync::Arc};
 
 use anyhow::{Context, Result, bail, ensure};
 use arrow::{array::RecordBatch, ipc::reader::StreamReader};
 use futures::{StreamExt, TryStreamExt};
 use indicatif::ProgressBar;
 use tallyfold_client::{self as client, Answer, Client, Listed, Missing, QueryRequest};
-use tallyfold_model::{Catalog, PlainView, Snapshot, Table, TableId, TableSpec, View, ViewId};
+use tallyfold_model::{Catalog, ColumnType, PlainView, Snapshot, Table, TableId, TableSpec, View, ViewId};
 use tallyfold_sql::{Planner, Statement};
 
 use crate::winners::winners;
@@ -63,6 +63,13 @@ pub async fn catalog(client: &Client, planner: &Planner) -> Result<(Catalog, Ver
     Ok((catalog, versions))
 }
 
+/// What `now()` stands for at the gateway, in microseconds since 1970.
+pub async fn now_micros(client: &Client) -> Result<i64> {
+    let sql = "SELECT (extract(epoch FROM now()) * 1000000)::BIGINT";
+    let answer = client.ask(&QueryRequest::new(sql)).await?;
+    answer.rows.iter().flatten().find_map(|it| it.as_i64()).context("the gateway gave no time")
+}
+
 /// A view that the query reads and that outlives its rows, if there is one.
 pub async fn lasting_view(
     client: &Client,
@@ -92,28 +99,53 @@ pub fn covered(table: &str, batch: &Listed, missing: &[Missing]) -> Vec<Option<u
     }
 }
 
+/// The batches and parts that an answer covers, in the ledger's order. Parts that were given up and sent again
+/// have a later line in the listing, and rank there. So each line of such a batch is fetched by its own parts.
+fn to_fetch<'a>(
+    table: &str,
+    listing: &'a [Listed],
+    missing: &[Missing],
+) -> Vec<(&'a Listed, Option<u64>)> {
+    let mut lines = BTreeMap::<_, usize>::new();
+    listing.iter().for_each(|it| *lines.entry((&it.producer, it.seq)).or_default() += 1);
+    let fetches_of = |batch: &'a Listed| {
+        let mut parts = covered(table, batch, missing);
+        if parts == [None] && lines[&(&batch.producer, batch.seq)] > 1 {
+            let partitions = batch.parts.iter().map(|it| it.partition).chain([batch.partition]);
+            parts = BTreeSet::from_iter(partitions).into_iter().map(Some).collect();
+        }
+        parts.into_iter().map(move |part| (batch, part))
+    };
+    listing.iter().flat_map(fetches_of).collect()
+}
+
+/// It also gives the catalog's columns the types that they had at the answer's snapshot.
 pub async fn rows(
     client: &Client,
-    catalog: &Catalog,
+    catalog: &mut Catalog,
     tables: &[String],
     answer: &Answer,
 ) -> Result<Rows> {
     let mut rows = Rows::new();
     for table in tables {
         let all = client.batches(table, 0, answer.snapshot).await?;
-        let parts = |batch| {
-            covered(table, batch, &answer.missing).into_iter().map(move |part| (batch, part))
-        };
-        let listed = Vec::from_iter(all.iter().flat_map(parts));
+        let listed = to_fetch(table, &all, &answer.missing);
         let progress = ProgressBar::new(listed.len() as u64);
         let fetches = futures::stream::iter(&listed).map(|(batch, part)| async {
             let fetched = one_batch(client, table, batch, *part, answer.snapshot).await;
             progress.inc(1);
             fetched.with_context(|| format!("batch {}/{} of {table}", batch.producer, batch.seq))
         });
-        let spec = &catalog.table(table)?.spec;
-        let fetched = fetches.buffered(FETCHES_AT_ONCE).map(|shown| as_stored(spec, &shown?));
-        let mut batches = fetched.try_collect().await?;
+        let fetched: Vec<_> = fetches.buffered(FETCHES_AT_ONCE).try_collect().await?;
+        let id = catalog.table(table)?.id;
+        let spec = &mut Arc::make_mut(catalog.tables.get_mut(&id).expect("it was just found")).spec;
+        for field in fetched.iter().take(1).flat_map(|batch| batch.schema_ref().fields()) {
+            let column = spec.columns.iter_mut().find(|column| column.name == *field.name());
+            if let Some((column, then)) = column.zip(ColumnType::from_arrow(field.data_type())) {
+                column.column_type = then;
+            }
+        }
+        let mut batches = fetched.iter().map(|it| as_stored(spec, it)).collect::<Result<_>>()?;
         if let Some(key) = &spec.primary_key {
             batches = winners(key, batches)?;
         }
@@ -157,4 +189,22 @@ async fn one_batch(
         batch.rows
     );
     Ok(rows)
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn each_line_of_a_batch_that_was_sent_again_is_fetched_by_its_own_parts() {
+        let line = |seq: u64, snapshot: u64, partition: u64| {
+            json!({"producer": "p", "seq": seq, "snapshot": snapshot, "partition": partition, "rows": 1, "digest": ""})
+        };
+        let listing = json!([line(1, 5, 0), line(2, 6, 0), line(1, 9, 1)]);
+        let listing: Vec<Listed> = serde_json::from_value(listing).unwrap();
+        let fetches = to_fetch("t", &listing, &[]).into_iter().map(|(it, part)| (it.seq, part));
+        assert_eq!(Vec::from_iter(fetches), [(1, Some(0)), (2, None), (1, Some(1))]);
+    }
 }

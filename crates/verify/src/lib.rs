@@ -107,10 +107,16 @@ async fn verify_by(
         anyhow::bail!("only a SELECT can be verified");
     };
     let sql = with_the_clock_stopped(&args.sql)?;
+    let plan = planner.whole_plan(&sql, catalog, 0)?;
+    // The clock cannot be stopped within a view, nor within a function such as `age`.
+    let reads_clock = plan != planner.whole_plan(&sql, catalog, Utc::now().timestamp_micros())?;
+    let now_micros = async || if reads_clock { fetch::now_micros(client).await } else { Ok(0) };
     let on_unreachable = args.partial.then_some(OnUnreachable::Partial);
     let request = QueryRequest { on_unreachable, ..QueryRequest::new(&sql) };
     let request = request.looking_back(args.snapshot.as_deref());
+    let before_micros = now_micros().await?;
     let answer = client.ask(&request).await.context("the cluster gave no answer")?;
+    let after_micros = now_micros().await?;
     ensure!(
         args.partial || answer.complete && answer.missing.is_empty(),
         "the answer is partial, though a whole one was asked for"
@@ -120,13 +126,22 @@ async fn verify_by(
         "the answer is of snapshot {}, and not of the one that was asked for",
         answer.snapshot
     );
-    let plan = planner.whole_plan(&sql, catalog, 0)?;
-    ensure!(
-        plan == planner.whole_plan(&sql, catalog, Utc::now().timestamp_micros())?,
-        "a view that reads the clock cannot be verified; write its query out"
-    );
+    let catalog = &mut catalog.clone();
     let rows = fetch::rows(client, catalog, &recompute::tables(&plan)?, &answer).await?;
-    let verdict = compare::judge(&answer, &plan, &rows, query.picked_by_estimate).await?;
+    let judge_at = async |now_micros| {
+        let plan = planner.whole_plan(&sql, catalog, now_micros)?;
+        compare::judge(&answer, &plan, &rows, query.picked_by_estimate).await
+    };
+    let verdict = judge_at(before_micros).await?;
+    if !verdict.holds() && reads_clock {
+        let later = judge_at(after_micros).await?;
+        if later.holds() {
+            return Ok(later);
+        } else if later.mismatches != verdict.mismatches {
+            let why = "the answer depends on the very moment at which a view or a function read the clock; write `now()` into the query itself";
+            return Ok(Verdict { basis: later.basis, unchecked: vec![why.into()], ..Verdict::default() });
+        }
+    }
     if !verdict.holds()
         && let Some(view) = fetch::lasting_view(client, planner, catalog, &sql).await?
     {

@@ -85,8 +85,14 @@ pub fn plan(layout: &Layout, facts: &Facts) -> Vec<Change> {
     let holders: BTreeSet<_> = partitions().flat_map(|(_, it)| it.holders()).collect();
     let may_take_back =
         facts.has_accepted_loss && partitions().any(|(id, _)| !facts.whole.contains(&id));
+    let is_up = |id| facts.standings.get(id) >= Some(&Standing::Up) || facts.failing.contains(id);
+    let keeps_a_gateway =
+        layout.members.iter().any(|(id, it)| it.roles.gateway && !it.retiring && is_up(id));
     let is_needed = |Member { id, roles, .. }: &Member| {
-        holders.contains(id) || facts.voters.contains(id) || roles.worker && may_take_back
+        holders.contains(id)
+            || facts.voters.contains(id)
+            || roles.worker && may_take_back
+            || roles.gateway && !keeps_a_gateway
     };
     let done = layout.members.values().filter(|it| it.retiring && !is_needed(it));
     changes.extend(done.map(|member| Change::Remove(member.id)));

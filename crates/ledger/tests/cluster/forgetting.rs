@@ -124,6 +124,8 @@ async fn voters_that_forget_together_are_stopped_by_a_worker_until_one_is_restor
 async fn a_high_water_mark_that_comes_late_obeys_no_ledger_that_has_reused_its_snapshots() {
     let mut cluster = Cluster::new(3, 4, 3, |_| {}).await;
     let (cursor, _) = forget(&mut cluster, true).await;
+    waits_for(cluster.ledger(0), "n3").await;
+    cluster.ledger(0).accept_loss().await.unwrap();
     cluster.save(0, 100..140).await;
     cluster.network.heal();
     never(cluster.nodes[&3].follower.next(&cursor)).await;
@@ -146,6 +148,8 @@ async fn a_gateway_keeps_the_last_true_log_from_a_leader_that_lacks_it() {
     for (i, disk) in (0..).zip(old) {
         cluster.restart_from(i, disk).await;
     }
+    waits_for(cluster.ledger(0), "n3").await;
+    cluster.ledger(0).accept_loss().await.unwrap();
     cluster.save(0, 100..140).await;
     cluster.network.heal();
     sleep(ms(10_000)).await;
@@ -664,8 +668,9 @@ async fn an_operator_can_end_the_wait_for_high_water_marks_that_are_gone() {
 #[tokio::test(start_paused = true)]
 async fn a_sound_cluster_returns_from_a_power_loss_without_a_few_nodes_and_without_a_site_if_told()
 {
-    for (nodes, voters, gone, absent_site) in [
-        (4, 3, &[3][..], None),
+    for (nodes, voters, gone, awaited) in [
+        (4, 3, &[3][..], Some("n3")),
+        (5, 3, &[3], None),
         (9, 6, &[0, 3, 6], Some("n0, n3, n6")),
         (12, 6, &[2, 5, 8, 11], Some("n2, n5, n8, n11")),
         (12, 3, &[3, 6, 9], None),
@@ -677,7 +682,7 @@ async fn a_sound_cluster_returns_from_a_power_loss_without_a_few_nodes_and_witho
         for i in (0..nodes).filter(|i| !gone.contains(i)) {
             cluster.restart(i).await;
         }
-        if let Some(names) = absent_site {
+        if let Some(names) = awaited {
             waits_for(cluster.ledger(1), names).await;
             cluster.ledger(1).accept_loss().await.unwrap();
         }

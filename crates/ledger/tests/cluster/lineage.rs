@@ -4,7 +4,7 @@
 use tallyfold_ledger::{Cursor, Outdated, Step};
 use tokio::time::{sleep, timeout};
 
-use crate::{feed::step, harness::*};
+use crate::{feed::step, forgetting::waits_for, harness::*};
 
 const WORKER: u32 = 3;
 
@@ -29,6 +29,8 @@ async fn return_after_a_purge(is_forgotten: bool) -> Cluster {
         for (i, disk) in (0..).zip(old) {
             cluster.restart_from(i, disk).await;
         }
+        waits_for(cluster.ledger(0), "n3").await;
+        cluster.ledger(0).accept_loss().await.unwrap();
         cluster.save(0, 0..5).await;
         create(&cluster, "s").await;
         assert_eq!(cluster.ledger(0).catalog().table("s").unwrap().id, id);

@@ -212,3 +212,17 @@ fn a_new_region_gets_partitions_once_it_has_three_sites() {
     assert_eq!(world.layout.partitions_in("r1").count(), 2);
     assert!(world.spans_three_sites());
 }
+
+#[test]
+fn the_last_living_gateway_stays_until_another_is_up() {
+    let mut world = World::settled(9, 3);
+    for node in [0, 1] {
+        world.layout.members.get_mut(&NodeId(node)).unwrap().roles.gateway = true;
+    }
+    world.retire(0);
+    for (other, stays) in [(Dead, true), (Up, false)] {
+        world.set(&[1], other);
+        world.settle();
+        assert_eq!(world.layout.members.contains_key(&NodeId(0)), stays);
+    }
+}

@@ -193,9 +193,9 @@ fn whatever_the_voters_forget_an_entry_is_kept_that_two_replicas_of_a_partition_
 }
 
 #[test]
-fn an_entry_is_kept_that_only_the_other_members_saw_unless_there_is_just_one() {
+fn an_entry_is_kept_that_only_the_other_members_saw() {
     assert!(!is_lost(5, 3, &[3, 4].map(NodeId), Rule::Whole));
-    assert!(is_lost(4, 3, &[NodeId(3)], Rule::Whole));
+    assert!(!is_lost(4, 3, &[NodeId(3)], Rule::Whole));
 }
 
 #[test]
