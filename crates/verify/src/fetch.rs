@@ -1,13 +1,18 @@
 //! The tables, and the rows that an answer says it covers, through the public interface.
 
-use std::{collections::{BTreeMap, BTreeSet}, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use arrow::{array::RecordBatch, ipc::reader::StreamReader};
 use futures::{StreamExt, TryStreamExt};
 use indicatif::ProgressBar;
 use tallyfold_client::{self as client, Answer, Client, Listed, Missing, QueryRequest};
-use tallyfold_model::{Catalog, ColumnType, PlainView, Snapshot, Table, TableId, TableSpec, View, ViewId};
+use tallyfold_model::{
+    Catalog, ColumnType, PlainView, Snapshot, Table, TableId, TableSpec, View, ViewId,
+};
 use tallyfold_sql::{Planner, Statement};
 
 use crate::winners::winners;
@@ -199,9 +204,7 @@ mod tests {
 
     #[test]
     fn each_line_of_a_batch_that_was_sent_again_is_fetched_by_its_own_parts() {
-        let line = |seq: u64, snapshot: u64, partition: u64| {
-            json!({"producer": "p", "seq": seq, "snapshot": snapshot, "partition": partition, "rows": 1, "digest": ""})
-        };
+        let line = |seq: u64, snapshot: u64, partition: u64| json!({"producer": "p", "seq": seq, "snapshot": snapshot, "partition": partition, "rows": 1, "digest": ""});
         let listing = json!([line(1, 5, 0), line(2, 6, 0), line(1, 9, 1)]);
         let listing: Vec<Listed> = serde_json::from_value(listing).unwrap();
         let fetches = to_fetch("t", &listing, &[]).into_iter().map(|(it, part)| (it.seq, part));

@@ -139,7 +139,11 @@ async fn verify_by(
             return Ok(later);
         } else if later.mismatches != verdict.mismatches {
             let why = "the answer depends on the very moment at which a view or a function read the clock; write `now()` into the query itself";
-            return Ok(Verdict { basis: later.basis, unchecked: vec![why.into()], ..Verdict::default() });
+            return Ok(Verdict {
+                basis: later.basis,
+                unchecked: vec![why.into()],
+                ..Verdict::default()
+            });
         }
     }
     if !verdict.holds()

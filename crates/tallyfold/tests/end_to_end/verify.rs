@@ -117,7 +117,9 @@ async fn a_right_answer_is_not_judged_by_names_that_have_changed_meanwhile() {
 async fn answers_by_the_clock_or_under_former_types_are_verified() {
     let cluster = Cluster::start(1);
     cluster.ask("CREATE TABLE t (ts TIMESTAMP, wh INT)").await;
-    cluster.ask("CREATE VIEW last_day AS SELECT ts FROM t WHERE ts > now() - interval '1 day'").await;
+    cluster
+        .ask("CREATE VIEW last_day AS SELECT ts FROM t WHERE ts > now() - interval '1 day'")
+        .await;
     let insert = "INSERT INTO t VALUES (now(), 7), ('2020-01-01', 1)";
     let then = cluster.ask(insert).await.snapshot.to_string();
     cluster.ask("ALTER TABLE t ALTER wh TYPE DECIMAL(12,1)").await;

@@ -323,7 +323,7 @@ impl Source {
         let lease = Lease::take(&gateway.tree, *deadline);
         let request = OpenRows {
             ticket: lease.ticket,
-            task: task.clone(),
+            task: Task { erased: self.erased, ..task.clone() },
             piece: self.piece.clone(),
             span,
             share: self.share,
