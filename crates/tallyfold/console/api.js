@@ -6,7 +6,9 @@ let session;
 let login;
 
 export async function ask(question, signal) {
-  const answer = await call("v1/query", { ...question, session }, signal);
+  // The browser may send a request twice by itself, and the gateway then knows it by this.
+  const request_id = crypto.getRandomValues(new Uint32Array(4)).join("-");
+  const answer = await call("v1/query", { ...question, session, request_id }, signal);
   if (question.as_of === undefined) session = answer.session;
   return answer;
 }

@@ -9,6 +9,8 @@ import { explain, showResult } from "./result.js";
 import { tableSizes, watchRunning } from "./running.js";
 import { showTree } from "./tree.js";
 
+const IN_DOUBT = "If it is a write, it may or may not take effect. Look before you repeat it.";
+
 const editor = byId("sql");
 let running;
 
@@ -29,7 +31,9 @@ async function run(sql = editor.value) {
     showTree(answer.stats.tree);
     if (!answer.columns.length) showTables();
   } catch (error) {
-    if (running === mine) showError(mine.signal.aborted ? new Error("cancelled") : error, sql);
+    // Only an error that the gateway has given says what became of the statement.
+    const inDoubt = new Error(`${mine.signal.aborted ? "cancelled" : error.message}. ${IN_DOUBT}`);
+    if (running === mine) showError(error.code && !mine.signal.aborted ? error : inDoubt, sql);
   }
   if (running === mine) showBusy(false);
 }
@@ -88,7 +92,7 @@ async function showTables() {
 
 editor.value = sessionStorage.getItem("sql") ?? "";
 editor.onkeydown = (event) => {
-  if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) run();
+  if (event.key === "Enter" && (event.ctrlKey || event.metaKey) && !event.repeat) run();
 };
 byId("run").onclick = () => run();
 byId("cancel").onclick = () => running.abort();

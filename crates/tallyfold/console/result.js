@@ -11,6 +11,7 @@ export function showResult(answer) {
   byId("partial").hidden = answer.complete;
   byId("partial").replaceChildren(...(answer.complete ? [] : shortfall(answer.missing)));
   byId("facts").replaceChildren(...facts(answer));
+  byId("caveats").replaceChildren(...caveats(answer).map((words) => html("p", {}, words)));
   byId("rows").replaceChildren(answer.columns.length ? table(answer) : "Done.");
 }
 
@@ -39,20 +40,35 @@ function facts({ rows, snapshot, complete, stats }) {
   ];
 }
 
+/** What must be known of the rows as a whole, also of a complete answer. */
+function caveats(answer) {
+  const losses = answer.given_up ?? [];
+  const counted = losses.filter((loss) => loss.rows !== null);
+  return [
+    ...(answer.caveats ?? []).map((caveat) => `The rows are ${caveat.replaceAll("_", " ")}.`),
+    counted.length > 0 && `It lacks ${rowsIn(counted)}, lost and given up.`,
+    counted.length < losses.length && "It may lack an unknown number of writes, lost and given up.",
+  ].filter(Boolean);
+}
+
+function rowsIn(gaps) {
+  const rows = gaps.reduce((sum, gap) => sum + (gap.rows ?? gap.rows_at_most), 0);
+  return `${gaps.some((gap) => gap.rows_at_most) ? "up to " : ""}${count(rows, "row")}`;
+}
+
 function shortfall(missing) {
-  const gap = ({ table, partition, after, rows, times, cluster_by: keys }) =>
+  const gap = ({ table, partition, after, times, cluster_by: keys, ...amount }) =>
     html(
       "li",
       {},
-      `Partition ${partition} of ${table}: ${count(rows, "row")} after snapshot ${after}`,
+      `Partition ${partition} of ${table}: ${rowsIn([amount])} after snapshot ${after}`,
       times && `, from ${times.first} to ${times.last}`,
       keys &&
         `, of ${keys.slice(0, SHOWN_KEYS).map(text).join(", ")}${keys.length > SHOWN_KEYS ? ", …" : ""}`,
     );
-  const rows = missing.reduce((sum, it) => sum + it.rows, 0);
   const more = missing.length > SHOWN_GAPS && html("li", {}, `and ${missing.length - SHOWN_GAPS} more`);
   return [
-    html("strong", {}, `Partial answer: it lacks ${count(rows, "row")}, out of reach`),
+    html("strong", {}, `Partial answer: it lacks ${rowsIn(missing)}, out of reach`),
     html("ul", {}, missing.slice(0, SHOWN_GAPS).map(gap), more),
   ];
 }

@@ -14,6 +14,7 @@ mod losses;
 mod metrics;
 mod offsets;
 mod query;
+mod repeats;
 mod replies;
 mod server;
 
@@ -47,6 +48,7 @@ use self::{
     failure::Failure,
     fetches::Fetches,
     metrics::Metrics,
+    repeats::RequestIds,
     replies::{OnlyRead, Replies},
 };
 use crate::{security::Guard, settings::Settings};
@@ -69,6 +71,7 @@ struct App {
     restored_uploads: Uploads,
     fetches: Fetches,
     replies: Replies,
+    request_ids: RequestIds,
     sandboxes: Arc<Pool>,
     metrics: Metrics,
 }
@@ -110,6 +113,7 @@ pub fn router(
         restored_uploads,
         fetches,
         replies: Replies::within(memory, settings.memory_bytes),
+        request_ids: RequestIds::default(),
         sandboxes,
         metrics,
     });

@@ -39,6 +39,8 @@ struct Asked {
     /// Whether to list the calls of the merge tree among the stats.
     #[serde(default)]
     trace: bool,
+    /// A gateway runs only the first of the statements that have this.
+    request_id: Option<String>,
 }
 
 /// If the client hangs up, this future or its stream is dropped, which stops the query everywhere.
@@ -52,6 +54,9 @@ pub async fn ask(
     let form = Form::wanted_by(&request);
     let asked: Asked = bearer.while_honoured(app.uploads.json(request)).await??;
     let arrived = Instant::now();
+    if let Some(id) = &asked.request_id {
+        app.request_ids.require_new(bearer.digest(), id)?;
+    }
     let token = bearer.digest().filter(|_| rights.require(Right::Admin).is_err());
     let as_of = asked.as_of.as_ref().and_then(Value::as_u64).map(Snapshot);
     let time = asked.as_of.as_ref().and_then(Value::as_str);

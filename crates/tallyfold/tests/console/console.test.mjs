@@ -164,6 +164,50 @@ test("an analyst's visit", async (t) => {
   });
 });
 
+test("nothing is claimed that the gateway has not said", async (t) => {
+  const { url, page, ask } = await open(t, "http", "--nodes", "1");
+  await page.goto(url);
+  await ask("CREATE TABLE t AS SELECT 0 AS owed");
+  /** Stands between the page and the gateway for the statements that have some words. */
+  const intercept = (words, handle) =>
+    page.route("**/v1/query", (route) =>
+      route.request().postData().includes(words) ? handle(route) : route.fallback(),
+    );
+
+  await t.test("a write that the browser sends twice counts once, and is in doubt", async () => {
+    await intercept("UPDATE t", (route) => route.fetch().then(() => route.continue()));
+    await ask("UPDATE t SET owed = owed + 100");
+    assert.match(await page.textContent("#error"), /may or may not/);
+    await ask("SELECT owed FROM t");
+    assert.equal(await page.textContent("#rows td"), "100");
+  });
+
+  await t.test("so is one that is cancelled, or has no answer", async () => {
+    await intercept("VALUES (1)", () => page.click("#cancel"));
+    await intercept("VALUES (2)", (route) => route.abort());
+    for (const owed of [1, 2]) {
+      await ask(`INSERT INTO t VALUES (${owed})`);
+      assert.match(await page.textContent("#error"), /may or may not/);
+    }
+  });
+
+  await t.test("an answer is shown with its caveats and all that it lacks", async () => {
+    const gap = { table: "t", partition: 1, after: 2 };
+    const lacks = {
+      complete: false,
+      missing: [{ ...gap, rows_at_most: 7 }],
+      given_up: [3, null].map((rows) => ({ ...gap, rows })),
+      caveats: ["picked_by_estimate"],
+    };
+    await intercept("max(owed)", async (route) =>
+      route.fulfill({ json: { ...(await (await route.fetch()).json()), ...lacks } }),
+    );
+    await ask("SELECT max(owed) FROM t");
+    assert.match(await page.innerText("#partial"), /it lacks up to 7 rows/);
+    assert.match(await page.innerText("#caveats"), /picked by estimate.*3 rows.*unknown number/s);
+  });
+});
+
 test("a secure cluster asks for a token until it gets a good one", async (t) => {
   const { dir, url, page, ask } = await open(t, "https", "--nodes", "1", "--secure");
   await page.goto(url);
