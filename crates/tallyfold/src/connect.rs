@@ -53,8 +53,7 @@ impl Connection {
                     let cause = why.rsplit(": ").next().unwrap_or_default();
                     silences.push(format!("{} does not answer: {cause}", client.url()));
                 }
-                // It may be cut off from its peers, or about to stop.
-                Err(Failure::Refused(it)) if it.status == 503 => refusal = Some(it),
+                Err(failure) if may_be_own_fault(client, &failure).await => refusal = Some(failure),
                 outcome => {
                     self.preferred.store(at, Relaxed);
                     return Ok(outcome?);
@@ -62,7 +61,7 @@ impl Connection {
             }
         }
         if let Some(refusal) = refusal {
-            return Err(Failure::Refused(refusal).into());
+            return Err(refusal.into());
         }
         let advice = "Name a gateway with --url, or start one with `tallyfold node`.";
         Err(anyhow!("{}\n{advice}", silences.join("\n")))
@@ -74,9 +73,6 @@ impl Connection {
         &self,
         send: impl AsyncFnOnce(&Client) -> Result<T, Failure>,
     ) -> Result<T> {
-        let probe = async |to: &Client, path| {
-            to.with_timeout(PROBE_TIMEOUT).get(path).await.map(|_| to.clone())
-        };
         let is_up = async |to: &Client| match probe(to, "/healthz").await {
             Err(silence @ Failure::Unanswered(_)) => Err(silence),
             _ => Ok(to.clone()),
@@ -102,6 +98,18 @@ impl Connection {
     pub async fn tables(&self) -> Result<Vec<Table>> {
         self.request(async |client| client.tables().await).await
     }
+}
+
+/// Gives the gateway if it answers well at a path, and soon.
+async fn probe(gateway: &Client, path: &str) -> Result<Client, Failure> {
+    gateway.with_timeout(PROBE_TIMEOUT).get(path).await.map(|_| gateway.clone())
+}
+
+/// Whether a gateway may have refused a request because it is cut off from its peers, or about to stop. A
+/// query that has run out of time at a sound one would only do so again.
+async fn may_be_own_fault(gateway: &Client, failure: &Failure) -> bool {
+    matches!(failure, Failure::Refused(it) if it.status == 503)
+        && (!is_refusal(failure, Code::Timeout) || probe(gateway, "/readyz").await.is_err())
 }
 
 /// Whether the cluster has refused a request for this reason.

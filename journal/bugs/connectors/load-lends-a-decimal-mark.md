@@ -4,7 +4,7 @@
 
 **Cause.** A point in any column settled the decimal mark for all.
 
-**Fix.** A mark is dropped as one between thousands only if the column itself, or a flag, shows the decimal mark.
+**Fix.** A mark is dropped as one between thousands only if the column itself, a flag, or any number with both marks shows the decimal mark.
 
 **Test.** The case, and `load::dialects::the_first_reading_that_fits_is_not_taken_if_another_fits_too` in `end_to_end`.
 

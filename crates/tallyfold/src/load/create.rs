@@ -47,7 +47,7 @@ pub async fn table(
     input.find_dialect(dialect, None)?;
     let columns =
         guess::columns(&input.content, &input.dialect).with_context(|| input.shown.clone())?;
-    ensure!(!columns.is_empty(), "{} is empty", input.shown);
+    ensure!(!columns.is_empty(), "{} is empty, or none of its lines is a row", input.shown);
     let read_as = || format!("{} (read as {})", input.shown, input.dialect);
     let request = QueryRequest::new(declaration(name, columns, args).with_context(read_as)?);
     println!("{};", request.sql);

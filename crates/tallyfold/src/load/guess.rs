@@ -158,13 +158,15 @@ fn is_no_double(value: &str) -> bool {
 fn of_spelling(word: &str) -> ColumnType {
     // 01.10 may be a padded number or a section's, which only the user knows.
     let is_padded = matches!(word.trim_start_matches('-').as_bytes(), [b'0', b'0'..=b'9', ..]);
+    // So may 12E3 be a code. Programs that write an exponent give it a sign, or the number a point.
+    let is_lettered = word.contains(['e', 'E']) && word.bytes().all(|it| it.is_ascii_hexdigit());
     match word {
         _ if ["true", "false"].iter().any(|it| it.eq_ignore_ascii_case(word)) => {
             ColumnType::Boolean
         }
         _ if is_code(word) => ColumnType::Text,
         _ if is_whole(word) => ColumnType::BigInt,
-        _ if !is_padded && word.parse::<f64>().is_ok() => ColumnType::Double,
+        _ if !is_padded && !is_lettered && word.parse::<f64>().is_ok() => ColumnType::Double,
         _ => of_time(word),
     }
 }

@@ -17,6 +17,7 @@ use parquet::{
         },
     },
     basic::{LogicalType, Type},
+    file::metadata::FileMetaData,
 };
 use tallyfold_ingest::{Format, require_one_parquet_file};
 use tallyfold_model::TableSpec;
@@ -60,7 +61,21 @@ pub fn names(file: &File, table: Option<&TableSpec>) -> Result<Vec<Option<String
         }
         name => Some(name.into()),
     };
-    Ok(open(file)?.schema().fields().iter().map(name).collect())
+    let opened = open(file)?;
+    if let Some(index) = unstored_index(opened.metadata().file_metadata())
+        && opened.schema().index_of(&index).is_err()
+        && table.is_none_or(|table| column_named(table, &index).is_some())
+    {
+        bail!("pandas has not stored its index {index:?} as a column; write it with index=True");
+    }
+    Ok(opened.schema().fields().iter().map(name).collect())
+}
+
+/// The name of an index of evenly spaced numbers, of which pandas notes only the start and the step.
+fn unstored_index(metadata: &FileMetaData) -> Option<String> {
+    let notes = metadata.key_value_metadata()?.iter().find(|it| it.key == "pandas")?;
+    let notes: serde_json::Value = serde_json::from_str(notes.value.as_ref()?).ok()?;
+    notes["index_columns"].as_array()?.iter().find_map(|index| Some(index["name"].as_str()?.into()))
 }
 
 /// The columns of a file that are loaded, under the table's names. A UUID is text.

@@ -9,7 +9,7 @@ use std::{io::Write, ops::Range, process::Stdio, sync::Arc};
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray, Time32SecondArray};
 use flate2::{Compression, write::GzEncoder};
 use nix::sys::signal::Signal;
-use parquet::arrow::ArrowWriter;
+use parquet::{arrow::ArrowWriter, file::metadata::KeyValue};
 use serde_json::json;
 use tallyfold_client::{Format, Listed, arrow_stream};
 
@@ -230,4 +230,22 @@ async fn a_column_of_times_of_day_is_not_taken_for_text() {
     load(&cluster, "a", b"slot\n10:15\nNA\n", &[]).unwrap();
     let slots = cluster.rows("SELECT slot FROM t ORDER BY 1").await;
     assert_eq!(slots, json!([["01:00:00"], ["10:15:00"], [null]]));
+}
+
+#[tokio::test]
+async fn an_index_that_pandas_has_only_noted_does_not_become_null() {
+    let cluster = Cluster::start(1);
+    cluster.ask("CREATE TABLE t (meter BIGINT, wh BIGINT)").await;
+    let readings: ArrayRef = Arc::new(Int64Array::from(vec![5, 7]));
+    let rows = RecordBatch::try_from_iter([("wh", readings)]).unwrap();
+    let file = |name: Option<&str>| {
+        let index = json!({"kind": "range", "name": name, "start": 1001, "stop": 1003, "step": 1});
+        let mut writer = ArrowWriter::try_new(Vec::new(), rows.schema(), None).unwrap();
+        let notes = json!({"index_columns": [index]}).to_string();
+        writer.append_key_value_metadata(KeyValue::new("pandas".into(), notes));
+        writer.write(&rows).unwrap();
+        writer.into_inner().unwrap()
+    };
+    says(load(&cluster, "p", &file(Some("meter")), &[]).unwrap_err(), "index=True");
+    load(&cluster, "p", &file(None), &[]).unwrap();
 }

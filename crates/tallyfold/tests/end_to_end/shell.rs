@@ -80,3 +80,14 @@ async fn rows_without_columns_are_counted() {
     let run = Cluster::start(1).run(&["sql", "-c", "SELECT FROM generate_series(1, 2)"], b"");
     assert!(text(&run.stdout).starts_with("2 rows"), "{}", text(&run.stdout));
 }
+
+#[tokio::test]
+async fn a_query_that_runs_out_of_time_is_not_sent_to_the_next_gateway() {
+    let cluster = Cluster::start(1);
+    let (gateway, (passed, requests)) = (cluster.node(0).http, std::sync::mpsc::channel());
+    let urls = format!("{gateway},{}", relay(gateway, move |_| passed.send(()).is_ok()));
+    let endless = "SELECT count(*) FROM generate_series(1, 1000000000000) g(n) WHERE n % 7 = 9";
+    let run = cluster.run(&["sql", "--url", &urls, "--timeout-ms=200", "-c", endless], b"");
+    assert!(text(&run.stderr).contains("[timeout]"), "{}", text(&run.stderr));
+    assert!(requests.try_recv().is_err());
+}

@@ -30,7 +30,7 @@ pub enum DecimalMark {
 #[derive(Default)]
 pub struct Numbers {
     pub mark: DecimalMark,
-    /// The columns whose own values show that mark, unless a flag has given it for all.
+    /// The columns whose own values show that mark, unless it is certain for all.
     shown_by: Option<BTreeSet<String>>,
     /// Whether a number has had marks between its thousands.
     has_met_groups: AtomicBool,
@@ -45,7 +45,11 @@ impl Numbers {
     pub fn of(columns: &[&SampledColumn], delimiter: u8) -> Self {
         let mark = DecimalMark::of(columns.iter().flat_map(|column| column.words()), delimiter);
         let showing = columns.iter().filter(|it| DecimalMark::of(it.words(), delimiter) == mark);
-        Self { shown_by: Some(showing.map(|it| it.name.clone()).collect()), ..Self::given(mark) }
+        // No version or code is written like 1,234.5.
+        let mut words = showing.clone().flat_map(|column| column.words());
+        let is_certain = words.any(|it| it.contains('.') && it.contains(',') && may_be_number(it));
+        let shown_by = (!is_certain).then(|| showing.map(|it| it.name.clone()).collect());
+        Self { shown_by, ..Self::given(mark) }
     }
 
     /// A number as a batch spells it. Another column's mark never makes it a thousand times as large,

@@ -129,7 +129,11 @@ async fn the_first_reading_that_fits_is_not_taken_if_another_fits_too() {
     let register = "register;kwh\n1.8;245,318\n";
     says(rows("register FLOAT8, kwh FLOAT8", register, &[]).await.unwrap_err(), "--decimal-comma");
 
+    let both_marks = rows("wh INT, eur FLOAT8", "wh;eur\n1.500;1.234,5\n", &[]).await;
+    assert_eq!(both_marks.unwrap(), json!([[1500, 1234.5]]));
+
     cluster.ask("DROP TABLE t PURGE").await;
+    says(load(&cluster, "a", b"code\n1204\n12E3\n", &[]).unwrap_err(), "--type 'code=TEXT'");
     let years =
         b"meter,site,2024,2025,total\nM1,north,n/a,NA,?\nM2,s,1,2,3\nM3,t,1,2,3\nM4,u,1,2,3\n";
     says(load(&cluster, "a", years, &[]).unwrap_err(), "--skip-lines");
