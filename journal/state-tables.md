@@ -39,7 +39,7 @@ Counts, sums, sums of squares and extremes of exact types are plain columns, so 
 Any other state is a text: base64 of a version, the kind, the input's type and the wire form. Tables have no binary type. `stored-1.txt` pins one of each kind.
 
 A distinct sketch hashes texts with a seed that is secret to its cluster. After a restore, old and new sketches would count each meter twice. Stored sketches therefore use a fixed seed,
-at the price that someone who chooses the values can bias such a view's estimate.
+at the price that someone who chooses the values can bias such a view's estimate. Since version 11, [each view has a seed of its own](bugs/known/lasting-sketch-has-a-fixed-hash.md).
 
 The catalog keeps the view's first text and the table's declaration of that time. The layout is derived from those, so `ALTER TABLE` cannot change what a column means.
 

@@ -110,6 +110,15 @@ impl Rights {
         Ok(self)
     }
 
+    /// The same without each schema that cannot be made, since names in `public` begin as its own would.
+    pub fn under(mut self, catalog: &Catalog) -> Self {
+        let is_barred = |schema: &String| catalog.public_relation_within(schema).is_some();
+        if let Some(owned) = self.schemas.as_mut().filter(|owned| owned.iter().any(is_barred)) {
+            Arc::make_mut(owned).retain(|schema| !is_barred(schema));
+        }
+        self
+    }
+
     /// The schemas in which they allow everything, if there are any.
     pub fn schemas(&self) -> Option<&TableScope> {
         self.schemas.as_ref()

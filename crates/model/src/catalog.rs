@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Attempt, Code, ColumnDefault, Entry, Error, Generation, HiddenReason, History, Loss,
-    LostBatches, NameHistory, Notes, PartitionId, PlainView, Result, RetentionWatermark,
-    SearchPath, Snapshot, TableId, TableSpec, TimeSpan, ViewId,
+    Attempt, Code, Entry, Error, Generation, HiddenReason, History, Loss, LostBatches, NameHistory,
+    Notes, PartitionId, PlainView, Result, RetentionWatermark, SearchPath, Snapshot, TableId,
+    TableSpec, TimeSpan, ViewId,
 };
 
 /// A table that the ledger has recorded.
@@ -59,9 +59,9 @@ impl Table {
     /// A text that stays the same for as long as a row that leaves a column out gets the same value.
     pub fn defaults_version(&self) -> String {
         let spelled = self.spec.declared.columns.iter().filter_map(|(at, rules)| {
-            Some(match rules.default.as_ref()? {
-                ColumnDefault::Constant(text) => format!("{at}={}:{text}", text.len()),
-                _ => format!("{at};"),
+            Some(match rules.default.as_ref()?.constant() {
+                Some(text) => format!("{at}={}:{text}", text.len()),
+                None => format!("{at};"),
             })
         });
         format!("{:016x}", xxh3_64(String::from_iter(spelled).as_bytes()))

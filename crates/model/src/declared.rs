@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Column, Snapshot, Table, TableSpec};
+use crate::{Catalog, Column, Snapshot, Table, TableSpec, Version, without_seed};
 
 /// The default declares nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +51,23 @@ pub enum ColumnDefault {
     Timed(String),
     /// The next number of a counter that the ledger keeps.
     Serial,
+    /// A constant that loses something in the column's type. It needs version 11.
+    Cast {
+        /// In the column's type, as a CSV batch would spell it.
+        value: String,
+        /// In its own type, as SQL. A later type of the column starts from this.
+        original: String,
+    },
+}
+
+impl ColumnDefault {
+    /// Its value, if every batch gets the same one.
+    pub fn constant(&self) -> Option<&String> {
+        match self {
+            Self::Constant(value) | Self::Cast { value, .. } => Some(value),
+            Self::Timed(_) | Self::Serial => None,
+        }
+    }
 }
 
 /// `ON COMMIT`.
@@ -66,9 +83,10 @@ impl Declared {
     /// About how long its texts are.
     pub fn bytes(&self) -> usize {
         let defaults = self.columns.values().flat_map(|rules| &rules.default);
-        let defaults = defaults.filter_map(|default| match default {
-            ColumnDefault::Constant(text) | ColumnDefault::Timed(text) => Some(text),
-            ColumnDefault::Serial => None,
+        let defaults = defaults.flat_map(|default| match default {
+            ColumnDefault::Constant(text) | ColumnDefault::Timed(text) => vec![text],
+            ColumnDefault::Serial => Vec::new(),
+            ColumnDefault::Cast { value, original } => vec![value, original],
         });
         let former = self.former_defaults.iter().flat_map(BTreeMap::values);
         defaults
@@ -88,9 +106,8 @@ impl Declared {
 
     /// The defaults that are constants, by position.
     pub fn constant_defaults(&self) -> BTreeMap<usize, String> {
-        let constant = |(&at, rules): (&usize, &ColumnRules)| match &rules.default {
-            Some(ColumnDefault::Constant(text)) => Some((at, text.clone())),
-            _ => None,
+        let constant = |(&at, rules): (&usize, &ColumnRules)| {
+            Some((at, rules.default.as_ref()?.constant()?.clone()))
         };
         self.columns.iter().filter_map(constant).collect()
     }
@@ -166,6 +183,26 @@ impl TableSpec {
         let columns = &mut Arc::make_mut(&mut self.declared).columns;
         change(columns.entry(at).or_default());
         columns.retain(|_, rules| *rules != ColumnRules::default());
+    }
+
+    /// The first version that understands it.
+    pub fn since(&self) -> Version {
+        let is_cast = |it: &ColumnRules| matches!(it.default, Some(ColumnDefault::Cast { .. }));
+        let is_new = self.declared.columns.values().any(is_cast) || self.sketch_seed().is_some();
+        if is_new { Version::V11 } else { Version::FIRST }
+    }
+
+    /// Leaves out what needs version 11. A table that has sketches already must keep its seed.
+    pub fn keep_to_version_10(&mut self) {
+        let rules = Arc::make_mut(&mut self.declared).columns.values_mut();
+        for default in rules.flat_map(|rules| &mut rules.default) {
+            if let ColumnDefault::Cast { value, .. } = default {
+                *default = ColumnDefault::Constant(std::mem::take(value));
+            }
+        }
+        for Column { name, .. } in &mut self.columns {
+            name.truncate(without_seed(name).len());
+        }
     }
 
     /// Whether a new row may have NULL in a column.

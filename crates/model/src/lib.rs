@@ -46,13 +46,14 @@ pub use limits::{Limits, Priority};
 pub use loss::{Amount, InheritedLoss, Loss, LostBatches};
 pub use names::NameHistory;
 pub use namespace::{
-    DATABASE, OWN_TEMPORARY, PUBLIC, SearchPath, TemporarySchema, name_in, unknown_schema,
+    ANY_SCHEMA, DATABASE, OWN_TEMPORARY, PUBLIC, SearchPath, TemporarySchema, name_in,
+    unknown_schema,
 };
 pub use notes::{Index, Note, Notes};
 pub use owners::Owners;
 pub use plain_view::PlainView;
 pub use removal::{Deletion, Predicate, Removals, Taken, Tombstone};
 pub use schema::{Column, ColumnType, Expiry, Placement, TableSpec};
-pub use state_table::{StateSource, ViewChange};
+pub use state_table::{SEEDED, StateSource, ViewChange, without_seed};
 pub use version::{Version, VersionRange};
 pub use watermark::RetentionWatermark;

@@ -41,6 +41,17 @@ impl NameHistory {
         tenure.released = tenure.released.max(passed);
     }
 
+    /// Notes that the last holder of a name goes on under another id.
+    pub fn note_successor(&mut self, name: &str, holder: u32) {
+        let first = Tenure { holder, passed: Snapshot::EMPTY, released: Snapshot::EMPTY };
+        self.tenures.entry(name.into()).or_insert(first).holder = holder;
+    }
+
+    /// Whether a name was given up at just this snapshot, and no other has taken it.
+    pub fn is_unused_since(&self, name: &str, at: Snapshot) -> bool {
+        self.tenures.get(name).is_some_and(|tenure| tenure.released == at && tenure.passed < at)
+    }
+
     /// Whether a name that is in use may have stood for something else at a snapshot, or since.
     pub fn has_passed_since(&self, name: &str, at: Snapshot) -> bool {
         self.tenures.get(name).is_some_and(|tenure| tenure.passed > at)

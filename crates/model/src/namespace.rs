@@ -1,7 +1,8 @@
 //! Schemas, and how a statement's names are looked up in them.
 //!
 //! The catalog has one flat list of names. A table `t` of the schema `s` is called `s.t` there, and one of `public`
-//! just `t`. So batches, tokens and backups name a table by one text, and need to know nothing of schemas.
+//! just `t`. So batches, tokens and backups name a table by one text, and need to know nothing of schemas. In return,
+//! `public."s.t"` and a schema `s` exclude each other, and [a change](Catalog::resolve_target) takes neither for the other.
 //!
 //! Each session has a schema of its own for temporary tables. Its name tells whose it is, so nothing else has to
 //! be recorded, and a gateway that restarts knows which ones it has left behind.
@@ -16,6 +17,8 @@ pub const DATABASE: &str = "tallyfold";
 pub const PUBLIC: &str = "public";
 /// What a session calls its own [`TemporarySchema`].
 pub const OWN_TEMPORARY: &str = "pg_temp";
+/// Stands for the schema of a statement's target, where a program has only the catalog's name for that.
+pub const ANY_SCHEMA: &str = "pg_any";
 
 /// Where a session looks for a name that has no schema.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -117,8 +120,58 @@ impl Catalog {
         Ok(candidates.find(|it| exists(it)).unwrap_or_else(unknown))
     }
 
+    /// Like [`Self::resolve`], for a table or a view that a statement changes.
+    pub fn resolve_target(&self, parts: &[String]) -> Result<String> {
+        self.resolve_target_among(parts, |name| self.has_name(name))
+    }
+
+    /// Like [`Self::resolve_among`], for what a statement changes.
+    pub fn resolve_target_among(
+        &self,
+        parts: &[String],
+        exists: impl Fn(&str) -> bool,
+    ) -> Result<String> {
+        let parts = self.with_own_schema(parts);
+        let name = self.resolve_among(&parts, &exists)?;
+        if exists(&name) { self.as_written(name, &parts) } else { Ok(name) }
+    }
+
     /// The catalog's name for a new table or view.
     pub fn name_to_create(&self, parts: &[String], is_temporary: bool) -> Result<String> {
+        let parts = self.with_own_schema(parts);
+        self.as_written(self.new_name(&parts, is_temporary)?, &parts)
+    }
+
+    /// A table or a view of `public` that a new schema of this name would take for its own.
+    pub fn public_relation_within(&self, schema: &str) -> Option<&str> {
+        let is_within = |name: &&str| name.split_once('.').is_some_and(|it| it.0 == schema);
+        (!self.schemas.contains_key(schema)).then(|| self.relation_names().find(is_within))?
+    }
+
+    fn with_own_schema(&self, parts: &[String]) -> Vec<String> {
+        match parts {
+            [schema, name] if schema == ANY_SCHEMA => {
+                <[&str; 2]>::from(self.split(name)).map(String::from).into()
+            }
+            _ => parts.into(),
+        }
+    }
+
+    /// Fails if a point in the name parts a schema from a table in the catalog and not in the statement, or the reverse.
+    fn as_written(&self, name: String, parts: &[String]) -> Result<String> {
+        match (self.split(&name), parts) {
+            ((_, own), [.., last]) if own == last => Ok(name),
+            ((PUBLIC, _), [.., schema, _]) => Err(unknown_schema(schema)),
+            ((schema, own), _) => Err(Error::new(
+                Code::Unsupported,
+                format!(
+                    "no name in public can be {name:?}, since there is a schema {schema:?}; for what is in that, write {schema:?}.{own:?}"
+                ),
+            )),
+        }
+    }
+
+    fn new_name(&self, parts: &[String], is_temporary: bool) -> Result<String> {
         let (written, name) = self.written_schema(parts)?;
         let refusal = |code, why: &str| Err(Error::new(code, why));
         match (written, self.temporary_schema()) {

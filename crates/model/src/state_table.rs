@@ -14,6 +14,28 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Catalog, HiddenReason, Table, TableId, TableSpec, View};
 
+/// In the name of a state table's column of distinct counts, the seed of their hash follows this.
+pub const SEEDED: &str = " seeded ";
+
+/// A column's name as it may be shown.
+pub fn without_seed(column: &str) -> &str {
+    split_seed(column).map_or(column, |(name, _)| name)
+}
+
+/// The name of a view's key never begins with `#`.
+fn split_seed(column: &str) -> Option<(&str, i64)> {
+    let (name, seed) = column.split_once(SEEDED).filter(|_| column.starts_with('#'))?;
+    Some((name, seed.parse().ok()?))
+}
+
+impl TableSpec {
+    /// The seed of a state table's distinct counts, if it has one. The cluster's own would not do, since a
+    /// backup takes them to other clusters.
+    pub fn sketch_seed(&self) -> Option<i64> {
+        self.columns.iter().find_map(|column| Some(split_seed(&column.name)?.1))
+    }
+}
+
 /// What a state table is filled from. `ALTER TABLE` leaves this alone, so its columns keep their meaning.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StateSource {

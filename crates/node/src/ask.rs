@@ -249,7 +249,7 @@ impl Front {
 
     async fn subject(&self, sql: &str) -> Result<Subject> {
         // Even this look at a long statement is left to a sandbox.
-        if sql.len() <= LONG_TEXT_BYTES && !Subject::may_be_system(sql) {
+        if sql.len() <= LONG_TEXT_BYTES && Subject::is_plainly_data(sql) {
             return Ok(Subject::Data { sql: sql.into(), facts: Vec::new() });
         }
         self.sandboxed.subject(sql).await

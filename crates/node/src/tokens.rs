@@ -78,7 +78,7 @@ impl Tokens {
                 // This machine's clock may be slow.
                 let now_micros = host.wall_clock_micros().max(ledger.recorded_micros());
                 let rights = ledger.tokens().get(&hash).and_then(|it| it.rights_at(now_micros));
-                Ok(rights.map(|rights| (rights, left)))
+                Ok(rights.map(|rights| (rights.under(&ledger.catalog()), left)))
             }
             Self::ByRelay { relay, vouched } => {
                 let known = vouched.lock().get(&hash).cloned();

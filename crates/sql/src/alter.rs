@@ -15,8 +15,7 @@ use datafusion::{
     },
 };
 use tallyfold_model::{
-    Catalog, Code, Declaration, Error, PUBLIC, Right, Table, TableSpec, TemporarySchema, View,
-    ViewId,
+    Catalog, Code, Declaration, Error, Right, Table, TableSpec, TemporarySchema, View, ViewId,
 };
 
 use crate::{
@@ -24,10 +23,11 @@ use crate::{
     ddl::{self, relation_name},
     declare::columns::Draft,
     error::{bad_sql, carry, unsupported},
-    full_name, plain_view,
+    plain_view,
     planner::typed,
     quoted_name, state_tables,
     syntax::{self, name_of, visit_sources},
+    text::source_name,
 };
 
 const WHAT_CAN_BE_DONE: &str = "ALTER TABLE can ADD, DROP, ALTER and RENAME a column, ADD and DROP a CHECK, RENAME TO, and SET (retention = '...')";
@@ -121,9 +121,7 @@ fn statement(
 /// `RENAME TO`, of a table or a view. It stays in its schema, unless the new name has another.
 fn rename(name: String, to: &ast::ObjectName, catalog: &Catalog) -> Result<Statement> {
     let mut to = to.clone();
-    if let [only] = &syntax::parts_of(&to)[..]
-        && catalog.split(only).0 == PUBLIC
-    {
+    if to.0.len() == 1 {
         to.0.insert(
             0,
             ast::ObjectNamePart::Identifier(Ident::with_quote('"', catalog.split(&name).0)),
@@ -277,7 +275,7 @@ pub(crate) fn as_before(
         true => quoted_name(&former.name),
         false => format!("{} AS {}", quoted_name(&altered.name), quoted_name(&former.name)),
     });
-    format!("(SELECT {} FROM {})", Vec::from_iter(columns).join(", "), full_name(&altered.name))
+    format!("(SELECT {} FROM {})", Vec::from_iter(columns).join(", "), source_name(&altered.name))
 }
 
 /// A view's fragment, in which columns go by their positions, and the names of its own columns.

@@ -30,9 +30,9 @@ pub(crate) const LONGEST_NAME_BYTES: usize = 63;
 const OPTIONS: [&str; 6] =
     ["time_column", "cluster_by", "retention", "expiry", "placement", "version_column"];
 
-/// The catalog's name for a table or a view, which need not exist.
+/// The catalog's name for a table or a view that a statement changes, which need not exist.
 pub(crate) fn relation_name(name: &ast::ObjectName, catalog: &Catalog) -> Result<String> {
-    catalog.resolve(&parts_of(name)).map_err(carry)
+    catalog.resolve_target(&parts_of(name)).map_err(carry)
 }
 
 /// The same for one that is to be made.

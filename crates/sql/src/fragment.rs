@@ -13,7 +13,7 @@ use datafusion::{
     },
     logical_expr::{Expr, ExprSchemable, lit},
 };
-use tallyfold_model::{Result, Table, TableId};
+use tallyfold_model::{Result, Table, TableId, without_seed};
 use tallyfold_summary::Statistic;
 
 use crate::{
@@ -200,10 +200,13 @@ pub(crate) fn written(expr: &Expr) -> String {
                     value.data_type().is_numeric() || value.data_type() == DataType::Boolean;
                 if is_bare { text } else { format!("'{text}'") }
             }
+            Expr::Column(it) if without_seed(&it.name) != it.name => without_seed(&it.name).into(),
             _ if let Some((listed, values)) = Listed::of(&node) => listed.written(values),
             _ if let Some((lookup, arguments)) = Lookup::of(&node) => lookup.written(arguments),
             Expr::ScalarFunction(call) => match (call.name(), &call.args[..]) {
                 ("cast", [value, to]) => format!("{value}::{to}"),
+                // Whoever knows the seed can choose values that spoil the estimate.
+                (crate::scalar::SEEDED_HASH, [value, _]) => value.to_string(),
                 ("extract", [value, unit]) => format!("extract({unit} FROM {value})"),
                 (op @ ("+" | "-" | "*" | "/" | "%" | "||"), [left, right]) => {
                     format!("({left} {op} {right})")

@@ -7,16 +7,63 @@ use arrow::datatypes::DataType;
 use datafusion::{
     error::Result,
     logical_expr::{LogicalPlan, TableSource, ident},
+    sql::sqlparser::{keywords::Keyword, tokenizer::Token},
 };
 use tallyfold_model::TableSpec;
 
-use crate::{quoted_name, relations::unnamed_scan, scalar, types};
+use crate::{
+    error::{bad_sql, carry},
+    quoted_name,
+    relations::unnamed_scan,
+    scalar,
+    text::tokens,
+    types,
+};
 
 /// In this schema, each table goes by its name in the catalog and has all its columns, in their stored order.
 /// A write finds its rows there, since it must carry the values of dropped columns along.
 pub(crate) const STORED: &str = "\u{2}stored";
 /// The same, and each column has its stored type.
 pub(crate) const RAW: &str = "\u{2}raw";
+
+/// The name of a dropped column begins with this.
+pub(crate) const DROPPED: &str = ".dropped.";
+
+/// False for nearly every text that [`refuse_private_names`] lets pass.
+pub(crate) fn may_have_private_names(sql: &str) -> bool {
+    [STORED, RAW, DROPPED].iter().any(|name| sql.contains(name))
+}
+
+/// Fails if a client's text has a name that is for generated statements alone. Those reach dropped columns, and the
+/// temporary tables of all sessions.
+pub(crate) fn refuse_private_names(sql: &str) -> Result<()> {
+    if !may_have_private_names(sql) {
+        return Ok(());
+    }
+    let tokens = Vec::from_iter(tokens(sql).map_err(carry)?.map(|(token, _)| token));
+    // A declaration reads no rows by such a name, and that of a restored table may list its dropped columns.
+    let declares = matches!(tokens.first(), Some(Token::Word(it)) if matches!(it.keyword, Keyword::CREATE | Keyword::ALTER));
+    for (at, token) in tokens.iter().enumerate() {
+        let name = match token {
+            Token::Word(word) => &word.value,
+            // The parser takes a text beside a point for a name.
+            Token::SingleQuotedString(text)
+                if tokens
+                    .iter()
+                    .skip(at.saturating_sub(1))
+                    .take(3)
+                    .any(|it| *it == Token::Period) =>
+            {
+                text
+            }
+            _ => continue,
+        };
+        if [STORED, RAW].contains(&&**name) || name.starts_with(DROPPED) && !declares {
+            return Err(bad_sql(format!("the name {name:?} is reserved")));
+        }
+    }
+    Ok(())
+}
 
 /// What a `FROM` names to read a table's rows exactly as they are stored, in any session.
 pub fn stored_rows(table: &str) -> String {

@@ -26,7 +26,7 @@ use crate::{
     names::Names,
     planner::{check_view_in_zone, guarded, typed},
     syntax::{self, name_of, shown_name, visit_sources},
-    text::STATEMENT_TIME,
+    text::{STATEMENT_TIME, source_name},
     types::canonical,
     typing,
 };
@@ -175,11 +175,11 @@ fn readers<'a>(name: &'a str, catalog: &'a Catalog) -> impl Iterator<Item = (&'a
 /// Refuses a rename that a view could not follow, as one with `public.t.*` cannot.
 pub(crate) fn check_rename(name: &str, new_name: &str, catalog: &Catalog) -> Result<()> {
     let mut with_both = catalog.clone();
-    let synonym = PlainView::new(ViewId(0), format!("SELECT * FROM {}", crate::full_name(name)));
+    let synonym = PlainView::new(ViewId(0), format!("SELECT * FROM {}", source_name(name)));
     with_both.plain_views.insert(new_name.into(), synonym.into());
     let has_plan = |select: &str| metadata(select, &with_both, 0.into()).is_some();
     for (reader, select) in readers(name, catalog) {
-        if !has_plan(&reading_from(&select, &[(name.into(), crate::full_name(new_name))].into())?)
+        if !has_plan(&reading_from(&select, &[(name.into(), source_name(new_name))].into())?)
             && has_plan(&select)
         {
             return Err(cannot_follow(reader));

@@ -96,7 +96,7 @@ impl Planner {
                     false => catalog.dropped_states(name).is_some(),
                 };
                 let name = catalog
-                    .resolve_among(&syntax::parts_of(&name), is_dropped)
+                    .resolve_target_among(&syntax::parts_of(&name), is_dropped)
                     .map_err(crate::error::carry)?;
                 if is_table {
                     Ok(Statement::UndropTable(name))

@@ -104,3 +104,30 @@ pub enum Statement {
         query: Query,
     },
 }
+
+impl Statement {
+    /// The table that it declares, or declares anew.
+    pub fn declared_mut(&mut self) -> Option<&mut TableSpec> {
+        match self {
+            Self::CreateTable { spec, .. } | Self::AlterTable { spec, .. } => Some(spec),
+            Self::ChangeView(change) => match &mut **change {
+                ViewChange::Create { spec, .. } => Some(spec),
+                _ => None,
+            },
+            _ => None,
+        }
+    }
+
+    /// The name that it may give to a table or a view.
+    pub fn new_name(&self) -> Option<&str> {
+        match self {
+            Self::CreateTable { spec, .. } | Self::AlterTable { spec, .. } => Some(&spec.name),
+            Self::UndropTable(name)
+            | Self::CreateView { name, .. }
+            | Self::CreatePlainView { name, .. }
+            | Self::Declare(Declaration::RenameView { new_name: name, .. }) => Some(name),
+            Self::ChangeView(change) => Some(change.name()),
+            _ => None,
+        }
+    }
+}

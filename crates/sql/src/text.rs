@@ -10,7 +10,7 @@ use datafusion::sql::sqlparser::{
     keywords::Keyword,
     tokenizer::{Location, Token, Tokenizer},
 };
-use tallyfold_model::{Code, Error, Result};
+use tallyfold_model::{ANY_SCHEMA, Code, Error, PUBLIC, Result};
 
 use crate::{error_of, syntax};
 
@@ -150,9 +150,15 @@ pub fn quoted_name(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
 }
 
-/// What stands for the table or view with this name in the catalog, whatever the search path and the `WITH` queries are.
+/// What stands for the table or view with this name in the catalog as the target of a change, whatever the search path is.
 pub fn full_name(relation: &str) -> String {
-    format!("public.{}", quoted_name(relation))
+    let schema = if relation.contains('.') { ANY_SCHEMA } else { PUBLIC };
+    format!("{schema}.{}", quoted_name(relation))
+}
+
+/// The same in a query, whatever its `WITH` queries are.
+pub(crate) fn source_name(relation: &str) -> String {
+    format!("{PUBLIC}.{}", quoted_name(relation))
 }
 
 /// Which parameter `$n` is, counted from 0.

@@ -51,7 +51,7 @@ mod wire;
 
 pub use narrowing::Thinning;
 pub use numeric::{Moment, Numeric, Rounding};
-pub use seed::{hash_seed, set_hash_seed};
+pub use seed::{draw_seed, hash_seed, set_hash_seed};
 pub use states::States;
 pub use statistic::{Bound, Fraction, Kind, Regression, Statistic};
 pub use subtraction::Remainder;

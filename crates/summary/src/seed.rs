@@ -4,7 +4,10 @@
 //! values could choose the estimate. All sketches that are ever merged need the same seed, so it is
 //! drawn once for a cluster, and each of the cluster's processes is told it before it makes any.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::{
+    hash::{BuildHasher, RandomState},
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+};
 
 static SEED: AtomicU64 = AtomicU64::new(0);
 
@@ -17,4 +20,9 @@ pub fn hash_seed() -> u64 {
 /// Sets it, unless it has been set.
 pub fn set_hash_seed(seed: u64) {
     SEED.compare_exchange(0, seed, Relaxed, Relaxed).ok();
+}
+
+/// A new seed that tells nothing of this process's. A simulation, which must repeat itself, gets none.
+pub fn draw_seed() -> Option<i64> {
+    (hash_seed() != 0).then(|| RandomState::new().hash_one(()) as i64)
 }

@@ -88,9 +88,9 @@ impl<'a> ColumnBuilder<'a> {
 
     /// Gives a row that leaves the column out its default, or NULL.
     pub fn push_absent(&mut self, rules: &ColumnRules, budget: &mut Budget) -> Result<()> {
-        match &rules.default {
-            Some(ColumnDefault::Constant(value)) => self.push(value, budget),
-            _ => self.push_null(),
+        match rules.default.as_ref().and_then(ColumnDefault::constant) {
+            Some(value) => self.push(value, budget),
+            None => self.push_null(),
         }
     }
 

@@ -149,7 +149,7 @@ impl Definitions {
         if Arc::ptr_eq(before, &self.catalog) {
             return;
         }
-        let names = before.names.after(before, &self.catalog, at);
+        let names = self.catalog.names.after(before, &self.catalog, at);
         let catalog = self.catalog_mut(at);
         catalog.last_ddl = at;
         catalog.names = names.into();

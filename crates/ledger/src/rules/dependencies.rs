@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Catalog, Result, Snapshot, ViewId};
+use tallyfold_model::{Catalog, Result, Snapshot, TemporarySchema, ViewId};
 
 use super::refusals::conflict;
 
@@ -17,6 +17,9 @@ pub struct Dependencies {
     read: BTreeMap<String, Snapshot>,
     /// The names that are dropped or replaced, each with the newest plain view that was known then.
     withdrawn: BTreeMap<String, Option<ViewId>>,
+    /// The schema that a new name begins with, and whether it exists. A step of its own takes this to the ledger.
+    #[serde(skip)]
+    pub(super) schema: Option<(String, bool)>,
 }
 
 impl Dependencies {
@@ -30,7 +33,14 @@ impl Dependencies {
         Self {
             read: read.into_iter().map(|name| (name.clone(), committed.version)).collect(),
             withdrawn: withdrawn.into_iter().map(|name| (name.clone(), newest)).collect(),
+            schema: None,
         }
+    }
+
+    /// Adds that a new table or view is to lie in the schema in which its statement saw it.
+    pub fn add_schema_of(&mut self, name: &str, committed: &Catalog) {
+        let schema = name.split_once('.').filter(|_| TemporarySchema::of(name).is_none());
+        self.schema = schema.map(|(it, _)| (it.into(), committed.schemas.contains_key(it)));
     }
 
     pub(super) fn is_empty(&self) -> bool {

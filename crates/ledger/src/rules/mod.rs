@@ -25,6 +25,7 @@
 mod alter;
 mod amendment;
 mod answers;
+mod cascaded_views;
 mod catalog;
 mod claims;
 mod clock;
@@ -47,6 +48,7 @@ mod membership;
 mod offsets;
 mod records;
 mod refusals;
+mod remade_views;
 mod removals;
 mod staged;
 mod state;

@@ -172,6 +172,13 @@ pub enum Step {
         /// Its name.
         name: String,
     },
+    /// Changes nothing, but fails if a schema has been made or dropped, so that a new name would lie in another.
+    SameSchema {
+        /// What that name has before its first point.
+        name: String,
+        /// Whether there was such a schema.
+        exists: bool,
+    },
 }
 
 /// The rows that a `DELETE` has counted. No other transaction may have deleted any of them since.

@@ -85,9 +85,13 @@ impl Transaction {
     /// Puts the checks of its own steps before them, as the last thing before its commit. They do not
     /// count against its size. Its earlier checks stay in front, since these may drop a table anew.
     pub fn put_first(&mut self, checks: Vec<Step>) {
-        use Step::{SameDependencies, SameNames, Unchanged};
-        let is_check =
-            |it: &&Step| matches!(it, Unchanged { .. } | SameNames { .. } | SameDependencies(_));
+        use Step::{SameDependencies, SameNames, SameSchema, Unchanged};
+        let is_check = |it: &&Step| {
+            matches!(
+                it,
+                Unchanged { .. } | SameNames { .. } | SameDependencies(_) | SameSchema { .. }
+            )
+        };
         let (earlier, own) = self.steps.split_at(self.steps.iter().take_while(is_check).count());
         *self = Self { steps: Arc::new([earlier, &checks, own].concat()), ..Self::default() };
     }
@@ -111,6 +115,15 @@ impl Transaction {
 
     /// Lets it go on only while the dependencies of its latest statement hold, too.
     pub fn depend_on(&mut self, mut dependencies: Dependencies) {
+        if let Some((name, exists)) = dependencies.schema.take()
+            && !self
+                .steps
+                .iter()
+                .any(|it| matches!(it, Step::SameSchema { name: it, .. } if *it == name))
+        {
+            Arc::make_mut(&mut self.steps).insert(0, Step::SameSchema { name, exists });
+            (self.applied, self.bytes) = Default::default();
+        }
         if dependencies.is_empty() {
             return;
         }

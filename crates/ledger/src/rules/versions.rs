@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Code, Error, Layout, NodeId, Result, Version};
+use tallyfold_model::{Code, Error, Layout, NodeId, Result, Version, ViewChange};
 
 use super::{
     claims::KeyChange,
@@ -117,8 +117,8 @@ impl Change {
             Self::Token(..)
             | Self::CorrectTime { .. }
             | Self::ReplaceWriter { .. }
-            | Self::CheckedGiveUp { .. }
-            | Self::ReserveTableWithin { .. } => Version::FIRST,
+            | Self::CheckedGiveUp { .. } => Version::FIRST,
+            Self::ReserveTableWithin { spec, .. } => spec.since(),
         }
     }
 }
@@ -179,15 +179,19 @@ impl MembershipChange {
 impl Step {
     fn since(&self) -> Version {
         match self {
-            Self::CreateTable(..)
-            | Self::DropTable { .. }
+            Self::CreateTable(spec) => spec.since(),
+            Self::AlterTable(alter) => alter.spec.since(),
+            Self::SameSchema { .. } => Version::V11,
+            Self::ChangeView(
+                ViewChange::Create { source, .. } | ViewChange::Attach { source, .. },
+            ) => source.first_spec.since(),
+            Self::DropTable { .. }
             | Self::CreateView { .. }
             | Self::DropView { .. }
             | Self::CreatePlainView { .. }
             | Self::DropPlainView(..)
             | Self::SoftDropTable { .. }
             | Self::UndropTable { .. }
-            | Self::AlterTable(..)
             | Self::Insert { .. }
             | Self::Unchanged { .. }
             | Self::Delete { .. }

@@ -38,7 +38,7 @@ impl Front {
         let committed = before(request.deadline(), self.catalog()).await?;
         request.now_micros(self.host.wall_clock_micros());
         let catalog = request.catalog(committed)?;
-        let name = catalog.resolve(name)?;
+        let name = catalog.resolve_target(name)?;
         request.rights.require_on(Right::Write, &name)?;
         Ok((table_to_write(&catalog, &name)?.clone(), self.ledger.applied()))
     }

@@ -5,8 +5,12 @@
 //! has a right. Which *tables* a token may use needs no check here, since a statement is planned
 //! against [a catalog](super::QueryRequest::catalog) that has no others.
 
+use std::sync::Arc;
+
 use tallyfold_ledger::{AlterTable, CountedRows, Ledger, Step};
-use tallyfold_model::{Catalog, Code, Declaration, Error, Result, Right, Rights, ViewChange};
+use tallyfold_model::{
+    Catalog, Code, Declaration, Error, PUBLIC, Result, Right, Rights, Table, ViewChange,
+};
 use tallyfold_sql::{Planned, PlannedQuery, Statement};
 
 pub fn authorize(
@@ -36,9 +40,10 @@ pub fn authorize_step(rights: &Rights, step: &Step) -> Result<()> {
         Step::Unchanged { .. } | Step::SameNames { .. } => {
             rights.require(Right::Read).or_else(|_| rights.require_somewhere(Right::Write))
         }
-        Step::SameDependencies(_) | Step::Checked(_) | Step::NoLoss { .. } => {
-            rights.require(Right::Read)
-        }
+        Step::SameDependencies(_)
+        | Step::SameSchema { .. }
+        | Step::Checked(_)
+        | Step::NoLoss { .. } => rights.require(Right::Read),
         Step::StillLocked(_) => rights.require_somewhere(Right::Write),
         Step::Insert { name, .. } | Step::Advance { name, .. } => {
             rights.require_on(Right::Write, name)
@@ -63,19 +68,31 @@ pub fn authorize_step(rights: &Rights, step: &Step) -> Result<()> {
     }
 }
 
-/// Fails if a step gives a committed table a name by which a limited token would newly reach it.
+/// Fails if a step gives a committed table or plain view a name by which a limited token would newly reach it.
 pub fn check_renames(ledger: &Ledger, steps: &[Step]) -> Result<()> {
     let (catalog, tokens) = (ledger.catalog(), ledger.tokens());
     for step in steps {
-        if let Step::AlterTable(alter) = step
-            && let Some(table) = catalog.tables.get(&alter.id)
-        {
-            tokens
-                .values()
-                .try_for_each(|it| it.check_rename(&table.spec.name, &alter.spec.name))?;
+        let (former, name) = match step {
+            Step::AlterTable(AlterTable { id, spec, .. }) => {
+                (catalog.tables.get(id).map(|table| &table.spec.name), &spec.name)
+            }
+            Step::Declare(Declaration::RenameView { id, new_name, .. }) => {
+                (catalog.plain_views.iter().find(|it| it.1.id == *id).map(|it| it.0), new_name)
+            }
+            _ => continue,
+        };
+        if let Some(former) = former {
+            tokens.values().try_for_each(|token| token.check_rename(former, name))?;
         }
     }
     Ok(())
+}
+
+/// The materialized views that go and come with a table, also those that can still be brought back.
+fn views_along<'a>(table: &'a Table, catalog: &'a Catalog) -> impl Iterator<Item = &'a str> {
+    let views = catalog.views_of(table.id).chain(table.dropped_views().unwrap_or_default());
+    let states = catalog.state_tables(table.id).map(|states| &*states.spec.name);
+    views.map(|view| &*view.name).chain(states)
 }
 
 fn authorize_change(
@@ -85,7 +102,26 @@ fn authorize_change(
     committed: &Catalog,
 ) -> Result<()> {
     let name_of = |table| &catalog.tables[table].spec.name;
-    let create = |name: &str| rights.require_on(Right::Admin, name);
+    // While a schema is absent, a name that begins with it lies in `public`.
+    let own = |name: &str| match catalog.split(name).0 {
+        PUBLIC => rights.require(Right::Admin),
+        _ => rights.require_on(Right::Admin, name),
+    };
+    let create = |name: &str| {
+        own(name)?;
+        // The ledger would refuse the name as a rival's, and the statement would be tried again in vain.
+        let table = committed.view(name).and_then(|view| committed.tables.get(&view.table));
+        match table.is_some_and(|it| rights.require_table(&it.spec.name).is_err()) {
+            true => Err(Error::new(
+                Code::Forbidden,
+                format!("{name:?} is a view that this token is not for"),
+            )),
+            false => Ok(()),
+        }
+    };
+    let own_views = |table: Option<&Arc<Table>>| {
+        table.into_iter().flat_map(|it| views_along(it, catalog)).try_for_each(own)
+    };
     // The statement was planned without the views that its token cannot see, and might break them.
     let change = |name: &str| {
         create(name)?;
@@ -112,7 +148,8 @@ fn authorize_change(
         }
         Statement::Truncate(id) => rights.require_on(Right::Remove, name_of(id)),
         Statement::CreateTable { spec, .. } => create(&spec.name),
-        Statement::UndropTable(name) | Statement::CreateView { name, .. } => create(name),
+        Statement::UndropTable(name) => create(name).and(own_views(catalog.dropped_table(name))),
+        Statement::CreateView { name, .. } => create(name),
         Statement::AlterTable { id, spec, only_renames: true, .. } => {
             create(name_of(id)).and_then(|()| create(&spec.name))
         }
@@ -128,9 +165,16 @@ fn authorize_change(
             }
             create(view.name())
         }
-        Statement::Declare(declaration) => create(&declaration.subject()),
-        Statement::DropTable { name, .. }
-        | Statement::DropView { name, .. }
-        | Statement::CreatePlainView { name, .. } => change(name),
+        Statement::Declare(declaration) => rights.require_on(Right::Admin, &declaration.subject()),
+        // There is nothing to drop, perhaps not even a schema yet.
+        Statement::DropTable { name, purge: false, .. } | Statement::DropView { name, .. }
+            if !catalog.has_name(name) =>
+        {
+            rights.require_on(Right::Admin, name)
+        }
+        Statement::DropTable { name, .. } => {
+            change(name).and(own_views(catalog.table(name).ok().or(catalog.dropped_table(name))))
+        }
+        Statement::DropView { name, .. } | Statement::CreatePlainView { name, .. } => change(name),
     }
 }

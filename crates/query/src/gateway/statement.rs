@@ -7,7 +7,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tallyfold_host::{Class, Place, Work};
 use tallyfold_ledger::Transaction;
-use tallyfold_model::{Catalog, Code, Error, Result, Snapshot};
+use tallyfold_model::{Catalog, Code, Error, Result, Snapshot, Version};
 use tallyfold_sql::{Clock, LONG_TEXT_BYTES, Planned, PlannedQuery};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -241,17 +241,20 @@ impl<'a> Statement<'a> {
                 );
                 deleting.await.map_err(|_| self.request.too_late())??
             }
-            Planned::Change(change) => {
+            Planned::Change(mut change) => {
+                let mut dependencies =
+                    super::ddl::dependencies_of(&change, &self.catalog, &self.committed);
+                if !self.gateway.net.versions().has(Version::V11) {
+                    change.declared_mut().into_iter().for_each(|spec| spec.keep_to_version_10());
+                } else if let Some(name) = change.new_name() {
+                    dependencies.add_schema_of(name, &self.committed);
+                }
                 let grace = self.gateway.ledger.undrop_grace();
                 let uncommitted = super::ddl::step_of(&change, &self.catalog, grace)?;
                 let stats = self.stats.clone();
                 Answer {
                     uncommitted,
-                    dependencies: super::ddl::dependencies_of(
-                        &change,
-                        &self.catalog,
-                        &self.committed,
-                    ),
+                    dependencies,
                     parts: match change {
                         tallyfold_sql::Statement::AlterTable { then, .. } => then,
                         _ => Vec::new(),

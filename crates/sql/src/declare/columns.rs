@@ -20,7 +20,7 @@ use crate::{
     ddl::{check_width, checked_name, column_position, free_name},
     error::{bad_sql, carry, unsupported},
     full_name,
-    layout::STORED,
+    layout::{DROPPED, STORED},
     quoted, quoted_name,
     syntax::{self, name_of, sql_of},
     type_name, types,
@@ -275,6 +275,12 @@ impl Draft {
         } else if is_same && using.is_none() {
             return Ok(());
         }
+        if rules.default == Some(ColumnDefault::Serial) {
+            return Err(unsupported(format!(
+                "\"{}\" numbers its rows, and so cannot be given another type; drop its default first",
+                former.name
+            )));
+        }
         let (takes_null, default) = (self.spec.takes_null(at), rules::default_sql(&self.spec, at));
         let (new, checks) = (self.spec.columns.len(), self.spec.declared.checks.clone());
         let fill = match using {
@@ -327,7 +333,7 @@ impl Draft {
                 columns[at].name
             )));
         }
-        let name = free_name(&format!(".dropped.{}", at + 1), ".", |name| {
+        let name = free_name(&format!("{DROPPED}{}", at + 1), ".", |name| {
             columns.iter().any(|it| it.name == name)
         });
         self.rename(at, name)?;

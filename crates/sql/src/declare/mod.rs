@@ -80,8 +80,9 @@ pub(crate) fn plan(
                     || purge
                         && catalog.dropped_table(name).or(catalog.dropped_states(name)).is_some()
             };
-            let names =
-                names.iter().map(|it| catalog.resolve_among(&parts_of(it), exists).map_err(carry));
+            let names = names
+                .iter()
+                .map(|it| catalog.resolve_target_among(&parts_of(it), exists).map_err(carry));
             let mut names = names.collect::<Result<Vec<_>>>()?;
             if names.len() != 1 || cascade {
                 return Ok(compound::drop(kind, &names, [if_exists, cascade, purge], catalog));

@@ -31,7 +31,7 @@ pub(super) fn comment(
         )));
     }
     let of_kind = |kind| {
-        let name = catalog.resolve(parts).map_err(carry)?;
+        let name = catalog.resolve_target(parts).map_err(carry)?;
         check_kind(kind, &name, catalog).map(|()| (name, 0))
     };
     let (name, number) = match (object, parts) {
@@ -42,7 +42,7 @@ pub(super) fn comment(
             (name_in(schema, ""), 0)
         }
         (CommentObject::Column, [relation @ .., column]) if !relation.is_empty() => {
-            let name = catalog.resolve(relation).map_err(carry)?;
+            let name = catalog.resolve_target(relation).map_err(carry)?;
             let position = positions(&name, std::slice::from_ref(column), catalog, clock)?[0];
             (name, position + 1)
         }

@@ -6,7 +6,10 @@ use std::{
     sync::Arc,
 };
 
-use arrow::array::{Array, AsArray, RecordBatch};
+use arrow::{
+    array::{Array, AsArray, RecordBatch},
+    datatypes::DataType,
+};
 use datafusion::{
     error::Result,
     logical_expr::{lit, utils::conjunction},
@@ -22,10 +25,15 @@ use crate::{
     ddl::view_fragment,
     error::{bad_sql, carry, unsupported},
     insert::check_assignable,
+    layout::type_in_queries,
+    names::Names,
     planner::{check_view_in_zone, guarded, typed},
     program::Compiled,
     quoted, quoted_name,
     syntax::{self, name_of, sql_of},
+    type_name,
+    types::is_wall_clock,
+    typing::typed_with_kinds,
     walk::{walk_expressions, walk_expressions_mut},
     write::{find_subquery, require_one_for_each_row, unnamed_rows},
 };
@@ -43,49 +51,86 @@ pub(super) fn default_of(
     clock: Clock,
 ) -> Result<Option<ColumnDefault>> {
     require_plain(&mut syntax::parse_expr(value)?)?;
-    let column = &table.columns[at];
-    let plan = |value: &str, clock| {
-        typed(syntax::parse_query(&format!("SELECT {value}"))?, &Catalog::default(), clock)
-    };
-    check_assignable(plan(value, Some(clock))?.schema().field(0).data_type(), column)?;
-    let text = format!("CAST({value} AS {})::text", type_in_casts(table, at));
-    let planned = plan(&text, Some(clock))?;
-    if plan(&text, None).is_err() {
+    let select = |value: &str| syntax::parse_query(&format!("SELECT {value}"));
+    let catalog = Catalog::default();
+    let plan = Names::of_view(&catalog, Some(clock)).plan(select(value)?)?;
+    let (plan, own_types) = typed_with_kinds(plan, Some(clock))?;
+    check_assignable(plan.schema().field(0).data_type(), &table.columns[at])?;
+    let cast = format!("CAST({value} AS {})", type_in_casts(table, at));
+    typed(select(&cast)?, &catalog, Some(clock))?;
+    if typed(select(&cast)?, &catalog, None).is_err() {
         return Ok(Some(ColumnDefault::Timed(value.into())));
     }
+    let Some(in_column) = constant_text(&cast, clock)? else { return Ok(None) };
+    let is_decimal = matches!(table.columns[at].column_type, ColumnType::Decimal { .. });
+    let original = match &own_types[0] {
+        // A quoted constant has the column's type from the start, but not its digits.
+        DataType::Utf8 if is_decimal => constant_text(value, clock)?
+            .filter(|text| text.trim().parse::<f64>().is_ok_and(f64::is_finite))
+            .map(|text| text.trim().into()),
+        DataType::Utf8 | DataType::Boolean => None,
+        own if own.is_numeric() && !own.is_floating() => constant_text(value, clock)?,
+        own if *own == type_in_queries(table, at) => None,
+        own => {
+            let of_type = match own {
+                _ if is_wall_clock(own) => "timestamp".into(),
+                DataType::Timestamp(..) => "timestamptz".into(),
+                _ => type_name(own).to_lowercase(),
+            };
+            constant_text(value, clock)?.map(|text| format!("{}::{of_type}", quoted(&text)))
+        }
+    };
+    Ok(Some(match original.filter(|it| *it != constant_sql(&in_column, table, at)) {
+        Some(original) => ColumnDefault::Cast { value: in_column, original },
+        None => ColumnDefault::Constant(in_column),
+    }))
+}
+
+/// The value of an expression of constants as a text, unless it is NULL.
+fn constant_text(value: &str, clock: Clock) -> Result<Option<String>> {
+    let select = syntax::parse_query(&format!("SELECT ({value})::text"))?;
+    let planned = typed(select, &Catalog::default(), Some(clock))?;
     let one_row = unnamed_rows(vec![Arc::new(arrow::array::NullArray::new(1))]).map_err(carry)?;
     let program = Compiled::new(&planned.expressions(), &datafusion::common::DFSchema::empty());
     let values = program.and_then(|it| it.evaluate(&one_row)).map_err(carry)?.remove(0);
-    Ok(values
-        .is_valid(0)
-        .then(|| ColumnDefault::Constant(values.as_string::<i32>().value(0).into())))
+    Ok(values.is_valid(0).then(|| values.as_string::<i32>().value(0).into()))
+}
+
+/// The SQL for a value of a column.
+fn constant_sql(text: &str, table: &TableSpec, at: usize) -> String {
+    use ColumnType::{BigInt, Boolean, Decimal, Int};
+    match table.columns[at].column_type {
+        Boolean | Int | BigInt | Decimal { .. } => text.into(),
+        _ => format!("{}::{}", quoted(text), type_in_casts(table, at).to_lowercase()),
+    }
 }
 
 /// What `DEFAULT` stands for in a column.
 pub(crate) fn default_sql(table: &TableSpec, at: usize) -> String {
-    let of_type = type_in_casts(table, at).to_lowercase();
     match &table.rules(at).default {
         None => "NULL".into(),
-        Some(ColumnDefault::Timed(value)) => value.clone(),
+        Some(ColumnDefault::Timed(value) | ColumnDefault::Cast { original: value, .. }) => {
+            value.clone()
+        }
         // Tools know a serial column by this text.
         Some(ColumnDefault::Serial) => format!(
             "nextval({}::regclass)",
             quoted(&format!("{}_{}_seq", table.name, table.columns[at].name))
         ),
-        Some(ColumnDefault::Constant(text)) => match table.columns[at].column_type {
-            ColumnType::Boolean
-            | ColumnType::Int
-            | ColumnType::BigInt
-            | ColumnType::Decimal { .. } => text.clone(),
-            _ => format!("{}::{of_type}", quoted(text)),
-        },
+        Some(ColumnDefault::Constant(text)) => constant_sql(text, table, at),
     }
 }
 
-/// A query for the present values of those defaults that read the clock, each under its column's name, if there are any.
+/// A query for the present values of those defaults that read the clock or the session's zone, each under its column's name, if there are any.
 pub fn timed_defaults(table: &TableSpec) -> Option<String> {
     let timed = table.declared.columns.iter().filter_map(|(&at, rules)| {
-        let Some(ColumnDefault::Timed(value)) = &rules.default else { return None };
+        let is_time = rules.is_time
+            || matches!(table.columns[at].column_type, ColumnType::Timestamp | ColumnType::Date);
+        let value = match rules.default.as_ref()? {
+            ColumnDefault::Timed(value) => value,
+            ColumnDefault::Cast { original, .. } if is_time => original,
+            _ => return None,
+        };
         let as_stored = if rules.is_time { "::text" } else { "" };
         Some(format!(
             "CAST({value} AS {}){as_stored} AS {}",

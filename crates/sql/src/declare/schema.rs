@@ -26,6 +26,12 @@ pub(super) fn create(
             "the schema \"{name}\" cannot begin with pg_, or have a point"
         )));
     }
+    if let Some(relation) = catalog.public_relation_within(&name) {
+        return Err(unsupported(format!(
+            "the schema \"{name}\" would take public.{} for its own; rename that first",
+            quoted_name(relation)
+        )));
+    }
     Ok(Statement::Declare(Declaration::CreateSchema(name)))
 }
 

@@ -29,7 +29,9 @@ use super::{
         any_node, as_correlated, as_own, columns_of, conjoin, conjuncts, filtered, has_subquery,
         is_correlated, outer_columns, subquery_of, substitute, without_copies,
     },
-    gather, has_rows, is_in_place, is_rows,
+    gather,
+    guards::guard_lookups,
+    has_rows, is_in_place, is_rows,
     matching::Matching,
     placement::Placer,
     reads_table,
@@ -70,7 +72,7 @@ pub(super) fn rewrite(placer: &mut Placer, step: LogicalPlan) -> Result<LogicalP
             Ok(lookup.unwrap_or(node))
         })?;
         if is_complete {
-            return Ok(looked_up);
+            return guard_lookups(looked_up);
         }
         placer.steps.truncate(steps_before);
     }

@@ -20,6 +20,7 @@ mod number_template;
 mod numeric;
 mod output;
 mod regex;
+mod seeded_hash;
 mod sort_key;
 mod string;
 mod text_template;
@@ -53,6 +54,7 @@ pub use format::as_text;
 pub(crate) use number_template::places_of_template;
 pub use output::client_text;
 use output::output_text;
+pub(crate) use seeded_hash::SEEDED_HASH;
 use time::calendar;
 pub(crate) use time::{
     calendar::shift, interval::plain as plain_interval, local::shift_in_zone,
@@ -105,6 +107,7 @@ static BUILTINS: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(|| {
         text_template::BUILTINS,
         folds::BUILTINS,
         key_range::BUILTINS,
+        seeded_hash::BUILTINS,
     ];
     let builtins = lists.into_iter().flatten();
     builtins.map(|builtin| Arc::new(ScalarUDF::from(Function(builtin)))).collect()

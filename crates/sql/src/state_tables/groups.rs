@@ -218,11 +218,15 @@ impl Groups {
             let Some(key) = self.over_keys(&self.inlined(key, schema)?)? else { return Ok(None) };
             columns.push(ident(group_name(position(&mut groups, key))));
         }
-        for call in aggregate.aggr_expr.iter().filter_map(call_of) {
+        let calls = || aggregate.aggr_expr.iter().filter_map(call_of);
+        let merges = calls().any(|call| call.func.name() == MERGED);
+        for call in calls() {
             let Some(value) = call.params.args.first() else { return Ok(None) };
             let value = self.inlined(value, schema)?;
             let column = match statistic_of(&call.func) {
                 _ if call.params.distinct => None,
+                // As a stored column it would have the view's seed, which many views lack.
+                Some(Statistic::ApproxCountDistinct) if !merges && self.states.is_some() => None,
                 Some(outer) => {
                     let types = [
                         call.params.args[0].get_type(schema)?,

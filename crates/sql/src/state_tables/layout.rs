@@ -3,7 +3,7 @@
 //!
 //! The catalog has only the view's text, from which each node derives the layout again. Stored rows rest
 //! on it, so it must stay the same for the same text. Each column's name says what it holds, and a layout
-//! that does not match those names is refused.
+//! that does not match those names is refused. That of a distinct count also has the view's [seed](TableSpec::sketch_seed).
 
 use std::{sync::Arc, time::Duration};
 
@@ -11,9 +11,11 @@ use arrow::datatypes::DataType;
 use datafusion::{
     common::{DFSchema, ScalarValue},
     error::Result,
-    logical_expr::{Expr, ExprSchemable, LogicalPlan, ident},
+    logical_expr::{Expr, ExprSchemable, LogicalPlan, ident, lit},
 };
-use tallyfold_model::{Catalog, Column, ColumnType, Error, Expiry, StateSource, Table, TableSpec};
+use tallyfold_model::{
+    Catalog, Column, ColumnType, Error, Expiry, SEEDED, StateSource, Table, TableSpec,
+};
 use tallyfold_summary::Kind;
 
 use super::groups::Groups;
@@ -41,20 +43,22 @@ pub(crate) struct Layout {
     time_column: usize,
     /// How much later than that column's value the rows of a group may be.
     pub(super) bucket: Duration,
+    /// A view from before version 11 has none.
+    pub(super) seed: Option<i64>,
 }
 
 impl Layout {
     /// That of an existing state table.
     pub(crate) fn of(states: &Table, table: &Table) -> Result<Self> {
         let source = states.state_source().ok_or_else(|| carry(Error::met_a_bug()))?;
-        let layout = Self::derive(source, table)?;
+        let layout = Self::derive(source, table, states.spec.sketch_seed())?;
         match layout.spec(String::new())?.columns == states.spec.columns {
             true => Ok(layout),
             false => Err(misfit(states)),
         }
     }
 
-    pub(super) fn derive(source: &StateSource, table: &Table) -> Result<Self> {
+    pub(super) fn derive(source: &StateSource, table: &Table, seed: Option<i64>) -> Result<Self> {
         let former = former_table(source, table);
         let catalog =
             Catalog { tables: [(table.id, Arc::new(former.clone()))].into(), ..Catalog::default() };
@@ -74,7 +78,7 @@ impl Layout {
         };
         let mut states = Vec::new();
         for Measure { statistic, argument } in &measures {
-            for column in stored_columns(statistic, argument, &now)? {
+            for column in stored_columns(statistic, argument, &now, seed)? {
                 position(&mut states, column);
             }
         }
@@ -99,6 +103,7 @@ impl Layout {
             key_names,
             time_column,
             bucket,
+            seed,
         })
     }
 
@@ -110,8 +115,14 @@ impl Layout {
 
     /// The declaration of a state table, as yet without a retention.
     pub(super) fn spec(&self, name: String) -> Result<TableSpec> {
-        let keys = self.key_names.iter().map(|name| name.clone().ok_or("key"));
-        let names = keys.chain(self.states.iter().map(|it| Err(word_for(&it.statistic))));
+        let keys = self.key_names.iter().map(|name| name.clone().ok_or(String::from("key")));
+        let state = |it: &Measure| match (self.seed, word_for(&it.statistic)) {
+            (Some(seed), word) if it.statistic.kind() == Kind::PortableSketch => {
+                format!("{word}{SEEDED}{seed}")
+            }
+            (_, word) => word.into(),
+        };
+        let names = keys.chain(self.states.iter().map(state).map(Err));
         let schema = self.fragment().output_schema(&self.table).map_err(carry)?;
         let mut columns = Vec::new();
         for ((nth, name), field) in (1..).zip(names).zip(schema.fields()) {
@@ -155,13 +166,19 @@ pub(super) fn stored_columns(
     statistic: &Statistic,
     argument: &Expr,
     rows: &DFSchema,
+    seed: Option<i64>,
 ) -> Result<Vec<Measure>> {
     let input = argument.get_type(rows)?;
     // Of a bare column's distinct values, partitions would send only how many are theirs alone.
     let argument = match statistic.kind() {
         Kind::DistinctValues => scalar::cast(argument.clone(), &input)?,
+        Kind::DistinctSketch if let Some(seed) = seed => {
+            let value = typing::Typer::of(rows).comparable(argument.clone())?;
+            scalar::call(scalar::SEEDED_HASH, vec![value, lit(seed)])
+        }
         _ => argument.clone(),
     };
+    let argument = typing::fold(argument);
     let columns = statistic.stored_columns(&input).into_iter();
     Ok(columns.map(|statistic| Measure { statistic, argument: argument.clone() }).collect())
 }

@@ -177,10 +177,17 @@ fn merged_with(
     for (name, Measure { statistic, argument }) in measures {
         let of_rows = with_keys(&argument, &groups.keys)?;
         let mut places = Vec::new();
-        for (nth, column) in stored_columns(&statistic, &of_rows, rows)?.into_iter().enumerate() {
+        let stored = stored_columns(&statistic, &of_rows, rows, layout.seed)?;
+        let input = stored[0].argument.get_type(rows)?;
+        for (nth, column) in stored.into_iter().enumerate() {
             let of_states = if reads_keys(&argument) {
-                stored_columns(&statistic, &with_keys(&argument, &kept_keys)?, scan.schema())?
-                    .remove(nth)
+                stored_columns(
+                    &statistic,
+                    &with_keys(&argument, &kept_keys)?,
+                    scan.schema(),
+                    layout.seed,
+                )?
+                .remove(nth)
             } else {
                 let wanted =
                     Measure { argument: groups.over_table(&column.argument)?, ..column.clone() };
@@ -196,7 +203,7 @@ fn merged_with(
             };
             places.push(position(&mut columns, [column, of_states]));
         }
-        statistics.push((name, statistic, of_rows.get_type(rows)?, places));
+        statistics.push((name, statistic, input, places));
     }
     let side = |side: usize| {
         Vec::from_iter(

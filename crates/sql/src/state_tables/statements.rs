@@ -62,7 +62,7 @@ pub(crate) fn create(
     require_free(&name, catalog)?;
     let first_spec = catalog.tables[&table].spec.clone().into();
     let source = StateSource { table, select, first_spec, retention, is_dropped: false };
-    let layout = Layout::derive(&source, &catalog.tables[&table])?;
+    let layout = Layout::derive(&source, &catalog.tables[&table], tallyfold_summary::draw_seed())?;
     statement(ViewChange::Create {
         spec: with_retention(layout.spec(name)?, &layout, retention),
         source,

@@ -112,8 +112,12 @@ impl Fact {
 }
 
 impl Subject {
-    /// False for nearly every statement about data, at far less cost than parsing it.
-    pub fn may_be_system(sql: &str) -> bool {
+    /// True for nearly every statement about data, at far less cost than parsing it.
+    pub fn is_plainly_data(sql: &str) -> bool {
+        !Self::may_be_system(sql) && !crate::layout::may_have_private_names(sql)
+    }
+
+    fn may_be_system(sql: &str) -> bool {
         let sql = sql.to_ascii_lowercase();
         let words = sql.split(|c: char| !c.is_alphanumeric() && c != '_');
         words.filter(|word| !word.is_empty()).any(|word| {
@@ -124,6 +128,7 @@ impl Subject {
     }
 
     pub(crate) fn of(sql: &str) -> Result<Self> {
+        crate::layout::refuse_private_names(sql)?;
         let may_be_system = Self::may_be_system(sql) && syntax::parse_undrop(sql).is_none();
         let statement = may_be_system.then(|| syntax::parse(sql)).transpose()?;
         let Some(ast::Statement::Query(mut query)) =

@@ -14,11 +14,11 @@ use crate::{
     Clock, Planner, Values,
     ddl::{column_position, relation_name},
     error::{bad_sql, carry, unsupported},
-    full_name,
     insert::{default_of, is_default, type_parameter},
     layout, quoted_name,
     state_tables::internal_name,
     syntax::{self, name_of, parts_of, sql_of},
+    text::source_name,
     walk::{Walk, WalkMut, walk_expressions},
 };
 
@@ -67,7 +67,7 @@ impl<'a> Target<'a> {
         Ok(catalog.states_named(&relation_name(name, catalog)?).map(|table| {
             let alias = alias.map(name_of).or(parts_of(name).pop()).unwrap_or_default();
             let [relation, view] =
-                [quoted_name(&internal_name(table)), full_name(&table.spec.name)]
+                [quoted_name(&internal_name(table)), source_name(&table.spec.name)]
                     .map(|name| format!("{name} AS {}", quoted_name(&alias)));
             let with = with.map(sql_of).unwrap_or_default();
             (Self { catalog, table, alias, relation, with }, view)

@@ -4,11 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use tallyfold_backup::{Manifest, TableManifest, ViewManifest};
 use tallyfold_model::{Catalog, PlainView, TableSpec, ViewId, name_in};
-use tallyfold_sql::present_text;
-
-pub fn identifier(name: &str) -> String {
-    format!("\"{}\"", name.replace('"', "\"\""))
-}
+use tallyfold_sql::{full_name, present_text};
 
 /// A table as it first was, without its rules.
 pub fn first_spec(table: &TableManifest, name: String) -> TableSpec {
@@ -17,7 +13,7 @@ pub fn first_spec(table: &TableManifest, name: String) -> TableSpec {
 }
 
 pub fn materialized_view(view: &ViewManifest) -> String {
-    format!("CREATE MATERIALIZED VIEW {} AS {}", identifier(&view.name), view.select)
+    format!("CREATE MATERIALIZED VIEW {} AS {}", full_name(&view.name), view.select)
 }
 
 /// A catalog that can tell the schema in a name of a backup.
@@ -52,5 +48,5 @@ fn interval(time: Duration) -> String {
 }
 
 pub fn retention(table: &str, time: Duration) -> String {
-    format!("ALTER TABLE {} SET (retention = '{}')", identifier(table), interval(time))
+    format!("ALTER TABLE {} SET (retention = '{}')", full_name(table), interval(time))
 }

@@ -32,7 +32,7 @@ use super::{
     admin::Admin,
     batch::Batch,
     check::{Twins, check_files, rows_in},
-    declarations::{self, identifier, indexes_in},
+    declarations::{self, indexes_in},
     marker::Marker,
     progress::Progress,
     states::defer_retentions,
@@ -485,7 +485,7 @@ impl Restore {
                 table.spec.declared.clone(),
             ))
             .await?;
-            let name = identifier(&table.spec.name);
+            let name = tallyfold_sql::full_name(&table.spec.name);
             self.execute(&format!("ALTER TABLE {temporary} RENAME TO {name}")).await?;
         }
         for (table, &id) in tables.iter().zip(filled) {

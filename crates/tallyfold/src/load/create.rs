@@ -81,6 +81,9 @@ fn declaration(table: &str, columns: Guesses, args: &Args) -> Result<String> {
         none if none.is_empty() => none,
         options => format!(" WITH ({options})"),
     };
-    let table = quoted(table, "\"");
+    let table = match table.contains('.') {
+        true => tallyfold_sql::full_name(&table.to_lowercase()),
+        false => quoted(table, "\""),
+    };
     Ok(format!("CREATE TABLE IF NOT EXISTS {table} (\n{}\n){with}", lines.join(",\n")))
 }

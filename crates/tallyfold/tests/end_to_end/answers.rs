@@ -96,3 +96,24 @@ async fn each_cluster_draws_its_own_hash_and_all_its_processes_use_it() {
     }
     assert_ne!(estimates[0], estimates[1]);
 }
+
+#[tokio::test]
+async fn each_view_that_outlives_its_rows_draws_its_own_hash() {
+    let cluster = Cluster::start(1);
+    cluster.ask("CREATE TABLE t WITH (time_column = 'ts') AS SELECT n % 10 page, n * 1000 visitor, now() ts \
+        FROM generate_series(1, 50000) n").await;
+    let mut estimates = Vec::new();
+    for view in ["a", "b"] {
+        cluster
+            .ask(&format!(
+                "CREATE MATERIALIZED VIEW {view} WITH (retention = 'forever') AS \
+            SELECT page, approx_count_distinct(visitor) n, approx_count_distinct(1) one FROM t GROUP BY 1"
+            ))
+            .await;
+        let plausible = format!("SELECT count(*) FROM {view} WHERE n * one BETWEEN 4600 AND 5400");
+        assert_eq!(cluster.rows(&plausible).await, json!([[10]]));
+        estimates.push(cluster.rows(&format!("SELECT n FROM {view} ORDER BY page")).await);
+    }
+    assert_ne!(estimates[0], estimates[1]);
+    assert!(!cluster.rows("EXPLAIN SELECT n FROM a").await.to_string().contains("seeded"));
+}

@@ -223,3 +223,45 @@ async fn the_owner_of_a_schema_may_do_everything_with_its_batches() {
         assert_eq!(owner.retract(table, "p", 0).await.is_ok(), is_allowed, "{table}");
     }
 }
+
+#[tokio::test]
+async fn the_owner_of_a_schema_has_nothing_in_public() {
+    let cluster = Cluster::secure(1);
+    let token = cluster.token("create dbt --rights read --tables other --schemas sales");
+    cluster.ask(r#"CREATE TABLE "sales.2026" AS SELECT 1 AS n"#).await;
+    let owner = cluster.bearer(0, Some(&token));
+    for sql in
+        [r#"SELECT * FROM "sales.2026""#, r#"DROP TABLE "sales.2026""#, "CREATE SCHEMA sales"]
+    {
+        assert!(owner.ask(&QueryRequest::new(sql)).await.is_err(), "{sql}");
+    }
+    assert!(owner.put("sales.2026", "p", 0, Format::Csv, "n\n1\n".into()).await.is_err());
+    cluster.ask(r#"ALTER TABLE "sales.2026" RENAME TO sales_2026"#).await;
+    let create = QueryRequest::new(r#"CREATE TABLE "sales.own" (n INT)"#);
+    assert_eq!(refusal(owner.ask(&create).await).code, "forbidden");
+    owner.ask(&QueryRequest::new("CREATE SCHEMA sales")).await.unwrap();
+}
+
+#[tokio::test]
+async fn views_stay_out_of_the_reach_of_other_tokens() {
+    let cluster = Cluster::secure(1);
+    let token = cluster.token("create dbt --rights read --tables shown --schemas s");
+    for sql in [
+        "CREATE SCHEMA s",
+        "CREATE TABLE s.t (ts TIMESTAMP) WITH (time_column = 'ts')",
+        "CREATE MATERIALIZED VIEW kept WITH (retention = 'forever') AS SELECT count(*) FROM s.t",
+        "CREATE TABLE secret (n INT)",
+        "CREATE MATERIALIZED VIEW s.hidden AS SELECT count(*) FROM secret",
+        "CREATE VIEW margins AS SELECT 7 AS n",
+    ] {
+        cluster.ask(sql).await;
+    }
+    let (owner, admin) = (cluster.bearer(0, Some(&token)), cluster.client(0));
+    for (client, sql) in [
+        (&owner, "DROP TABLE s.t PURGE"),
+        (&owner, "CREATE TABLE s.hidden (n INT)"),
+        (&admin, "ALTER VIEW margins RENAME TO shown"),
+    ] {
+        assert_eq!(refusal(client.ask(&QueryRequest::new(sql)).await).code, "forbidden", "{sql}");
+    }
+}

@@ -14,13 +14,14 @@ use serde::{
 use tallyfold_model::{Snapshot, TableId, Version};
 
 use super::State;
-use crate::rules::expiries::Expiries;
+use crate::rules::{cascaded_views::CascadedViews, expiries::Expiries};
 
 /// What the ledger keeps only once version 11 is active. A rule must not change it before then.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Extension {
     /// For each table that has had a row with a time.
     pub(super) expiries: BTreeMap<TableId, Expiries>,
+    pub(super) cascaded_views: CascadedViews,
 }
 
 impl State {

@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tallyfold_model::{Predicate, Result, RetentionWatermark, Shard, Snapshot, TableId, ViewId};
+use tallyfold_model::{
+    Declaration, Predicate, Result, RetentionWatermark, Shard, Snapshot, TableId, ViewId,
+};
 
 use super::State;
 use crate::rules::{
@@ -10,6 +12,7 @@ use crate::rules::{
     commit::Commit,
     records::{Record, Records},
     refusals::{conflict, too_old},
+    remade_views::pass_names_to_remade_views,
     staged::{Staged, taken, unusable},
     step::{CountedRows, FIRST_PENDING_ID, Step},
 };
@@ -31,6 +34,13 @@ impl State {
         let mut draft = self.clone();
         draft.take_steps(at, steps, &staged.reserved, now_micros)?;
         draft.definitions.require_space(&self.definitions.catalog)?;
+        if draft.is_extended()
+            && !Arc::ptr_eq(&draft.definitions.catalog, &self.definitions.catalog)
+        {
+            let (before, after) = (&self.definitions.catalog, draft.definitions.catalog_mut(at));
+            draft.extension.cascaded_views.follow(at, before, after);
+            pass_names_to_remade_views(steps, before, after);
+        }
         draft.definitions.note_ddl(at, &self.definitions.catalog);
         for (shard, record) in draft.count_staged(at, staged.commits)? {
             records.add(shard, record);
@@ -106,6 +116,18 @@ impl State {
                     if self.has_changed(id, since) {
                         return Err(conflict(format!("changed the rows of {name:?}")));
                     }
+                }
+                Step::SameSchema { name, exists } => {
+                    if before.schemas.contains_key(&name) != exists {
+                        return Err(conflict(format!("created or dropped the schema {name:?}")));
+                    }
+                }
+                Step::Declare(Declaration::CreateSchema(schema))
+                    if self.is_extended()
+                        && let Some(name) =
+                            self.definitions.catalog.public_relation_within(&schema) =>
+                {
+                    return Err(conflict(format!("created {name:?} in public")));
                 }
                 Step::Checked(_) | Step::StillLocked(_) => {}
                 Step::ChangeView(change) => {

@@ -66,3 +66,103 @@ async fn a_temporary_table_is_out_of_reach_over_http() {
     assert_eq!(refusal(saved).code, "unknown_table");
     assert_eq!(client.ask("SELECT sum(n) FROM mine"), "T N 7 C Z");
 }
+
+#[tokio::test]
+async fn a_point_within_quotes_names_no_schema() {
+    let cluster = Cluster::start(1);
+    let mut client = Client::ready(&cluster);
+    let made =
+        r#"CREATE TABLE "a.t" AS SELECT 1 n; CREATE SCHEMA b; CREATE TABLE b.t AS SELECT 2 n"#;
+    assert_eq!(client.ask(made), "C C C Z");
+    for (sql, reply) in [
+        ("CREATE SCHEMA a", "0A000 Z"),
+        ("DROP TABLE a.t", "3F000 Z"),
+        ("DELETE FROM a.t", "3F000 Z"),
+        (r#"DROP TABLE IF EXISTS "b.t""#, "0A000 Z"),
+        (r#"TRUNCATE public."b.t""#, "0A000 Z"),
+        (r#"UPDATE "b.t" SET n = 0"#, "0A000 Z"),
+        (r#"CREATE TABLE public."b.u" (n INT)"#, "0A000 Z"),
+        (r#"ALTER TABLE "a.t" RENAME TO "b.u""#, "0A000 Z"),
+        (r#"SELECT x.n + y.n FROM "a.t" x, b.t y"#, "T N 3 C Z"),
+        (r#"DROP SCHEMA b CASCADE; DROP TABLE "a.t" CASCADE"#, "C C Z"),
+        ("UNDROP TABLE b.t", "3F000 Z"),
+        ("CREATE SCHEMA b; UNDROP TABLE b.t", "C C Z"),
+    ] {
+        assert_eq!(client.ask(sql), reply, "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn a_client_cannot_write_the_names_of_generated_statements() {
+    let cluster = Cluster::start(1);
+    cluster.ask("CREATE TABLE t AS SELECT 1 AS n, 7 AS secret").await;
+    cluster.ask("ALTER TABLE t DROP COLUMN secret").await;
+    let mut client = Client::ready(&cluster);
+    for sql in [
+        "SELECT * FROM \"\u{2}raw\".t",
+        "SELECT * FROM '\u{2}stored'.t",
+        r#"UPDATE t SET n = ".dropped.2.""#,
+    ] {
+        assert_eq!(client.ask(sql), "42601 Z", "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn a_table_is_committed_only_into_the_schema_that_it_was_made_in() {
+    let cluster = Cluster::start(1);
+    cluster.ask("CREATE SCHEMA a").await;
+    let mut client = Client::ready(&cluster);
+    for (ours, theirs) in [
+        ("CREATE TABLE a.t (n INT)", "DROP SCHEMA a"),
+        (r#"CREATE TABLE "b.t" (n INT)"#, "CREATE SCHEMA b"),
+        ("CREATE SCHEMA c", r#"CREATE TABLE "c.t" (n INT)"#),
+    ] {
+        assert_eq!(client.ask(&format!("BEGIN; {ours}")), "C C ZT");
+        cluster.ask(theirs).await;
+        assert_eq!(client.ask("COMMIT"), "40001 Z", "{ours}");
+    }
+}
+
+#[tokio::test]
+async fn undrop_brings_back_the_views_of_a_cascade_that_still_mean_the_same() {
+    let cluster = Cluster::start(1);
+    let mut client = Client::ready(&cluster);
+    client.ask(
+        "CREATE TABLE a AS SELECT 1 n; CREATE TABLE b AS SELECT 2 m; CREATE TABLE c AS SELECT 3 k;
+        CREATE VIEW v AS SELECT n AS w FROM a; CREATE VIEW w AS SELECT * FROM v;
+        CREATE VIEW ab AS SELECT * FROM w, b; CREATE VIEW ac AS SELECT * FROM a, c;
+        CREATE VIEW taken AS SELECT * FROM a; CREATE VIEW gone AS SELECT * FROM a",
+    );
+    for (sql, left) in [
+        ("DROP VIEW gone", "a,ab,ac,b,c,taken,v,w"),
+        ("DROP TABLE a, b CASCADE", "c"),
+        ("ALTER TABLE c ADD COLUMN more INT", "c"),
+        ("CREATE VIEW taken AS SELECT 4 AS n", "c,taken"),
+        ("UNDROP TABLE a", "a,c,taken,v,w"),
+        ("UNDROP TABLE b", "a,ab,b,c,taken,v,w"),
+    ] {
+        cluster.ask(sql).await;
+        assert_eq!(cluster.rows(RELATIONS).await, json!([[left]]), "{sql}");
+    }
+    assert_eq!(cluster.rows("SELECT * FROM ab, taken").await, json!([[1, 2, 4]]));
+}
+
+#[tokio::test]
+async fn a_view_that_is_made_anew_keeps_its_past() {
+    let cluster = Cluster::start(1);
+    let view = "CREATE MATERIALIZED VIEW v WITH (retention = 'forever') AS SELECT max(n) FROM t";
+    cluster.ask("CREATE TABLE t WITH (time_column = 'ts') AS SELECT 1 n, now() ts").await;
+    cluster.ask(view).await;
+    let (mut client, mut reader) = (Client::ready(&cluster), Client::ready(&cluster));
+    let heard = client.ask("SELECT tallyfold_snapshot() FROM t");
+    reader.ask(&format!("SET as_of = {}", heard.split(' ').nth(2).unwrap()));
+    cluster.ask("INSERT INTO t VALUES (2, now())").await;
+    for (changes, past) in [
+        (&["ALTER TABLE t RENAME ts TO at"][..], "T N 1 C Z"),
+        (&["DROP VIEW v", "UNDROP MATERIALIZED VIEW v"], "T N 1 C Z"),
+        (&[&format!("DROP VIEW v; {view}; ALTER TABLE t RENAME at TO ts")], "42P01 Z"),
+    ] {
+        changes.iter().for_each(|sql| drop(client.ask(sql)));
+        assert_eq!(reader.ask("SELECT * FROM v"), past, "{changes:?}");
+    }
+}
