@@ -628,11 +628,13 @@ async fn a_run_saves_nothing_beyond_a_rivals_half_line() {
     load(&cluster, "a.csv", csv(0..2).as_bytes(), &[]).unwrap();
     std::fs::write(cluster.local.dir().join("half.csv"), csv(0..2) + "2,").unwrap();
     let mut rival = Some(cluster.command(&["load", "t", "half.csv", "--as", "a.csv"]));
-    let url = relay(cluster.node(0).http, move |request| {
+    // The refusal of its first new batch is lost for a while, in which later ones could pass.
+    let mut losses = 0..4;
+    let url = forging_relay(cluster.node(0).http, move |request, reply| {
         if let Some(mut rival) = rival.take_if(|_| request.contains("identities")) {
             assert!(rival.status().unwrap().success());
         }
-        true
+        !reply.starts_with(b"HTTP/1.1 409") || losses.next().is_none()
     });
     load(&cluster, "a.csv", whole.as_bytes(), &["--url", &url]).unwrap_err();
     raw(url.parse().unwrap(), "GET /healthz HTTP/1.1\r\nhost: localhost\r\n\r\n", false);
