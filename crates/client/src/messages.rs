@@ -258,7 +258,7 @@ pub struct View {
 }
 
 /// One batch of a snapshot.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listed {
     /// Who sent it.
     pub producer: String,

@@ -4,8 +4,8 @@
 
 **Cause.** A statement takes the row and leaves its batch, so the replacement retracted nothing.
 
-**Fix.** `load` fetches that batch first. If its row is gone, it leaves the line out, loads the rest, and fails once with the line's number.
+**Fix.** `load` fetches that batch first. If its row is gone, it leaves the line out, loads the rest, and fails once with the line's number. The ledger sees no rows, so `load` looks again after a replacement, at the snapshot before it, and retracts the new row if the half had just been taken.
 
 **Test.** The case, and `load::altered::half_a_line_that_a_statement_has_taken_is_not_replaced` in `end_to_end`.
 
-**Cost.** The ledger sees no rows, so a statement in the moment between that fetch and the replacement is still missed.
+**Cost.** Two fetches for each grown line. A statement between the first and the replacement is still missed if the load is killed just then, or if it was an erasure.

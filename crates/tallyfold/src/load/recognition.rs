@@ -8,8 +8,8 @@ use arrow::{
     compute::{concat_batches, take_record_batch},
     ipc::reader::StreamReader,
 };
-use tallyfold_client::Client;
-use tallyfold_model::{BatchId, TableSpec};
+use tallyfold_client::{Client, Listed};
+use tallyfold_model::{BatchId, Code, TableSpec};
 use tokio::time::sleep;
 
 use super::{
@@ -20,6 +20,7 @@ use super::{
     piece::Piece,
     stub::may_be_cut_from,
 };
+use crate::connect::is_refusal;
 
 /// A load that has claimed a file is taken to have stopped if so many listings lack its first batch.
 const MOST_LOOKS: u32 = 12;
@@ -151,8 +152,7 @@ impl Loader {
             let to = to.clone();
             async move { to.fetch(&self.table.spec.name, &batch.producer, batch.seq).await }
         };
-        let body = self.gateways.request(fetch).await.outcome?;
-        let parts: Vec<_> = StreamReader::try_new(&body[..], None)?.collect::<Result<_, _>>()?;
+        let parts = parts_of(&self.gateways.request(fetch).await.outcome?)?;
         let rows = parts.iter().map(|part| part.num_rows() as u64).sum();
         let first = parts.iter().find(|part| part.num_rows() > 0);
         // A slice would keep all the rows in memory.
@@ -160,6 +160,20 @@ impl Loader {
         let found = (first.transpose()?, rows);
         self.fetched.borrow_mut().insert(batch.clone(), found.clone());
         Ok(found)
+    }
+
+    /// Whether a saved batch is known to have had no row left at a snapshot.
+    pub(super) async fn was_empty(&self, batch: &BatchId, snapshot: u64) -> Result<bool> {
+        let batch =
+            &Listed { producer: batch.producer.clone(), seq: batch.seq, ..Listed::default() };
+        let fetch = |to: &Client| {
+            let to = to.clone();
+            async move { to.fetch_at(&self.table.spec.name, batch, None, snapshot).await }
+        };
+        match self.gateways.request(fetch).await.outcome {
+            Err(failure) if is_refusal(&failure, Code::Expired) => Ok(false),
+            body => Ok(parts_of(&body?)?.iter().all(|part| part.num_rows() == 0)),
+        }
     }
 
     /// Fails if a file's only row may be the first of another, cut short. No hash can tell that.
@@ -266,6 +280,10 @@ impl Loader {
         let pieces = pieces.take_while(|piece| piece.rows.start < MOST_ROWS as u64);
         Ok(pieces.take_while(|piece| !piece.ends_in_open_line()).collect())
     }
+}
+
+fn parts_of(stream: &[u8]) -> Result<Vec<RecordBatch>> {
+    Ok(StreamReader::try_new(stream, None)?.collect::<Result<_, _>>()?)
 }
 
 /// The rows of some pieces, up to the first piece that does not fit a declaration.

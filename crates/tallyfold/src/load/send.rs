@@ -219,6 +219,15 @@ impl<'a> Load<'a> {
             Ok(tallyfold_client::Saved { receipt, expired_rows, .. }) => {
                 let Receipt { snapshot, duplicate, .. } = receipt;
                 self.snapshot.update(|newest| newest.max(snapshot));
+                // The ledger sees no rows, so it cannot refuse a replacement whose half has just been taken.
+                if let Some(half) = &replaced
+                    && self.loader.was_empty(half, snapshot - 1).await?
+                {
+                    self.retract(&batch).await?;
+                    self.left_half.get_or_init(|| ready.batch.place_of(1));
+                    self.tally(&self.removed_rows, 1);
+                    return Ok(Span { batch, end: rows.end, digest, is_removed: true });
+                }
                 self.grown_rows.update(|rows| rows + u64::from(replaced.is_some()));
                 self.expired_rows.update(|rows| rows + expired_rows);
                 let tally = match duplicate {

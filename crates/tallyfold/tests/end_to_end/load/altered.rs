@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use super::{BATCH, csv, holds_once_each, load, says};
-use crate::harness::Cluster;
+use crate::{harness::Cluster, relay::relay};
 
 #[tokio::test]
 async fn a_file_and_its_copy_are_known_after_any_alteration() {
@@ -64,12 +64,24 @@ async fn rows_that_a_keyed_table_has_left_out_are_counted_and_still_belong_to_th
 #[tokio::test]
 async fn half_a_line_that_a_statement_has_taken_is_not_replaced() {
     let cluster = Cluster::start(1);
-    for (statement, left) in [("UPDATE t SET wh = -wh", 1), ("DELETE FROM t WHERE n = 2", 0)] {
+    let (update, delete) = ("UPDATE t SET wh = -wh", "DELETE FROM t WHERE n = 2");
+    // A statement comes at the start, or just after the load has found the half in its batch.
+    let (start, fetch) = ("GET /v1/tables?", "GET /v1/tables/t/batches/");
+    for (statement, after, left) in
+        [(update, start, 1), (delete, start, 0), (update, fetch, 1), (delete, fetch, 0)]
+    {
         cluster.ask("DROP TABLE IF EXISTS t PURGE").await;
         load(&cluster, "a", b"n,wh\n1,100\n2,25", &[]).unwrap();
-        cluster.ask(statement).await;
+        let mut rival = Some(cluster.command(&["sql", "-c", statement]));
+        let url = relay(cluster.node(0).http, move |request| {
+            let rival = rival.take_if(|_| request.starts_with(after));
+            rival.is_none_or(|mut rival| rival.output().unwrap().status.success())
+        });
         let grown = b"n,wh\n1,100\n2,250\n3,300\n";
-        says(load(&cluster, "a", grown, &[]).unwrap_err(), "line 3 was saved as half a line");
+        says(
+            load(&cluster, "a", grown, &["--url", &url]).unwrap_err(),
+            "line 3 was saved as half a line",
+        );
         load(&cluster, "a", grown, &[]).unwrap();
         let counts = cluster.rows("SELECT count(*) FILTER (WHERE n = 2), max(n) FROM t").await;
         assert_eq!(counts, json!([[left, 3]]));
