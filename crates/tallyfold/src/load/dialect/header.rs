@@ -97,18 +97,24 @@ pub fn require_titles(
         let known = row.fields.iter().filter(|it| column_named(table, it.trim()).is_some());
         known.count() >= table.columns.len().min(2) && row.fields.len() > 1
     };
+    // Titles often are pairs such as `From,2026-01-01`, which may be filled up with empty fields.
+    let is_as_wide =
+        |row: &Record| row.fields.len() >= names.len() && !is_padded_title(row, names.len());
     let is_row = |row: &&Record| {
-        let fields = row.fields.iter().map(|field| field.trim()).zip(names);
-        let typed = fields.filter(|(_, name)| !Field::of(table, name).is_text());
-        let typed = Vec::from_iter(typed.map(|(field, _)| field));
-        let misfits = typed.iter().filter(|it| !is_value(it) && !is_null_word(it)).count();
-        let fits = match typed.len() {
-            0 => names.len() > 1 && !is_padded_title(row, names.len()),
-            all => 2 * misfits <= all && typed.iter().any(|it| is_value(it)),
+        let fields =
+            row.fields.iter().zip(names).map(|(it, name)| (it.trim(), Field::of(table, name)));
+        let typed = Vec::from_iter(fields.filter(|(_, to)| !to.is_text()));
+        let fits = |&(word, to): &(&str, Field)| match to.column_type.arrow() {
+            kind if kind.is_numeric() => may_be_number(word),
+            kind => !kind.is_temporal() || is_value(word),
         };
-        fits && row.fields.len() >= names.len() && filled_width(row) <= names.len()
+        is_as_wide(row)
+            && filled_width(row) <= names.len()
+            && (names.len() > 1 || typed.iter().any(fits))
+            && typed.iter().all(|it| fits(it) || is_null_word(it.0))
     };
-    if let Some(other) = above.iter().find(is_header).or_else(|| table_among(above)) {
+    let other_table = || table_among(above).filter(|header| is_as_wide(header));
+    if let Some(other) = above.iter().find(is_header).or_else(other_table) {
         bail!(
             "line {} begins a table that does not have only columns of {:?}, and line {line} one that \
              does. To load only the later one, say with --skip-lines how many lines stand above it",

@@ -304,15 +304,18 @@ fn names_by_place(table: &TableSpec, folders: &[Folder], rows: &[Record]) -> Res
     let in_folders =
         in_folders.filter_map(|(at, name)| Some((at, folder_of(table, folders, &name)?)));
     let in_folders = Vec::from_iter(in_folders);
-    if in_folders.is_empty() || width >= table.columns.len() {
-        return Ok(all().take(width).collect());
-    }
-    let own = Vec::from_iter(all().filter(|name| folder_of(table, folders, name).is_none()));
     let is_repeated = |&(at, folder): &(usize, &Folder)| {
         rows.iter().all(|row| row.fields.get(at) == folder.value.as_ref())
     };
+    let are_repeated = in_folders.iter().all(is_repeated);
+    // A delimiter at the end of each line is no sign of a further column.
+    let has_last = rows.iter().any(|row| row.fields.last().is_some_and(|it| !it.is_empty()));
+    if in_folders.is_empty() || width >= table.columns.len() && (has_last || are_repeated) {
+        return Ok(all().take(width).collect());
+    }
+    let own = Vec::from_iter(all().filter(|name| folder_of(table, folders, name).is_none()));
     ensure!(
-        own.len() == width && !in_folders.iter().all(is_repeated),
+        own.len() == width && !are_repeated,
         "its {width} fields may or may not include {:?}, which a folder names; name them with --columns",
         in_folders[0].1.name
     );

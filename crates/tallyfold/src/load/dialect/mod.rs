@@ -189,7 +189,7 @@ impl Dialect {
     /// A folder's value as a batch spells it. The programs that make such folders write numbers with a
     /// point, whatever their files have.
     fn respell_folder(&self, value: &str, to: Field) -> Result<Option<String>> {
-        let is_plain = to.column_type.arrow().is_numeric() && numbers::is_plain(value);
+        let is_plain = to.column_type.arrow().is_numeric() && value.parse::<f64>().is_ok();
         let is_kept = is_plain && !self.is_given_as_null(value);
         Ok(if is_kept { Some(value.into()) } else { self.respell(value, to)?.map(String::from) })
     }

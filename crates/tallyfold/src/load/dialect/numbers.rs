@@ -117,11 +117,6 @@ impl DecimalMark {
     }
 }
 
-/// Whether it is a number as a batch spells it, and no other one by a decimal comma.
-pub fn is_plain(word: &str) -> bool {
-    word.parse::<f64>().is_ok() && !(word.contains('.') && plain(word, ',').is_some())
-}
-
 /// Whether it is a number by either mark.
 pub fn may_be_number(word: &str) -> bool {
     word.parse::<f64>().is_ok() || plain(word, '.').or_else(|| plain(word, ',')).is_some()

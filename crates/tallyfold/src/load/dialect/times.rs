@@ -200,9 +200,11 @@ fn reformat(word: &str, format: &str) -> Option<(String, Option<(String, TimeZon
         let fraction = SignedDuration::from_nanos(sign * i64::from(fraction.unwrap_or(0)));
         let instant = seconds.checked_add(fraction).ok()?;
         return rest.is_empty().then(|| (instant.to_string(), None));
-    } else if parts.offset().is_some() {
-        let instant = parts.to_timestamp().ok()?;
-        return rest.is_empty().then(|| (instant.to_string(), None));
+    } else if let Some(offset) = parts.offset() {
+        // The library's instants end before the last day of 9999.
+        let as_written = |_| parts.to_datetime().map(|clock| format!("{clock}{offset}"));
+        let instant = parts.to_timestamp().map(|it| it.to_string()).or_else(as_written).ok()?;
+        return rest.is_empty().then_some((instant, None));
     }
     // `%Y` also takes the two digits of 1/2/07, which do not mean the year 7.
     let date = parts.to_date().ok().filter(|date| date.year() >= 1000)?;

@@ -108,6 +108,11 @@ async fn fields_without_a_header_pass_over_the_columns_of_folders() {
     assert_eq!(rows("2,47,500\n").await.unwrap(), json!([[2, 47, 500]]));
     says(rows("2,47\n").await.unwrap_err(), "--columns");
     says(rows("47\n").await.unwrap_err(), "--columns");
+    says(rows("47,500,\n").await.unwrap_err(), "--columns");
+
+    let priced =
+        rows_of(&cluster, "eur FLOAT8, kwh FLOAT8", "eur=1.500/a", "kwh;\n0,5;\n", &[]).await;
+    assert_eq!(priced.unwrap(), json!([[1.5, 0.5]]));
 }
 
 #[tokio::test]
@@ -118,6 +123,14 @@ async fn the_first_reading_that_fits_is_not_taken_if_another_fits_too() {
     let summed = "meter,wh,quality\nM1,1,good\nM2,2,good\n\nmeter,wh\nTotal,3\n";
     says(rows(readings, summed, &[]).await.unwrap_err(), "--skip-lines");
     assert_eq!(rows(readings, "Meter\nmeter;wh\nM1;1\n", &[]).await.unwrap(), json!([["M1", 1]]));
+    says(rows(readings, "M1,1\nmeter,wh\nM2,2\n", &[]).await.unwrap_err(), "looks like a row");
+    for described in [
+        "Meter,M1\nFrom,2026-01-01\nTo,2026-01-02\nmeter,day,wh\nM1,2026-01-01,1\n",
+        "Meter,M1,\nFrom,2026-01-01,\nTo,2026-01-02,\nmeter,day,wh\nM1,2026-01-01,1\n",
+    ] {
+        let found = rows("meter TEXT, day DATE, wh INT", described, &[]).await;
+        assert_eq!(found.unwrap(), json!([["M1", "2026-01-01", 1]]));
+    }
 
     let three = rows("a TEXT, b TEXT, c TEXT", "M0,day|night,north\n", &["--no-header"]).await;
     assert_eq!(three.unwrap(), json!([["M0", "day|night", "north"]]));
@@ -153,6 +166,9 @@ async fn no_part_of_a_time_is_dropped_or_guessed() {
     ] {
         assert_eq!(rows(path, text, flags).await.unwrap(), json!([[1, "2026-07-01T08:00:00Z"]]));
     }
+    let last =
+        rows("a", "n,ts\n1,31.12.9999 23:00 +0530\n", &["--time-format=%d.%m.%Y %H:%M %z"]).await;
+    assert_eq!(last.unwrap(), json!([[1, "9999-12-31T17:30:00Z"]]));
     let fraction = rows("a", "n,ts\n1,1767225600.25\n", &["--time-format=%s.%f"]).await;
     assert_eq!(fraction.unwrap(), json!([[1, "2026-01-01T00:00:00.250Z"]]));
 }
