@@ -148,18 +148,12 @@ async fn split(node: &Arc<Node>, table: TableId, now: i64) -> Result<()> {
 /// An idle cluster makes no checkpoints of its own accord, and a busy one too few. A sweep makes
 /// one, which shortens a restart, and then frees records.
 async fn sweep(node: Arc<Node>) {
-    let mut erasing: Option<Snapshot> = None;
     loop {
         rest(SWEEP_PAUSE).await;
         let (Ok(incarnation), Ok(view)) = (node.incarnation(), node.view()) else { continue };
         node.reserve_space().await;
         incarnation.trim_log(node.config.kept_log_bytes.max(view.index.size_bytes())).await;
-        // Erasing takes several sweeps, so a goal that followed every table's would never be reached.
-        let newest = view.head.state.removals.log_erasing();
-        erasing = erasing
-            .filter(|&goal| incarnation.log_erased_through() < goal && Some(goal) <= newest)
-            .or(newest);
-        if let Some(through) = erasing {
+        if let Some(through) = view.head.state.removals.log_erasing() {
             incarnation.erase_log(through).await;
         }
         let replica = incarnation.replica.clone();
