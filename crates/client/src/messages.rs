@@ -255,6 +255,8 @@ pub struct View {
     /// Whether it has a retention of its own.
     #[serde(default)]
     pub outlives_rows: bool,
+    /// Whether it then holds anything of rows that have expired.
+    pub has_history: Option<bool>,
 }
 
 /// One batch of a snapshot.

@@ -59,6 +59,11 @@ impl Front {
         self.ledger.newest_time_if_old(table)
     }
 
+    /// False only if a table is known to have no batch.
+    pub fn may_have_batches(&self, table: &Table) -> bool {
+        !self.ledger.shards(table.id, self.ledger.applied()).is_ok_and(|shards| shards.is_empty())
+    }
+
     /// The name of the schema for the temporary tables of one of its sessions.
     pub fn temporary_schema(&self, pid: i32) -> String {
         tallyfold_model::TemporarySchema { gateway: self.net.me(), pid }.name()

@@ -195,6 +195,11 @@ impl Allowance {
         self.check(groups.saturating_mul(32 * (columns + 1)))
     }
 
+    /// The gateway decodes a reply's texts, and copies them twice as it presents them.
+    pub fn check_texts(self, bytes: usize) -> Result<()> {
+        self.check(bytes.saturating_mul(3))
+    }
+
     /// Large states expand some eight times when they are decoded.
     pub fn check_encoded(self, bytes: usize) -> Result<()> {
         self.check(bytes.saturating_mul(8))

@@ -66,6 +66,10 @@ impl GroupPushdown {
         take_record_batch(groups, &kept).or_model()
     }
 
+    pub fn has_limit(&self) -> bool {
+        self.limit.is_some()
+    }
+
     /// The same as positions among so many groups, of whose columns only those read are made.
     pub fn choose(
         &self,

@@ -75,7 +75,7 @@ pub async fn now_micros(client: &Client) -> Result<i64> {
     answer.rows.iter().flatten().find_map(|it| it.as_i64()).context("the gateway gave no time")
 }
 
-/// A view that the query reads and that outlives its rows, if there is one.
+/// A view that the query reads and that has outlived some of its rows, if there is one.
 pub async fn lasting_view(
     client: &Client,
     planner: &Planner,
@@ -83,7 +83,8 @@ pub async fn lasting_view(
     sql: &str,
 ) -> Result<Option<String>> {
     let views = client.tables().await?.into_iter().flat_map(|table| table.views);
-    Ok(views.filter(|view| view.outlives_rows).map(|view| view.name).find(|name| {
+    let lasting = views.filter(|view| view.outlives_rows && view.has_history != Some(false));
+    Ok(lasting.map(|view| view.name).find(|name| {
         let mut without = catalog.clone();
         without.views.retain(|_, view| view.name != *name);
         planner.whole_plan(sql, &without, 0).is_err()

@@ -59,7 +59,7 @@ impl Shared {
 }
 
 #[derive(Serialize, Deserialize)]
-struct AskUrl;
+pub(super) struct AskUrl;
 
 impl Request for AskUrl {
     type Reply = Option<String>;

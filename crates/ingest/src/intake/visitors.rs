@@ -8,8 +8,10 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tallyfold_ledger::HandOver;
 use tallyfold_model::{KeyFingerprint, PartitionId, Result, RowKeys, Table, TableId};
@@ -17,6 +19,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     Shared,
+    hint::AskUrl,
     route::{KEYS_IN_A_COMMAND, Share},
 };
 use crate::cache::Cache;
@@ -104,6 +107,15 @@ impl Shared {
         }
     }
 
+    /// Whether enough of a partition's replicas answer now. This node may not have called them lately.
+    async fn has_quorum(&self, partition: PartitionId) -> bool {
+        const PATIENCE: Duration = Duration::from_secs(1);
+        let layout = self.ledger.layout();
+        let Some(partition) = layout.partitions.get(&partition) else { return false };
+        let calls = partition.replicas.iter().map(|&node| self.net.probe(node, &AskUrl, PATIENCE));
+        join_all(Vec::from_iter(calls)).await.iter().flatten().count() >= partition.write_quorum()
+    }
+
     async fn hand_over(
         &self,
         table: TableId,
@@ -111,6 +123,10 @@ impl Shared {
         owners: Vec<PartitionId>,
         to: PartitionId,
     ) -> Result<()> {
+        // A home that takes no batches would keep these keys from being saved anywhere.
+        if !self.has_quorum(to).await {
+            return Ok(());
+        }
         for visits in visits.chunks(KEYS_IN_A_COMMAND) {
             let as_far_again = |it: &Visit| {
                 it.last_time.saturating_add(it.last_time.saturating_sub(it.first_time))

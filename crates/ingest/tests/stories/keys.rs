@@ -343,6 +343,20 @@ async fn a_meter_that_has_moved_is_handed_over_and_its_past_stays() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn no_meter_is_handed_over_to_a_home_that_takes_no_batches() {
+    let mut story = Story::new().await.settled().await;
+    let (old, home) = (story.owner(3, 0), story.owner(10, 0));
+    for &worker in &story.cluster.replicas(home.0)[..2] {
+        story.cluster.kill(worker);
+    }
+    for time in 1..10 {
+        story.save(1, id("b", time as u64), &vec![(3, time)]).await.unwrap();
+        seconds(2).await;
+    }
+    assert_eq!(story.owner(3, 9), old);
+}
+
+#[tokio::test(start_paused = true)]
 async fn corrections_move_no_meter() {
     let story = Story::new().await.settled().await;
     story.save(0, id("a", 1), &readings(0..10, 500)).await.unwrap();

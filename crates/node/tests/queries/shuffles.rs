@@ -26,6 +26,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_shuffle_breaks_off_if_a_lost_partition_is_erased", || erased().boxed_local()),
     ("an_abandoned_or_late_question_stops_everywhere", || abandoned().boxed_local()),
     ("groups_beyond_the_budget_are_shuffled", || beyond_the_budget().boxed_local()),
+    ("groups_that_share_long_texts_are_sized_by_them", || shared_texts().boxed_local()),
     ("a_query_that_turns_into_a_shuffle_reads_no_row_twice", || read_once().boxed_local()),
     ("keys_that_recur_in_every_run_make_no_more_slices", || recurring_keys().boxed_local()),
     ("private_groups_stay_home_with_little_memory", || private_groups().boxed_local()),
@@ -375,5 +376,35 @@ async fn erased() -> Result<()> {
     cluster.restart(NodeId(3)).await;
     let error = answer.rows.try_collect::<Vec<_>>().await.err();
     ensure!(error.as_ref().is_some_and(|it| it.message.contains("were erased")), "{error:?}");
+    Ok(())
+}
+
+async fn shared_texts() -> Result<()> {
+    const SINGLE: Setup = Setup {
+        name: "single",
+        nodes: 3,
+        sites: 3,
+        tune: |it| (it.query.gather_bytes, it.query.slice_bytes) = (4 << 20, 1 << 20),
+    };
+    let cluster = Cluster::start(&SINGLE).await;
+    cluster.ask("CREATE TABLE t (meter BIGINT, status TEXT)", None).await?;
+    for seq in 0..10 {
+        let row = |meter: u64| format!("\n{meter},{}", (meter % 3).to_string().repeat(2000));
+        let rows = String::from_iter((seq * 1000..(seq + 1) * 1000).map(row));
+        cluster.save("t", "p", seq, &format!("meter,status{rows}")).await?;
+    }
+    for groups in ["meter, max(status) FROM t GROUP BY 1", "meter, status FROM t GROUP BY 1, 2"] {
+        let answer = cluster
+            .gateway(0)
+            .ask(QueryRequest { cache: false, ..QueryRequest::new(format!("SELECT {groups}")) })
+            .await?;
+        ensure!(cluster.spills() > 0, "{groups} was gathered whole");
+        let count =
+            answer.rows.try_fold(0, async |count, rows| Ok(count + rows.num_rows())).await?;
+        ensure!(count == 10_000);
+        catch_up().await;
+    }
+    let top = "SELECT meter FROM t GROUP BY meter, status ORDER BY sum(meter % 4000) DESC LIMIT 3";
+    ensure!(cluster.ask(top, None).await?.rows == [[3999], [7999], [3998]]);
     Ok(())
 }

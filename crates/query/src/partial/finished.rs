@@ -11,9 +11,9 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use arrow::{
-    array::{ArrayRef, Int64Array, RecordBatch},
+    array::{ArrayRef, AsArray, Int64Array, RecordBatch},
     compute::concat_batches,
-    datatypes::DataType,
+    datatypes::{DataType, FieldRef},
 };
 use bytes::Bytes;
 use tallyfold_codec::{Reader, Writer};
@@ -26,6 +26,10 @@ use crate::{
     plan::GroupPlan,
     slice::Slice,
 };
+
+const SAMPLED_GROUPS: usize = 64;
+/// A pushdown chooses among groups in pieces whose texts take about so much.
+const MOST_SPELLED_BYTES: usize = 8 << 20;
 
 fn travels_as_state((kind, input): &(Kind, DataType)) -> bool {
     matches!(kind, Kind::Sum | Kind::Moments) && *input != DataType::Float64
@@ -84,11 +88,48 @@ pub fn statistic(
 /// The positions in `groups` of those that the plan's pushdown keeps.
 pub fn needed(plan: &GroupPlan, cells: &Cells, groups: &[usize]) -> Result<Vec<usize>> {
     let Some(pushdown) = &plan.pushdown else { return Ok((0..groups.len()).collect()) };
-    let keys = cells.keys().columns(groups)?;
-    pushdown.choose(groups.len(), |at| match keys.get(at) {
-        Some(key) => Ok(key.clone()),
-        None => statistic(plan, cells, groups, at - keys.len()),
-    })
+    let choose = |positions: &[usize]| {
+        let groups = Vec::from_iter(positions.iter().map(|&at| groups[at]));
+        let keys = cells.keys().columns(&groups)?;
+        let chosen = pushdown.choose(groups.len(), |at| match keys.get(at) {
+            Some(key) => Ok(key.clone()),
+            None => statistic(plan, cells, &groups, at - keys.len()),
+        });
+        chosen.map(|chosen| Vec::from_iter(chosen.into_iter().map(|at| positions[at])))
+    };
+    let positions = Vec::from_iter(0..groups.len());
+    let pieces = spelled_bytes(plan, cells, groups)?.div_ceil(MOST_SPELLED_BYTES);
+    if pieces <= 1 {
+        return choose(&positions);
+    }
+    let mut kept = Vec::new();
+    for piece in positions.chunks(groups.len().div_ceil(pieces)) {
+        match pushdown.has_limit() {
+            true => kept = choose(&[&kept, piece].concat())?,
+            false => kept.extend(choose(piece)?),
+        }
+    }
+    Ok(kept)
+}
+
+/// About what some groups take once each has its own copy of its texts, or 0 if there are no texts. Cells and
+/// messages hold a shared text once, so their sizes do not show that. A text that many share is in any sample.
+pub fn spelled_bytes(plan: &GroupPlan, cells: &Cells, groups: &[usize]) -> Result<usize> {
+    let is_text = |field: &FieldRef| *field.data_type() == DataType::Utf8;
+    if groups.len() <= SAMPLED_GROUPS || !plan.finished.fields().iter().any(is_text) {
+        return Ok(0);
+    }
+    let sample = Vec::from_iter(groups.iter().copied().step_by(groups.len() / SAMPLED_GROUPS));
+    let (small, folded): (Vec<_>, Vec<_>) =
+        sample.iter().partition(|&&group| cells.is_small(group, u32::MAX));
+    let mut columns = [cells.keys().columns(&sample)?, cells.rows_of(&small)?].concat();
+    let statistics = plan.finished.fields()[plan.types.keys.len()..].iter().enumerate();
+    for (nth, _) in statistics.filter(|(_, field)| is_text(field)) {
+        columns.push(statistic(plan, cells, &folded, nth)?);
+    }
+    let texts = columns.iter().filter_map(|column| column.as_string_opt::<i32>());
+    let bytes: usize = texts.flatten().flatten().map(str::len).sum();
+    Ok(bytes.saturating_mul(groups.len()) / sample.len())
 }
 
 /// Forgets what was written under a pushdown and has since been replaced.

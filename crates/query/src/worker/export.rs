@@ -251,8 +251,10 @@ impl Export {
         // Sorted keys compress well. They are sorted last, since a pushdown may leave few of them.
         whole.keys().sort(&mut done);
         news.keys().sort(&mut open);
-        let open_in_whole = in_whole(&open)?;
         self.check_groups(open.len() + done.len())?;
+        let open_bytes = finished::spelled_bytes(plan, news, &open)?;
+        self.allowance.check_texts(open_bytes + finished::spelled_bytes(plan, whole, &done)?)?;
+        let open_in_whole = in_whole(&open)?;
         let most_rows = match revise {
             None => self.most_rows_to_pass(news, &[&open[..], &done].concat())?,
             Some(_) => 0,

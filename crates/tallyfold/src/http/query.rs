@@ -132,7 +132,7 @@ pub async fn tables(
         catalog.visible_tables().filter(|it| !catalog.is_of_other_session(&it.spec.name)).cloned(),
     );
     let tables = tables.into_iter().map(move |table| {
-        let mut described = describe(&table, &catalog);
+        let mut described = describe(&table, &catalog, &front);
         if wanted.versions {
             described["version"] = table.version().into();
             if front.checks_defaults() {
@@ -157,7 +157,7 @@ pub async fn tables(
     Ok(body::respond_with_list(app.node.host(), "tables", tables).await?)
 }
 
-fn describe(table: &Table, catalog: &Catalog) -> Value {
+fn describe(table: &Table, catalog: &Catalog, front: &tallyfold_node::Front) -> Value {
     let spec = &table.spec;
     let column = |(at, Column { name, .. }): (usize, &Column)| json!({"name": name, "type": spec.type_name(at), "nullable": spec.takes_null(at)});
     let name_at = |position: Option<usize>| position.map(|at| &spec.columns[at].name);
@@ -165,6 +165,8 @@ fn describe(table: &Table, catalog: &Catalog) -> Value {
         let mut described = json!({"name": view.name, "select": view.select});
         if let Some(source) = catalog.states_of(view).and_then(|it| it.state_source()) {
             described["outlives_rows"] = true.into();
+            described["has_history"] =
+                catalog.states_of(view).is_some_and(|it| front.may_have_batches(it)).into();
             described["retention_s"] = source.retention.map(|it| it.as_secs()).into();
         }
         described

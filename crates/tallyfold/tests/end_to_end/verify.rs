@@ -132,3 +132,23 @@ async fn answers_by_the_clock_or_under_former_types_are_verified() {
         assert!(run.status.success(), "{run:?}");
     }
 }
+
+#[tokio::test]
+async fn a_view_that_has_outlived_no_row_is_no_excuse() {
+    let cluster = Cluster::start(1);
+    cluster.ask("CREATE TABLE t (ts TIMESTAMP, wh INT) WITH (time_column = 'ts')").await;
+    let select = "SELECT ts::date AS day, sum(wh) AS wh FROM t GROUP BY 1";
+    cluster
+        .ask(&format!("CREATE MATERIALIZED VIEW days WITH (retention = '10 years') AS {select}"))
+        .await;
+    cluster.ask("INSERT INTO t VALUES (now(), 777)").await;
+    let url = forging_relay(cluster.node(0).http, |request, reply| {
+        if request.contains("FROM days") {
+            *reply = text(reply).replace("[[777]]", "[[778]]").into();
+        }
+        true
+    });
+    let run =
+        cluster.command(&["verify", "SELECT wh FROM days"]).args(["--url", &url]).output().unwrap();
+    assert!(run.status.code() == Some(1) && text(&run.stdout).contains("778"), "{run:?}");
+}
