@@ -31,6 +31,8 @@ def _():
         for node in VOTERS:
             put_back(c, node, copies[node])
         c.start(*VOTERS)
+        demand(until(lambda: "waits for n3" in str(count(c, "kept")), 30), "the voters do not wait for their only witness")
+        c.insist("POST", "/v1/cluster/accept-loss")
         assert until(lambda: count(c, "kept") == 0, 30)
         for _ in range(40):
             c.sql("CREATE TABLE other (v INT)")
