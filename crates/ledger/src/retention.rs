@@ -27,8 +27,8 @@ const SHORTEST_KEYED_STEP_MICROS: i64 = 5_000_000;
 const HOLD_LEASE: Duration = Duration::from_secs(5);
 
 impl Ledger {
-    /// Lets no batch expire for a few seconds, should this replica lead, so that a backup finds all
-    /// those of its snapshot.
+    /// Lets no batch expire and no table be purged through this replica for a few seconds, so that a
+    /// backup finds all the batches of its snapshot.
     pub fn hold_for_backup(&self) {
         *self.0.backup_hold_ends.lock() = Some(Instant::now() + HOLD_LEASE);
     }
@@ -82,11 +82,10 @@ fn due_at(
     is_held: bool,
 ) -> Vec<Command> {
     let mut due = Vec::new();
-    for table in state.definitions.catalog.tables.values() {
+    for table in state.definitions.catalog.tables.values().filter(|_| !is_held) {
         if table.is_due_for_purge(steady_micros) {
             due.push(Command::Purge(table.id, steady_micros));
-        } else if !is_held
-            && is_due(state, table, retention_micros)
+        } else if is_due(state, table, retention_micros)
             && !state.must_fold(table.id, retention_micros)
         {
             due.push(Command::Expire(table.id, retention_micros));

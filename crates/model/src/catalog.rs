@@ -101,8 +101,13 @@ impl Table {
     pub fn dropped_views(&self) -> Option<&[Arc<View>]> {
         match &self.history.hidden.as_ref()?.reason {
             HiddenReason::Dropped(views) => Some(views),
-            HiddenReason::Reserved | HiddenReason::States(_) => None,
+            HiddenReason::Reserved | HiddenReason::States(_) | HiddenReason::Purged => None,
         }
+    }
+
+    /// Whether it is kept only for a backup.
+    pub fn is_purged(&self) -> bool {
+        self.history.hidden.as_ref().is_some_and(|hidden| hidden.reason == HiddenReason::Purged)
     }
 
     /// Whether it is hidden, and has been for long enough to be deleted for good.

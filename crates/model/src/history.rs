@@ -58,6 +58,8 @@ pub enum HiddenReason {
     Reserved,
     /// It is the state table of a materialized view. It is purged only if that view has been dropped.
     States(StateSource),
+    /// It has been dropped for good, and is kept only until a backup that may need it has ended.
+    Purged,
 }
 
 impl Alteration {

@@ -304,8 +304,8 @@ impl Node {
                     query,
                     memory,
                 );
-                serve_folds(host, &net, follower, move |rows, table| {
-                    worker.clone().fold_expiring(rows, table)
+                serve_folds(host, &net, follower, move |rows, span, table| {
+                    worker.clone().fold_expiring(rows, span, table)
                 });
                 Ok(store)
             };

@@ -9,6 +9,6 @@ With a slower job whose tables had rows, one backup of two gave up after ten sna
 
 **Test.** `given_up::an_outline_outlasts_a_purge_and_begins_with_the_youngest_table`, in the node's `queries`.
 
-**Cost.** None. [What is left](backup-outrun-by-purges.md) is open.
+**Cost.** None. [What was left](backup-outrun-by-purges.md) was mended later.
 
 **Attack.** An independent check read it. The outline begins again only if the ledger has moved on, and the manifest keeps its tables in their former order. It found nothing.

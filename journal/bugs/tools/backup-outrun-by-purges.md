@@ -1,12 +1,12 @@
 # tools/backup-outrun-by-purges
 
-**Open.** If in each of ten snapshots some table is dropped with `PURGE` before its parts are written, the backup fails. It says so, and the earlier backup stays. A `DROP` without `PURGE` does no harm.
+**Showed.** If in each of ten snapshots some table was dropped with `PURGE` before its parts were written, the backup failed. It said so, and the earlier backup stayed.
 
-**Cause.** A purge deletes a table's rows and records at once. The hold that a backup takes covers only erasure.
+**Cause.** A purge deleted a table's rows and records at once. The hold that a backup takes once it has been overtaken covered only erasure and expiry.
 
-**Tried.** [The youngest tables now go first](backup-meets-a-purge.md), so a scratch table need only outlive its own writing. Leaving a purged table out would be wrong: a job may have been copying its rows to another, of which the snapshot has only a part.
-A whole fix has the ledger keep a purged table while a backup holds it, which was not tried.
+**Fix.** A gateway that knows of a hold has the purged table hidden instead, with its views' states. Nothing can bring it back, and the leader deletes it when the hold ends.
+Leaving a purged table out of the backup would be wrong: a job may have been copying its rows to another, of which the snapshot has only a part.
 
-**Test.** The case `tools/backup-outrun-by-purges` is expected to fail.
+**Cost.** Under a hold, a purge frees its disk only when the backup ends, or five seconds after it is killed. So does the end of a grace period.
 
-**Attack.** An independent check found no race in the case: the relay purges the only table before it passes on each request for a part. It failed in each of 32 runs on a busy machine.
+**Test.** The case, and `given_up::a_purge_waits_for_a_backup_out_of_sight` in the node's `queries`.

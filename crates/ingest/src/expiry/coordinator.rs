@@ -3,6 +3,9 @@
 //! The first fold holds nobody up. The gateway then takes a lock, and has those shards folded again whose
 //! expiring rows have changed meanwhile. So late batches and deletions wait for one fold at most, and no
 //! stream of them can keep rows from expiring.
+//!
+//! Sketches are folded from exact histograms, so that replicas agree, and one group may then outgrow the
+//! memory. A shard's batches are halved until it fits, and each half gets states of its own.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -10,14 +13,15 @@ use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use tallyfold_host::Host;
 use tallyfold_ledger::{Commit, Expiry, Ledger, Lock, Locker, ShardStatus};
 use tallyfold_model::{
-    Attempt, BatchId, Code, Error, Partition, PartitionId, Result, Shard, Table, TableId,
+    Attempt, BatchId, Code, Error, Partition, PartitionId, Result, Shard, Snapshot, Span, Table,
+    TableId,
 };
-use tallyfold_net::Net;
+use tallyfold_net::{Net, Request};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     Expire, LONGEST_FOLD,
-    replica::{Fold, Folded},
+    replica::{Fold, FoldSpan, Folded},
 };
 use crate::{
     ask_holder,
@@ -117,12 +121,51 @@ impl Coordinator {
         let mut staged = Vec::new();
         for table in &expiry.state_tables {
             let place = format!("view {:?}, partition {}", table.spec.name, status.partition);
-            staged.push(self.stage(expiry, status, table).await.map_err(|error| error.at(place))?);
+            let (mut spans, mut made) = (vec![Span::through(status.changed)], 0);
+            while let Some(span) = spans.pop() {
+                match self.stage(expiry, status, table, span, made).await {
+                    Ok(batches) => made += staged.push_mut(batches).commits.len() as u64,
+                    Err(error) if error.code == Code::TooLarge => {
+                        let halves = self.halves(expiry.rows_in(status).shard, span).await?;
+                        spans.extend(halves.ok_or_else(|| error.at(&place))?);
+                    }
+                    Err(error) => return Err(error.at(place)),
+                }
+            }
         }
         Ok((status.partition, staged))
     }
 
-    async fn stage(&self, expiry: &Expiry, status: &ShardStatus, table: &Table) -> Result<Staged> {
+    /// Two spans that each have some of a span's batches, unless those share one snapshot.
+    async fn halves(&self, shard: Shard, mut span: Span) -> Result<Option<[Span; 2]>> {
+        let (ledger, may_divide) = (self.ledger.clone(), self.net.versions().has(FoldSpan::SINCE));
+        let search = move || {
+            while may_divide && span.after < span.through.previous() {
+                let middle = Snapshot(span.after.0.midpoint(span.through.0));
+                let [earlier, later] =
+                    [Span { through: middle, ..span }, Span { after: middle, ..span }];
+                if ledger.zone_maps(shard, earlier, 1)?.is_empty() {
+                    span = later;
+                } else if ledger.zone_maps(shard, later, 1)?.is_empty() {
+                    span = earlier;
+                } else {
+                    return Ok(Some([later, earlier]));
+                }
+            }
+            Ok(None)
+        };
+        self.host.io(search).await
+    }
+
+    /// Has a span of one shard folded. Its other spans have `made` so many batches of the state table.
+    async fn stage(
+        &self,
+        expiry: &Expiry,
+        status: &ShardStatus,
+        table: &Table,
+        span: Span,
+        made: u64,
+    ) -> Result<Staged> {
         let layout = self.ledger.layout();
         let partition = layout.partitions.get(&status.partition);
         let partition = partition.ok_or_else(|| Error::unavailable("it has no replicas"))?;
@@ -137,12 +180,15 @@ impl Coordinator {
             writer,
             serials: serial..serial + MOST_BATCHES,
         };
+        let batches = match span == Span::through(status.changed) {
+            true => self.agreed(partition, &request).await?,
+            false => self.agreed(partition, &FoldSpan(request, span)).await?,
+        };
         let mut commits = Vec::new();
-        for (nth, folded) in (0..).zip(self.agreed(partition, &request).await?) {
-            let Folded { digest, rows, zone_map } = folded;
+        for (nth, Folded { digest, rows, zone_map }) in (0..).zip(batches) {
             // The store keeps a producer's batches together, and each step's nth has about the same keys.
             let wanted = BatchId {
-                producer: format!("p{}-{nth}", status.partition),
+                producer: format!("p{}-{}", status.partition, made + nth),
                 seq: expiry.limit.0 as u64 / 1_000_000,
             };
             commits.push(Commit {
@@ -169,11 +215,15 @@ impl Coordinator {
     }
 
     /// The batches that a write quorum of a partition's replicas have made alike.
-    async fn agreed(&self, partition: &Partition, request: &Fold) -> Result<Vec<Folded>> {
+    async fn agreed(
+        &self,
+        partition: &Partition,
+        request: &(impl Request<Reply = Vec<Folded>> + Sync),
+    ) -> Result<Vec<Folded>> {
         let began = Instant::now();
         let ask = |&replica| ask_holder(&self.net, replica, request, LONGEST_FOLD);
         let mut replies = FuturesUnordered::from_iter(partition.replicas.iter().map(ask));
-        let mut failure = Error::new(Code::Internal, "its replicas have made different states");
+        let mut failure = None;
         let mut made = Vec::new();
         while let Some(reply) = replies.next().await {
             match reply {
@@ -186,9 +236,13 @@ impl Coordinator {
                     return Ok(batches);
                 }
                 Ok(batches) => made.push(batches),
-                Err(error) => failure = error,
+                // A replica that is away must not hide why the others have refused.
+                Err(error) if error.code.is_retryable() && failure.is_some() => {}
+                // The error goes to the leader's log and status, which must quote no row.
+                Err(error) => failure = Some(Error::new(error.code, error.for_log())),
             }
         }
-        Err(failure)
+        let differ = || Error::new(Code::Internal, "its replicas have made different states");
+        Err(failure.unwrap_or_else(differ))
     }
 }

@@ -119,7 +119,11 @@ impl Intake {
             return Ok(restored);
         }
         let commits = Vec::from_iter(run.iter().flat_map(|copies| copies.parts.iter().cloned()));
-        let insert = Step::Insert { id: table.id, name: table.spec.name.clone(), tightenings: 0 };
+        let insert = Step::Insert {
+            id: table.id,
+            name: table.spec.name.clone(),
+            tightenings: table.spec.declared.tightenings,
+        };
         let staged = Staged { commits: commits.clone(), ..Staged::default() };
         if let Err(refusal) = ledger.transact_with(insert.into(), staged).await {
             let misrouted = commits.iter().filter(|commit| ledger.is_misrouted(commit));

@@ -126,6 +126,12 @@ impl Ledger {
         if steps.iter().any(Step::declares) {
             steps.extend(self.catalog_bytes().map(Step::CatalogWithin));
         }
+        if self.is_held_for_backup()
+            && steps.iter().any(Step::may_purge)
+            && self.0.state(|state| state.is_extended())
+        {
+            steps.push(Step::KeepPurged);
+        }
         for step in &steps {
             if let Step::Advance { advance, .. } = step {
                 check_producer(&advance.producer)?;

@@ -98,6 +98,12 @@ pub enum Command {
     /// `CheckAgain` if it has been broken.
     RenewLock(u64, u64),
     ExpireFolded(FoldedExpiry),
+    /// A [`Self::SplitWithLosses`] that also gives the removed batches of those losses other TTL buckets.
+    SplitWithRemoved {
+        split: Split,
+        losses: LossTtlBuckets,
+        removed: LossTtlBuckets,
+    },
 }
 
 /// A command that would do harm if it took effect twice.

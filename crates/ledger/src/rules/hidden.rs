@@ -1,4 +1,4 @@
-//! Tables that no client can see: dropped ones in their grace period, and reserved ones.
+//! Tables that no client can see: dropped ones in their grace period or under a backup, and reserved ones.
 //!
 //! A hidden table stays in the catalog, so its batches are repaired, sealed and expired like any
 //! others. Only its name is free, and it takes no new batches. It is purged when its time is up.
@@ -43,6 +43,20 @@ impl Definitions {
             history.drop_number = drop_number;
             history.hidden = Some(hidden(HiddenReason::Dropped(views), at, now_micros, grace));
         });
+    }
+
+    /// Hides a table and its state tables for good. They are due for their purge at once.
+    pub(super) fn keep_purged(&mut self, at: Snapshot, id: TableId) {
+        let states = Vec::from_iter(self.catalog.state_tables(id).map(|it| it.id));
+        let catalog = self.catalog_mut(at);
+        catalog.views.retain(|_, view| view.table != id);
+        for id in states.into_iter().chain([id]) {
+            let purged = hidden(HiddenReason::Purged, at, i64::MIN, Duration::ZERO);
+            catalog
+                .tables
+                .entry(id)
+                .and_modify(|it| Arc::make_mut(it).history.hidden = Some(purged));
+        }
     }
 
     pub(super) fn next_drop_number(&self) -> u64 {

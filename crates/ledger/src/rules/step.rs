@@ -179,6 +179,8 @@ pub enum Step {
         /// Whether there was such a schema.
         exists: bool,
     },
+    /// Has the tables that the other steps purge kept out of sight, for as long as a backup holds them.
+    KeepPurged,
 }
 
 /// The rows that a `DELETE` has counted. No other transaction may have deleted any of them since.
@@ -197,6 +199,11 @@ pub struct CountedRows {
 }
 
 impl Step {
+    /// Whether it may delete a table for good.
+    pub(crate) fn may_purge(&self) -> bool {
+        matches!(self, Self::DropTable { .. } | Self::ChangeView(ViewChange::Drop { .. }))
+    }
+
     /// Whether the commit has to know the time.
     pub(crate) fn needs_clock(&self) -> bool {
         match self {

@@ -77,6 +77,7 @@ impl Command {
             Self::CommitWith { clause, .. } => clause.since(),
             Self::Erase(_, step) => step.since(),
             Self::Keys(_, change) => change.since(),
+            Self::SplitWithRemoved { .. } => Version::V11,
             Self::FenceWriter(..)
             | Self::Found(..)
             | Self::Expire(..)
@@ -181,7 +182,7 @@ impl Step {
         match self {
             Self::CreateTable(spec) => spec.since(),
             Self::AlterTable(alter) => alter.spec.since(),
-            Self::SameSchema { .. } => Version::V11,
+            Self::SameSchema { .. } | Self::KeepPurged => Version::V11,
             Self::ChangeView(
                 ViewChange::Create { source, .. } | ViewChange::Attach { source, .. },
             ) => source.first_spec.since(),

@@ -34,7 +34,7 @@ impl View {
             narrow.entry(ttl_bucket_of(first, outlasts)).or_default().add(one);
         };
         let mut split = Split { table: table.id, basis, shards: Vec::new(), retracted: Vec::new() };
-        let mut losses = LossTtlBuckets::new();
+        let (mut losses, mut removed) = (LossTtlBuckets::new(), LossTtlBuckets::new());
         for status in state.statuses(table.id)? {
             let Some((watermarks, wide)) = status.cut_by(limit) else { continue };
             let (shard, first) = (shard_of(status), *watermarks.start());
@@ -52,10 +52,15 @@ impl View {
             })?;
             // A loss must expire with its batches.
             for (nth, loss) in cut {
-                let recounted =
-                    recount(loss, &watermarks, &mut marks, |it| ttl_bucket_of(first, it));
-                let Some(ttl_buckets) = recounted else { return Ok(None) };
-                losses.insert(nth, ttl_buckets);
+                let Some(lost) = take_marks(loss, &watermarks, &mut marks) else { return Ok(None) };
+                let narrowed =
+                    |wide, marks| recount(wide, &watermarks, marks, |it| ttl_bucket_of(first, it));
+                let were_removed = self.removed_among(shard, loss, &lost)?;
+                let both =
+                    narrowed(&loss.ttl_buckets, &lost).zip(narrowed(&loss.removed, &were_removed));
+                let Some((of_all, of_removed)) = both else { return Ok(None) };
+                losses.insert(nth, of_all);
+                removed.extend((of_removed != loss.removed).then_some((nth, of_removed)));
             }
             split.shards.push((shard, wide, narrow));
         }
@@ -73,7 +78,33 @@ impl View {
         let mut all = split.shards.iter().chain(&split.retracted).peekable();
         let is_due =
             all.peek().is_some() && all.all(|(_, wide, narrow)| total(wide) == total(narrow));
-        Ok(is_due.then_some(Command::SplitWithLosses(split, losses)))
+        let command = match removed.is_empty() {
+            true => Command::SplitWithLosses(split, losses),
+            false if state.is_extended() => Command::SplitWithRemoved { split, losses, removed },
+            false => return Ok(None),
+        };
+        Ok(is_due.then_some(command))
+    }
+
+    /// The batches of a loss that had been retracted by then, and those among some that had been truncated.
+    fn removed_among(&self, shard: Shard, loss: &LostBatches, lost: &[Mark]) -> Result<Vec<Mark>> {
+        let state = &self.head.state;
+        let table = &state.definitions.catalog.tables[&shard.table];
+        let was_truncated = |saved_at| {
+            state
+                .removals
+                .truncation_after(shard.table, saved_at)
+                .is_some_and(|at| at < loss.snapshot)
+        };
+        let mut removed =
+            Vec::from_iter(lost.iter().copied().filter(|it| was_truncated(it.snapshot)));
+        for record in self.live_tombstones(shard, Span::through(loss.snapshot)) {
+            let tombstone @ Tombstone { saved_at, attempt, .. } = record?.entry;
+            if loss.has(saved_at, attempt) && !was_truncated(saved_at) {
+                removed.push(Mark::of(table, &Tombstone { snapshot: saved_at, ..tombstone }));
+            }
+        }
+        Ok(removed)
     }
 
     /// Visits a shard's batches that outlast one of some watermarks.
@@ -108,19 +139,13 @@ impl View {
     }
 }
 
-/// A loss's TTL buckets, with narrow ones in place of those at some watermarks, if its batches are
-/// all found among the marks. It takes them out of those, since a later loss's spans may have them
-/// again.
-fn recount(
+/// Takes a loss's batches out of the marks at some watermarks, since a later loss's spans may have them
+/// again. `None` if they cannot be told from the others.
+fn take_marks(
     loss: &LostBatches,
     watermarks: &RangeInclusive<RetentionWatermark>,
     marks: &mut Vec<Mark>,
-    ttl_bucket_of: impl Fn(RetentionWatermark) -> RetentionWatermark,
-) -> Option<BTreeMap<RetentionWatermark, Amount>> {
-    // Only tombstones, which may be lost too, say which of its batches had been removed.
-    if loss.removed.range(watermarks.clone()).next().is_some() {
-        return None;
-    }
+) -> Option<Vec<Mark>> {
     let mut singles = BTreeMap::<_, u64>::new();
     for (&(snapshot, _), &(rows, outlasts)) in &loss.singles {
         *singles.entry((snapshot, rows, outlasts)).or_default() += 1;
@@ -140,16 +165,24 @@ fn recount(
             watermarks.contains(watermark) && loss.ttl_buckets.contains_key(watermark)
         })
     };
-    if marks.iter().any(may_be_the_one) {
-        return None;
-    }
-    let mut ttl_buckets = loss.ttl_buckets.clone();
+    (!marks.iter().any(may_be_the_one)).then_some(lost)
+}
+
+/// Some TTL buckets with narrow ones in place of those at some watermarks, if the marks add up to those.
+fn recount(
+    ttl_buckets: &BTreeMap<RetentionWatermark, Amount>,
+    watermarks: &RangeInclusive<RetentionWatermark>,
+    marks: &[Mark],
+    ttl_bucket_of: impl Fn(RetentionWatermark) -> RetentionWatermark,
+) -> Option<BTreeMap<RetentionWatermark, Amount>> {
+    let mut ttl_buckets = ttl_buckets.clone();
     let wide: Amount = ttl_buckets.extract_if(watermarks.clone(), |_, _| true).map(|it| it.1).sum();
-    for mark in &lost {
+    let marks = marks.iter().filter(|mark| watermarks.contains(&mark.outlasts));
+    for mark in marks.clone() {
         *ttl_buckets.entry(ttl_bucket_of(mark.outlasts)).or_default() +=
             Amount::of_batch(mark.rows);
     }
-    (wide == lost.iter().map(|mark| Amount::of_batch(mark.rows)).sum()).then_some(ttl_buckets)
+    (wide == marks.map(|mark| Amount::of_batch(mark.rows)).sum()).then_some(ttl_buckets)
 }
 
 /// The batches and the rows.

@@ -1,5 +1,6 @@
 //! The checkpoint of commit 516628f, and the rules of its ledger. All else that it stored is read as format 4.
 
+mod conditions;
 pub mod names;
 pub mod rules;
 
@@ -182,7 +183,8 @@ impl From<Removals> for format4::removals::Removals {
 }
 
 impl From<Deletion> for format4::removals::Deletion {
-    fn from(old: Deletion) -> Self {
+    fn from(mut old: Deletion) -> Self {
+        old.predicate.iter_mut().for_each(|it| conditions::renumber(&mut it.fragment));
         Self { snapshot: old.snapshot, through: old.snapshot.previous(), predicate: old.predicate }
     }
 }

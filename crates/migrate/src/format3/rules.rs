@@ -105,6 +105,9 @@ fn amend_steps(
                     naming.map(|(name, it)| (name.clone(), it.select.clone(), it.select.clone())),
                 );
             }
+            Step::Delete { predicate: Some(predicate), .. } => {
+                super::conditions::renumber(&mut predicate.fragment)
+            }
             // An expiry did not count as a change.
             Step::Unchanged { id, since, .. } if !draft.was_written_since(*id, *since) => {
                 *since = EVERYTHING
@@ -118,10 +121,14 @@ fn amend_steps(
 mod tests {
     use std::time::Duration;
 
+    use arrow::array::StringArray;
     use openraft::vote::RaftLeaderId;
+    use tallyfold_codec::Writer;
     use tallyfold_host::{Host, MemoryMachine};
     use tallyfold_ledger::{Storage, storage::Replica};
-    use tallyfold_model::{NodeId, Placement, RetentionWatermark, TableSpec, TimeSpan};
+    use tallyfold_model::{
+        NodeId, Placement, Predicate, RetentionWatermark, TableSpec, TimeSpan, ZoneMap,
+    };
 
     use super::*;
 
@@ -194,6 +201,29 @@ mod tests {
         assert_eq!(change(b"\x02\x01v\x01\x01s\x00"), (2, 1), "CREATE MATERIALIZED VIEW v");
         assert_eq!(change(b"\x03\x02"), (2, 0), "DROP MATERIALIZED VIEW v");
         assert_eq!(change(b"\x01\x01"), (1, 0), "DROP TABLE u");
+    }
+
+    #[tokio::test]
+    async fn a_waiting_deletion_keeps_its_functions() {
+        // Each condition is `function(first column, text) IS NOT NULL`, and the text has the bytes of functions.
+        let fragment = |functions: &[&[u8]]| {
+            let mut out = Writer::new();
+            out.raw(&[2, 0, functions.len() as u8]);
+            for function in functions {
+                out.raw(&[&[2], *function, &[2, 128, 20]].concat());
+                out.column(&StringArray::from(vec!["y{~"])).unwrap();
+            }
+            out.raw(&[1, 0, 0, 0]);
+            out.into_bytes()
+        };
+        let mut view = with_table();
+        view.head.state.shards.0.insert(TableId(0), Default::default());
+        let old = fragment(&[&[120], &[121], &[127], &[126]]);
+        let predicate = Some(Predicate::new(old, ZoneMap::EVERYTHING));
+        transact(&mut view, Step::Delete { id: TableId(0), name: "t".into(), predicate });
+        let waiting = &view.head.state.removals.of(TableId(0)).unwrap().deletions[0];
+        let new = fragment(&[&[120], &[122], b"\x06\x10regexp_substring", &[127]]);
+        assert_eq!(waiting.predicate.as_ref().unwrap().fragment, new);
     }
 
     #[tokio::test]

@@ -7,7 +7,7 @@ use tallyfold_model::{self as model, Snapshot, ZoneMap};
 
 #[derive(Clone, Deserialize)]
 pub struct Predicate {
-    fragment: Vec<u8>,
+    pub fragment: Vec<u8>,
     zone_map: ZoneMap,
 }
 

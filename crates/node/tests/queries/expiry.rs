@@ -22,6 +22,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("late_rows_expire_before_the_next_step", || late_rows().boxed_local()),
     ("a_new_table_refuses_its_transactions_old_rows", || born_old().boxed_local()),
     ("an_expiry_bars_a_look_back_only_at_its_own_times", || looked_back().boxed_local()),
+    ("expired_rows_beside_an_earlier_future_row_are_erased", || kept_by_the_future().boxed_local()),
 ];
 
 const SETUP: Setup = Setup { name: "expiry", nodes: 3, sites: 3, tune: |_| {} };
@@ -125,5 +126,14 @@ async fn looked_back() -> Result<()> {
             ensure!(rows == expected, "{kind:?}, {test} {time}: {rows:?}");
         }
     }
+    Ok(())
+}
+
+async fn kept_by_the_future() -> Result<()> {
+    let cluster = start(BY_ROW, "forever").await?;
+    cluster.save("t", "p", 1, &format!("meter,ts\n1,{}\n2,2040-01-01\n", at(0))).await?;
+    cluster.ask("ALTER TABLE t SET (retention = '60 seconds')", None).await?;
+    sleep(Duration::from_secs(120)).await;
+    ensure!(cluster.controller().erasures().await.len() == 1);
     Ok(())
 }

@@ -30,6 +30,8 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_replacement_and_a_batch_from_an_offset_are_sent_again", || clauses().boxed_local()),
     ("batches_that_were_all_removed_need_no_operator", || all_removed().boxed_local()),
     ("a_dropped_table_is_named_and_given_up", || dropped().boxed_local()),
+    ("removed_batches_of_a_loss_follow_a_shorter_retention", || removed_and_split().boxed_local()),
+    ("a_purge_waits_for_a_backup_out_of_sight", || purged_under_a_hold().boxed_local()),
     ("a_tombstone_expires_with_its_batch", || tombstones().boxed_local()),
     ("tombstones_and_losses_follow_a_shorter_retention", || shortened().boxed_local()),
     ("a_loss_is_split_for_a_shorter_retention", || split(&OPEN).boxed_local()),
@@ -329,6 +331,52 @@ async fn shortened() -> Result<()> {
         scene.expect([99]).await?;
         ensure!(lost()? == lost_by_then);
     }
+    Ok(())
+}
+
+async fn removed_and_split() -> Result<()> {
+    let mut scene = Scene::with(&SEALED, 0..0).await?;
+    for seq in 0..12 {
+        scene.0.save("t", "p", seq, &timed(seq, if seq % 2 == 0 { 300 } else { 600 })).await?;
+        if seq == 2 {
+            scene.retract(0).await?;
+            scene.run("TRUNCATE t").await?;
+        }
+    }
+    scene.retract(4).await?;
+    scene.retract(5).await?;
+    scene.destroy_rows().await;
+    scene.give_up(7).await?;
+    scene.0.save("t", "p", 99, &timed(99, 200)).await?;
+    scene.run("ALTER TABLE t SET (retention = '1 minute')").await?;
+    sleep(Duration::from_secs(330)).await;
+    scene.expect([]).await?;
+    let table = scene.0.ledger.catalog().table("t")?.clone();
+    let lost = table.lost_batches().map(|loss| loss.counted_amount(table.watermark).batches);
+    ensure!(lost.sum::<u64>() == 4, "{:?}", table.losses);
+    Ok(())
+}
+
+async fn purged_under_a_hold() -> Result<()> {
+    let scene = Scene::with(&OPEN, 0..1).await?;
+    let (ledger, id) = (&scene.0.ledger, scene.0.ledger.catalog().table("t")?.id);
+    scene
+        .run("CREATE MATERIALIZED VIEW v WITH (retention = 'forever') AS SELECT count(*) FROM t")
+        .await?;
+    scene.0.controller().hold_erasure().await;
+    let snapshot = scene.run("DROP TABLE t PURGE").await?;
+    ensure!(ledger.shards(id, snapshot.previous())?[0].batches == 1);
+    for sql in
+        ["SELECT * FROM v", "UNDROP TABLE t", "UNDROP MATERIALIZED VIEW v", "DROP TABLE t PURGE"]
+    {
+        ensure!(
+            scene.0.ask(sql, None).await.is_err_and(|it| it.code == Code::UnknownTable),
+            "{sql}"
+        );
+    }
+    ensure!(ledger.catalog().tables.len() == 2);
+    settle().await;
+    ensure!(ledger.catalog().tables.is_empty());
     Ok(())
 }
 

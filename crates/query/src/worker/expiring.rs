@@ -44,13 +44,14 @@ const BATCH_TEXT_BYTES: usize = 4 << 20;
 const GROUPS_AT_ONCE: usize = 1 << 13;
 
 impl Worker {
-    /// The batches that a state table gains when some rows expire.
+    /// The batches that a state table gains when some rows expire, from those of the batches in a span.
     pub fn fold_expiring(
         self: Arc<Self>,
         rows: ExpiringRows,
+        span: Span,
         states: Arc<Table>,
     ) -> BoxStream<'static, Result<RecordBatch>> {
-        let batches = Batches::begin(self, rows, states).map_ok(|batches| {
+        let batches = Batches::begin(self, rows, span, states).map_ok(|batches| {
             stream::try_unfold(batches, |mut batches| async move {
                 Ok(batches.next().await?.map(|it| (it, batches)))
             })
@@ -63,6 +64,7 @@ impl Worker {
 struct Job {
     worker: Arc<Worker>,
     rows: ExpiringRows,
+    span: Span,
     reader: ShardReader,
     plan: Plan,
     folder: Folder,
@@ -86,7 +88,12 @@ struct Batches {
 }
 
 impl Batches {
-    async fn begin(worker: Arc<Worker>, rows: ExpiringRows, states: Arc<Table>) -> Result<Self> {
+    async fn begin(
+        worker: Arc<Worker>,
+        rows: ExpiringRows,
+        span: Span,
+        states: Arc<Table>,
+    ) -> Result<Self> {
         let ExpiringRows { shard, through, batches, generation, .. } = rows;
         worker.follower.expect(through.max(generation.last_loss.unwrap_or_default()));
         let reader = worker
@@ -110,7 +117,7 @@ impl Batches {
             RowConverter::new(groups.types.keys.iter().cloned().map(SortField::new).collect())
                 .or_model()?;
         let cells = Arc::new(folder.empty()?);
-        let job = Arc::new(Job { worker, rows, reader, plan, folder, columns, states, keys });
+        let job = Arc::new(Job { worker, rows, span, reader, plan, folder, columns, states, keys });
         Ok(Self { job, cells, waiting: Vec::new(), grant: None, next_pass: Some(None), rest: None })
     }
 
@@ -155,7 +162,7 @@ impl Batches {
     async fn pass(&mut self, from: Option<OwnedRow>) -> Result<()> {
         let Job { worker, rows, reader, plan, folder, .. } = &*self.job;
         (self.cells, self.grant) = (Arc::new(folder.empty()?), None);
-        let span = Span::through(rows.through);
+        let span = self.job.span;
         let grant = worker.tree.memory.grant();
         let mut pass = Pass {
             job: self.job.clone(),

@@ -135,7 +135,12 @@ impl State {
                     return Ok(Ok(Done::CheckAgain));
                 }
             }
-            Command::SplitWithLosses(split, losses) => self.split(at, split, losses),
+            Command::SplitWithLosses(split, losses) => {
+                self.split(at, split, losses, BTreeMap::new())
+            }
+            Command::SplitWithRemoved { split, losses, removed } => {
+                self.split(at, split, losses, removed)
+            }
             Command::Purge(table, now) => self.purge(at, table, now),
             Command::Anchor(anchor) => {
                 let layout = &self.membership.layout;

@@ -180,7 +180,13 @@ impl State {
 
     /// Does nothing unless all that has happened to the TTL buckets since they were counted is that
     /// batches have joined them. Losses go by TTL buckets too, so a new one counts as a change.
-    pub(super) fn split(&mut self, at: Snapshot, split: Split, losses: LossTtlBuckets) {
+    pub(super) fn split(
+        &mut self,
+        at: Snapshot,
+        split: Split,
+        losses: LossTtlBuckets,
+        mut removed: LossTtlBuckets,
+    ) {
         let Split { table, basis, shards, retracted } = split;
         let is_unchanged = |status: Option<&ShardStatus>, wide: &TtlBuckets| {
             let Some(ShardStatus { ages, .. }) = status else { return false };
@@ -202,7 +208,11 @@ impl State {
         for (nth, ttl_buckets) in losses {
             let table = self.definitions.catalog_mut(at).tables.get_mut(&table).map(Arc::make_mut);
             if let Some(Loss::Batches(loss)) = table.and_then(|table| table.losses.get_mut(nth)) {
-                Arc::make_mut(loss).ttl_buckets = ttl_buckets;
+                let loss = Arc::make_mut(loss);
+                loss.ttl_buckets = ttl_buckets;
+                if let Some(removed) = removed.remove(&nth) {
+                    loss.removed = removed;
+                }
             }
         }
         for (shard, wide, narrow) in shards {

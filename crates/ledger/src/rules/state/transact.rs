@@ -68,6 +68,11 @@ impl State {
             (None, None) => id,
         };
         let before = self.definitions.catalog.clone();
+        let purge =
+            |state: &mut Self, id| match steps.iter().any(|it| matches!(it, Step::KeepPurged)) {
+                true => state.definitions.keep_purged(at, id),
+                false => state.drop_table(at, id),
+            };
         for step in steps.iter().cloned() {
             if let Some((id, name)) = step.target() {
                 self.definitions.require_named(TableId(resolve(id.0)), name)?;
@@ -91,10 +96,10 @@ impl State {
                 }
                 Step::DropTable { id, name } => {
                     let id = TableId(resolve(id.0));
-                    if !self.definitions.catalog.tables.contains_key(&id) {
+                    if self.definitions.table(id).is_none_or(|table| table.is_purged()) {
                         return Err(conflict(format!("dropped the table {name:?}")));
                     }
-                    self.drop_table(at, id);
+                    purge(self, id);
                 }
                 Step::SoftDropTable { id, name, grace } => {
                     let id = self.definitions.require_visible(TableId(resolve(id.0)), &name)?.id;
@@ -129,7 +134,7 @@ impl State {
                 {
                     return Err(conflict(format!("created {name:?} in public")));
                 }
-                Step::Checked(_) | Step::StillLocked(_) => {}
+                Step::Checked(_) | Step::StillLocked(_) | Step::KeepPurged => {}
                 Step::ChangeView(change) => {
                     self.require_keepable(&change)?;
                     let now_micros = self.time.start_of_grace(now_micros.unwrap_or(i64::MAX));
@@ -137,7 +142,7 @@ impl State {
                     if let Some(purged) =
                         self.definitions.change_view(at, change, resolve, now_micros)?
                     {
-                        self.drop_table(at, purged);
+                        purge(self, purged);
                     }
                 }
                 Step::NoLoss { id, name, since } => {
@@ -314,7 +319,8 @@ impl State {
         let mut records = Vec::new();
         for commit in commits {
             // The steps have shown that the table existed, so this transaction has purged it.
-            let Some(table) = self.definitions.catalog.tables.get(&commit.shard.table).cloned()
+            let Some(table) =
+                self.definitions.table(commit.shard.table).filter(|it| !it.is_purged()).cloned()
             else {
                 continue;
             };

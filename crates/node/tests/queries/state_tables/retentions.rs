@@ -9,8 +9,8 @@ use tallyfold_node::Caller;
 use tallyfold_query::{OnUnreachable, QueryRequest};
 use tokio::time::sleep;
 
-use super::{METERS, SETUP, THREE, Twins};
-use crate::cluster::Cluster;
+use super::{KEY, METERS, SETUP, THREE, Twins, at};
+use crate::cluster::{Cluster, Setup};
 
 impl Twins {
     /// A table without a retention, and a view of it by day.
@@ -109,5 +109,31 @@ pub async fn in_session() -> Result<()> {
     ensure!(!cluster.put(partial()).await?.missing.is_empty());
     let outcome = cluster.put(QueryRequest { session: Some(session), ..partial() }).await;
     ensure!(outcome.as_ref().is_err_and(|it| it.code == Code::WouldGoBackwards), "{outcome:?}");
+    Ok(())
+}
+
+pub async fn large_group() -> Result<()> {
+    const SMALL: Setup = Setup {
+        tune: |it| (it.query.groups_budget_bytes, it.query.slice_bytes) = (1 << 20, 1 << 16),
+        ..THREE
+    };
+    let select = "SELECT count(*) AS n, approx_quantile(volts, 0.5) AS median FROM {t}";
+    for key in ["", KEY] {
+        let twins = Twins::start(&SMALL, key, select).await?;
+        for first in (0..200_000).step_by(10_000) {
+            let values = format!("generate_series({first}, {first} + 9999) AS n");
+            twins
+                .ask(&format!(
+                    "INSERT INTO t (meter, ts, volts) SELECT n, '{}', n FROM {values}",
+                    at(0)
+                ))
+                .await?;
+        }
+        twins.ask("DELETE FROM t WHERE meter < 10").await?;
+        twins.ask("UPDATE t SET volts = 0 WHERE meter = 10").await?;
+        twins.expire_to(0).await?;
+        let kept = twins.ask("SELECT n, abs(median - 100000) < 4000 FROM v").await?;
+        ensure!(kept == json!([[199_990, true]]), "{kept}");
+    }
     Ok(())
 }
