@@ -18,6 +18,8 @@ const HUNG_AFTER: Duration = Duration::from_secs(15);
 const TRIAL_FILE: &str = "disk-trial";
 /// Enough that a disk which is all but full does not pass.
 const TRIAL_BYTES: usize = 8 << 20;
+/// No write has to leave more room than this.
+const AMPLE_BYTES: u64 = 1 << 30;
 
 /// Cheap to clone.
 #[derive(Clone, Default)]
@@ -63,6 +65,22 @@ impl DiskHealth {
 
     pub fn free_bytes(&self) -> Option<u64> {
         self.0.lock().free_bytes
+    }
+
+    /// Takes so many bytes off the free space until the next look, or fails if that would not leave some room.
+    pub fn take_space(&self, bytes: usize, room_bytes: impl FnOnce() -> u64) -> Result<()> {
+        let after = |free: u64| free.saturating_sub(bytes as u64);
+        if self
+            .free_bytes()
+            .map(after)
+            .is_some_and(|left| left < AMPLE_BYTES && left < room_bytes())
+        {
+            let message = "No space left on device, but for the states of expiring rows";
+            return Err(Error::new(Code::Disk, message));
+        }
+        let mut state = self.0.lock();
+        state.free_bytes = state.free_bytes.map(after);
+        Ok(())
     }
 
     /// Runs a write of so many bytes, and notes how it fares.

@@ -1,6 +1,6 @@
 //! What a worker answers: a new copy, a peer's call for old ones, the placement controller's probe.
 
-use std::{sync::Arc, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use bytes::Bytes;
 use tallyfold_ledger::{Inventory, TakeInventory};
@@ -27,6 +27,9 @@ use crate::{
 
 /// How long a copy waits for this worker to hear of a new table or layout.
 const NEWS_TIMEOUT: Duration = Duration::from_secs(3);
+const LEAST_ROOM_FOR_FOLDS_BYTES: u64 = 8 << 20;
+/// A step takes about a 24th of a table's rows at most, and their states are usually a small part of that.
+const ROOM_FOR_FOLDS_ONE_PART_IN: u64 = 256;
 
 impl Replica {
     pub(super) fn serve(self: &Arc<Self>) {
@@ -133,7 +136,26 @@ impl Replica {
         self.follower.note_copy(shard, attempt, digest);
         let bytes = copy.len();
         let put = self.store.put_verified(shard, attempt, digest, BatchCopy::whole(copy), verified);
-        self.disk.watch(bytes, put).await
+        let admitted = async {
+            self.disk.take_space(bytes, || self.room_for_folds(shard))?;
+            put.await
+        };
+        self.disk.watch(bytes, admitted).await
+    }
+
+    /// The space that a shard's new copies must leave. Rows that a view outlives free theirs only once their
+    /// replicas are whole and have stored their states, so a disk that was quite full would stay so.
+    fn room_for_folds(&self, shard: Shard) -> u64 {
+        let catalog = self.follower.catalog();
+        let sources =
+            catalog.tables.values().filter_map(|it| Some((it.id, it.state_source()?.table)));
+        let (state_tables, sources): (BTreeSet<_>, BTreeSet<_>) = sources.unzip();
+        if sources.is_empty() || state_tables.contains(&shard.table) {
+            return 0;
+        }
+        let folded = self.store.shards().into_iter().filter(|it| sources.contains(&it.table));
+        let bytes: u64 = folded.filter_map(|it| Some(self.store.status(it)?.disk_bytes)).sum();
+        LEAST_ROOM_FOR_FOLDS_BYTES + bytes / ROOM_FOR_FOLDS_ONE_PART_IN
     }
 
     /// Whether a whole copy needs no check here. This node's own intake has just made the copy and
@@ -187,7 +209,15 @@ impl Replica {
             self.store.excuse(shard, |it| view.fences.was_staged_at(it, removals.erasing_since));
             self.store.erased(shard)
         });
-        let erased = erased.fold(removals.erasing, Snapshot::min);
+        // A fold that was abandoned has left states of the removed rows in its view's log.
+        let catalog = self.follower.catalog();
+        let is_of_view = |shard: &Shard| {
+            let source = catalog.tables.get(&shard.table).and_then(|it| it.state_source());
+            source.is_some_and(|it| it.table == table)
+        };
+        let of_views = self.store.shards().into_iter().filter(is_of_view);
+        let purged = of_views.map(|shard| self.store.purge_log(shard, removals.erasing));
+        let erased = erased.chain(purged).fold(removals.erasing, Snapshot::min);
         // This is asked last, so that a shard which is removed meanwhile is in one list or the other.
         let lingers = self.store.undeleted_shards().iter().any(|shard| shard.table == table);
         let erased = self.dictionaries.lingering_after(table).map_or(erased, |it| it.min(erased));

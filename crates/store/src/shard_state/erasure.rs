@@ -23,6 +23,19 @@ pub struct ErasureState {
     /// later compactions and rounds have no row of it.
     tidied: Snapshot,
     pass: Option<Pass>,
+    /// The goal of the last [`LogPurge`] that has ended.
+    log_purged: Snapshot,
+    log_purge: Option<LogPurge>,
+}
+
+/// Rids a state table's log of abandoned folds, which may have values that its view's table is erasing.
+struct LogPurge {
+    /// The snapshot through which that table is erasing.
+    goal: Snapshot,
+    /// The copies that were uncommitted when it began.
+    uncommitted: BTreeSet<CopyName>,
+    /// The rewrite that was ordered once each of those had been committed or dropped.
+    rewrite: Option<u64>,
 }
 
 /// One round through the shard's files.
@@ -103,6 +116,25 @@ impl ShardState {
     pub fn erased_on_disk(&mut self) -> Snapshot {
         self.note_if_tidy();
         self.erasure.tidied.min(self.erasure.summaries)
+    }
+
+    /// See [`crate::Store::purge_log`].
+    pub fn purge_log(&mut self, goal: Snapshot) -> Snapshot {
+        if self.erasure.log_purged < goal {
+            let begin = || LogPurge { goal, uncommitted: self.unclaimed.clone(), rewrite: None };
+            let mut purge = self.erasure.log_purge.take().unwrap_or_else(begin);
+            if purge.rewrite.is_none() && purge.uncommitted.is_disjoint(&self.unclaimed) {
+                self.order_rewrite();
+                purge.rewrite = Some(self.rewrites_ordered);
+            }
+            match purge.rewrite {
+                Some(rewrite) if rewrite <= self.rewrites_done => {
+                    self.erasure.log_purged = purge.goal
+                }
+                _ => self.erasure.log_purge = Some(purge),
+            }
+        }
+        self.erasure.log_purged
     }
 
     fn note_if_tidy(&mut self) {

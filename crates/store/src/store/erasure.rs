@@ -100,6 +100,17 @@ impl Store {
         }
     }
 
+    /// Works towards a log without the copies that are dead by now, or are uncommitted and die later. It must be
+    /// called until it is done, and gives the last `goal` for which it is.
+    pub fn purge_log(&self, shard: Shard, goal: Snapshot) -> Snapshot {
+        let Ok(folder) = self.folder(shard) else { return Snapshot::EMPTY };
+        let purged = folder.shard_state.lock().purge_log(goal);
+        if purged < goal {
+            folder.may_need_maintenance.notify_one();
+        }
+        purged
+    }
+
     /// Whether what is read from a shard now would suit a node whose own erasure has come so far.
     pub fn suits(&self, shard: Shard, caller: Erasure) -> bool {
         self.inspect(shard, |shard_state| shard_state.suits(caller)).unwrap_or_default()

@@ -50,6 +50,8 @@ pub const STORIES: &[(&str, Story)] = &[
     ("groups_that_are_folded_too_old_expire_at_once", || retentions::born_old().boxed_local()),
     ("a_session_keeps_the_rows_that_were_folded", || retentions::in_session().boxed_local()),
     ("a_group_beyond_the_memory_is_folded_in_parts", || retentions::large_group().boxed_local()),
+    ("an_erasure_reaches_an_abandoned_fold", || retentions::abandoned().boxed_local()),
+    ("rows_expire_from_the_disks_that_they_have_filled", || retentions::filled().boxed_local()),
     ("rights_go_by_the_table", || catalog::rights().boxed_local()),
     ("mistakes_are_refused", || catalog::mistakes().boxed_local()),
     ("states_are_repaired_listed_and_given_up", || durability::wiped().boxed_local()),

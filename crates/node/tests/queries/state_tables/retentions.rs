@@ -137,3 +137,39 @@ pub async fn large_group() -> Result<()> {
     }
     Ok(())
 }
+
+/// Each fold stores the first view's states, and then fails on the second view.
+pub async fn abandoned() -> Result<()> {
+    let twins = Twins::start(&SETUP, "", METERS).await?;
+    twins.save("p", 0, &format!("5,1,{0},1,1,1\nQXZKWVJ,2,{0},1,1,1", at(-50))).await?;
+    twins.add_view("w", "SELECT sum(district::INT) FROM {t}").await?;
+    sleep(Duration::from_secs(20)).await;
+    twins.run("DELETE FROM {t} WHERE meter = 2").await?;
+    twins.expire_to(0).await?;
+    sleep(Duration::from_secs(40)).await;
+    let erasures = twins.cluster.controller().erasures().await;
+    ensure!(erasures.iter().all(|it| it.done), "{erasures:?}");
+    for (path, bytes) in twins.cluster.machines.iter().flat_map(|disk| disk.image().files) {
+        ensure!(!bytes.windows(7).any(|it| it == b"QXZKWVJ"), "{path}");
+    }
+    Ok(())
+}
+
+pub async fn filled() -> Result<()> {
+    let twins = Twins::start(&THREE, "", "SELECT meter, max(volts) FROM {t} GROUP BY 1").await?;
+    twins.cluster.machines.iter().for_each(|it| it.set_capacity(Some(12 << 20)));
+    sleep(Duration::from_secs(3)).await;
+    let mut seqs = 0..;
+    for rows in [20_000, 1000, 50] {
+        for seq in seqs.by_ref() {
+            let row = |nth| format!("{nth},{},{}\n", at(60), ((seq * rows + nth) as f64).sin());
+            let csv = format!("meter,ts,volts\n{}", String::from_iter((0..rows).map(row)));
+            if twins.cluster.save("t", "p", seq, &csv).await.is_err() {
+                break;
+            }
+        }
+    }
+    ensure!(seqs.start > 10);
+    sleep(Duration::from_secs(100)).await;
+    twins.expire_to(0).await
+}
