@@ -17,6 +17,11 @@ To keep that tree and mend it would have meant checking 15,000 lines, and migrat
 | [pairs/erasure-waits-for-other-tables](bugs/pairs/erasure-waits-for-other-tables.md) | back, with no change of a stored format |
 | [known/cut-off-gateway-does-not-wait](bugs/known/cut-off-gateway-does-not-wait.md) | back, with the fault run's strict rule |
 | [known/wider-type-bars-every-look-back](bugs/known/wider-type-bars-every-look-back.md) | back, with its test |
+| [ledger/lost-call-holds-an-expiry](bugs/ledger/lost-call-holds-an-expiry.md) | back, with its test |
+| [ledger/shorter-retention-waits-for-a-removed-loss](bugs/ledger/shorter-retention-waits-for-a-removed-loss.md) | back, as a new command of version 11 |
+| [tools/backup-outrun-by-purges](bugs/tools/backup-outrun-by-purges.md) | back, as a new step of version 11 |
+| [a refused expiry is named in `problems`](bugs/known/failing-view-stops-expiry.md) | back, under version 11 |
+| groups that were too old at their fold stayed for a day | mended with [late rows](bugs/backups/restore-counts-expired-rows.md) |
 | a condition with `random()` was moved below a window | back |
 
 ## Tests

@@ -113,7 +113,9 @@ impl TableRemovals {
         self.node.linearizable_read(Lane::Regular).await?;
         loop {
             match self.fate(batch, replacement).await? {
-                Fate::Counts(parts) if self.was_rewritten(&parts) => return Err(rewritten(batch)),
+                Fate::Counts(parts) if self.is_fixed_by_alter(&parts) => {
+                    return Err(fixed_by_alter(batch));
+                }
                 Fate::Counts(parts) => _ = self.submit(Command::Retract(parts)).await?,
                 Fate::Retracted(tombstone) => return Ok(tombstone.snapshot),
                 Fate::Truncated(snapshot) => return Ok(snapshot),
@@ -122,9 +124,9 @@ impl TableRemovals {
         }
     }
 
-    fn was_rewritten(&self, parts: &[Retraction]) -> bool {
+    fn is_fixed_by_alter(&self, parts: &[Retraction]) -> bool {
         self.node.state(|state| {
-            parts.iter().any(|it| state.was_rewritten_since(self.table, it.tombstone.saved_at))
+            parts.iter().any(|it| state.is_fixed_by_alter(self.table, it.tombstone.saved_at))
         })
     }
 
@@ -148,8 +150,8 @@ impl TableRemovals {
                 {
                     conflict(format!("batch {batch} was already saved, and then removed"))
                 }
-                (None, Fate::Counts(retractions)) if self.was_rewritten(&retractions) => {
-                    rewritten(replaced)
+                (None, Fate::Counts(retractions)) if self.is_fixed_by_alter(&retractions) => {
+                    fixed_by_alter(replaced)
                 }
                 (None, Fate::Counts(retractions)) => {
                     let replace = Command::Replace { parts: parts.clone(), checked, retractions };
@@ -334,9 +336,10 @@ fn already_removed(batch: &BatchId, snapshot: Snapshot) -> Error {
     conflict(format!("batch {batch} was already replaced or removed, at snapshot {snapshot}"))
 }
 
-fn rewritten(batch: &BatchId) -> Error {
+fn fixed_by_alter(batch: &BatchId) -> Error {
     conflict(format!(
-        "an ALTER TABLE has rewritten the rows of batch {batch}; correct them with UPDATE or DELETE"
+        "an ALTER TABLE has rewritten the rows of batch {batch}, or forbidden rows that it may \
+         supersede; correct them with UPDATE or DELETE"
     ))
 }
 

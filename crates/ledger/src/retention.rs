@@ -46,6 +46,7 @@ fn is_held_for_backup(node: &Node) -> bool {
 pub(crate) fn start(node: &Arc<Node>) {
     node.host.spawn(expire_and_purge(node.clone()));
     node.host.spawn(split_ttl_buckets(node.clone()));
+    node.host.spawn(detail_epochs(node.clone()));
     node.host.spawn(sweep(node.clone()));
 }
 
@@ -110,6 +111,21 @@ async fn split_ttl_buckets(node: Arc<Node>) {
                 let _ = split(&node, table, time.retention_micros).await;
             }
             took = began.elapsed().min(SWEEP_PAUSE);
+        }
+    }
+}
+
+/// The leader needs an epoch's timeline to split a TTL bucket, and every replica to count it afterwards.
+async fn detail_epochs(node: Arc<Node>) {
+    loop {
+        rest(SWEEP_PAUSE).await;
+        if node.state(|state| {
+            state.definitions.catalog.tables.values().any(|it| it.has_shorter_steps())
+        }) {
+            let began = Instant::now();
+            // If it fails, the next look finds it still to do.
+            let _ = node.detail_epochs().await;
+            sleep(began.elapsed().min(SWEEP_PAUSE) * SPLITTING_ONE_PART_IN).await;
         }
     }
 }

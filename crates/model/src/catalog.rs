@@ -120,6 +120,12 @@ impl Table {
         self.history.alterations.iter().any(|it| it.former_retention != self.spec.retention)
     }
 
+    /// Whether its watermark may take shorter steps than it once did.
+    pub fn has_shorter_steps(&self) -> bool {
+        self.spec.retention.is_some_and(RetentionWatermark::takes_short_steps)
+            && self.has_changed_retention()
+    }
+
     /// How many columns it was created with. Every stored batch has at least those.
     pub fn original_width(&self) -> usize {
         self.history.alterations.first().map_or(self.spec.columns.len(), |it| it.former_width)

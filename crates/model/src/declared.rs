@@ -127,6 +127,15 @@ impl Table {
         columns.skip(self.column_names_at(at).len()).any(|it| it.name == name)
     }
 
+    /// Whether a new declaration gives a column a name that another, which is still shown, once had.
+    pub fn passes_a_name_in(&self, next: &TableSpec) -> bool {
+        let renames = self.history.alterations.iter().flat_map(|it| &it.former_names);
+        renames.filter(|(from, _)| !next.rules(*from).is_dropped).any(|(from, name)| {
+            let holder = |spec: &TableSpec| spec.columns.iter().position(|it| it.name == *name);
+            holder(&self.spec).is_none() && holder(next).is_some_and(|to| to != *from)
+        })
+    }
+
     /// Its columns for reading a snapshot, if any has got another type since. The dropped column that had
     /// the values then is shown in the place of that one, and under its name.
     pub fn spec_with_types_at(&self, at: Snapshot) -> Option<TableSpec> {

@@ -59,6 +59,11 @@ impl RetentionWatermark {
         times.map_or(self, |times| self.max(Self(times.last.min(end_of_day))))
     }
 
+    /// Whether a retention has it take steps of less than a day.
+    pub fn takes_short_steps(retention: Duration) -> bool {
+        step_micros(retention) < Self::LONGEST_STEP_MICROS
+    }
+
     /// The time at which this watermark fell due.
     pub fn due(self, retention: Duration) -> i64 {
         self.0.saturating_add(micros(retention))

@@ -174,7 +174,10 @@ impl Node {
         };
         ingest.checks = {
             let planner = planner.clone();
-            CheckEvaluator(Arc::new(move |table, rows| planner.check_rows(table, rows)))
+            CheckEvaluator(Arc::new(move |table, catalog, rows| {
+                planner.check_rows(&table.spec, rows)?;
+                catalog.state_tables(table.id).try_for_each(|it| planner.try_view(it, table, rows))
+            }))
         };
         let dictionaries = match me.roles.worker {
             true => Some(Dictionaries::open(&ingest, host.clone()).await),

@@ -80,6 +80,8 @@ pub enum Wording {
     Counted(Bytes),
     /// Spelled, for a stream of only those batches that outlast a watermark. It needs version 11.
     Outlasting(Bytes, RetentionWatermark),
+    /// Spelled, for a stream that has superseded rows too. It needs version 11.
+    WithSuperseded(Bytes),
 }
 
 /// How a worker can know that no other partition holds a value.

@@ -39,6 +39,7 @@ pub struct Planner {
     sandboxed: Arc<Sandboxed>,
     sides: Arc<SideStore>,
     pub(crate) checks: CompiledChecks,
+    pub(crate) trials: state_tables::CompiledTrials,
 }
 
 impl Default for Planner {
@@ -65,6 +66,7 @@ impl Planner {
             sandboxed: Sandboxed::new(pool),
             sides: Arc::default(),
             checks: CompiledChecks::default(),
+            trials: Default::default(),
         }
     }
 

@@ -204,6 +204,11 @@ impl ShardReader {
         self.shard.folder.shard_state.lock().removals.state().erasing_since
     }
 
+    /// A reader that also gives superseded rows.
+    pub fn with_superseded_rows(self) -> Self {
+        Self { gives_losers: true, ..self }
+    }
+
     /// A reader that also gives superseded rows, and the removed rows which some readable snapshot still has.
     pub fn with_unerased_rows(&self) -> Self {
         Self { as_of: self.as_of.min(self.erasing), gives_losers: true, ..self.clone() }

@@ -4,22 +4,23 @@ use std::{fmt, sync::Arc};
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringArray};
 use tallyfold_model::{
-    Error, Result, TableSpec,
+    Catalog, Error, Result, Table, TableSpec,
     time::{clock_text, parse_time},
 };
 
 use super::{bad, builder::null_refused, place_of, text};
 
-type Test = dyn Fn(&TableSpec, &RecordBatch) -> Result<()> + Send + Sync;
+type Test = dyn Fn(&Table, &Catalog, &RecordBatch) -> Result<()> + Send + Sync;
 
-/// Fails if a row breaks one of its table's `CHECK`s. Those are SQL, which only a node can read.
+/// Fails if a row breaks one of its table's `CHECK`s, or a view in the catalog that outlives it would
+/// fail on it. Those are SQL, which only a node can read.
 #[derive(Clone)]
 pub struct CheckEvaluator(pub Arc<Test>);
 
 impl Default for CheckEvaluator {
     fn default() -> Self {
-        Self(Arc::new(|table, _| {
-            table.declared.checks.is_empty().then_some(()).ok_or_else(Error::met_a_bug)
+        Self(Arc::new(|table, _, _| {
+            table.spec.declared.checks.is_empty().then_some(()).ok_or_else(Error::met_a_bug)
         }))
     }
 }

@@ -164,6 +164,9 @@ impl PlacementController {
                  `tallyfold cluster set-time`"
             ));
         }
+        if leader.is_some() {
+            status.problems.extend(crate::expiry::problems(&self.net, &self.ledger).await);
+        }
         for table in self.ledger.catalog().visible_tables() {
             let (name, producers) = (&table.spec.name, self.ledger.producers_ahead(table.id));
             status.clocks_ahead.extend((!producers.is_empty()).then(|| (name.clone(), producers)));

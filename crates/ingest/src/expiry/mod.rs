@@ -11,25 +11,30 @@
 //! leader has the step taken again. A replica that took no part fetches the batches as it would any.
 
 mod coordinator;
+mod refusals;
 mod replica;
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyfold_host::{Host, rest};
 use tallyfold_ledger::Ledger;
-use tallyfold_model::{Error, Result, TableId};
+use tallyfold_model::{Code, Error, Result, TableId};
 use tallyfold_net::{Method, Net, Purpose, Request};
 use tokio::time::{Instant, sleep};
 
-pub(crate) use self::coordinator::Coordinator;
+use self::refusals::Refusals;
 pub use self::replica::serve_folds;
-use crate::ask_holder;
+pub(crate) use self::{coordinator::Coordinator, refusals::problems};
+use crate::{ask_holder, table_tasks::TableTasks};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// A node that falls silent is given up long before this.
 const LONGEST_FOLD: Duration = Duration::from_secs(3600);
+/// An expiry that takes this long may be waiting for a call that was lost. It is begun again with twice the
+/// patience, which lasts, so a large table pays for that only once.
+const FIRST_PATIENCE: Duration = Duration::from_secs(15);
 /// A view whose query fails on some row fails until that row is deleted, and is tried this seldom.
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_secs(10);
 
@@ -44,33 +49,52 @@ impl Request for Expire {
 
 /// Hands each expiry that is due to a gateway, whenever this replica of the ledger leads.
 pub(crate) async fn keep_dispatching(host: Host, net: Net, ledger: Ledger) {
-    let under_way = Arc::new(Mutex::new(BTreeSet::new()));
+    let (tasks, refusals) = (TableTasks::on(host.clone()), refusals::serve(&net));
+    let patience = Arc::new(Mutex::new(FIRST_PATIENCE));
     loop {
         rest(LOOK_EVERY).await;
-        for (table, now) in ledger.due_for_folding().await {
-            // Each table has its own task, so that one whose partition is away delays no other.
-            if under_way.lock().insert(table) {
-                let (net, ledger, under_way, lot) =
-                    (net.clone(), ledger.clone(), under_way.clone(), host.random());
-                host.spawn(async move {
-                    let began = Instant::now();
-                    if let Err(error) = dispatch(&net, &ledger, Expire(table, now), lot).await {
-                        let name = ledger.catalog().tables.get(&table).map(|it| it.spec.name.clone());
-                        tracing::warn!(table = name, %error, "rows are kept until they can be folded into their views");
-                        sleep(match error.code.is_retryable() {
-                            true => began.elapsed().min(PAUSE_AFTER_REFUSAL),
-                            false => began.elapsed().max(PAUSE_AFTER_REFUSAL),
-                        }).await;
-                    }
-                    under_way.lock().remove(&table);
-                });
-            }
+        let due = ledger.due_for_folding().await;
+        refusals.lock().retain(|refused, _| due.iter().any(|(table, _)| table == refused));
+        for (table, now) in due {
+            let request = Expire(table, now);
+            let dispatched =
+                dispatch(net.clone(), ledger.clone(), patience.clone(), request, host.random());
+            let step = take_step(ledger.clone(), refusals.clone(), table, dispatched);
+            tasks.start_unless_running(table, step);
         }
     }
 }
 
+/// Has one expiry carried out, and pauses if it fails.
+async fn take_step(
+    ledger: Ledger,
+    refusals: Refusals,
+    table: TableId,
+    dispatched: impl Future<Output = Result<()>>,
+) {
+    let began = Instant::now();
+    let Err(error) = dispatched.await else {
+        refusals.lock().remove(&table);
+        return;
+    };
+    let name = ledger.catalog().tables.get(&table).map(|it| it.spec.name.clone());
+    tracing::warn!(table = name, %error, "rows are kept until they can be folded into their views");
+    if error.code.is_retryable() {
+        sleep(began.elapsed().min(PAUSE_AFTER_REFUSAL)).await;
+    } else {
+        refusals.lock().insert(table, error.message);
+        sleep(began.elapsed().max(PAUSE_AFTER_REFUSAL)).await;
+    }
+}
+
 /// The gateway is drawn by lot, since one that the leader reaches may still be cut off from workers.
-async fn dispatch(net: &Net, ledger: &Ledger, request: Expire, lot: u64) -> Result<()> {
+async fn dispatch(
+    net: Net,
+    ledger: Ledger,
+    patience: Arc<Mutex<Duration>>,
+    request: Expire,
+    lot: u64,
+) -> Result<()> {
     let layout = ledger.layout();
     let mut gateways =
         Vec::from_iter(layout.members.values().filter(|it| it.roles.gateway).map(|it| it.id));
@@ -78,5 +102,10 @@ async fn dispatch(net: &Net, ledger: &Ledger, request: Expire, lot: u64) -> Resu
     gateways.rotate_left(first);
     let gateway = gateways.into_iter().min_by_key(|&it| net.is_suspect(it));
     let gateway = gateway.ok_or_else(|| Error::unavailable("the cluster has no gateway"))?;
-    ask_holder(net, gateway, &request, LONGEST_FOLD).await
+    let allowed = *patience.lock();
+    let outcome = ask_holder(&net, gateway, &request, allowed).await;
+    if outcome.as_ref().is_err_and(|error| error.code == Code::Timeout) {
+        *patience.lock() = LONGEST_FOLD.min(2 * allowed);
+    }
+    outcome
 }

@@ -295,6 +295,10 @@ impl Intake {
         }
         let is_too_large = refusal.code == Code::TooLarge;
         let mut specs = table.specs_before_renames(Snapshot::EMPTY);
+        // A view that refuses the rows may be younger than their batch.
+        if self.0.ledger.catalog().state_tables(table.id).next().is_some() {
+            specs.insert(0, table.spec.clone());
+        }
         if specs.is_empty() && formats.len() == 1 && !is_too_large {
             return Err(refusal);
         }
@@ -317,7 +321,7 @@ impl Intake {
             }
             let former = Arc::new(Table { spec, ..Table::clone(table) });
             for &format in &formats {
-                match self.0.packer.pack(&former, batch, format, body).await {
+                match self.0.packer.pack(&former, Arc::default(), batch, format, body).await {
                     Ok((parcel, _)) if saved.batch_digest().is_replayed_by(parcel.digest) => {
                         let receipt = match clause {
                             Some(Clause::Replaces(_)) => {
@@ -369,7 +373,8 @@ impl Intake {
             table.is_keyed() && saved.as_ref().is_some_and(|it| it.1.part.is_none());
         let is_a_part = may_be_a_part && ledger.find_parts(table.id, batch).await?.len() > 1;
         let saved = saved.filter(|_| !is_a_part);
-        let (parcel, _reservation) = self.0.packer.pack(table, batch, format, body).await?;
+        let (parcel, _reservation) =
+            self.0.packer.pack(table, self.0.ledger.catalog(), batch, format, body).await?;
         let receipt = match saved {
             None if table.watermark.is_above(parcel.zone_map.times) => return Err(too_old(table)),
             None => self.0.write(table, &parcel, clause, permit).await?,

@@ -9,7 +9,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tallyfold_host::{Budget, Host, Reservation};
-use tallyfold_model::{BatchId, Code, Error, Result, Table};
+use tallyfold_model::{BatchId, Catalog, Code, Error, Result, Table};
 use tokio::time::timeout;
 
 use super::write::Parcel;
@@ -45,10 +45,11 @@ impl Packer {
         Self { checks, ..self }
     }
 
-    /// The batch, and the space that its copy still takes.
+    /// The batch, and the space that its copy still takes. Its rows must suit the views of the catalog.
     pub async fn pack(
         &self,
         table: &Arc<Table>,
+        catalog: Arc<Catalog>,
         batch: &BatchId,
         format: Format,
         body: &Bytes,
@@ -58,11 +59,11 @@ impl Packer {
             limit_bytes = (limit_bytes * GROWTH).min(self.largest_bytes);
             let mut reservation = self.capacity_for(limit_bytes).await?;
             let (table, batch, body) = (table.clone(), batch.clone(), body.clone());
-            let CheckEvaluator(test) = self.checks.clone();
+            let (CheckEvaluator(test), catalog) = (self.checks.clone(), catalog.clone());
             // The job has the space, since it runs on even if the client has gone.
             let job = move || -> Result<_> {
                 let rows = check(&table.spec, format, &body, limit_bytes)?;
-                test(&table.spec, &rows)?;
+                test(&table, &catalog, &rows)?;
                 let parcel = Parcel::of(&table, batch, rows)?;
                 if let Some(reservation) = &mut reservation {
                     reservation.shrink_to(parcel.heap_bytes());
@@ -113,7 +114,7 @@ mod tests {
         let table = Table::new(TableId(1), Snapshot(1), spec);
         let body = format!("c0\n{}", "7\n".repeat(rows)).into();
         let batch = BatchId { producer: "p".into(), seq: 1 };
-        Ok(packer.pack(&Arc::new(table), &batch, Format::Csv, &body).await?.0.rows)
+        Ok(packer.pack(&Arc::new(table), Arc::default(), &batch, Format::Csv, &body).await?.0.rows)
     }
 
     #[tokio::test(start_paused = true)]

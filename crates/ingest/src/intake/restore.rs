@@ -83,8 +83,11 @@ impl Intake {
         for (position, column) in narrow.spec.columns.iter_mut().enumerate() {
             column.name = position.to_string();
         }
-        let (mut parcel, reservation) =
-            self.0.restorer.pack(&Arc::new(narrow), batch, Format::StoredArrow, body).await?;
+        let (mut parcel, reservation) = self
+            .0
+            .restorer
+            .pack(&Arc::new(narrow), Arc::default(), batch, Format::StoredArrow, body)
+            .await?;
         parcel.outlast(original.and_then(|it| it.last_time));
         Ok((parcel, reservation))
     }

@@ -157,7 +157,7 @@ impl Intake {
         let batch = self.0.sql_producer.next_batch(table.id);
         let _reservation = budget::admit(&self.0.budget, body.len())?;
         let (mut parcel, _reservation) =
-            self.0.packer.pack(table, &batch, Format::Arrow, body).await?;
+            self.0.packer.pack(table, self.0.ledger.catalog(), &batch, Format::Arrow, body).await?;
         let Parcel { rows, expired_rows, .. } = parcel;
         if table.limit.is_above(parcel.zone_map.times) {
             return Ok((None, rows));

@@ -8,6 +8,9 @@ use tallyfold_model::{
 
 use super::{catalog::Definitions, refusals::conflict};
 
+/// With a number after it, a name of this length is still short enough.
+const STEM_BYTES: usize = 56;
+
 impl Definitions {
     /// `resolve` gives the id for which a pending one stands.
     pub(super) fn declare(
@@ -58,6 +61,31 @@ impl Definitions {
             }
         }
         Ok(())
+    }
+
+    /// Adds a number to the name of each index that has come back, or into another schema, and found it taken.
+    pub(super) fn rename_twin_indexes(&mut self, at: Snapshot, before: &Catalog) {
+        let catalog = self.catalog.clone();
+        let (holders, mut taken) =
+            (before.indexes(), BTreeSet::from_iter(catalog.indexes().into_keys()));
+        let mut indexes = Vec::new();
+        for (relation, id) in catalog.relation_ids() {
+            let schema = catalog.split(relation).0;
+            for name in catalog.notes.get(&id).into_iter().flat_map(|notes| notes.indexes.keys()) {
+                let is_new = holders.get(&name_in(schema, name)).is_none_or(|it| it.1 != id);
+                indexes.push(((schema, name), is_new, id));
+            }
+        }
+        indexes.sort();
+        for &((schema, name), _, id) in indexes.chunk_by(|a, b| a.0 == b.0).flat_map(|it| &it[1..])
+        {
+            let mut numbered = (1..=u32::MAX)
+                .map(|nth| format!("{}{nth}", &name[..name.floor_char_boundary(STEM_BYTES)]));
+            let free = numbered.find(|it| taken.insert(name_in(schema, it)));
+            let own = &mut Arc::make_mut(self.catalog_mut(at).notes.entry(id).or_default()).indexes;
+            let index = own.remove(name);
+            own.extend(free.zip(index));
+        }
     }
 
     fn require_holder(&self, name: &str, id: u32) -> Result<u32> {

@@ -4,7 +4,8 @@ use std::{collections::BTreeSet, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Declaration, Predicate, RetentionWatermark, Snapshot, TableId, TableSpec, ViewChange, ViewId,
+    Declaration, Predicate, RetentionWatermark, Snapshot, Table, TableId, TableSpec, ViewChange,
+    ViewId,
 };
 
 use super::{
@@ -181,6 +182,13 @@ pub enum Step {
     },
     /// Has the tables that the other steps purge kept out of sight, for as long as a backup holds them.
     KeepPurged,
+    /// Bars the retraction of a keyed table's batches so far, since rows that they supersede break a new constraint.
+    BarRetractions {
+        /// The table.
+        id: TableId,
+        /// Its name.
+        name: String,
+    },
 }
 
 /// The rows that a `DELETE` has counted. No other transaction may have deleted any of them since.
@@ -199,6 +207,19 @@ pub struct CountedRows {
 }
 
 impl Step {
+    /// See [`super::Transaction::displaces`].
+    pub(super) fn displaces(&self, table: &Table) -> bool {
+        match self {
+            Self::DropTable { id, .. }
+            | Self::SoftDropTable { id, .. }
+            | Self::Truncate { id, .. } => *id == table.id,
+            Self::AlterTable(AlterTable { id, spec, .. }) if *id == table.id => {
+                spec.name != table.spec.name || spec.displaces_a_column_of(&table.spec)
+            }
+            _ => false,
+        }
+    }
+
     /// Whether it may delete a table for good.
     pub(crate) fn may_purge(&self) -> bool {
         matches!(self, Self::DropTable { .. } | Self::ChangeView(ViewChange::Drop { .. }))

@@ -21,7 +21,6 @@ use parking_lot::Mutex;
 use tallyfold_model::{Catalog, Code, Error, Result, Snapshot, Table, TableId};
 
 use super::{
-    alter::AlterTable,
     catalog::Definitions,
     dependencies::Dependencies,
     state::State,
@@ -151,15 +150,7 @@ impl Transaction {
     /// Whether it takes all of a committed table's rows away from under that table's name, or the values
     /// of a column from under that column's.
     pub fn displaces(&self, table: &Table) -> bool {
-        self.steps.iter().any(|step| match step {
-            Step::DropTable { id, .. }
-            | Step::SoftDropTable { id, .. }
-            | Step::Truncate { id, .. } => *id == table.id,
-            Step::AlterTable(AlterTable { id, spec, .. }) if *id == table.id => {
-                spec.name != table.spec.name || spec.displaces_a_column_of(&table.spec)
-            }
-            _ => false,
-        })
+        self.steps.iter().any(|step| step.displaces(table))
     }
 
     /// What its `DELETE`s take from a table, in order.

@@ -182,7 +182,9 @@ impl Step {
         match self {
             Self::CreateTable(spec) => spec.since(),
             Self::AlterTable(alter) => alter.spec.since(),
-            Self::SameSchema { .. } | Self::KeepPurged => Version::V11,
+            Self::SameSchema { .. } | Self::KeepPurged | Self::BarRetractions { .. } => {
+                Version::V11
+            }
             Self::ChangeView(
                 ViewChange::Create { source, .. } | ViewChange::Attach { source, .. },
             ) => source.first_spec.since(),

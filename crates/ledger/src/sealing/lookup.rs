@@ -328,6 +328,17 @@ impl Node {
             .await
     }
 
+    /// Fetches the timelines that a shorter retention [needs](View::epochs_to_detail).
+    pub async fn detail_epochs(self: &Arc<Self>) -> Result<()> {
+        let lacking = |view: &Arc<View>| Ok((view.clone(), view.epochs_to_detail()?));
+        let (view, lacking) = self.read_at_length(Snapshot::EMPTY, lacking).await?;
+        for (shard, epoch) in lacking {
+            let (entries, view) = (self.manifest(&view, shard, epoch).await?, view.clone());
+            self.host.io(move || view.detail_epoch(shard, &epoch, &entries)).await?;
+        }
+        Ok(())
+    }
+
     /// All the batches of a sealed epoch.
     async fn manifest(&self, view: &View, shard: Shard, epoch: Epoch) -> Result<Vec<Entry>> {
         if let Some(kept) = view.resealing(shard, epoch.span.through)? {

@@ -3,21 +3,25 @@
 //! A [timeline](super::timeline) takes five bytes a batch, which is terabytes over ten years. So a replica
 //! keeps only those of each shard's newest epochs. Of an older one it keeps an [`Outline`]: how many
 //! batches expire with each TTL bucket. That counts any span that has the epoch whole. For a snapshot
-//! within it, the timeline is [recalled](Recalled) from the manifest.
+//! within it, the timeline is [recalled](Recalled) from the manifest. A shorter retention cuts TTL buckets, so
+//! the epochs that it is about to cut get their timelines back.
 //!
 //! No rule reads either, so each replica decides for itself.
 
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::Arc,
+    time::Duration,
 };
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Amount, Error, Result, RetentionWatermark, Shard, Snapshot, Span};
+use tallyfold_model::{
+    Amount, Entry, Error, Result, RetentionWatermark, Shard, Snapshot, Span, Table,
+};
 
-use super::{EpochTimeline, Mark, View, Writes, decode, encode, keys};
+use super::{EpochTimeline, Mark, View, Writes, decode, encode, fingerprint, keys};
 use crate::{ShardStatus, rules::Epoch};
 
 /// A look back needs one for each shard that it reads. Each takes about 10 KB.
@@ -104,6 +108,55 @@ impl View {
         Ok(matches!(self.detail(shard, &epoch)?, Detail::Outline(_)).then_some(epoch))
     }
 
+    /// The outlined epochs that need their timelines back, since a shorter retention is about to cut them.
+    pub fn epochs_to_detail(&self) -> Result<Vec<(Shard, Epoch)>> {
+        let (state, mut epochs) = (&self.head.state, Vec::new());
+        for table in state.definitions.catalog.tables.values().filter(|it| it.has_shorter_steps()) {
+            for status in state.shards.in_table(table.id) {
+                let shard = Shard { table: table.id, partition: status.partition };
+                let all =
+                    keys::outline(shard, Snapshot::EMPTY)..keys::outline(shard, Snapshot(u64::MAX));
+                for pair in self.index.range(all) {
+                    let end = keys::snapshot_in(&pair?.0);
+                    let epoch = self.all_epochs(shard, end.previous()).next().transpose()?;
+                    if let Some(epoch) = epoch.filter(|it| self.may_be_cut(table, it))
+                        && self.index.get(&keys::timeline(shard, end))?.is_none()
+                    {
+                        epochs.push((shard, epoch));
+                    }
+                }
+            }
+        }
+        Ok(epochs)
+    }
+
+    /// Whether an epoch was saved under a longer retention, and has batches from the day that the limit
+    /// has reached. A watermark may then lie within one of its outline's TTL buckets.
+    fn may_be_cut(&self, table: &Table, epoch: &Epoch) -> bool {
+        let Some(kept) = table.spec.retention else { return false };
+        let due = table.limit.0;
+        let mut later =
+            table.history.alterations.iter().filter(|it| epoch.span.after < it.snapshot);
+        table.has_shorter_steps()
+            && later.any(|it| it.former_retention.is_none_or(|former| kept < former))
+            && RetentionWatermark::under(due, Duration::MAX).max(table.watermark)
+                <= epoch.last_expiry
+            && epoch.first_expiry < RetentionWatermark::over(due, Duration::MAX)
+    }
+
+    /// Gives an epoch its timeline back. The outline stays, for a reader that has just missed the timeline.
+    pub fn detail_epoch(&self, shard: Shard, epoch: &Epoch, entries: &[Entry]) -> Result<()> {
+        let table = self.head.state.definitions.table(shard.table);
+        // A manifest that was made again may lack batches.
+        let Some(table) = table.filter(|_| entries.len() as u64 == epoch.batches) else {
+            return Ok(());
+        };
+        let marks = Vec::from_iter(entries.iter().map(|entry| Mark::of(table, entry)));
+        let fingerprints = Vec::from_iter(entries.iter().map(fingerprint));
+        let timeline = EpochTimeline::encode(&marks, &fingerprints, epoch.span.after);
+        self.index.write([(keys::timeline(shard, epoch.span.through), Some(timeline))].into())
+    }
+
     /// Puts outlines in the place of some timelines of a shard's sealed epochs, which end after a snapshot
     /// and at least `kept_batches` before its last batch. It gives the end of the last that it has looked at.
     pub(super) fn outline_epochs(
@@ -141,6 +194,7 @@ impl View {
             // Every answer counts the batches before a truncation, and the others have no whole manifest.
             let must_stay = epoch.span.contains(truncated.previous())
                 || table.losses_in(shard.partition).any(|loss| loss.touches(epoch.span))
+                || self.may_be_cut(table, &epoch)
                 || self.resealing(shard, end)?.is_some();
             if !must_stay {
                 let marks = EpochTimeline::decode_marks(&epoch, &timeline)?.into_iter();

@@ -119,7 +119,7 @@ impl View {
         let all = Span::through(self.head.snapshot());
         for epoch in self.epochs(shard, all) {
             let epoch = epoch?;
-            // With an outline among them the totals differ, so that the TTL bucket stays whole.
+            // With an outline among them the totals differ, so the TTL bucket waits for that epoch's timeline.
             if *watermarks.start() <= epoch.last_expiry
                 && epoch.first_expiry <= *watermarks.end()
                 && let Some(timeline) = self.timeline(shard, &epoch)?

@@ -68,6 +68,7 @@ impl Front {
     ) -> Result<u64> {
         let mut reservation =
             MOST_BATCHES.checked_sub(writes.batches()).ok_or_else(too_many_batches)?;
+        let catalog = writes.steps.applied_to(self.ledger.catalog())?;
         let pending = writes.pending_rows(table)?;
         let mut slices = pin!(rows.map_ok(|rows| slices_of(rows, table)).try_flatten().fuse());
         let mut staging = FuturesOrdered::new();
@@ -84,12 +85,12 @@ impl Front {
             };
             let is_last = slice.is_none();
             if let Some(slice) = slice {
-                let owned = table.clone();
+                let (owned, catalog) = (table.clone(), catalog.clone());
                 let bytes = batch_bytes(&slice);
                 let CheckEvaluator(test) = self.checks.clone();
                 let check = move || {
                     conform(&owned.spec, &slice, count)
-                        .and_then(|rows| test(&owned.spec, &rows).map(|()| rows))
+                        .and_then(|rows| test(&owned, &catalog, &rows).map(|()| rows))
                 };
                 let checked = self.host.bulk_of(bytes, check).await?;
                 count += checked.num_rows();

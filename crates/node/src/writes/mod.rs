@@ -31,6 +31,7 @@ mod validation;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    future::ready,
     sync::Arc,
 };
 
@@ -38,9 +39,9 @@ use arrow::array::AsArray;
 use futures::TryStreamExt;
 use tallyfold_ingest::StagedBatch;
 use tallyfold_ledger::{AlterTable, Lock, Step, Transaction, WriteSet};
-use tallyfold_model::{Code, Error, Result, Snapshot, Span, Table, TableId, TimeSpan};
-use tallyfold_query::{Answer, QueryRequest};
-use tallyfold_sql::Verb;
+use tallyfold_model::{Code, Error, Result, Snapshot, Span, Table, TableId, TimeSpan, Version};
+use tallyfold_query::{Answer, Overlay, QueryRequest};
+use tallyfold_sql::{FIRST_FLAW, Verb};
 use tokio::time::Instant;
 
 pub use self::append::Append;
@@ -160,7 +161,11 @@ impl Front {
         request: &QueryRequest,
         deadline: Instant,
     ) -> Result<()> {
-        let alters = matches!(answer.uncommitted, Some(Step::AlterTable(_)));
+        let altered = match &answer.uncommitted {
+            Some(Step::AlterTable(alter)) => Some((alter.id, alter.spec.clone())),
+            _ => None,
+        };
+        let alters = altered.is_some();
         if let Some(Step::AlterTable(alter)) =
             answer.uncommitted.as_ref().filter(|_| !answer.parts.is_empty())
             && let Some(table) = self.ledger.catalog().tables.get(&alter.id)
@@ -176,11 +181,29 @@ impl Front {
             let part = self.within(writes, part);
             *answer = before(deadline, Box::pin(self.gateway.ask(part.clone()))).await?;
             before(deadline, require_no_flaw(answer)).await?;
+            if let Some((id, spec)) = &altered
+                && spec.primary_key.is_some()
+                && before(deadline, Box::pin(self.finds_superseded_flaw(&part))).await?
+            {
+                writes.steps.push(Step::BarRetractions { id: *id, name: spec.name.clone() })?;
+            }
             Box::pin(self.carry_out(answer, writes, &part, deadline)).await?;
         }
         answer.rows_affected.take_if(|_| alters);
         request.reads.lock().describe(answer);
         Ok(())
+    }
+
+    /// Whether a query for a row that breaks a new constraint finds one among the superseded rows.
+    async fn finds_superseded_flaw(&self, part: &QueryRequest) -> Result<bool> {
+        // Without its limit it is a stream, and only those can have such rows.
+        let select = part.sql.strip_suffix(FIRST_FLAW);
+        let Some(select) = select.filter(|_| self.net.versions().has(Version::V11)) else {
+            return Ok(false);
+        };
+        let overlay = Overlay::default().with_superseded();
+        let request = QueryRequest { overlay, cache: false, ..part.part(select) };
+        self.gateway.ask(request).await?.rows.try_any(|rows| ready(rows.num_rows() > 0)).await
     }
 
     /// Adds what one statement changes to a transaction.

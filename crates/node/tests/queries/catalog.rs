@@ -17,6 +17,7 @@ use crate::{
 };
 
 pub const STORIES: &[(&str, Story)] = &[
+    ("an_index_that_comes_back_takes_a_free_name", || twin_indexes().boxed_local()),
     ("an_answer_has_the_tables_of_its_snapshot", || swapped_while_queueing().boxed_local()),
     ("a_worker_reads_one_column_across_a_rename", || renamed_during_a_recall().boxed_local()),
     ("a_pinned_snapshot_refuses_a_name_that_has_passed", || pinned().boxed_local()),
@@ -267,5 +268,21 @@ async fn own_sides() -> Result<()> {
         let rows = json!(cluster.put_in(0, &mut writes, QueryRequest::new(sql)).await?.rows);
         ensure!(rows == json!([[name, 1000]]), "{name} is shown {rows}");
     }
+    Ok(())
+}
+
+async fn twin_indexes() -> Result<()> {
+    let cluster = Cluster::start(&crate::cluster::PLAIN).await;
+    let make = ["CREATE TABLE t (id INT)", "CREATE INDEX by_id ON t (id)"];
+    for sql in
+        [&make[..], &["DROP TABLE t"], &make, &["ALTER TABLE t RENAME TO u", "UNDROP TABLE t"]]
+            .concat()
+    {
+        cluster.ask(sql, None).await?;
+    }
+    cluster.ledger.newest().await?;
+    let catalog = cluster.ledger.catalog();
+    let indexes = Vec::from_iter(catalog.indexes().into_iter().map(|(name, (of, _))| (name, of)));
+    ensure!(indexes == [("by_id".into(), "u"), ("by_id1".into(), "t")], "{indexes:?}");
     Ok(())
 }

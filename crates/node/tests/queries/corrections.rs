@@ -24,6 +24,7 @@ use crate::{
 };
 
 pub const STORIES: &[(&str, Story)] = &[
+    ("no_retraction_revives_a_forbidden_row", || forbidden().boxed_local()),
     ("only_writes_to_the_same_rows_conflict", || same_rows().boxed_local()),
     ("a_row_that_comes_back_the_same_is_updated_once", || same_again().boxed_local()),
     ("a_deleted_key_loses_versions_that_left_it_the_same", || equal_versions().boxed_local()),
@@ -345,6 +346,23 @@ async fn rights() -> Result<()> {
             }
             run(None).await?;
         }
+    }
+    Ok(())
+}
+
+async fn forbidden() -> Result<()> {
+    let cluster = Cluster::start(&crate::cluster::PLAIN).await;
+    cluster.ask("CREATE TABLE t (meter INT PRIMARY KEY, tariff TEXT, kwh INT)", None).await?;
+    for (seq, row) in [(1, "1,,5"), (2, "1,day,6"), (3, "1,day,7")] {
+        cluster.save("t", "p", seq, &format!("meter,tariff,kwh\n{row}")).await?;
+    }
+    for (rule, seq, refusal) in
+        [("ADD CHECK (kwh >= 0)", 3, None), ("ALTER tariff SET NOT NULL", 2, Some(Code::Conflict))]
+    {
+        cluster.ask(&format!("ALTER TABLE t {rule}"), None).await?;
+        let batch = tallyfold_model::BatchId { producer: "p".into(), seq };
+        let outcome = cluster.intake(0).retract("t", &batch).await;
+        ensure!(outcome.as_ref().err().map(|it| it.code) == refusal, "{rule}: {outcome:?}");
     }
     Ok(())
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::FutureExt;
 use serde_json::{Value, json};
-use tallyfold_model::{BatchId, Code, Snapshot};
+use tallyfold_model::{BatchId, Code, NodeId, Snapshot};
 use tallyfold_node::Writes;
 use tallyfold_query::QueryRequest;
 use tokio::time::sleep;
@@ -17,6 +17,7 @@ use crate::{
 };
 
 pub const STORIES: &[(&str, Story)] = &[
+    ("outlined_batches_follow_a_shorter_retention", || outlined().boxed_local()),
     ("an_update_of_expired_rows_is_a_serialization_failure", || overtaken().boxed_local()),
     ("a_fetch_lacks_no_row_that_has_expired_since", || fetched().boxed_local()),
     ("late_rows_expire_before_the_next_step", || late_rows().boxed_local()),
@@ -135,5 +136,28 @@ async fn kept_by_the_future() -> Result<()> {
     cluster.ask("ALTER TABLE t SET (retention = '60 seconds')", None).await?;
     sleep(Duration::from_secs(120)).await;
     ensure!(cluster.controller().erasures().await.len() == 1);
+    Ok(())
+}
+
+async fn outlined() -> Result<()> {
+    const FEW: Setup = Setup {
+        tune: |it| (it.ledger.epoch_batches, it.ledger.detailed_batches) = (4, 8),
+        ..SETUP
+    };
+    let cluster = Cluster::start(&FEW).await;
+    cluster.ask(&create(BY_BATCH, "forever"), None).await?;
+    let mut saved = Vec::new();
+    for seq in 0..40 {
+        saved.push(save(&cluster, seq, &[if seq % 2 == 0 { 10 } else { 80_000 }]).await?);
+    }
+    sleep(Duration::from_secs(60)).await;
+    cluster.ask("ALTER TABLE t SET (retention = '5 seconds')", None).await?;
+    sleep(Duration::from_secs(20)).await;
+    for gateway in 0..3 {
+        let (ledger, id) =
+            (cluster.node(NodeId(gateway)).ledger()?, cluster.ledger.catalog().table("t")?.id);
+        ensure!(ledger.shards(id, saved[19])?[0].batches == 10);
+    }
+    ensure!(count(&cluster, "true", None).await == Ok(json!(20)));
     Ok(())
 }

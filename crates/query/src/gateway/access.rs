@@ -54,6 +54,7 @@ pub fn authorize_step(rights: &Rights, step: &Step) -> Result<()> {
         Step::ChangeView(change) => rights.require_on(Right::Admin, change.name()),
         Step::Declare(declaration) => rights.require_on(Right::Admin, &declaration.subject()),
         Step::SoftDropTable { name, .. }
+        | Step::BarRetractions { name, .. }
         | Step::UndropTable { name, .. }
         | Step::DropTable { name, .. }
         | Step::CreateView { name, .. }

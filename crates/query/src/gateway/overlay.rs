@@ -19,6 +19,7 @@ pub struct Overlay {
     filters: BTreeMap<TableId, Vec<Expr>>,
     given: BTreeMap<TableId, Arc<Uncommitted>>,
     outlasting: Option<RetentionWatermark>,
+    has_superseded: bool,
 }
 
 impl Overlay {
@@ -48,10 +49,16 @@ impl Overlay {
         Self { outlasting: Some(watermark), ..self }
     }
 
+    /// Has a stream give superseded rows too. It needs version 11.
+    pub fn with_superseded(self) -> Self {
+        Self { has_superseded: true, ..self }
+    }
+
     /// How workers are told to stream an encoded fragment.
     pub(super) fn wording(&self, fragment: Bytes) -> Wording {
         match self.outlasting {
             Some(watermark) => Wording::Outlasting(fragment, watermark),
+            None if self.has_superseded => Wording::WithSuperseded(fragment),
             None => Wording::Spelled(fragment),
         }
     }
@@ -100,7 +107,10 @@ impl Overlay {
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.filters.is_empty() && self.given.is_empty() && self.outlasting.is_none()
+        self.filters.is_empty()
+            && self.given.is_empty()
+            && self.outlasting.is_none()
+            && !self.has_superseded
     }
 
     pub(super) fn catalog(&self, catalog: Arc<Catalog>) -> Arc<Catalog> {

@@ -82,8 +82,10 @@ impl Worker {
         let shard = Shard { table: task.table, partition: piece.partition };
         let terms = (task.watermark, task.erased);
         let mut reader = self.reader(terms, shard, piece.span.through, piece.batches).await?;
-        if let Wording::Outlasting(_, watermark) = task.fragment {
-            [_, reader] = reader.split_at(watermark);
+        match task.fragment {
+            Wording::Outlasting(_, watermark) => [_, reader] = reader.split_at(watermark),
+            Wording::WithSuperseded(_) => reader = reader.with_superseded_rows(),
+            _ => {}
         }
         let plan = self.plan(task).await?;
         let stream = plan.stream().ok_or_else(|| Error::corrupt("only rows can be streamed"))?;

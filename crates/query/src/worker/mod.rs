@@ -264,6 +264,7 @@ impl Worker {
         let number = match &task.fragment {
             Wording::Spelled(encoded)
             | Wording::Focused(encoded, _)
+            | Wording::WithSuperseded(encoded)
             | Wording::Outlasting(encoded, _) => {
                 return compile(encoded).await.map(Arc::new);
             }

@@ -28,6 +28,9 @@ use crate::{
 
 pub(crate) const CONSTRAINTS: &str = "the only constraints are PRIMARY KEY, NOT NULL and CHECK";
 
+/// How the query for a row that breaks a new constraint ends. Without that, it gives every such row.
+pub const FIRST_FLAW: &str = " LIMIT 1";
+
 /// A declaration while a statement changes it.
 pub(crate) struct Draft {
     pub spec: TableSpec,
@@ -256,7 +259,7 @@ impl Draft {
         });
         let rows = format!("{}.{}", quoted_name(STORED), quoted_name(&spec.name));
         let probe = |(flaw, condition): (String, String)| {
-            format!("SELECT {} FROM {rows} WHERE {condition} LIMIT 1", quoted(&flaw))
+            format!("SELECT {} FROM {rows} WHERE {condition}{FIRST_FLAW}", quoted(&flaw))
         };
         let probes = nulls.chain(checks).map(probe).collect();
         (spec, probes)

@@ -6,6 +6,7 @@
 //! | `statements` | plans `CREATE`, `ALTER`, `DROP … PURGE` and `UNDROP` |
 //! | `groups` | finds how much of a query is only a filter or a coarser grouping of a view's groups |
 //! | `reading` | plans those groups as the merge of two aggregates, one of the rows and one of the states |
+//! | `trial` | refuses new rows on which a view's query would fail |
 //! | `functions` | `merged`, and the function that finishes merged states |
 
 mod functions;
@@ -13,6 +14,7 @@ mod groups;
 mod layout;
 mod reading;
 mod statements;
+mod trial;
 
 use std::sync::Arc;
 
@@ -28,6 +30,7 @@ pub(crate) use self::{
     layout::Layout,
     reading::with_states,
     statements::{alter, check_dropped_views, create, purge, undrop},
+    trial::CompiledTrials,
 };
 
 /// No client can give a table a name that begins like this.

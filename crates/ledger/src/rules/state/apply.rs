@@ -259,6 +259,7 @@ impl State {
         self.future_rows.remove(&table);
         self.kept_taken.remove(&table);
         self.extension.expiries.remove(&table);
+        self.extension.retractions_barred.remove(&table);
         Arc::make_mut(&mut self.locks).forget(table);
         self.last_discard = at;
     }

@@ -21,6 +21,8 @@ use crate::rules::{cascaded_views::CascadedViews, expiries::Expiries};
 pub struct Extension {
     /// For each table that has had a row with a time.
     pub(super) expiries: BTreeMap<TableId, Expiries>,
+    /// The snapshot of each table's last [`crate::Step::BarRetractions`].
+    pub(super) retractions_barred: BTreeMap<TableId, Snapshot>,
     pub(super) cascaded_views: CascadedViews,
 }
 
@@ -32,6 +34,7 @@ impl State {
 
     /// Fills the [`Extension`] from the other fields, as version 11 becomes active.
     pub(super) fn extend(&mut self, at: Snapshot) {
+        self.definitions.rename_twin_indexes(at, &self.definitions.catalog.clone());
         for table in self.definitions.catalog.clone().tables.values() {
             let expiries = Expiries::of_older_table(at, table, self.shards.in_table(table.id));
             self.extension.expiries.insert(table.id, expiries);

@@ -65,7 +65,7 @@ impl State {
                 && !self.locks.exclude(&WriteSet::during(table, tombstone.times), None)
                 && !self.is_being_folded(table, tombstone.times)
                 && self.removals.last_truncation(table) <= tombstone.saved_at
-                && !self.was_rewritten_since(table, tombstone.saved_at)
+                && !self.is_fixed_by_alter(table, tombstone.saved_at)
         };
         let is_other = |entry: &Entry| parts.iter().all(|it| it.tombstone.attempt != entry.attempt);
         let is_keyed = self.definitions.table(table).is_some_and(|it| it.is_keyed());
@@ -74,9 +74,11 @@ impl State {
             && !(is_keyed && self.find_open_where(table, batch, is_other, records)?.is_some()))
     }
 
-    /// Such a batch no longer holds its rows, so a tombstone would not remove them.
-    pub(crate) fn was_rewritten_since(&self, table: TableId, saved_at: Snapshot) -> bool {
+    /// Whether an `ALTER TABLE` has moved a batch's rows, so that a tombstone would not remove them, or has
+    /// forbidden rows that a tombstone might bring back.
+    pub(crate) fn is_fixed_by_alter(&self, table: TableId, saved_at: Snapshot) -> bool {
         self.definitions.table(table).is_some_and(|it| it.was_rewritten_since(saved_at))
+            || self.extension.retractions_barred.get(&table).is_some_and(|&at| saved_at <= at)
     }
 
     pub(super) fn is_retracted(

@@ -33,6 +33,9 @@ impl State {
         self.require_unfolded(steps)?;
         let mut draft = self.clone();
         draft.take_steps(at, steps, &staged.reserved, now_micros)?;
+        if self.is_extended() && draft.definitions.catalog.version == at {
+            draft.definitions.rename_twin_indexes(at, &self.definitions.catalog);
+        }
         draft.definitions.require_space(&self.definitions.catalog)?;
         if draft.is_extended()
             && !Arc::ptr_eq(&draft.definitions.catalog, &self.definitions.catalog)
@@ -121,6 +124,13 @@ impl State {
                     if self.has_changed(id, since) {
                         return Err(conflict(format!("changed the rows of {name:?}")));
                     }
+                    // A copy that takes the table's place would undo the alteration.
+                    if let Some(table) = before.tables.get(&id).filter(|_| self.is_extended())
+                        && since < table.history.last_altered()
+                        && steps.iter().any(|step| step.displaces(table))
+                    {
+                        return Err(conflict(format!("altered the table {name:?}")));
+                    }
                 }
                 Step::SameSchema { name, exists } => {
                     if before.schemas.contains_key(&name) != exists {
@@ -144,6 +154,10 @@ impl State {
                     {
                         purge(self, purged);
                     }
+                }
+                Step::BarRetractions { id, name } => {
+                    self.definitions.require_visible(id, &name)?;
+                    self.extension.retractions_barred.insert(id, at);
                 }
                 Step::NoLoss { id, name, since } => {
                     if since < self.last_loss(id) {
@@ -194,7 +208,10 @@ impl State {
                 Step::DropViewIfExists { id, name } if self.is_gone(resolve(id.0), &name) => {}
                 Step::DropView { id, name } | Step::DropViewIfExists { id, name } => {
                     let id = ViewId(resolve(id.0));
-                    if self.definitions.catalog.views.contains_key(&id) {
+                    if let Some(view) = self.definitions.catalog.views.get(&id) {
+                        if self.is_extended() && view.name != name {
+                            return Err(conflict(format!("renamed the view {name:?}")));
+                        }
                         self.definitions.require_stateless(id)?;
                         self.definitions.drop_view(at, id);
                     } else if self

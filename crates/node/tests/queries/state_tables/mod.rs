@@ -6,6 +6,7 @@
 mod answers;
 mod catalog;
 mod durability;
+mod expiry;
 mod removals;
 mod retentions;
 
@@ -52,6 +53,9 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_group_beyond_the_memory_is_folded_in_parts", || retentions::large_group().boxed_local()),
     ("an_erasure_reaches_an_abandoned_fold", || retentions::abandoned().boxed_local()),
     ("rows_expire_from_the_disks_that_they_have_filled", || retentions::filled().boxed_local()),
+    ("a_view_that_stops_an_expiry_is_named", || expiry::stuck().boxed_local()),
+    ("a_row_on_which_a_view_fails_is_refused", || expiry::refused().boxed_local()),
+    ("a_lost_call_holds_no_expiry_up", || expiry::lost_call().boxed_local()),
     ("rights_go_by_the_table", || catalog::rights().boxed_local()),
     ("mistakes_are_refused", || catalog::mistakes().boxed_local()),
     ("states_are_repaired_listed_and_given_up", || durability::wiped().boxed_local()),

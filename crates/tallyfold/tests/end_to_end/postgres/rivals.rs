@@ -90,18 +90,22 @@ async fn a_lone_write_is_tried_again_at_the_snapshot_that_it_has_asked_for() {
 
 #[tokio::test]
 async fn a_column_that_is_replaced_by_hand_loses_no_rivals_value() {
-    let cluster = with_one_row(1).await;
-    let (mut client, mut rival) = (Client::ready(&cluster), Client::ready(&cluster));
-    let migration = "BEGIN; ALTER TABLE t ADD wide BIGINT; UPDATE t SET wide = n; \
-        ALTER TABLE t DROP n; ALTER TABLE t RENAME wide TO n";
-    expect(&mut client, &[(migration, "C C C C C ZT")]);
-    expect(&mut rival, &[("INSERT INTO t (n) VALUES (20)", "C Z")]);
-    expect(&mut client, &[("COMMIT", "40001 Z")]);
+    for end in ["DROP n", "RENAME n TO old"] {
+        let cluster = with_one_row(1).await;
+        let (mut client, mut rival) = (Client::ready(&cluster), Client::ready(&cluster));
+        let migration = &format!(
+            "BEGIN; ALTER TABLE t ADD wide BIGINT; UPDATE t SET wide = n; \
+             ALTER TABLE t {end}; ALTER TABLE t RENAME wide TO n"
+        );
+        expect(&mut client, &[(migration, "C C C C C ZT")]);
+        expect(&mut rival, &[("INSERT INTO t (n) VALUES (20)", "C Z")]);
+        expect(&mut client, &[("COMMIT", "40001 Z")]);
 
-    expect(&mut rival, &[("BEGIN; INSERT INTO t (n) VALUES (30)", "C C ZT")]);
-    expect(&mut client, &[(migration, "C C C C C ZT"), ("COMMIT", "C Z")]);
-    expect(&mut rival, &[("COMMIT", "40001 Z")]);
-    assert_eq!(cluster.rows("SELECT n FROM t ORDER BY 1").await, json!([[7], [20]]));
+        expect(&mut rival, &[("BEGIN; INSERT INTO t (n) VALUES (30)", "C C ZT")]);
+        expect(&mut client, &[(migration, "C C C C C ZT"), ("COMMIT", "C Z")]);
+        expect(&mut rival, &[("COMMIT", "40001 Z")]);
+        assert_eq!(cluster.rows("SELECT n FROM t ORDER BY 1").await, json!([[7], [20]]));
+    }
 }
 
 #[tokio::test]
@@ -112,4 +116,24 @@ async fn an_old_snapshot_is_not_read_without_an_added_default() {
     let before = client.ask("SELECT n FROM t");
     cluster.ask("ALTER TABLE t ADD factor INT NOT NULL DEFAULT 1").await;
     expect(&mut client, &[("SELECT n FROM t", &before), ("SELECT factor FROM t", "40001 ZE")]);
+}
+
+#[tokio::test]
+async fn a_table_that_was_copied_is_taken_away_only_if_nobody_has_altered_it() {
+    let cluster = with_one_row(1).await;
+    let mut client = Client::ready(&cluster);
+    expect(&mut client, &[("BEGIN; CREATE TABLE copy AS SELECT * FROM t", "C C ZT")]);
+    cluster.ask("ALTER TABLE t ADD note TEXT").await;
+    let swap = "DROP TABLE t; ALTER TABLE copy RENAME TO t";
+    expect(&mut client, &[(swap, "C C ZT"), ("COMMIT", "40001 Z")]);
+}
+
+#[tokio::test]
+async fn a_drop_spares_a_view_that_has_been_renamed() {
+    let cluster = with_one_row(1).await;
+    cluster.ask("CREATE MATERIALIZED VIEW draft AS SELECT sum(n) FROM t").await;
+    let mut client = Client::ready(&cluster);
+    expect(&mut client, &[("BEGIN; DROP MATERIALIZED VIEW draft", "C C ZT")]);
+    cluster.ask("ALTER MATERIALIZED VIEW draft RENAME TO totals").await;
+    expect(&mut client, &[("COMMIT", "40001 Z")]);
 }
