@@ -58,6 +58,8 @@ pub enum ColumnDefault {
         /// In its own type, as SQL. A later type of the column starts from this.
         original: String,
     },
+    /// A [`Self::Serial`] that was declared as an `IDENTITY`. It needs version 11.
+    Identity,
 }
 
 impl ColumnDefault {
@@ -65,7 +67,21 @@ impl ColumnDefault {
     pub fn constant(&self) -> Option<&String> {
         match self {
             Self::Constant(value) | Self::Cast { value, .. } => Some(value),
-            Self::Timed(_) | Self::Serial => None,
+            Self::Timed(_) | Self::Serial | Self::Identity => None,
+        }
+    }
+
+    /// Whether it numbers the rows.
+    pub fn is_serial(&self) -> bool {
+        matches!(self, Self::Serial | Self::Identity)
+    }
+
+    /// What stands for it before version 11, if that is something else.
+    fn in_version_10(&self) -> Option<Self> {
+        match self {
+            Self::Constant(_) | Self::Timed(_) | Self::Serial => None,
+            Self::Cast { value, .. } => Some(Self::Constant(value.clone())),
+            Self::Identity => Some(Self::Serial),
         }
     }
 }
@@ -85,7 +101,7 @@ impl Declared {
         let defaults = self.columns.values().flat_map(|rules| &rules.default);
         let defaults = defaults.flat_map(|default| match default {
             ColumnDefault::Constant(text) | ColumnDefault::Timed(text) => vec![text],
-            ColumnDefault::Serial => Vec::new(),
+            ColumnDefault::Serial | ColumnDefault::Identity => Vec::new(),
             ColumnDefault::Cast { value, original } => vec![value, original],
         });
         let former = self.former_defaults.iter().flat_map(BTreeMap::values);
@@ -100,7 +116,7 @@ impl Declared {
     pub fn serials(&self) -> impl Iterator<Item = usize> {
         self.columns
             .iter()
-            .filter(|(_, rules)| rules.default == Some(ColumnDefault::Serial))
+            .filter(|(_, rules)| rules.default.as_ref().is_some_and(ColumnDefault::is_serial))
             .map(|(&at, _)| at)
     }
 
@@ -196,8 +212,9 @@ impl TableSpec {
 
     /// The first version that understands it.
     pub fn since(&self) -> Version {
-        let is_cast = |it: &ColumnRules| matches!(it.default, Some(ColumnDefault::Cast { .. }));
-        let is_new = self.declared.columns.values().any(is_cast) || self.sketch_seed().is_some();
+        let mut defaults = self.declared.columns.values().flat_map(|rules| &rules.default);
+        let is_new =
+            defaults.any(|it| it.in_version_10().is_some()) || self.sketch_seed().is_some();
         if is_new { Version::V11 } else { Version::FIRST }
     }
 
@@ -205,8 +222,8 @@ impl TableSpec {
     pub fn keep_to_version_10(&mut self) {
         let rules = Arc::make_mut(&mut self.declared).columns.values_mut();
         for default in rules.flat_map(|rules| &mut rules.default) {
-            if let ColumnDefault::Cast { value, .. } = default {
-                *default = ColumnDefault::Constant(std::mem::take(value));
+            if let Some(older) = default.in_version_10() {
+                *default = older;
             }
         }
         for Column { name, .. } in &mut self.columns {

@@ -168,31 +168,35 @@ impl Connection {
     }
 
     /// A value without a type takes the one that it meets. But a time that stands in several places
-    /// might be a date in one and an instant in the next, so it is given one type for all.
+    /// might be a date in one and an instant in the next, and a number a decimal and an integer. So it is given one type for all.
     async fn types_of_values(
         &mut self,
         statement: &Statement,
         values: &[Option<Bytes>],
     ) -> Result<Vec<u32>> {
+        use DataType::{Date32, Decimal128, Float64, Timestamp};
         let mut types = statement.parameter_types.to_vec();
         let is_open = |&at: &usize| {
-            types[at] == UNTYPED && values[at].as_deref().is_some_and(parameter::may_be_time)
+            let may_vary = |text| parameter::may_be_time(text) || parameter::is_number(text);
+            types[at] == UNTYPED && values[at].as_deref().is_some_and(may_vary)
         };
         let mut open = Vec::from_iter((0..types.len()).filter(is_open));
         if !open.is_empty() {
             let repeated = repeated_parameters(&statement.sql)?;
             // Each column of `INSERT … VALUES` reads the value for itself.
-            let is_stored =
-                mentions(&statement.sql, "insert") && !mentions(&statement.sql, "select");
+            let is_stored = mentions(&statement.sql, "insert")
+                && !["select", "conflict", "merge"]
+                    .iter()
+                    .any(|word| mentions(&statement.sql, word));
             open.retain(|at| repeated.contains(at) && !is_stored);
         }
         if !open.is_empty() {
             let inferred = self.session.parameter_types(&mut self.link, &statement.sql).await?;
             for at in open {
-                if let Some(Some(time @ (DataType::Date32 | DataType::Timestamp(..)))) =
+                if let Some(Some(shared @ (Date32 | Timestamp(..) | Decimal128(..) | Float64))) =
                     inferred.get(at)
                 {
-                    types[at] = postgres_type(time).oid;
+                    types[at] = postgres_type(shared).oid;
                 }
             }
         }

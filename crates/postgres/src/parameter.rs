@@ -46,6 +46,10 @@ pub fn may_be_time(text: &[u8]) -> bool {
         && text.iter().any(|byte| b" Tt:+Zz".contains(byte))
 }
 
+pub fn is_number(text: &[u8]) -> bool {
+    str::from_utf8(text).is_ok_and(|text| text.parse().is_ok_and(f64::is_finite))
+}
+
 /// Whether PostgreSQL would read a text otherwise in this type than as `TEXT`: cut, or without its padding.
 fn is_changed_by(oid: u32, text: &str) -> bool {
     match Type::from_oid(oid) {

@@ -94,11 +94,12 @@ fn own_types(query: Box<ast::Query>, catalog: &Catalog, clock: Clock) -> Result<
     let mut types = typing::typed_with_kinds(plan.clone(), Some(clock))?.1;
     for (at, own) in types.iter_mut().enumerate() {
         // The digits of a computed decimal fit this query's values, and would round those of later rows.
-        if let DataType::Decimal128(_, scale @ 0..) = *own
-            && typing::declared_type(&plan, at).as_ref() != Some(own)
-        {
-            *own = DataType::Decimal128(MOST_DIGITS, scale.max(UNDECLARED_DIGITS.1 as i8));
-        }
+        let DataType::Decimal128(_, scale @ 0..) = *own else { continue };
+        *own = match typing::declared_type(&plan, at) {
+            Some(declared) if declared == *own => declared,
+            Some(declared) if declared.is_integer() => DataType::Decimal128(MOST_DIGITS, scale),
+            _ => DataType::Decimal128(MOST_DIGITS, scale.max(UNDECLARED_DIGITS.1 as i8)),
+        };
     }
     match types.iter().position(is_wall_clock).filter(|_| clock.zone != SessionZone::UTC) {
         Some(at) => Err(unsupported(format!(

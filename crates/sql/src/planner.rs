@@ -153,7 +153,15 @@ impl Planner {
                         .map_err(|_| error)
                 });
             }
-            let query = planned?;
+            let mut query = planned?;
+            let objects = crate::system::identities::json_columns(&select);
+            for column in query
+                .columns
+                .iter_mut()
+                .filter(|it| it.data_type == DataType::Utf8 && objects.contains(&it.name))
+            {
+                column.sql_type = crate::types::JSON;
+            }
             match query.fragments.is_empty() {
                 true => Ok(query),
                 false => Err(unsupported("a query cannot read both a table and the system")),

@@ -29,7 +29,7 @@ use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream};
 use parking_lot::Mutex;
 
 use crate::{
-    joins::{columns_of, gather, is_correlated},
+    joins::{columns_of, gather_unplaced, is_correlated},
     relations::unnamed_scan,
     session::read_once,
     steps,
@@ -70,7 +70,7 @@ pub(crate) fn at_gateway(step: LogicalPlan) -> Result<LogicalPlan> {
         && !with_work_table(step.clone(), Ok)?.transformed
         && !is_correlated(&step);
     if is_apart {
-        return gather(step);
+        return gather_unplaced(step);
     }
     let part = |part| at_gateway(part).map(Transformed::yes);
     step.map_subqueries(part).data()?.map_children(part).data()

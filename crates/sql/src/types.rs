@@ -14,6 +14,8 @@ use crate::error::{bad_sql, unsupported};
 pub(crate) const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 pub(crate) const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
 pub(crate) const TIME: DataType = DataType::Time64(TimeUnit::Microsecond);
+/// A text that a driver is told is JSON. Only the [`crate::OutputColumn::sql_type`] of a query of the catalog can be this.
+pub(crate) const JSON: DataType = DataType::LargeUtf8;
 pub(crate) const MOST_DIGITS: u8 = 38;
 /// The digits before and after the point that a cast to plain `NUMERIC` gives a value of no fixed scale.
 pub(crate) const UNDECLARED_DIGITS: (i32, i32) = (22, 16);
@@ -136,6 +138,7 @@ pub fn postgres_type(data_type: &DataType) -> PostgresType {
         Interval(_) => (1186, 1187, 16),
         Decimal128(..) => (1700, 1231, -1),
         Struct(_) => (2249, 2287, -1),
+        _ if *data_type == JSON => (114, 199, -1),
         _ => (25, 1009, -1),
     };
     let (oid, _, bytes) = numbers(data_type);

@@ -201,7 +201,7 @@ impl<'a> Matcher<'a> {
         for &at in &absent {
             let refusal = match self.table.rules(at).default {
                 None if !self.table.takes_null(at) => "it is missing, and is NOT NULL",
-                Some(ColumnDefault::Timed(_) | ColumnDefault::Serial) => {
+                Some(ColumnDefault::Timed(_) | ColumnDefault::Serial | ColumnDefault::Identity) => {
                     "it is missing, and its default is no constant, so a retry would have other rows"
                 }
                 _ => continue,

@@ -91,8 +91,12 @@ impl Draft {
             nullable: serial.is_none(),
         });
         check_width(at + 1)?;
+        let numbering = match definition.options.iter().any(|it| is_identity(&it.option)) {
+            true => ColumnDefault::Identity,
+            false => ColumnDefault::Serial,
+        };
         self.spec.change_rules(at, |it| {
-            (it.is_time, it.default) = (is_time, serial.as_ref().map(|_| ColumnDefault::Serial))
+            (it.is_time, it.default) = (is_time, serial.as_ref().map(|_| numbering))
         });
         for option in &definition.options {
             match &option.option {
@@ -278,7 +282,7 @@ impl Draft {
         } else if is_same && using.is_none() {
             return Ok(());
         }
-        if rules.default == Some(ColumnDefault::Serial) {
+        if rules.default.as_ref().is_some_and(ColumnDefault::is_serial) {
             return Err(unsupported(format!(
                 "\"{}\" numbers its rows, and so cannot be given another type; drop its default first",
                 former.name

@@ -108,7 +108,7 @@ fn constant_sql(text: &str, table: &TableSpec, at: usize) -> String {
 /// What `DEFAULT` stands for in a column.
 pub(crate) fn default_sql(table: &TableSpec, at: usize) -> String {
     match &table.rules(at).default {
-        None => "NULL".into(),
+        None | Some(ColumnDefault::Identity) => "NULL".into(),
         Some(ColumnDefault::Timed(value) | ColumnDefault::Cast { original: value, .. }) => {
             value.clone()
         }

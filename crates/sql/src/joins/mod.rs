@@ -146,9 +146,15 @@ fn has_rows(plan: &LogicalPlan) -> bool {
 
 /// Has a table's rows brought to the gateway. The step that says so is a `LIMIT` that no table reaches.
 pub(crate) fn gather(plan: LogicalPlan) -> Result<LogicalPlan> {
-    if !is_in_place(&plan) {
-        return Ok(plan);
-    }
+    if is_in_place(&plan) { gathered(plan) } else { Ok(plan) }
+}
+
+/// The same before the plan's joins have been placed, which may leave their result where a table is.
+pub(crate) fn gather_unplaced(plan: LogicalPlan) -> Result<LogicalPlan> {
+    if has_rows(&plan) && gathered_rows(&plan).is_none() { gathered(plan) } else { Ok(plan) }
+}
+
+fn gathered(plan: LogicalPlan) -> Result<LogicalPlan> {
     // Pruning narrows this projection to the columns that the gateway needs.
     let names = plan.schema().clone();
     let columns = names.columns().into_iter().map(Expr::Column).collect();

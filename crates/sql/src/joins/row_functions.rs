@@ -5,19 +5,19 @@ use std::sync::Arc;
 
 use datafusion::{
     common::{
-        DFSchema,
+        Column, DFSchema,
         tree_node::{Transformed, TransformedResult, TreeNode},
     },
     error::Result,
     logical_expr::{
-        Expr, Join, JoinType, LogicalPlan, Projection, Unnest, expr_rewriter::NamePreserver,
+        Expr, Filter, Join, JoinType, LogicalPlan, Projection, Unnest, expr_rewriter::NamePreserver,
     },
 };
 
 use super::{
     expressions::{
         columns_of, conjuncts, filtered, has_subquery, hoist, is_correlated, may_fail,
-        outer_columns, reads_only,
+        outer_columns, reads_only, substitute,
     },
     hidden::Names,
     reads_table,
@@ -27,14 +27,11 @@ use crate::{subquery::lateral, typing::renamed};
 /// Filters the outer rows of each such subquery first, since it may fail on a row that a condition drops.
 pub(super) fn with_filters_first(plan: LogicalPlan) -> Result<LogicalPlan> {
     let rewritten = plan.transform_up_with_subqueries(|step| match &step {
-        LogicalPlan::Filter(filter) if has_row_function(&filter.input) => {
-            let conditions = conjuncts(filter.predicate.clone());
-            step.map_children(|rows| filtered_first(rows, &conditions).map(Transformed::yes))
-        }
-        LogicalPlan::Join(Join { join_type: JoinType::Inner, filter: Some(on), .. })
-            if has_row_function(&step) =>
+        LogicalPlan::Filter(Filter { predicate: all, .. })
+        | LogicalPlan::Join(Join { join_type: JoinType::Inner, filter: Some(all), .. })
+            if step.exists(|it| Ok(is_row_function(it)))? =>
         {
-            let conditions = conjuncts(on.clone());
+            let conditions = conjuncts(all.clone());
             filtered_first(step, &conditions).map(Transformed::yes)
         }
         _ => Ok(Transformed::no(step)),
@@ -46,35 +43,43 @@ fn is_row_function(side: &LogicalPlan) -> bool {
     lateral(side).is_some_and(|subquery| matches!(reads_table(subquery), Ok(false)))
 }
 
-/// Whether it is a tree of joins, of which one is to such a subquery.
-#[recursive::recursive]
-fn has_row_function(step: &LogicalPlan) -> bool {
-    let LogicalPlan::Join(join) = step else { return false };
-    is_row_function(&join.right) || has_row_function(&join.left) || has_row_function(&join.right)
-}
-
-/// The same joins, for a step that keeps only the rows which meet all these conditions.
+/// The same step, for a reader that keeps only the rows which meet all these conditions.
 #[recursive::recursive]
 fn filtered_first(step: LogicalPlan, conditions: &[Expr]) -> Result<LogicalPlan> {
-    let LogicalPlan::Join(mut join) = step else { return Ok(step) };
-    let below = |side: Arc<_>| filtered_first(Arc::unwrap_or_clone(side), conditions);
+    let schema = step.schema().clone();
+    // Further down, a condition meets rows that would not have reached it.
+    let may_move =
+        |it: &&Expr| reads_only(it, &schema) && !has_subquery(it) && !may_fail(it, &schema);
+    let conditions = Vec::from_iter(conditions.iter().filter(may_move).cloned());
+    let values = match step {
+        _ if conditions.is_empty() => return Ok(step),
+        LogicalPlan::Join(join) => return join_filtered_first(join, conditions),
+        LogicalPlan::Projection(ref own) => own.expr.clone(),
+        LogicalPlan::Filter(_) | LogicalPlan::SubqueryAlias(_) => {
+            columns_of(step.inputs()[0].schema())
+        }
+        _ => return Ok(step),
+    };
+    let is_handed_on = |column: &&Column| {
+        schema
+            .maybe_index_of_column(column)
+            .is_some_and(|at| values[at].clone().unalias().try_as_col().is_some())
+    };
+    let conditions = conditions.into_iter().filter(|it| it.column_refs().iter().all(is_handed_on));
+    let conditions =
+        conditions.map(|it| substitute(it, &schema, &values)).collect::<Result<Vec<_>>>()?;
+    step.map_children(|rows| filtered_first(rows, &conditions).map(Transformed::yes)).data()
+}
+
+fn join_filtered_first(mut join: Join, mut conditions: Vec<Expr>) -> Result<LogicalPlan> {
     // A side that may be padded with NULL does not lose the rows that fail a condition.
     if matches!(join.join_type, JoinType::Inner | JoinType::Right) {
-        join.right = below(join.right)?.into();
+        join.right = filtered_first(Arc::unwrap_or_clone(join.right), &conditions)?.into();
     }
     if matches!(join.join_type, JoinType::Inner | JoinType::Left) {
-        let (outer, mut own) = (join.left.schema().clone(), Vec::new());
-        for (at, condition) in conditions.iter().enumerate() {
-            // One that may fail relies on all those before it.
-            if is_row_function(&join.right)
-                && reads_only(condition, &outer)
-                && !has_subquery(condition)
-                && (own.len() == at || !may_fail(condition, &outer))
-            {
-                own.push(condition.clone());
-            }
-        }
-        join.left = filtered(below(join.left)?, own)?.into();
+        let outer = filtered_first(Arc::unwrap_or_clone(join.left), &conditions)?;
+        conditions.retain(|it| is_row_function(&join.right) && reads_only(it, outer.schema()));
+        join.left = filtered(outer, conditions)?.into();
     }
     Ok(LogicalPlan::Join(join))
 }

@@ -28,7 +28,7 @@ use arrow::{
 };
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tallyfold_model::{Catalog, Code, Error, Result, Table};
+use tallyfold_model::{Catalog, Code, Error, Result, Table, ViewChange};
 use tallyfold_sandbox::{Pool, Reservation, Sandbox, Usage};
 use tokio::runtime::Handle;
 
@@ -134,7 +134,9 @@ impl Sandboxed {
             joins: None,
         });
         let mut sandbox = self.pool.lease(None).await?;
-        match call_with(&mut sandbox, &Request::Plan(source.clone()), &catalog).await? {
+        let (reply, usage) =
+            measured_call(&mut sandbox, &Request::Plan(source.clone()), &catalog).await?;
+        match reply {
             (Reply::Change(statement), _) => {
                 let is_planned_by_nodes = match &statement {
                     Statement::CreateTable { spec, .. } => !spec.declared.checks.is_empty(),
@@ -143,12 +145,13 @@ impl Sandboxed {
                             !catalog.catalog.tables[id].spec.declared.checks.contains_key(it)
                         })
                     }
+                    Statement::ChangeView(change) => matches!(**change, ViewChange::Create { .. }),
                     other => matches!(other, Statement::CreateView { .. }),
                 };
                 // A table's conditions are planned several times over, and so are its views.
                 let times =
                     if matches!(statement, Statement::CreateView { .. }) { 1 } else { VIEW_GROWTH };
-                if is_planned_by_nodes && is_over(sandbox.usage(), times) {
+                if is_planned_by_nodes && is_over(usage, times) {
                     return Err(Error::new(
                         Code::TooLarge,
                         "the view or CHECK takes too much time or memory to plan",
@@ -198,8 +201,9 @@ impl Sandboxed {
                 joins: None,
             };
             let mut sandbox = self.pool.lease(None).await?;
-            call_with(&mut sandbox, &Request::Plan(Arc::new(source)), &catalog).await?;
-            if is_over(sandbox.usage(), VIEW_GROWTH) {
+            let (_, usage) =
+                measured_call(&mut sandbox, &Request::Plan(Arc::new(source)), &catalog).await?;
+            if is_over(usage, VIEW_GROWTH) {
                 let message = format!(
                     "the view {name:?} would take too much time or memory to plan; drop it first"
                 );
@@ -289,15 +293,29 @@ async fn call(sandbox: &mut Sandbox, request: &Request) -> Result<(Reply, Bytes)
 async fn call_with(
     sandbox: &mut Sandbox,
     request: &Request,
-    NumberedCatalog { number, catalog }: &NumberedCatalog,
+    catalog: &NumberedCatalog,
 ) -> Result<(Reply, Bytes)> {
-    match call(sandbox, request).await? {
-        (Reply::NeedsCatalog, _) => {
-            call(sandbox, &Request::Catalog(*number, catalog.clone())).await?;
-            call(sandbox, request).await
-        }
-        reply => Ok(reply),
+    Ok(measured_call(sandbox, request, catalog).await?.0)
+}
+
+/// The same, with what the request has used apart from the catalog.
+async fn measured_call(
+    sandbox: &mut Sandbox,
+    request: &Request,
+    NumberedCatalog { number, catalog }: &NumberedCatalog,
+) -> Result<((Reply, Bytes), Usage)> {
+    let (mut before, mut reply) = (Usage::default(), call(sandbox, request).await?);
+    if let (Reply::NeedsCatalog, _) = reply {
+        call(sandbox, &Request::Catalog(*number, catalog.clone())).await?;
+        before = sandbox.usage();
+        reply = call(sandbox, request).await?;
     }
+    let Usage { grown_bytes, cpu_time } = sandbox.usage();
+    let usage = Usage {
+        grown_bytes: grown_bytes.saturating_sub(before.grown_bytes),
+        cpu_time: cpu_time.saturating_sub(before.cpu_time),
+    };
+    Ok((reply, usage))
 }
 
 /// Whether planning a view has taken more than so many times what it should.

@@ -1,6 +1,6 @@
 //! The statements that make, alter, purge and bring back a view with a retention of its own.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use datafusion::{
     error::Result,
@@ -90,6 +90,16 @@ pub(crate) fn alter(
 /// `DROP MATERIALIZED VIEW … PURGE`, if there are states under that name.
 pub(crate) fn purge(name: &str, catalog: &Catalog) -> Option<Result<Statement>> {
     let was_dropped = !catalog.has_name(name);
+    let is_named = |it: &&Arc<Table>| it.spec.name == name && it.state_source().is_some();
+    if was_dropped
+        && catalog.dropped_states(name).is_none()
+        && let Some(states) = catalog.tables.values().find(is_named)
+    {
+        return Some(Err(unsupported(format!(
+            "the view has been dropped with the table {:?}; purge that, or bring it back first",
+            catalog.origin_of(states).spec.name
+        ))));
+    }
     let states =
         if was_dropped { catalog.dropped_states(name) } else { catalog.states_named(name) }?.id;
     Some(statement(ViewChange::Drop {

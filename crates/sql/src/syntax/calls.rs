@@ -110,7 +110,7 @@ pub(super) fn spell_out_unnest(from: &mut TableFactor) {
 }
 
 /// The values of some arguments, unless any has a name or is a star.
-fn plain_arguments(given: &[FunctionArg]) -> Option<Vec<&Expr>> {
+pub(crate) fn plain_arguments(given: &[FunctionArg]) -> Option<Vec<&Expr>> {
     let plain = given.iter().map(|argument| match argument {
         FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => Some(value),
         _ => None,

@@ -30,6 +30,7 @@ mod windows;
 use std::{collections::BTreeMap, ops::ControlFlow};
 
 pub(crate) use calls::OF_MANY_ROWS;
+pub(crate) use calls::plain_arguments;
 pub(crate) use clauses::analyzes;
 pub(crate) use columns::{name_columns, shown_name};
 use datafusion::{
@@ -73,7 +74,7 @@ fn parsed<T: Walk + WalkMut>(sql: &str, read: impl FnOnce(&mut Parser) -> Result
     let tokens = tokens::with_signs_apart(with_null_tests(tokens));
     let tokens = tokens::with_computed_limits(tokens::with_plain_trims(tokens));
     let tokens = tokens::with_idle_merge_actions(tokens::without_idle_words(tokens));
-    let tokens = grouping_sets::write_out(tokens)?;
+    let tokens = grouping_sets::write_out(tokens::with_ended_columns(tokens))?;
     let mut parser = Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokens);
     let mut tree = read(&mut parser)?;
     check_tree(&tree)?;

@@ -142,6 +142,31 @@ pub(super) fn without_idle_words(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWit
     tokens
 }
 
+/// Ends the columns of a `SELECT` without `FROM` before `ON CONFLICT`. The parser would take `ON` for a name.
+pub(super) fn with_ended_columns(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let (mut depth, mut is_among_columns) = (0_isize, false);
+    for two in places_of_words(&tokens).windows(2) {
+        let (token, span) = (&tokens[two[0]].token, tokens[two[0]].span);
+        depth += isize::from(*token == Token::LParen) - isize::from(*token == Token::RParen);
+        match [0, 1].map(|at| keyword_of(&tokens[two[at]])) {
+            _ if depth != 0 => {}
+            [SELECT, _] => is_among_columns = true,
+            [
+                FROM | WHERE | GROUP | HAVING | ORDER | LIMIT | OFFSET | UNION | EXCEPT | INTERSECT,
+                _,
+            ] => is_among_columns = false,
+            [ON, CONFLICT] if is_among_columns => {
+                let clause =
+                    ["WHERE", "TRUE"].map(|it| TokenWithSpan::new(Token::make_keyword(it), span));
+                tokens.splice(two[0]..two[0], clause);
+                break;
+            }
+            _ => {}
+        }
+    }
+    tokens
+}
+
 /// The column that a `MERGE` sets where it says `DO NOTHING`. Without quotes, no client can write this.
 pub(crate) const NOTHING: &str = "do nothing";
 

@@ -18,7 +18,8 @@ CREATE VIEW pg_attribute AS
 SELECT relation AS attrelid, number AS attnum, name AS attname, type_id AS atttypid, size AS attlen,
   modifier AS atttypmod, not_null AS attnotnull, 0 AS attndims, 0 AS attcollation,
   0 AS attinhcount, -1 AS attstattarget, 'p' AS attstorage, '' AS attcompression,
-  '' AS attidentity, '' AS attgenerated, default_value IS NOT NULL AS atthasdef, false AS attisdropped,
+  CASE WHEN is_identity THEN 'd' ELSE '' END AS attidentity,
+  '' AS attgenerated, default_value IS NOT NULL AS atthasdef, false AS attisdropped,
   true AS attislocal
 FROM pg_catalog.attributes;
 
@@ -160,7 +161,9 @@ SELECT 'tallyfold' AS table_catalog, nspname AS table_schema, r.name AS table_na
   CASE WHEN not_null THEN 'NO' ELSE 'YES' END AS is_nullable,
   format_type(type_id, -1) AS data_type, NULL::INT AS character_maximum_length,
   CASE WHEN modifier > 0 THEN (modifier - 4) / 65536 END AS numeric_precision,
-  CASE WHEN modifier > 0 THEN (modifier - 4) % 65536 END AS numeric_scale, typname AS udt_name
+  CASE WHEN modifier > 0 THEN (modifier - 4) % 65536 END AS numeric_scale, typname AS udt_name,
+  CASE WHEN a.is_identity THEN 'YES' ELSE 'NO' END AS is_identity,
+  CASE WHEN a.is_identity THEN 'BY DEFAULT' END AS identity_generation
 FROM pg_catalog.attributes a JOIN pg_catalog.relations r ON id = relation
   JOIN pg_namespace n ON n.oid = namespace JOIN pg_type t ON t.oid = type_id
 ORDER BY relation, number;

@@ -9,6 +9,7 @@
 //! 3. `tables` and `keys` give the rest their rows, through the views of `catalog.sql`.
 
 mod empty;
+pub(crate) mod identities;
 mod keys;
 mod lists;
 mod privileges;
@@ -258,6 +259,7 @@ pub(crate) fn rewrite(
     catalog: &tallyfold_model::Catalog,
     system: &System,
 ) -> Result<()> {
+    identities::write_out(query)?;
     empty::prune(query, catalog);
     respell::respell(query, catalog, system)?;
     syntax::check_tree(query)

@@ -2,7 +2,7 @@
 
 use arrow::datatypes::Field;
 use datafusion::error::Result;
-use tallyfold_model::{Catalog, PUBLIC, TableSpec, TemporarySchema};
+use tallyfold_model::{Catalog, ColumnDefault, PUBLIC, TableSpec, TemporarySchema};
 
 use super::{System, keys};
 use crate::{
@@ -36,6 +36,7 @@ pub(crate) struct Attribute {
     pub number: i32,
     pub field: Field,
     pub default: Option<String>,
+    pub is_identity: bool,
 }
 
 /// That of the table, view or schema with this id. It is the same at every gateway, and for as long as that exists.
@@ -111,7 +112,13 @@ pub(crate) fn columns_of(
                 type_in_queries(table, position),
                 table.takes_null(position),
             ),
-            default: table.rules(position).default.as_ref().map(|_| default_sql(table, position)),
+            default: table
+                .rules(position)
+                .default
+                .as_ref()
+                .filter(|it| **it != ColumnDefault::Identity)
+                .map(|_| default_sql(table, position)),
+            is_identity: table.rules(position).default == Some(ColumnDefault::Identity),
         };
         return table.shown().into_iter().map(attribute).collect();
     }
@@ -134,6 +141,7 @@ pub(super) fn numbered(fields: impl Iterator<Item = Field>) -> Vec<Attribute> {
         number: position as i32 + 1,
         field,
         default: None,
+        is_identity: false,
     };
     fields.enumerate().map(attribute).collect()
 }

@@ -190,5 +190,9 @@ fn attributes(names: &Names, system: &System) -> Result<RecordBatch> {
         ("modifier", numbers(types().map(|it| it.modifier))),
         ("not_null", Arc::new(not_null)),
         ("default_value", Arc::new(defaults)),
+        (
+            "is_identity",
+            Arc::new(BooleanArray::from_iter(columns().map(|it| Some(it.is_identity)))),
+        ),
     ])?)
 }

@@ -2,6 +2,9 @@
 //!
 //! Typing gives every decimal a precision and a scale. PostgreSQL has them only for a table's column and for a
 //! cast that names them, and hands them on only through steps that compute nothing.
+//!
+//! A field of a time counts as a declared integer here, and so do sums and products of integers. No later row can
+//! give those more places.
 
 use arrow::datatypes::DataType;
 use datafusion::{
@@ -64,6 +67,14 @@ fn of_value(value: &Expr, input: Option<&LogicalPlan>) -> Option<DataType> {
             "cast" => of_part(call.args.last()?),
             "nullif" | LABEL => of_part(call.args.first()?),
             "coalesce" | "greatest" | "least" => shared(call.args.iter().map(of_part)),
+            "extract" => Some(DataType::Int64),
+            "+" | "-" | "*" => {
+                let of_operand =
+                    |it: &Expr| of_part(it).or(it.as_literal().map(|it| it.data_type()));
+                let are_whole =
+                    call.args.iter().all(|it| of_operand(it).is_some_and(|it| it.is_integer()));
+                are_whole.then_some(DataType::Int64)
+            }
             _ => None,
         },
         _ => None,

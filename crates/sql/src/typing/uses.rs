@@ -23,7 +23,8 @@ use datafusion::{
 use tallyfold_summary::{Moment, Statistic};
 
 use crate::{
-    aggregate, joins::outer_columns, scalar, state_tables, subquery::lateral, syntax::LABEL,
+    aggregate, expand::call_of, joins::outer_columns, scalar, state_tables, subquery::lateral,
+    syntax::LABEL,
 };
 
 pub(super) const COSTLY: [&str; 6] = ["sqrt", "exp", "ln", "log", "log10", "power"];
@@ -51,12 +52,18 @@ pub(super) fn asks_for_doubles(function: &ScalarUDF) -> bool {
 
 fn with_one_use(plan: LogicalPlan, usage: Use) -> Result<LogicalPlan> {
     let uses = vec![usage; plan.schema().fields().len()];
-    with_uses(plan, &uses)
+    with_uses(plan, &uses, false)
 }
 
-/// `uses` has the use of each of the step's columns.
+/// `uses` has the use of each of the step's columns. `is_stored` says that it lies in a view with stored states.
 #[recursive::recursive]
-fn with_uses(step: LogicalPlan, uses: &[Use]) -> Result<LogicalPlan> {
+fn with_uses(step: LogicalPlan, uses: &[Use], is_stored: bool) -> Result<LogicalPlan> {
+    let is_stored = is_stored || state_tables::is_mark(&step);
+    let makes_states = is_stored && matches!(step, LogicalPlan::Aggregate(_));
+    let reads_numerics = makes_states
+        && step.inputs()[0].exists(|it| {
+            Ok(it.expressions().iter().any(may_be_numeric) && !matches!(it, LogicalPlan::Filter(_)))
+        })?;
     let mut inputs = Inputs::of(&step);
     inputs.note_handed_on(&step, uses);
     let mut of_expressions = uses_of_expressions(&step, uses).into_iter();
@@ -64,11 +71,23 @@ fn with_uses(step: LogicalPlan, uses: &[Use]) -> Result<LogicalPlan> {
     let has_terms = matches!(step, LogicalPlan::Aggregate(_) | LogicalPlan::Window(_));
     let step = step.map_expressions(|expr| {
         let name = (has_terms && !matches!(expr, Expr::GroupingSet(_))).then(|| names.save(&expr));
-        let expr = inputs.marked(expr, of_expressions.next().unwrap_or(Use::Decisive), false)?;
+        let usage = of_expressions.next().unwrap_or(Use::Decisive);
+        let expr = if makes_states && call_of(&expr).is_some() {
+            // What goes into a stored state cannot vary with the query that reads it, but how it is finished can.
+            let mut call = inputs.marked(expr.unalias(), Use::Shown, false)?;
+            if !reads_numerics && !may_be_numeric(&call) {
+                finish_for(&mut call, usage);
+            }
+            call
+        } else {
+            inputs.marked(expr, usage, false)?
+        };
         Ok(Transformed::yes(if let Some(name) = name { name.restore(expr) } else { expr }))
     });
     let mut inputs = inputs.0.into_iter().map(|(_, uses)| uses);
-    let below = |input| with_uses(input, &inputs.next().unwrap_or_default()).map(Transformed::yes);
+    let below = |input| {
+        with_uses(input, &inputs.next().unwrap_or_default(), is_stored).map(Transformed::yes)
+    };
     step.data()?.map_children(below).data()
 }
 
@@ -114,8 +133,6 @@ impl Inputs {
         use LogicalPlan::{Aggregate, Join, Projection, SubqueryAlias, Union, Unnest};
         match step {
             Projection(_) | Aggregate(_) | LogicalPlan::Distinct(Distinct::On(_)) => {}
-            // A view's states are stored, so its aggregates cannot vary with the query that reads them.
-            SubqueryAlias(_) if state_tables::is_mark(step) => {}
             SubqueryAlias(_) | Union(_) => self.0.iter_mut().for_each(|it| it.1 = uses.to_vec()),
             // The next round may do anything with the rows of this one.
             LogicalPlan::RecursiveQuery(_) => {
@@ -170,16 +187,30 @@ impl Inputs {
             }
             _ => {}
         }
-        if let Some(function) = aggregate::function_in(&mut value) {
-            is_term = true;
-            let moment = aggregate::statistic_of(function).and_then(Moment::of);
-            if let Some(moment) = moment.filter(|_| usage > Use::Shown) {
-                *function = aggregate::numeric(function, Statistic::Numeric(moment));
-            }
-        }
+        is_term |= aggregate::function_in(&mut value).is_some();
+        finish_for(&mut value, usage);
         let operand = |operand| self.marked(operand, of_operands, is_term).map(Transformed::yes);
         value.map_children(operand).data()
     }
+}
+
+/// If the value is a mean or the like that is computed with, has it finished as a numeric.
+fn finish_for(value: &mut Expr, usage: Use) {
+    if usage > Use::Shown
+        && let Some(function) = aggregate::function_in(value)
+        && let Some(moment) = aggregate::statistic_of(function).and_then(Moment::of)
+    {
+        *function = aggregate::numeric(function, Statistic::Numeric(moment));
+    }
+}
+
+/// Whether a marked expression may give a numeric. Stored states take those in as doubles.
+fn may_be_numeric(value: &Expr) -> bool {
+    let is_source = |node: &Expr| {
+        Ok(matches!(node, Expr::ScalarFunction(call)
+            if call.name() == "sign" || COSTLY.contains(&call.name()) && !asks_for_doubles(&call.func)))
+    };
+    value.exists(is_source).unwrap_or(true)
 }
 
 fn use_of_operands(value: &mut Expr, usage: Use) -> Use {
