@@ -163,13 +163,17 @@ async fn split(node: &Arc<Node>, table: TableId, now: i64) -> Result<()> {
 /// An idle cluster makes no checkpoints of its own accord, and a busy one too few. A sweep makes
 /// one, which shortens a restart, and then frees records.
 async fn sweep(node: Arc<Node>) {
+    let mut is_erasing = false;
     loop {
-        rest(SWEEP_PAUSE).await;
+        // An erasure awaits two sweeps, and a removal may await two erasures.
+        rest(if is_erasing { SWEEP_PAUSE / 2 } else { SWEEP_PAUSE }).await;
+        is_erasing = false;
         let (Ok(incarnation), Ok(view)) = (node.incarnation(), node.view()) else { continue };
         node.reserve_space().await;
         incarnation.trim_log(node.config.kept_log_bytes.max(view.index.size_bytes())).await;
         if let Some(through) = view.head.state.removals.log_erasing() {
             incarnation.erase_log(through).await;
+            is_erasing = incarnation.log_erased_through() < through;
         }
         let replica = incarnation.replica.clone();
         drop(incarnation);

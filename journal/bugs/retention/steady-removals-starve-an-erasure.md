@@ -4,7 +4,7 @@
 
 **Cause.** Each finished round moved the goal of the confirmation on, and [five other steps](../../erasure.md#no-erasure-waits-for-a-later-one) did likewise.
 
-**Fix.** The leader keeps one goal for a table until it is reached, and records it with `ConfirmThrough`. A new leader chooses a new goal, so no stored state was needed.
+**Fix.** The leader keeps one goal for a table until it is reached, and records it with `ConfirmThrough`. A new leader chooses a new goal, so no stored state was needed. The story of one table still passed its 14 s in 1 of 20 runs, so a replica now sweeps every second, and not every two, while it erases its log.
 
 **Test.** The case, and `erasures` in the ingest crate's `stories`.
 
