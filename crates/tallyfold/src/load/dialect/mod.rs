@@ -20,6 +20,7 @@ use anyhow::{Context, Result, bail, ensure};
 use arrow::datatypes::DataType;
 use encoding_rs::Encoding;
 use parking_lot::Mutex;
+use tallyfold_ingest::parse_timestamp;
 use tallyfold_model::{Column, ColumnType, TableSpec};
 
 pub use self::{
@@ -186,12 +187,17 @@ impl Dialect {
         self.null_words.iter().any(|it| it == word)
     }
 
-    /// A folder's value as a batch spells it. The programs that make such folders write numbers with a
-    /// point, whatever their files have.
+    /// A folder's value as a batch spells it. The programs that make such folders write them as a batch
+    /// does, whatever their files have, so only other values go by the file's marks, formats and words.
     fn respell_folder(&self, value: &str, to: Field) -> Result<Option<String>> {
-        let is_plain = to.column_type.arrow().is_numeric() && value.parse::<f64>().is_ok();
-        let is_kept = is_plain && !self.is_given_as_null(value);
-        Ok(if is_kept { Some(value.into()) } else { self.respell(value, to)?.map(String::from) })
+        Ok(match to.column_type.arrow() {
+            _ if to.is_text() => Some(value.into()),
+            kind if kind.is_temporal() && parse_timestamp(value).is_some() => {
+                Some(self.times.in_zone(value, value.into(), None, to.column_type)?.into())
+            }
+            kind if !kind.is_temporal() && value.parse::<f64>().is_ok() => Some(value.into()),
+            _ => self.respell(value, to)?.map(String::from),
+        })
     }
 
     /// A value as a batch spells it, or `None` for NULL. What is no such value at all may be left as it is.

@@ -116,6 +116,17 @@ impl Times {
                 bail!("the file's other dates do not show how {word:?} is meant; add {flags}");
             }
         };
+        self.in_zone(word, time, own_zone, to)
+    }
+
+    /// Applies the zone to a `time`, which is the file's `word` written year first.
+    pub fn in_zone<'a>(
+        &self,
+        word: &str,
+        time: Cow<'a, str>,
+        own_zone: Option<(String, TimeZone)>,
+        to: ColumnType,
+    ) -> Result<Cow<'a, str>> {
         if to != ColumnType::Timestamp {
             return Ok(time);
         } else if let Some((clock, offset)) = named_offset(&time) {

@@ -109,10 +109,17 @@ async fn fields_without_a_header_pass_over_the_columns_of_folders() {
     says(rows("2,47\n").await.unwrap_err(), "--columns");
     says(rows("47\n").await.unwrap_err(), "--columns");
     says(rows("47,500,\n").await.unwrap_err(), "--columns");
+}
 
+#[tokio::test]
+async fn a_folder_that_a_batch_could_read_does_not_go_by_its_files_dialect() {
+    let cluster = Cluster::start(1);
     let priced =
         rows_of(&cluster, "eur FLOAT8, kwh FLOAT8", "eur=1.500/a", "kwh;\n0,5;\n", &[]).await;
     assert_eq!(priced.unwrap(), json!([[1.5, 0.5]]));
+    let (path, flags) = ("day=2026-01-05/m=0/a", ["--time-format=%Y-%d-%m", "--null=0"]);
+    let dated = rows_of(&cluster, "day DATE, m INT, wh INT", path, "wh\n0\n", &flags).await;
+    assert_eq!(dated.unwrap(), json!([["2026-01-05", 0, null]]));
 }
 
 #[tokio::test]
