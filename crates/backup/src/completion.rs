@@ -228,6 +228,7 @@ mod tests {
         let manifest = Manifest {
             schemas: Vec::new(),
             series: None,
+            timeline: None,
             etags: ETags::new(),
             notes: Default::default(),
             cluster: 1,

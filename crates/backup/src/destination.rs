@@ -7,11 +7,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{
     ObjectMeta, ObjectStore, ObjectStoreExt, UpdateVersion,
     client::{HttpError, HttpErrorKind},
-    path::Path,
+    path::{Path, PathPart},
 };
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Error, Result, TableSpec};
 use tokio::time::{Instant, sleep};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     ETags, Manifest, PartFile, PartName,
@@ -21,6 +22,8 @@ use crate::{
 pub(crate) const TABLES_FOLDER: &str = "tables";
 /// It lies within a table's, where a pattern for that table's files does not reach.
 pub(crate) const SUPERSEDED_FOLDER: &str = "superseded";
+/// What file systems allow for one name.
+const LONGEST_NAME_BYTES: usize = 255;
 /// As many as S3 takes in one request.
 const DELETED_AT_ONCE: usize = 1000;
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
@@ -141,8 +144,7 @@ impl Destination {
         previous: Option<&Manifest>,
     ) -> Result<Vec<StoredFile>> {
         let table = spec.name.as_str();
-        let (mut listed, etags) =
-            self.list(&self.prefix.clone().join(TABLES_FOLDER).join(table)).await?;
+        let (mut listed, etags) = self.list(&self.folder_of(table)).await?;
         for (previous, before) in
             previous.iter().flat_map(|all| all.tables.iter().map(move |it| (all, it)))
         {
@@ -174,8 +176,18 @@ impl Destination {
         Ok(files)
     }
 
+    /// A name that is too long for a file system once it is percent-encoded is cut, and ends with its hash.
+    fn folder_of(&self, table: &str) -> Path {
+        let tables = self.prefix.clone().join(TABLES_FOLDER);
+        if self.folder().is_none() || PathPart::from(table).as_ref().len() <= LONGEST_NAME_BYTES {
+            return tables.join(table);
+        }
+        let beginning = &table[..table.floor_char_boundary(LONGEST_NAME_BYTES / 4)];
+        tables.join(format!("{beginning}-{:016x}", xxh3_64(table.as_bytes())))
+    }
+
     pub(crate) fn path_of(&self, table: &str, file: PartFile) -> Path {
-        let folder = self.prefix.clone().join(TABLES_FOLDER).join(table);
+        let folder = self.folder_of(table);
         let folder = if file.is_superseded { folder.join(SUPERSEDED_FOLDER) } else { folder };
         folder.join(file.name.to_string())
     }

@@ -1,5 +1,7 @@
 //! A gateway's share of a backup: it describes a snapshot, and lists each part's batches for a worker.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use tallyfold_ingest::{Original, ask_holder};
 use tallyfold_ledger::{IdentitySet, Ledger, Step};
@@ -31,6 +33,26 @@ pub struct Inventory {
     pub manifest: Manifest,
     /// The shards that have batches, in the order in which they should be written.
     pub shards: Vec<ShardSize>,
+    /// How far each timeline of the ledger's history has come.
+    #[serde(default)]
+    pub timelines: BTreeMap<u32, Snapshot>,
+}
+
+impl Inventory {
+    /// Whether the cluster may have forgotten some of what an earlier backup of it has.
+    pub fn may_have_forgotten(&self, earlier: &Manifest) -> bool {
+        if let Some((id, end)) = earlier.timeline.filter(|_| !self.timelines.is_empty()) {
+            return self.timelines.get(&id) < Some(&end);
+        }
+        // A manifest without a timeline shows only whether a loss has been accepted since.
+        let unknown_losses = |table: &TableManifest| {
+            table.losses.iter().filter(|it| it.ttl_buckets.is_empty()).count()
+        };
+        earlier.tables.iter().any(|before| {
+            let now = self.manifest.tables.iter().find(|it| it.id == before.id);
+            now.is_some_and(|now| unknown_losses(before) < unknown_losses(now))
+        })
+    }
 }
 
 /// One shard of an [`Inventory`].
@@ -161,11 +183,13 @@ impl Backups {
         };
         let mut plain_views = Vec::from_iter(&catalog.plain_views);
         plain_views.sort_by_key(|(_, plain)| plain.id);
+        let timelines = head.timelines();
         let manifest = Manifest {
             cluster: self.ledger.cluster_id().await,
             snapshot: head.snapshot,
             generation: 0,
             series: None,
+            timeline: timelines.clone().into_iter().max_by_key(|&(_, end)| end),
             etags: Default::default(),
             tables,
             materialized_views: catalog
@@ -184,7 +208,7 @@ impl Backups {
             schemas: catalog.schemas.keys().cloned().collect(),
             notes: declarations::notes_by_name(&catalog),
         };
-        Ok(Inventory { manifest, shards })
+        Ok(Inventory { manifest, shards, timelines })
     }
 
     /// Keeps the batches that had expired out of a table that is being restored. It is safe to repeat.

@@ -36,6 +36,9 @@ pub struct Manifest {
     /// See [`Self::series`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub series: Option<String>,
+    /// The ledger's newest timeline, and how far that had come.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timeline: Option<(u32, Snapshot)>,
     /// The tables.
     pub tables: Vec<TableManifest>,
     /// The materialized views.

@@ -32,11 +32,8 @@ pub trait Disk: Send + Sync + 'static {
     /// failed.
     fn reserve(&self, reserve: Reserve);
 
-    /// When a file was last written, made or put in its place, if the disk keeps that. Only the order of
-    /// two such times means anything.
-    fn changed_micros(&self, _path: &str) -> Option<i64> {
-        None
-    }
+    /// How many files and connections the process may have open at once.
+    fn most_open_files(&self) -> usize;
 
     /// All of a file.
     fn read(&self, path: &str) -> Result<Bytes> {

@@ -4,7 +4,7 @@ use std::{
     collections::BTreeSet,
     fs,
     io::{ErrorKind, Result},
-    os::unix::fs::{FileExt, MetadataExt},
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{Arc, LazyLock},
     time::{Duration, SystemTime, UNIX_EPOCH},
@@ -12,7 +12,10 @@ use std::{
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use nix::time::ClockId;
+use nix::{
+    sys::resource::{Resource, getrlimit},
+    time::ClockId,
+};
 use parking_lot::Mutex;
 use tokio::{
     runtime::{Builder, Handle, Runtime},
@@ -259,9 +262,8 @@ impl Disk for LocalMachine {
         self.sync_with(folder, sync_names)
     }
 
-    fn changed_micros(&self, path: &str) -> Option<i64> {
-        let metadata = fs::metadata(self.root.join(path)).ok()?;
-        Some(metadata.ctime() * 1_000_000 + metadata.ctime_nsec() / 1000)
+    fn most_open_files(&self) -> usize {
+        getrlimit(Resource::RLIMIT_NOFILE).expect("Linux has this limit").0 as usize
     }
 
     fn free_bytes(&self) -> Result<u64> {

@@ -82,6 +82,8 @@ pub struct Config {
     pub most_lacking_batches: usize,
     /// Whether the node has quarantined data when a loss of the ledger was accepted.
     pub has_quarantined: bool,
+    /// Whether rows that an earlier process has spilled could not be deleted. Erasures then wait.
+    pub has_undeleted_spills: bool,
     /// What holds batches to their tables' `CHECK`s.
     pub checks: CheckEvaluator,
 }
@@ -105,6 +107,7 @@ impl Default for Config {
             repair_bytes_per_second: 64 << 20,
             most_lacking_batches: 160_000,
             has_quarantined: false,
+            has_undeleted_spills: false,
             checks: CheckEvaluator::default(),
         }
     }

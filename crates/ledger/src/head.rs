@@ -1,6 +1,6 @@
 //! The ledger at one snapshot, for a reader that needs several of its parts to agree.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use tallyfold_model::{Catalog, InheritedLoss, Loss, RetentionWatermark, Shard, Snapshot, TableId};
 
@@ -17,6 +17,13 @@ impl LedgerHead {
     /// The tables and views.
     pub fn catalog(&self) -> &Arc<Catalog> {
         &self.state.definitions.catalog
+    }
+
+    /// How far each timeline of its history has come. A ledger that goes back gives snapshots out again,
+    /// but not timelines.
+    pub fn timelines(&self) -> BTreeMap<u32, Snapshot> {
+        let history = &self.state.timeline_ids;
+        history.leading_to(history.newest().snapshot)
     }
 
     /// The offsets of a table's producers.

@@ -73,7 +73,18 @@ pub(crate) struct HighWaterMark {
     name: &'static str,
     net: Net,
     seen: watch::Sender<LogPosition>,
+    due: watch::Sender<Due>,
+    /// What the file is known to have. It is `None` while that cannot be written.
+    synced: watch::Receiver<Option<LogPosition>>,
     pub outdated: SetOnce<Outdated>,
+}
+
+/// What the file should have.
+#[derive(Clone, Copy, Default)]
+struct Due {
+    newest: LogPosition,
+    /// Somebody waits until this one is synced.
+    awaited: LogPosition,
 }
 
 impl HighWaterMark {
@@ -81,12 +92,32 @@ impl HighWaterMark {
     pub async fn open(host: &Host, net: Net, name: &'static str) -> Result<Self> {
         let path = format!("{HIGH_WATER_MARK_FOLDER}/{name}");
         let slots = read_slots(host, name).await?;
-        let (seen, changes) = watch::channel(slots[0].max(slots[1]).unwrap_or_default());
-        let slot = usize::from(slots[0] > slots[1]);
-        let losses = seen.borrow().losses;
-        host.spawn(Slots { host: host.clone(), path, file: None, slot, losses }.keep(changes));
+        let newest = slots[0].max(slots[1]).unwrap_or_default();
+        let (due, changes) = watch::channel(Due { newest, ..Due::default() });
+        let (announce, synced) = watch::channel(Some(LogPosition::default()));
+        let (slot, losses) = (usize::from(slots[0] > slots[1]), newest.losses);
+        let slots = Slots { host: host.clone(), path, file: None, slot, losses, synced: announce };
+        host.spawn(slots.keep(changes));
         net.note_losses(name, losses);
-        Ok(Self { name, net, seen, outdated: SetOnce::new() })
+        Ok(Self {
+            name,
+            net,
+            seen: watch::Sender::new(newest),
+            due,
+            synced,
+            outdated: SetOnce::new(),
+        })
+    }
+
+    /// Has the file outlast a power loss with a log position that is about to be [seen](Self::see), unless
+    /// the disk refuses that.
+    pub async fn save(&self, log_position: LogPosition) {
+        self.due.send_if_modified(|due| {
+            due.newest = due.newest.max(log_position);
+            std::mem::replace(&mut due.awaited, log_position) != log_position
+        });
+        let mut synced = self.synced.clone();
+        let _ = synced.wait_for(|it| it.is_none_or(|synced| log_position <= synced)).await;
     }
 
     pub fn seen(&self) -> LogPosition {
@@ -100,6 +131,9 @@ impl HighWaterMark {
                 self.net.note_losses(self.name, log_position.losses);
             }
             std::mem::replace(seen, log_position.max(*seen)) < log_position
+        });
+        self.due.send_if_modified(|Due { newest, .. }| {
+            std::mem::replace(newest, log_position.max(*newest)) < log_position
         });
     }
 }
@@ -119,14 +153,16 @@ struct Slots {
     slot: usize,
     /// How many accepted losses the last log position that was written knows of.
     losses: u32,
+    synced: watch::Sender<Option<LogPosition>>,
 }
 
 impl Slots {
-    async fn keep(mut self, mut changes: watch::Receiver<LogPosition>) {
+    async fn keep(mut self, mut changes: watch::Receiver<Due>) {
         while changes.changed().await.is_ok() {
             while let Err(error) = self.write_and_sync(&mut changes).await {
                 tracing::debug!(%error, "what this node has seen of the ledger cannot be saved");
                 self.file = None;
+                self.synced.send_replace(None);
                 sleep(SYNC_EVERY).await;
             }
         }
@@ -134,30 +170,31 @@ impl Slots {
 
     /// Writes each new log position for a while, which outlasts the process, and then syncs the
     /// last.
-    async fn write_and_sync(
-        &mut self,
-        changes: &mut watch::Receiver<LogPosition>,
-    ) -> io::Result<()> {
+    async fn write_and_sync(&mut self, changes: &mut watch::Receiver<Due>) -> io::Result<()> {
         let file = self.file().await?;
         let due = Instant::now() + SYNC_EVERY;
-        loop {
-            let log_position = *changes.borrow_and_update();
+        let written = loop {
+            let Due { newest: log_position, awaited } = *changes.borrow_and_update();
             let bytes = frame::seal(&log_position);
             let (file, offset) = (file.clone(), (self.slot * SLOT_BYTES) as u64);
             self.host.io(move || file.write_at(offset, &bytes)).await?;
             // Rows that outlast a power loss without this news would be quarantined.
             if std::mem::replace(&mut self.losses, log_position.losses) < log_position.losses {
-                break;
+                break log_position;
+            }
+            if self.synced.borrow().unwrap_or_default() < awaited {
+                break log_position;
             }
             let rested = Instant::now() + WRITE_PAUSE;
             if rested >= due || !matches!(timeout_at(due, changes.changed()).await, Ok(Ok(()))) {
-                break;
+                break log_position;
             }
             if Instant::now() < rested {
                 sleep_until(rested).await;
             }
-        }
+        };
         self.host.io(move || file.sync()).await?;
+        self.synced.send_replace(Some(written));
         self.slot ^= 1;
         Ok(())
     }

@@ -67,7 +67,9 @@ pub use rules::{
 };
 pub use rules::{CheckedWrites, ClusterVersion, WriteSet};
 pub use scheduling_lag::is_slow_beside;
-pub use sealing::{Inventory, Lost, Quarantined, TakeInventory};
+pub use sealing::{
+    FindUnlisted, FirstSaved, Inventory, Lost, Quarantined, TakeInventory, UnlistedCopy,
+};
 pub use storage::IdentitySet;
 pub use tails::Tail;
 pub use ticks::{TOKEN_RECHECK, unless_revoked};

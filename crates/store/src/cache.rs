@@ -39,6 +39,8 @@ pub enum Subject {
     Series(BlockId),
     /// The page of the superseded list that has this hash.
     Page(u64),
+    /// The batches that it has marks for.
+    MarkedBatches(u64),
     /// How often the run of the log with this hash has been scanned without a block.
     Scans(u128),
     /// Its block.

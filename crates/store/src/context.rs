@@ -8,9 +8,13 @@ use std::{
 use parking_lot::Mutex;
 use tallyfold_host::Host;
 use tallyfold_model::{Error, Shard, Snapshot, Table, TableId};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 
-use crate::{allowance::Allowance, cache::Cache, config::StoreConfig};
+use crate::{allowance::Allowance, cache::Cache, config::StoreConfig, open_files::OpenFiles};
+
+/// The logs may take one in so many of the files that the process may have open, and so may the segments
+/// that lookups keep open. The rest is for scans, the ledger, peers and clients.
+const OPEN_FILES_ONE_IN: usize = 8;
 
 /// The newest declaration of a table, if the ledger has been heard and the table exists.
 pub type Tables = Box<dyn Fn(TableId) -> Option<Arc<Table>> + Send + Sync>;
@@ -40,19 +44,28 @@ pub struct StoreContext {
     pub recent_keys: Allowance,
     pub recent_marks: Allowance,
     pub kept_rows: Allowance,
+    /// What the marks that are in no page may grow to while the disk takes none.
+    pub unspilled_marks: Allowance,
     /// What lookups may keep: filters of the keys in the logs, and open segments.
     pub lookups: Allowance,
+    /// How many segments they may keep open.
+    pub open_segments: Arc<Semaphore>,
+    pub open_logs: Arc<OpenFiles>,
 }
 
 impl StoreContext {
     pub fn new(host: Host, config: StoreConfig) -> Self {
         let budget_bytes = config.masks_budget_bytes;
+        let open_files = host.most_open_files() / OPEN_FILES_ONE_IN;
         Self {
+            open_segments: Semaphore::new(open_files).into(),
+            open_logs: OpenFiles::new(host.clone(), open_files),
             cache: Cache::new(budget_bytes / 16 * 5),
             newest_times: Allowance::new(budget_bytes / 8 * 3),
             recent_keys: Allowance::new(budget_bytes / 8),
             kept_rows: Allowance::new(budget_bytes / 16),
             recent_marks: Allowance::new(budget_bytes / 16),
+            unspilled_marks: Allowance::new(budget_bytes.saturating_mul(8)),
             lookups: Allowance::new(budget_bytes / 16),
             host,
             config,

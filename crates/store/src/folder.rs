@@ -71,15 +71,22 @@ impl Folder {
         self.former_paths.iter().chain([&self.path])
     }
 
-    /// The paths of all the shard's files.
+    fn listable_paths(&self) -> impl Iterator<Item = &String> {
+        self.paths().filter(|&path| !self.shard_state.lock().quarantine.folders.contains(path))
+    }
+
+    /// The paths of all the shard's files, apart from those in quarantined folders.
     pub fn files(&self) -> Result<Vec<String>> {
         let mut files = Vec::new();
-        for folder in self.paths() {
-            files.extend(
-                self.context.host.list(folder)?.iter().map(|name| format!("{folder}/{name}")),
-            );
+        for folder in self.listable_paths() {
+            files.extend(self.files_in(folder)?);
         }
         Ok(files)
+    }
+
+    pub fn files_in(&self, folder: &str) -> Result<Vec<String>> {
+        let names = self.context.host.list(folder).map_err(|it| Error::from(it).at(folder))?;
+        Ok(names.iter().map(|name| format!("{folder}/{name}")).collect())
     }
 
     pub fn delete(&self, path: &str) -> Result<()> {
@@ -87,7 +94,7 @@ impl Folder {
     }
 
     pub fn sync_names(&self) -> Result<()> {
-        self.paths().try_for_each(|path| unless_gone(self.context.host.sync_folder(path)))
+        self.listable_paths().try_for_each(|path| unless_gone(self.context.host.sync_folder(path)))
     }
 
     pub fn table(&self) -> Result<Arc<Table>> {

@@ -57,6 +57,7 @@ mod mark;
 mod masks;
 mod morsels;
 mod notice;
+mod open_files;
 mod parity;
 mod quarantine;
 mod reader;

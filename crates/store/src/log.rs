@@ -21,6 +21,7 @@ use crate::{
     batch::{CopyName, Listing},
     batch_copy::{BatchCopy, CopyHash, TrimmedDigest},
     frame::{Framing, OVERHEAD_BYTES},
+    open_files::{OpenFiles, PooledFile},
 };
 
 pub const SUFFIX: &str = ".log";
@@ -42,7 +43,7 @@ pub struct LogCopy {
 
 pub struct LogFile {
     pub path: String,
-    file: Arc<dyn File>,
+    file: Arc<PooledFile>,
     /// Whether maintenance has begun to delete it, so that its name may be gone while it is still
     /// listed.
     pub is_spent: AtomicBool,
@@ -55,7 +56,12 @@ pub struct LogFile {
 }
 
 impl LogFile {
-    fn new(file: Arc<dyn File>, path: String) -> Arc<Self> {
+    /// Keeps its [places](Place) readable once it has been removed.
+    pub fn keep_open(&self) {
+        self.file.keep_open();
+    }
+
+    fn new(file: Arc<PooledFile>, path: String) -> Arc<Self> {
         Arc::new(Self {
             path,
             file,
@@ -272,19 +278,20 @@ impl Salvage {
 
 pub struct Log {
     folder: String,
+    open_files: Arc<OpenFiles>,
     pub files: Vec<Arc<LogFile>>,
     /// The end of the last file, if it may still be appended to.
     end: Option<u64>,
 }
 
 impl Log {
-    pub fn new(folder: &str) -> Self {
-        Self { folder: folder.into(), files: Vec::new(), end: None }
+    pub fn new(folder: &str, open_files: Arc<OpenFiles>) -> Self {
+        Self { folder: folder.into(), open_files, files: Vec::new(), end: None }
     }
 
     /// Takes in a file of an earlier incarnation, ahead of any that this one appends to.
     pub fn recover(&mut self, host: &Host, path: String) -> Result<Salvage> {
-        let file = LogFile::new(host.open(&path)?, path);
+        let file = LogFile::new(self.open_files.adopt(&path, host.open(&path)?), path);
         // A killed process leaves writes that can be read but are not yet durable. Should the sync
         // fail, they are still good to answer from, and `put` never acknowledges on their word.
         if let Err(error) = file.file.sync() {
@@ -356,7 +363,7 @@ impl Log {
 
     fn begin_file(&mut self, host: &Host) -> Result<()> {
         let path = format!("{}/{:016x}{SUFFIX}", self.folder, host.random());
-        self.files.push(LogFile::new(host.create(&path)?, path));
+        self.files.push(LogFile::new(self.open_files.adopt(&path, host.create(&path)?), path));
         Ok(())
     }
 }

@@ -6,24 +6,26 @@
 //! | has no batch that is not also in another, which has just been read | deleted |
 //! | can be read again, if need be with the help of its parity | put back to use |
 //! | can be read in part, or overlaps a segment in use | searched for the lacking batches |
-//! | is of the log, and has not been opened | kept until it opens, or an operator removes it |
+//! | is a log or a folder that does not open | deleted once it can have no batch that is not also in another |
 //! | may have rows that have been erased | kept, and used only on an operator's word |
 //!
 //! Repair from peers goes on meanwhile, and whichever is first wins.
 
 use std::{io::ErrorKind, sync::Arc, time::Duration};
 
-use tallyfold_model::{Result, Span};
+use tallyfold_model::{Code, Result, Span};
 use tokio::time::Instant;
 
 use crate::{
     folder::Folder,
-    log::{LogCopy, Salvage},
+    log::{self, LogCopy, Salvage},
     parity,
+    recovery::{ROOT, derived_folders, is_draft},
     segment::OpenSegment,
     segment_handle::Segment,
     segment_set::SegmentSet,
     shard::LocalShard,
+    shard_state::{Readmission, ShardState},
     shipping::Unpacker,
     source::{Source, check_segment},
     wal::Wal,
@@ -89,6 +91,10 @@ impl Review<'_> {
             shard_state.quarantine.segments.remove(path);
             shard_state.trash.push(path.clone());
         }
+        let folders = self.folder.shard_state.lock().quarantine.folders.clone();
+        for path in folders.iter().filter(|_| must_retry) {
+            outcome = outcome.and(self.retry_folder(path));
+        }
         let logs = Vec::from_iter(self.folder.shard_state.lock().quarantine.logs.keys().cloned());
         for path in logs.iter().filter(|_| must_retry) {
             outcome = outcome.and(self.retry_log(path));
@@ -137,9 +143,8 @@ impl Review<'_> {
     }
 
     fn retry_quarantined(&self) -> Result<()> {
-        let host = &self.folder.context.host;
         let order = format!("{}/{READMIT}", self.folder.path);
-        let is_ordered = self.folder.shard_state.lock().is_fed && host.open(&order).is_ok();
+        let is_ordered = self.may_readmit(&order);
         if is_ordered {
             tracing::warn!(
                 path = self.folder.path,
@@ -153,7 +158,71 @@ impl Review<'_> {
             Vec::from_iter(self.folder.shard_state.lock().quarantine.segments.keys().cloned());
         let tries = quarantine.iter().map(|path| self.retry_segment(path, is_ordered));
         Vec::from_iter(tries).into_iter().collect::<Result<()>>()?;
-        if is_ordered { self.folder.delete(&order) } else { Ok(()) }
+        if is_ordered {
+            self.folder.delete(&order)?;
+            self.folder.shard_state.lock().quarantine.readmission = Readmission::Unordered;
+        }
+        Ok(())
+    }
+
+    /// Whether an operator has left this order, and the ledger has recorded it. Repair sees to that.
+    fn may_readmit(&self, order: &str) -> bool {
+        let Folder { shard_state, context, .. } = &**self.folder;
+        let is_ordered = shard_state.lock().is_fed && context.host.open(order).is_ok();
+        let readmission = &mut shard_state.lock().quarantine.readmission;
+        *readmission = match is_ordered {
+            true => Readmission::Ordered.max(*readmission),
+            false => Readmission::Unordered,
+        };
+        *readmission == Readmission::Recorded
+    }
+
+    /// Puts the files of a folder that can be listed at last among those that are tried one by one.
+    fn retry_folder(&self, path: &str) -> Result<()> {
+        let files = match self.folder.files_in(path) {
+            // Its mark has not been read, so only the ledger can tell which erasures it must have had.
+            Ok(_) if !self.folder.shard_state.lock().is_fed => return Ok(()),
+            Ok(files) => files,
+            Err(_) if self.needs_nothing_unopened() => {
+                self.folder.delete(path).map_err(|error| error.at(path))?;
+                self.folder.context.host.sync_folder(ROOT)?;
+                Vec::new()
+            }
+            Err(error) => return Err(error),
+        };
+        let mut shard_state = self.folder.shard_state.lock();
+        shard_state.quarantine.folders.remove(path);
+        for file in files {
+            if let Some(span) = Segment::span_of(&file) {
+                shard_state.quarantine.add(file, span);
+            } else if file.ends_with(log::SUFFIX) {
+                shard_state.quarantine.logs.entry(file).or_default().is_unopened = true;
+            } else if is_draft(&file) || derived_folders(path).any(|derived| derived == file) {
+                shard_state.trash.push(file);
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether every batch is held that a file of an earlier incarnation may have.
+    fn needs_nothing_unopened(&self) -> bool {
+        let shard_state = self.folder.shard_state.lock();
+        let is_whole = shard_state.is_whole() && self.knows_old_commits(&shard_state);
+        let unverified =
+            Span { after: shard_state.quarantine.verified, through: shard_state.cursor() };
+        drop(shard_state);
+        let is_verified = is_whole && self.is_verified_held(unverified);
+        if is_verified {
+            self.folder.shard_state.lock().quarantine.verified = unverified.through;
+        }
+        is_verified
+    }
+
+    /// Whether no further batch can be committed on the word of an earlier incarnation. Unread bytes
+    /// name no attempt whose fence could be awaited instead.
+    fn knows_old_commits(&self, shard_state: &ShardState) -> bool {
+        let end = self.folder.context.earlier_incarnations_end.get();
+        end.is_some_and(|&end| end <= shard_state.cursor())
     }
 
     fn retry_segment(&self, path: &str, is_ordered: bool) -> Result<()> {
@@ -228,8 +297,16 @@ impl Review<'_> {
         let (mut readable, mut failed): (Vec<_>, Vec<_>) =
             doubt.failed.iter().cloned().partition(|(_, place)| place.read().is_some());
         let salvage = if doubt.is_unopened {
-            let recovered = self.wal.recover_file(path);
-            let mut salvage = recovered.map_err(|error| error.at(path))?;
+            let mut salvage = match self.wal.recover_file(path) {
+                Ok(salvage) => salvage,
+                Err(error) if error.code != Code::Unsupported && self.needs_nothing_unopened() => {
+                    self.folder.delete(path).map_err(|error| error.at(path))?;
+                    self.folder.sync_names()?;
+                    self.folder.shard_state.lock().quarantine.logs.remove(path);
+                    return Ok(());
+                }
+                Err(error) => return Err(error.at(path)),
+            };
             failed.append(&mut salvage.damaged);
             salvage
         } else if doubt.is_partly_unread {
@@ -253,12 +330,8 @@ impl Review<'_> {
             }
         }
         salvage.listings.into_iter().for_each(|listing| shard_state.learn(listing));
-        // Unread bytes name no attempt whose fence could be awaited.
-        let earlier_incarnations_end = self.folder.context.earlier_incarnations_end.get();
-        let knows_old_commits =
-            earlier_incarnations_end.is_some_and(|&end| end <= shard_state.cursor());
         let is_needless = shard_state.is_whole()
-            && (!salvage.is_partly_unread || knows_old_commits)
+            && (!salvage.is_partly_unread || self.knows_old_commits(&shard_state))
             && !late.iter().any(|&name| shard_state.is_unclaimed(name))
             && (!is_refused || doubt.wait.is_over);
         let Some(log) = shard_state.quarantine.logs.get_mut(path) else { return Ok(()) };

@@ -7,7 +7,7 @@
 //!
 //! Nothing that may have the only copy of a batch is deleted here. A segment that cannot be read,
 //! overlaps another or has missed an erasure is quarantined, and so is a log that has bad records
-//! or cannot be opened.
+//! or cannot be opened, and a folder that cannot be listed.
 
 use std::{
     cmp::Reverse,
@@ -16,7 +16,7 @@ use std::{
 };
 
 use tallyfold_host::Host;
-use tallyfold_model::{Code, PartitionId, Result, Shard, Snapshot, TableId};
+use tallyfold_model::{Code, Error, PartitionId, Result, Shard, Snapshot, TableId};
 
 use crate::{
     batch::{CopyName, Listing},
@@ -49,31 +49,52 @@ fn parse_folder(name: &str) -> Option<(u64, Shard)> {
 
 /// Whether the disk has the folder of any shard. Blocks.
 pub fn has_shards(host: &tallyfold_host::Host) -> Result<bool> {
-    Ok(host.list(ROOT)?.iter().any(|name| parse_folder(name).is_some()))
+    Ok(!shard_folders(host)?.is_empty())
+}
+
+fn shard_folders(host: &Host) -> Result<Vec<(u64, Shard)>> {
+    let names = host.list(ROOT).map_err(|error| Error::from(error).at(ROOT))?;
+    Ok(names.iter().filter_map(|name| parse_folder(name)).collect())
 }
 
 /// Every shard on the disk, and the last generation that was used.
 pub fn recover(context: &Arc<StoreContext>) -> Result<(Vec<Arc<LocalShard>>, u64)> {
-    let mut found: Vec<_> =
-        context.host.list(ROOT)?.iter().filter_map(|n| parse_folder(n)).collect();
+    let mut found = shard_folders(&context.host)?;
     found.sort_unstable();
     let mut paths = BTreeMap::<Shard, Vec<String>>::new();
     for &(generation, shard) in &found {
         paths.entry(shard).or_default().push(folder_path(shard, generation));
     }
+    let mut last_generation = found.last().map_or(0, |(generation, _)| *generation);
     let folders = paths.into_iter().map(|(shard, mut former)| {
-        let path = former.pop().expect("a shard was found by a folder");
+        let unlistable = former.iter().filter(|path| {
+            let listed = context.host.list(path).inspect_err(|error| {
+                tracing::warn!(path, %error, "a shard's folder cannot be listed, and is set aside");
+            });
+            listed.is_err()
+        });
+        let unlistable = BTreeSet::from_iter(unlistable.cloned());
+        let path = former.pop_if(|newest| !unlistable.contains(newest)).unwrap_or_else(|| {
+            last_generation += 1;
+            folder_path(shard, last_generation)
+        });
         former.retain(|path| !delete_if_spent(&context.host, path));
         let shard = LocalShard::new(Folder::new(context.clone(), shard, path, former));
+        shard.folder.shard_state.lock().quarantine.folders = unlistable;
         recover_shard(&shard).map(|()| shard)
     });
     let folders: Vec<_> = folders.collect::<Result<_>>()?;
-    Ok((folders, found.last().map_or(0, |(generation, _)| *generation)))
+    Ok((folders, last_generation))
 }
 
 /// The folders within a shard's that have only what can be worked out again.
-fn derived_folders(folder: &str) -> impl Iterator<Item = String> {
+pub fn derived_folders(folder: &str) -> impl Iterator<Item = String> {
     [SUMMARIES, superseded::FOLDER].map(|name| format!("{folder}/{name}")).into_iter()
+}
+
+/// Whether a file is a segment that was never finished.
+pub fn is_draft(path: &str) -> bool {
+    path.ends_with(&SegmentWriter::draft_path(segment::SUFFIX))
 }
 
 /// Deletes from a shard's former folder what can be had again, and the folder if that is all it has.
@@ -169,7 +190,7 @@ fn recover_shard(shard: &LocalShard) -> Result<()> {
     let parities = BTreeSet::from_iter(paths.iter().filter_map(|it| parity::path_of(it.0)));
     let former = Vec::from_iter(folder.former_paths.iter().flat_map(|it| derived_folders(it)));
     let is_remnant = |path: &&String| {
-        path.ends_with(&SegmentWriter::draft_path(segment::SUFFIX))
+        is_draft(path)
             || former.contains(path)
             || path.ends_with(parity::SUFFIX) && !parities.contains(*path)
     };

@@ -40,6 +40,7 @@ pub struct KeptOpen {
     pub open: Arc<OpenSegment>,
     pub uses: u32,
     pub _allowance: Allowance,
+    pub _descriptor: tokio::sync::OwnedSemaphorePermit,
 }
 
 impl Segment {

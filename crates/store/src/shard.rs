@@ -114,8 +114,7 @@ impl LocalShard {
     /// The attempts of the good copies in the log, and in the segments that overlap a span.
     pub fn attempts(&self, span: Span) -> Result<BTreeSet<Attempt>> {
         let shard_state = self.folder.shard_state.lock();
-        let unopened = shard_state.quarantine.logs.iter().find(|(_, log)| log.is_unopened);
-        if let Some((path, _)) = unopened.filter(|_| !span.is_empty()) {
+        if let Some(path) = shard_state.quarantine.unopened().next().filter(|_| !span.is_empty()) {
             return Err(Error::unavailable(format!(
                 "{path} cannot be opened, and may have any batch"
             )));

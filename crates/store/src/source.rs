@@ -55,8 +55,12 @@ impl Source {
         let (source, mut allowance) =
             (Self::open(folder, segment)?, folder.context.lookups.clone());
         let bytes = OPEN_FILE_BYTES + source.units()?.len() * OPEN_UNIT_BYTES;
-        if is_sound && allowance.has_room_for(bytes) {
-            let kept = KeptOpen { open: source.open.clone(), uses: 0, _allowance: allowance };
+        if is_sound
+            && allowance.has_room_for(bytes)
+            && let Ok(_descriptor) = folder.context.open_segments.clone().try_acquire_owned()
+        {
+            let kept =
+                KeptOpen { open: source.open.clone(), uses: 0, _allowance: allowance, _descriptor };
             *segment.open_for_lookups.lock() = Some(kept);
         }
         Ok(source)

@@ -34,7 +34,8 @@ pub struct Wal {
 
 impl Wal {
     pub fn new(folder: Arc<Folder>, notice: Arc<Notice>) -> Self {
-        Self { log: Mutex::new(Log::new(&folder.path)), folder, notice }
+        let log = Log::new(&folder.path, folder.context.open_logs.clone());
+        Self { log: Mutex::new(log), folder, notice }
     }
 
     /// Takes in a file of an earlier incarnation, and gives all that is sound in it.
@@ -245,6 +246,7 @@ impl Wal {
 
     fn delete_file(&self, file: &Arc<LogFile>) -> Result<()> {
         file.is_spent.store(true, SeqCst);
+        file.keep_open();
         self.folder.delete(&file.path)?;
         self.log.lock().files.retain(|other| !Arc::ptr_eq(other, file));
         Ok(())

@@ -38,6 +38,7 @@ const DISK_THREADS: usize = 16;
 pub const STACK_BYTES: usize = Planner::STACK_BYTES + (2 << 20);
 /// How long the requests in hand may take to finish once the node is told to stop.
 const GRACE: Duration = Duration::from_secs(5);
+const UNDELETED_SORTS: &str = "sorts-undeleted";
 
 pub fn run(args: Args) -> Result<()> {
     let settings = args.settings()?;
@@ -73,7 +74,9 @@ async fn serve(settings: &Settings) -> Result<()> {
     // This comes before the ports open, or a binary that is refused would reset its first clients.
     tallyfold_ledger::check_folder_version(&host)?;
     claim(&host, me.id).with_context(|| format!("cannot use {}", folder.display()))?;
-    delete_sorts(&host).await.context("deleting the sorts of an earlier process")?;
+    let spills = delete_sorts(&host).await.inspect_err(|error| {
+        tracing::warn!("{error:#}; erasures wait until this node starts without that folder");
+    });
     let (peers, clients) =
         (listen(settings, &settings.peer).await?, listen(settings, &settings.http).await?);
     let pg_clients = listen_for_pg(settings, clients.local_addr()?).await?;
@@ -85,6 +88,7 @@ async fn serve(settings: &Settings) -> Result<()> {
     for folder in quarantine::carry_out(&host, folder).context("setting data aside")? {
         config.quarantine.push(Host::new(LocalMachine::new(folder, 1, STACK_BYTES)?));
     }
+    config.ingest.has_undeleted_spills = spills.is_err();
     config.ingest.url = settings.url(clients.local_addr()?);
     let migration = tallyfold_migrate::Config {
         me: me.clone(),
@@ -261,12 +265,19 @@ fn door(front: Front, guard: Guard, migration: Arc<Migration>, budget_bytes: usi
 }
 
 /// No erasure would reach the rows that a killed process has spilled. Its sandboxes may still be at it.
-async fn delete_sorts(host: &Host) -> std::io::Result<()> {
-    let delete = async || match host.list(sandbox::SPILL_FOLDER)?.is_empty() {
+/// What cannot be deleted is moved out of the way of new sorts.
+async fn delete_sorts(host: &Host) -> Result<()> {
+    let delete = |folder| match host.list(folder)?.is_empty() {
         true => Ok(()),
-        false => host.remove(sandbox::SPILL_FOLDER),
+        false => host.remove(folder),
     };
-    patiently(delete).await
+    if patiently(async || delete(sandbox::SPILL_FOLDER)).await.is_err() {
+        let moved = delete(UNDELETED_SORTS)
+            .and_then(|()| host.rename(sandbox::SPILL_FOLDER, UNDELETED_SORTS));
+        moved.with_context(|| format!("deleting {}", sandbox::SPILL_FOLDER))?;
+    }
+    let deleted = patiently(async || delete(UNDELETED_SORTS)).await;
+    deleted.with_context(|| format!("deleting {UNDELETED_SORTS}"))
 }
 
 /// Tries for a moment, since a process that was just killed may not have let go yet.
@@ -294,18 +305,19 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn only_sorts_that_stay_keep_a_node_from_starting() {
+    async fn sorts_that_cannot_be_deleted_make_way_and_go_at_a_later_start() {
         let machine = MemoryMachine::new(0);
         let host = Host::new(machine.clone());
         host.replace("sorts/1/run", b"rows").unwrap();
         machine.fail_removals(Some("sorts"));
         assert!(delete_sorts(&host).await.is_err());
+        assert_eq!(host.list("").unwrap(), [UNDELETED_SORTS]);
 
         let let_go = async {
             sleep(Duration::from_millis(100)).await;
             machine.fail_removals(None);
         };
         join(delete_sorts(&host), let_go).await.0.unwrap();
-        assert!(host.list("sorts").unwrap().is_empty());
+        assert!(host.list("").unwrap().is_empty());
     }
 }

@@ -60,6 +60,8 @@ struct State {
     /// See [`MemoryMachine::fail_reads_at_random`].
     are_reads_flaky: bool,
     unopenable: Option<String>,
+    unlistable: Option<String>,
+    most_open_files: usize,
     unremovable: Option<String>,
     /// See [`MemoryMachine::panic_on`].
     cursed: Option<&'static str>,
@@ -90,6 +92,8 @@ impl MemoryMachine {
             unreadable: None,
             are_reads_flaky: false,
             unopenable: None,
+            unlistable: None,
+            most_open_files: usize::MAX,
             unremovable: None,
             cursed: None,
             steps_left: None,
@@ -212,6 +216,16 @@ impl MemoryMachine {
         self.state.lock().unopenable = part.map(String::from);
     }
 
+    /// Has the listing of the folder with this path fail, or of none.
+    pub fn fail_listings(&self, folder: Option<&str>) {
+        self.state.lock().unlistable = folder.map(String::from);
+    }
+
+    /// Lets no more than so many files be open at once.
+    pub fn limit_open_files(&self, most: usize) {
+        self.state.lock().most_open_files = most;
+    }
+
     /// The same for removing them.
     pub fn fail_removals(&self, part: Option<&str>) {
         self.state.lock().unremovable = part.map(String::from);
@@ -272,12 +286,15 @@ impl MemoryMachine {
         assert!(cursed.is_none_or(|part| !path.contains(part)), "a panic was asked for at {path}");
     }
 
-    fn handle(&self, path: &str, inode: Inode) -> Arc<dyn File> {
+    fn handle(&self, path: &str, inode: Inode) -> Result<Arc<dyn File>> {
         let file = Arc::new(MemoryFile { machine: self.clone(), path: path.into(), inode });
-        let open_files = &mut self.state.lock().open_files;
+        let State { open_files, most_open_files, .. } = &mut *self.state.lock();
         open_files.retain(|file| file.strong_count() > 0);
+        if open_files.len() >= *most_open_files {
+            return Err(std::io::Error::other("too many files are open"));
+        }
         open_files.push(Arc::downgrade(&file));
-        file
+        Ok(file)
     }
 }
 
@@ -324,7 +341,7 @@ impl Disk for MemoryMachine {
     fn create(&self, path: &str) -> Result<Arc<dyn File>> {
         self.check_curse(path);
         let inode = self.step()?.volume.create(path);
-        Ok(self.handle(path, inode))
+        self.handle(path, inode)
     }
 
     fn open(&self, path: &str) -> Result<Arc<dyn File>> {
@@ -333,10 +350,17 @@ impl Disk for MemoryMachine {
             return Err(std::io::Error::other("the file cannot be opened"));
         }
         let inode = self.alive()?.volume.open(path)?;
-        Ok(self.handle(path, inode))
+        self.handle(path, inode)
+    }
+
+    fn most_open_files(&self) -> usize {
+        self.state.lock().most_open_files
     }
 
     fn list(&self, folder: &str) -> Result<Vec<String>> {
+        if self.alive()?.unlistable.as_deref() == Some(folder) {
+            return Err(io_failure());
+        }
         Ok(self.alive()?.volume.list(folder))
     }
 

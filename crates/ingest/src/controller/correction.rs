@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 use tallyfold_ledger::Ledger;
-use tallyfold_model::{Loss, Result, Shard};
+use tallyfold_model::{Loss, Result, Shard, Snapshot, TableId, Version};
 use tallyfold_net::{Method, Purpose, Request};
 
 /// Tells a node that keeps the ledger that answers from a shard may have been wrong.
@@ -18,11 +18,33 @@ impl Request for Correct {
     const METHOD: Method = Method { id: 62, purpose: Purpose::Maintenance, cancellable: true };
 }
 
+/// Tells such a node that files of a shard are about to count again, although they have missed an erasure.
+#[derive(Serialize, Deserialize)]
+pub struct Readmit(pub Shard);
+
+impl Request for Readmit {
+    type Reply = ();
+    const METHOD: Method = Method { id: 213, purpose: Purpose::Maintenance, cancellable: true };
+    const SINCE: Version = Version::V11;
+}
+
 pub async fn record(ledger: Ledger, Shard { table, partition }: Shard) -> Result<()> {
+    record_loss(&ledger, table, |snapshot| Loss::Correction { snapshot, partition }).await
+}
+
+/// Nobody can tell which removals are undone, so every answer over the table names a loss of unknown size.
+pub async fn record_readmission(ledger: Ledger, shard: Shard) -> Result<()> {
+    record_loss(&ledger, shard.table, |snapshot| Loss::Inherited { snapshot, rows: None }).await
+}
+
+async fn record_loss(
+    ledger: &Ledger,
+    table: TableId,
+    loss: impl FnOnce(Snapshot) -> Loss,
+) -> Result<()> {
     ledger.newest().await?;
-    let correction = Loss::Correction { snapshot: ledger.applied(), partition };
     match ledger.catalog().tables.get(&table) {
-        Some(table) => ledger.give_up(table, vec![correction]).await.map(drop),
+        Some(table) => ledger.give_up(table, vec![loss(ledger.applied())]).await.map(drop),
         None => Ok(()),
     }
 }

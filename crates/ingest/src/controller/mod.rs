@@ -59,6 +59,7 @@ pub struct PlacementController {
     net: Net,
     ledger: Ledger,
     has_quarantined: bool,
+    has_undeleted_spills: bool,
     /// The last status, and when work on it began.
     last_status: Arc<tokio::sync::Mutex<Option<(Instant, ClusterStatus)>>>,
 }
@@ -74,13 +75,22 @@ impl PlacementController {
         net.serve_with(ledger.clone(), |ledger, _, correction::Correct(shard)| {
             correction::record(ledger, shard)
         });
+        net.serve_with(ledger.clone(), |ledger, _, correction::Readmit(shard)| {
+            correction::record_readmission(ledger, shard)
+        });
         net.serve_with(ledger.clone(), |ledger, _, erasure::HoldErasure| async move {
             ledger.hold_for_backup();
             Ok(())
         });
         host.spawn(crate::expiry::keep_dispatching(host.clone(), net.clone(), ledger.clone()));
-        let has_quarantined = config.has_quarantined;
-        let controller = Self { net, ledger, has_quarantined, last_status: Arc::default() };
+        let Config { has_quarantined, has_undeleted_spills, .. } = *config;
+        let controller = Self {
+            net,
+            ledger,
+            has_quarantined,
+            has_undeleted_spills,
+            last_status: Arc::default(),
+        };
         controller.net.serve_with(
             controller.clone(),
             |controller, _, erasure::ProbeLogErasure(table)| {
@@ -115,10 +125,11 @@ impl PlacementController {
 
     /// Whether this node may have quarantined a ledger or key directories with values of a table,
     /// which no erasure reaches. A table that was made after the last accepted loss is in none.
+    /// Spills that could not be deleted may have values of any.
     pub fn may_have_quarantined(&self, table: TableId) -> bool {
         let catalog = self.ledger.catalog();
         let table = catalog.tables.get(&table).filter(|_| self.has_quarantined);
-        table.is_some_and(|table| table.last_accepted_loss().is_some())
+        self.has_undeleted_spills || table.is_some_and(|table| table.last_accepted_loss().is_some())
     }
 
     /// Holds back expiry and new rounds of erasure for the next five seconds, as far as it can.
@@ -151,7 +162,7 @@ impl PlacementController {
         let why_leaderless = self.ledger.why_waiting().filter(|_| leader.is_none());
         if let Some(why) = self.ledger.why_stopped().or(why_leaderless) {
             status.problems.push(why.message);
-            status.healthy = false;
+            (status.healthy, status.serving) = (false, false);
         }
         let failed = self.ledger.why_failed().filter(|_| !status.healthy);
         let me = self.net.me();

@@ -15,6 +15,8 @@ pub struct ClusterStatus {
     pub ledger_leader: Option<String>,
     /// Whether the ledger and every batch have all their copies, so that the next node may fail.
     pub healthy: bool,
+    /// Whether every voter and replica [serves](NodeStatus::serving), so that the next node may be restarted.
+    pub serving: bool,
     /// Why the cluster is not healthy, and which members are slow or hold up erasures even though it is.
     /// Retention that is late is named too.
     pub problems: Vec<String>,
@@ -73,6 +75,8 @@ pub struct NodeStatus {
     pub alive: bool,
     /// Whether it holds all that it should, of the ledger and of its partitions.
     pub caught_up: bool,
+    /// Whether it can answer for all of that, though it may have yet to check its files after a start.
+    pub serving: bool,
     /// Whether its disk refuses copies, or has stopped answering.
     pub disk_failing: bool,
     /// How many of its files cannot be read, or have missed an erasure, and are kept until their
@@ -157,7 +161,27 @@ impl ClusterStatus {
         let mut problems = Vec::from_iter(problems.map(|(_, problem)| problem.to_owned()));
         let stuck = survey.layout.partitions.keys().flat_map(|&id| survey.without_successor(id));
         problems.extend(naming("no worker can take over from the retiring", stuck));
+        let checking = survey.workers_that(|it| it.is_checking_disk);
+        let is_replica = |node: &NodeId| !survey.answers[node].lacking.is_empty();
+        problems.extend(naming("files have yet to be checked at", checking.filter(is_replica)));
+        let resolving = survey.workers_that(|it| it.is_resolving);
+        problems
+            .extend(naming("corrections of a keyed table have yet to be worked in at", resolving));
         let healthy = problems.is_empty();
+        let is_served = |(&id, it): (&PartitionId, &Partition)| {
+            copies <= it.replicas.len() && survey.is_served(id)
+        };
+        let serving = leader.is_some()
+            && survey.are_voters_settled
+            && nodes.iter().all(|it| it.serving || !it.voter)
+            && survey.layout.partitions.iter().all(is_served)
+            && survey.workers_that(|it| it.is_resolving).next().is_none();
+        problems.extend(survey.answers.iter().filter_map(|(node, answer)| {
+            Some(format!(
+                "{node} cannot open {}, which holds up erasures",
+                answer.fitness.unopened.as_ref()?
+            ))
+        }));
         let members = survey.layout.members.keys().copied();
         let silent = members.filter(|id| !survey.answers.contains_key(id));
         let is_spare =
@@ -180,6 +204,7 @@ impl ClusterStatus {
         Self {
             ledger_leader,
             healthy,
+            serving,
             problems,
             nodes,
             partitions,
@@ -200,6 +225,9 @@ impl NodeStatus {
         let (answer, roles) = (survey.answers.get(&member.id), member.roles);
         let roles =
             [(roles.ledger, "ledger"), (roles.gateway, "gateway"), (roles.worker, "worker")];
+        let whole = answer.filter(|it| {
+            !it.is_ledger_behind && it.lacking.values().all(|&lacking| lacking == Some(0))
+        });
         Self {
             id: member.id.to_string(),
             site: member.site.clone(),
@@ -208,9 +236,8 @@ impl NodeStatus {
             roles: roles.into_iter().filter_map(|(has, name)| has.then_some(name)).collect(),
             voter,
             alive: answer.is_some(),
-            caught_up: answer.is_some_and(|it| {
-                !it.is_ledger_behind && it.lacking.values().all(|&lacking| lacking == Some(0))
-            }),
+            caught_up: whole.is_some_and(|it| !it.fitness.is_checking_disk),
+            serving: whole.is_some_and(|it| !it.fitness.is_resolving),
             disk_failing: answer.is_some_and(|it| it.is_disk_failing),
             files_quarantined: answer.map_or(0, |it| it.files_quarantined),
             retiring: member.retiring,

@@ -13,7 +13,7 @@ use std::{
 use futures::{FutureExt, StreamExt, future::OptionFuture, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
 use tallyfold_ledger::{Ledger, is_slow_beside};
-use tallyfold_model::{Layout, Member, NodeId, PartitionId, Shard, Snapshot};
+use tallyfold_model::{Layout, Member, NodeId, PartitionId, Result, Shard, Snapshot, Version};
 use tallyfold_net::{Method, Net, Purpose, Request};
 
 use super::plan::SPACE_TO_GROW;
@@ -31,8 +31,8 @@ impl Probe {
 
 #[derive(Serialize, Deserialize)]
 pub struct Report {
-    /// For each partition asked about; `None` if the worker has not followed the ledger so far,
-    /// or has yet to check its disk.
+    /// For each partition asked about; `None` if the worker has not followed the ledger so far.
+    /// In the reply to a plain [`Probe`] it is also `None` if the worker is [unfit](Fitness).
     pub lacking: Vec<Option<u64>>,
     /// The shards in which it lacks them.
     pub incomplete: Vec<Shard>,
@@ -50,6 +50,27 @@ pub struct Report {
 impl Request for Probe {
     type Reply = Report;
     const METHOD: Method = Method { id: 34, purpose: Purpose::Maintenance, cancellable: true };
+}
+
+/// Follows a [`Probe`] whose reply shows something amiss. It is answered at once, with the worker's [`Fitness`].
+#[derive(Serialize, Deserialize)]
+pub struct ProbeFitness(pub Probe);
+
+/// What may be amiss with a worker although it lacks no batch.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Fitness {
+    /// Whether it has yet to read some of the files that it has started with.
+    pub is_checking_disk: bool,
+    /// Whether it is far behind with working out which rows of a keyed table count.
+    pub is_resolving: bool,
+    /// A file or folder of a shard that it cannot open.
+    pub unopened: Option<String>,
+}
+
+impl Request for ProbeFitness {
+    type Reply = (Report, Fitness);
+    const METHOD: Method = Method { id: 210, purpose: Purpose::Maintenance, cancellable: true };
+    const SINCE: Version = Version::V11;
 }
 
 /// Asks a node that keeps the ledger how its replica is.
@@ -95,6 +116,7 @@ pub struct Answer {
     pub incomplete: Vec<Shard>,
     pub is_disk_failing: bool,
     pub files_quarantined: u64,
+    pub fitness: Fitness,
     pub is_ledger_behind: bool,
     pub is_adrift: bool,
     pub scheduling_lag: Duration,
@@ -144,7 +166,19 @@ impl Survey {
 
     /// How many of a partition's batches a replica lacks, if that is known.
     pub fn lacking(&self, partition: PartitionId, node: NodeId) -> Option<u64> {
-        *self.answers.get(&node)?.lacking.get(&partition)?
+        let answer = self.answers.get(&node).filter(|it| !it.fitness.is_checking_disk)?;
+        *answer.lacking.get(&partition)?
+    }
+
+    /// Whether every replica holds every batch, if the files that it has yet to check are sound.
+    pub fn is_served(&self, partition: PartitionId) -> bool {
+        let lacking = |node| *self.answers.get(node)?.lacking.get(&partition)?;
+        self.layout.partitions[&partition].replicas.iter().all(|node| lacking(node) == Some(0))
+    }
+
+    /// The workers whose fitness passes a test.
+    pub fn workers_that(&self, test: fn(&Fitness) -> bool) -> impl Iterator<Item = NodeId> {
+        self.answers.iter().filter(move |(_, it)| test(&it.fitness)).map(|(&node, _)| node)
     }
 
     /// The shards of which no replica that has answered has everything.
@@ -235,14 +269,23 @@ impl Survey {
 
 async fn ask(net: &Net, member: &Member, probe: Probe, limit: Duration) -> Option<Answer> {
     let Member { id, roles, .. } = *member;
-    let worker = OptionFuture::from(roles.worker.then(|| net.probe(id, &probe, limit)));
+    let of_fitness = ProbeFitness(probe);
+    let probe = &of_fitness.0;
+    let worker = OptionFuture::from(roles.worker.then_some(async {
+        let brief = net.probe(id, probe, limit).await?;
+        let is_unclear = brief.lacking.contains(&None) || brief.files_quarantined > 0;
+        let full = OptionFuture::from(is_unclear.then(|| net.probe(id, &of_fitness, limit))).await;
+        Result::<_>::Ok(full.and_then(Result::ok).unwrap_or((brief, Fitness::default())))
+    }));
     let keeper =
         OptionFuture::from(roles.keeps_ledger().then(|| net.probe(id, &ProbeLedger, limit)));
     let (report, replica) = futures::future::join(worker, keeper).await;
     let (report, replica) = (report.transpose().ok()?, replica.transpose().ok()?);
+    let (report, fitness) = report.unzip();
     let lacking = |at: usize| *report.as_ref()?.lacking.get(at)?;
     let used_kib = report.iter().flat_map(|report| report.used_kib.iter().copied());
     Some(Answer {
+        fitness: fitness.unwrap_or_default(),
         lacking: probe.0.iter().enumerate().map(|(at, &(id, _))| (id, lacking(at))).collect(),
         incomplete: report.as_ref().map(|report| report.incomplete.clone()).unwrap_or_default(),
         is_disk_failing: report.as_ref().is_some_and(|report| report.is_disk_failing),

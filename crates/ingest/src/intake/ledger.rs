@@ -7,12 +7,14 @@ use tallyfold_model::{
     Attempt, BatchId, Catalog, Entry, Error, KeySet, Layout, NodeId, PartitionId, Result, Snapshot,
     TableId,
 };
+use tallyfold_net::Net;
 
 use super::{
     relayed::Relayed,
     timetable::CommitTiming,
     writer::{OpenAttempt, Writer},
 };
+use crate::replica::resent;
 
 /// The methods without a comment are those of [`Ledger`].
 pub enum LedgerClient {
@@ -105,13 +107,14 @@ impl LedgerClient {
 
     pub async fn commit(
         &self,
+        net: &Net,
         parts: Parts,
         clause: Option<Clause>,
         timing: CommitTiming,
     ) -> Result<Outcome> {
         match self {
             Self::Gateway { ledger, .. } => {
-                timing.arrival.scope(Box::pin(ledger.commit_with(parts, clause))).await
+                timing.arrival.scope(Box::pin(resent::commit(net, ledger, parts, clause))).await
             }
             Self::Worker(worker) => worker.commit(parts, clause, timing).await,
         }

@@ -27,7 +27,7 @@ use super::{
     timetable::CommitTiming,
     writer::{Lease, OpenAttempt, RecallLease, Writer},
 };
-use crate::{Dictionaries, Relay, cache::Cache, dictionaries::ProducerHash};
+use crate::{Dictionaries, Relay, cache::Cache, dictionaries::ProducerHash, replica::resent};
 
 /// Enough for about 30,000 producers.
 const PRODUCERS_BUDGET_BYTES: usize = 16 << 20;
@@ -140,8 +140,11 @@ impl Request for RelayCommit {
 
 /// Answers the workers, on a gateway.
 pub fn serve(net: &Net, ledger: &Ledger, writer: &Arc<Writer>) {
-    net.serve_with(ledger.clone(), |ledger, worker, request: RelayCommit| {
-        unless_revoked(request.token, request.arrival.scope(relay_commit(ledger, worker, request)))
+    net.serve_with((net.clone(), ledger.clone()), |(net, ledger), worker, request: RelayCommit| {
+        unless_revoked(
+            request.token,
+            request.arrival.scope(relay_commit(net, ledger, worker, request)),
+        )
     });
     net.serve_with(writer.clone(), |writer, worker, TakeLease(count)| writer.lease(worker, count));
     net.serve_with(ledger.clone(), |ledger, _, Newest| async move {
@@ -159,7 +162,12 @@ pub fn serve(net: &Net, ledger: &Ledger, writer: &Arc<Writer>) {
     });
 }
 
-async fn relay_commit(ledger: Ledger, worker: NodeId, request: RelayCommit) -> Result<Committed> {
+async fn relay_commit(
+    net: Net,
+    ledger: Ledger,
+    worker: NodeId,
+    request: RelayCommit,
+) -> Result<Committed> {
     let RelayCommit { parts, clause, .. } = request;
     let arrived = Instant::now();
     let table = parts.table();
@@ -173,7 +181,7 @@ async fn relay_commit(ledger: Ledger, worker: NodeId, request: RelayCommit) -> R
         // The worker may have guessed the home. A stream that has none must still claim one.
         ledger.home(table, request).await?;
     }
-    let outcome = ledger.commit_with(parts, clause).await?;
+    let outcome = resent::commit(&net, &ledger, parts, clause).await?;
     let beat = ledger.beat().map(|beat| beat.relative_to(arrived));
     let pooled = || ledger.known_home(table, request).filter(|it| it.is_pooled && !is_unclear);
     let home = ledger.home_of_producer(table, &producer).or_else(|| Some(pooled()?.partition));

@@ -1,11 +1,18 @@
 //! The key directory as an intake uses it. A worker asks a gateway, which has a replica of the ledger.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use tallyfold_ledger::{Ceded, Claim, Claimed, HandOver, Ledger};
-use tallyfold_model::{BatchId, Entry, PartitionId, Result, Shard, Snapshot, TableId};
+use tallyfold_model::{
+    BatchId, Entry, Error, PartitionId, Result, Shard, Snapshot, TableId, Version,
+};
 use tallyfold_net::{Method, Net, Purpose, Request};
+use tokio::time::timeout;
 
 use super::ledger::LedgerClient;
+
+const FEED_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Serialize, Deserialize)]
 struct ClaimKeys(TableId, Claim);
@@ -39,8 +46,21 @@ requests! {
     FindParts => Vec<(PartitionId, Entry)>, 173;
 }
 
+/// A [`ClaimKeys`] whose reply also names a snapshot that has the claims.
+#[derive(Serialize, Deserialize)]
+struct ClaimKeysAt(TableId, Claim);
+
+impl Request for ClaimKeysAt {
+    type Reply = (Claimed, Snapshot);
+    const METHOD: Method = Method { id: 214, purpose: Purpose::Ledger, cancellable: true };
+    const SINCE: Version = Version::V11;
+}
+
 /// Answers the workers, on a gateway.
 pub fn serve(net: &Net, ledger: &Ledger) {
+    net.serve_with(ledger.clone(), |ledger, _, ClaimKeysAt(table, claim)| async move {
+        Ok((ledger.claim_keys(table, claim).await?, ledger.head().snapshot))
+    });
     net.serve_with(ledger.clone(), |ledger, _, ClaimKeys(table, claim)| async move {
         ledger.claim_keys(table, claim).await
     });
@@ -61,6 +81,14 @@ impl LedgerClient {
     pub async fn claim_keys(&self, table: TableId, claim: Claim) -> Result<Claimed> {
         match self {
             Self::Gateway { ledger, .. } => ledger.claim_keys(table, claim).await,
+            // The worker will remember the owners. Should the ledger forget them, only the worker's
+            // high-water mark can show that, so the feed must have moved it past them first.
+            Self::Worker(worker) if worker.relay.net.versions().has(ClaimKeysAt::SINCE) => {
+                let (claimed, at) = worker.relay.call(&ClaimKeysAt(table, claim)).await?;
+                let fed = timeout(FEED_TIMEOUT, worker.relay.follower.reached(at)).await;
+                fed.map(|()| claimed)
+                    .map_err(|_| Error::unavailable("this worker is behind the ledger"))
+            }
             Self::Worker(worker) => worker.relay.call(&ClaimKeys(table, claim)).await,
         }
     }

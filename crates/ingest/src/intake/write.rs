@@ -362,7 +362,11 @@ impl Shared {
         }
         loop {
             let timing = departure.copied();
-            match self.ledger.commit(copies.parts.clone(), clause.cloned(), timing).await? {
+            match self
+                .ledger
+                .commit(&self.net, copies.parts.clone(), clause.cloned(), timing)
+                .await?
+            {
                 Outcome::Saved(snapshot) => {
                     copies.attempts.iter().for_each(OpenAttempt::committed);
                     permit.into_iter().for_each(Permit::committed);
@@ -413,7 +417,11 @@ impl Shared {
             zone_map,
             route: None,
         };
-        match self.ledger.commit(commit.into(), clause.cloned(), CommitTiming::unplanned()).await? {
+        match self
+            .ledger
+            .commit(&self.net, commit.into(), clause.cloned(), CommitTiming::unplanned())
+            .await?
+        {
             Outcome::Duplicate(snapshot) => Ok(Receipt::new(snapshot, parcel, true)),
             Outcome::Conflict => Err(conflict(&batch)),
             _ => Err(Error::unavailable(format!(

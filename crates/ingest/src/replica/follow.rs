@@ -1,7 +1,7 @@
 //! Brings the store into line with the ledger: which batches count, and what may be deleted.
 //!
 //! Nothing is ever deleted on a worker's own judgement, nor after some time. A shard goes when the
-//! ledger has dropped its table or released this node from its partition, a batch when its table's
+//! ledger has dropped its table or [released](super::released) this node from its partition, a batch when its table's
 //! watermark has passed it or it is given up, and an uncommitted copy when the ledger has fenced
 //! its attempt.
 //!
@@ -43,14 +43,7 @@ impl Replica {
             let Ok(update) = update else { return };
             let Update { through, catalog, layout, partitions, fences } = update;
             cursor = partitions.into_iter().map(|it| self.advance(&catalog, through, it)).collect();
-            for shard in self.store.shards() {
-                let partition = layout.partitions.get(&shard.partition);
-                let is_ours = partition.is_some_and(|it| it.is_held_by(self.net.me()));
-                if !is_ours || !catalog.tables.contains_key(&shard.table) {
-                    self.store.remove(shard);
-                    self.dictionaries.remove(shard);
-                }
-            }
+            self.delete_unheld_shards();
             if layout.version != self.view.borrow().layout.version {
                 self.dictionaries.keep_only(self.store.shards());
             }

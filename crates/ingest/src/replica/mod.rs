@@ -9,9 +9,12 @@ mod deltas;
 mod disk;
 mod follow;
 mod quarantine;
+mod released;
 mod remains;
 mod repair;
 mod replay;
+mod report;
+pub(crate) mod resent;
 mod scrub;
 mod serve;
 mod shipping;
@@ -60,6 +63,8 @@ pub struct Replica {
     repairing: Mutex<BTreeSet<Shard>>,
     /// The shards that are taking their entries from manifests.
     replaying: Mutex<BTreeSet<Shard>>,
+    /// The shards that this node no longer holds, and is about to delete.
+    releasing: Mutex<BTreeSet<Shard>>,
     repair_pages: Semaphore,
     shipments: Semaphore,
     throttle: Throttle,
@@ -70,7 +75,7 @@ pub struct Replica {
     disk: DiskHealth,
     announced: Mutex<Option<Announcement>>,
     must_announce: Notify,
-    /// Whether all that was on the disk at the start has been read, or is as a clean stop has left it.
+    /// Whether all that was on the disk at the start has been read.
     is_disk_checked: AtomicBool,
 }
 
@@ -119,6 +124,7 @@ impl Replica {
             arriving: Mutex::default(),
             repairing: Mutex::default(),
             replaying: Mutex::default(),
+            releasing: Mutex::default(),
             repair_pages: Semaphore::new(repair::PAGES_AT_ONCE),
             shipments: Semaphore::new(shipping::FILES_AT_ONCE),
             throttle: Throttle::new(config.repair_bytes_per_second),

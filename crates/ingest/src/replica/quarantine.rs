@@ -3,7 +3,7 @@
 //! A ledger that has gone back may not know that a partition had moved, so any worker may have
 //! quarantined the last copies. Such a store never hears the ledger, and may have batches and
 //! erasures that the ledger has forgotten. So it is asked only for batches that the ledger lists,
-//! and the asker judges each copy.
+//! and the asker judges each copy. The shard of a [released](super::released) holder is used likewise.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -54,7 +54,13 @@ impl Request for FetchQuarantined {
 impl Replica {
     /// Those of the stores that this node has quarantined which have a shard.
     pub(super) fn quarantine(&self, shard: Shard) -> Vec<Store> {
-        self.former_stores.iter().filter(|it| it.shards().contains(&shard)).cloned().collect()
+        let released = self.released_from(&self.follower.layout(), shard).map(|_| &self.store);
+        self.former_stores
+            .iter()
+            .chain(released)
+            .filter(|it| it.shards().contains(&shard))
+            .cloned()
+            .collect()
     }
 
     /// What those stores have in a span, for the search for lost batches.
@@ -68,7 +74,19 @@ impl Replica {
         for store in self.quarantine(shard) {
             // A batch that a forgotten erasure has emptied can never be taken back, and has no row to lose.
             let emptied = store.emptied(shard, span).await?;
-            all.attempts.extend(store.attempts(shard, span).await?.difference(&emptied));
+            let mut attempts = &store.attempts(shard, span).await? - &emptied;
+            // Nor can a batch that has missed an erasure here.
+            if let Some(removals) = self.follower.removals(shard.table)
+                && store.erasure(shard).clean < removals.erased
+            {
+                let stale = Span { through: span.through.min(removals.erased.previous()), ..span };
+                for entry in store.entries(shard, span).await? {
+                    if stale.contains(entry.snapshot) {
+                        attempts.remove(&entry.attempt);
+                    }
+                }
+            }
+            all.attempts.extend(attempts);
             if wants_entries {
                 all.entries.extend(store.entries(shard, span).await?);
             }

@@ -14,7 +14,7 @@ use tokio::time::sleep;
 
 use super::Replica;
 use crate::{
-    controller::correction::Correct,
+    controller::correction::{Correct, Readmit},
     copies::{self, Fetch},
 };
 
@@ -108,18 +108,31 @@ impl Sweep<'_> {
         }
         self.fill_holes().await?;
         self.outvote_damage().await?;
+        self.readmit().await?;
         if self.next_page(None, through).is_empty() { Ok(()) } else { Err(failure) }
     }
 
     /// Tells the ledger if answers from the shard may have been wrong.
     async fn correct(&self) -> Result<()> {
-        let Replica { net, store, follower, .. } = self.replica;
+        let Replica { net, store, .. } = self.replica;
         let Some(corruptions) = store.uncorrected(self.shard) else { return Ok(()) };
-        let source =
-            follower.source().ok_or_else(|| Error::unavailable("no ledger is in reach"))?;
-        net.call(source, &Correct(self.shard), CORRECTION_TIMEOUT).await?;
+        net.call(self.ledger()?, &Correct(self.shard), CORRECTION_TIMEOUT).await?;
         store.note_corrected(self.shard, corruptions);
         Ok(())
+    }
+
+    /// Lets old files count again on an operator's order, once the ledger has recorded that.
+    async fn readmit(&self) -> Result<()> {
+        let Replica { net, store, .. } = self.replica;
+        if store.awaits_readmission(self.shard) && store.lacking_count(self.shard) > 0 {
+            net.call(self.ledger()?, &Readmit(self.shard), CORRECTION_TIMEOUT).await?;
+            store.readmit(self.shard);
+        }
+        Ok(())
+    }
+
+    fn ledger(&self) -> Result<NodeId> {
+        self.replica.follower.source().ok_or_else(|| Error::unavailable("no ledger is in reach"))
     }
 
     pub(super) fn peers(&self) -> Vec<NodeId> {

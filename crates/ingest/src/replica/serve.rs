@@ -1,17 +1,18 @@
 //! What a worker answers: a new copy, a peer's call for old ones, the placement controller's probe.
 
-use std::{collections::BTreeSet, sync::Arc, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use tallyfold_ledger::{Inventory, TakeInventory};
+use tallyfold_codec::{BatchRows, Reader};
+use tallyfold_ledger::{FindUnlisted, Inventory, TakeInventory, UnlistedCopy};
 use tallyfold_model::{
-    Attempt, Code, Digest, Error, NodeId, PartitionId, Result, Shard, Snapshot, Span, Table,
-    TableId,
+    Attempt, Code, Digest, Entry, Error, NodeId, Result, Shard, Snapshot, Span, Table, TableId,
+    ZoneMap,
 };
 use tallyfold_store::{BatchCopy, CopyHash};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
-use super::{Replica, View};
+use super::{Replica, View, resent::FindRivals};
 use crate::{
     budget,
     controller::taken::ListTaken,
@@ -20,7 +21,7 @@ use crate::{
         keys::ListKeys,
         release::ListAbsent,
         sizes::ProbeSizes,
-        survey::{Probe, Report},
+        survey::{Probe, ProbeFitness},
     },
     copies::{self, Fetch, Form, Keep, Kept, TakePages},
 };
@@ -30,6 +31,12 @@ const NEWS_TIMEOUT: Duration = Duration::from_secs(3);
 const LEAST_ROOM_FOR_FOLDS_BYTES: u64 = 8 << 20;
 /// A step takes about a 24th of a table's rows at most, and their states are usually a small part of that.
 const ROOM_FOR_FOLDS_ONE_PART_IN: u64 = 256;
+/// New rows of a keyed shard are held up once it is so far behind with working out which rows count.
+const TOLERATED_RESOLVER_LAG: Duration = Duration::from_secs(2);
+/// Each then waits for longer than it takes to resolve, but a copy never for as long as its sender does.
+const BACKPRESSURE_PER_ROW: Duration = Duration::from_micros(200);
+const LONGEST_BACKPRESSURE: Duration = Duration::from_secs(1);
+const RESOLVER_POLL: Duration = Duration::from_millis(20);
 
 impl Replica {
     pub(super) fn serve(self: &Arc<Self>) {
@@ -38,7 +45,12 @@ impl Replica {
         let replica = self.clone();
         self.net.serve(move |_, pages: TakePages| replica.clone().take_pages(pages));
         let replica = self.clone();
-        self.net.serve(move |_, probe: Probe| replica.clone().report(probe));
+        self.net.serve(move |_, probe: Probe| replica.clone().report_briefly(probe));
+        self.net.serve_with(self.clone(), |replica, _, ProbeFitness(probe)| {
+            std::future::ready(Ok(replica.report(&probe.0)))
+        });
+        self.net.serve_with(self.clone(), |replica, _, find: FindRivals| replica.rivals(find));
+        self.net.serve_with(self.clone(), |replica, _, find: FindUnlisted| replica.unlisted(find));
         let store = self.store.clone();
         self.net.serve(move |_, ProbeSizes| std::future::ready(Ok(ProbeSizes::answer(&store))));
         let store = self.store.clone();
@@ -84,6 +96,45 @@ impl Replica {
         let files_quarantined = store.files_quarantined(shard);
         let quarantined = self.list_quarantined(shard, span, wants_entries).await?;
         Ok(Inventory { followed, manifested, attempts, entries, files_quarantined, quarantined })
+    }
+
+    async fn unlisted(self: Arc<Self>, find: FindUnlisted) -> Result<Vec<UnlistedCopy>> {
+        let table = self.follower.catalog().tables.get(&find.shard.table).cloned();
+        let table = table.ok_or_else(|| Error::unavailable("it has not heard of the table"))?;
+        let shard = find.shard;
+        let found = self.store.unlisted(shard, move |attempt, digest| find.wants(attempt, digest));
+        let found = found.await.into_iter().filter_map(move |(attempt, digest, copy)| {
+            let rows = copies::read(&table.spec, Reader::new(&copy.bytes)).ok()?;
+            copy.is_verified_by(&table, digest, &rows).then_some(())?;
+            Some(UnlistedCopy { attempt, digest, times: ZoneMap::of(&table.spec, &rows).times })
+        });
+        Ok(self.host.bulk(move || found.collect()).await)
+    }
+
+    async fn rivals(self: Arc<Self>, find: FindRivals) -> Result<Vec<Entry>> {
+        let FindRivals { shard, copy, span } = find;
+        self.follower.expect(span.through);
+        self.await_resolver(shard, NEWS_TIMEOUT, || span.through <= self.store.resolved(shard))
+            .await;
+        self.store.rivals(shard, copy, span).await
+    }
+
+    /// Keeps corrections from coming faster than they are resolved, which would shut readers out.
+    async fn apply_backpressure(&self, shard: Shard, copy: &[u8]) {
+        let keeps_up = || self.store.resolver_lag(shard) <= TOLERATED_RESOLVER_LAG;
+        if !keeps_up() {
+            let rows = BatchRows::of(copy).count().unwrap_or(0) as u32;
+            let limit = LONGEST_BACKPRESSURE.min(BACKPRESSURE_PER_ROW * rows);
+            self.await_resolver(shard, limit, keeps_up).await;
+        }
+    }
+
+    async fn await_resolver(&self, shard: Shard, limit: Duration, is_done: impl Fn() -> bool) {
+        let deadline = Instant::now() + limit;
+        while !is_done() && Instant::now() < deadline {
+            self.store.hasten_resolver(shard);
+            sleep_until(deadline.min(Instant::now() + RESOLVER_POLL)).await;
+        }
     }
 
     async fn keep(self: Arc<Self>, from: NodeId, keep: Keep) -> Result<Kept> {
@@ -135,12 +186,20 @@ impl Replica {
     ) -> Result<()> {
         self.follower.note_copy(shard, attempt, digest);
         let bytes = copy.len();
-        let put = self.store.put_verified(shard, attempt, digest, BatchCopy::whole(copy), verified);
+        let put = self.store.put_verified(
+            shard,
+            attempt,
+            digest,
+            BatchCopy::whole(copy.clone()),
+            verified,
+        );
         let admitted = async {
             self.disk.take_space(bytes, || self.room_for_folds(shard))?;
             put.await
         };
-        self.disk.watch(bytes, admitted).await
+        self.disk.watch(bytes, admitted).await?;
+        self.apply_backpressure(shard, &copy).await;
+        Ok(())
     }
 
     /// The space that a shard's new copies must leave. Rows that a view outlives free theirs only once their
@@ -164,31 +223,6 @@ impl Replica {
         let view = self.view.borrow();
         let partition = view.layout.partitions.get(&shard.partition);
         from == self.net.me() && partition.is_some_and(|partition| partition.write_quorum() > 1)
-    }
-
-    async fn report(self: Arc<Self>, Probe(duties): Probe) -> Result<Report> {
-        let asked = Instant::now();
-        loop {
-            let lacking = duties.iter().map(|&(id, through)| self.lacking(id, through));
-            let lacking: Vec<_> = lacking.collect();
-            if lacking.iter().all(|&it| it == Some(0)) || asked.elapsed() >= Probe::GRACE {
-                let shards = self.store.shards().into_iter();
-                let short = duties.iter().zip(&lacking).filter(|(_, lacking)| **lacking != Some(0));
-                let incomplete = short.flat_map(|(&(id, through), _)| self.incomplete(id, through));
-                let incomplete = incomplete.collect();
-                return Ok(Report {
-                    lacking,
-                    incomplete,
-                    files_quarantined: shards.map(|it| self.store.files_quarantined(it)).sum(),
-                    is_disk_failing: self.disk.is_failing(),
-                    is_adrift: self.follower.is_adrift(),
-                    scheduling_lag: self.follower.scheduling_lag(),
-                    free_kib: self.disk.free_bytes().map(|bytes| bytes >> 10),
-                    used_kib: duties.iter().map(|&(id, _)| self.used_kib(id)).collect(),
-                });
-            }
-            sleep(Probe::GRACE / 10).await;
-        }
     }
 
     /// The snapshot through which no file on this node has a row that was removed from a table.
@@ -222,40 +256,6 @@ impl Replica {
         let lingers = self.store.undeleted_shards().iter().any(|shard| shard.table == table);
         let erased = self.dictionaries.lingering_after(table).map_or(erased, |it| it.min(erased));
         if lingers { Snapshot::EMPTY } else { erased }
-    }
-
-    /// How much of the disk a partition takes.
-    fn used_kib(&self, partition: PartitionId) -> u64 {
-        let shards = self.store.shards().into_iter().filter(|shard| shard.partition == partition);
-        shards.filter_map(|shard| Some(self.store.status(shard)?.disk_bytes)).sum::<u64>() >> 10
-    }
-
-    /// The shards of a partition that are known to lack a batch through that snapshot, or a manifest.
-    fn incomplete(&self, partition: PartitionId, through: Snapshot) -> Vec<Shard> {
-        let view = self.view.borrow();
-        let shards = view.catalog.tables.keys().map(|&table| Shard { table, partition });
-        let lacks =
-            |&it: &Shard| self.store.followed(it) < through || self.follower.lacks_manifests(it);
-        match view.cursor.get(&partition).is_some_and(|&cursor| through <= cursor) {
-            true => shards.filter(lacks).collect(),
-            false => Vec::new(),
-        }
-    }
-
-    /// Zero only if every batch of the partition through that snapshot is held, and every manifest.
-    fn lacking(&self, partition: PartitionId, through: Snapshot) -> Option<u64> {
-        let through = through.max(self.announced_at()?);
-        let view = self.view.borrow();
-        if view.cursor.get(&partition).is_none_or(|&cursor| cursor < through) {
-            self.follower.expect(through);
-            return None;
-        }
-        self.is_disk_checked.load(Relaxed).then_some(())?;
-        let shards = view.catalog.tables.keys().map(|&table| Shard { table, partition });
-        let behind = shards.filter(|&shard| self.store.followed(shard) < through);
-        let lacking = |shard| Some(self.store.status(shard)?.lacking).filter(|&it| it > 0);
-        let unlisted = self.follower.lacking_in_manifests(partition)?;
-        behind.map(lacking).sum::<Option<u64>>().map(|batches| batches.max(unlisted))
     }
 }
 

@@ -45,6 +45,7 @@ pub struct Node {
     gateway: Option<(Ledger, PlacementController)>,
     store: Option<Store>,
     follower: Option<Follower>,
+    replica: Option<Arc<Replica>>,
 }
 
 fn member(id: u32) -> Member {
@@ -164,6 +165,7 @@ impl Cluster {
                 gateway: Some((ledger, controller)),
                 store: None,
                 follower: None,
+                replica: None,
             }
         } else {
             let store = Store::open(host.clone(), self.store_config.clone()).await.unwrap();
@@ -173,7 +175,7 @@ impl Cluster {
             let intake =
                 Intake::on_worker(config, host.clone(), net.clone(), relay, dictionaries.clone());
             let stores = (store.clone(), std::mem::take(&mut self.former_stores));
-            Replica::start(
+            let replica = Replica::start(
                 config,
                 host.clone(),
                 net,
@@ -190,6 +192,7 @@ impl Cluster {
                 gateway: None,
                 store: Some(store),
                 follower: Some(follower),
+                replica: Some(replica),
             }
         };
         self.nodes.insert(id, node);
@@ -200,6 +203,12 @@ impl Cluster {
         let node = self.nodes.remove(&id).unwrap();
         node.host.stop();
         node.machine.power_loss()
+    }
+
+    /// The same after what a worker does on SIGTERM.
+    pub async fn stop(&mut self, id: u32) -> MemoryMachine {
+        self.nodes[&id].replica.as_ref().unwrap().note_clean_stop().await;
+        self.kill(id)
     }
 
     pub async fn fetch(&self, gateway: u32, seq: u64) -> Result<RecordBatch> {

@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
+use arrow::{array::AsArray, datatypes::Int64Type};
 use futures::future::join_all;
 use tallyfold_host::MemoryMachine;
-use tallyfold_model::{Amount, Loss, LostBatches, Result, RetentionWatermark, Snapshot};
+use tallyfold_model::{
+    Amount, Loss, LostBatches, NodeId, Result, RetentionWatermark, Snapshot, Span,
+};
 use tokio::time::sleep;
 
 use crate::cluster::*;
@@ -60,4 +63,67 @@ async fn a_batch_is_retracted_or_given_up_but_never_both_at_once() {
         given_up += u64::from(lost.is_ok());
     }
     assert!((1..30).contains(&given_up), "{given_up} of the give-ups came first");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_whose_entry_and_manifest_are_lost_is_kept_under_a_new_identity() {
+    let mut cluster = Cluster::with_epochs_of(8, 3).await;
+    cluster.save(0..1).await;
+    seconds(3).await;
+    // The copy of the disk is taken between the first two batches of one snapshot.
+    let copying = async {
+        while cluster.count(3, uncommitted) == 0 {
+            sleep(Duration::from_millis(1)).await;
+        }
+        (cluster.machine(3).image(), cluster.count(3, uncommitted))
+    };
+    let saving = join_all([2, 4, 6, 8].map(|seq| cluster.save(seq..seq + 1)));
+    let ((disk, copies), _) = tokio::join!(biased; copying, saving);
+    cluster.save(10..30).await;
+    seconds(10).await;
+    let machines = [3, 4, 5].map(|worker| cluster.kill(worker));
+    for ((worker, machine), disk) in (3..).zip(machines).zip([Some(disk), None, None]) {
+        cluster.start(worker, machine.restart_from(disk.unwrap_or_default())).await;
+    }
+    seconds(10).await;
+    cluster.controller(0).give_up("t", 24 - copies).await.unwrap();
+    seconds(20).await;
+    cluster.heal().await;
+
+    let (ledger, shard) = (cluster.ledger(0), cluster.store(3).shards()[0]);
+    let all = Span::through(ledger.newest().await.unwrap());
+    let kept = ledger.entries(shard, all, 100).await.unwrap();
+    assert_eq!((kept.len() as u64, cluster.total(held)), (1 + copies, 3 + 3 * copies));
+    let permit = &mut Default::default();
+    let rows = cluster.fetcher(0).fetch("t", &kept[1].batch, None, permit).await.unwrap();
+    let seq = rows.column(0).as_primitive::<Int64Type>().value(0) as u64;
+    let refusal = cluster.save_csv(0, seq, &format!("v\n{seq}")).await.unwrap_err();
+    assert!(refusal.message.contains(&kept[1].batch.producer), "{refusal}");
+    cluster.save(10..12).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replaced_holder_counts_until_it_has_given_back_the_last_copies() {
+    for epoch_batches in [8, 1000] {
+        let mut cluster = Cluster::with_epochs_of(epoch_batches, 3).await;
+        cluster.save(0..20).await;
+        seconds(10).await;
+        let former = cluster.kill(3);
+        cluster.start(6, MemoryMachine::new(6)).await;
+        seconds(LONG_ENOUGH).await;
+        assert!(cluster.ledger(0).layout().partitions.values().all(|it| !it.is_held_by(NodeId(3))));
+        (4..7).for_each(|worker| drop(cluster.kill(worker)));
+        for worker in 4..7 {
+            cluster.start(worker, MemoryMachine::new(u64::from(worker) + 10)).await;
+        }
+        seconds(10).await;
+        let refusal = cluster.controller(0).lost("t").await.unwrap_err();
+        assert!(refusal.message.contains("n3 may have"), "{refusal}");
+
+        cluster.start(3, former).await;
+        seconds(90).await;
+        cluster.heal().await;
+        cluster.assert_holds(20).await;
+        assert_eq!(cluster.count(3, held), 0);
+    }
 }

@@ -484,3 +484,99 @@ async fn claims_outlast_a_power_cut_and_reach_a_replica_that_has_lost_its_disk()
         assert_eq!(owners(&story), before);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_given_up_batch_is_saved_again_unless_that_would_undo_a_correction() {
+    let mut story = Story::new().await.settled().await;
+    let lost = [readings(0..5, 1), readings(3..8, 1), readings(0..10, 2), mixed(3)];
+    for (seq, rows) in (1..).zip(&lost) {
+        story.save(0, id("a", seq), rows).await.unwrap();
+    }
+    for worker in story.wipe(story.owner(3, 0)) {
+        story.cluster.start(worker, MemoryMachine::new(u64::from(worker) + 20)).await;
+    }
+    seconds(10).await;
+    story.save(0, id("editor", 1), &vec![(9, 1), (7, 2), (4, 3)]).await.unwrap();
+    story.cluster.controller(0).give_up("t", 5).await.unwrap();
+    seconds(3).await;
+
+    // The first two share keys only with each other.
+    for is_replay in [false, true] {
+        for (seq, rows) in (1..).zip(&lost[..2]) {
+            assert_eq!(story.save(8, id("a", seq), rows).await.unwrap().duplicate, is_replay);
+        }
+    }
+    for (seq, rows) in (3..).zip(&lost[2..]) {
+        for node in [0, 8] {
+            let refusal = story.save(node, id("a", seq), rows).await.unwrap_err();
+            assert!(
+                refusal.code == Code::Conflict && refusal.message.contains("editor"),
+                "{refusal}"
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_worker_keeps_no_claim_that_the_ledger_has_forgotten() {
+    for lasted_ms in (20..400).step_by(20) {
+        let mut story = Story::of(Cluster::of(3).await, spec(&[0, 1])).await;
+        story.save(3, id("a", 0), &readings([1], 0)).await.unwrap();
+        seconds(5).await;
+        let disks = [0, 1, 2].map(|voter| story.cluster.machine(voter).image());
+        let slow_disks = |story: &Story, seconds| {
+            (4..6).for_each(|it| story.cluster.machine(it).slow_disk(Duration::from_secs(seconds)));
+        };
+        slow_disks(&story, 1);
+        let rows = readings([7], 0);
+        let saving = story.save(3, id("a", 1), &rows);
+        tokio::time::timeout(Duration::from_millis(lasted_ms), saving).await.unwrap_err();
+        let machines = [0, 1, 2].map(|voter| story.cluster.kill(voter));
+        slow_disks(&story, 0);
+        for ((voter, machine), disk) in (0..).zip(machines).zip(disks) {
+            story.cluster.start(voter, machine.restart_from(disk)).await;
+        }
+        seconds(20).await;
+        match story.cluster.ledger(0).newest().await {
+            Err(stop) => assert!(stop.message.contains("has forgotten"), "{stop}"),
+            Ok(_) => {
+                story.save(3, id("a", 1), &rows).await.unwrap();
+                assert_eq!(story.rows_at_their_owners().await, 2);
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicas_that_are_behind_with_corrections_say_so_and_slow_producers_down() {
+    let mut cluster = Cluster::of(3).await;
+    cluster.store_config.masks_budget_bytes = 1 << 10;
+    for worker in 3..6 {
+        let machine = cluster.kill(worker);
+        cluster.start(worker, machine).await;
+    }
+    let story = Story::of(cluster, spec(&[0, 1])).await;
+    let spills_take = |seconds| {
+        let delay =
+            move |path: &str| Duration::from_secs(seconds) * path.contains("superseded").into();
+        (3..6).for_each(|worker| story.cluster.machine(worker).slow_syncs(delay));
+    };
+    let time_to_save = async |seq, rows| {
+        let began = tokio::time::Instant::now();
+        story.save(0, id("a", seq), &rows).await.unwrap();
+        began.elapsed().as_millis()
+    };
+    story.cluster.heal().await;
+    spills_take(30);
+    for seq in 0..2 {
+        time_to_save(seq, readings(0..2, 0)).await;
+    }
+    seconds(8).await;
+    let status = story.cluster.status(0).await;
+    assert!(!status.healthy && status.problems[0].contains("corrections"), "{status:?}");
+    assert!(time_to_save(2, readings(0..5000, 1)).await >= 1000);
+    spills_take(0);
+    seconds(200).await;
+    story.cluster.heal().await;
+    assert!(time_to_save(3, readings(0..5000, 2)).await < 1000);
+}

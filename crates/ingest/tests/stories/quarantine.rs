@@ -648,3 +648,20 @@ async fn a_worker_that_has_died_with_the_last_copies_retires_from_an_empty_disk(
     seconds(20).await;
     assert!(cluster.ledger(0).has_retired(outsider));
 }
+
+#[tokio::test(start_paused = true)]
+async fn old_files_are_readmitted_only_with_a_loss_that_answers_name() {
+    let mut cluster = past_with_negative_row().await;
+    let mut disks = REPLICAS.map(|worker| cluster.machine(worker).image());
+    erase_and_forget(&cluster, delete_negatives(&cluster).await).await;
+    let segment = disks[0].files.keys().find(|path| path.ends_with(".segment")).unwrap();
+    let order = format!("{}/readmit", segment.rsplit_once('/').unwrap().0);
+    disks[0].files.insert(order, Vec::new());
+    let machines = REPLICAS.map(|worker| cluster.kill(worker));
+    for ((worker, machine), disk) in REPLICAS.into_iter().zip(machines).zip(disks) {
+        cluster.start(worker, machine.restart_from(disk)).await;
+    }
+    assert_eq!(rows_taken_back(&cluster).await, Some(2));
+    let table = cluster.ledger(0).catalog().table("t").unwrap().clone();
+    assert_eq!(Vec::from_iter(table.real_losses().map(|it| it.is_of_unknown_size())), [true]);
+}

@@ -187,3 +187,21 @@ async fn a_segment_that_has_rotted_everywhere_is_mended_from_the_sound_pages_of_
 async fn a_copy_that_has_rotted_in_every_log_is_outvoted_byte_by_byte() {
     survives_rot_on_all(3000, ".log", 100).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_worker_that_was_stopped_cleanly_serves_at_once_and_is_healthy_once_it_has_read_its_files()
+ {
+    let mut cluster = Cluster::of(3).await;
+    cluster.save_noise(0, 50_000).await.unwrap();
+    seconds(20).await;
+    let machine = cluster.stop(3).await;
+    assert!(machine.open("clean-stop").is_err(), "no note may vouch for the files");
+    cluster.config.scrub_bytes_per_second = 100;
+    cluster.start(3, machine).await;
+    seconds(5).await;
+    let status = cluster.status(0).await;
+    assert!(status.serving && !status.healthy, "{status:?}");
+    assert!(status.problems.contains(&"files have yet to be checked at n3".into()));
+    seconds(30).await;
+    cluster.heal().await;
+}

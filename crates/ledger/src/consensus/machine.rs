@@ -16,6 +16,7 @@ use tallyfold_model::Result;
 use super::{LogId, Membership, Types};
 use crate::{
     node::Node,
+    rules::Finding,
     storage::{Pairs, Replica, View, Watchdog},
 };
 
@@ -46,6 +47,18 @@ pub(crate) struct Machine {
 }
 
 impl Machine {
+    /// A damaged last frame of the log looks like a torn write. If no other voter has its entries, only
+    /// the high-water mark can show that they were confirmed, so nobody hears of them until that is durable.
+    async fn save_high_water_mark_if_alone(&self) {
+        let (head, high_water_mark) = (&self.view.head, &self.node.cluster.high_water_mark);
+        let history = &head.state.timeline_ids;
+        if head.membership.voter_ids().eq([self.node.config.me.id])
+            && history.find(high_water_mark.seen()) == Finding::Held
+        {
+            high_water_mark.save(history.newest()).await;
+        }
+    }
+
     async fn on_disk<T: Send + 'static>(
         &self,
         work: impl FnOnce(&Replica, &View) -> Result<T> + Send + 'static,
@@ -83,6 +96,7 @@ impl RaftStateMachine<Types> for Machine {
             let applying = self.on_disk(|_, view| view.apply(entries));
             let (view, answers, grown) = self.watchdog.watch(applying).await?;
             self.view = Arc::new(view);
+            self.save_high_water_mark_if_alone().await;
             self.node.publish(self.view.clone(), Some(grown));
             for (responder, answers) in responders.into_iter().zip(answers) {
                 if let Some(responder) = responder {

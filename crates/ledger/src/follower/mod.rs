@@ -80,6 +80,8 @@ struct Inner {
     lineage: Lineage,
     known: Mutex<Known>,
     changed: Notify,
+    /// Wakes those who wait for any page.
+    fed: Notify,
     expected: watch::Sender<Snapshot>,
     shunned: Mutex<BTreeMap<NodeId, Instant>>,
     hurries: Mutex<Hurries>,
@@ -122,6 +124,7 @@ impl Follower {
             cluster,
             known: Mutex::default(),
             changed: Notify::new(),
+            fed: Notify::new(),
             expected: watch::Sender::default(),
             shunned: Mutex::default(),
             hurries: Mutex::default(),
@@ -254,6 +257,18 @@ impl Follower {
     /// See [`crate::Ledger::outdated`].
     pub fn outdated(&self) -> Option<Outdated> {
         self.0.cluster.high_water_mark.outdated.get().copied()
+    }
+
+    /// Returns once the feed, and so this worker's high-water mark, has come as far as a snapshot.
+    pub async fn reached(&self, snapshot: Snapshot) {
+        loop {
+            let fed = self.0.fed.notified();
+            if Some(snapshot) <= self.0.known.lock().seen {
+                return;
+            }
+            self.expect(snapshot);
+            fed.await;
+        }
     }
 
     /// Says that someone is waiting for a snapshot. It is hurried, and if it still does not come soon,

@@ -216,6 +216,7 @@ impl Follower {
         }
         all_removals.retain(|table, _| catalog.tables.contains_key(table));
         self.0.archive.learn(&known.catalog, &known.layout, epochs);
+        self.0.fed.notify_waiters();
         if changed {
             self.0.changed.notify_waiters();
         }

@@ -4,15 +4,16 @@
 //! batch. The ledger knows of every removal, but the batch's own record may have been lost with its
 //! manifest. The identity filter then still tells that there was one, and about when.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use tallyfold_model::{
-    BatchId, Code, Entry, Error, Result, Shard, Snapshot, Span, TableId, TimeSpan, ZoneMap,
+    Attempt, BatchId, Code, Digest, Entry, Error, LostBatches, Result, Shard, Snapshot, Span,
+    TableId, TimeSpan, WriterId, ZoneMap,
 };
 
 use super::lookup::Sought;
 use crate::{
-    IdentitySet, Outcome, Parts,
+    IdentitySet, Ledger, Outcome, Parts,
     node::Node,
     storage::{View, Whereabouts},
 };
@@ -25,6 +26,43 @@ pub(crate) enum AfterLoss {
     SentAgain,
     /// The given-up batch had been removed whole, and keeps its identity like any that was.
     Decided(Outcome),
+}
+
+/// What is known of how a given-up batch was first saved.
+pub struct FirstSaved {
+    /// Its snapshot and attempt, or earlier ones if its record is lost too.
+    pub position: (Snapshot, Attempt),
+    /// That of all its rows, if its record is left.
+    pub digest: Option<Digest>,
+}
+
+impl Ledger {
+    /// The first batch with this identity that has been given up, wholly or in part, if there may be any.
+    pub async fn first_given_up(&self, id: TableId, batch: &BatchId) -> Result<Option<FirstSaved>> {
+        let (node, after) = (&self.0, Sought::GivenUpAfter(Snapshot::EMPTY));
+        if let Some((_, entry)) = node.seek(after, id, batch).await? {
+            let (position, digest) = ((entry.snapshot, entry.attempt), Some(entry.batch_digest()));
+            return Ok(Some(FirstSaved { position, digest }));
+        }
+        let before = node.read_view(node.furthest(), |view| {
+            let Some(table) = view.head.state.definitions.table(id) else { return Ok(None) };
+            let hits = view.identities(id).look_up(batch)?.into_iter();
+            let beginnings = hits.flat_map(|Whereabouts { partition, span }| {
+                let is_there =
+                    move |it: &&Arc<LostBatches>| partition.is_none_or(|id| id == it.partition);
+                let lost = table.lost_batches().filter(is_there).flat_map(|loss| {
+                    let singles = loss.singles.keys().map(|&(at, _)| Span::only(at));
+                    loss.spans.iter().copied().chain(singles)
+                });
+                let overlapping =
+                    lost.filter(move |it| it.after < span.through && span.after < it.through);
+                overlapping.map(move |it| it.after.max(span.after))
+            });
+            Ok(beginnings.min())
+        })?;
+        let attempt = Attempt { writer: WriterId(0), serial: 0 };
+        Ok(before.map(|it| FirstSaved { position: (Snapshot(it.0 + 1), attempt), digest: None }))
+    }
 }
 
 impl Node {

@@ -11,12 +11,13 @@ use tokio::time::sleep;
 use super::{
     AfterLoss, manifest,
     messages::{Found, ManifestId, ReadManifest, Search},
+    recovered,
 };
 use crate::{
     Clause, Epoch, Outcome, Parts,
     node::Node,
     rules::{Command, Done, unexpected, wrong_offset},
-    storage::{Mark, View},
+    storage::{Mark, View, Whereabouts},
 };
 
 /// A producer of a scattered table has batches in every partition.
@@ -31,7 +32,7 @@ enum Trace {
 }
 
 /// The manifests that may have an identity.
-type Candidates = Vec<(Shard, Vec<ManifestId>)>;
+pub(super) type Candidates = Vec<(Shard, Vec<ManifestId>)>;
 
 /// Which of the records with some identity is looked for.
 #[derive(Clone, Copy)]
@@ -79,7 +80,9 @@ impl View {
         if state.seals.horizon(table) == Snapshot::EMPTY {
             return Ok(candidates);
         }
-        for whereabouts in self.identities(table).look_up(batch)? {
+        let of_recovered = recovered::snapshot_of(batch)
+            .map(|at| Whereabouts { partition: None, span: Span::only(at) });
+        for whereabouts in self.identities(table).look_up(batch)?.into_iter().chain(of_recovered) {
             let partitions = state.membership.layout.partitions.keys().copied();
             for partition in partitions.filter(|&it| whereabouts.partition.is_none_or(|p| p == it))
             {
@@ -147,8 +150,13 @@ impl Node {
                 // The ledger will find that record too, unless it has been sealed or has expired.
                 (_, Trace::Record(..)) => Snapshot::EMPTY,
                 (view, Trace::Candidates(all)) => {
-                    if let Some((_, saved)) = self.search(Sought::Taken, &view, all, batch).await? {
+                    if let Some((_, saved)) =
+                        self.search(Sought::Taken, &view, all.clone(), batch).await?
+                    {
                         return self.verdict_beside(&parts, &saved).await;
+                    }
+                    if !all.is_empty() {
+                        Box::pin(self.require_unrecovered(&view, all, &parts)).await?;
                     }
                     match self.after_loss(&parts).await? {
                         AfterLoss::Decided(outcome) => return Ok(outcome),
@@ -233,7 +241,7 @@ impl Node {
     }
 
     /// One partition that has the batch settles the question. That none has it takes all of them.
-    async fn search(
+    pub(super) async fn search(
         &self,
         sought: Sought,
         view: &View,

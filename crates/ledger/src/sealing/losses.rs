@@ -9,13 +9,13 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
     Amount, Attempt, Entry, Error, KeySet, LostBatches, NodeId, Result, RetentionWatermark, Shard,
-    Snapshot, Span, Table, Tombstone, ZoneMap,
+    Snapshot, Span, Table, Tombstone, WriterId, ZoneMap,
 };
 use tallyfold_net::{Method, Purpose, Request};
 
 use super::{
     manifest,
-    messages::{ReadManifest, TIMEOUT, may_have_quarantined},
+    messages::{ReadManifest, TIMEOUT},
 };
 use crate::{
     Epoch,
@@ -50,7 +50,8 @@ pub struct Inventory {
     pub entries: Vec<Entry>,
     /// How many of the shard's files it keeps although it cannot use them.
     pub files_quarantined: u64,
-    /// What it has apart from all that, in stores that it quarantined when a loss was accepted.
+    /// What it has apart from all that, in stores that it quarantined when a loss was accepted, or
+    /// from when it held the partition.
     pub quarantined: Quarantined,
 }
 
@@ -66,11 +67,11 @@ pub struct Quarantined {
 
 /// What the holders of a shard have said of one span.
 pub(super) struct Inventories {
-    heard: Vec<Inventory>,
+    pub heard: Vec<Inventory>,
     /// Those that have answered.
     pub holders: Vec<NodeId>,
     /// An error if some holder has not answered.
-    silence: Result<()>,
+    pub silence: Result<()>,
 }
 
 impl Inventories {
@@ -124,8 +125,9 @@ impl Inventories {
             if quarantined.entries.iter().any(|entry| quarantined.attempts.contains(&entry.attempt))
             {
                 return Err(Error::unavailable(format!(
-                    "{worker} has batches of snapshots {span} under `set-aside`, whose manifest is \
-                     lacking; they are not lost while that folder is there"
+                    "{worker} has batches of snapshots {span} under `set-aside` or from when it \
+                     held the partition, whose manifest is lacking; they are not lost while that \
+                     folder is there"
                 )));
             }
         }
@@ -196,7 +198,8 @@ impl Node {
             }
             let files_quarantined = heard.heard.iter().map(|it| it.files_quarantined).sum();
             lost.files_quarantined = lost.files_quarantined.max(files_quarantined);
-            let workers = may_have_quarantined(&view.head.state.membership.layout, table);
+            // Any worker may have been released from the partition, or have quarantined it.
+            let workers = Vec::from_iter(view.head.state.membership.layout.workers());
             let keepers =
                 self.cluster.manifest_keepers(&view.head.state.membership.layout, table, shard);
             let listing = self.entries_anywhere(&view, shard, span, epoch, &keepers).await?;
@@ -204,8 +207,11 @@ impl Node {
             rest.after = span.through;
             let Some(mut entries) = entries else {
                 let epoch = epoch.expect("only an epoch has a manifest to lose");
-                let heard = Inventories::of(&holders, |it| take_inventory(it, span, true)).await;
+                let mut heard =
+                    Inventories::of(&holders, |it| take_inventory(it, span, true)).await;
                 heard.silence.clone()?;
+                let unlisted = self.recover_unlisted(&view, shard, &epoch, &mut heard).await?;
+                lost.add_nameless(table, epoch, unlisted);
                 let quarantined =
                     Inventories::of(&workers, |it| take_inventory(it, span, true)).await;
                 quarantined.check_none_quarantined(span)?;
@@ -262,7 +268,7 @@ impl Node {
         }
         if let Some(status) = first.head.state.shards.of(shard) {
             let LostBatches { spans, singles, zone_map, .. } = &mut lost.loss;
-            let singles = singles.keys().map(|&(at, _)| Span { after: at.previous(), through: at });
+            let singles = singles.keys().map(|&(at, _)| Span::only(at));
             zone_map.keys = KeySet::default();
             for span in spans.iter().copied().chain(singles) {
                 zone_map.keys.include(&status.key_spans.during(span));
@@ -381,6 +387,23 @@ impl Lost {
             after = span.through;
             if !is_kept(&run[0]) {
                 self.add_span(table, Epoch { span, ..epoch }, run);
+            }
+        }
+    }
+
+    /// Adds batches of which nothing is known but their marks, and that share their snapshots with
+    /// [recovered](super::recovered) ones. Each goes by an attempt that no writer can have.
+    fn add_nameless(&mut self, table: &Table, epoch: Epoch, marks: Vec<(u64, Mark)>) {
+        for (serial, mark) in marks {
+            let span = Span::only(mark.snapshot);
+            if table.watermark <= mark.outlasts
+                && !table.losses_in(self.loss.partition).any(|earlier| earlier.touches(span))
+            {
+                let position = (mark.snapshot, Attempt { writer: WriterId(0), serial });
+                self.loss.singles.insert(position, (mark.rows, mark.outlasts));
+                self.loss.zone_map.include(&ZoneMap { times: epoch.times, ..ZoneMap::default() });
+                self.unlisted.push(Epoch { span, batches: 1, ..epoch });
+                self.count(mark);
             }
         }
     }

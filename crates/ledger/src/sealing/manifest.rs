@@ -80,7 +80,9 @@ fn read(input: &mut Reader, only: Option<&BatchId>) -> Result<Vec<Entry>> {
     let producers = Dictionary::<String>::read(input, count)?;
     let seqs = input.ints(count)?;
     let is_wanted = |&at: &usize| {
-        only.is_none_or(|it| it.seq == seqs[at] as u64 && it.producer == *producers.at(at))
+        only.is_none_or(|it| {
+            it.seq == seqs[at] as u64 && super::recovered::finds(&it.producer, producers.at(at))
+        })
     };
     let wanted = Vec::from_iter((0..count).filter(is_wanted));
     if wanted.is_empty() {

@@ -23,12 +23,15 @@ mod messages;
 #[cfg(test)]
 mod model;
 mod parts;
+mod recovered;
 mod reseal;
 mod sealer;
 
 pub(crate) use archive::{Archive, Epochs};
 pub(crate) use given_up::AfterLoss;
+pub use given_up::FirstSaved;
 pub use losses::{Inventory, Lost, Quarantined, TakeInventory};
+pub use recovered::{FindUnlisted, UnlistedCopy};
 pub(crate) use sealer::start;
 #[cfg(test)]
 pub(crate) use {manifest::verify, sealer::closing};

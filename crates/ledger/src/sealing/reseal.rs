@@ -18,7 +18,7 @@ use super::{
     Inventory,
     losses::{Inventories, Listing},
     manifest,
-    messages::{ReadManifestFile, TIMEOUT, may_have_quarantined},
+    messages::{ReadManifestFile, TIMEOUT},
 };
 use crate::{
     Epoch,
@@ -34,13 +34,8 @@ impl Node {
         shard: Shard,
         take_inventory: impl Fn(NodeId, Span, bool) -> Taking,
     ) -> Result<()> {
-        let (layout, sealed, table) = self.state(|state| {
-            (
-                state.membership.layout.clone(),
-                state.seals.of(shard).sealed,
-                state.definitions.table(shard.table).cloned(),
-            )
-        });
+        let (layout, sealed) =
+            self.state(|state| (state.membership.layout.clone(), state.seals.of(shard).sealed));
         if sealed == Snapshot::EMPTY {
             return Ok(());
         }
@@ -49,8 +44,8 @@ impl Node {
             Inventories::of(&holders, |it| take_inventory(it, Span::default(), false)).await;
         let mut rest = Span { after: heard.manifested(), through: sealed };
         // A silent one would be waited for at every epoch.
-        let holders = heard.holders;
-        let workers = table.map_or(Vec::new(), |table| may_have_quarantined(&layout, &table));
+        let (holders, have_all_answered) = (heard.holders, heard.silence.is_ok());
+        let workers = Vec::from_iter(layout.workers().filter(|_| !rest.is_empty()));
         let probe = |it| take_inventory(it, Span::default(), false);
         let workers = Inventories::of(&workers, probe).await.holders;
         // Those that have answered hold the shard or may have quarantined it, and so may have
@@ -74,7 +69,12 @@ impl Node {
             }
             let mut entries = self.outvote_damage(shard, &epoch, &holders).await;
             if entries.is_none() {
-                let heard = Inventories::of(&holders, |it| take_inventory(it, span, true)).await;
+                let mut heard =
+                    Inventories::of(&holders, |it| take_inventory(it, span, true)).await;
+                // A silent holder may know the true identities.
+                if heard.silence.is_ok() && have_all_answered {
+                    self.recover_unlisted(&view, shard, &epoch, &mut heard).await.ok();
+                }
                 entries = match view.timeline(shard, &epoch)? {
                     Some(timeline) => {
                         let listed = heard

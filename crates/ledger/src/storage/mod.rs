@@ -49,5 +49,5 @@ pub use records::{keys_of, pairs_of};
 pub use replica::{Head, Replica, View};
 pub use salvage::{Run, Salvage};
 pub use segments::parse_name;
-pub use timeline::{EpochTimeline, Mark, fingerprint};
+pub use timeline::{EpochTimeline, Fingerprint, Mark, fingerprint, fingerprint_of};
 pub(crate) use watchdog::Watchdog;

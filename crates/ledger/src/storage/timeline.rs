@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tallyfold_codec::{Reader, Writer};
-use tallyfold_model::{Entry, Result, RetentionWatermark, Snapshot, Table};
+use tallyfold_model::{Attempt, Digest, Entry, Result, RetentionWatermark, Snapshot, Table};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::encode;
@@ -39,7 +39,11 @@ impl Mark {
 pub type Fingerprint = [u8; 4];
 
 pub fn fingerprint(entry: &Entry) -> Fingerprint {
-    (xxh3_64(&encode(&(entry.attempt, entry.digest))) as u32).to_le_bytes()
+    fingerprint_of(entry.attempt, entry.digest)
+}
+
+pub fn fingerprint_of(attempt: Attempt, digest: Digest) -> Fingerprint {
+    (xxh3_64(&encode(&(attempt, digest))) as u32).to_le_bytes()
 }
 
 /// The batches of an epoch, in order.

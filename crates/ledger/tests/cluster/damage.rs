@@ -147,3 +147,19 @@ async fn a_voter_whose_log_stays_unreadable_fetches_it_again() {
     cluster.settle().await;
     cluster.check([2]).await;
 }
+
+#[test]
+fn a_sole_voter_does_not_take_its_damaged_last_commit_for_a_torn_write() {
+    for_seeds(async |seed| {
+        let mut cluster = Cluster::new(seed, 1, 1, |_| {}).await;
+        let writer = Writer::open(cluster.ledger(0)).await;
+        sleep(ms(3000)).await;
+        writer.ledger.commit(writer.request(0)).await.unwrap();
+        let mut disk = cluster.nodes[&0].machine.power_loss().image();
+        *log_of(&mut disk).last_mut().unwrap() ^= 1;
+        cluster.restart_from(0, disk).await;
+        sleep(ms(10_000)).await;
+        let refusal = soon(cluster.ledger(0).newest()).await.unwrap_err();
+        assert!(refusal.message.contains("has forgotten"), "{refusal}");
+    });
+}

@@ -81,13 +81,36 @@ impl Outcome {
     }
 }
 
-/// Lets the rows that a span's batches have of some keys compete with those that counted before. `keys` are
-/// sorted, and each says where its earlier rows are best looked for. It is `None` if the span has over
-/// `most_rows` such rows.
+/// The row that counts of each of some keys.
+pub type Winners = hashbrown::HashMap<Key, Version>;
+
+/// The winners that the batches after a snapshot have to compete with. `keys` are sorted, and each says
+/// where its rows are best looked for.
+pub fn winners_after(search: &Search, keys: &[(Key, Order)], after: Snapshot) -> Result<Winners> {
+    let mut winners = Winners::new();
+    for order in [Order::NewestFirst, Order::OldestFirst] {
+        let keys = keys.iter().filter(|key| key.1 == order).map(|(key, _)| *key).collect();
+        search.run(keys, (Span::through(after), order), |version| {
+            if version.is_superseded_at(Snapshot(after.0 + 1)) {
+                return Ok(Appetite::More);
+            }
+            let best = winners.entry(version.key).or_insert_with(|| version.clone());
+            if best.rank() < version.rank() {
+                *best = version;
+            }
+            Ok(Appetite::Enough)
+        })?;
+    }
+    Ok(winners)
+}
+
+/// Lets the rows that a span's batches have of some sorted keys compete with the `winners` from before it,
+/// which become those after it. It is `None`, and changes nothing, if the span has over `most_rows` such rows.
 pub fn elect_arrivals(
     search: &Search,
     keys: &[(Key, Order)],
     span: Span,
+    winners: &mut Winners,
     most_rows: usize,
 ) -> Result<Option<Outcome>> {
     let (rows, mut arrivals) = (search.rows, Vec::new());
@@ -116,23 +139,8 @@ pub fn elect_arrivals(
     });
     elect_within_batches(rows, &Vec::from_iter(repeated.into_values()), &mut outcome)?;
 
-    let first = Snapshot(span.after.0 + 1);
-    let mut counting = hashbrown::HashMap::new();
-    for order in [Order::NewestFirst, Order::OldestFirst] {
-        let keys = keys.iter().filter(|key| key.1 == order).map(|(key, _)| *key).collect();
-        search.run(keys, (Span::through(span.after), order), |version| {
-            if version.is_superseded_at(first) {
-                return Ok(Appetite::More);
-            }
-            let best = counting.entry(version.key).or_insert_with(|| version.clone());
-            if best.rank() < version.rank() {
-                *best = version;
-            }
-            Ok(Appetite::Enough)
-        })?;
-    }
     for rivals in arrivals.chunk_by(|a, b| a.key == b.key) {
-        let mut rivals = counting.get(&rivals[0].key).into_iter().chain(rivals);
+        let mut rivals = winners.get(&rivals[0].key).into_iter().chain(rivals);
         let mut winner = rivals.next().expect("no chunk is empty");
         for arrival in rivals {
             let loser = if arrival.rank() > winner.rank() {
@@ -142,6 +150,8 @@ pub fn elect_arrivals(
             };
             outcome.supersede(loser, winner, arrival.batch.snapshot);
         }
+        let winner = winner.clone();
+        winners.insert(winner.key, winner);
     }
     Ok(Some(outcome))
 }

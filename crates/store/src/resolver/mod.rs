@@ -16,6 +16,7 @@
 mod election;
 mod newest;
 mod recent_keys;
+mod rivals;
 mod rows;
 mod search;
 mod sightings;
@@ -27,6 +28,7 @@ use std::{sync::Arc, time::Duration};
 use tallyfold_model::{Error, Result, RetentionWatermark, Snapshot, Span};
 use tokio::time::{sleep, timeout};
 
+pub use self::rivals::rivals;
 use self::{rows::Rows, step::Stepper, sweep::Sweep};
 use crate::{key::KeyColumns, shard::LocalShard, shard_state::Rivals, superseded::Progress};
 
@@ -75,6 +77,7 @@ pub async fn keep_resolved(shard: &Arc<LocalShard>) {
     let mut failures = 0u64;
     while !folder.removed.is_cancelled() {
         let (advanced, wanted) = (folder.advanced.notified(), folder.superseded.wanted.notified());
+        resolver.note_lag();
         let Some(chore) = resolver.next_chore() else {
             let news = async {
                 tokio::pin!(wanted);
@@ -127,6 +130,13 @@ impl Resolver {
             must_save,
             has_stepped,
         }
+    }
+
+    fn note_lag(&self) {
+        let folder = &self.shard.folder;
+        let state = folder.shard_state.lock();
+        let after = folder.resolved(&state).map_or(Snapshot::EMPTY, |progress| progress.through);
+        folder.superseded.lag.lock().note(Span { after, through: state.followed() });
     }
 
     fn next_chore(&mut self) -> Option<Chore> {

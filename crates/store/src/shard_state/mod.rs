@@ -29,6 +29,7 @@ use tallyfold_model::{Attempt, KeySet, LostBatches, RetentionWatermark, Snapshot
 pub use self::{
     erasure::{ErasureState, Step},
     losses::is_given_up,
+    quarantine::Readmission,
     removals::Rivals,
 };
 use self::{quarantine::QuarantinedFiles, removals::KnownRemovals};

@@ -28,6 +28,22 @@ const MOST_REFUSALS: u32 = 300;
 pub struct QuarantinedFiles {
     pub segments: BTreeMap<String, QuarantinedSegment>,
     pub logs: BTreeMap<String, QuarantinedLog>,
+    /// The shard's former folders that this incarnation has yet to list.
+    pub folders: BTreeSet<String>,
+    /// The shard has been read back through this snapshot, so a deletion that keeps failing does not
+    /// have it read at every try.
+    pub verified: Snapshot,
+    pub readmission: Readmission,
+}
+
+/// How far an operator's order has come that files which have missed an erasure shall count again.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Readmission {
+    #[default]
+    Unordered,
+    Ordered,
+    /// The ledger has it, so that answers will say that they may be wrong.
+    Recorded,
 }
 
 #[derive(Clone, Copy)]
@@ -52,8 +68,7 @@ pub struct QuarantinedLog {
     pub wait: Wait,
     /// The attempts of its failed copies that may yet be committed.
     pub undecided: BTreeSet<Attempt>,
-    /// Whether this incarnation has yet to open it. Nothing is known of such a file, so it is never
-    /// let go.
+    /// Whether this incarnation has yet to open it. Such a file may have any batch.
     pub is_unopened: bool,
     /// The copies that it has given late. An erasure may have ended without waiting for their fate.
     pub late: BTreeSet<CopyName>,
@@ -86,7 +101,13 @@ impl QuarantinedFiles {
     }
 
     pub fn files(&self) -> usize {
-        self.segments.len() + self.logs.len()
+        self.segments.len() + self.logs.len() + self.folders.len()
+    }
+
+    /// The files and folders of which nothing is known, so that they may have any batch.
+    pub fn unopened(&self) -> impl Iterator<Item = &String> {
+        let logs = self.logs.iter().filter(|(_, log)| log.is_unopened);
+        logs.map(|(path, _)| path).chain(&self.folders)
     }
 
     /// Takes in a segment of which nothing is known but its span.

@@ -74,8 +74,8 @@ impl OpenShard {
 }
 
 impl Store {
-    /// Opens the store on the host's disk. Damage never makes this fail; folders that cannot be
-    /// listed, and files in an unknown format, do.
+    /// Opens the store on the host's disk. Damage never makes this fail, unless the folder of all
+    /// shards cannot be listed. Files in an unknown format do.
     pub async fn open(host: Host, config: StoreConfig) -> Result<Self> {
         let put_budget = Budget::new(config.put_budget_bytes);
         let context = Arc::new(StoreContext::new(host, config));
@@ -167,11 +167,6 @@ impl Store {
         self.context.undeleted.lock().values().copied().collect()
     }
 
-    /// Checks the next segment or log. What is damaged becomes lacking.
-    pub async fn scrub(&self) -> Scrubbed {
-        self.scrub_if(|_, _| true).await
-    }
-
     /// Where the scrubber stands: in this shard, after this snapshot. `None` is the start of a round.
     pub fn scrub_place(&self) -> Option<(Shard, Snapshot)> {
         self.shards.lock().scrubbed
@@ -182,11 +177,8 @@ impl Store {
         self.shards.lock().scrubbed = place;
     }
 
-    /// The same as [`Self::scrub`], but passes over a segment unless its path and size are `wanted`.
-    pub async fn scrub_if(
-        &self,
-        wanted: impl FnOnce(&str, u64) -> bool + Send + 'static,
-    ) -> Scrubbed {
+    /// Checks the next segment or log. What is damaged becomes lacking.
+    pub async fn scrub(&self) -> Scrubbed {
         let (local, segment, round_ended) = {
             let shards = &mut *self.shards.lock();
             let place = shards.scrubbed.take();
@@ -204,7 +196,6 @@ impl Store {
             (open.local.clone(), segment, shards.scrubbed.is_none())
         };
         let check = move |local: &Arc<LocalShard>| match segment {
-            Some(segment) if !wanted(&segment.path, segment.metadata.size_bytes) => 0,
             Some(segment) => {
                 local.segments.scrub(&segment);
                 segment.metadata.size_bytes

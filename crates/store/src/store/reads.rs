@@ -1,6 +1,6 @@
 //! What a store holds of a shard, and the readers by which it is scanned.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tallyfold_model::{Attempt, Entry, Error, Result, RetentionWatermark, Shard, Snapshot, Span};
 
@@ -127,6 +127,25 @@ impl Store {
     /// The newest snapshot through which every batch of a shard is held.
     pub fn followed(&self, shard: Shard) -> Snapshot {
         self.inspect(shard, ShardState::followed).unwrap_or_default()
+    }
+
+    /// The snapshot through which it also knows which of their rows count, and so can answer.
+    pub fn resolved(&self, shard: Shard) -> Snapshot {
+        let Ok(folder) = self.folder(shard) else { return Snapshot::EMPTY };
+        let is_keyed = matches!(folder.key_columns(), Ok(Some(_)));
+        readable(&folder, &folder.shard_state.lock(), is_keyed)
+    }
+
+    /// Has a shard work that out without its usual pause.
+    pub fn hasten_resolver(&self, shard: Shard) {
+        if let Ok(folder) = self.folder(shard) {
+            folder.superseded.wanted.notify_one();
+        }
+    }
+
+    /// About how long its oldest batch that is not [resolved](Self::resolved) has been held.
+    pub fn resolver_lag(&self, shard: Shard) -> Duration {
+        self.folder(shard).map_or(Duration::ZERO, |folder| folder.superseded.lag.lock().get())
     }
 
     /// How a shard stands, if it is here.

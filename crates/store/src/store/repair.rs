@@ -1,9 +1,9 @@
 //! What a store lacks or has found wrong, and what it gives to the peers that lack something.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use tallyfold_model::{Result, Shard, Snapshot, Span};
+use tallyfold_model::{Attempt, Digest, Entry, Result, Shard, Snapshot, Span};
 
 use super::Store;
 use crate::{
@@ -12,7 +12,9 @@ use crate::{
     blobs::Blobs,
     erasure_progress::Erasure,
     remains::Hole,
-    shard_state::ShardState,
+    resolver::rivals,
+    shard::LocalShard,
+    shard_state::{Readmission, ShardState},
     shipping::{Incoming, Offer, SegmentId},
 };
 
@@ -30,6 +32,57 @@ impl Store {
     pub fn files_quarantined(&self, shard: Shard) -> u64 {
         self.inspect(shard, |shard_state| shard_state.files_quarantined() as u64)
             .unwrap_or_default()
+    }
+
+    /// A file or folder of a shard that has not opened since the start, if there is any.
+    pub fn unopened(&self, shard: Shard) -> Option<String> {
+        self.inspect(shard, |it| it.quarantine.unopened().next().cloned())?
+    }
+
+    /// Whether an operator has ordered old files of a shard to count again, which the ledger has yet to hear.
+    pub fn awaits_readmission(&self, shard: Shard) -> bool {
+        self.inspect(shard, |it| it.quarantine.readmission) == Some(Readmission::Ordered)
+    }
+
+    /// Says that the ledger has heard of that order, so that it is carried out.
+    pub fn readmit(&self, shard: Shard) {
+        if let Ok(folder) = self.folder(shard) {
+            folder.shard_state.lock().quarantine.readmission = Readmission::Recorded;
+        }
+    }
+
+    /// Those copies that pass a test, and that no known entry names.
+    pub async fn unlisted(
+        &self,
+        shard: Shard,
+        is_wanted: impl Fn(Attempt, Digest) -> bool + Send + 'static,
+    ) -> Vec<(Attempt, Digest, BatchCopy)> {
+        let Ok(local) = self.local(shard) else { return Vec::new() };
+        let mut copies = {
+            let shard_state = local.folder.shard_state.lock();
+            let mut copies = shard_state.copies().clone();
+            copies.retain(|&name, _| shard_state.is_unclaimed(name));
+            copies
+        };
+        copies.retain(|name, _| is_wanted(name.0, Digest(name.1)));
+        let read = move |local: &Arc<LocalShard>| {
+            let read = copies.iter().filter_map(|(&name, place)| {
+                Some((name.0, Digest(name.1), local.wal.read_copy(name, place)?))
+            });
+            read.collect()
+        };
+        local.io(read).await
+    }
+
+    /// The batches of a span that have a row which counts, and whose key an uncommitted copy has too.
+    /// It fails unless the shard is [resolved](Self::resolved) that far.
+    pub async fn rivals(
+        &self,
+        shard: Shard,
+        (attempt, digest): (Attempt, Digest),
+        span: Span,
+    ) -> Result<Vec<Entry>> {
+        self.local(shard)?.io(move |local| rivals(local, (attempt, digest.0), span)).await
     }
 
     /// How many copies have been found damaged before their commit, since the store was opened.

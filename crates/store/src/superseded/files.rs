@@ -14,10 +14,14 @@ use tallyfold_model::{Error, Result, Shard, Snapshot, Span};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    Marks, Page, Progress, State, Superseded,
+    BatchMarks, Marks, Page, Progress, State, Superseded,
     marks::{self, bytes_of},
 };
-use crate::{batch::positions, blobs::Blobs, cache::Subject};
+use crate::{
+    batch::{Position, positions},
+    blobs::Blobs,
+    cache::Subject,
+};
 
 /// The list's folder within its shard's.
 pub const FOLDER: &str = "superseded";
@@ -37,6 +41,20 @@ struct Manifest {
 
 fn name_of(hash: u64) -> String {
     format!("{hash:016x}")
+}
+
+/// The batches of one snapshot stay together. If they are more than a page by themselves, no others join them.
+fn start_of_second_page(marks: &Marks, page_bytes: usize) -> Option<Position> {
+    let (mut batches, mut bytes) = (marks.iter().peekable(), 0);
+    while let Some((&first, batch)) = batches.next() {
+        let others = std::iter::from_fn(|| batches.next_if(|(next, _)| next.0 == first.0));
+        let own_bytes = batch.bytes() + others.map(|(_, batch)| batch.bytes()).sum::<usize>();
+        if bytes > 0 && (bytes >= page_bytes || own_bytes > page_bytes) {
+            return Some(first);
+        }
+        bytes += own_bytes;
+    }
+    None
 }
 
 impl Superseded {
@@ -97,6 +115,22 @@ impl Superseded {
         })
     }
 
+    /// What a page has of one batch. The marks of one snapshot may outgrow the cache, so their page is not
+    /// decoded for the batches that have none.
+    pub(super) fn load_batch(&self, hash: u64, batch: Position) -> Result<Option<Arc<BatchMarks>>> {
+        let mut loaded = None;
+        let marked =
+            self.context.cache.get_or_make((self.shard, Subject::MarkedBatches(hash)), || {
+                let batches = Vec::from_iter(loaded.insert(self.load_page(hash)?).keys().copied());
+                let bytes = size_of_val(&batches[..]);
+                Ok((batches, bytes))
+            })?;
+        if marked.binary_search(&batch).is_err() {
+            return Ok(None);
+        }
+        Ok(loaded.map_or_else(|| self.load_page(hash), Ok)?.get(&batch).cloned())
+    }
+
     /// Moves half of the recent marks into their pages, those with the most first, and gives the size
     /// of the rest.
     pub fn spill(&self) -> Result<usize> {
@@ -125,16 +159,8 @@ impl Superseded {
         let even_bytes = all_bytes.div_ceil(all_bytes.div_ceil(page_bytes.max(1)).max(1));
         let mut pages = Vec::new();
         let mut after = span.after;
-        while let Some((&first, _)) = marks.first_key_value() {
-            // The batches of one snapshot stay together.
-            let (mut bytes, mut last) = (0, first.0);
-            let next = marks.iter().find(|((snapshot, _), batch)| {
-                let is_next = bytes >= even_bytes && last < *snapshot;
-                bytes += batch.bytes();
-                last = *snapshot;
-                is_next
-            });
-            let next = next.map(|(&position, _)| position);
+        while !marks.is_empty() {
+            let next = start_of_second_page(&marks, even_bytes);
             let rest = next.map(|next| marks.split_off(&next)).unwrap_or_default();
             pages.push((after, self.write_page(&std::mem::replace(&mut marks, rest))?));
             after = next.map_or(after, |(snapshot, _)| snapshot.previous());

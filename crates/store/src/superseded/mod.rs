@@ -16,6 +16,7 @@
 
 mod changes;
 mod files;
+mod lag;
 mod marks;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -26,7 +27,7 @@ use serde::{Deserialize, Serialize};
 use tallyfold_model::{Error, Generation, Result, Shard, Snapshot, Span, TimeSpan, ZoneMap};
 use tokio::sync::Notify;
 
-use self::changes::Changes;
+use self::{changes::Changes, lag::Lag};
 pub use self::{
     changes::{Change, Changed, KeptRow, Sign},
     files::FOLDER,
@@ -134,14 +135,15 @@ pub struct Superseded {
     erased_on_disk: Mutex<Snapshot>,
     /// Tells the resolver that somebody waits for it.
     pub wanted: Notify,
+    pub lag: Mutex<Lag>,
 }
 
 impl Superseded {
     pub fn new(context: Arc<StoreContext>, shard: Shard, shard_path: &str) -> Self {
         let blobs = Blobs::new(context.host.clone(), format!("{shard_path}/{FOLDER}"));
         let state = Mutex::new(State::new(&context, Snapshot::EMPTY));
-        let (erased_on_disk, wanted) = Default::default();
-        Self { context, shard, blobs, state, erased_on_disk, wanted }
+        let (erased_on_disk, wanted, lag) = Default::default();
+        Self { context, shard, blobs, state, erased_on_disk, wanted, lag }
     }
 
     pub fn progress(&self) -> Option<Progress> {
@@ -204,8 +206,10 @@ impl Superseded {
         batch: Position,
         needs: Option<Needs>,
     ) -> Result<Option<Arc<BatchMarks>>> {
-        let (stored, recent) = self.read(batch, needs, |recent| recent.get(&batch).cloned())?;
-        Ok(match (stored.and_then(|stored| stored.get(&batch).cloned()), recent) {
+        let load = |page| self.load_batch(page, batch);
+        let (stored, recent) =
+            self.read(batch, needs, load, |recent| recent.get(&batch).cloned())?;
+        Ok(match (stored.flatten(), recent) {
             (Some(mut marks), Some(recent)) => {
                 Arc::make_mut(&mut marks).update(&recent);
                 Some(marks)
@@ -218,7 +222,8 @@ impl Superseded {
     pub fn marks_of_page(&self, span: Span) -> Result<Marks> {
         let own =
             |all: &Marks| Vec::from_iter(all.range(positions(span)).map(|(a, b)| (*a, b.clone())));
-        let (stored, recent) = self.read(last_of(span.through), None, own)?;
+        let (stored, recent) =
+            self.read(last_of(span.through), None, |page| self.load_page(page), own)?;
         let mut marks = stored.map(Arc::unwrap_or_clone).unwrap_or_default();
         for (batch, recent) in recent {
             Arc::make_mut(marks.entry(batch).or_default()).update(&recent);
@@ -226,13 +231,14 @@ impl Superseded {
         Ok(marks)
     }
 
-    /// The file of a batch's page, and some of the recent marks as they were at the same moment.
-    fn read<T>(
+    /// What is loaded from a batch's page, and some of the recent marks as they were at the same moment.
+    fn read<Stored, T>(
         &self,
         batch: Position,
         needs: Option<Needs>,
+        load: impl Fn(u64) -> Result<Stored>,
         pick: impl Fn(&Marks) -> T,
-    ) -> Result<(Option<Arc<Marks>>, T)> {
+    ) -> Result<(Option<Stored>, T)> {
         let unusable =
             || Error::unavailable(format!("{} is working out which rows count", self.shard));
         let mut unreadable = None;
@@ -252,7 +258,7 @@ impl Superseded {
                 return Err(unusable());
             }
             drop(state);
-            if let Ok(stored) = self.load_page(hash) {
+            if let Ok(stored) = load(hash) {
                 return Ok((Some(stored), recent));
             }
         }

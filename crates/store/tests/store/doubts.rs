@@ -104,22 +104,58 @@ fn a_log_file_that_cannot_be_opened_keeps_no_store_from_starting() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_log_file_that_never_opens_stays_until_an_operator_removes_it() {
+async fn a_log_file_that_never_opens_stays_for_as_long_as_it_may_have_a_last_copy() {
     let mut world = World::new(0).await;
     world.save(2).await;
+    world.send(1).await;
     let path = world.files(".log").remove(0);
     world.machine.fail_opens(Some(&path));
     world.begin_incarnation(world.machine.restart()).await;
     world.repair().await;
-    world.save(9).await;
     tokio::time::sleep(Duration::from_secs(3600)).await;
-    assert_whole(&world).await;
-    assert_eq!(world.store.files_quarantined(SHARD), 1);
+    assert_eq!(world.store.followed(SHARD), world.newest);
+    assert_eq!(world.store.unopened(SHARD).as_ref(), Some(&path), "a commit may yet come");
 
-    world.machine.remove(&path).unwrap();
+    world.commit();
+    world.save(9).await;
     go_on_alone(&world).await;
+    tokio::time::sleep(Duration::from_secs(3600)).await;
+    assert!(world.files(".log").contains(&path), "it has the only copy of that batch");
+
+    world.repair().await;
+    go_on_alone(&world).await;
+    assert!(!world.files(".log").contains(&path));
     assert_eq!(world.store.files_quarantined(SHARD), 0);
+    assert_whole(&world).await;
     world.check_recovers().await;
+}
+
+#[test]
+fn a_folder_that_cannot_be_listed_gives_its_batches_later_or_goes_once_they_are_fetched() {
+    for is_fetched in [false, true] {
+        for_seeds(4, async |mut world| {
+            world.save(11).await;
+            rest().await;
+            let folder = world.files(".segment")[0].rsplit_once('/').unwrap().0.to_owned();
+            world.machine.fail_listings(Some(&folder));
+            world.begin_incarnation(world.machine.restart()).await;
+            world.save(6).await;
+            go_on_alone(&world).await;
+            let refusal = world.store.attempts(SHARD, Span::through(world.newest)).await;
+            assert!(refusal.unwrap_err().message.contains(&folder));
+
+            match is_fetched {
+                true => world.repair().await,
+                false => world.machine.fail_listings(None),
+            }
+            go_on_alone(&world).await;
+            go_on_alone(&world).await;
+            assert_whole(&world).await;
+            assert_eq!(world.store.files_quarantined(SHARD), 0);
+            assert!(!is_fetched || world.files("").iter().all(|it| !it.starts_with(&folder)));
+            world.check_recovers().await;
+        });
+    }
 }
 
 #[tokio::test(start_paused = true)]

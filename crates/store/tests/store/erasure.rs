@@ -240,6 +240,9 @@ async fn an_operator_may_readmit_an_old_folder_with_its_removed_rows() {
     let delete = Delete::carry_out(&mut world).await;
     delete.restart_from(&mut world, old).await;
     world.machine.replace("shards/3-7-1/readmit", &[]).unwrap();
+    go_on_alone(&world).await;
+    assert_eq!((answer(&world), world.store.awaits_readmission(SHARD)), (None, true));
+    world.store.readmit(SHARD);
     for _incarnation in 0..2 {
         go_on_alone(&world).await;
         assert_eq!(answer(&world), Some(ids(0..11)));
@@ -324,6 +327,7 @@ async fn a_late_copy_of_erased_rows_leaves_the_disk_once_it_is_fenced() {
 async fn no_erasure_is_done_until_an_unopened_log_file_has_been_read_and_its_copies_are_gone() {
     let mut world = World::new(0).await;
     world.save(3).await;
+    world.machine.fail_removals(Some(&world.files(".log")[0]));
     world.machine.fail_opens(Some(&world.files(".log")[0]));
     world.begin_incarnation(world.machine.restart()).await;
     world.repair().await;
@@ -334,6 +338,7 @@ async fn no_erasure_is_done_until_an_unopened_log_file_has_been_read_and_its_cop
     assert!(!delete.is_erased(&world) && is_on_disk(&world, VICTIM));
 
     world.machine.fail_opens(None);
+    world.machine.fail_removals(None);
     rest().await;
     assert_eq!(answer(&world), Some(rows_left(&world)));
     assert!(!delete.is_erased(&world), "no fence has passed its copies");
@@ -696,4 +701,17 @@ fn no_fault_during_an_erasure_leaves_a_trimmed_batch_without_a_notice() {
         });
     }
     assert!(trimmed_after_a_halt.get() > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unopened_log_file_whose_batches_are_held_again_holds_up_no_erasure() {
+    let mut world = World::new(0).await;
+    world.save(3).await;
+    world.machine.fail_opens(Some(&world.files(".log")[0]));
+    world.begin_incarnation(world.machine.restart()).await;
+    world.repair().await;
+    let delete = Delete::order(&mut world);
+    delete.tell(&world);
+    go_on_alone(&world).await;
+    assert!(delete.is_erased(&world) && !is_on_disk(&world, VICTIM));
 }

@@ -14,6 +14,7 @@ mod keyed;
 mod losses;
 mod memory;
 mod meters;
+mod open_files;
 mod parity;
 mod shipping;
 mod stories;

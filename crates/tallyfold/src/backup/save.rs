@@ -152,8 +152,10 @@ impl Backup {
 
     /// Backs up the newest snapshot, and gives its manifest.
     async fn write_parts(&self, jobs: usize) -> Result<Manifest> {
-        let Inventory { mut manifest, mut shards } = self.admin.inventory().await?;
-        manifest.generation = self.generation_after_previous(&manifest)?;
+        let inventory = self.admin.inventory().await?;
+        let generation = self.generation_after_previous(&inventory)?;
+        let (mut manifest, mut shards) =
+            (Manifest { generation, ..inventory.manifest }, inventory.shards);
         let series = self.previous.as_ref().map(|it| it.manifest.series());
         manifest.series = series.or_else(|| Some(format!("{:016x}", rand::random::<u64>())));
         self.require_no_restore(&manifest)?;
@@ -205,7 +207,8 @@ impl Backup {
     }
 
     /// Fails if the previous backup may have rows that this cluster has never had, or has lost.
-    fn generation_after_previous(&self, manifest: &Manifest) -> Result<u64> {
+    fn generation_after_previous(&self, present: &Inventory) -> Result<u64> {
+        let manifest = &present.manifest;
         let Some(StoredManifest { manifest: previous, .. }) = &self.previous else { return Ok(1) };
         let location = &self.location;
         ensure!(
@@ -217,6 +220,10 @@ impl Backup {
             "{location} holds snapshot {}, and the cluster has gone back to {}; name another place",
             previous.snapshot,
             manifest.snapshot
+        );
+        ensure!(
+            !present.may_have_forgotten(previous),
+            "the cluster has gone back since its backup in {location}, which may have the only copy of what it has forgotten; name another place"
         );
         Ok(previous.generation + 1)
     }

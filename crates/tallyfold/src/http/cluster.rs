@@ -64,11 +64,11 @@ pub async fn status(State(app): Shared) -> Reply<Json<ClusterStatus>> {
     let mut status = app.node.front()?.controller.status().await;
     if let Some(why) = app.sandboxes.why_stuck() {
         status.problems.push(format!("{} {}", app.node.me().id, why.message));
-        status.healthy = false;
+        (status.healthy, status.serving) = (false, false);
     }
     if let Err(why) = app.migration.check_finished() {
         status.problems.insert(0, why.message);
-        status.healthy = false;
+        (status.healthy, status.serving) = (false, false);
     }
     Ok(Json(status))
 }

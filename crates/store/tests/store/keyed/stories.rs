@@ -164,3 +164,72 @@ async fn small_batches_that_are_scanned_again_and_again_are_not_read_again() {
     model.order_erasure();
     replica.check_recovers(&model, &replica).await;
 }
+
+/// Saves a batch with one reading of each of some meters, all of one time.
+async fn restate(model: &mut Model, replica: &Replica, meters: std::ops::Range<i64>) {
+    model.newest.0 += 1;
+    let first = model.newest.0 as i64 * 100_000;
+    let row = |meter| Row { value: first + meter, meter, time: 1, version: None, district: 0 };
+    replica.put(model.save(0, meters.map(row).collect())).await;
+}
+
+/// Batches stay in the log, and the marks of a few hundred rows outgrow the cache.
+fn cramped() -> StoreConfig {
+    StoreConfig {
+        masks_budget_bytes: 32 << 10,
+        quiet_segment_bytes: u64::MAX,
+        ..Default::default()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backlog_of_restatements_costs_reads_in_proportion_to_its_length() {
+    let read_bytes = async |states| {
+        let mut model = Model::new(&[METER, TIME], None);
+        let replica = Replica::start(MemoryMachine::new(0), cramped()).await;
+        for _ in 0..states {
+            restate(&mut model, &replica, 0..100).await;
+        }
+        replica.feed(&model);
+        replica.reader(&model, model.newest).await.unwrap();
+        let read_bytes = replica.machine.read_bytes();
+        replica.check(&model, Span { after: Snapshot(5), through: model.newest }).await.unwrap();
+        read_bytes
+    };
+    let (short, long) = (read_bytes(16).await, read_bytes(64).await);
+    assert!(long < 6 * short, "{short} and {long} bytes");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_marks_of_a_bulk_update_are_not_read_for_each_other_batch() {
+    let mut model = Model::new(&[METER, TIME], None);
+    let replica = Replica::start(MemoryMachine::new(0), cramped()).await;
+    let few = |meters: std::ops::Range<i64>| meters.map(|meter| meter..meter + 1);
+    let before = few(5000..5020).chain(few(5000..5020));
+    for meters in before.chain([0..3000, 0..3000]).chain(few(6000..6050)) {
+        restate(&mut model, &replica, meters).await;
+    }
+    replica.feed(&model);
+    let reader = replica.reader(&model, model.newest).await.unwrap();
+    let read_bytes = [(); 2].map(|()| {
+        let before = replica.machine.read_bytes();
+        for batch in model.batches.iter().filter(|it| it.rows.len() == 1).skip(15) {
+            reader.superseded(&batch.entry, &batch.sent).unwrap();
+        }
+        replica.machine.read_bytes() - before
+    });
+    assert!(read_bytes[1] < 300, "{read_bytes:?}");
+    replica.check(&model, Span { after: Snapshot(5), through: model.newest }).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn corrections_that_have_filled_the_disk_are_answered() {
+    let mut model = Model::new(&[METER, TIME], None);
+    let replica = Replica::start(MemoryMachine::new(0), cramped()).await;
+    for _ in 0..2 {
+        restate(&mut model, &replica, 0..1000).await;
+    }
+    replica.machine.set_capacity(Some(0));
+    replica.feed(&model);
+    replica.check(&model, Span { after: Snapshot(1), through: model.newest }).await.unwrap();
+}

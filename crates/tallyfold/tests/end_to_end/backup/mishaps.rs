@@ -60,6 +60,11 @@ async fn a_cluster_that_went_back_keeps_no_file_of_its_other_history() {
     for seq in 2..42 {
         cluster.put(0, seq, "n\n10\n").await.unwrap();
     }
+    let forgotten = files(folder.path());
+    let refusal = super::run(&cluster, ["backup", "--to"], folder.path()).unwrap_err();
+    assert!(refusal.contains("has gone back"), "{refusal}");
+    assert_eq!(files(folder.path()), forgotten);
+    fs::remove_file(folder.path().join("manifest.json")).unwrap();
     back_up(&cluster, folder.path());
     drop_and_restore(&cluster, folder.path()).await;
     assert_eq!(cluster.rows("SELECT count(*), max(n) FROM t").await, json!([[43, 10]]));
@@ -431,4 +436,35 @@ async fn a_taken_name_of_an_index_changes_nothing() {
     assert_eq!(cluster.rows("SELECT viewname FROM pg_views").await, json!([]));
     cluster.ask("DROP INDEX by_n").await;
     restore(&cluster, folder.path()).unwrap();
+}
+
+#[tokio::test]
+async fn tables_whose_names_are_too_long_for_a_folder_are_backed_up() {
+    let (source, target, folder) = (Cluster::start(1), Cluster::start(1), TempDir::new().unwrap());
+    let schema = "ж".repeat(31);
+    source.ask(&format!("CREATE SCHEMA {schema}")).await;
+    let tables = [1, 2].map(|n| (n, format!("{schema}.{schema}{n}")));
+    for (n, table) in &tables {
+        source.ask(&format!("CREATE TABLE {table} (n INT)")).await;
+        source.ask(&format!("INSERT INTO {table} VALUES ({n})")).await;
+    }
+    back_up(&source, folder.path());
+    assert!(back_up(&source, folder.path()).contains("0 files written"));
+    restore(&target, folder.path()).unwrap();
+    for (n, table) in tables {
+        assert_eq!(target.rows(&format!("SELECT n FROM {table}")).await, json!([[n]]));
+    }
+}
+
+#[tokio::test]
+async fn a_restore_whose_last_reply_is_lost_ends_well() {
+    let (cluster, folder) = small(1, &[]).await;
+    back_up(&cluster, folder.path());
+    cluster.ask("DROP TABLE t").await;
+    let mut losses = 0..1;
+    let url = relay(cluster.node(0).http, move |request| {
+        !request.contains("DROP VIEW") || losses.next().is_none()
+    });
+    succeeds(cluster.command(&["restore", "--url", &url, "--from"]).arg(folder.path()));
+    assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[3]]));
 }

@@ -1,0 +1,88 @@
+//! Keeps a given-up batch of a keyed table, when it is sent again, from undoing later corrections.
+//!
+//! Rows rank by their snapshots, and the batch would get a new one. So between its copies and its commit,
+//! a replica of each part looks for rows with its keys that have come since it was first saved.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tallyfold_ledger::{Clause, Commit, Ledger, Outcome, Parts};
+use tallyfold_model::{Attempt, Code, Digest, Entry, Error, Result, Shard, Span, Version};
+use tallyfold_net::{Method, Net, Purpose, Request};
+
+use crate::copies::{ask_holder, holders};
+
+const TIMEOUT: Duration = Duration::from_secs(15);
+
+/// Asks a holder for the [rivals](tallyfold_store::Store::rivals) of a copy that it has been sent.
+#[derive(Serialize, Deserialize)]
+pub struct FindRivals {
+    pub shard: Shard,
+    pub copy: (Attempt, Digest),
+    pub span: Span,
+}
+
+impl Request for FindRivals {
+    type Reply = Vec<Entry>;
+    const METHOD: Method = Method { id: 212, purpose: Purpose::Repair, cancellable: true };
+    const SINCE: Version = Version::V11;
+}
+
+/// [`Ledger::commit_with`], but `Conflict` if that would undo a correction.
+pub async fn commit(
+    net: &Net,
+    ledger: &Ledger,
+    parts: Parts,
+    clause: Option<Clause>,
+) -> Result<Outcome> {
+    let table = ledger.catalog().tables.get(&parts.table()).cloned();
+    if table.is_some_and(|it| it.is_keyed() && it.lost_batches().next().is_some()) {
+        Box::pin(require_uncorrected(net, ledger, &parts)).await?;
+    }
+    ledger.commit_with(parts, clause).await
+}
+
+async fn require_uncorrected(net: &Net, ledger: &Ledger, parts: &Parts) -> Result<()> {
+    let (table, batch) = (parts.table(), parts.batch());
+    let Some(first) = ledger.first_given_up(table, batch).await? else { return Ok(()) };
+    let span = Span { after: first.position.0.previous(), through: ledger.newest().await? };
+    for part in Vec::from_iter(parts.iter()) {
+        for rival in rivals(net, ledger, part, span).await? {
+            // An older batch that was lost too, and has been sent again, is no correction.
+            if let Some(lost) = ledger.first_given_up(table, &rival.batch).await?
+                && let Some((_, saved)) = ledger.find(table, &rival.batch).await?
+                && lost.digest == Some(saved.batch_digest())
+                && lost.position < first.position
+            {
+                continue;
+            }
+            // If it has been saved again already, the ledger will call this a duplicate.
+            let saved = ledger.find_parts(table, batch).await?;
+            if saved.iter().any(|(_, entry)| parts.beside < Some(entry.snapshot)) {
+                return Ok(());
+            }
+            let message = format!(
+                "batch {batch} was saved and has been given up, and would now undo the later batch {}, \
+                 which has some of its keys; send the rows that should count under another identity",
+                rival.batch
+            );
+            return Err(Error::new(Code::Conflict, message));
+        }
+    }
+    Ok(())
+}
+
+async fn rivals(net: &Net, ledger: &Ledger, part: &Commit, span: Span) -> Result<Vec<Entry>> {
+    let find = FindRivals { shard: part.shard, copy: (part.attempt, part.digest), span };
+    let mut failure = String::new();
+    for holder in holders(net, &ledger.layout(), part.shard) {
+        match ask_holder(net, holder, &find, TIMEOUT).await {
+            Ok(rivals) => return Ok(rivals),
+            Err(error) => failure = error.message,
+        }
+    }
+    Err(Error::unavailable(format!(
+        "no holder can tell whether the given-up batch {} has been corrected: {failure}",
+        part.batch
+    )))
+}

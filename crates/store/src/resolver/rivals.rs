@@ -1,0 +1,42 @@
+//! Finds the batches that a copy would correct, were it committed. It blocks.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use tallyfold_codec::Reader;
+use tallyfold_model::{Entry, Error, Result, Span};
+
+use super::{
+    rows::Rows,
+    search::{Appetite, Order, Search},
+    sightings::Sightings,
+};
+use crate::{batch::CopyName, batch_copy::decode, shard::LocalShard};
+
+/// See [`crate::Store::rivals`].
+pub fn rivals(shard: &Arc<LocalShard>, name: CopyName, span: Span) -> Result<Vec<Entry>> {
+    let folder = &shard.folder;
+    let Some(columns) = folder.key_columns()? else { return Ok(Vec::new()) };
+    let place = {
+        let state = folder.shard_state.lock();
+        let is_resolved = folder.resolved(&state).is_some_and(|it| span.through <= it.through);
+        state.copies().get(&name).filter(|_| is_resolved).cloned()
+    };
+    let copy = place.and_then(|place| shard.wal.read_copy(name, &place));
+    let copy = copy.ok_or_else(|| Error::unavailable(format!("{} is behind", folder.shard)))?;
+    let rows = Rows { shard, table: folder.table()?, columns, as_of: span.through };
+    let sent = decode(&rows.table, Reader::new(&copy.bytes))?;
+    let mut keys = columns.keys(sent.num_rows(), |at| Ok(sent.column(at).clone()))?;
+    keys.sort_unstable();
+    keys.dedup();
+
+    let (sightings, mut found) = (&Sightings::new(&folder.context), BTreeSet::new());
+    let search = Search { rows: &rows, sightings, keeps_values: false };
+    search.run(keys, (span, Order::OldestFirst), |version| {
+        found.extend((!version.is_superseded_at(span.through)).then(|| version.batch.position()));
+        Ok(Appetite::More)
+    })?;
+    let Some((first, last)) = found.first().zip(found.last()) else { return Ok(Vec::new()) };
+    let mut entries = shard.entries(Span { after: first.0.previous(), through: last.0 })?;
+    entries.retain(|entry| found.remove(&(entry.snapshot, entry.attempt)));
+    found.is_empty().then_some(entries).ok_or_else(|| folder.overtaken())
+}
