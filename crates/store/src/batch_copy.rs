@@ -98,6 +98,11 @@ impl BatchCopy {
         Self { bytes, trimmed: None }
     }
 
+    /// Whether an erasure has left it no row.
+    pub fn is_emptied(&self) -> bool {
+        self.trimmed.is_some() && Reader::new(&self.bytes).row_count() == Ok(0)
+    }
+
     /// Where the rows of a verified copy, which has so many, stood among those that were saved. Without
     /// a key they are only numbered in their order.
     pub fn positions(&self, rows: usize) -> Result<Vec<u32>> {

@@ -8,7 +8,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
-use tallyfold_model::{Result, Snapshot};
+use tallyfold_model::{Result, Snapshot, Span};
 
 use crate::{
     folder::{Folder, snapshot_in_name},
@@ -34,6 +34,8 @@ pub struct Notice {
 struct Order {
     erasing: Snapshot,
     timeline_ids: TimelineIds,
+    /// See [`Notice::last_deletion`].
+    last_deletion: Snapshot,
 }
 
 impl Order {
@@ -56,17 +58,21 @@ impl Notice {
     pub fn recover(&self, paths: &[String]) {
         for path in paths {
             if let Some(erasing) = snapshot_in_name(path, PREFIX) {
-                let timeline_ids = self.read(path).unwrap_or_default();
-                self.on_disk.lock().include(erasing, &timeline_ids);
+                let (timeline_ids, last_deletion) = self.read(path).unwrap_or_default();
+                let mut on_disk = self.on_disk.lock();
+                on_disk.include(erasing, &timeline_ids);
+                on_disk.last_deletion = on_disk.last_deletion.max(last_deletion.unwrap_or(erasing));
             }
         }
     }
 
-    fn read(&self, path: &str) -> Option<TimelineIds> {
+    fn read(&self, path: &str) -> Option<(TimelineIds, Option<Snapshot>)> {
         let file = self.folder.context.host.read(path).ok()?;
         let list_at =
             |at: usize| Framing::new(path, FORMAT).payload(&file[at..], at as u64).ok()?;
-        postcard::from_bytes(list_at(0).or_else(|| list_at(file.len() / 2))?).ok()
+        let payload = list_at(0).or_else(|| list_at(file.len() / 2))?;
+        let (timeline_ids, rest) = postcard::take_from_bytes(payload).ok()?;
+        Some((timeline_ids, postcard::from_bytes(rest).ok()))
     }
 
     /// The last removal whose rows the shard's files may lack.
@@ -75,7 +81,13 @@ impl Notice {
         self.on_disk.lock().erasing.max(marked)
     }
 
-    /// The timelines that have led to that removal.
+    /// The last removal that may have taken only some of a batch's rows. Later ones have taken whole batches.
+    pub fn last_deletion(&self) -> Snapshot {
+        let (erasing, on_disk) = (self.erasing(), self.on_disk.lock());
+        if on_disk.erasing < erasing { erasing } else { on_disk.last_deletion }
+    }
+
+    /// The timelines that have led to the last removal.
     pub fn timeline_ids(&self) -> TimelineIds {
         self.on_disk.lock().timeline_ids.clone()
     }
@@ -102,6 +114,11 @@ impl Notice {
         let former = self.on_disk.lock().clone();
         let mut due = former.clone();
         due.include(erasing, &self.ordered.lock());
+        if former.erasing < erasing {
+            let new = Span { after: former.erasing, through: erasing };
+            let last = self.folder.shard_state.lock().removals.last_deletion_in(new);
+            due.last_deletion = last.unwrap_or(former.last_deletion);
+        }
         (due != former).then_some((former, due))
     }
 
@@ -110,7 +127,8 @@ impl Notice {
         let (folder, _alone) = (&self.folder, self.writing.lock());
         let Some((former, due)) = self.change_for(erasing) else { return Ok(()) };
         let path = |order: &Order| format!("{}/{PREFIX}{}", folder.path, order.erasing);
-        let list = postcard::to_stdvec(&due.timeline_ids).expect("plain data can be serialized");
+        let list = postcard::to_stdvec(&(&due.timeline_ids, due.last_deletion))
+            .expect("plain data can be serialized");
         let mut file = Vec::new();
         (0..2).for_each(|_| Framing::new(&path(&due), FORMAT).append(&mut file, 0, &[&list]));
         folder.context.host.replace(&path(&due), &file)?;

@@ -40,7 +40,7 @@ struct Page {
     copies: Vec<Option<BatchCopy>>,
     /// The snapshot through which the store's mark says that it was erased.
     clean: Snapshot,
-    /// See [`Store::trimmed_through`].
+    /// The last removal whose rows those copies may lack.
     trimmed: Snapshot,
     /// See [`Store::timeline_ids`].
     timeline_ids: BTreeMap<u32, Snapshot>,
@@ -102,15 +102,18 @@ impl Replica {
         let replica = self.clone();
         self.net.serve(move |_, FetchQuarantined { shard, nth, wanted }| {
             let store = replica.quarantine(shard).into_iter().nth(nth);
+            let follower = replica.follower.clone();
             async move {
                 let store = store.ok_or_else(|| Error::unavailable("it is no longer set aside"))?;
-                let copies = store.read(shard, wanted, Fetch::PAGE_BYTES).await;
-                Ok(Page {
-                    copies,
-                    clean: store.erasure(shard).clean,
-                    trimmed: store.trimmed_through(shard),
-                    timeline_ids: store.timeline_ids(shard),
-                })
+                let mut copies = store.read(shard, wanted, Fetch::PAGE_BYTES).await;
+                let (mut trimmed, timeline_ids) =
+                    (store.trimmed_through(shard), store.timeline_ids(shard));
+                // A forgotten retraction or truncation has harmed only the batches that it has emptied.
+                if follower.shared_with(&timeline_ids) < trimmed {
+                    trimmed = store.last_deletion(shard);
+                    copies.iter_mut().for_each(|copy| drop(copy.take_if(|it| it.is_emptied())));
+                }
+                Ok(Page { copies, clean: store.erasure(shard).clean, trimmed, timeline_ids })
             }
         });
     }

@@ -665,3 +665,16 @@ async fn old_files_are_readmitted_only_with_a_loss_that_answers_name() {
     let table = cluster.ledger(0).catalog().table("t").unwrap().clone();
     assert_eq!(Vec::from_iter(table.real_losses().map(|it| it.is_of_unknown_size())), [true]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_forgotten_retraction_costs_no_batch_that_an_earlier_deletion_has_trimmed() {
+    let mut cluster = past_with_negative_row().await;
+    erase_and_forget(&cluster, delete_negatives(&cluster).await).await;
+    let voters = back_up(&cluster);
+    erase(&cluster, retract(&cluster, 0).await).await;
+    let disk = go_back(&mut cluster, voters).await;
+    start_outsider(&mut cluster, disk).await;
+    assert_eq!(rows_taken_back(&cluster).await, Some(1));
+    cluster.controller(0).give_up("t", 1).await.unwrap();
+    assert_come_back(&cluster, 1..BATCHES).await;
+}

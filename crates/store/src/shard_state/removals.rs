@@ -80,6 +80,16 @@ impl KnownRemovals {
         self.state.erasing
     }
 
+    /// The last snapshot of a span that may have had a deletion with a predicate.
+    pub fn last_deletion_in(&self, span: Span) -> Option<Snapshot> {
+        if self.erasing() < span.through {
+            return Some(span.through);
+        }
+        let known = self.state.deletions_in(span).filter(|it| it.predicate.is_some());
+        let forgotten = Some(self.state.erased).filter(|&erased| span.after < erased);
+        known.map(|it| it.snapshot).max().max(forgotten)
+    }
+
     /// The deletions of one snapshot that have predicates.
     pub fn filters_at(&self, at: Snapshot) -> Vec<Arc<Filter>> {
         self.filters.iter().filter(|filter| filter.snapshot() == at).cloned().collect()

@@ -31,6 +31,11 @@ impl Store {
         self.local(shard).map(|local| local.notice.erasing()).unwrap_or_default()
     }
 
+    /// The last of those removals that may have left a batch some of its rows.
+    pub fn last_deletion(&self, shard: Shard) -> Snapshot {
+        self.local(shard).map(|local| local.notice.last_deletion()).unwrap_or_default()
+    }
+
     /// Takes in how far each of the ledger's timelines had come at the last removal that is to be
     /// erased, before the order itself.
     pub fn note_timeline_ids(&self, shard: Shard, timeline_ids: BTreeMap<u32, Snapshot>) {
