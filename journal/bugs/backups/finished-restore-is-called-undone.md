@@ -4,6 +4,6 @@
 
 **Cause.** The last statement drops the only mark by which a run knows its own tables (crates/tallyfold/src/backup/restore.rs:447 and 170), and is sent only once.
 
-**Fix.** That statement is repeated until it is answered.
+**Fix.** If that statement fails, the restore looks whether the mark is gone, and otherwise repeats it.
 
 **Test.** `tests/promises/cases/backups/finished-restore-is-called-undone.py`, and `a_restore_whose_last_reply_is_lost_ends_well`.

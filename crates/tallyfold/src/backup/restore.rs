@@ -279,10 +279,14 @@ impl Restore {
         Ok(())
     }
 
-    /// It is repeated if its answer is lost, since no later run could tell that this one had finished.
+    /// No later run could tell that this one has finished, so a lost reply must not pass for a failure.
     async fn unmark(&self) -> Result<()> {
         let request = &QueryRequest::new(self.marker.statement_to_drop());
-        self.admin.request(|to: Client| async move { to.ask_unparsed(request).await }).await?;
+        if self.execute(&self.marker.statement_to_drop()).await.is_err()
+            && self.marker.found_in(&self.admin.inventory().await?.manifest).is_some()
+        {
+            self.admin.request(|to: Client| async move { to.ask_unparsed(request).await }).await?;
+        }
         self.is_unfinished.set(false);
         Ok(())
     }

@@ -461,10 +461,7 @@ async fn a_restore_whose_last_reply_is_lost_ends_well() {
     let (cluster, folder) = small(1, &[]).await;
     back_up(&cluster, folder.path());
     cluster.ask("DROP TABLE t").await;
-    let mut losses = 0..1;
-    let url = relay(cluster.node(0).http, move |request| {
-        !request.contains("DROP VIEW") || losses.next().is_none()
-    });
+    let url = relay(cluster.node(0).http, |request| !request.contains("DROP VIEW"));
     succeeds(cluster.command(&["restore", "--url", &url, "--from"]).arg(folder.path()));
     assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[3]]));
 }
