@@ -297,8 +297,8 @@ pub struct Uncommitted {
     /// How many of the table's columns are committed. It is `None` if the transaction has truncated
     /// the table, so that no committed row counts.
     pub committed_width: Option<usize>,
-    /// The transaction's rows, as an Arrow stream.
-    pub rows: Vec<u8>,
+    /// The transaction's rows, as an Arrow stream. If they are too many for that, each scan is fed them as it runs.
+    pub rows: Option<Vec<u8>>,
 }
 
 impl Catalog {

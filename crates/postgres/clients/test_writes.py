@@ -211,7 +211,8 @@ class Transactions(Writing):
             self.db.execute(f"CREATE TABLE {self.t}_new (n INT); INSERT INTO {self.t}_new VALUES (1), (4)")
             self.assertEqual(mine(f"SELECT count(*) FROM {self.t} JOIN {self.t}_new USING (n)"), (20002,))
             self.db.execute(f"INSERT INTO {self.t} (n, label) SELECT n, repeat('x', 1000) FROM generate_series(1, 20000) n")
-            self.assertRaisesRegex(errors.FeatureNotSupported, "commit first", self.count, db=self.db)
+            self.assertEqual(self.count(db=self.db), 70005)
+            self.assertRaisesRegex(errors.FeatureNotSupported, "commit first", self.db.execute, f"UPDATE {self.t} SET n = 0 WHERE n = 7")
 
     def test_a_rollback_takes_back_rows_that_were_staged(self):
         with self.db.transaction():

@@ -122,8 +122,8 @@ pub use pushdown::GroupPushdown;
 pub use query::{OutputColumn, Query};
 pub use row_set::{RowSet, row_hashes};
 pub use sandboxed::{
-    Explanation, NamesRead, Planned, PlannedQuery, Sandboxed, SandboxedPass, SideMetadata,
-    SqlService, rows_within,
+    Explanation, NamesRead, OwnRowSource, Planned, PlannedQuery, Sandboxed, SandboxedPass,
+    SideMetadata, SqlService, rows_within,
 };
 pub use scalar::{as_text, client_text, date_bin};
 pub use size::{batch_bytes, widest_bytes};

@@ -21,7 +21,7 @@ use datafusion::{
     physical_plan::stream::RecordBatchStreamAdapter,
 };
 use futures::StreamExt;
-use tallyfold_model::{Catalog, Result};
+use tallyfold_model::{Catalog, Result, TableId};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::{
@@ -32,6 +32,7 @@ use crate::{
     error::bad_value,
     error_of,
     expand::expand,
+    insert::with_slots_for_own_rows,
     joins::{JoinPlan, guard_subqueries, place_joins},
     lists,
     lookup::SideRole,
@@ -293,13 +294,20 @@ impl Query {
         Arc::new(Schema::new(self.columns.iter().map(field).collect::<Vec<_>>()))
     }
 
-    /// The answer, from one input for each fragment with that fragment's output schema.
+    /// The table and the schema of each of its scans of a transaction's streamed rows.
+    pub(crate) fn own_inputs(&self) -> Result<Vec<(TableId, SchemaRef)>> {
+        Ok(with_slots_for_own_rows(self.plan.clone(), 0).map_err(error_of)?.1)
+    }
+
+    /// The answer, from one input for each fragment with that fragment's output schema, and then one for each scan
+    /// of a transaction's streamed rows.
     pub async fn finish(
         &self,
         inputs: Vec<SendableRecordBatchStream>,
     ) -> Result<SendableRecordBatchStream> {
-        let rows =
-            session::run(&self.session, self.plan.clone(), inputs).await.map_err(error_of)?;
+        let (plan, _) =
+            with_slots_for_own_rows(self.plan.clone(), self.fragments.len()).map_err(error_of)?;
+        let rows = session::run(&self.session, plan, inputs).await.map_err(error_of)?;
         let schema = self.schema();
         let named = rows.map(move |batch| {
             let batch = batch?;

@@ -1,14 +1,20 @@
 //! A transaction's rows, for its own statements to read.
 
+use std::sync::Arc;
+
 use arrow::array::RecordBatch;
-use futures::{FutureExt, future::BoxFuture};
+use futures::{
+    FutureExt, StreamExt,
+    future::BoxFuture,
+    stream::{self, BoxStream},
+};
 use tallyfold_ingest::Intake;
 use tallyfold_model::{Code, Error, Result, Table, TableId};
 use tallyfold_query::OwnRows;
 
 use super::{Lifetime, PendingRows, Writes, buffer::joined};
 
-/// They are read into memory, and sent whole to the sandbox that plans the statement.
+/// So many are read into memory, and sent whole to the sandbox that plans the statement.
 const MOST_READ_BYTES: usize = 16 << 20;
 
 /// A transaction's rows as they were when one of its statements began.
@@ -20,6 +26,22 @@ pub(crate) struct RowsSoFar {
 impl OwnRows for RowsSoFar {
     fn of<'a>(&'a self, table: &'a Table) -> BoxFuture<'a, Result<RecordBatch>> {
         self.writes.rows_of(table, &self.intake).boxed()
+    }
+
+    fn fit_in_memory(&self, table: TableId) -> bool {
+        self.writes.rows.get(&table).is_none_or(|pending| pending.bytes <= MOST_READ_BYTES)
+    }
+
+    fn stream(&self, table: &Arc<Table>) -> BoxStream<'static, Result<RecordBatch>> {
+        let Some(pending) = self.writes.rows.get(&table.id).cloned() else {
+            return stream::empty().boxed();
+        };
+        let rest = (0, pending, table.clone(), self.intake.clone());
+        let pieces = stream::try_unfold(rest, |(nth, pending, table, intake)| async move {
+            let piece = pending.piece(nth, &table, &intake).await?;
+            Ok(piece.map(|(_, rows)| (rows, (nth + 1, pending, table, intake))))
+        });
+        pieces.boxed()
     }
 }
 
@@ -51,20 +73,31 @@ impl PendingRows {
     async fn read(&self, table: &Table, intake: &Intake) -> Result<Vec<(Lifetime, RecordBatch)>> {
         if self.bytes > MOST_READ_BYTES {
             let message = format!(
-                "a transaction can read back {} MiB of the rows that it has added to {:?}; commit first",
+                "this statement can hold {} MiB of the rows that its transaction has added to {:?}; commit first",
                 MOST_READ_BYTES >> 20,
                 table.spec.name
             );
             return Err(Error::new(Code::Unsupported, message));
         }
         let mut pieces = Vec::new();
-        for staged in &self.staged {
-            let rows = table.spec.padded(&intake.staged_rows(staged).await?)?;
-            pieces.push((Lifetime::of(staged, table), rows));
-        }
-        for (&lifetime, buffer) in &self.buffers {
-            pieces.push((lifetime, buffer.rows(&table.spec)?));
+        while let Some(piece) = self.piece(pieces.len(), table, intake).await? {
+            pieces.push(piece);
         }
         Ok(pieces)
+    }
+
+    /// One of its staged batches, or after those one of its buffers.
+    async fn piece(
+        &self,
+        nth: usize,
+        table: &Table,
+        intake: &Intake,
+    ) -> Result<Option<(Lifetime, RecordBatch)>> {
+        if let Some(staged) = self.staged.get(nth) {
+            let rows = table.spec.padded(&intake.staged_rows(staged).await?)?;
+            return Ok(Some((Lifetime::of(staged, table), rows)));
+        }
+        let buffer = self.buffers.iter().nth(nth - self.staged.len());
+        buffer.map(|(&lifetime, buffer)| Ok((lifetime, buffer.rows(&table.spec)?))).transpose()
     }
 }

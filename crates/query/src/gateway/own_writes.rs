@@ -15,6 +15,7 @@ use arrow::{
 use futures::{
     TryStreamExt,
     future::{BoxFuture, try_join},
+    stream::BoxStream,
 };
 use tallyfold_ledger::{CountedRows, Transaction, conflict};
 use tallyfold_model::{
@@ -29,6 +30,12 @@ use crate::{region::Region, stream::Rows};
 pub trait OwnRows: Send + Sync {
     /// Those of one table, with all its columns.
     fn of<'a>(&'a self, table: &'a Table) -> BoxFuture<'a, Result<RecordBatch>>;
+
+    /// Whether they are few enough for [`Self::of`].
+    fn fit_in_memory(&self, table: TableId) -> bool;
+
+    /// The same rows batch by batch, however many they are.
+    fn stream(&self, table: &Arc<Table>) -> BoxStream<'static, Result<RecordBatch>>;
 }
 
 impl fmt::Debug for dyn OwnRows {
@@ -197,16 +204,21 @@ impl Statement<'_> {
             }
             let committed_width = (!is_truncated).then(|| self.gateway.committed_width(table));
             if transaction.has_inserted(id) || committed_width < Some(table.spec.columns.len()) {
-                let rows = match transaction.has_inserted(id) {
-                    true => own_rows.of(table).await?,
-                    false => RecordBatch::new_empty(table.spec.arrow_schema()),
+                let rows = match (transaction.has_inserted(id), &table.spec.primary_key) {
+                    (false, _) => Some(RecordBatch::new_empty(table.spec.arrow_schema())),
+                    (true, None) if !own_rows.fit_in_memory(id) => None,
+                    (true, key) => {
+                        let rows = own_rows.of(table).await?;
+                        if let Some(key) = key.as_ref().filter(|_| rows.num_rows() > 0) {
+                            let keys = Vec::from_iter(
+                                key.columns.iter().map(|&at| rows.column(at).clone()),
+                            );
+                            self.overlay.hide_keys(table, &key.columns, RowSet::new(&keys)?)?;
+                        }
+                        Some(rows)
+                    }
                 };
-                if let Some(key) = table.spec.primary_key.as_ref().filter(|_| rows.num_rows() > 0) {
-                    let keys =
-                        Vec::from_iter(key.columns.iter().map(|&at| rows.column(at).clone()));
-                    self.overlay.hide_keys(table, &key.columns, RowSet::new(&keys)?)?;
-                }
-                let rows = encode_rows(&rows)?;
+                let rows = rows.as_ref().map(encode_rows).transpose()?;
                 let catalog = catalog.get_or_insert_with(|| Catalog::clone(&self.catalog));
                 catalog.uncommitted.insert(id, Arc::new(Uncommitted { committed_width, rows }));
             }

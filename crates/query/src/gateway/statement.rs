@@ -162,6 +162,11 @@ impl<'a> Statement<'a> {
                     if let Some(catalog) = Box::pin(reading).await.map_err(|_| late)?? {
                         self.catalog = catalog;
                         planned = self.plan().await?;
+                        if let Planned::Query(query) | Planned::Explain(query, _) = &mut planned
+                            && let Some(own_rows) = self.request.own_rows.clone()
+                        {
+                            query.stream_own_rows(Arc::new(move |table| own_rows.stream(table)));
+                        }
                     }
                 }
                 self.execute(planned).await

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::{array::RecordBatch, datatypes::SchemaRef};
 use datafusion::{
-    common::ScalarValue,
+    common::{ScalarValue, tree_node::Transformed},
     error::Result,
     logical_expr::{LogicalPlan, TableSource, ident, lit},
 };
@@ -15,11 +15,44 @@ use crate::{
     names::in_memory,
     relations::unnamed_scan,
     sandboxed::{read_batch, write_batch},
+    session::slot_source,
 };
 
 /// Some rows in the form of [`Uncommitted::rows`].
 pub fn encode_rows(rows: &RecordBatch) -> tallyfold_model::Result<Vec<u8>> {
     write_batch(rows)
+}
+
+/// A transaction's rows that come as an input of the query, like a fragment's result.
+struct Streamed {
+    table: TableId,
+    schema: SchemaRef,
+}
+
+impl TableSource for Streamed {
+    fn schema(&self) -> SchemaRef {
+        self.schema.clone()
+    }
+}
+
+/// Makes a slot of each scan of such rows, numbered from `first` on. Also gives the table and the schema of each.
+pub(crate) fn with_slots_for_own_rows(
+    plan: LogicalPlan,
+    first: usize,
+) -> Result<(LogicalPlan, Vec<(TableId, SchemaRef)>)> {
+    let mut inputs = Vec::new();
+    let plan = plan.transform_up_with_subqueries(|mut step| {
+        if let LogicalPlan::TableScan(scan) = &mut step
+            && let Some(Streamed { table, schema }) = scan.source.downcast_ref()
+        {
+            let slot = slot_source(first + inputs.len(), schema.clone());
+            inputs.push((*table, schema.clone()));
+            scan.source = slot;
+            return Ok(Transformed::yes(step));
+        }
+        Ok(Transformed::no(step))
+    })?;
+    Ok((plan.data, inputs))
 }
 
 /// The committed rows, with NULL in the columns that are not, and then the transaction's own.
@@ -29,9 +62,16 @@ pub(crate) fn with_uncommitted(
     uncommitted: &Uncommitted,
 ) -> Result<LogicalPlan> {
     let schema = stored.schema();
-    let rows = read_batch(uncommitted.rows.clone().into()).map_err(carry)?;
-    let has_own_rows = rows.num_rows() > 0;
-    let rows = in_memory(RecordBatch::try_new(schema.clone(), rows.columns().to_vec())?)?;
+    let (rows, has_own_rows) = match &uncommitted.rows {
+        Some(rows) => {
+            let rows = read_batch(rows.clone().into()).map_err(carry)?;
+            (
+                in_memory(RecordBatch::try_new(schema.clone(), rows.columns().to_vec())?)?,
+                rows.num_rows() > 0,
+            )
+        }
+        None => (Arc::new(Streamed { table, schema: schema.clone() }) as _, true),
+    };
     let own = unnamed_scan("uncommitted", table, rows)?.build()?;
     let Some(committed_width) = uncommitted.committed_width else { return Ok(own) };
 

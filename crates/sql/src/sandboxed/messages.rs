@@ -169,6 +169,8 @@ pub(super) struct PlanMetadata {
     pub(super) fragments: Vec<Bytes>,
     /// The tables that the other stages read.
     pub(super) later_tables: BTreeSet<TableId>,
+    /// For each stage, the tables of whose uncommitted rows it takes a stream. It is empty if there are no such rows.
+    pub(super) own_inputs: Vec<Vec<TableId>>,
     /// For each prerequisite that is a small side, its metadata and its encoded schema.
     pub(super) sides: Vec<Option<(SideMetadata, Bytes)>>,
     /// The parts of each [`crate::JoinInput`].

@@ -37,7 +37,7 @@ pub(crate) use self::messages::{read_batch, write_batch};
 pub use self::{
     messages::{Explanation, NamesRead, SideMetadata},
     pass::SandboxedPass,
-    query::{PlannedQuery, rows_within},
+    query::{OwnRowSource, PlannedQuery, rows_within},
     service::SqlService,
 };
 use crate::{Clock, Statement, Subject, System, Weight, error_of, quoted_name, syntax};

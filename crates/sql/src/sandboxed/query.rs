@@ -17,7 +17,7 @@ use futures::{
 };
 use parking_lot::Mutex;
 use tallyfold_host::aside;
-use tallyfold_model::{ColumnType, Error, Result, TableId};
+use tallyfold_model::{ColumnType, Error, Result, Table, TableId};
 use tallyfold_sandbox::{Sandbox, Slot};
 
 use super::{
@@ -47,6 +47,9 @@ const PLACEMENTS_KEPT: usize = 2;
 
 pub(super) type Rows = BoxStream<'static, Result<RecordBatch>>;
 
+/// Gives the rows that a transaction has added to a table.
+pub type OwnRowSource = Arc<dyn Fn(&Arc<Table>) -> Rows + Send + Sync>;
+
 /// A query, at one of its stages. The stages are its prerequisites, as in
 /// `WHERE ts = (SELECT max(ts) FROM t)`, and last the query itself.
 #[derive(Clone)]
@@ -68,6 +71,9 @@ pub struct PlannedQuery {
     slot: Slot,
     prerequisites: usize,
     later_tables: BTreeSet<TableId>,
+    /// As in [`PlanMetadata`].
+    own_inputs: Vec<Vec<TableId>>,
+    own_rows: Option<OwnRowSource>,
     validity: Arc<Validity>,
     /// What follows the last stage's fragment, if that needs no sandbox.
     pipeline: Option<Arc<Pipeline>>,
@@ -145,6 +151,8 @@ impl PlannedQuery {
             slot,
             prerequisites: metadata.prerequisites,
             later_tables: metadata.later_tables,
+            own_inputs: metadata.own_inputs,
+            own_rows: None,
             validity: Arc::new(validity),
             pipeline: metadata.pipeline.map(Arc::new),
             parameters: metadata.parameters.into(),
@@ -243,7 +251,7 @@ impl PlannedQuery {
         drop(sandbox);
         let query =
             Self::new(self.sandboxed.clone(), source, self.catalog.clone(), slot, metadata, schema);
-        Ok((query.await?, explanation))
+        Ok((Self { own_rows: self.own_rows.clone(), ..query.await? }, explanation))
     }
 
     /// The metadata and the columns of this stage, if its rows are for [`Self::supply_side`].
@@ -319,6 +327,11 @@ impl PlannedQuery {
         Ok(())
     }
 
+    /// Says where those uncommitted rows come from that its catalog does not hold.
+    pub fn stream_own_rows(&mut self, source: OwnRowSource) {
+        self.own_rows = Some(source);
+    }
+
     /// The rows of this stage, from the result of each of its fragments.
     pub async fn finish(&self, mut inputs: Vec<Rows>) -> Result<Rows> {
         let pipeline = self.pipeline.as_ref().filter(|_| self.is_at_last_stage());
@@ -359,6 +372,10 @@ impl PlannedQuery {
             });
         }
         let stage = self.supplied.len();
+        for table in self.own_inputs.get(stage).into_iter().flatten() {
+            let source = self.own_rows.as_ref().ok_or_else(Error::met_a_bug)?;
+            inputs.push(Input::new(source(&self.catalog.catalog.tables[table])));
+        }
         let request = Request::Finish { plan: self.plan.clone(), stage, inputs: at_hand };
         let mut sandbox = self.lease().await?;
         let reply = call_with(&mut sandbox, &request, &self.catalog).await?;

@@ -191,6 +191,8 @@ impl SqlService {
             Ok((count.encode(&plan.catalog.tables[&count.table])?, *row_bytes))
         };
         let later_fragments = plan.stages[1..].iter().flat_map(|stage| &stage.fragments);
+        let own_tables = |stage: &Query| Ok(stage.own_inputs()?.iter().map(|it| it.0).collect());
+        let own_inputs = plan.stages.iter().filter(|_| !plan.catalog.uncommitted.is_empty());
         let columns = &plan.query.columns;
         let sql_types = columns.iter().any(|it| it.sql_type != it.data_type).then(|| {
             write_rows(&nameless(columns.iter().map(|it| it.sql_type.clone())), &[])
@@ -206,6 +208,7 @@ impl SqlService {
             prerequisites: plan.stages.len() - 1,
             fragments: plan.encoded(&plan.stages[0].fragments)?,
             later_tables: later_fragments.map(|fragment| fragment.table).collect(),
+            own_inputs: own_inputs.map(own_tables).collect::<Result<_>>()?,
             sides: plan.stages.iter().map(side).collect::<Result<_>>()?,
             join_inputs: plan.query.joins.inputs.iter().map(input).collect::<Result<_>>()?,
             join_steps: plan.query.joins.steps.clone(),
@@ -254,7 +257,9 @@ impl SqlService {
         let inputs = query.fragments.iter().zip(inputs).map(|(fragment, first)| {
             Ok((fragment.output_schema(&plan.catalog.tables[&fragment.table])?, first))
         });
-        let cursor = Cursor::open(inputs.collect::<Result<_>>()?, |it| query.finish(it)).await?;
+        let own = query.own_inputs()?.into_iter().map(|(_, schema)| Ok((schema, Piece::default())));
+        let cursor =
+            Cursor::open(inputs.chain(own).collect::<Result<_>>()?, |it| query.finish(it)).await?;
         self.advance(cursor, None).await
     }
 

@@ -47,13 +47,13 @@ impl Given {
         }
         let names = table.columns.iter().map(|it| it.name.clone()).chain((0..).map(extra_name));
         let rows = write_batch(&named_rows(names, columns)?)?;
-        Ok((self.id(), Arc::new(Uncommitted { committed_width: None, rows })))
+        Ok((self.id(), Arc::new(Uncommitted { committed_width: None, rows: Some(rows) })))
     }
 
     /// The rows that have been given under a name, if any have.
     pub(crate) fn source(name: &str, catalog: &Catalog) -> Option<Result<Arc<dyn TableSource>>> {
         let given = Self::ALL.into_iter().find(|it| it.name() == name)?;
-        let rows = catalog.uncommitted.get(&given.id())?.rows.clone();
+        let rows = catalog.uncommitted.get(&given.id())?.rows.clone()?;
         Some(read_batch(rows.into()).map_err(carry).and_then(in_memory))
     }
 

@@ -201,3 +201,19 @@ async fn a_number_without_a_type_has_the_same_one_in_all_its_places() {
     client.say(b'B', "\0\0\0\0\0\x01\0\0\0\x0230\0\0").say(b'E', [0; 5]).say(b'S', "").hear();
     assert_eq!(cluster.rows("SELECT n FROM t").await, json!([["2.50"]]));
 }
+
+#[tokio::test]
+async fn a_transaction_reads_back_more_rows_than_it_could_hold() {
+    let cluster = Cluster::start(1);
+    cluster.ask("CREATE TABLE model AS SELECT n * 15000 AS n, 'old' AS note FROM generate_series(1, 2) n").await;
+    let mut client = Client::ready(&cluster);
+    let fill = "BEGIN; CREATE TEMPORARY TABLE new AS SELECT n, repeat('x', 1000) AS note FROM generate_series(1, 20000) n";
+    assert_eq!(client.ask(fill), "C C ZT");
+    assert_eq!(client.ask("SELECT (SELECT max(n) FROM new) + count(*) FROM new"), "T N 40000 C ZT");
+    let merge = "DELETE FROM model WHERE n IN (SELECT n FROM new); INSERT INTO model SELECT * FROM new; COMMIT";
+    assert_eq!(client.ask(merge), "C C C Z");
+    assert_eq!(
+        cluster.rows("SELECT count(*), count(DISTINCT n) FROM model").await,
+        json!([[20001, 20001]])
+    );
+}
