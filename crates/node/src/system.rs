@@ -12,7 +12,7 @@ use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::Serialize;
 use serde_json::{Value, json};
 use tallyfold_ingest::{ClusterStatus, ErasureStatus};
-use tallyfold_model::{Catalog, Code, Error, Result, Table};
+use tallyfold_model::{Catalog, Code, Error, Result, Right, Table};
 use tallyfold_query::{OnUnreachable, QueryRequest};
 use tallyfold_sql::{Clock, PlannedQuery, System, SystemQuery, stored_rows};
 
@@ -96,9 +96,12 @@ impl Front {
         let catalog = request.rights.visible(self.ledger.catalog());
         let bytes = self.controller.table_bytes(&catalog).await.unwrap_or_default();
         let mut described = Vec::new();
+        // An operator must see what takes space.
+        let sees_all = request.rights.require(Right::Admin).is_ok();
         let session = Catalog { search_path: request.search_path.clone(), ..Catalog::default() };
-        for table in
-            catalog.tables_in_use().filter(|it| !session.is_of_other_session(&it.spec.name))
+        for table in catalog
+            .tables_in_use()
+            .filter(|it| sees_all || !session.is_of_other_session(&it.spec.name))
         {
             described.push(self.describe(table, &catalog, bytes.get(&table.id).copied(), request));
         }

@@ -9,7 +9,7 @@ use datafusion::{
     error::Result,
     sql::sqlparser::ast::{self, ObjectType},
 };
-use tallyfold_model::{Catalog, TemporarySchema};
+use tallyfold_model::{Catalog, PUBLIC, TemporarySchema};
 
 use crate::{
     Clock, Planner, Statement, alter, compound,
@@ -80,9 +80,20 @@ pub(crate) fn plan(
                     || purge
                         && catalog.dropped_table(name).or(catalog.dropped_states(name)).is_some()
             };
-            let names = names
-                .iter()
-                .map(|it| catalog.resolve_target_among(&parts_of(it), exists).map_err(carry));
+            let names = names.iter().map(parts_of).map(|parts| {
+                // What was dropped with its schema can still be purged by its name there.
+                let is_left_over = |name: &String| {
+                    purge && !catalog.has_name(name) && catalog.split(name).0 == PUBLIC
+                };
+                match catalog.resolve_target_among(&parts, exists) {
+                    Err(error) => catalog
+                        .resolve_among(&parts, exists)
+                        .ok()
+                        .filter(is_left_over)
+                        .ok_or_else(|| carry(error)),
+                    Ok(name) => Ok(name),
+                }
+            });
             let mut names = names.collect::<Result<Vec<_>>>()?;
             if names.len() != 1 || cascade {
                 return Ok(compound::drop(kind, &names, [if_exists, cascade, purge], catalog));

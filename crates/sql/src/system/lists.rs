@@ -81,11 +81,17 @@ pub(super) fn look_up(list: &str, key: Expr, catalog: &Catalog, system: &System)
             own.into_iter().filter_map(|(which, name)| Some([which.into(), name?.into()])).collect()
         }
         "table privileges" => {
-            let of_catalog = tables::catalog_oids().map(|(name, id)| (id, name));
-            let own =
-                relations::relations(catalog, system).into_iter().map(|it| (it.oid, it.key()));
-            let held = |name: &str| privileges::on_table(name, catalog, &system.rights);
-            of_catalog.chain(own).map(|(id, name)| [id.to_string(), held(&name)]).collect()
+            let rights = &system.rights;
+            let of_catalog =
+                tables::catalog_oids().map(|(_, id)| (id, privileges::to_read(true, rights)));
+            let own = relations::relations(catalog, system).into_iter().map(|it| match it.schema {
+                "system" => (
+                    it.oid,
+                    privileges::to_read(rights.require_reading_everything().is_ok(), rights),
+                ),
+                _ => (it.oid, privileges::on_table(&it.key(), catalog, rights)),
+            });
+            of_catalog.chain(own).map(|(id, held)| [id.to_string(), held]).collect()
         }
         "schema privileges" => (relations::schemas(catalog).into_iter())
             .flat_map(|(id, name)| {

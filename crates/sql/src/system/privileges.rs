@@ -4,14 +4,20 @@
 
 use tallyfold_model::{Catalog, Right, Rights, name_in};
 
+use super::relations::columns_of;
 use crate::Verb;
 
 pub(super) fn on_table(name: &str, catalog: &Catalog, rights: &Rights) -> String {
     let has_key = catalog.table(name).is_ok_and(|table| table.spec.primary_key.is_some());
     let has = |right| rights.require_on(right, name).is_ok();
     let may = |verb: Verb| verb.rights(has_key).iter().copied().all(has);
+    let reads_hidden_table = || {
+        rights.scope().is_some()
+            && catalog.plain_views.contains_key(name)
+            && columns_of(name, catalog, Some(0.into())).is_empty()
+    };
     let privileges = [
-        ("select", has(Right::Read)),
+        ("select", has(Right::Read) && !reads_hidden_table()),
         ("insert", may(Verb::Insert)),
         ("update", may(Verb::Update)),
         ("delete", may(Verb::Delete)),
@@ -19,6 +25,11 @@ pub(super) fn on_table(name: &str, catalog: &Catalog, rights: &Rights) -> String
         ("references|trigger", has(Right::Admin)),
     ];
     pattern(&privileges, rights)
+}
+
+/// For a table of the catalog or of the system, to which nobody can write.
+pub(super) fn to_read(may_read: bool, rights: &Rights) -> String {
+    pattern(&[("select", may_read)], rights)
 }
 
 pub(super) fn on_schema(name: &str, catalog: &Catalog, rights: &Rights) -> String {

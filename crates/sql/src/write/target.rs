@@ -7,7 +7,7 @@ use datafusion::{
     error::Result,
     sql::sqlparser::ast::{self, AssignmentTarget, Expr, Ident, TableFactor, VisitorMut},
 };
-use tallyfold_model::{Catalog, Column, PUBLIC, Table};
+use tallyfold_model::{ANY_SCHEMA, Catalog, Column, PUBLIC, Table};
 
 use super::{Part, Verb, given::extra_name, table_to_write};
 use crate::{
@@ -49,7 +49,8 @@ impl<'a> Target<'a> {
     ) -> Result<Self> {
         let (name, alias) = name_and_alias(relation)?;
         let target = Self::named(name, alias, with, catalog)?;
-        Ok(if with.is_some() || !layout::is_as_stored(&target.table.spec) {
+        let is_only_for_targets = parts_of(name)[0] == ANY_SCHEMA;
+        Ok(if with.is_some() || is_only_for_targets || !layout::is_as_stored(&target.table.spec) {
             target
         } else {
             Self { relation: sql_of(relation), ..target }

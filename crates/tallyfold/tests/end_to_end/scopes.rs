@@ -184,17 +184,29 @@ async fn a_token_has_the_privileges_whose_statements_it_may_run() {
     for sql in [
         "CREATE SCHEMA s",
         "CREATE TABLE s.t (x INT)",
+        "CREATE TABLE hidden (x INT)",
         "CREATE TABLE k (id INT PRIMARY KEY, x INT)",
+        "CREATE VIEW v AS SELECT count(*) FROM hidden",
     ] {
         cluster.ask(sql).await;
     }
-    for grants in ["read --schemas s", "read,write", "read,remove", "write", "remove"] {
-        let name = grants.replace([' ', ','], "-");
+    for grants in [
+        "read --schemas s",
+        "read,write",
+        "read,remove",
+        "write",
+        "remove",
+        "read --tables s.t,k,v",
+    ] {
+        let name = grants.replace([' ', ',', '.'], "-");
         let token = cluster.token(&format!("create {name} --rights {grants}"));
         let client = cluster.bearer(0, Some(&token));
         for (question, trial) in [
             ("has_table_privilege('s.t', 'insert')", "INSERT INTO s.t VALUES (1)"),
             ("has_table_privilege('s.t', 'update')", "UPDATE s.t SET x = 2"),
+            ("has_table_privilege('v', 'select')", "SELECT * FROM v"),
+            ("has_table_privilege('pg_class', 'select')", "SELECT * FROM pg_class"),
+            ("has_table_privilege('system.tables', 'select')", "SELECT * FROM system.tables"),
             ("has_table_privilege('k', 'update')", "UPDATE k SET x = 2"),
             ("has_table_privilege('k', 'delete')", "DELETE FROM k WHERE x = 2"),
             ("has_table_privilege('k', 'truncate')", "TRUNCATE k"),

@@ -61,7 +61,7 @@ async fn a_temporary_table_is_out_of_reach_over_http() {
     );
     let listed = client.ask("SELECT name FROM system.tables");
     let name = listed.split(' ').find(|word| word.ends_with(".mine")).unwrap();
-    assert_eq!(cluster.rows("SELECT name FROM system.tables").await, json!([]));
+    assert_eq!(cluster.rows("SELECT name FROM system.tables").await, json!([[name]]));
     let saved = cluster.client(0).put(name, "p", 0, Format::Csv, "n\n1\n".into()).await;
     assert_eq!(refusal(saved).code, "unknown_table");
     assert_eq!(client.ask("SELECT sum(n) FROM mine"), "T N 7 C Z");
@@ -84,7 +84,9 @@ async fn a_point_within_quotes_names_no_schema() {
         (r#"CREATE TABLE public."b.u" (n INT)"#, "0A000 Z"),
         (r#"ALTER TABLE "a.t" RENAME TO "b.u""#, "0A000 Z"),
         (r#"SELECT x.n + y.n FROM "a.t" x, b.t y"#, "T N 3 C Z"),
+        ("ALTER TABLE b.t ADD m INT DEFAULT 1; CREATE TABLE b.u (n INT)", "C C Z"),
         (r#"DROP SCHEMA b CASCADE; DROP TABLE "a.t" CASCADE"#, "C C Z"),
+        ("DROP TABLE b.u PURGE", "C Z"),
         ("UNDROP TABLE b.t", "3F000 Z"),
         ("CREATE SCHEMA b; UNDROP TABLE b.t", "C C Z"),
     ] {
@@ -200,6 +202,18 @@ async fn a_number_without_a_type_has_the_same_one_in_all_its_places() {
     client.say(b'P', "\0UPDATE t SET n = $1 / 12 WHERE n = $1\0\0\0");
     client.say(b'B', "\0\0\0\0\0\x01\0\0\0\x0230\0\0").say(b'E', [0; 5]).say(b'S', "").hear();
     assert_eq!(cluster.rows("SELECT n FROM t").await, json!([["2.50"]]));
+
+    cluster.ask("CREATE TABLE k (id INT PRIMARY KEY, ts TIMESTAMP, day DATE)").await;
+    cluster.ask("INSERT INTO k VALUES (1, NULL, '2026-01-01')").await;
+    let upsert =
+        "INSERT INTO k VALUES (1, $1) ON CONFLICT (id) DO UPDATE SET ts = $1 WHERE k.day < $1";
+    client.say(b'P', format!("\0{upsert}\0\0\0"));
+    client
+        .say(b'B', "\0\0\0\0\0\x01\0\0\0\x102026-01-01 12:00\0\0")
+        .say(b'E', [0; 5])
+        .say(b'S', "")
+        .hear();
+    assert_eq!(cluster.rows("SELECT count(ts) FROM k").await, json!([[1]]));
 }
 
 #[tokio::test]
