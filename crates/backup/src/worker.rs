@@ -283,16 +283,12 @@ impl Files {
     fn add(&mut self, task: &WritePart, rows: &Rows) -> Result<()> {
         let ListedBatch { entry, original } = &task.batches[self.remains.len()];
         self.remains.push(task.remains(self.remains.len(), rows));
+        // A batch outlasts its rows if a statement has rewritten them, or a restore has kept its identity.
+        let ends_with_its_rows = entry.zone_map.times.map(|it| it.last) == task.last_time(rows);
         let is_intact = !original.is_removed()
             && rows.count() == entry.rows as usize
-            && match task.table.is_keyed() {
-                // A restore may have kept its identity for longer than its rows.
-                true => {
-                    entry.part.is_none()
-                        || entry.zone_map.times.map(|it| it.last) == task.last_time(rows)
-                }
-                false => !entry.digest.is_of_remains(),
-            };
+            && ends_with_its_rows
+            && (task.table.is_keyed() || !entry.digest.is_of_remains());
         let record = |Placed { rows, positions }: &Placed| {
             let part = || model::Part {
                 batch_digest: entry.batch_digest(),

@@ -10,4 +10,4 @@
 
 **Test.** `a_replaced_holder_counts_until_it_has_given_back_the_last_copies`.
 
-**Cost.** Any silent worker holds up a give-up until it is started or retired.
+**Cost.** Any silent worker holds up a give-up until it is started or retired. If the manifest of an epoch is lost too, and the released copy has only some of its batches, those are not taken back, and the give-up is refused until that folder is moved away.

@@ -2,7 +2,7 @@
 
 use std::{sync::mpsc, thread::sleep, time::Duration};
 
-use serde_json::Value;
+use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::{
@@ -51,4 +51,27 @@ async fn a_slow_backup_has_every_batch_of_its_snapshot() {
         let counted = counted.lines().last().and_then(|line| line.parse::<u64>().ok());
         counted.is_some() && counted < rows.as_u64()
     });
+}
+
+#[tokio::test]
+async fn an_updated_row_lasts_as_long_as_its_first_batch_through_any_number_of_restores() {
+    let cluster = Cluster::start(1);
+    cluster
+        .ask(
+            "CREATE TABLE t (n INT, ts TIMESTAMP) WITH (time_column = 'ts', retention = '35 days')",
+        )
+        .await;
+    cluster
+        .ask(
+            "INSERT INTO t VALUES (1, now() - INTERVAL '40 days'), (2, now() - INTERVAL '10 days')",
+        )
+        .await;
+    cluster.ask("UPDATE t SET n = 3 WHERE n = 1").await;
+    for _ in 0..2 {
+        let folder = TempDir::new().unwrap();
+        super::back_up(&cluster, folder.path());
+        cluster.ask("DROP TABLE t PURGE").await;
+        super::restore(&cluster, folder.path()).unwrap();
+        assert_eq!(cluster.rows("SELECT n FROM t ORDER BY n").await, json!([[2], [3]]));
+    }
 }
