@@ -149,7 +149,8 @@ impl Times {
                 "the clocks of {name} skip {word:?}; if the file has no summer time, give --zone an offset"
             ),
             (AmbiguousOffset::Fold { .. }, None) => bail!(
-                "the clocks of {name} show {word:?} twice; write its offset after it, or add --repeated-hour"
+                "the clocks of {name} show {word:?} twice; write its offset after it, or add \
+                 --repeated-hour if the file has only one of those two hours"
             ),
             (_, Some(RepeatedHour::Later)) => instants.later()?,
             _ => instants.earlier()?,
