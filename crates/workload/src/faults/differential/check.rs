@@ -217,9 +217,7 @@ impl World {
         batches: &[Batch],
     ) -> Result<(), Complaint> {
         let Some(twin) = self.twin(asked, query, answer, batches).await? else { return Ok(()) };
-        // The rows of a keyed table may have expired in between.
-        let may_differ = asked.table.key.is_some() && asked.table.retention.is_some();
-        let is_comparable = asked.protocol == Protocol::Http && !may_differ;
+        let is_comparable = asked.protocol == Protocol::Http;
         if is_comparable && (answer.columns != twin.columns || exact(answer) != exact(&twin)) {
             return Err((Promise::Exact, format!("{answer:?}, but without the cache {twin:?}")));
         }
