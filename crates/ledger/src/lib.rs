@@ -63,7 +63,7 @@ pub use rules::{
     Advance, AlterTable, Claim, Clause, Commit, CountedRows, Dependencies, Epoch, ErasureStep,
     Fences, HandOver, HomeRequest, KeyChange, KeySearch, OLD_BACKUP_NOTE, Offset, Offsets, Outcome,
     Parts, Placed, RemainingKeys, Route, ShardStatus, Staged, Step, Takings, Transaction,
-    UPGRADE_NOTE, conflict, has_capacity_for, too_old,
+    UPGRADE_NOTE, conflict, has_capacity_for, retired, too_old,
 };
 pub use rules::{CheckedWrites, ClusterVersion, WriteSet};
 pub use scheduling_lag::is_slow_beside;

@@ -38,6 +38,8 @@ const DISK_THREADS: usize = 16;
 pub const STACK_BYTES: usize = Planner::STACK_BYTES + (2 << 20);
 /// How long the requests in hand may take to finish once the node is told to stop.
 const GRACE: Duration = Duration::from_secs(5);
+/// How long a retired gateway stays, since it may be the only one that `cluster retire` asks.
+const RETIRED_LINGER: Duration = Duration::from_secs(3);
 const UNDELETED_SORTS: &str = "sorts-undeleted";
 
 pub fn run(args: Args) -> Result<()> {
@@ -152,6 +154,10 @@ async fn serve(settings: &Settings) -> Result<()> {
         () = untethered(settings.tether.clone()) => return Ok(()),
         why = node.refused() => {
             node.outdated().map(|outdated| quarantine::leave_note(&host, outdated)).transpose()?;
+            if why == tallyfold_ledger::retired(me.id) && node.front().is_ok() {
+                draining.cancel();
+                sleep(RETIRED_LINGER).await;
+            }
             return Err(anyhow!(why).context("this node cannot go on"));
         }
         Err(why) = migrating => return Err(anyhow!(why).context("migrating this node's data")),

@@ -59,6 +59,14 @@ pub enum MembershipChange {
     Finalize(Version),
 }
 
+/// What a node is told that has left for good.
+pub fn retired(id: NodeId) -> Error {
+    Error::new(
+        Code::AlreadyExists,
+        format!("{id} has been retired, and can join only under a new id"),
+    )
+}
+
 impl Membership {
     pub(super) fn apply(&mut self, at: Snapshot, change: MembershipChange) -> Result<()> {
         match change {
@@ -116,10 +124,7 @@ impl Membership {
                 Code::AlreadyExists,
                 format!("the cluster knows {id} at {peer} in site {site:?} with {roles:?}"),
             )),
-            None if self.retired.contains(&id) => Err(Error::new(
-                Code::AlreadyExists,
-                format!("{id} has been retired, and can join only under a new id"),
-            )),
+            None if self.retired.contains(&id) => Err(retired(id)),
             None => Ok(false),
         }
     }

@@ -82,7 +82,7 @@ pub use gaps::Gap;
 pub use homes::{Home, HomeRequest, Homes, Placed, Stream};
 pub use keys::{KeySpans, RemainingKeys};
 pub use locks::{CheckedWrites, WriteSet};
-pub use membership::{Membership, MembershipChange};
+pub use membership::{Membership, MembershipChange, retired};
 pub(crate) use offsets::wrong_offset;
 pub use offsets::{Advance, OLD_BACKUP_NOTE, Offset, Offsets, ProducerOffsets, UPGRADE_NOTE};
 #[cfg(test)]

@@ -115,7 +115,15 @@ pub async fn accept_loss(State(app): Shared) -> Reply<Json<Value>> {
 }
 
 pub async fn retire(State(app): Shared, Path(id): Path<String>) -> Reply<Json<Value>> {
-    let retiring = app.node.front()?.retire(id.parse()?);
+    let (front, node) = (app.node.front()?, id.parse()?);
+    let retiring = async {
+        tokio::select! {
+            biased;
+            // The ledger does not send a node the entry that removes it, but refuses it from then on.
+            true = async { app.node.refused().await == tallyfold_ledger::retired(node) } => Ok(None),
+            awaited = front.retire(node) => awaited,
+        }
+    };
     Ok(Json(match within(TIMEOUT, Error::NO_LEDGER, retiring).await? {
         Some(awaited) => json!({"id": id, "member": true, "waiting_for": awaited}),
         None => json!({"id": id, "member": false}),

@@ -180,6 +180,18 @@ async fn only_a_member_that_the_cluster_can_spare_is_retired() {
     assert_eq!(cluster.local.nodes().unwrap().len(), 3);
 }
 
+#[tokio::test]
+async fn a_gateway_confirms_its_own_retirement() {
+    let cluster = Cluster::with_options(4, vec!["--gateways=4".into(), "--secure".into()]);
+    let token = cluster.token("create ann --rights admin");
+    let mut retire = cluster.command(&["cluster", "retire", "--node", "n0", "--url"]);
+    retire.arg(cluster.node(0).http.to_string());
+    let run =
+        retire.env("TALLYFOLD_CA", "certs/ca.pem").env("TALLYFOLD_TOKEN", token).output().unwrap();
+    assert_eq!(text(&run.stdout), "n0 has left the cluster\n", "{}", text(&run.stderr));
+    eventually("it has stopped", || !is_listening(cluster.node(0).http));
+}
+
 #[test]
 fn gateways_are_seeds_since_they_may_inherit_all_the_votes() {
     let cluster = Cluster::with_options(4, vec!["--gateways=4".into()]);
