@@ -193,11 +193,12 @@ impl Connection {
         if !open.is_empty() {
             let inferred = self.session.parameter_types(&mut self.link, &statement.sql).await?;
             for at in open {
-                if let Some(Some(shared @ (Date32 | Timestamp(..) | Decimal128(..) | Float64))) =
-                    inferred.get(at)
-                {
-                    types[at] = postgres_type(shared).oid;
-                }
+                types[at] = match inferred.get(at) {
+                    Some(Some(time @ (Date32 | Timestamp(..)))) => postgres_type(time).oid,
+                    // A mean of decimals is inferred as a double too, and a decimal loses nothing beside either.
+                    Some(Some(Decimal128(..) | Float64)) => postgres_type(&Decimal128(1, 0)).oid,
+                    _ => UNTYPED,
+                };
             }
         }
         Ok(types)

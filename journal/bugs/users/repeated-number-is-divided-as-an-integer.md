@@ -4,7 +4,7 @@
 
 **Cause.** Only a time was given one type for all its places.
 
-**Fix.** A number is too, if that type is a decimal or a double. That also holds in `ON CONFLICT` and `MERGE`.
+**Fix.** A number is a decimal in all of them, if it first meets a decimal or a double. That also holds in `ON CONFLICT` and `MERGE`.
 
 **Test.** The case, and `a_number_without_a_type_has_the_same_one_in_all_its_places` in `end_to_end`.
 

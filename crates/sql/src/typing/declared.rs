@@ -12,7 +12,7 @@ use datafusion::{
     logical_expr::{Distinct, Expr, LogicalPlan, utils::grouping_set_to_exprlist},
 };
 
-use crate::syntax::LABEL;
+use crate::{expand::call_of, syntax::LABEL};
 
 /// The declared type of the column at a position of a plan that is not yet typed, if it has one.
 #[recursive::recursive]
@@ -24,7 +24,15 @@ pub(crate) fn declared_type(step: &LogicalPlan, at: usize) -> Option<DataType> {
             of_value(&own.select_expr[at], Some(&own.input))
         }
         LogicalPlan::Aggregate(own) => {
-            of_value(grouping_set_to_exprlist(&own.group_expr).ok()?.get(at)?, Some(&own.input))
+            let of_part = |part| of_value(part, Some(&own.input));
+            match (at + own.aggr_expr.len()).checked_sub(own.schema.fields().len()) {
+                Some(nth) => {
+                    let call = call_of(&own.aggr_expr[nth])
+                        .filter(|it| matches!(it.func.name(), "min" | "max"))?;
+                    of_part(call.params.args.first()?).filter(DataType::is_integer)
+                }
+                None => of_part(grouping_set_to_exprlist(&own.group_expr).ok()?.get(at)?),
+            }
         }
         LogicalPlan::Values(own) => shared(own.values.iter().map(|row| match &row[at] {
             // This cast is DataFusion's own.

@@ -55,15 +55,18 @@ fn with_one_use(plan: LogicalPlan, usage: Use) -> Result<LogicalPlan> {
     with_uses(plan, &uses, false)
 }
 
-/// `uses` has the use of each of the step's columns. `is_stored` says that it lies in a view with stored states.
+/// `uses` has the use of each of the step's columns.
+///
+/// What goes into a view's stored states cannot vary with the query that reads them, but how they are finished can.
+/// So such a view is first marked by itself, and then once more as `is_stored`, down to its aggregate.
 #[recursive::recursive]
 fn with_uses(step: LogicalPlan, uses: &[Use], is_stored: bool) -> Result<LogicalPlan> {
-    let is_stored = is_stored || state_tables::is_mark(&step);
-    let makes_states = is_stored && matches!(step, LogicalPlan::Aggregate(_));
-    let reads_numerics = makes_states
-        && step.inputs()[0].exists(|it| {
-            Ok(it.expressions().iter().any(may_be_numeric) && !matches!(it, LogicalPlan::Filter(_)))
-        })?;
+    if state_tables::is_mark(&step) {
+        let marked = |view| with_uses(with_one_use(view, Use::Shown)?, uses, true);
+        return step.map_children(|view| marked(view).map(Transformed::yes)).data();
+    } else if is_stored && matches!(step, LogicalPlan::Aggregate(_)) {
+        return with_finishes(step, uses);
+    }
     let mut inputs = Inputs::of(&step);
     inputs.note_handed_on(&step, uses);
     let mut of_expressions = uses_of_expressions(&step, uses).into_iter();
@@ -71,17 +74,7 @@ fn with_uses(step: LogicalPlan, uses: &[Use], is_stored: bool) -> Result<Logical
     let has_terms = matches!(step, LogicalPlan::Aggregate(_) | LogicalPlan::Window(_));
     let step = step.map_expressions(|expr| {
         let name = (has_terms && !matches!(expr, Expr::GroupingSet(_))).then(|| names.save(&expr));
-        let usage = of_expressions.next().unwrap_or(Use::Decisive);
-        let expr = if makes_states && call_of(&expr).is_some() {
-            // What goes into a stored state cannot vary with the query that reads it, but how it is finished can.
-            let mut call = inputs.marked(expr.unalias(), Use::Shown, false)?;
-            if !reads_numerics && !may_be_numeric(&call) {
-                finish_for(&mut call, usage);
-            }
-            call
-        } else {
-            inputs.marked(expr, usage, false)?
-        };
+        let expr = inputs.marked(expr, of_expressions.next().unwrap_or(Use::Decisive), false)?;
         Ok(Transformed::yes(if let Some(name) = name { name.restore(expr) } else { expr }))
     });
     let mut inputs = inputs.0.into_iter().map(|(_, uses)| uses);
@@ -89,6 +82,27 @@ fn with_uses(step: LogicalPlan, uses: &[Use], is_stored: bool) -> Result<Logical
         with_uses(input, &inputs.next().unwrap_or_default(), is_stored).map(Transformed::yes)
     };
     step.data()?.map_children(below).data()
+}
+
+/// Has a marked aggregate's calls finished for these uses, as far as that leaves their states the same.
+fn with_finishes(aggregate: LogicalPlan, uses: &[Use]) -> Result<LogicalPlan> {
+    let makes_numerics = |step: &LogicalPlan| {
+        Ok(matches!(step, LogicalPlan::Projection(it) if it.expr.iter().any(may_be_numeric)))
+    };
+    if aggregate.exists(makes_numerics)? {
+        return Ok(aggregate);
+    }
+    let mut uses = uses_of_expressions(&aggregate, uses).into_iter();
+    let names = NamePreserver::new(&aggregate);
+    let finished = aggregate.map_expressions(|expr| match uses.next() {
+        Some(usage) if call_of(&expr).is_some() && !may_be_numeric(&expr) => {
+            let (name, mut call) = (names.save(&expr), expr.unalias());
+            finish_for(&mut call, usage);
+            Ok(Transformed::yes(name.restore(call)))
+        }
+        _ => Ok(Transformed::no(expr)),
+    });
+    finished.data()
 }
 
 /// The uses of a step's first expressions. Any others are decisive, as conditions are.

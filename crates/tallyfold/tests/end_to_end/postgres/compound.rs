@@ -202,6 +202,9 @@ async fn a_number_without_a_type_has_the_same_one_in_all_its_places() {
     client.say(b'P', "\0UPDATE t SET n = $1 / 12 WHERE n = $1\0\0\0");
     client.say(b'B', "\0\0\0\0\0\x01\0\0\0\x0230\0\0").say(b'E', [0; 5]).say(b'S', "").hear();
     assert_eq!(cluster.rows("SELECT n FROM t").await, json!([["2.50"]]));
+    client.say(b'P', "\0SELECT 7 FROM t HAVING avg(n) > $1 AND $1 + 0.2 = 0.3\0\0\0");
+    client.say(b'B', "\0\0\0\0\0\x01\0\0\0\x030.1\0\0").say(b'E', [0; 5]);
+    assert!(client.say(b'S', "").hear().contains(" 7 "));
 
     cluster.ask("CREATE TABLE k (id INT PRIMARY KEY, ts TIMESTAMP, day DATE)").await;
     cluster.ask("INSERT INTO k VALUES (1, NULL, '2026-01-01')").await;
