@@ -98,6 +98,10 @@ fn of_times(call: &Expr, typer: &Typer) -> Result<Option<(Expr, DataType)>> {
     let Some(function) = aggregate::function_in(&mut call).cloned() else { return Ok(None) };
     let arguments = match &mut call {
         _ if function.name() == MERGED || function.name() == "grouping" => return Ok(None),
+        // A plain count takes any type, and views have stored it apart from a count of the texts.
+        Expr::AggregateFunction(it) if function.name() == "count" && !it.params.distinct => {
+            return Ok(None);
+        }
         Expr::AggregateFunction(it) => &mut it.params.args,
         Expr::WindowFunction(it) => &mut it.params.args,
         _ => return Ok(None),

@@ -108,3 +108,11 @@ fn the_numbers_of_functions_and_operators_never_change() {
     assert_eq!(operators.join(","), OPERATORS);
     assert_eq!(Vec::from_iter((64..128).map(|tag| meaning(&[tag, 0]))).join(" "), FUNCTIONS);
 }
+
+/// A view's state table has a column for each measure, so two must not become one in a later release.
+#[test]
+fn a_count_of_times_is_not_one_of_their_texts() {
+    let query = Database::new().query("SELECT count(ts::time) a, count(ts::time::text) b FROM r");
+    let shape = &query.fragments[0].shape;
+    assert!(matches!(shape, tallyfold_sql::Shape::Groups { measures, .. } if measures.len() == 2));
+}
