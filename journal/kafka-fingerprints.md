@@ -15,6 +15,6 @@ An offset only rises, so the record's offset is in the high bits and 20 bits of 
 
 **When it is compared.** Comparing before each batch would double the fetches. Brokers cannot be replaced without a new connection, so the consumer compares at its start, and whenever the library's count of connections has risen. It does so for a partition only once that has brought a record, since one without a leader would hold up the others.
 
-**What proves nothing.** Retention or compaction may have taken the record. A missing record counts as lost only if the user may read the topic's settings, and they have no compaction. So a compacted topic that is put back from a copy can still go unnoticed. An offset from the earlier release gets its fingerprint with the partition's next record.
+**What proves nothing.** Retention or compaction may have taken the record. A first version called a missing record lost unless the topic's settings had compaction, and so stopped at a sound topic whose compaction had been turned off. Now something else must be found at that offset: a record, also an aborted one, or a transaction's marker, which only a search by time shows. A loss still goes unnoticed if compaction has emptied that offset, or if the marker there is no later than some record before it. An offset from the earlier release gets its fingerprint with the partition's next record.
 
 **Cost.** One ledger command for each partition and round with records, one more of a table's 65,536 offsets for each partition, and one fetch for each partition after a new connection.

@@ -6,7 +6,7 @@
 //! producer, and it is compared whenever a broker has been connected to anew.
 
 use anyhow::{Result, ensure};
-use krafka::ConsumerRecord;
+use krafka::{ConsumerRecord, consumer::IsolationLevel::ReadUncommitted};
 
 use super::{Partition, cluster::Cluster, mapping::lacks_its_time, scan::Scan, topic::Topic};
 
@@ -51,15 +51,16 @@ impl Fingerprint {
 
     async fn look_up(self, topic: &Topic, partition: Partition) -> Result<Found> {
         topic.check_reaches(partition, self.end(), topic.ends(&[partition]).await?[&partition])?;
-        let scan = Scan::of(topic, partition, self.end() - 1..self.end()).await?;
+        // A log that was filled anew may have an aborted record there.
+        let scan = Scan::of(topic, partition, self.end() - 1..self.end(), ReadUncommitted).await?;
         while !scan.has_ended().await {
             let Some(records) = scan.poll_with_empty().await? else { return Ok(Found::Unknown) };
             if let Some(record) = records.first() {
                 return Ok(if Self::of(record) == self { Found::Same } else { Found::Other });
             }
         }
-        // A log that was filled anew may have an aborted record there, or the end of a transaction.
-        Ok(if topic.may_be_compacted().await { Found::Unknown } else { Found::Other })
+        let is_taken = topic.has_entry_at(partition, self.end() - 1).await;
+        Ok(if is_taken { Found::Other } else { Found::Unknown })
     }
 }
 

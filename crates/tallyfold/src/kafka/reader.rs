@@ -108,11 +108,11 @@ pub struct Reader {
     all_partitions: usize,
 }
 
-/// One that reads committed records from where it is told to.
-pub async fn consumer_of(topic: &Topic) -> Result<Consumer> {
+/// One that reads from where it is told to.
+pub async fn consumer_of(topic: &Topic, isolation: IsolationLevel) -> Result<Consumer> {
     let of_each_broker = FETCH_BYTES / topic.leaders;
     let consumer = (topic.kafka.consumer_without_group())
-        .isolation_level(IsolationLevel::ReadCommitted)
+        .isolation_level(isolation)
         .auto_offset_reset(AutoOffsetReset::None)
         .enable_auto_commit(false)
         .metrics_push(false)
@@ -134,7 +134,7 @@ impl Reader {
         progress: Arc<Progress>,
     ) -> Result<Self> {
         topic.check_is_topic_of(cluster.offsets(&table).await?.keys())?;
-        let consumer = consumer_of(&topic).await?;
+        let consumer = consumer_of(&topic, IsolationLevel::ReadCommitted).await?;
         Ok(Self {
             args,
             topic,

@@ -3,7 +3,10 @@
 use std::ops::Range;
 
 use anyhow::Result;
-use krafka::{ConsumerRecord, KrafkaError, consumer::Consumer};
+use krafka::{
+    ConsumerRecord, KrafkaError,
+    consumer::{Consumer, IsolationLevel},
+};
 use tokio::time::sleep;
 
 use super::{
@@ -21,7 +24,7 @@ pub async fn may_have_records(
     if offsets.is_empty() {
         return Ok(false);
     }
-    let scan = Scan::of(topic, partition, offsets).await?;
+    let scan = Scan::of(topic, partition, offsets, IsolationLevel::ReadCommitted).await?;
     while !scan.has_ended().await {
         if scan.poll().await?.is_none_or(|records| !records.is_empty()) {
             return Ok(true);
@@ -39,8 +42,13 @@ pub struct Scan<'a> {
 }
 
 impl<'a> Scan<'a> {
-    pub async fn of(topic: &'a Topic, partition: Partition, offsets: Range<u64>) -> Result<Self> {
-        let consumer = consumer_of(topic).await?;
+    pub async fn of(
+        topic: &'a Topic,
+        partition: Partition,
+        offsets: Range<u64>,
+        isolation: IsolationLevel,
+    ) -> Result<Self> {
+        let consumer = consumer_of(topic, isolation).await?;
         let assign = || consumer.assign(&topic.name, vec![partition]);
         super::persist("finding a partition's leader", assign, KrafkaError::is_retriable).await?;
         consumer.seek(&topic.name, partition, offsets.start as i64).await?;

@@ -1,6 +1,7 @@
 //! What the brokers say about a topic: its identity, its partitions, and where their logs begin and end.
 
 use std::{
+    cmp::Ordering,
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
@@ -8,10 +9,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use krafka::{
     Kafka, KrafkaError,
-    admin::{
-        ConfigResource, DescribeConfigsOptions, DescribeTopicsOptions, ListOffsetsOptions,
-        OffsetForLeaderEpochOptions, OffsetSpec,
-    },
+    admin::{DescribeTopicsOptions, ListOffsetsOptions, OffsetForLeaderEpochOptions, OffsetSpec},
     auth::AuthConfig,
     consumer::TopicPartition,
     error::ErrorCode,
@@ -121,14 +119,26 @@ impl Topic {
         Ok((found.leader_epoch.try_into().ok(), end))
     }
 
-    /// Whether records may go from the middle of its logs. The user need not have the right to ask.
-    pub async fn may_be_compacted(&self) -> bool {
-        let (admin, resource) = (self.kafka.admin(), ConfigResource::topic(&self.name));
-        let described =
-            admin.describe_configs([resource.clone()], DescribeConfigsOptions::default());
-        let settings = described.await.ok().and_then(|mut all| all.remove(&resource)?.ok());
-        let policy = settings.into_iter().flatten().find(|it| it.name == "cleanup.policy");
-        policy.and_then(|it| it.value).is_none_or(|policy| policy.contains("compact"))
+    /// Whether a log is known to have anything at an offset, be it only the marker that ends a transaction.
+    /// No consumer is given those, but a search by time finds one that is later than all before it.
+    pub async fn has_entry_at(&self, partition: Partition, offset: u64) -> bool {
+        let key = TopicPartition::new(&self.name, partition);
+        let find = async |spec| {
+            let (admin, options) = (self.kafka.admin(), ListOffsetsOptions::default());
+            admin.list_offsets([(key.clone(), spec)], options).await.ok()?.remove(&key)?.ok()
+        };
+        let latest = find(OffsetSpec::MaxTimestamp).await.and_then(|it| it.timestamp);
+        let mut times = 0..latest.map_or(0, |it| it.saturating_add(1));
+        while !times.is_empty() {
+            let middle = times.start.midpoint(times.end);
+            let Some(found) = find(OffsetSpec::Timestamp(middle)).await else { break };
+            match (found.offset as u64).cmp(&offset) {
+                Ordering::Less => times.start = middle + 1,
+                Ordering::Equal => return true,
+                Ordering::Greater => times.end = middle,
+            }
+        }
+        false
     }
 
     /// The leader epoch that has written the offset just before this one.

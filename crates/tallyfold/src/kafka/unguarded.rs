@@ -8,6 +8,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use arrow::{array::RecordBatch, compute::concat_batches};
+use krafka::consumer::IsolationLevel;
 use tallyfold_client::Identity;
 use tallyfold_model::Digest;
 
@@ -133,7 +134,7 @@ async fn last_rows(
     offsets: Range<u64>,
     count: usize,
 ) -> Result<Option<RecordBatch>> {
-    let scan = Scan::of(topic, partition, offsets).await?;
+    let scan = Scan::of(topic, partition, offsets, IsolationLevel::ReadCommitted).await?;
     let schema = decoder.table.spec.arrow_schema();
     let mut last = RecordBatch::new_empty(schema.clone());
     while !scan.has_ended().await {
