@@ -128,8 +128,8 @@ pub struct KnownTable {
     defaults_version: Option<String>,
     /// Whether its batches could ever expire.
     pub has_times: bool,
-    /// Whether a later row replaces an earlier one, so that the order of its batches matters.
-    pub is_keyed: bool,
+    /// Its primary key. With one a later row replaces an earlier, so the order of its batches matters.
+    pub key: Option<Vec<String>>,
 }
 
 impl KnownTable {
@@ -144,7 +144,7 @@ impl KnownTable {
             version: table.version.clone(),
             defaults_version: table.defaults_version.clone(),
             has_times: table.time_column.is_some(),
-            is_keyed: table.primary_key.is_some(),
+            key: table.primary_key.clone(),
         })
     }
 
@@ -156,7 +156,7 @@ impl KnownTable {
             version: String::new(),
             defaults_version: None,
             has_times: false,
-            is_keyed: false,
+            key: None,
         }
     }
 

@@ -15,7 +15,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use anyhow::{Result, bail};
 
 use super::{
-    identity::{Record, changed},
+    identity::{Record, Span, changed},
     piece::{Piece, Rows},
 };
 
@@ -72,8 +72,10 @@ impl Cutter {
         let least_end = span.map_or(start, |span| span.end).max(start + 1);
         let next_span = self.saved.spans.range(least_end..).next().map(|(&next, _)| next);
         let next_cut = self.saved.cuts.range(least_end..).next().copied();
+        // A restored batch that has lost all its rows does not say how many those were, but half a line is one.
+        let is_lost_half = |span: &Span| span.end == start && !self.saved.halves(start).is_empty();
         let end = match span {
-            Some(span) if !span.may_be_longer() => Some(least_end),
+            Some(span) if !span.may_be_longer() || is_lost_half(span) => Some(least_end),
             _ => next_span.into_iter().chain(next_cut).min(),
         };
         let is_new = span.is_none();

@@ -74,10 +74,14 @@ impl Source {
         Self { label: plain(name), hash: hash.to_hex()[..16].into() }
     }
 
+    pub fn has_first_row(&self, first_row: &[u8]) -> bool {
+        Self::hashing(&self.label, first_row) == *self
+    }
+
     /// Whether it has this first row, or began as half of it.
     fn begins_like(&self, first_row: &[u8]) -> bool {
         let mut halves = (1..=first_row.len()).take(LONGEST_HALF_LINE);
-        Self::hashing(&self.label, first_row) == *self
+        self.has_first_row(first_row)
             || halves.any(|end| Self::of_open_line(&self.label, &first_row[..end]) == *self)
     }
 
@@ -117,6 +121,7 @@ pub struct Span {
     pub batch: BatchId,
     pub end: u64,
     pub digest: Digest,
+    pub snapshot: u64,
     pub is_removed: bool,
 }
 
@@ -156,6 +161,8 @@ pub struct Record {
     pub cuts: BTreeSet<u64>,
     /// The lengths that lines have had without their line break, by the number of rows before them.
     pub open_lines: BTreeMap<u64, Vec<usize>>,
+    /// The last snapshot at which SQL has written rows to the table.
+    pub last_statement: u64,
 }
 
 impl Record {
@@ -182,6 +189,8 @@ pub struct Saved {
     met: BTreeSet<Source>,
     /// The snapshot of each claim. A claim alone does not make a file known, since it may have lost.
     claims: BTreeMap<Source, u64>,
+    /// See [`Record::last_statement`].
+    last_statement: u64,
 }
 
 impl Saved {
@@ -199,6 +208,9 @@ impl Saved {
             let rows = identity.rows();
             let Identity { listed, digest, removed, .. } = identity;
             let Listed { producer, seq, snapshot, .. } = listed;
+            if producer.starts_with("sql-") {
+                saved.last_statement = saved.last_statement.max(snapshot);
+            }
             let ["load", label, hash, part] = producer.split('~').collect::<Vec<_>>()[..] else {
                 continue;
             };
@@ -218,7 +230,13 @@ impl Saved {
             }
             let digest = Digest(hex::FromHex::from_hex(digest)?);
             let end = seq.saturating_add(rows);
-            let span = Span { batch: BatchId { producer, seq }, end, digest, is_removed: removed };
+            let span = Span {
+                batch: BatchId { producer, seq },
+                end,
+                digest,
+                snapshot,
+                is_removed: removed,
+            };
             record.spans.insert(seq, span);
         }
         Ok(saved)
@@ -314,7 +332,8 @@ impl Saved {
     }
 
     pub fn record(&self, source: &Source) -> Record {
-        self.files.get(source).cloned().unwrap_or_default()
+        let record = self.files.get(source).cloned().unwrap_or_default();
+        Record { last_statement: self.last_statement, ..record }
     }
 
     pub fn record_mut(&mut self, source: &Source) -> &mut Record {

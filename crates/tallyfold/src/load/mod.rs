@@ -15,6 +15,7 @@ mod dialect;
 mod folders;
 mod forgotten;
 mod guess;
+mod half_line;
 mod identity;
 mod input;
 mod parquet;
@@ -153,8 +154,8 @@ impl Loader {
         }
         if let Some(place) = load.left_half() {
             bail!(
-                "{place} was saved as half a line, and that row has since been updated or deleted, so \
-                 it is not replaced. If the table still has it, correct it by hand.\n{summary}"
+                "{place} was saved as half a line, and cannot be replaced after an UPDATE, a DELETE or \
+                 an ALTER TABLE. If the table still has it, correct it by hand.\n{summary}"
             );
         }
         let (snapshot, seconds) = (load.snapshot(), began.elapsed().as_secs_f64());

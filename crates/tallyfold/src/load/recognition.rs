@@ -1,6 +1,6 @@
 //! Whether a file is one that has been loaded, a copy of one, or new. In doubt it is refused.
 
-use std::{collections::BTreeMap, iter, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Result, ensure};
 use arrow::{
@@ -8,8 +8,8 @@ use arrow::{
     compute::{concat_batches, take_record_batch},
     ipc::reader::StreamReader,
 };
-use tallyfold_client::{Client, Listed};
-use tallyfold_model::{BatchId, Code, TableSpec};
+use tallyfold_client::Client;
+use tallyfold_model::{BatchId, TableSpec};
 use tokio::time::sleep;
 
 use super::{
@@ -20,7 +20,6 @@ use super::{
     piece::Piece,
     stub::may_be_cut_from,
 };
-use crate::connect::is_refusal;
 
 /// A load that has claimed a file is taken to have stopped if so many listings lack its first batch.
 const MOST_LOOKS: u32 = 12;
@@ -90,7 +89,7 @@ impl Loader {
     ) -> Result<()> {
         let mut namesakes = saved.namesakes(source, &first_row.text);
         namesakes.retain(|(other, _)| wanted(other));
-        if let Some(other) = self.first_alike(input, &namesakes)? {
+        if let Some(other) = self.first_alike(input, first_row, &namesakes).await? {
             return Err(in_doubt("it begins like", other));
         }
         if first_row.is_open && !self.may_share_names {
@@ -162,20 +161,6 @@ impl Loader {
         Ok(found)
     }
 
-    /// Whether a saved batch is known to have had no row left at a snapshot.
-    pub(super) async fn was_empty(&self, batch: &BatchId, snapshot: u64) -> Result<bool> {
-        let batch =
-            &Listed { producer: batch.producer.clone(), seq: batch.seq, ..Listed::default() };
-        let fetch = |to: &Client| {
-            let to = to.clone();
-            async move { to.fetch_at(&self.table.spec.name, batch, None, snapshot).await }
-        };
-        match self.gateways.request(fetch).await.outcome {
-            Err(failure) if is_refusal(&failure, Code::Expired) => Ok(false),
-            body => Ok(parts_of(&body?)?.iter().all(|part| part.num_rows() == 0)),
-        }
-    }
-
     /// Fails if a file's only row may be the first of another, cut short. No hash can tell that.
     async fn check_is_no_stub(
         &self,
@@ -210,9 +195,10 @@ impl Loader {
 
     /// One of some files whose first batch this one begins with, or may, as that batch is not
     /// there to compare, or may have more rows than this file.
-    fn first_alike<'a>(
+    async fn first_alike<'a>(
         &self,
         input: &Input,
+        first_row: &FirstRow,
         files: &[(&'a Source, Option<&Span>)],
     ) -> Result<Option<&'a Source>> {
         if files.is_empty() {
@@ -220,9 +206,30 @@ impl Loader {
         }
         let pieces = self.first_pieces(input, files.iter().filter_map(|(_, first)| *first))?;
         let rows = sound_rows(&pieces, &self.table.spec)?.num_rows() as u64;
-        let is_alike =
-            |it: &Span| it.may_be_longer() || rows < it.end || self.begins_with(&pieces, it);
-        Ok(files.iter().find(|(_, first)| first.is_none_or(is_alike)).map(|(source, _)| *source))
+        for &(source, first) in files {
+            let Some(first) = first else { return Ok(Some(source)) };
+            if first.may_be_longer()
+                || rows < first.end
+                || self.begins_with(&pieces, first)
+                || source.has_first_row(&first_row.text)
+                    && self.is_read_otherwise(&pieces, first).await?
+            {
+                return Ok(Some(source));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Whether some pieces, which begin with the same text as a saved batch, do not give its first row. It was
+    /// then read with other flags or by another release, and its digest proves nothing.
+    async fn is_read_otherwise(&self, pieces: &[Piece], first: &Span) -> Result<bool> {
+        if first.is_removed {
+            return Ok(false);
+        }
+        let (Some(saved), left) = self.first_row_of(&first.batch).await? else { return Ok(false) };
+        let mut readings = self.table.declarations().filter_map(|it| sound_rows(pieces, &it).ok());
+        Ok(!readings
+            .any(|rows| is_among_first(&saved, &rows, first.end.saturating_sub(left) as usize)))
     }
 
     /// Fails if a file begins with the very rows of one of some first batches, or is too short for
@@ -243,12 +250,7 @@ impl Loader {
                 && is_shorter
                 && let (Some(saved), left) = self.first_row_of(&first.batch).await?
             {
-                // The rows before it may have been deleted.
-                let mut places =
-                    0..rows.num_rows().min(length.saturating_sub(left as usize).saturating_add(1));
-                is_alike = places.any(|at| {
-                    iter::zip(saved.columns(), rows.slice(at, 1).columns()).all(|(a, b)| a == b)
-                });
+                is_alike = is_among_first(&saved, &rows, length.saturating_sub(left as usize));
             }
             ensure!(
                 !is_alike,
@@ -282,7 +284,16 @@ impl Loader {
     }
 }
 
-fn parts_of(stream: &[u8]) -> Result<Vec<RecordBatch>> {
+/// Whether a saved row is the first of some, after at most so many that have been removed since.
+fn is_among_first(saved: &RecordBatch, rows: &RecordBatch, removed: usize) -> bool {
+    let named = saved.schema_ref().fields().iter().zip(saved.columns());
+    let pairs =
+        named.filter_map(|(field, saved)| Some((saved, rows.column_by_name(field.name())?)));
+    let mut places = 0..rows.num_rows().min(removed.saturating_add(1));
+    places.any(|at| pairs.clone().all(|(saved, column)| saved == &column.slice(at, 1)))
+}
+
+pub fn parts_of(stream: &[u8]) -> Result<Vec<RecordBatch>> {
     Ok(StreamReader::try_new(stream, None)?.collect::<Result<_, _>>()?)
 }
 

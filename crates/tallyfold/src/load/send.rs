@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use arrow::array::RecordBatch;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, future::ready, stream};
 use indicatif::ProgressBar;
@@ -18,6 +18,7 @@ use tokio::{sync::oneshot, task::spawn_blocking};
 use super::{
     Loader, MOST_JOBS,
     cutter::{Cutter, widest_alike},
+    half_line::Half,
     identity::{LISTING_TIMEOUT, Record, Saved, Source, Span, changed, in_doubt},
     piece::{Batch, Rows},
     ready::{Ready, Standing},
@@ -147,7 +148,7 @@ impl<'a> Load<'a> {
         let (mut awaited, mut has_sent_new) = (None, false);
         let sending = sound.map(|batch| {
             let new = batch.as_ref().ok().filter(|it| self.span_of(it).is_none());
-            let must_be_awaited = self.loader.table.is_keyed
+            let must_be_awaited = self.loader.table.key.is_some()
                 || new.is_some_and(|it| !replace(&mut has_sent_new, true) || !it.has_regular_end);
             let (is_saved, saving) = oneshot::channel();
             let previous = match must_be_awaited {
@@ -195,11 +196,11 @@ impl<'a> Load<'a> {
         let Ready { batch: Batch { rows, place, values, .. }, standing, .. } = ready;
         let known = self.span_of(ready);
         let mut batch = known.map_or_else(|| self.source.batch(rows.start), |it| it.batch.clone());
-        let mut replaced = None;
+        let (mut replaced, mut supersedes) = (None, false);
         if let (&Standing::Grown(bytes), Some(half)) = (standing, known) {
-            if !self.is_replaceable(&ready.batch, half).await? {
-                self.tally(&self.removed_rows, 1);
-                return Ok(half.clone());
+            match self.find_half(&ready.batch, half).await? {
+                Half::Taken => return Ok(self.leave(&ready.batch, half.clone())),
+                found => supersedes = found == Half::WithWholeKey,
             }
             replaced = Some(replace(&mut batch, self.source.grown_line(rows.start, bytes)));
         }
@@ -212,7 +213,19 @@ impl<'a> Load<'a> {
         };
         let sent = self.loader.without_dropped(values, given)?;
         let has_defaults = self.given.is_none();
-        let tried = self.loader.put(&batch, replaced.as_ref(), &sent, has_defaults).await?;
+        let mut tried = self.loader.put(&batch, replaced.as_ref(), &sent, has_defaults).await?;
+        if let Some(half) = known.filter(|_| replaced.is_some())
+            && tried.outcome.as_ref().is_err_and(|it| is_refusal(it, Code::Conflict))
+            && !self.has_rival_replaced(half).await?
+        {
+            // The cluster replaces no batch from before some alterations, nor one that an update has emptied.
+            let is_altered = self.is_altered_since(half);
+            if self.loader.is_empty(&half.batch, None).await? || is_altered && !supersedes {
+                return Ok(self.leave(&ready.batch, half.clone()));
+            } else if is_altered {
+                tried = self.loader.put(&batch, None, &sent, has_defaults).await?;
+            }
+        }
         let is_removed = known.is_some_and(|span| span.is_removed);
         let count = rows.end - rows.start;
         match tried.outcome {
@@ -221,12 +234,11 @@ impl<'a> Load<'a> {
                 self.snapshot.update(|newest| newest.max(snapshot));
                 // The ledger sees no rows, so it cannot refuse a replacement whose half has just been taken.
                 if let Some(half) = &replaced
-                    && self.loader.was_empty(half, snapshot - 1).await?
+                    && self.loader.is_empty(half, Some(snapshot - 1)).await?
                 {
                     self.retract(&batch).await?;
-                    self.left_half.get_or_init(|| ready.batch.place_of(1));
-                    self.tally(&self.removed_rows, 1);
-                    return Ok(Span { batch, end: rows.end, digest, is_removed: true });
+                    let span = Span { batch, end: rows.end, digest, snapshot, is_removed };
+                    return Ok(Span { is_removed: true, ..self.leave(&ready.batch, span) });
                 }
                 self.grown_rows.update(|rows| rows + u64::from(replaced.is_some()));
                 self.expired_rows.update(|rows| rows + expired_rows);
@@ -250,32 +262,43 @@ impl<'a> Load<'a> {
             Err(failure) if is_refusal(&failure, Code::Conflict) => return Err(changed_in(place)),
             Err(failure) => return Err(failure).with_context(in_doubt),
         }
-        Ok(Span { batch, end: rows.end, digest, is_removed })
+        Ok(Span { batch, end: rows.end, digest, snapshot: self.snapshot(), is_removed })
     }
 
-    /// Whether a line that has grown is to take the place of its half, which must still be in its batch.
-    /// After an `UPDATE` the table would have both, and after a `DELETE` the row would come back.
-    async fn is_replaceable(&self, line: &Batch, half: &Span) -> Result<bool> {
+    /// What has become of the half of a line that has grown.
+    async fn find_half(&self, line: &Batch, half: &Span) -> Result<Half> {
         // With no earlier row in common, only its name says that it is the same file.
         if line.rows.start == 0 && self.loader.alias.is_none() {
             let why = "its first row may have grown from the only row of";
             return Err(in_doubt(why, &self.source));
         } else if half.is_removed {
-            return Ok(false);
+            return Ok(Half::Taken);
         }
-        let has_passed = self.known.has_passed(line.rows.start);
-        match self.loader.first_row_of(&half.batch).await {
-            Ok((None, _)) if has_passed => Ok(false),
-            Ok((None, _)) => {
-                self.left_half.get_or_init(|| line.place_of(1));
-                Ok(false)
-            }
-            Err(error) if !error.downcast_ref().is_some_and(|it| is_refusal(it, Code::Expired)) => {
-                Err(error)
-            }
-            _ if has_passed => Err(changed_in(&line.place)),
-            _ => Ok(true),
+        let found = self.loader.find_half(half, &line.values, self.known.last_statement).await?;
+        if !self.known.has_passed(line.rows.start) {
+            return Ok(found);
         }
+        // An earlier run has seen the line's end. Unless that had to leave the half, the line was whole.
+        ensure!(found == Half::Taken || self.is_altered_since(half), changed_in(&line.place));
+        Ok(Half::Taken)
+    }
+
+    async fn has_rival_replaced(&self, half: &Span) -> Result<bool> {
+        let now = self.loader.list().await?.record(&self.source);
+        Ok(now.spans.get(&half.batch.seq).is_none_or(|it| it.batch != half.batch || it.is_removed))
+    }
+
+    fn is_altered_since(&self, span: &Span) -> bool {
+        span.snapshot <= self.loader.table.stored.history.last_altered().0
+    }
+
+    /// Passes over a line whose half cannot be replaced. The first run that does so has to say it.
+    fn leave(&self, line: &Batch, half: Span) -> Span {
+        if !half.is_removed && !self.known.has_passed(line.rows.start) {
+            self.left_half.get_or_init(|| line.place_of(1));
+        }
+        self.tally(&self.removed_rows, 1);
+        half
     }
 
     /// Saves the marks that a batch needs: of a cut at an irregular place, and of a line without its end.

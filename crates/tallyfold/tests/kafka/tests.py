@@ -7,7 +7,7 @@ import records
 from brokers import PASSWORD, USER, Brokers
 from cluster import BINARY, Cluster
 from confluent_kafka import Consumer as Librdkafka, TopicPartition
-from confluent_kafka.admin import AdminClient, ConfigResource, NewPartitions
+from confluent_kafka.admin import AdminClient, AlterConfigOpType, ConfigEntry, ConfigResource, NewPartitions
 from harness import Consumer, Pipe, eventually, same, says
 from relay import REFUSED, UNANSWERED, relay
 
@@ -132,8 +132,9 @@ def a_compacted_topic_has_gaps():
         return record.offset()
     eventually("the first record that compaction has left", first_offset_from_five, 90)
     # The last record that was read is gone, and nothing says any more that compaction took it.
-    topic = ConfigResource("topic", it.name, {"cleanup.policy": "delete"})
-    brokers.admin.alter_configs([topic])[topic].result()
+    policy = ConfigEntry("cleanup.policy", "delete", incremental_operation=AlterConfigOpType.SET)
+    topic = ConfigResource("topic", it.name, incremental_configs=[policy])
+    brokers.admin.incremental_alter_configs([topic])[topic].result()
     same(it.drain(), None)
     same(it.numbers(), [*range(5), *range(90, 101)])
 

@@ -108,3 +108,49 @@ async fn a_batch_that_is_too_large_for_the_cluster_is_halved() {
     says(load(&cluster, "a", csv(0..BATCH + 1).as_bytes(), &[]).unwrap(), "30,000 were there");
     holds_once_each(&cluster, BATCH + 1).await;
 }
+
+#[tokio::test]
+async fn half_a_line_that_was_written_anew_yields_only_to_its_own_key_and_never_stops_its_file() {
+    let cluster = Cluster::start(1);
+    let (update, rewrite) = ("UPDATE t SET ok = true", "ALTER TABLE t ADD tariff INT DEFAULT 1");
+    let (keyed, other) = ("PRIMARY KEY", "UPDATE t SET ok = true WHERE n = 11");
+    for (at, (key, statement, n)) in
+        [(keyed, update, 2), (keyed, rewrite, 2), (keyed, other, 22), ("", update, 2)]
+            .into_iter()
+            .enumerate()
+    {
+        cluster.ask("DROP TABLE IF EXISTS t PURGE").await;
+        let rest = "ok BOOLEAN, ts TIMESTAMP DEFAULT '2026-01-01', s TEXT DEFAULT 'it''s', x FLOAT8 DEFAULT 0.1";
+        cluster.ask(&format!("CREATE TABLE t (wh INT, n INT {key}, {rest})")).await;
+        load(&cluster, "a", b"wh,n\n5,11\n5,2", &[]).unwrap();
+        cluster.ask(statement).await;
+        if key.is_empty() {
+            assert!(cluster.run(&["backup", "--to", "backup"], b"").status.success());
+            cluster.ask("DROP TABLE t").await;
+            assert!(cluster.run(&["restore", "--from", "backup"], b"").status.success());
+        }
+        let grown = b"wh,n\n5,11\n5,22\n5,33\n";
+        assert_eq!(load(&cluster, "a", grown, &[]).is_ok(), n == 22, "{at}");
+        load(&cluster, "a", grown, &[]).unwrap();
+        let found = cluster.rows("SELECT count(*), sum(n)::int FROM t").await;
+        assert_eq!(found, json!([[3, 44 + n]]), "{at}");
+    }
+
+    cluster.ask("DROP TABLE t").await;
+    cluster.ask("CREATE TABLE t (n INT PRIMARY KEY, wh INT)").await;
+    load(&cluster, "a", b"n,wh\n1,100\n2,2", &[]).unwrap();
+    cluster.ask(rewrite).await;
+    for _ in 0..2 {
+        load(&cluster, "a", b"n,wh\n1,100\n2,200\n3,300\n", &[]).unwrap();
+        assert_eq!(cluster.rows("SELECT wh FROM t ORDER BY n").await, json!([[100], [200], [300]]));
+    }
+}
+
+#[tokio::test]
+async fn a_copy_that_is_read_otherwise_is_not_taken_for_a_new_file() {
+    let cluster = Cluster::start(1);
+    let file = "n,ts\n1,2026-01-05 10:00\n2,2026-01-05 11:00\n";
+    load(&cluster, "a", file.as_bytes(), &[]).unwrap();
+    says(load(&cluster, "a.1", file.as_bytes(), &["--zone=Europe/Berlin"]).unwrap_err(), "--as a");
+    load(&cluster, "b", file.replace("\n2,", "\n3,").as_bytes(), &[]).unwrap();
+}

@@ -1,0 +1,88 @@
+//! What has become of a row that was saved as half a line.
+//!
+//! The whole line replaces the half's batch, so the row must still be there. After an `UPDATE` the table
+//! would otherwise have both, and after a `DELETE` the row would come back.
+
+use anyhow::Result;
+use arrow::{array::RecordBatch, util::display::array_value_to_string};
+use tallyfold_client::{Client, Listed, QueryRequest};
+use tallyfold_model::{BatchId, Code};
+use tallyfold_sql::{full_name, quoted, quoted_name};
+
+use super::{Loader, identity::Span, recognition::parts_of};
+use crate::connect::is_refusal;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Half {
+    /// Its batch has it, unless it has expired.
+    InBatch,
+    /// The same, and it has the whole line's primary key. So that line supersedes it anyway.
+    WithWholeKey,
+    /// A statement has deleted it, or written it anew.
+    Taken,
+}
+
+impl Loader {
+    /// `last_statement` is the last snapshot at which SQL has written rows to the table.
+    pub(super) async fn find_half(
+        &self,
+        half: &Span,
+        line: &RecordBatch,
+        last_statement: u64,
+    ) -> Result<Half> {
+        let row = match self.first_row_of(&half.batch).await {
+            Err(error) if error.downcast_ref().is_some_and(|it| is_refusal(it, Code::Expired)) => {
+                return Ok(Half::InBatch);
+            }
+            fetched => fetched?.0,
+        };
+        let Some(row) = row else { return Ok(Half::Taken) };
+        Ok(match &self.table.key {
+            Some(key) if key.iter().all(|it| row.column_by_name(it) == line.column_by_name(it)) => {
+                Half::WithWholeKey
+            }
+            // A keyed table leaves an updated row in its batch, and adds a later version.
+            Some(_) if half.snapshot < last_statement && !self.has_row(&row).await? => Half::Taken,
+            _ => Half::InBatch,
+        })
+    }
+
+    async fn has_row(&self, row: &RecordBatch) -> Result<bool> {
+        let mut tests = Vec::new();
+        for (field, column) in row.schema_ref().fields().iter().zip(row.columns()) {
+            let name = quoted_name(field.name());
+            tests.push(match column.is_null(0) {
+                true => format!("{name} IS NULL"),
+                false => format!("{name} = {}", quoted(&array_value_to_string(column, 0)?)),
+            });
+        }
+        let table = full_name(&self.table.spec.name);
+        let request =
+            &QueryRequest::new(format!("SELECT 1 FROM {table} WHERE {}", tests.join(" AND ")));
+        let ask = |to: &Client| {
+            let to = to.clone();
+            async move { to.ask(request).await }
+        };
+        Ok(!self.gateways.request(ask).await.outcome?.rows.is_empty())
+    }
+
+    /// Whether a batch is known to have no row left at a snapshot, or else now.
+    pub(super) async fn is_empty(&self, batch: &BatchId, snapshot: Option<u64>) -> Result<bool> {
+        let batch =
+            &Listed { producer: batch.producer.clone(), seq: batch.seq, ..Listed::default() };
+        let table = &self.table.spec.name;
+        let fetch = |to: &Client| {
+            let to = to.clone();
+            async move {
+                match snapshot {
+                    Some(snapshot) => to.fetch_at(table, batch, None, snapshot).await,
+                    None => to.fetch(table, &batch.producer, batch.seq).await,
+                }
+            }
+        };
+        match self.gateways.request(fetch).await.outcome {
+            Err(failure) if !failure.is_retryable() => Ok(false),
+            body => Ok(parts_of(&body?)?.iter().all(|part| part.num_rows() == 0)),
+        }
+    }
+}
