@@ -13,6 +13,7 @@
 //!
 //! This crate must not know about rows.
 
+mod advisory;
 mod beat;
 mod changes;
 mod cluster;
@@ -49,6 +50,7 @@ mod ticks;
 mod time;
 mod version_marker;
 
+pub use advisory::{AdvisoryLock, AdvisoryLocks};
 pub use beat::{Arrival, Beat, RelativeBeat};
 pub use config::{Config, Storage};
 pub use directory::{Ceded, Claimed};

@@ -97,29 +97,6 @@ impl Locker {
         LockRequest { locker: self.clone(), asked: None }
     }
 
-    /// Takes an advisory lock for a session, unless another has it. The session's process id leads the lock's id.
-    pub async fn try_advisory_lock(&self, pid: i32, key: i64) -> Result<Option<Lock>> {
-        let wanted = WriteSet::advisory(key);
-        if !self.ledger.0.state(|state| state.locks.admit_advisory(&wanted)) {
-            return Ok(None);
-        }
-        Self { number: pid as u32, ..self.clone() }.request().try_take(vec![wanted]).await
-    }
-
-    /// The id of each advisory lock, with the process id of its session.
-    pub fn advisory_locks(&self) -> BTreeMap<u64, i32> {
-        self.ledger.0.state(|state| {
-            let advisory =
-                state.locks.held.iter().filter(|(_, (_, sets))| WriteSet::is_advisory(sets));
-            advisory.map(|(&id, _)| (id, (id >> 32) as i32)).collect()
-        })
-    }
-
-    /// Breaks a lock whose holder has gone.
-    pub async fn break_lock(&self, id: u64) {
-        self.ledger.unlock(id).await;
-    }
-
     /// A batch that was turned away comes again with the next tick. No new lock is taken until then, so
     /// that a stream of transactions cannot starve it.
     fn tables_with_waiting_batches(&self) -> Vec<TableId> {
@@ -219,7 +196,7 @@ impl Ledger {
     }
 
     /// If this fails, the lock is broken later.
-    async fn unlock(&self, id: u64) {
+    pub(crate) async fn unlock(&self, id: u64) {
         let _ = timeout(LONGEST_LOCK, self.submit_at_once(Command::Unlock(id))).await;
     }
 

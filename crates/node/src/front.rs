@@ -9,7 +9,7 @@ use tallyfold_host::{Budget, Host, Queue};
 use tallyfold_ingest::{
     Fetcher, Intake, KeyedBatch, Original, PlacementController, Receipt, Restored,
 };
-use tallyfold_ledger::{Advance, IdentitySet, Ledger, Locker, Offsets};
+use tallyfold_ledger::{Advance, AdvisoryLocks, IdentitySet, Ledger, Locker, Offsets};
 use tallyfold_model::{BatchId, Catalog, NodeId, Result, Snapshot, Table};
 use tallyfold_net::Net;
 use tallyfold_query::Gateway;
@@ -34,6 +34,7 @@ pub struct Front {
     pub activity: Activity,
     pub(crate) ledger: Ledger,
     pub(crate) locker: Locker,
+    pub(crate) advisory_locks: AdvisoryLocks,
     pub(crate) host: Host,
     pub(crate) sandboxed: Arc<Sandboxed>,
     pub(crate) checks: tallyfold_ingest::CheckEvaluator,

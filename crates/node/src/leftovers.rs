@@ -59,7 +59,7 @@ impl Front {
 
     /// `last_seen` has, for each lock, when its session was last known to be alive.
     async fn break_abandoned_locks(&self, last_seen: &mut BTreeMap<u64, Instant>) {
-        let locks = self.locker.advisory_locks();
+        let locks = self.advisory_locks.all();
         last_seen.retain(|id, _| locks.contains_key(id));
         let mut alive = BTreeSet::new();
         if last_seen.values().any(|seen| seen.elapsed() > LONGEST_ABSENCE / 2) {
@@ -70,8 +70,11 @@ impl Front {
             let seen = last_seen.entry(id).or_insert_with(Instant::now);
             if alive.contains(&pid) {
                 *seen = Instant::now();
-            } else if seen.elapsed() > LONGEST_ABSENCE {
-                self.locker.break_lock(id).await;
+            }
+            // A request that was sent twice may have been granted again after its release.
+            let is_stray = self.activity.has_session(pid) && !self.advisory_locks.is_tracked(id);
+            if is_stray || seen.elapsed() > LONGEST_ABSENCE {
+                self.advisory_locks.break_lock(id).await;
             }
         }
     }

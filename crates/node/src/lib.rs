@@ -220,6 +220,7 @@ impl Node {
                     controller,
                     ledger: ledger.clone(),
                     locker: tallyfold_ledger::Locker::start(ledger.clone()),
+                    advisory_locks: tallyfold_ledger::AdvisoryLocks::new(ledger.clone()),
                     host: host.clone(),
                     sandboxed: planner.sandboxed().clone(),
                     checks: ingest.checks.clone(),

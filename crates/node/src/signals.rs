@@ -1,6 +1,6 @@
 //! Carries out the [`Signal`]s of a query about the system: it stops statements, and takes advisory locks.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch, StringArray},
@@ -16,6 +16,8 @@ use crate::{Front, Writes, activity::Viewer, system::bug};
 
 /// The rows of a query with signals are all held at once.
 const MOST_BYTES: usize = 4 << 20;
+/// A client waits no longer for the release of its locks, so that it can roll back during an outage.
+const LONGEST_RELEASE: Duration = Duration::from_secs(10);
 
 /// The process id of a session, and its open transaction.
 pub(crate) type Holder<'a> = Option<(i32, &'a mut Writes)>;
@@ -30,6 +32,12 @@ pub(crate) fn outcome_type(signal: &Signal) -> DataType {
 }
 
 impl Front {
+    /// Waits until others can take the advisory locks that a session no longer holds. If the ledger is out
+    /// of reach, they are released once it is back.
+    pub async fn await_unlocks(&self, pid: i32) {
+        tokio::time::timeout(LONGEST_RELEASE, self.advisory_locks.released(pid)).await.ok();
+    }
+
     /// Acts on the numbers in each signal's column, and puts the outcomes in their place.
     pub(crate) async fn send_signals(
         &self,
@@ -100,14 +108,13 @@ impl Front {
         };
         let (pid, writes) = holder.as_mut().ok_or_else(alone)?;
         // A lock that has just been let go must not look taken.
+        self.advisory_locks.released(*pid).await;
         self.ledger.newest().await?;
         for key in Vec::from_iter(keys.iter().flatten()) {
-            while !writes.holds_lock(key) {
-                match self.locker.try_advisory_lock(*pid, key).await? {
-                    Some(lock) => writes.hold_lock(key, lock)?,
-                    None if waits => self.pause().await,
-                    None => break,
-                }
+            if !writes.holds_lock(key)
+                && let Some(lock) = self.advisory_locks.take(*pid, key, waits).await?
+            {
+                writes.hold_lock(key, lock)?;
             }
         }
         Ok(match waits {

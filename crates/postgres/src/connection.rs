@@ -123,7 +123,7 @@ impl Connection {
             match outcome {
                 Err(report) if report.severity == Severity::Fatal => return Err(report),
                 Err(report) => {
-                    self.session.note_error();
+                    self.session.note_error().await;
                     self.link.send(self.session.qualify(report).into()).await?;
                     self.link.flush().await?;
                 }

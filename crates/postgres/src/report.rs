@@ -133,6 +133,7 @@ impl From<Error> for Report {
             Code::Forbidden => "42501",
             Code::WouldGoBackwards | Code::SerializationFailure => "40001",
             Code::InDoubt => "08007",
+            Code::Overloaded if says("advisory locks") => "53200",
             Code::Overloaded => "53000",
             Code::Unavailable => "58000",
             Code::Timeout | Code::Cancelled => "57014",

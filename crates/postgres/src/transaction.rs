@@ -214,11 +214,24 @@ impl Transaction {
             cursor.statements_before < self.savepoints[position].statements_run
         });
         self.portals.retain(|_, it| it.portals_before < self.savepoints[position].portals_bound);
-        let undone = std::mem::replace(&mut self.writes, self.savepoints[position].writes.clone());
-        self.reads.note_unwritten(|table| undone.has_more_keys_than(&self.writes, table.id));
+        self.undo_writes();
         *settings = self.savepoints[position].settings.clone();
         self.status = TransactionStatus::Transaction;
         Ok(())
+    }
+
+    /// Takes note of an error. Nothing since the last savepoint can commit any more, so as in PostgreSQL
+    /// its locks and rows are let go at once.
+    pub fn abort(&mut self) {
+        self.status = TransactionStatus::Error;
+        self.undo_writes();
+    }
+
+    /// Takes back what it has written and locked since its last savepoint.
+    fn undo_writes(&mut self) {
+        let kept = self.savepoints.last().map(|it| it.writes.clone()).unwrap_or_default();
+        let undone = std::mem::replace(&mut self.writes, kept);
+        self.reads.note_unwritten(|table| undone.has_more_keys_than(&self.writes, table.id));
     }
 
     fn position_of(&self, name: &str) -> Result<usize> {

@@ -16,6 +16,8 @@ use tallyfold_model::{Code, Error, Snapshot, TableId, TimeSpan};
 
 /// Every batch's commit looks through them all.
 const MOST_LOCKS: usize = 256;
+/// Clients must leave half of the locks, and half of the queue, to the commits.
+pub const MOST_ADVISORY_LOCKS: usize = MOST_LOCKS / 2;
 const ADVISORY: TableId = TableId(u32::MAX);
 
 /// The rows of one table that a write may concern.
@@ -62,7 +64,7 @@ impl WriteSet {
         Self::during(ADVISORY, Some(TimeSpan { first: key, last: key }))
     }
 
-    /// Whether a lock is advisory. Its client holds it, so it lasts for as long as that client's session.
+    /// Whether a lock is advisory. Its client holds it, so it lasts for as long as that client's transaction.
     pub(crate) fn is_advisory(sets: &[Self]) -> bool {
         sets.iter().any(|it| it.table == ADVISORY)
     }
@@ -128,9 +130,22 @@ impl Locks {
         is_free
     }
 
-    /// Whether an advisory lock is free. Clients must leave half of all locks for the commits.
-    pub fn admit_advisory(&self, wanted: &WriteSet) -> bool {
-        self.held.len() < MOST_LOCKS / 2 && !self.exclude(wanted, None)
+    /// Whether there is space for one more advisory lock.
+    pub fn may_grant_advisory(&self) -> bool {
+        let held = self.held.values().filter(|(_, sets)| WriteSet::is_advisory(sets));
+        held.count() < MOST_ADVISORY_LOCKS
+    }
+
+    /// The same for a request in the queue. One that finds no space waits outside it.
+    pub fn may_queue_advisory(&self, id: u64) -> bool {
+        self.waiting.len() < MOST_ADVISORY_LOCKS && self.may_queue(id)
+    }
+
+    /// The advisory locks, and the requests for such.
+    pub fn advisory(&self) -> impl Iterator<Item = u64> {
+        let held = self.held.iter().map(|(id, (_, sets))| (id, sets));
+        let all = held.chain(self.waiting.iter().map(|(id, sets)| (id, sets)));
+        all.filter(|(_, sets)| WriteSet::is_advisory(sets)).map(|(&id, _)| id)
     }
 
     /// Whether a request has no place in the queue yet, and could get one.

@@ -81,7 +81,7 @@ pub use future_rows::FutureRows;
 pub use gaps::Gap;
 pub use homes::{Home, HomeRequest, Homes, Placed, Stream};
 pub use keys::{KeySpans, RemainingKeys};
-pub use locks::{CheckedWrites, WriteSet};
+pub use locks::{CheckedWrites, MOST_ADVISORY_LOCKS, WriteSet};
 pub use membership::{Membership, MembershipChange, retired};
 pub(crate) use offsets::wrong_offset;
 pub use offsets::{Advance, OLD_BACKUP_NOTE, Offset, Offsets, ProducerOffsets, UPGRADE_NOTE};

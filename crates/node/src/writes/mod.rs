@@ -38,7 +38,7 @@ use std::{
 use arrow::array::AsArray;
 use futures::TryStreamExt;
 use tallyfold_ingest::StagedBatch;
-use tallyfold_ledger::{AlterTable, Lock, Step, Transaction, WriteSet};
+use tallyfold_ledger::{AdvisoryLock, AlterTable, Step, Transaction, WriteSet};
 use tallyfold_model::{Code, Error, Result, Snapshot, Span, Table, TableId, TimeSpan, Version};
 use tallyfold_query::{Answer, Overlay, QueryRequest};
 use tallyfold_sql::{FIRST_FLAW, Verb};
@@ -65,7 +65,7 @@ pub struct Writes {
     /// The most recent first.
     inserts: Vec<repeated::Kept>,
     /// Its advisory locks, by their keys.
-    locks: BTreeMap<i64, Arc<Lock>>,
+    locks: BTreeMap<i64, Arc<AdvisoryLock>>,
 }
 
 /// The rows that a transaction has added to one table.
@@ -114,7 +114,7 @@ impl Writes {
     }
 
     /// Keeps an advisory lock to its end, and lets it commit only if nobody has broken that.
-    pub(crate) fn hold_lock(&mut self, key: i64, lock: Lock) -> Result<()> {
+    pub(crate) fn hold_lock(&mut self, key: i64, lock: AdvisoryLock) -> Result<()> {
         self.steps.push(Step::StillLocked(lock.id()))?;
         self.locks.insert(key, lock.into());
         Ok(())

@@ -19,8 +19,15 @@ const MOST_READ_BYTES: usize = 16 << 20;
 
 /// A transaction's rows as they were when one of its statements began.
 pub(crate) struct RowsSoFar {
-    pub writes: Writes,
-    pub intake: Intake,
+    writes: Writes,
+    intake: Intake,
+}
+
+impl RowsSoFar {
+    /// It may outlive its transaction in a result that is half read, so it shares no lock.
+    pub fn new(writes: &Writes, intake: Intake) -> Self {
+        Self { writes: Writes { rows: writes.rows.clone(), ..Writes::default() }, intake }
+    }
 }
 
 impl OwnRows for RowsSoFar {

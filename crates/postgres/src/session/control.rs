@@ -56,11 +56,17 @@ impl Session {
     }
 
     /// Rolls an implicit transaction back. An explicit one waits for the client to do that.
-    pub fn note_error(&mut self) {
+    pub async fn note_error(&mut self) {
         match self.transaction.is_explicit() {
-            true => self.transaction.status = TransactionStatus::Error,
+            true => self.transaction.abort(),
             false => self.roll_back(),
         }
+        self.await_unlocks().await;
+    }
+
+    /// A client that hears of the end of its transaction may count on its advisory locks being free.
+    async fn await_unlocks(&self) {
+        self.door.front.await_unlocks(self.pid).await;
     }
 
     pub(super) async fn control(&mut self, link: &mut Link, control: Control<'_>) -> Result<Rows> {
@@ -90,6 +96,7 @@ impl Session {
             }
             Control::RollbackTo(name) => {
                 self.transaction.roll_back_to(name, &mut self.settings)?;
+                self.await_unlocks().await;
                 Ok(Rows::none("ROLLBACK"))
             }
         }
@@ -135,6 +142,7 @@ impl Session {
             "COMMIT"
         } else {
             self.roll_back();
+            self.await_unlocks().await;
             "ROLLBACK"
         };
         if let Some(last) = chained {
@@ -172,6 +180,7 @@ impl Session {
             self.cancel.forget();
         }
         self.transaction = Transaction::implicit(&mut self.settings);
+        self.await_unlocks().await;
         Ok(completion)
     }
 

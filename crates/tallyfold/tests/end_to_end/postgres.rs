@@ -1,5 +1,6 @@
 //! The PostgreSQL port, message by message. Real clients are tried in `crates/postgres/clients`.
 
+mod advisory_locks;
 mod compound;
 mod drivers;
 mod limits;
