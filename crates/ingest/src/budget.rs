@@ -13,7 +13,23 @@ pub fn admit(budget: &Budget, bytes: usize) -> Result<Reservation> {
     })
 }
 
-/// Waits for space, for a batch whose client cannot send it again.
+/// Waits for space, for a batch whose client cannot send it again. All such batches share half of the
+/// budget, since nothing is [admitted](admit) while any waits for the whole.
 pub async fn wait_for(budget: &Budget, bytes: usize) -> Reservation {
-    budget.reserve(bytes + OVERHEAD_BYTES).await
+    budget.portion(Some(0), budget.total_bytes() / 2).reserve(bytes + OVERHEAD_BYTES).await
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn batches_that_wait_leave_space_for_those_that_cannot() {
+        let budget = Budget::new(64 << 20);
+        let mut staged = Vec::from_iter((0..20).map(|_| Box::pin(wait_for(&budget, 8 << 20))));
+        let served = Vec::from_iter(staged.iter_mut().filter_map(|it| it.now_or_never()));
+        assert!(!served.is_empty() && admit(&budget, 1 << 20).is_ok());
+    }
 }

@@ -44,7 +44,10 @@ pub use copies::ask_holder;
 pub use dictionaries::Dictionaries;
 pub use expiry::serve_folds;
 pub use fetcher::{CopyDecoder, Fetcher};
-pub use intake::{Intake, KeyedBatch, Original, Receipt, Restored, StagedBatch, with_token};
+pub use intake::{
+    CopiedRows, Intake, KeyedBatch, Original, Provenance, Receipt, Restored, StagedBatch,
+    with_token,
+};
 pub use permits::{Permit, Permits};
 pub use positions::Placed;
 pub use relay::Relay;
@@ -89,6 +92,11 @@ pub struct Config {
 }
 
 impl Config {
+    /// How long what a client keeps open may hold up an erasure: half of the time for its rewriting.
+    pub fn erasure_grace(&self) -> Duration {
+        self.erase_within / 6
+    }
+
     /// The default for [`Self::largest_batch_bytes`]. A batch of this size can be restored on any node.
     pub const USUAL_BATCH_BYTES: usize = 64 << 20;
 }

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, num::NonZeroU64, sync::Arc};
 
 use tallyfold_model::{
     Amount, Attempt, BatchId, Code, Entry, Error, LostBatches, PartitionId, Removals, Result,
-    RetentionWatermark, Shard, Snapshot, Span, TableId, Tombstone,
+    RetentionWatermark, Shard, Snapshot, Span, TableId, TimeSpan, Tombstone,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -85,6 +85,14 @@ impl TableRemovals {
                 gap.first_saved <= batch.snapshot && times.is_none_or(|(a, b)| a.overlaps(b))
             })
         })
+    }
+
+    /// Whether the erasure has begun of rows at some times that were removed after a snapshot.
+    pub fn is_erasing_since(&self, at: Snapshot, times: TimeSpan) -> bool {
+        let erasing = self.erasing();
+        let gaps = self.node.state(|state| state.removals.gaps.get(&self.table).cloned());
+        let gaps = gaps.filter(|_| at < erasing);
+        gaps.is_some_and(|it| it.since(at, Some(times)).any(|gap| gap.first_removed <= erasing))
     }
 
     /// The oldest snapshot that erasure has left whole.

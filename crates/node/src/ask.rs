@@ -132,7 +132,11 @@ impl Front {
         let mut listing = self.activity.list(&mut request, &caller);
         let (work, stop) = (listing.work().clone(), listing.stop().clone());
         let answering = work.run(self.answer_listed(writes, request, caller, &mut listing).boxed());
-        let outcome = stop.run_until_cancelled(answering).await.unwrap_or_else(|| Err(stopped()));
+        let outcome = tokio::select! {
+            biased;
+            outcome = answering => outcome,
+            why = stop.clone().stopped() => Err(why),
+        };
         let outcome = outcome.map_err(|error| commit_sent.qualify(error));
         let (mut answer, facts) = outcome.inspect_err(|error| listing.end(Some(error)))?;
 
@@ -151,9 +155,8 @@ impl Front {
         };
         answer.rows = stream::poll_fn(noting).boxed();
         if !is_whole {
-            let end = timeout_at(deadline, stop.cancelled_owned());
-            answer.rows =
-                expiring(answer.rows, end.map(|it| it.map_or(late, |()| stopped())), &self.host);
+            let end = timeout_at(deadline, stop.stopped());
+            answer.rows = expiring(answer.rows, end.map(|it| it.unwrap_or(late)), &self.host);
         }
         Ok((answer, facts))
     }
@@ -295,13 +298,6 @@ impl Front {
             is_read: true,
         })
     }
-}
-
-fn stopped() -> Error {
-    Error::new(
-        Code::Cancelled,
-        "the statement was stopped by pg_cancel_backend or pg_terminate_backend",
-    )
 }
 
 #[cfg(test)]

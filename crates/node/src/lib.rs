@@ -15,6 +15,7 @@ mod activity;
 mod ask;
 mod bearer;
 mod cadence;
+mod erasure;
 mod expiring;
 mod facts;
 mod front;
@@ -33,11 +34,11 @@ use futures::{FutureExt, future::BoxFuture};
 use tallyfold_backup::{Backups, PartWorker};
 use tallyfold_host::{Host, Queue};
 use tallyfold_ingest::{
-    CheckEvaluator, Dictionaries, Fetcher, Intake, PlacementController, PredicateCompiler,
-    ProbeKeyErasure, Relay, Replica, serve_folds,
+    CheckEvaluator, Dictionaries, Fetcher, Intake, PlacementController, PredicateCompiler, Relay,
+    Replica, serve_folds,
 };
 use tallyfold_ledger::{Follower, Ledger, Outdated, Storage};
-use tallyfold_model::{Code, Error, Member, Result, Rights, Snapshot, TokenHash};
+use tallyfold_model::{Code, Error, Member, Result, Rights, TokenHash};
 use tallyfold_net::Net;
 use tallyfold_query::{Gateway, Memory, QueryConfig, Worker, compile_predicate};
 use tallyfold_sql::Planner;
@@ -231,18 +232,9 @@ impl Node {
                 }
             });
             if let Some(front) = node.front.clone() {
+                front.intake.serve_expiries(front.locker.clone());
+                front.serve_erasures(ingest.erasure_grace());
                 host.spawn(front.keep_clearing_leftovers());
-            }
-            if let Some(Front { gateway, controller, intake, locker, .. }) = node.front.clone() {
-                intake.serve_expiries(locker);
-                net.serve(move |_, ProbeKeyErasure(table)| {
-                    let (gateway, may_linger) =
-                        (gateway.clone(), controller.may_have_quarantined(table));
-                    async move {
-                        let erased = gateway.erase_keys(table).await?;
-                        Ok(if may_linger { Snapshot::EMPTY } else { erased })
-                    }
-                });
             }
             node.intake = node.front.as_ref().map(|front| front.intake.clone());
             node.tokens = Some(Tokens::in_ledger(&net, host.clone(), ledger.clone()));

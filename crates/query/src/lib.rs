@@ -49,7 +49,7 @@ pub use gateway::{
     Answer, CachedRows, CommitSent, EncodedRows, Gateway, Missing, OnUnreachable, Overlay, OwnRows,
     QueryRequest, ReadSet, RefreshSharing, Stats, authorize_step, check_renames, shape_of,
 };
-pub use log::QueryId;
+pub use log::{QueryId, StatementLine};
 pub use memory::Memory;
 pub use messages::Edge;
 pub use predicate::{compile_predicate, predicate_among};

@@ -74,6 +74,38 @@ impl Line {
     }
 }
 
+/// The line of a statement, whose outcome may be known only after the gateway has answered: a write has
+/// yet to be carried out then. Clones share the line.
+#[derive(Clone, Default)]
+pub struct StatementLine(Arc<Mutex<Option<Line>>>);
+
+impl StatementLine {
+    /// Begins it, unless an earlier try of the statement has.
+    pub(crate) fn begin(&self, line: impl FnOnce() -> Line) {
+        self.0.lock().get_or_insert_with(line);
+    }
+
+    pub(crate) fn note<T>(&self, result: Result<T>) -> Result<T> {
+        match &mut *self.0.lock() {
+            Some(line) => line.note(result),
+            None => result,
+        }
+    }
+
+    /// Writes it, with the outcome that the client is told.
+    pub fn finish(&self, outcome: Result<()>) {
+        if let Some(mut line) = self.0.lock().take() {
+            line.note(outcome).ok();
+        }
+    }
+}
+
+impl fmt::Debug for StatementLine {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("StatementLine")
+    }
+}
+
 impl Drop for Line {
     fn drop(&mut self) {
         let Self { log, query, part, sql, began, outcome } = self;

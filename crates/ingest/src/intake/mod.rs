@@ -51,7 +51,8 @@ pub use self::{
     relayed::with_token,
     restore::Original,
     restore_keyed::{KeyedBatch, Restored},
-    stage::StagedBatch,
+    stage::{Provenance, StagedBatch},
+    writer::CopiedRows,
 };
 use crate::{Config, Dictionaries, Format, Relay, budget::admit, expiry::Coordinator};
 
@@ -122,7 +123,7 @@ impl Intake {
         ledger: Ledger,
         dictionaries: Option<Dictionaries>,
     ) -> Self {
-        let writer = Writer::start(&host, net.clone(), ledger.clone());
+        let writer = Writer::start(&host, net.clone(), ledger.clone(), config.erasure_grace());
         relayed::serve(&net, &ledger, &writer);
         relayed_keys::serve(&net, &ledger);
         Self::start(config, host, net, LedgerClient::Gateway { ledger, writer }, dictionaries)

@@ -25,7 +25,7 @@ use tallyfold_store::{Erasure, Wanted};
 use super::{
     Intake, Shared,
     write::{Copier, Copies, Parcel, Transfer},
-    writer::OpenAttempt,
+    writer::{CopiedRows, OpenAttempt},
 };
 use crate::{
     Format, Permit, Placed, budget,
@@ -41,13 +41,35 @@ pub struct StagedBatch {
     copies: Copies,
     /// The table as the transaction saw it.
     table: Arc<Table>,
-    lasts_until: Option<i64>,
+    provenance: Provenance,
+}
+
+/// What a batch of updated rows takes over from the rows that they replace.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Provenance {
+    /// The batch lasts as if it also had a row of this time.
+    pub lasts_until: Option<i64>,
+    /// An erasure of these does not spare the batch.
+    pub copied: Option<CopiedRows>,
+}
+
+impl Provenance {
+    /// What a transaction is told whose batch has been given up, or may not be staged.
+    pub fn overtaken_by_erasure() -> Error {
+        let message = "an erasure could not wait for the rows that this transaction has written";
+        Error::new(Code::SerializationFailure, message)
+    }
 }
 
 impl StagedBatch {
-    /// The time that it was [given](Intake::stage_until) to expire by, if any.
+    /// The time that it was given to expire by, if any.
     pub fn lasts_until(&self) -> Option<i64> {
-        self.lasts_until
+        self.provenance.lasts_until
+    }
+
+    fn require_kept(&self) -> Result<()> {
+        let is_given_up = self.copies.attempts.iter().any(OpenAttempt::is_given_up);
+        (!is_given_up).then_some(()).ok_or_else(Provenance::overtaken_by_erasure)
     }
 
     /// What the transaction must ask of the ledger: one commit for each part.
@@ -113,15 +135,15 @@ impl Intake {
     /// The batches of a keyed table count in the order in which these calls are first polled, once
     /// they have been through [`Self::restage`].
     pub async fn stage(&self, table: &Arc<Table>, rows: RecordBatch) -> Result<StagedBatch> {
-        self.stage_until(table, rows, None).await
+        self.stage_updated(table, rows, Provenance::default()).await
     }
 
-    /// The same for a batch that lasts as if it also had a row of this time.
-    pub async fn stage_until(
+    /// The same for rows that may replace others.
+    pub async fn stage_updated(
         &self,
         table: &Arc<Table>,
         rows: RecordBatch,
-        lasts_until: Option<i64>,
+        provenance: Provenance,
     ) -> Result<StagedBatch> {
         let reserved = self.0.reserve_attempts(table).await?;
         let mut batch = self.0.sql_producer.next_batch(table.id);
@@ -133,7 +155,7 @@ impl Intake {
         let packed_table = table.clone();
         let pack = move || Parcel::of(&packed_table, batch, rows);
         let mut parcel = self.0.host.bulk_of(size_bytes, pack).await?;
-        parcel.outlast(lasts_until);
+        parcel.outlast(provenance.lasts_until);
         // Unlike a batch's reply, a statement's has no way to say that some rows never count.
         if parcel.expired_rows > 0 {
             let message =
@@ -143,8 +165,8 @@ impl Intake {
         let mut copier = Copier::new(&self.0, table, &parcel, Transfer::Staged).await?;
         copier.reserved = reserved;
         let copies = copier.copy().await?;
-        copies.attempts.iter().for_each(OpenAttempt::staged);
-        Ok(StagedBatch { copies, table: table.clone(), lasts_until })
+        copies.attempts.iter().for_each(|attempt| attempt.staged(provenance.copied));
+        Ok(StagedBatch { copies, table: table.clone(), provenance })
     }
 
     /// The same for a client's Arrow stream, which is checked and bounded as a batch is. The rows that
@@ -166,13 +188,17 @@ impl Intake {
             parcel = self.0.host.bulk_of(bytes, move || parcel.without_expired(&table)).await?;
         }
         let mut copier = Copier::new(&self.0, table, &parcel, Transfer::Staged).await?;
-        let staged =
-            StagedBatch { copies: copier.copy().await?, table: table.clone(), lasts_until: None };
+        let staged = StagedBatch {
+            copies: copier.copy().await?,
+            table: table.clone(),
+            provenance: Provenance::default(),
+        };
         Ok((Some(staged), expired_rows))
     }
 
     /// The rows of a staged batch, read back from its replicas.
     pub async fn staged_rows(&self, staged: &StagedBatch) -> Result<RecordBatch> {
+        staged.require_kept()?;
         let mut parts = Vec::new();
         for commit in staged.commits() {
             let rows = self.staged_part(&staged.table, commit).await?;
@@ -200,6 +226,7 @@ impl Intake {
     /// taken for dead, whose identity is taken, or whose keys have moved. It cannot know that copies
     /// have been lost, which nobody repairs before a commit, nor that a keyed table's are out of order.
     pub async fn restage(&self, batches: &mut [Arc<StagedBatch>]) -> Result<bool> {
+        batches.iter().try_for_each(|staged| staged.require_kept())?;
         let mut by_shard = BTreeMap::<Shard, Vec<&Commit>>::new();
         for commit in batches.iter().flat_map(|staged| staged.commits()) {
             by_shard.entry(commit.shard).or_default().push(commit);
@@ -227,7 +254,7 @@ impl Intake {
                 self.0.forget_ceded(shard.table, misrouted, ledger.applied()).await?;
                 let rows = self.staged_rows(staged).await?;
                 *staged =
-                    Arc::new(self.stage_until(&staged.table, rows, staged.lasts_until).await?);
+                    Arc::new(self.stage_updated(&staged.table, rows, staged.provenance).await?);
                 has_restaged = true;
             }
             previous = Some(staged.copies.parts.first.attempt);

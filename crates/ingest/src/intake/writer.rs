@@ -10,7 +10,8 @@
 //! again. So no clock has to be right.
 //!
 //! An erasure waits for the garbage, which may have rows of the batches that were removed. So when one
-//! begins, the leases are [recalled](RecallLease) and the fence rises at once.
+//! begins, the leases are [recalled](RecallLease) and the fence rises at once. A staged batch that
+//! stands in its way is *given up*: it is fenced too, and its transaction fails.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -27,7 +28,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyfold_host::{Host, rest};
 use tallyfold_ledger::Ledger;
-use tallyfold_model::{Attempt, NodeId, Result, Snapshot, WriterId};
+use tallyfold_model::{Attempt, NodeId, Result, Snapshot, TableId, TimeSpan, WriterId};
 use tallyfold_net::{Method, Net, Purpose, Request};
 use tokio::time::{Instant, sleep};
 
@@ -37,7 +38,8 @@ const FENCE_ABANDONED_EVERY: Duration = Duration::from_secs(10);
 const FENCE_ALL_EVERY: Duration = Duration::from_secs(50);
 /// The first pause between fences during an erasure. It doubles, as an erasure may wait for days.
 const LOOK_EVERY: Duration = Duration::from_millis(500);
-/// Every worker is sent the spared serials. The fence stays below any further ones.
+/// Every worker is sent the spared serials. The fence stays below any further ones, until they
+/// have held up an erasure for too long.
 const MOST_SPARED: usize = 4096;
 const RECALL_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -45,6 +47,8 @@ pub struct Writer {
     host: Host,
     net: Net,
     ledger: Ledger,
+    /// How long the staged batches that cannot be spared may hold up an erasure.
+    patience: Duration,
     /// Opening a writer fences the one before, so only one task may be doing it.
     id: tokio::sync::Mutex<Option<WriterId>>,
     serials: Mutex<Serials>,
@@ -55,10 +59,28 @@ struct Serials {
     next: u64,
     open: BTreeSet<u64>,
     /// Those of the open ones that wait for their transactions to commit.
-    staged: BTreeSet<u64>,
+    staged: BTreeMap<u64, Option<CopiedRows>>,
     /// The holder of each lease, by its first name, whose serial is open.
     leases: BTreeMap<Attempt, NodeId>,
     highest_abandoned: Option<u64>,
+}
+
+/// Committed rows of which a staged batch has updated copies.
+#[derive(Clone, Copy, Debug)]
+pub struct CopiedRows {
+    /// Their table.
+    pub table: TableId,
+    /// None of them was read before this snapshot.
+    pub since: Snapshot,
+    /// They lie within these times.
+    pub times: TimeSpan,
+}
+
+impl CopiedRows {
+    /// Whether some of them may be erased by now, or about to be.
+    pub fn may_be_erased(self, ledger: &Ledger) -> bool {
+        ledger.removals(self.table).is_erasing_since(self.since, self.times)
+    }
 }
 
 /// Names for one worker's attempts, which nobody else is given.
@@ -97,9 +119,15 @@ pub struct OpenAttempt {
 }
 
 impl Writer {
-    pub fn start(host: &Host, net: Net, ledger: Ledger) -> Arc<Self> {
-        let writer =
-            Self { host: host.clone(), net, ledger, id: None.into(), serials: Mutex::default() };
+    pub fn start(host: &Host, net: Net, ledger: Ledger, patience: Duration) -> Arc<Self> {
+        let writer = Self {
+            host: host.clone(),
+            net,
+            ledger,
+            patience,
+            id: None.into(),
+            serials: Mutex::default(),
+        };
         let writer = Arc::new(writer);
         host.spawn(writer.clone().keep_fencing());
         writer
@@ -195,6 +223,7 @@ impl Writer {
         let (mut fence, mut raised) = (0, Instant::now());
         let mut spared = BTreeSet::new();
         let (mut erasure, mut pause) = (None, FENCE_ABANDONED_EVERY);
+        let mut held_up_since = None;
         loop {
             let next_look = Instant::now() + pause;
             while Instant::now() < next_look && self.newest_erasure() <= erasure {
@@ -206,12 +235,22 @@ impl Writer {
             if erasure.is_some() {
                 self.recall_leases().await;
             }
+            if erasure.is_none() || self.serials.lock().staged.len() <= MOST_SPARED {
+                held_up_since = None;
+            } else if held_up_since
+                .take_if(|it: &mut Instant| it.elapsed() >= self.patience)
+                .is_some()
+            {
+                self.give_up(|nth, _| nth >= MOST_SPARED);
+            } else {
+                held_up_since.get_or_insert_with(Instant::now);
+            }
             let is_urgent = raised.elapsed() >= FENCE_ALL_EVERY || erasure.is_some();
             let is_due = {
                 let serials = self.serials.lock();
                 serials.highest_abandoned >= Some(fence)
                     || serials.next > fence && is_urgent
-                    || !spared.is_subset(&serials.staged)
+                    || !spared.iter().all(|it| serials.staged.contains_key(it))
                     || !spared.is_empty() && erasure.is_some()
             };
             if is_due && let Ok(higher) = self.raise_fence().await {
@@ -224,14 +263,25 @@ impl Writer {
     /// Gives the new fence, and the serials that it spares.
     async fn raise_fence(&self) -> Result<(u64, BTreeSet<u64>)> {
         let writer = self.id().await?;
+        self.give_up(|_, copied| copied.is_some_and(|it| it.may_be_erased(&self.ledger)));
         let (serial, spared) = {
             let Serials { next, open, staged, .. } = &*self.serials.lock();
-            let spared = BTreeSet::from_iter(staged.iter().copied().take(MOST_SPARED));
+            let spared = BTreeSet::from_iter(staged.keys().copied().take(MOST_SPARED));
             let serial = open.difference(&spared).next().copied().unwrap_or(*next);
             (serial, BTreeSet::from_iter(spared.range(..serial).copied()))
         };
         self.ledger.fence_around(Attempt { writer, serial }, spared.clone()).await?;
         Ok((serial, spared))
+    }
+
+    /// Lets the fence pass some staged batches, which are chosen by their order and by their sources.
+    fn give_up(&self, is_in_the_way: impl Fn(usize, Option<CopiedRows>) -> bool) {
+        let staged = self.serials.lock().staged.clone();
+        for (nth, (serial, copied)) in staged.into_iter().enumerate() {
+            if is_in_the_way(nth, copied) {
+                self.serials.lock().end(serial, false);
+            }
+        }
     }
 
     async fn id(&self) -> Result<WriterId> {
@@ -245,16 +295,31 @@ impl Writer {
     }
 }
 
+impl Serials {
+    fn end(&mut self, serial: u64, is_harmless: bool) {
+        self.open.remove(&serial);
+        self.staged.remove(&serial);
+        if !is_harmless {
+            self.highest_abandoned = self.highest_abandoned.max(Some(serial));
+        }
+    }
+}
+
 impl OpenAttempt {
     pub fn leased(name: Attempt, lease: Arc<Attempt>) -> Self {
         Self { name, writer: None, _lease: Some(lease), is_harmless: false.into() }
     }
 
     /// Says that its copies are made, and that it now waits for its transaction.
-    pub fn staged(&self) {
+    pub fn staged(&self, copied: Option<CopiedRows>) {
         if let Some(writer) = &self.writer {
-            writer.serials.lock().staged.insert(self.name.serial);
+            writer.serials.lock().staged.insert(self.name.serial, copied);
         }
+    }
+
+    /// Whether it was staged, and has been given up for the sake of an erasure.
+    pub fn is_given_up(&self) -> bool {
+        self.writer.as_ref().is_some_and(|it| !it.serials.lock().open.contains(&self.name.serial))
     }
 
     /// Says that it may end before it has made any copy, and will then need no fence.
@@ -275,11 +340,6 @@ impl OpenAttempt {
 impl Drop for OpenAttempt {
     fn drop(&mut self) {
         let Some(writer) = &self.writer else { return };
-        let mut serials = writer.serials.lock();
-        serials.open.remove(&self.name.serial);
-        serials.staged.remove(&self.name.serial);
-        if !self.is_harmless.load(Relaxed) {
-            serials.highest_abandoned = serials.highest_abandoned.max(Some(self.name.serial));
-        }
+        writer.serials.lock().end(self.name.serial, self.is_harmless.load(Relaxed));
     }
 }

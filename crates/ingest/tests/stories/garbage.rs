@@ -82,6 +82,26 @@ async fn an_open_transaction_holds_up_neither_an_erasure_nor_the_collection_of_l
     assert_eq!((cluster.total(uncommitted), cluster.total(held)), (0, 2 * 3));
 }
 
+#[tokio::test(start_paused = true)]
+async fn staged_batches_that_are_too_many_to_spare_give_way_to_an_erasure() {
+    let mut cluster = Cluster::of(3).await;
+    cluster.config.erase_within = std::time::Duration::from_secs(6);
+    let machine = cluster.kill(1);
+    cluster.start(1, machine).await;
+    cluster.heal().await;
+    cluster.save(0..1).await;
+    let table = cluster.ledger(1).catalog().table("t").unwrap().clone();
+    let rows = vec![Arc::new(Int64Array::from(vec![7])) as _];
+    let rows = RecordBatch::try_new(table.spec.arrow_schema(), rows).unwrap();
+    let mut staged = Vec::new();
+    for _ in 0..4097 {
+        staged.push(cluster.intake(1).stage(&table, rows.clone()).await.unwrap());
+    }
+    assert!(is_erased_soon(&cluster, 0).await);
+    assert!(cluster.intake(1).staged_rows(&staged[4095]).await.is_ok());
+    assert!(cluster.intake(1).staged_rows(&staged[4096]).await.is_err());
+}
+
 /// Every worker starts empty, and the first has quarantined its store.
 async fn quarantine_all(cluster: &mut Cluster) {
     let [former, ..] = [3, 4, 5].map(|worker| cluster.kill(worker));

@@ -186,6 +186,14 @@ impl Ledger {
             other => Err(unexpected(other)),
         }
     }
+
+    /// Has a reserved table purged in the background. Its transaction must be sure never to commit. If
+    /// this fails, the table goes when its time is up.
+    pub fn release_table(&self, reserved: &tallyfold_model::Table) {
+        let Some(hidden) = &reserved.history.hidden else { return };
+        let (node, purge) = (self.0.clone(), Command::Purge(reserved.id, hidden.purge_at_micros));
+        self.0.host.spawn(async move { drop(node.submit(vec![purge]).await) });
+    }
 }
 
 pub(crate) fn check_producer(producer: &str) -> Result<()> {

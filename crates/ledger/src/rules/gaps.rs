@@ -80,6 +80,13 @@ impl Gaps {
         })
     }
 
+    /// Those with rows at some times that have been removed after a snapshot.
+    pub fn since(&self, at: Snapshot, times: Option<TimeSpan>) -> impl Iterator<Item = &Gap> {
+        self.0.iter().map(Arc::as_ref).filter(move |gap| {
+            at < gap.last_removed && gap.rows.times.zip(times).is_none_or(|(a, b)| a.overlaps(b))
+        })
+    }
+
     /// Leaves no trace of some `cluster_by` values.
     pub(super) fn forget_keys(&mut self, is_erased: impl Fn(&ClusterKey) -> bool) {
         for gap in &mut self.0 {

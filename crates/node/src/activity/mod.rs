@@ -19,8 +19,11 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyfold_host::{Class, Host, Place, Queue, Work};
 use tallyfold_model::{Code, Error, NodeId, Result, Right, Rights};
-use tallyfold_query::{QueryRequest, Stats};
-use tokio::time::{Instant, timeout};
+use tallyfold_query::{QueryRequest, StatementLine, Stats};
+use tokio::{
+    sync::SetOnce,
+    time::{Instant, timeout},
+};
 use tokio_util::sync::CancellationToken;
 
 use self::log::QueryLog;
@@ -74,7 +77,23 @@ struct Statement {
     began: Instant,
     work: Work,
     runs: Arc<Mutex<Vec<Stats>>>,
-    stop: CancellationToken,
+    stop: Stop,
+}
+
+/// Ends a statement from outside. Clones end the same one.
+#[derive(Clone, Default)]
+pub struct Stop(Arc<SetOnce<Error>>);
+
+impl Stop {
+    /// Has the statement fail with this error.
+    pub fn stop(&self, why: Error) {
+        self.0.set(why).ok();
+    }
+
+    /// Waits until it is stopped, and gives the reason.
+    pub async fn stopped(self) -> Error {
+        self.0.wait().await.clone()
+    }
 }
 
 /// A row of `system.sessions`.
@@ -120,7 +139,8 @@ pub struct Listing {
     activity: Activity,
     statement: Arc<Statement>,
     deadline: Instant,
-    outcome: Option<&'static str>,
+    outcome: Option<Result<()>>,
+    line: StatementLine,
     _of_token: Option<Place>,
 }
 
@@ -193,11 +213,19 @@ impl Activity {
             began: Instant::now(),
             work: Work::new(Class::Lookup),
             runs: request.runs.insert(Arc::default()).clone(),
-            stop: CancellationToken::new(),
+            stop: Stop::default(),
         });
         self.0.statements.lock().insert(statement.number, statement.clone());
         let deadline = request.deadline();
-        Listing { activity: self.clone(), statement, deadline, outcome: None, _of_token: None }
+        let line = request.line.insert(StatementLine::default()).clone();
+        Listing {
+            activity: self.clone(),
+            statement,
+            deadline,
+            outcome: None,
+            line,
+            _of_token: None,
+        }
     }
 
     /// Waits until a token that may run only so many statements at once has fewer.
@@ -223,7 +251,15 @@ impl Activity {
         }
         let statements = self.0.statements.lock();
         let alone = statements.get(&pid).filter(|it| it.pid.is_none() && viewer.sees(&it.token));
-        alone.inspect(|statement| statement.stop.cancel()).is_some()
+        let message = "the statement was stopped by pg_cancel_backend or pg_terminate_backend";
+        alone.inspect(|it| it.stop.stop(Error::new(Code::Cancelled, message))).is_some()
+    }
+
+    /// The means to stop each statement that has run such a query.
+    pub(crate) fn statements_with(&self, is_such: impl Fn(&Stats) -> bool) -> Vec<Stop> {
+        let all = Vec::from_iter(self.0.statements.lock().values().cloned());
+        let found = all.into_iter().filter(|it| it.runs.lock().iter().any(&is_such));
+        found.map(|statement| statement.stop.clone()).collect()
     }
 
     fn rows(&self, viewer: &Viewer) -> (Vec<SessionRow>, Vec<QueryRow>) {
@@ -287,8 +323,8 @@ impl Listing {
         &self.statement.work
     }
 
-    /// Cancelled when an operator stops the statement.
-    pub fn stop(&self) -> &CancellationToken {
+    /// Tells when an operator or an erasure stops the statement.
+    pub fn stop(&self) -> &Stop {
         &self.statement.stop
     }
 
@@ -299,7 +335,7 @@ impl Listing {
 
     /// Says how it has ended.
     pub fn end(&mut self, error: Option<&Error>) {
-        self.outcome.get_or_insert(error.map_or("ok", |error| error.code.name()));
+        self.outcome.get_or_insert_with(|| error.cloned().map_or(Ok(()), Err));
     }
 }
 
@@ -309,7 +345,16 @@ impl Drop for Listing {
         statements.lock().remove(&self.statement.number);
         let cut_short =
             if Instant::now() < self.deadline { Code::Cancelled } else { Code::Timeout };
-        log.add(*gateway, &self.statement, self.outcome.unwrap_or(cut_short.name()));
+        let outcome = self.outcome.take().unwrap_or_else(|| {
+            let stopped = self.statement.stop.0.get().cloned();
+            Err(stopped.unwrap_or_else(|| Error::new(cut_short, "the statement was cut short")))
+        });
+        log.add(
+            *gateway,
+            &self.statement,
+            outcome.as_ref().map_or_else(|it| it.code.name(), |()| "ok"),
+        );
+        self.line.finish(outcome);
     }
 }
 

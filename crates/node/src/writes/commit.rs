@@ -7,7 +7,7 @@ use tallyfold_ledger::{CheckedWrites, Lock, Staged, Step, conflict};
 use tallyfold_model::{Catalog, Code, Result, Snapshot, Table};
 use tallyfold_query::{QueryRequest, authorize_step, check_renames};
 
-use super::{PendingRows, Writes, validation::Validation};
+use super::{PendingRows, Writes, reads::Reads, validation::Validation};
 use crate::{Front, ask::before};
 
 /// What is left for the commit to stage is small.
@@ -44,6 +44,12 @@ impl Front {
         let steps = writes.steps.steps();
         steps.iter().try_for_each(|step| authorize_step(&request.rights, step))?;
         let deadline = request.deadline();
+        // What is staged from here on must not bring a row back to the disks that has been erased.
+        if writes.reads.values().filter_map(Reads::copied).any(|it| it.may_be_erased(&self.ledger))
+        {
+            let early = Validation::new(self, request, None);
+            before(deadline, Box::pin(early.check_all(writes, self.ledger.applied()))).await?;
+        }
         before(deadline, self.stage_all(writes)).await?;
         let mut validation =
             Validation::new(self, request, lock.filter(|it| it.covers(&writes.write_sets())));
@@ -51,7 +57,11 @@ impl Front {
             check_renames(&self.ledger, writes.steps.steps())?;
             let steps = before(deadline, Box::pin(validation.checked_steps(writes))).await?;
             let committing = self.ledger.transact_with(steps, writes.staged());
-            match request.commit_sent.during(before(deadline, committing)).await {
+            writes.set_may_be_committed(true);
+            let outcome = request.commit_sent.during(before(deadline, committing)).await;
+            writes
+                .set_may_be_committed(!outcome.as_ref().is_err_and(|it| it.code != Code::InDoubt));
+            match outcome {
                 Ok(snapshot) => {
                     let batches = writes.rows.values().flat_map(|rows| &rows.staged);
                     batches.for_each(|batch| batch.note_committed());
@@ -92,7 +102,7 @@ impl PendingRows {
         let has_restaged = front.intake.restage(&mut self.staged).await?;
         let mut staging = Vec::new();
         while let Some((&lifetime, _)) = self.buffers.first_key_value() {
-            staging.push(self.take_batch(lifetime, front).await?);
+            staging.push(self.take_batch(lifetime, None, front).await?);
         }
         let staged: Vec<_> = stream::iter(staging).buffered(BATCHES_AT_ONCE).try_collect().await?;
         let has_staged = !staged.is_empty();
@@ -128,6 +138,11 @@ impl Writes {
         }
         self.steps.put_first(guards);
         Ok(())
+    }
+
+    fn set_may_be_committed(&self, may_be_committed: bool) {
+        let reserved = self.rows.values().flat_map(|rows| &rows.reserved);
+        reserved.for_each(|table| table.set_may_be_committed(may_be_committed));
     }
 
     fn staged(&self) -> Staged {

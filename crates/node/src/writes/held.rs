@@ -1,6 +1,6 @@
 //! Rows that a statement must have all at once, within the node's memory.
 
-use std::sync::Arc;
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use arrow::{
     array::{ArrayRef, BooleanArray, RecordBatch},
@@ -14,6 +14,7 @@ use futures::{
 use tallyfold_model::{Code, Error, Result};
 use tallyfold_sandbox::Reservation;
 use tallyfold_sql::{Sandboxed, batch_bytes};
+use tokio::time::sleep;
 
 /// So much needs no reservation.
 const FREE_BYTES: usize = 256 << 10;
@@ -48,12 +49,23 @@ impl HeldRows {
         enough_bytes: usize,
     ) -> Result<Self> {
         let mut held = Self::new(sandboxed);
-        while held.bytes < enough_bytes
+        held.extend(rows, enough_bytes, Duration::MAX).await.map(|()| held)
+    }
+
+    /// The same for more rows, of which it takes only those that come within some time.
+    pub async fn extend(
+        &mut self,
+        rows: &mut (impl Stream<Item = Result<RecordBatch>> + Unpin),
+        enough_bytes: usize,
+        patience: Duration,
+    ) -> Result<()> {
+        let mut rows = pin!(rows.take_until(sleep(patience)));
+        while self.bytes < enough_bytes
             && let Some(piece) = rows.try_next().await?
         {
-            held.push(piece).await?;
+            self.push(piece).await?;
         }
-        Ok(held)
+        Ok(())
     }
 
     pub async fn push(&mut self, rows: RecordBatch) -> Result<()> {

@@ -9,14 +9,14 @@ use futures::{
 };
 use tallyfold_ingest::{CheckEvaluator, conform};
 use tallyfold_ledger::{Step, Transaction};
-use tallyfold_model::{Result, Right, Snapshot, Table};
+use tallyfold_model::{ColumnDefault, Result, Right, Snapshot, Table};
 use tallyfold_query::QueryRequest;
 use tallyfold_sql::{batch_bytes, table_to_write};
 
 use super::{
-    Buffer, Lifetime, MOST_BATCHES, PendingRows, Writes, statement::Writer, too_many_batches,
+    Buffer, Lifetime, MOST_BATCHES, PendingRows, Reads, Writes, statement::Writer, too_many_batches,
 };
-use crate::{Front, ask::before};
+use crate::{Caller, Front, ask::before};
 
 /// So many batches of one statement are copied at once, while the next is being read.
 const BATCHES_IN_FLIGHT: usize = 3;
@@ -24,6 +24,8 @@ const BATCHES_IN_FLIGHT: usize = 3;
 const IDLE_BUFFER_BYTES: usize = 1 << 20;
 /// Rows are checked in slices of this many values, counting the NULLs of the columns that they lack.
 const VALUES_A_SLICE: usize = 1 << 18;
+/// The defaults that a slice is given take about this much at most.
+const DEFAULT_BYTES_A_SLICE: usize = 4 << 20;
 
 impl Front {
     /// The table that a `COPY` names, as its transaction sees it, if the client may add rows to it. Also
@@ -52,9 +54,17 @@ impl Front {
         writes: &mut Writes,
         table: &Arc<Table>,
         rows: impl Stream<Item = Result<RecordBatch>> + Send,
-        request: &QueryRequest,
+        mut request: QueryRequest,
+        caller: Caller<'_>,
     ) -> Result<u64> {
-        Writer::new(self, writes, table, None, request).insert(rows).await
+        let mut listing = self.activity.list(&mut request, &caller);
+        let adding = async {
+            let _place = self.activity.place_of_token(&request).await?;
+            Writer::new(self, writes, table, None, &request).insert(rows).await
+        };
+        let added = adding.await;
+        listing.end(added.as_ref().err());
+        added
     }
 
     /// The same without a look at their keys.
@@ -69,8 +79,10 @@ impl Front {
         let mut reservation =
             MOST_BATCHES.checked_sub(writes.batches()).ok_or_else(too_many_batches)?;
         let catalog = writes.steps.applied_to(self.ledger.catalog())?;
+        let copied = writes.reads.get(&table.id).and_then(Reads::copied);
         let pending = writes.pending_rows(table)?;
-        let mut slices = pin!(rows.map_ok(|rows| slices_of(rows, table)).try_flatten().fuse());
+        let mut slices =
+            pin!(rows.map_ok(|rows| slices_of(rows, table, None)).try_flatten().fuse());
         let mut staging = FuturesOrdered::new();
         let mut count = 0;
         while !slices.is_done() || !staging.is_empty() {
@@ -104,7 +116,8 @@ impl Front {
             let is_due = |it: &Buffer| it.is_full() || is_last && it.bytes() > IDLE_BUFFER_BYTES;
             if pending.buffers.get(&lifetime).is_some_and(is_due) {
                 reservation = reservation.checked_sub(1).ok_or_else(too_many_batches)?;
-                let batch = before(request.deadline(), pending.take_batch(lifetime, self)).await?;
+                let batch =
+                    before(request.deadline(), pending.take_batch(lifetime, copied, self)).await?;
                 staging.push_back(before(request.deadline(), batch));
             }
         }
@@ -135,11 +148,23 @@ impl Writes {
     }
 }
 
+/// Cuts rows so that no slice is large once it has all the columns. `timed` is a row with the defaults that are
+/// no constants.
 pub(super) fn slices_of(
     rows: RecordBatch,
     table: &Table,
+    timed: Option<&RecordBatch>,
 ) -> impl Stream<Item = Result<RecordBatch>> + use<> {
-    let most = VALUES_A_SLICE.div_ceil(table.spec.columns.len());
+    let spec = &table.spec;
+    let lacking = (0..spec.columns.len()).filter_map(|at| match &spec.rules(at).default {
+        Some(ColumnDefault::Constant(text)) => {
+            rows.column_by_name(&spec.columns[at].name).is_none().then_some(text.len())
+        }
+        _ => None,
+    });
+    let default_bytes = lacking.sum::<usize>() + timed.map_or(0, batch_bytes);
+    let most = VALUES_A_SLICE.div_ceil(spec.columns.len());
+    let most = most.min(DEFAULT_BYTES_A_SLICE.div_ceil(default_bytes.max(1)));
     let starts = stream::iter((0..rows.num_rows()).step_by(most));
     starts.map(move |start| Ok(rows.slice(start, most.min(rows.num_rows() - start))))
 }

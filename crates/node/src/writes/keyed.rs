@@ -89,7 +89,7 @@ impl Writer<'_> {
         let hashes = key_hashes(key, &found)?;
         let own_keys = &self.reads().own_keys;
         let own = rows_where(&found, |row| own_keys.get(hashes[row]) == Some(true))?;
-        self.note_read(key, &found, &hashes, snapshot, digest)?;
+        self.note_read(key, &found, &hashes, snapshot, digest).await?;
         self.remove_own(&own, &key.columns).await?;
         self.remove_committed(&removed, &key.columns, snapshot).await?;
         let memory = &self.front.sandboxed;
@@ -106,7 +106,7 @@ impl Writer<'_> {
     }
 
     /// Notes that the keys of some rows are written. `had` gives the digest of what such rows' keys had.
-    fn note_read(
+    async fn note_read(
         &mut self,
         key: &PrimaryKey,
         rows: &RecordBatch,
@@ -117,13 +117,14 @@ impl Writer<'_> {
         if rows.num_rows() == 0 || !self.sees_committed_rows() {
             return Ok(());
         }
-        let (table, reads) = (self.table, self.reads());
+        let (table, memory, reads) = (self.table, &self.front.sandboxed, self.reads());
         let times = times_of(table, rows);
         reads.note_write(table, times, Some(hashes), snapshot);
         let first = rows_where(rows, |row| reads.own_keys.get(hashes[row]).is_none())?;
         // After a `DELETE` of keys that were not read, the whole table must stay as it is.
         if first.num_rows() > 0 && reads.unread_keys.is_none() {
-            reads.note_keys(&columns_at(&first, &key.columns), times, snapshot, had(&first)?)?;
+            let keys = columns_at(&first, &key.columns);
+            reads.note_keys(&keys, times, snapshot, had(&first)?, memory).await?;
         }
         Ok(())
     }
@@ -193,7 +194,7 @@ impl Writer<'_> {
     async fn add_fresh(&mut self, key: &PrimaryKey, proposed: &Proposed) -> Result<RecordBatch> {
         let (fresh, hashes) =
             (rows_where(&proposed.rows, |row| proposed.are_fresh[row])?, proposed.fresh_hashes());
-        self.note_read(key, &fresh, &hashes, proposed.snapshot, |_| Ok(0))?;
+        self.note_read(key, &fresh, &hashes, proposed.snapshot, |_| Ok(0)).await?;
         let memory = &self.front.sandboxed;
         self.reads().own_keys.set(&hashes, true, memory).await?;
         self.add(&fresh).await.map(|()| fresh)

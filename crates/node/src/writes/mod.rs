@@ -24,6 +24,7 @@ mod own_rows;
 mod reads;
 mod removal;
 mod repeated;
+mod reserved;
 mod retry;
 mod serial;
 mod statement;
@@ -37,7 +38,7 @@ use std::{
 
 use arrow::array::AsArray;
 use futures::TryStreamExt;
-use tallyfold_ingest::StagedBatch;
+use tallyfold_ingest::{CopiedRows, Provenance, StagedBatch};
 use tallyfold_ledger::{AdvisoryLock, AlterTable, Step, Transaction, WriteSet};
 use tallyfold_model::{Code, Error, Result, Snapshot, Span, Table, TableId, TimeSpan, Version};
 use tallyfold_query::{Answer, Overlay, QueryRequest};
@@ -46,7 +47,9 @@ use tokio::time::Instant;
 
 pub use self::append::Append;
 pub(crate) use self::own_rows::RowsSoFar;
-use self::{buffer::Buffer, lifetime::Lifetime, reads::Reads, statement::Writer};
+use self::{
+    buffer::Buffer, lifetime::Lifetime, reads::Reads, reserved::ReservedTable, statement::Writer,
+};
 use crate::{Front, ask::before};
 
 /// The commit names each batch, and other commits wait while it is replicated.
@@ -74,6 +77,7 @@ struct PendingRows {
     /// The table as it was at the last insert. Once a pending one has staged rows, it has the id here
     /// that the ledger has reserved for it.
     table: Arc<Table>,
+    reserved: Option<Arc<ReservedTable>>,
     /// None of them is empty.
     buffers: BTreeMap<Lifetime, Buffer>,
     staged: Vec<Arc<StagedBatch>>,
@@ -244,15 +248,14 @@ impl Front {
 
 impl PendingRows {
     fn new(table: Arc<Table>) -> Self {
-        Self { table, buffers: BTreeMap::new(), staged: Vec::new(), bytes: 0 }
+        Self { table, reserved: None, buffers: BTreeMap::new(), staged: Vec::new(), bytes: 0 }
     }
 
     /// Gives a pending table an id under which workers will keep its rows.
     async fn reserve_id(&mut self, front: &Front) -> Result<()> {
         if Transaction::is_pending(self.table.id) {
-            let id = front.ledger.reserve_table(self.table.spec.clone()).await?;
-            let created = front.ledger.catalog().tables.get(&id).map(|table| table.created);
-            let created = created.ok_or_else(Error::met_a_bug)?;
+            let reserved = ReservedTable::new(front, self.table.spec.clone()).await?;
+            let Table { id, created, .. } = *self.reserved.insert(reserved.into()).table;
             self.table = Arc::new(Table { id, created, ..Table::clone(&self.table) });
         }
         Ok(())
@@ -262,15 +265,20 @@ impl PendingRows {
     async fn take_batch(
         &mut self,
         lifetime: Lifetime,
+        copied: Option<CopiedRows>,
         front: &Front,
     ) -> Result<impl Future<Output = Result<Arc<StagedBatch>>> + Send + use<>> {
+        if copied.is_some_and(|it| it.may_be_erased(&front.ledger)) {
+            return Err(Provenance::overtaken_by_erasure());
+        }
         self.reserve_id(front).await?;
         let buffer = self.buffers.remove(&lifetime).unwrap_or_default();
         let table = self.table.clone();
         let intake = front.intake.clone();
         Ok(async move {
             let rows = buffer.rows(&table.spec)?;
-            intake.stage_until(&table, rows, lifetime.last_time()).await.map(Arc::new)
+            let provenance = Provenance { lasts_until: lifetime.last_time(), copied };
+            intake.stage_updated(&table, rows, provenance).await.map(Arc::new)
         })
     }
 }

@@ -71,7 +71,9 @@ impl Writes {
     }
 
     pub(super) fn forget_rows(&mut self, table: TableId) {
-        self.rows.entry(table).and_modify(|it| *it = PendingRows::new(it.table.clone()));
+        self.rows
+            .entry(table)
+            .and_modify(|it| (it.buffers, it.staged, it.bytes) = Default::default());
     }
 }
 

@@ -8,9 +8,11 @@ use arrow::{
     datatypes::DataType,
 };
 use bytes::Bytes;
+use tallyfold_ingest::CopiedRows;
 use tallyfold_ledger::{Ledger, WriteSet};
 use tallyfold_model::{Result, Snapshot, Span, Table, TimeSpan};
-use tallyfold_sql::{RowSet, row_hashes};
+use tallyfold_sandbox::Reservation;
+use tallyfold_sql::{RowSet, Sandboxed, row_hashes};
 
 use super::{held::too_large, key_states::KeyStates, overtaken_by_expiry};
 
@@ -18,6 +20,10 @@ use super::{held::too_large, key_states::KeyStates, overtaken_by_expiry};
 const MOST_BUCKETS: usize = 1024;
 /// Lists of keys are merged up to this length, so that many small statements are checked by few queries.
 const MOST_MERGED_KEYS: usize = 1 << 16;
+/// The same in bytes, since a merge takes several times that much memory.
+const MOST_MERGED_BYTES: usize = 2 << 20;
+/// A shorter list needs no reservation. Merging leaves only a few such.
+const FREE_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Default)]
 pub(super) struct Reads {
@@ -45,6 +51,7 @@ pub(super) struct KeysRead {
     pub since: Snapshot,
     /// The [`digest`] of their rows.
     pub digest: u128,
+    _reservation: Option<Reservation>,
 }
 
 impl Reads {
@@ -63,6 +70,12 @@ impl Reads {
             }
             _ => Ok(()),
         }
+    }
+
+    /// The committed rows of which it has made updated copies, if any.
+    pub fn copied(&self) -> Option<CopiedRows> {
+        let &(WriteSet { table, times, .. }, since) = self.written.as_ref()?;
+        self.overwrites.then_some(CopiedRows { table, since, times })
     }
 
     /// Notes a write to the rows with these hashes, or to unknown ones.
@@ -84,25 +97,32 @@ impl Reads {
     }
 
     /// Notes keys that are written for the first time.
-    pub fn note_keys(
+    pub async fn note_keys(
         &mut self,
         keys: &[ArrayRef],
         times: TimeSpan,
         since: Snapshot,
         digest: u128,
+        memory: &Sandboxed,
     ) -> Result<()> {
         let mut read = KeysRead::new(keys, times, since, digest)?;
-        while let Some(last) = self
-            .keys
-            .pop_if(|last| last.count <= read.count && last.count + read.count <= MOST_MERGED_KEYS)
-        {
+        while let Some(last) = self.keys.pop_if(|last| {
+            last.count <= read.count
+                && last.count + read.count <= MOST_MERGED_KEYS
+                && last.encoded.len() + read.encoded.len() <= MOST_MERGED_BYTES
+        }) {
             let (ours, theirs) = (read.keys()?, last.keys()?);
             let both = ours.columns().iter().zip(theirs.columns()).map(|(a, b)| concat(&[a, b]));
             let both = both.collect::<Result<Vec<_>, _>>().map_err(too_large)?;
             let (times, since) = (read.times.hull(last.times), read.since.min(last.since));
             read = KeysRead::new(&both, times, since, read.digest.wrapping_add(last.digest))?;
         }
-        self.keys.push(Arc::new(read));
+        let reserved = match read.encoded.len() {
+            ..FREE_BYTES => Ok(None),
+            bytes => memory.reserve_bytes(bytes).await,
+        };
+        let _reservation = reserved.map_err(|it| it.at("the transaction writes too many keys"))?;
+        self.keys.push(Arc::new(KeysRead { _reservation, ..read }));
         Ok(())
     }
 }
@@ -110,8 +130,9 @@ impl Reads {
 impl KeysRead {
     fn new(keys: &[ArrayRef], times: TimeSpan, since: Snapshot, digest: u128) -> Result<Self> {
         let types = keys.iter().map(|it| it.data_type().clone()).collect();
-        let encoded = RowSet::new(keys)?.encoded().clone();
-        Ok(Self { encoded, types, count: keys[0].len(), times, since, digest })
+        // The copy leaves the spare capacity behind.
+        let encoded = Bytes::copy_from_slice(RowSet::new(keys)?.encoded());
+        Ok(Self { encoded, types, count: keys[0].len(), times, since, digest, _reservation: None })
     }
 
     /// Whether decoding its keys could hold up other tasks.

@@ -1,6 +1,6 @@
 //! Carries out a [`Write`] within a transaction: runs its queries, and has their rows removed and added.
 
-use std::{pin::pin, sync::Arc};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use arrow::array::{ArrayRef, RecordBatch};
 use futures::{
@@ -28,6 +28,8 @@ use crate::Front;
 
 /// Where nothing needs all of a statement's rows at once, it works on so many at a time.
 const CHUNK_BYTES: usize = 8 << 20;
+/// A `COPY` works on a smaller chunk if its client takes longer than this to send a whole one.
+const LONGEST_GATHERING: Duration = Duration::from_secs(1);
 /// Working on more than this is no job for a socket's thread.
 const QUICK_BYTES: usize = 64 << 10;
 
@@ -155,7 +157,9 @@ impl<'a> Writer<'a> {
             }
             None => None,
         };
-        let rows = rows.map(move |rows| with_defaults(rows?, defaults.as_ref())).boxed();
+        let defaults = defaults.as_ref();
+        let rows = rows.map_ok(move |rows| slices_of(rows, table, defaults)).try_flatten();
+        let rows = rows.map(move |rows| with_defaults(rows?, defaults)).boxed();
         let (front, mut id) = (self.front, table.id);
         if table.spec.declared.serials().next().is_some() {
             let pending = self.writes.pending_rows(table)?;
@@ -179,11 +183,15 @@ impl<'a> Writer<'a> {
                 async move { conform(&table.spec, &slice, before) },
             )
         };
-        let mut rows =
-            pin!(rows.map_ok(|rows| slices_of(rows, table)).try_flatten().and_then(check).fuse());
+        let mut rows = pin!(rows.and_then(check).fuse());
+        // Rows are held in memory that all queries share, so they do not wait for the client of a `COPY`.
+        let patience = if self.write.is_none() { LONGEST_GATHERING } else { Duration::MAX };
         loop {
-            let mut held = HeldRows::read(&self.front.sandboxed, &mut rows, CHUNK_BYTES).await?;
-            let Some(rows) = held.take()? else { return Ok(self.count) };
+            let Some(first) = rows.try_next().await? else { return Ok(self.count) };
+            let mut held = HeldRows::new(&self.front.sandboxed);
+            held.push(first).await?;
+            held.extend(&mut rows, CHUNK_BYTES, patience).await?;
+            let Some(rows) = held.take()? else { continue };
             let written = match &table.spec.primary_key {
                 Some(key) => {
                     let on_conflict = self.write.map_or(&OnConflict::Fail, |it| &it.on_conflict);

@@ -80,7 +80,7 @@ impl<'a> Validation<'a> {
     }
 
     /// Checks every table through a snapshot, and gives the steps that are to be committed then.
-    async fn check_all(&self, writes: &Writes, through: Snapshot) -> Result<Transaction> {
+    pub async fn check_all(&self, writes: &Writes, through: Snapshot) -> Result<Transaction> {
         let mut steps = writes.steps.clone();
         for (&id, reads) in writes.reads.iter().filter(|(_, it)| it.written.is_some()) {
             let table = self.front.gateway.committed_table(id)?;

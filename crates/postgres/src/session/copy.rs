@@ -1,8 +1,9 @@
 //! How a session runs `COPY`.
 
+use tallyfold_node::Caller;
 use tallyfold_sql::{CopyDirection, CopyOptions, CopyStatement, listed_columns};
 
-use super::{Session, is_query};
+use super::{PROTOCOL, Session, is_query};
 use crate::{
     copy,
     link::Link,
@@ -49,7 +50,9 @@ impl Session {
 
         let mut failure = None;
         let rows = copy::incoming(link, reader, &mut failure);
-        let adding = front.add_rows(&mut self.transaction.writes, &table, rows, &request);
+        let caller = Caller { pid: Some(self.pid), ..Caller::plain(PROTOCOL) };
+        let adding =
+            front.add_rows(&mut self.transaction.writes, &table, rows, request.clone(), caller);
         let added = self.cancel.or_requested(Box::pin(adding)).await;
         let reads = std::mem::take(&mut *request.reads.lock());
         match added {

@@ -25,6 +25,7 @@ mod scans;
 mod scope;
 mod session;
 mod shuffle;
+mod sources;
 mod statement;
 mod stream;
 mod validity;

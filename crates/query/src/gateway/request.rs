@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeSet,
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, Weak},
     time::Duration,
 };
 
@@ -19,8 +19,8 @@ use tallyfold_model::{
 use tallyfold_sql::{Caveat, NamesRead, OutputColumn, Write};
 use tokio::time::Instant;
 
-use super::{CachedRows, CommitSent, Overlay, OwnRows, ReadSet};
-use crate::{Edge, QueryId};
+use super::{CachedRows, CommitSent, Overlay, OwnRows, ReadSet, sources::Sources};
+use crate::{Edge, QueryId, StatementLine};
 
 /// Longer than anyone waits, and short enough to add to the clock.
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
@@ -73,6 +73,8 @@ pub struct QueryRequest {
     pub commit_sent: CommitSent,
     /// Where each query that is run for it notes its costs, as soon as it begins.
     pub runs: Option<Arc<Mutex<Vec<Stats>>>>,
+    /// Its line in the node's log, if its caller has the last word on the outcome.
+    pub line: Option<StatementLine>,
     /// Whether that transaction must change nothing.
     pub is_read_only: bool,
     /// The rows that this transaction has inserted, once it has changed anything.
@@ -91,7 +93,7 @@ impl QueryRequest {
     /// deadline. What is made of a partial answer could not say what it lacks, so it accepts none.
     pub fn part(&self, sql: impl Into<String>) -> Self {
         let on_unreachable = self.on_unreachable.never_partial();
-        Self { sql: sql.into(), on_unreachable, is_part: true, is_looping: true, ..self.clone() }
+        Self { sql: sql.into(), on_unreachable, is_part: true, is_looping: true, line: None, ..self.clone() }
     }
 
     /// Whether it reads an earlier snapshot, which it names by its number or by a time.
@@ -185,6 +187,7 @@ impl QueryRequest {
             reads: Arc::default(),
             commit_sent: CommitSent::default(),
             runs: None,
+            line: None,
             is_read_only: false,
             own_rows: None,
             overlay: Overlay::default(),
@@ -312,6 +315,8 @@ pub(crate) struct Costs {
     pub is_queued: bool,
     pub rows_covered: u64,
     pub row_bytes: u64,
+    /// What its result is made of, until that has been read or dropped.
+    pub sources: Weak<Sources>,
     /// Under `EXPLAIN ANALYZE`, the lines that describe each plan that has run.
     pub profile: Option<Vec<String>>,
 }

@@ -117,7 +117,7 @@ impl<'a> Run<'a> {
         Ok(Answer {
             columns,
             caveats,
-            rows,
+            rows: self.with_sources(query, rows),
             cached: None,
             snapshot: self.snapshot,
             missing,

@@ -29,7 +29,8 @@ impl Gateway {
     pub async fn ask(&self, mut request: QueryRequest) -> Result<Answer> {
         let [_, serial @ ..] = self.0.asked.fetch_add(1, Ordering::Relaxed).to_be_bytes();
         let query = QueryId { gateway: self.0.origin.gateway, serial };
-        let mut line = self.0.log.begin(query, "query", Some(&request.sql));
+        let line = request.line.take().unwrap_or_default();
+        line.begin(|| self.0.log.begin(query, "query", Some(&request.sql)));
         let deadline = request.deadline();
         let work = Work::current().unwrap_or_else(|| Work::new(Class::Lookup));
         let answering = async {

@@ -25,7 +25,7 @@ async fn patiently(cluster: &Cluster, sql: &str) -> Result<Answer, Failure> {
         .await
 }
 
-fn peak_mib(cluster: &Cluster) -> usize {
+pub fn peak_mib(cluster: &Cluster) -> usize {
     let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.node(0).pid)).unwrap();
     let kib = status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap();
     kib.parse::<usize>().unwrap() >> 10
@@ -49,6 +49,24 @@ async fn pages_that_batches_have_freed_do_not_pile_up() {
     }
     let grown_mib = growth_mib(&cluster, before_mib);
     assert!(grown_mib < 320, "it has grown by {grown_mib} MiB");
+}
+
+#[tokio::test]
+async fn long_defaults_are_filled_in_a_slice_at_a_time() {
+    let cluster = small("erase_within_ms=86400000");
+    let before_mib = peak_mib(&cluster);
+    for (table, default) in [("fixed", ""), ("timed", " || now()")] {
+        let text = "x".repeat(60_000);
+        cluster
+            .ask(&format!(
+                "CREATE TABLE {table} (id INT, s TEXT DEFAULT '{text}'{default}, CHECK (id < 200))"
+            ))
+            .await;
+        let insert = format!("INSERT INTO {table} (id) SELECT n FROM generate_series(1, 8000) n");
+        assert_eq!(refusal(patiently(&cluster, &insert).await).code, "bad_row");
+    }
+    let grown_mib = growth_mib(&cluster, before_mib);
+    assert!(grown_mib < 250, "it has grown by {grown_mib} MiB");
 }
 
 #[tokio::test]

@@ -47,3 +47,20 @@ async fn a_size_is_that_of_one_copy_on_disk() {
         assert!((160_000..480_000).contains(&size.as_u64().unwrap()), "{size}");
     }
 }
+
+#[tokio::test]
+async fn a_write_is_logged_with_the_outcome_that_its_client_is_told() {
+    let cluster = Cluster::start(1);
+    cluster.ask("CREATE TABLE t (n BIGINT)").await;
+    let endless =
+        "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n FROM r) SELECT count(*) FROM r";
+    let insert = tallyfold_client::QueryRequest::new(format!("INSERT INTO t {endless}"));
+    let insert = tallyfold_client::QueryRequest { timeout_ms: Some(2000), ..insert };
+    assert!(cluster.client(0).ask(&insert).await.is_err());
+    let line = || {
+        let log = fs::read_to_string(cluster.local.dir().join("n0/node.log")).unwrap();
+        log.to_lowercase().lines().find(|it| it.contains("insert into t")).map(str::to_owned)
+    };
+    crate::harness::eventually("it is logged", || line().is_some());
+    assert!(line().unwrap().contains(r#""outcome":"timeout""#), "{:?}", line());
+}

@@ -3,6 +3,7 @@
 mod advisory_locks;
 mod compound;
 mod drivers;
+mod holdings;
 mod limits;
 mod operator;
 mod rivals;

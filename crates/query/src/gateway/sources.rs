@@ -1,0 +1,52 @@
+//! The rows that an unread result is made of. A sort may have spilled them to the gateway's disk, so an
+//! erasure has to know.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use futures::StreamExt;
+use tallyfold_model::{Snapshot, TableId};
+use tallyfold_sql::PlannedQuery;
+
+use super::{Gateway, Stats, run::Run};
+use crate::{region::Region, stream::Rows};
+
+#[derive(Debug)]
+pub(crate) struct Sources {
+    snapshot: Snapshot,
+    regions: Vec<(TableId, Region)>,
+}
+
+impl Run<'_> {
+    /// Has the query's stats name its sources for as long as its rows exist.
+    pub(super) fn with_sources(&self, query: &PlannedQuery, rows: Rows) -> Rows {
+        let first = query
+            .fragments
+            .iter()
+            .map(|it| (it.table, Region::of(&it.filter, &self.catalog.tables[&it.table].spec)));
+        // The filters of a join and of later stages are not known here.
+        let others = match query.join_inputs().is_empty() {
+            true => BTreeSet::from_iter(query.later_tables().iter().copied()),
+            false => self.tables.clone(),
+        };
+        let regions = first.chain(others.into_iter().map(|id| (id, Region::ALL))).collect();
+        let sources = Arc::new(Sources { snapshot: self.snapshot, regions });
+        self.stats.costs().sources = Arc::downgrade(&sources);
+        rows.inspect(move |_| {
+            let _until_the_rows_are_dropped = &sources;
+        })
+        .boxed()
+    }
+}
+
+impl Gateway {
+    /// Whether a query's unread result may have rows that were removed from a table through a snapshot,
+    /// whose erasure must have begun.
+    pub fn holds_erased_rows(&self, query: &Stats, table: TableId, through: Snapshot) -> bool {
+        let sources = query.costs().sources.upgrade();
+        sources.filter(|it| it.snapshot < through).is_some_and(|sources| {
+            let erased = self.0.ledger.erased(table, sources.snapshot);
+            let mut regions = sources.regions.iter().filter(|(id, _)| *id == table);
+            regions.any(|(_, region)| erased.iter().any(|rows| region.meets(rows)))
+        })
+    }
+}
