@@ -113,7 +113,7 @@ impl Front {
 
     /// The request as part of a transaction that has made these changes.
     pub(crate) fn within(&self, writes: &Writes, request: QueryRequest) -> QueryRequest {
-        let so_far = || Arc::new(RowsSoFar::new(writes, self.intake.clone())) as _;
+        let so_far = || Arc::new(RowsSoFar::new(writes, self)) as _;
         let own_rows = (!writes.is_empty()).then(so_far);
         QueryRequest { transaction: Some(writes.steps().clone()), own_rows, ..request }
     }

@@ -103,13 +103,16 @@ impl Connection {
         }
         parameter_types.iter_mut().filter(|oid| **oid == UNKNOWN).for_each(|oid| *oid = UNTYPED);
         parameter_types.resize(parameter_types.len().max(parameter_count(&sql)?), UNTYPED);
-        self.session.statements.add(name, Statement::new(sql, parameter_types))?;
+        self.session
+            .statements
+            .add(name, Statement::new(sql, parameter_types, self.session.settings.zone()))?;
         self.link.send(Backend::ParseComplete(ParseComplete::new())).await
     }
 
     pub async fn bind(&mut self, request: Bind) -> Result<()> {
+        self.session.admit(&self.session.statements.get(&request.statement_name)?.sql)?;
+        self.session.keep_instants(&mut self.link, &request.statement_name).await?;
         let mut statement = self.session.statements.get(&request.statement_name)?.clone();
-        self.session.admit(&statement.sql)?;
         if let Some(name) = &request.portal_name
             && self.session.cursor_columns(name).is_some()
         {
@@ -309,6 +312,9 @@ impl Connection {
             && self.session.has_just_written()
             && self.link.is_sync_next()
         {
+            if let Some(write) = &mut self.session.transaction.last_write {
+                write.request.described = Some(rows.columns[..].into());
+            }
             rows = self.session.end_request_before(&mut self.link, rows).await?;
         }
         let most = if max_rows > 0 { max_rows as usize } else { usize::MAX };

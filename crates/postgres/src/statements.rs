@@ -7,6 +7,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use tallyfold_model::time::SessionZone;
 use tallyfold_sql::{OutputColumn, PostgresType, postgres_type};
 
 use crate::report::{Report, Result};
@@ -28,6 +29,8 @@ pub struct Statements {
 pub struct Statement {
     pub sql: Arc<str>,
     pub parameter_types: Arc<[u32]>,
+    /// The zone in which it was prepared, until that has been written into its constants.
+    pub zone: Option<SessionZone>,
     told: Arc<Mutex<Option<Told>>>,
 }
 
@@ -40,8 +43,13 @@ struct Told {
 }
 
 impl Statement {
-    pub fn new(sql: String, parameter_types: Vec<u32>) -> Self {
-        Self { sql: sql.into(), parameter_types: parameter_types.into(), told: Arc::default() }
+    pub fn new(sql: String, parameter_types: Vec<u32>, zone: SessionZone) -> Self {
+        Self {
+            sql: sql.into(),
+            parameter_types: parameter_types.into(),
+            zone: Some(zone),
+            told: Arc::default(),
+        }
     }
 
     /// The client is told that the statement has these columns.
@@ -106,6 +114,8 @@ impl Statements {
 
     /// Puts in a statement's place the same one with more known of it.
     pub fn replace(&mut self, name: Option<String>, statement: Statement) {
+        self.remove(&name);
+        self.bytes += statement.bytes(&name);
         self.by_name.insert(name, statement);
     }
 

@@ -16,7 +16,7 @@ use tallyfold_sql::{batch_bytes, table_to_write};
 use super::{
     Buffer, Lifetime, MOST_BATCHES, PendingRows, Reads, Writes, statement::Writer, too_many_batches,
 };
-use crate::{Caller, Front, ask::before};
+use crate::{Caller, Front, activity::Listing, ask::before};
 
 /// So many batches of one statement are copied at once, while the next is being read.
 const BATCHES_IN_FLIGHT: usize = 3;
@@ -27,14 +27,34 @@ const VALUES_A_SLICE: usize = 1 << 18;
 /// The defaults that a slice is given take about this much at most.
 const DEFAULT_BYTES_A_SLICE: usize = 4 << 20;
 
+/// A `COPY FROM` that may begin. It is listed, and has one of its token's places, until this is dropped.
+pub struct CopyIn {
+    /// The table that it names, as its transaction sees it.
+    pub table: Arc<Table>,
+    /// The newest snapshot as it began.
+    pub snapshot: Snapshot,
+    listing: Listing,
+}
+
 impl Front {
-    /// The table that a `COPY` names, as its transaction sees it, if the client may add rows to it. Also
-    /// gives the newest snapshot.
-    pub async fn table_to_write(
+    /// Admits a `COPY` into a table, before its client sends any row.
+    pub async fn begin_copy(
         &self,
         name: &[String],
-        request: &QueryRequest,
-    ) -> Result<(Arc<Table>, Snapshot)> {
+        request: &mut QueryRequest,
+        caller: Caller<'_>,
+    ) -> Result<CopyIn> {
+        let mut listing = self.activity.list(request, &caller);
+        let admitting = async {
+            listing.hold(self.activity.place_of_token(request).await?);
+            self.table_to_write(name, request).await
+        };
+        let table = admitting.await.inspect_err(|error| listing.end(Some(error)))?;
+        Ok(CopyIn { table, snapshot: self.ledger.applied(), listing })
+    }
+
+    /// Fails unless the client may add rows to it.
+    async fn table_to_write(&self, name: &[String], request: &QueryRequest) -> Result<Arc<Table>> {
         request.require_writable()?;
         request.rights.require_somewhere(Right::Write)?;
         let committed = before(request.deadline(), self.catalog()).await?;
@@ -42,7 +62,7 @@ impl Front {
         let catalog = request.catalog(committed)?;
         let name = catalog.resolve_target(name)?;
         request.rights.require_on(Right::Write, &name)?;
-        Ok((table_to_write(&catalog, &name)?.clone(), self.ledger.applied()))
+        table_to_write(&catalog, &name).cloned()
     }
 
     /// Adds rows to a transaction, and says how many. Their columns are matched to the table's by
@@ -52,18 +72,12 @@ impl Front {
     pub async fn add_rows(
         &self,
         writes: &mut Writes,
-        table: &Arc<Table>,
+        mut copy: CopyIn,
         rows: impl Stream<Item = Result<RecordBatch>> + Send,
-        mut request: QueryRequest,
-        caller: Caller<'_>,
+        request: &QueryRequest,
     ) -> Result<u64> {
-        let mut listing = self.activity.list(&mut request, &caller);
-        let adding = async {
-            let _place = self.activity.place_of_token(&request).await?;
-            Writer::new(self, writes, table, None, &request).insert(rows).await
-        };
-        let added = adding.await;
-        listing.end(added.as_ref().err());
+        let added = Writer::new(self, writes, &copy.table, None, request).insert(rows).await;
+        copy.listing.end(added.as_ref().err());
         added
     }
 

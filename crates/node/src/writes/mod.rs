@@ -41,12 +41,12 @@ use futures::TryStreamExt;
 use tallyfold_ingest::{CopiedRows, Provenance, StagedBatch};
 use tallyfold_ledger::{AdvisoryLock, AlterTable, Step, Transaction, WriteSet};
 use tallyfold_model::{Code, Error, Result, Snapshot, Span, Table, TableId, TimeSpan, Version};
-use tallyfold_query::{Answer, Overlay, QueryRequest};
+use tallyfold_query::{Answer, Overlay, QueryRequest, redefined};
 use tallyfold_sql::{FIRST_FLAW, Verb};
 use tokio::time::Instant;
 
-pub use self::append::Append;
 pub(crate) use self::own_rows::RowsSoFar;
+pub use self::{append::Append, insert::CopyIn};
 use self::{
     buffer::Buffer, lifetime::Lifetime, reads::Reads, reserved::ReservedTable, statement::Writer,
 };
@@ -165,6 +165,16 @@ impl Front {
         request: &QueryRequest,
         deadline: Instant,
     ) -> Result<()> {
+        let planned_at = request.planned_at.unwrap_or(answer.snapshot);
+        let request = &QueryRequest { planned_at: Some(planned_at), ..request.clone() };
+        // A cascade has listed the view for what it read then.
+        if let Some(Step::DropView { name, .. } | Step::DropViewIfExists { name, .. }) =
+            &answer.uncommitted
+            && planned_at < answer.snapshot
+            && self.ledger.catalog().names.has_passed_since(name, planned_at)
+        {
+            return Err(redefined());
+        }
         let altered = match &answer.uncommitted {
             Some(Step::AlterTable(alter)) => Some((alter.id, alter.spec.clone())),
             _ => None,

@@ -9,10 +9,12 @@ use futures::{
     stream::{self, BoxStream},
 };
 use tallyfold_ingest::Intake;
-use tallyfold_model::{Code, Error, Result, Table, TableId};
+use tallyfold_ledger::{Ledger, Step};
+use tallyfold_model::{Code, Error, Result, Span, Table, TableId, TimeSpan};
 use tallyfold_query::OwnRows;
 
-use super::{Lifetime, PendingRows, Writes, buffer::joined};
+use super::{Lifetime, PendingRows, Writes, buffer::joined, overtaken_by_expiry};
+use crate::Front;
 
 /// So many are read into memory, and sent whole to the sandbox that plans the statement.
 const MOST_READ_BYTES: usize = 16 << 20;
@@ -21,12 +23,14 @@ const MOST_READ_BYTES: usize = 16 << 20;
 pub(crate) struct RowsSoFar {
     writes: Writes,
     intake: Intake,
+    ledger: Ledger,
 }
 
 impl RowsSoFar {
     /// It may outlive its transaction in a result that is half read, so it shares no lock.
-    pub fn new(writes: &Writes, intake: Intake) -> Self {
-        Self { writes: Writes { rows: writes.rows.clone(), ..Writes::default() }, intake }
+    pub fn new(writes: &Writes, front: &Front) -> Self {
+        let writes = Writes { locks: Default::default(), ..writes.clone() };
+        Self { writes, intake: front.intake.clone(), ledger: front.ledger.clone() }
     }
 }
 
@@ -49,6 +53,25 @@ impl OwnRows for RowsSoFar {
             Ok(piece.map(|(_, rows)| (rows, (nth + 1, pending, table, intake))))
         });
         pieces.boxed()
+    }
+
+    fn require_unexpired(&self, table: TableId) -> Result<()> {
+        let has_expired =
+            |since, times| self.ledger.has_expired(table, Span::through(since), times);
+        let is_overtaken = |step: &Step| match step {
+            Step::DeleteCounted(rows) if rows.id == table => {
+                has_expired(rows.through, rows.predicate.zone_map.times.unwrap_or(TimeSpan::ALL))
+            }
+            &Step::Truncate { id, since: Some(since), .. } if id == table => {
+                has_expired(since, TimeSpan::ALL)
+            }
+            _ => false,
+        };
+        if self.writes.steps.steps().iter().any(is_overtaken) {
+            return Err(overtaken_by_expiry());
+        }
+        let updated = self.writes.reads.get(&table).filter(|it| it.overwrites);
+        updated.map_or(Ok(()), |it| it.require_unexpired(&self.ledger))
     }
 }
 

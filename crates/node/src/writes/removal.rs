@@ -9,7 +9,7 @@ use arrow::array::{Array, ArrayRef, RecordBatch};
 use tallyfold_ledger::{CountedRows, Step, Transaction};
 use tallyfold_model::{PartitionId, Result, RowKeys, Snapshot};
 use tallyfold_query::predicate_among;
-use tallyfold_sql::{RowSet, Verb, row_hashes};
+use tallyfold_sql::{RowSet, Verb, Write, row_hashes};
 
 use super::{
     Lifetime,
@@ -83,13 +83,9 @@ impl Writer<'_> {
         };
         if let Some(write) =
             self.write.filter(|it| is_long(&named_by) && removes_all_found(it.verb))
-            && let Some(by_where) =
-                self.front.gateway.rows_by_where(&self.request, write, through).await?
+            && self.remove_by_where(write, through).await?
         {
-            self.is_removed_by_where = true;
-            let nth = self.writes.steps.deletions(table.id).count();
-            self.writes.reads.entry(table.id).or_default().deletions_by_where.insert(nth);
-            return self.writes.steps.push(Step::DeleteCounted(by_where));
+            return Ok(());
         }
         let listed =
             (!columns.is_empty()).then(|| RowSet::new(&columns_at(rows, columns))).transpose()?;
@@ -104,6 +100,25 @@ impl Writer<'_> {
             through,
         }));
         pushed.map_err(|error| error.at("the removed rows must be listed"))
+    }
+
+    /// Has the statement's own `WHERE` take the committed rows, and says whether the ledger can keep that.
+    pub(super) async fn remove_by_where(
+        &mut self,
+        write: &Write,
+        through: Snapshot,
+    ) -> Result<bool> {
+        if !self.is_removed_by_where
+            && self.sees_committed_rows()
+            && let Some(rows) =
+                self.front.gateway.rows_by_where(&self.request, write, through).await?
+        {
+            let nth = self.writes.steps.deletions(rows.id).count();
+            self.writes.reads.entry(rows.id).or_default().deletions_by_where.insert(nth);
+            self.writes.steps.push(Step::DeleteCounted(rows))?;
+            self.is_removed_by_where = true;
+        }
+        Ok(self.is_removed_by_where)
     }
 
     /// The partitions that have every version of some rows' keys, if the table has a key.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tallyfold_ledger::{Lock, WriteSet};
 use tallyfold_model::{Code, Error, Result};
-use tallyfold_query::{Answer, QueryRequest};
+use tallyfold_query::{Answer, QueryRequest, redefined};
 use tallyfold_sql::{Verb, Write};
 use tokio::time::{Instant, sleep};
 
@@ -47,16 +47,18 @@ impl Front {
                 .inspect(|it| writes.keep_plan(it, request))?,
         };
         while has_changes(&answer) {
-            let before = is_compound(&answer).then(|| writes.clone());
-            match (Box::pin(self.carry_out(&mut answer, writes, request, deadline)).await, before) {
-                (Err(Error { code: Code::SerializationFailure, .. }), Some(before))
+            let (before, is_compound) = (writes.clone(), is_compound(&answer));
+            match Box::pin(self.carry_out(&mut answer, writes, request, deadline)).await {
+                Err(ref error @ Error { code: Code::SerializationFailure, .. })
                     if request.pinned.is_none()
                         && Instant::now() < deadline
-                        && writes.steps.applied_to(self.ledger.catalog()).is_err() =>
+                        && (*error == redefined()
+                            || is_compound
+                                && writes.steps.applied_to(self.ledger.catalog()).is_err()) =>
                 {
                     *writes = before
                 }
-                (outcome, _) => return outcome.map(|()| answer),
+                outcome => return outcome.map(|()| answer),
             }
             self.pause().await;
             answer = self.gateway.ask(request.clone()).await?;
@@ -86,8 +88,10 @@ impl Front {
                 outcome = committed.map(|snapshot| answer.snapshot = snapshot);
             }
             match outcome {
-                Err(Error { code: Code::SerializationFailure, .. })
-                    if may_repeat && request.pinned.is_none() && Instant::now() < deadline => {}
+                Err(ref error @ Error { code: Code::SerializationFailure, .. })
+                    if (may_repeat || *error == redefined())
+                        && request.pinned.is_none()
+                        && Instant::now() < deadline => {}
                 outcome => return outcome.map(|()| answer),
             }
             drop(lock);

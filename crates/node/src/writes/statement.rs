@@ -14,8 +14,8 @@ use tallyfold_ledger::{Transaction, conflict};
 use tallyfold_model::{Code, Error, Result, Snapshot, Table};
 use tallyfold_query::{Answer, Overlay, QueryRequest};
 use tallyfold_sql::{
-    Given, InsertSource, OnConflict, Part, Returning, RowSet, Verb, Write, batch_bytes, row_hashes,
-    stored_rows, timed_defaults, unnamed_rows,
+    Given, InsertSource, OnConflict, OutputColumn, Part, Returning, RowSet, Verb, Write,
+    batch_bytes, postgres_type, row_hashes, stored_rows, timed_defaults, unnamed_rows,
 };
 
 use super::{
@@ -137,10 +137,23 @@ impl<'a> Writer<'a> {
                 aside(is_heavy, changing).await?;
             }
         }
+        // No query sees the rows of lost batches, and a retry must not bring back those that match.
+        if write.verb == Verb::Delete && self.table.real_losses().next().is_some() {
+            self.remove_by_where(write, self.snapshot()).await?;
+        }
         outcome.rows_affected = Some(self.count);
         if let Some(returning) = &write.returning {
             outcome.columns = returning.columns()?;
             outcome.rows = self.returned_rows(returning, outcome).await?.into_stream();
+            let form = |it: &OutputColumn| (it.name.clone(), postgres_type(&it.sql_type).oid);
+            if let Some(described) = &self.request.described
+                && described.iter().map(form).ne(outcome.columns.iter().map(form))
+            {
+                return Err(Error::new(
+                    Code::Unsupported,
+                    "cached plan must not change result type",
+                ));
+            }
         }
         Ok(())
     }

@@ -84,7 +84,10 @@ impl<'a> Validation<'a> {
         let mut steps = writes.steps.clone();
         for (&id, reads) in writes.reads.iter().filter(|(_, it)| it.written.is_some()) {
             let table = self.front.gateway.committed_table(id)?;
-            if reads.overwrites {
+            // A view may keep a removed row that has expired, and the ledger looks only past this check.
+            let may_be_folded = writes.steps.deletions(id).next().is_some()
+                && self.front.ledger.catalog().state_tables(id).next().is_some();
+            if reads.overwrites || may_be_folded && table.is_keyed() {
                 reads.require_unexpired(&self.front.ledger)?;
             }
             self.check(&table, reads, &writes.steps, through).await?;

@@ -45,6 +45,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("each_cohort_of_a_backup_ends_in_time", || ttl_buckets(false, [2, 1]).boxed_local()),
     ("a_replacement_outlives_the_batch_that_it_replaced", || outlived().boxed_local()),
     ("a_retraction_names_the_first_truncation", || truncations().boxed_local()),
+    ("a_keyed_delete_bars_the_retry_of_a_batch_that_it_could_not_see", || unseen().boxed_local()),
 ];
 
 const OPEN: Setup = Setup {
@@ -605,6 +606,21 @@ async fn truncations() -> Result<()> {
     settle().await;
     for (seq, truncation) in (0..).zip(truncations) {
         ensure!(scene.retract(seq).await? == truncation, "{seq}");
+    }
+    Ok(())
+}
+
+async fn unseen() -> Result<()> {
+    for later in ["7,2", "8,2"] {
+        let mut scene = Scene(Cluster::start(&OPEN).await);
+        scene.run("CREATE TABLE t (meter INT, day INT, PRIMARY KEY (meter, day))").await?;
+        scene.0.save("t", "p", 0, "meter,day\n7,1").await?;
+        scene.destroy_rows().await;
+        scene.give_up(1).await?;
+        scene.0.save("t", "p", 1, &format!("meter,day\n{later}")).await?;
+        scene.run("DELETE FROM t WHERE meter = 7").await?;
+        let again = scene.0.save("t", "p", 0, "meter,day\n7,1").await;
+        ensure!(again.is_err_and(|it| it.code == tallyfold_model::Code::Conflict), "{later}");
     }
     Ok(())
 }

@@ -13,6 +13,7 @@ use tokio::time::{Duration, Instant, sleep};
 use crate::{
     Story,
     cluster::{Cluster, Setup},
+    removals::Open,
 };
 
 pub const STORIES: &[(&str, Story)] = &[
@@ -22,6 +23,9 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_write_moves_the_session_as_far_as_it_has_read", || session().boxed_local()),
     ("a_commit_has_only_the_time_that_its_statement_has_left", || time_left().boxed_local()),
     ("a_cancelled_write_is_in_doubt_once_its_commit_is_sent", || cancelled().boxed_local()),
+    ("all_parts_of_a_statement_see_one_catalog", || one_catalog().boxed_local()),
+    ("a_write_is_not_repeated_with_other_columns", || described().boxed_local()),
+    ("no_view_shows_a_removed_row_that_has_expired", || folded().boxed_local()),
 ];
 
 const SMALL: Setup = Setup { name: "statements", nodes: 3, sites: 3, tune: |_| {} };
@@ -151,6 +155,118 @@ async fn cancelled() -> Result<()> {
         cluster.put_at(1, QueryRequest::new(cancel)).await?;
         let outcome = inserting.await.map(drop).map_err(|it| it.code);
         ensure!(outcome == Err(code) || is_sent && outcome.is_ok(), "{outcome:?}");
+    }
+    Ok(())
+}
+
+/// Holds a statement up after some steps, until a rival has committed.
+async fn overtaken(cluster: &Cluster, sql: &str, steps: usize, rival: Open<'_>) -> Result<()> {
+    let mut running = pin!(cluster.put_at(0, QueryRequest::new(sql)));
+    let mut left = steps;
+    let early = poll_fn(|task| match running.poll_unpin(task) {
+        Poll::Pending if left == 1 => Poll::Ready(None),
+        polled => {
+            left -= 1;
+            polled.map(Some)
+        }
+    });
+    let early = early.await;
+    rival.commit().await?;
+    match early {
+        Some(outcome) => outcome,
+        None => running.await,
+    }
+    .map(drop)
+    .with_context(|| format!("{sql}, after {steps} steps"))
+}
+
+async fn one_catalog() -> Result<()> {
+    let swap = ["ALTER TABLE a# RENAME TO former#", "ALTER TABLE b# RENAME TO a#"];
+    let renames =
+        |table| ["x TO z", "y TO x", "z TO y"].map(|it| format!("ALTER TABLE {table} RENAME {it}"));
+    let renames = [renames("a#"), renames("b#")].concat();
+    let stories: [(&str, &[&str], &str); 6] = [
+        ("CREATE TABLE c# AS SELECT * FROM a#", &swap, "SELECT x = 15 FROM c#"),
+        (
+            "CREATE TABLE c# AS SELECT x FROM a#",
+            &["ALTER TABLE a# ALTER x TYPE DECIMAL(5,1) USING x / 10.0"],
+            "SELECT x IN (15, 1.5) FROM c#",
+        ),
+        (
+            "INSERT INTO b# (x, y) SELECT x, y FROM a#",
+            &Vec::from_iter(renames.iter().map(String::as_str)),
+            "SELECT count(DISTINCT x) = 1 FROM b#",
+        ),
+        ("UPDATE a# SET x = 1", &["ALTER TABLE a# RENAME y TO z"], "SELECT x = 1 FROM a#"),
+        ("SELECT sum(x) FROM a#", &["DROP TABLE a# PURGE", swap[1]], "SELECT true"),
+        (
+            "DROP TABLE d# CASCADE",
+            &["CREATE OR REPLACE VIEW v# AS SELECT x FROM a#"],
+            "SELECT x = 15 FROM v#",
+        ),
+    ];
+    let (cluster, mut number) = (Cluster::start(&SMALL).await, 0);
+    for (sql, rival, check) in stories {
+        for steps in 1..=6 {
+            number += 1;
+            let named = |sql: &str| sql.replace('#', &number.to_string());
+            for sql in [
+                "CREATE TABLE a# AS SELECT 15 AS x, 2 AS y",
+                "CREATE TABLE b# AS SELECT y, x FROM a#",
+                "CREATE TABLE d# (x INT)",
+                "CREATE VIEW v# AS SELECT x FROM d#",
+            ] {
+                cluster.ask(&named(sql), None).await?;
+            }
+            let mut open = Open::with(&cluster, &[]).await?;
+            for sql in rival {
+                open.run(&named(sql)).await?;
+            }
+            overtaken(&cluster, &named(sql), steps, open).await?;
+            ensure!(cluster.ask(&named(check), None).await?.rows == [[true]], "{sql}, {steps}");
+        }
+    }
+    Ok(())
+}
+
+async fn described() -> Result<()> {
+    let cluster = Cluster::start(&SMALL).await;
+    cluster.ask("CREATE TABLE t AS SELECT 1 AS n", None).await?;
+    let update = QueryRequest::new("UPDATE t SET n = n + 1 RETURNING n");
+    let columns = cluster.nth_front(0).columns(update.clone(), Caller::plain("test")).await?;
+    let update = QueryRequest { described: Some(columns.into()), ..update };
+    cluster.put(QueryRequest { commit_sent: Default::default(), ..update.clone() }).await?;
+    cluster.ask("ALTER TABLE t ALTER n TYPE BIGINT", None).await?;
+    ensure!(cluster.put(update).await.is_err_and(|it| it.code == Code::Unsupported));
+    ensure!(cluster.ask("SELECT n FROM t", None).await?.rows == [[2]]);
+    Ok(())
+}
+
+async fn folded() -> Result<()> {
+    let keyed = ", PRIMARY KEY (k, ts)";
+    for (key, change) in [
+        (keyed, "UPDATE t SET ts = now()"),
+        (keyed, "DELETE FROM t"),
+        (keyed, "UPDATE t SET n = 8"),
+        ("", "UPDATE t SET n = 8"),
+    ] {
+        let cluster = Cluster::start(&SMALL).await;
+        for sql in [
+            &format!(
+                "CREATE TABLE t (k INT, ts TIMESTAMP, n INT{key}) WITH (time_column = 'ts', retention = '1 minute')"
+            ),
+            "CREATE MATERIALIZED VIEW v WITH (retention = 'forever') AS SELECT k, sum(n) AS n FROM t GROUP BY 1",
+            "INSERT INTO t VALUES (1, now() - INTERVAL '40 seconds', 7)",
+        ] {
+            cluster.ask(sql, None).await?;
+        }
+        let mut open = Open::with(&cluster, &[change]).await?;
+        while cluster.ask("SELECT count(*) FROM t", None).await?.rows != [[0]] {
+            sleep(Duration::from_secs(1)).await;
+        }
+        let read = open.run("SELECT * FROM v").await;
+        ensure!(read.is_err_and(|it| it.code == Code::SerializationFailure), "{change}{key}");
+        ensure!(open.meets_a_rival().await, "{change}{key}");
     }
     Ok(())
 }

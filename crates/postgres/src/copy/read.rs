@@ -267,8 +267,8 @@ fn typed(
             bytes
                 .try_into()
                 .map(f64::from_be_bytes)
-                .or(bytes.try_into().map(|it| f32::from_be_bytes(it).into()))
                 .ok()
+                .or_else(|| real(bytes.try_into().ok()?).map(f64::from))
         })?),
         ColumnType::Date => {
             cells.fixed::<Date32Type, _>(|it| i32::from_be_bytes(it).saturating_add(EPOCH_DAYS))?
@@ -277,6 +277,13 @@ fn typed(
             i64::from_be_bytes(it).saturating_add(EPOCH_MICROS)
         })?,
     })
+}
+
+/// A column does not remember whether it was declared a `REAL`, so four bytes may also be an integer that
+/// PostgreSQL would refuse. Any within eight million of zero reads as a subnormal or a NaN with a payload.
+fn real(bytes: [u8; 4]) -> Option<f32> {
+    let is_odd_nan = |it: &f32| it.is_nan() && it.abs().to_bits() != f32::NAN.abs().to_bits();
+    Some(f32::from_be_bytes(bytes)).filter(|it| !it.is_subnormal() && !is_odd_nan(it))
 }
 
 /// One column's values in their binary form.

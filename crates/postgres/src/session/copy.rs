@@ -34,25 +34,24 @@ impl Session {
     ) -> Result<u64> {
         let mut request = self.request(link, sql).await?;
         let front = &self.door.front;
-        let (table, newest) = self.cancel.or(link, front.table_to_write(table, &request)).await??;
+        let caller = Caller { pid: Some(self.pid), ..Caller::plain(PROTOCOL) };
+        let copy = self.cancel.or(link, front.begin_copy(table, &mut request, caller)).await??;
         let isolation = self.settings.isolation();
         if isolation != Isolation::ReadCommitted {
-            request.pinned = Some(*self.transaction.pinned.get_or_insert(newest));
+            request.pinned = Some(*self.transaction.pinned.get_or_insert(copy.snapshot));
         }
         let reader = copy::begin_in(
             link,
             options,
-            &table.spec,
-            listed_columns(&table, columns)?,
+            &copy.table.spec,
+            listed_columns(&copy.table, columns)?,
             request.zone,
         )
         .await?;
 
         let mut failure = None;
         let rows = copy::incoming(link, reader, &mut failure);
-        let caller = Caller { pid: Some(self.pid), ..Caller::plain(PROTOCOL) };
-        let adding =
-            front.add_rows(&mut self.transaction.writes, &table, rows, request.clone(), caller);
+        let adding = front.add_rows(&mut self.transaction.writes, copy, rows, &request);
         let added = self.cancel.or_requested(Box::pin(adding)).await;
         let reads = std::mem::take(&mut *request.reads.lock());
         match added {

@@ -3,6 +3,7 @@
 mod control;
 mod copy;
 mod cursors;
+mod instants;
 mod prepared;
 mod syntax;
 mod temporary;
@@ -174,6 +175,7 @@ impl Session {
             ["move", ref rest @ ..] => return Box::pin(self.move_cursor(link, rest)).await,
             ["prepare", ..] => return Box::pin(self.prepare(link, sql)).await,
             ["execute", ..] => {
+                self.keep_instants(link, &Some(prepared::called(sql)?.name)).await?;
                 let prepared = self.executed(sql)?;
                 return self.run_boxed(link, &prepared).await.map_err(Report::without_position);
             }

@@ -20,7 +20,7 @@ use crate::{
 
 /// The parts of `VERB name [(item, …)] rest`.
 pub(super) struct Named<'a> {
-    name: String,
+    pub name: String,
     pub items: Vec<&'a str>,
     rest: Vec<Range<usize>>,
 }
@@ -120,7 +120,8 @@ impl Session {
         };
         let typed = bind(&typed, &Vec::from_iter((1..).zip(&inferred).map(convert)))?;
         let count = parameter_count(body)?.max(types.len());
-        self.statements.add(Some(name), Statement::new(typed, vec![UNTYPED; count]))?;
+        self.statements
+            .add(Some(name), Statement::new(typed, vec![UNTYPED; count], self.settings.zone()))?;
         Ok(Rows::none("PREPARE"))
     }
 

@@ -94,7 +94,7 @@ async fn count_rows(
     }
     rows.through = through;
     Ok(match count {
-        0 if is_keyed => Some((None, 0)),
+        0 if is_keyed && !has_losses => Some((None, 0)),
         ..=MOST_KEYS_READ if is_keyed => None,
         _ => Some((Some(rows), count)),
     })

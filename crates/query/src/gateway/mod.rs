@@ -42,6 +42,7 @@ use tokio::sync::{oneshot, watch};
 
 pub use self::access::{authorize_step, check_renames};
 pub use self::cache::RefreshSharing;
+pub use self::names::redefined;
 pub use self::overlay::Overlay;
 pub use self::own_writes::OwnRows;
 pub use self::progress::{CommitSent, ReadSet};

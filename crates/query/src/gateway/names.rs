@@ -3,9 +3,9 @@
 //! A statement is planned under one catalog. It may read any later snapshot that no `CREATE`, `ALTER`
 //! or `DROP` has come before, and an earlier one only if each of its names meant the same there.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
-use tallyfold_model::{Catalog, Code, Error, Result, Snapshot};
+use tallyfold_model::{Catalog, Code, Error, Result, Snapshot, Table};
 use tallyfold_sql::{FormerColumns, NamesRead, PlannedQuery};
 
 use super::{QueryRequest, Shared};
@@ -21,6 +21,24 @@ impl Shared {
 /// No client sees it, since the statement begins again.
 pub fn plan_again() -> Error {
     Error::unavailable("the catalog has changed under this statement")
+}
+
+/// What ends a statement of which one part has met other definitions than an earlier part. It may begin again.
+pub fn redefined() -> Error {
+    let message =
+        "another transaction has changed a table or view while this statement was planned";
+    Error::new(Code::SerializationFailure, message)
+}
+
+/// Fails if a part of a statement reads names that have been redefined since that statement was planned.
+pub fn check_part(request: &QueryRequest, committed: &Catalog, names: &NamesRead) -> Result<()> {
+    let Some(at) = request.planned_at.filter(|&at| at < committed.last_ddl) else { return Ok(()) };
+    let has_other_columns = |table: &Arc<Table>| {
+        table.column_names_at(at).into_iter().ne(table.spec.columns.iter().map(|it| &*it.name))
+    };
+    let is_redefined = names.relations.iter().any(|it| committed.names.has_passed_since(it, at))
+        || names.tables.iter().filter_map(|id| committed.tables.get(id)).any(has_other_columns);
+    (!is_redefined).then_some(()).ok_or_else(redefined)
 }
 
 /// Fails if the query reads an earlier snapshot, at which one of its names stood for something else,

@@ -17,13 +17,15 @@ use futures::{
     future::{BoxFuture, try_join},
     stream::BoxStream,
 };
-use tallyfold_ledger::{CountedRows, Transaction, conflict};
+use tallyfold_ledger::{CountedRows, Step, Transaction, conflict};
 use tallyfold_model::{
     Catalog, Code, Error, Result, Snapshot, Span, Table, TableId, TimeSpan, Uncommitted,
 };
 use tallyfold_sql::{PlannedQuery, RowSet, encode_rows, stored_rows};
 
-use super::{Gateway, Overlay, QueryRequest, Shared, statement::Statement, validity::Footprint};
+use super::{
+    Answer, Gateway, Overlay, QueryRequest, Shared, statement::Statement, validity::Footprint,
+};
 use crate::{region::Region, stream::Rows};
 
 /// The rows that a transaction has inserted. Whoever saves batches knows where they are.
@@ -36,6 +38,9 @@ pub trait OwnRows: Send + Sync {
 
     /// The same rows batch by batch, however many they are.
     fn stream(&self, table: &Arc<Table>) -> BoxStream<'static, Result<RecordBatch>>;
+
+    /// Fails if rows that it has replaced or removed in a table may have expired since it found them.
+    fn require_unexpired(&self, table: TableId) -> Result<()>;
 }
 
 impl fmt::Debug for dyn OwnRows {
@@ -117,6 +122,7 @@ impl Gateway {
             timeout: request.timeout,
             started: request.started,
             token: request.token,
+            transaction: undropping(table, &self.0.ledger.catalog()),
             is_looping: true,
             ..QueryRequest::new(format!("SELECT {items} FROM {}", stored_rows(name)))
         };
@@ -137,7 +143,25 @@ impl Gateway {
     }
 }
 
+/// The steps under which a dropped table can be read by its name, for a transaction that has brought it back.
+fn undropping(table: &Table, committed: &Catalog) -> Option<Transaction> {
+    table.dropped_views()?;
+    let (mut steps, name) = (Transaction::default(), || table.spec.name.clone());
+    if let Ok(holder) = committed.table(&table.spec.name) {
+        steps.push(Step::DropTable { id: holder.id, name: name() }).ok()?;
+    }
+    steps.push(Step::UndropTable { id: table.id, name: name() }).ok().map(|()| steps)
+}
+
 impl Statement<'_> {
+    /// Fails if an answer has read the states of rows that its transaction has removed, which no overlay hides.
+    pub(super) fn require_removals_hidden(&self, answer: &Answer) -> Result<()> {
+        let Some(own_rows) = &self.request.own_rows else { return Ok(()) };
+        let sources = answer.tables.iter().filter_map(|table| table.state_source());
+        let mut sources = sources.filter(|_| !self.request.looks_back());
+        sources.try_for_each(|source| own_rows.require_unexpired(source.table))
+    }
+
     /// Whether a transaction has removed all of a table's committed rows.
     fn has_emptied(&self, transaction: &Transaction, table: &Arc<Table>) -> Result<bool> {
         if transaction.has_truncated(table.id) {

@@ -39,6 +39,10 @@ pub struct QueryRequest {
     /// The snapshot that its `REPEATABLE READ` transaction reads. Unlike a look back, it is held to
     /// the session.
     pub pinned: Option<Snapshot>,
+    /// If it is a part of another statement, a snapshot with the catalog under which that was planned.
+    pub planned_at: Option<Snapshot>,
+    /// The columns that its client has been told to expect, if it is a write that is being run again.
+    pub described: Option<Arc<[OutputColumn]>>,
     /// What to do about a partition that is out of reach.
     pub on_unreachable: OnUnreachable,
     /// Whether the client itself has asked to wait. A gateway that is cut off sends all others away.
@@ -93,7 +97,14 @@ impl QueryRequest {
     /// deadline. What is made of a partial answer could not say what it lacks, so it accepts none.
     pub fn part(&self, sql: impl Into<String>) -> Self {
         let on_unreachable = self.on_unreachable.never_partial();
-        Self { sql: sql.into(), on_unreachable, is_part: true, is_looping: true, line: None, ..self.clone() }
+        Self {
+            sql: sql.into(),
+            on_unreachable,
+            is_part: true,
+            is_looping: true,
+            line: None,
+            ..self.clone()
+        }
     }
 
     /// Whether it reads an earlier snapshot, which it names by its number or by a time.
@@ -171,6 +182,8 @@ impl QueryRequest {
             as_of: None,
             as_of_micros: None,
             pinned: None,
+            planned_at: None,
+            described: None,
             on_unreachable: OnUnreachable::Wait,
             insists_on_waiting: false,
             is_part: false,

@@ -15,7 +15,7 @@ use super::{
     Answer, Gateway, OnUnreachable, Overlay, QueryRequest, Shared, Stats,
     access::{authorize, authorize_query, check_renames},
     admitter::Admitter,
-    names::{check_bindings, check_names, plan_again},
+    names::{check_bindings, check_names, check_part, plan_again, redefined},
     run::Run,
     session::Session,
 };
@@ -42,7 +42,12 @@ impl Gateway {
                 let stats = Stats::of(query, work.clone());
                 request.runs.iter().for_each(|runs| runs.lock().push(stats.clone()));
                 let statement = Statement::begin(&self.0, &request, deadline, stats);
-                match statement.await?.answer().await {
+                let statement = statement.await?;
+                let last_ddl = statement.committed.last_ddl;
+                match statement.answer().await {
+                    // A table was purged under it, and another may have taken the name in the same commit.
+                    Err(Error { code: Code::UnknownTable, .. })
+                        if !self.0.has_no_ddl_after(last_ddl) && Instant::now() < deadline => {}
                     // A change that commits by itself has lost to a rival, and is planned again.
                     Err(Error { code: Code::SerializationFailure, .. })
                         if request.transaction.is_none()
@@ -150,7 +155,9 @@ impl<'a> Statement<'a> {
         if let Some(query) = self.plan_of_lookup() {
             return self.run(&query).await;
         }
-        match self.gateway.results.entry(self.request) {
+        // Only a run compares a part's names with those of its statement.
+        let is_plain = self.request.planned_at.is_none_or(|at| self.committed.last_ddl <= at);
+        match is_plain.then(|| self.gateway.results.entry(self.request)).flatten() {
             Some(entry) => entry.answer(self).await,
             None => {
                 let mut planned = self.plan_under_former_types().await?;
@@ -214,7 +221,15 @@ impl<'a> Statement<'a> {
         let sandboxed = self.gateway.planner.sandboxed();
         let planning = sandboxed.plan(sql, &self.catalog, self.clock(), self.request.cache);
         let outcome = timeout_at(self.deadline, Box::pin(planning)).await;
-        let planned = outcome.map_err(|_| self.request.too_late())??;
+        let planned = match outcome.map_err(|_| self.request.too_late())? {
+            // The text of a part names columns that its client may never have written.
+            Err(Error { code: Code::BadSql | Code::UnknownTable, .. })
+                if self.request.planned_at.is_some_and(|at| at < self.committed.last_ddl) =>
+            {
+                return Err(redefined());
+            }
+            planned => planned?,
+        };
         if matches!(planned, Planned::Change(_)) {
             self.request.require_writable()?;
         }
@@ -298,6 +313,7 @@ impl<'a> Statement<'a> {
         let running =
             Box::pin(self.start(query)?.answer(query, self.request, self.session.clone()));
         let answer = running.await?;
+        self.require_removals_hidden(&answer)?;
         Ok(self.hand_over(answer))
     }
 
@@ -305,6 +321,7 @@ impl<'a> Statement<'a> {
     /// another, since a `DELETE` that is rolled back would otherwise tell what the rows hold.
     pub fn start(&self, query: &PlannedQuery) -> Result<Run<'a>> {
         authorize_query(&self.request.rights, query)?;
+        check_part(self.request, &self.committed, &query.names)?;
         check_names(self.request, &self.committed, &query.names)?;
         if !self.request.looks_back() {
             let ids = query.fragments.iter().map(|it| &it.table).chain(query.later_tables());

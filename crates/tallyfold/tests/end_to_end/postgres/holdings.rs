@@ -60,7 +60,7 @@ fn an_erasure_ends_only_the_cursors_that_may_have_its_rows() {
     client.ask("CREATE TABLE t (id INT, ts DATE) WITH (time_column = 'ts')");
     client.ask("INSERT INTO t VALUES (1, '2026-01-01'), (2, '2026-02-01')");
     for (open, side) in [(&mut early, '<'), (&mut late, '>')] {
-        open.ask("SET statement_timeout = 0; BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t");
+        open.ask("SET statement_timeout = 0; BEGIN");
         let query =
             format!("SELECT id FROM t WHERE ts {side} '2026-01-15' UNION ALL SELECT 9 ORDER BY 1");
         assert_eq!(open.ask(&format!("DECLARE c CURSOR FOR {query}")), "N C ZT");
@@ -93,9 +93,9 @@ fn a_copy_is_listed_and_takes_one_of_its_tokens_places() {
     copying.say(b'Q', "COPY t FROM STDIN\0").say(b'd', "1\n");
     let listed = "SELECT sql FROM system.queries WHERE token = 'loader'";
     eventually("it is listed", || admin.ask(listed) == "T COPY t FROM STDIN C Z");
-    assert_eq!(second.ask("TABLE t"), "53000 Z");
+    assert_eq!(second.ask("SELECT id FROM t"), "53000 Z");
     assert_eq!(copying.say(b'c', "").hear(), "G C Z");
-    assert_eq!(second.ask("TABLE t"), "T N 1 C Z");
+    assert_eq!(second.ask("SELECT id FROM t"), "T N 1 C Z");
 }
 
 /// A repeated key shows when the rows are worked on, after which they are no longer held.

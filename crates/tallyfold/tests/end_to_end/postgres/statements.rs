@@ -132,3 +132,45 @@ fn a_binary_copy_takes_a_time_of_day() {
     assert_eq!(client.hear(), "G C Z");
     assert_eq!(client.ask("SELECT at FROM t"), "T N 01:00:00 C Z");
 }
+
+#[test]
+fn the_instants_of_a_prepared_statement_keep_their_zone() {
+    let cluster = Cluster::start(1);
+    let setup = "CREATE TABLE t (ts TIMESTAMPTZ, day DATE, note TEXT);
+        INSERT INTO t VALUES ('2026-01-01 20:00Z', '2026-01-02', '2026-01-02')";
+    let [mut client, _] = two_clients(&cluster, setup);
+    let query = "SELECT count(*) FROM t WHERE ts < '2026-01-02' AND ts = TIMESTAMPTZ '2026-01-01 20:00'
+        AND ts = '2026-01-01T20:00'::TIMESTAMPTZ AND ts > DATE '2026-01-02' AND ts::DATE = '2026-01-02'
+        AND day = '2026-01-02' AND note = '2026-01-02'";
+    assert_eq!(client.ask(&format!("PREPARE p AS {query} AND ts = $1")), "C Z");
+    client.say(b'P', format!("q\0{query}\0\0\0")).say(b'S', "").hear();
+    client.ask("SET TIME ZONE 'Asia/Tokyo'");
+    assert_eq!(client.ask("EXECUTE p ('2026-01-02 05:00')"), "T N 1 C Z");
+    client.say(b'B', "\0q\0\0\0\0\0\0\0").say(b'E', [0; 5]);
+    assert_eq!(client.say(b'S', "").hear(), "2 N 1 C Z");
+}
+
+#[test]
+fn a_binary_copy_takes_no_small_integer_for_a_real() {
+    let cluster = Cluster::start(1);
+    let [mut client, _] = two_clients(&cluster, "CREATE TABLE t (volts REAL)");
+    let header = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0\0\x01\0\0\0\x04";
+    let integers = [230, -5].map(|it| (i32::to_be_bytes(it), "G 22P04 Z"));
+    let reals = [0.0, 230.5, f32::NAN, -f32::NAN].map(|it| (it.to_be_bytes(), "G C Z"));
+    for (value, heard) in integers.into_iter().chain(reals) {
+        let data = [&header[..], &value, b"\xff\xff"].concat();
+        client.say(b'Q', "COPY t FROM STDIN (FORMAT binary)\0").say(b'd', data).say(b'c', "");
+        assert_eq!(client.hear(), heard);
+    }
+}
+
+#[test]
+fn a_transaction_looks_up_the_keys_of_a_table_that_it_has_brought_back() {
+    let cluster = Cluster::start(1);
+    let setup =
+        "CREATE TABLE t (k INT PRIMARY KEY); INSERT INTO t VALUES (1); COMMIT; DROP TABLE t";
+    let [mut client, _] = two_clients(&cluster, setup);
+    assert_eq!(client.ask("UNDROP TABLE t; INSERT INTO t VALUES (1)"), "C 23505 Z");
+    assert_eq!(client.ask("UNDROP TABLE t; INSERT INTO t VALUES (2)"), "C C Z");
+    assert_eq!(client.ask("SELECT sum(k) FROM t"), "T N 3 C Z");
+}

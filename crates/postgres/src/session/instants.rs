@@ -1,0 +1,94 @@
+//! A prepared statement's `TIMESTAMPTZ` constants keep the zone in which it was prepared, as in PostgreSQL.
+//!
+//! A statement is only a text, and is read anew for each run. So before its first run in another zone, each
+//! such constant is given the offset that it had. Its parameters, casts and functions follow the new zone.
+
+use std::ops::Range;
+
+use pgwire::api::Type;
+use tallyfold_model::time::{SessionZone, Source, Written, offset_text};
+use tallyfold_sql::{postgres_type, token_places};
+
+use super::{ROW_VERBS, Session, is_query, words_of_command};
+use crate::{link::Link, report::Result, statements::Statement};
+
+/// A quoted constant that can be read as a time without a zone.
+struct Constant {
+    place: Range<usize>,
+    /// The same with an offset.
+    anchored: String,
+    /// Whether the name of a type before it says that it is a `TIMESTAMPTZ`.
+    is_typed: bool,
+}
+
+impl Session {
+    /// Must come before each run of a prepared statement.
+    pub async fn keep_instants(&mut self, link: &mut Link, name: &Option<String>) -> Result<()> {
+        let statement = self.statements.get(name)?;
+        let Some(zone) = statement.zone.filter(|&it| it != self.settings.zone()) else {
+            return Ok(());
+        };
+        let mut statement = statement.clone();
+        statement.sql = Box::pin(self.with_offsets(link, &statement, zone)).await?.into();
+        statement.zone = None;
+        self.statements.replace(name.clone(), statement);
+        Ok(())
+    }
+
+    async fn with_offsets(
+        &mut self,
+        link: &mut Link,
+        Statement { sql, parameter_types, .. }: &Statement,
+        zone: SessionZone,
+    ) -> Result<String> {
+        // PostgreSQL reads any other statement only when it runs.
+        let writes_rows =
+            words_of_command(sql)?.first().is_some_and(|it| ROW_VERBS.contains(&&**it));
+        let constants = constants(sql, zone)?;
+        if constants.is_empty() || !writes_rows && !is_query(sql)? {
+            return Ok(sql.to_string());
+        }
+        // A constant takes the type that it meets, just as one more parameter would.
+        let numbered = || constants.iter().zip(parameter_types.len()..);
+        let untyped = numbered().filter(|(it, _)| !it.is_typed);
+        let probe = replaced(sql, untyped.map(|(it, at)| (it, format!("${}", at + 1))));
+        let types = self.parameter_types(link, &probe).await?;
+        let instants = numbered().filter(|&(it, at)| {
+            let inferred = types.get(at).and_then(Option::as_ref);
+            it.is_typed
+                || inferred.is_some_and(|it| postgres_type(it).oid == Type::TIMESTAMPTZ.oid())
+        });
+        Ok(replaced(sql, instants.map(|(it, _)| (it, it.anchored.clone()))))
+    }
+}
+
+/// Those of a text that may be of the type `TIMESTAMPTZ`.
+fn constants(sql: &str, zone: SessionZone) -> Result<Vec<Constant>> {
+    let places = token_places(sql)?;
+    let constant = |(nth, place): (usize, &Range<usize>)| {
+        let text = sql[place.clone()].strip_prefix('\'')?.strip_suffix('\'')?.trim();
+        let time = Written::parse(text, Source::Sql).filter(|it| it.zone.is_none())?;
+        let instant = time.instant(&zone.rules())?;
+        let offset = offset_text(((time.wall_clock()? - instant) / 1_000_000) as i32);
+        let anchored = format!("{text} {offset}");
+        Written::parse(&anchored, Source::Sql)?;
+        let before = places[nth.saturating_sub(3)..nth].iter();
+        let before = Vec::from_iter(before.map(|it| sql[it.clone()].to_lowercase()));
+        let is_typed = match Vec::from_iter(before.iter().map(String::as_str))[..] {
+            [.., "timestamptz"] | ["with", "time", "zone"] => true,
+            [.., "date" | "timestamp" | "time" | "zone" | "text" | "varchar" | ")"] => return None,
+            _ => false,
+        };
+        Some(Constant { place: place.clone(), anchored: format!("'{anchored}'"), is_typed })
+    };
+    Ok(places.iter().enumerate().filter_map(constant).collect())
+}
+
+fn replaced<'a>(sql: &str, changes: impl Iterator<Item = (&'a Constant, String)>) -> String {
+    let (mut changed, mut copied) = (String::new(), 0);
+    for (Constant { place, .. }, text) in changes {
+        changed.extend([&sql[copied..place.start], " ", &text, " "]);
+        copied = place.end;
+    }
+    changed + &sql[copied..]
+}
