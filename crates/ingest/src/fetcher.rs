@@ -8,7 +8,7 @@ use arrow::{
     datatypes::{DataType, Field, Schema, UInt32Type},
 };
 use tallyfold_host::Host;
-use tallyfold_ledger::Ledger;
+use tallyfold_ledger::{CountRows, Ledger};
 use tallyfold_model::{
     BatchId, Code, Entry, Error, PartitionId, Removals, Result, Shard, Snapshot, Span, Table,
     TableSpec, TimeSpan,
@@ -34,6 +34,18 @@ impl Fetcher {
     /// A fetcher that goes by this replica of the ledger.
     pub fn new(host: Host, net: Net, ledger: Ledger, compiler: PredicateCompiler) -> Self {
         Self { host, net, ledger, compiler }
+    }
+
+    /// Has it count a batch's rows for its own gateway, which may need that before a retraction.
+    pub fn serve_counts(&self) {
+        self.net.serve_with(self.clone(), |fetcher, _, CountRows(table, batch)| async move {
+            let catalog = fetcher.ledger.catalog();
+            let Some(table) = catalog.tables.get(&table) else { return Ok(None) };
+            match fetcher.fetch(&table.spec.name, &batch, None, &mut Permit::default()).await {
+                Err(Error { code: Code::UnknownBatch | Code::Expired, .. }) => Ok(None),
+                rows => Ok(Some(rows?.num_rows() as u32)),
+            }
+        });
     }
 
     /// The rows of a saved batch that a snapshot has, which by default is the newest. They are

@@ -60,7 +60,7 @@ pub use head::LedgerHead;
 pub use high_water_mark::Outdated;
 pub use ledger::Ledger;
 pub use locking::{Lock, LockRequest, Locker};
-pub use removals::{RemovedBatches, TableRemovals};
+pub use removals::{CountRows, RemovedBatches, TableRemovals};
 pub use rules::{
     Advance, AlterTable, Claim, Clause, Commit, CountedRows, Dependencies, Epoch, ErasureStep,
     Fences, HandOver, HomeRequest, KeyChange, KeySearch, OLD_BACKUP_NOTE, Offset, Offsets, Outcome,

@@ -30,6 +30,17 @@ pub struct Lock {
 }
 
 impl Lock {
+    /// Takes one as soon as it is this caller's turn.
+    pub(crate) async fn wait_for(ledger: Ledger, writes: WriteSet) -> Result<Self> {
+        let (pause, mut request) = (ledger.0.config.tick / 16, Locker::new(ledger).request());
+        loop {
+            match request.try_take(vec![writes.clone()]).await? {
+                Some(lock) => return Ok(lock),
+                None => sleep(pause).await,
+            }
+        }
+    }
+
     /// What a [`crate::CheckedWrites`] calls it.
     pub fn id(&self) -> u64 {
         self.id
@@ -86,10 +97,13 @@ pub struct Locker {
 impl Locker {
     /// Also begins to break the locks whose holders have died.
     pub fn start(ledger: Ledger) -> Self {
-        let locker =
-            Self { number: ledger.0.host.random() as u32, ledger, refusals: Arc::default() };
+        let locker = Self::new(ledger);
         locker.ledger.0.host.spawn(locker.clone().break_stale_locks());
         locker
+    }
+
+    fn new(ledger: Ledger) -> Self {
+        Self { number: ledger.0.host.random() as u32, ledger, refusals: Arc::default() }
     }
 
     /// A request for a lock, which the ledger hears of at its first try.

@@ -3,16 +3,18 @@
 //! The batch may be sealed, so the rules cannot look it up. The gateway does,
 //! and the rules check only that nothing has happened since. If something has, it looks again.
 
-use std::{collections::BTreeMap, num::NonZeroU64, sync::Arc};
+use std::{collections::BTreeMap, num::NonZeroU64, sync::Arc, time::Duration};
 
+use serde::{Deserialize, Serialize};
 use tallyfold_model::{
     Amount, Attempt, BatchId, Code, Entry, Error, LostBatches, PartitionId, Removals, Result,
-    RetentionWatermark, Shard, Snapshot, Span, TableId, TimeSpan, Tombstone,
+    RetentionWatermark, Shard, Snapshot, Span, TableId, TimeSpan, Tombstone, Version,
 };
+use tallyfold_net::{Method, Purpose, Request};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    ErasureStep, Outcome, Parts, RemainingKeys,
+    ErasureStep, Ledger, Lock, Outcome, Parts, RemainingKeys, WriteSet,
     ledger::check_producer,
     node::Node,
     rules::{Command, Done, Retraction, unexpected},
@@ -20,6 +22,18 @@ use crate::{
     storage::{View, encode},
     ticks::Lane,
 };
+
+const COUNT_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A gateway asks itself how many rows of a batch have not been removed. `None` if the batch is gone.
+#[derive(Serialize, Deserialize)]
+pub struct CountRows(pub TableId, pub BatchId);
+
+impl Request for CountRows {
+    type Reply = Option<u32>;
+    const METHOD: Method = Method { id: 235, purpose: Purpose::Maintenance, cancellable: true };
+    const SINCE: Version = Version::V11;
+}
 
 /// The batches of one shard that have been retracted or truncated by some snapshot.
 pub struct RemovedBatches {
@@ -124,7 +138,7 @@ impl TableRemovals {
                 Fate::Counts(parts) if self.is_fixed_by_alter(&parts) => {
                     return Err(fixed_by_alter(batch));
                 }
-                Fate::Counts(parts) => _ = self.submit(Command::Retract(parts)).await?,
+                Fate::Counts(parts) => _ = self.submit_if_whole(parts, Command::Retract).await?,
                 Fate::Retracted(tombstone) => return Ok(tombstone.snapshot),
                 Fate::Truncated(snapshot) => return Ok(snapshot),
                 Fate::Unknown => return Err(unknown(batch)),
@@ -162,8 +176,12 @@ impl TableRemovals {
                     fixed_by_alter(replaced)
                 }
                 (None, Fate::Counts(retractions)) => {
-                    let replace = Command::Replace { parts: parts.clone(), checked, retractions };
-                    match self.submit(replace).await? {
+                    let replace = |retractions| Command::Replace {
+                        parts: parts.clone(),
+                        checked,
+                        retractions,
+                    };
+                    match self.submit_if_whole(retractions, replace).await? {
                         Done::Commit(outcome) => return Ok(outcome),
                         Done::CheckAgain => continue,
                         other => return Err(unexpected(other)),
@@ -323,11 +341,44 @@ impl TableRemovals {
         })
     }
 
+    /// Sends the command that retracts a batch, unless an update may have moved some of its rows to another,
+    /// where they would stay. The ledger knows only the times of updates, so the batch's rows are counted.
+    async fn submit_if_whole(
+        &self,
+        mut parts: Vec<Retraction>,
+        command: impl FnOnce(Vec<Retraction>) -> Command,
+    ) -> Result<Done> {
+        let Self { node, table } = self;
+        let is_suspect = |it: &&mut Retraction| {
+            node.state(|state| state.may_have_moved_rows(*table, &it.tombstone))
+        };
+        // Only a table without a key moves rows, and its batches have one part.
+        let Some(Retraction { tombstone, .. }) = parts.first_mut().filter(is_suspect) else {
+            return self.submit(command(parts)).await;
+        };
+        // Without the lock, a stream of updates would overtake every count.
+        let mut lock =
+            Lock::wait_for(Ledger(node.clone()), WriteSet::during(*table, tombstone.times)).await?;
+        tombstone.snapshot = node.linearizable_read(Lane::Regular).await?;
+        let (net, count) = (&node.cluster.net, CountRows(*table, tombstone.batch.clone()));
+        match lock.held_during(net.call(net.me(), &count, COUNT_TIMEOUT)).await {
+            None | Some(Ok(None)) => Ok(Done::CheckAgain),
+            Some(Ok(Some(rows))) if rows < tombstone.rows => Err(updated(&tombstone.batch)),
+            Some(Ok(_)) => self.submit_all(vec![Command::Unlock(lock.id()), command(parts)]).await,
+            Some(Err(error)) => Err(error),
+        }
+    }
+
     /// Waits until this replica shows what the command did.
     async fn submit(&self, command: Command) -> Result<Done> {
-        let (at, mut answers) = self.node.submit(vec![command]).await?;
+        self.submit_all(vec![command]).await
+    }
+
+    /// The same for some that nothing comes between. It gives the answer of the last.
+    async fn submit_all(&self, commands: Vec<Command>) -> Result<Done> {
+        let (at, mut answers) = self.node.submit(commands).await?;
         self.node.reached(at).await;
-        answers.remove(0)
+        answers.pop().ok_or_else(Error::met_a_bug)?
     }
 }
 
@@ -348,6 +399,12 @@ fn fixed_by_alter(batch: &BatchId) -> Error {
     conflict(format!(
         "an ALTER TABLE has rewritten the rows of batch {batch}, or forbidden rows that it may \
          supersede; correct them with UPDATE or DELETE"
+    ))
+}
+
+fn updated(batch: &BatchId) -> Error {
+    conflict(format!(
+        "batch {batch} has lost rows, which an UPDATE may have moved; correct it with UPDATE or DELETE"
     ))
 }
 

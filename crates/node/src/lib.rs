@@ -53,7 +53,7 @@ pub use facts::Facts;
 pub use front::Front;
 pub use listing::{Listed, ListedPart};
 pub use tokens::TOKEN_LEASE;
-pub use writes::{Append, Writes};
+pub use writes::{Append, CopyIn, Writes};
 
 use self::tokens::Tokens;
 
@@ -233,6 +233,7 @@ impl Node {
             });
             if let Some(front) = node.front.clone() {
                 front.intake.serve_expiries(front.locker.clone());
+                front.fetcher.serve_counts();
                 front.serve_erasures(ingest.erasure_grace());
                 host.spawn(front.keep_clearing_leftovers());
             }

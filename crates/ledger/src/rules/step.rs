@@ -4,8 +4,8 @@ use std::{collections::BTreeSet, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Declaration, Predicate, RetentionWatermark, Snapshot, Table, TableId, TableSpec, ViewChange,
-    ViewId,
+    Declaration, Predicate, RetentionWatermark, Snapshot, Table, TableId, TableSpec, TimeSpan,
+    ViewChange, ViewId,
 };
 
 use super::{
@@ -188,6 +188,13 @@ pub enum Step {
         id: TableId,
         /// Its name.
         name: String,
+    },
+    /// Notes that an update has moved rows of a table without a key out of their batches. It needs version 11.
+    MoveRows {
+        /// The table.
+        id: TableId,
+        /// The rows lay within these times.
+        times: TimeSpan,
     },
 }
 

@@ -180,6 +180,7 @@ impl MembershipChange {
 impl Step {
     fn since(&self) -> Version {
         match self {
+            Self::MoveRows { .. } => Version::V11,
             Self::CreateTable(spec) => spec.since(),
             Self::AlterTable(alter) => alter.spec.since(),
             Self::SameSchema { .. } | Self::KeepPurged | Self::BarRetractions { .. } => {

@@ -18,7 +18,7 @@ use tallyfold_host::aside;
 use tallyfold_ledger::{
     CheckedWrites, CountedRows, Lock, LockRequest, Step, Transaction, conflict,
 };
-use tallyfold_model::{Code, Error, Predicate, Result, Snapshot, Span, Table, TimeSpan};
+use tallyfold_model::{Code, Error, Predicate, Result, Snapshot, Span, Table, TimeSpan, Version};
 use tallyfold_query::{Overlay, QueryRequest};
 
 use super::{
@@ -126,6 +126,10 @@ impl<'a> Validation<'a> {
             let unchanged = |since| Step::Unchanged { id, name: name.clone(), since };
             checks.extend(reads.unread_keys.map(unchanged));
             checks.push(Step::NoLoss { id, name: name.clone(), since: *first_read });
+            if reads.overwrites && !table.is_keyed() && self.front.net.versions().has(Version::V11)
+            {
+                checks.push(Step::MoveRows { id, times: set.times });
+            }
             checks.push(Step::Checked(CheckedWrites {
                 writes: set,
                 through: self.through,

@@ -32,6 +32,8 @@ pub const STORIES: &[(&str, Story)] = &[
     ("too_many_deletions_are_refused_for_certain", || too_many().boxed_local()),
     ("a_fetch_after_a_delete_does_not_write_out_added_columns", || added_columns().boxed_local()),
     ("a_refusal_is_certain_while_other_requests_are_resent", || beside_resends().boxed_local()),
+    ("only_a_batch_that_an_update_has_taken_from_stays", || updated_batches().boxed_local()),
+    ("no_updated_row_outlasts_a_retraction_beside_it", || racing_updates().boxed_local()),
 ];
 
 const SMALL: Setup = Setup {
@@ -398,4 +400,42 @@ async fn beside_resends() -> Result<()> {
         failure = is_always_refused => failure,
         _ = timeout(Duration::from_secs(3), cluster.put_at(0, QueryRequest::new("TRUNCATE t"))) => Ok(()),
     }
+}
+
+async fn retract(cluster: &Cluster, seq: u64) -> Option<Code> {
+    let batch = BatchId { producer: "p".into(), seq };
+    cluster.intake(1).retract("t", &batch).await.err().map(|error| error.code)
+}
+
+async fn updated_batches() -> Result<()> {
+    let cluster = with_rows("1,1\n2,2").await?;
+    for seq in 1..=2 {
+        cluster.save("t", "p", seq, &format!("k,n\n3,{seq}0")).await?;
+    }
+    cluster.ask("UPDATE t SET n = 5 WHERE k = 1", None).await?;
+    cluster.save("t", "p", 3, "k,n\n4,4\n6,6").await?;
+    cluster.ask("DELETE FROM t WHERE k = 4", None).await?;
+    // First while the old row is only hidden, and then once it has been erased.
+    for (seconds, untouched) in [(0, 1), (400, 2)] {
+        sleep(Duration::from_secs(seconds)).await;
+        ensure!(retract(&cluster, 0).await == Some(Code::Conflict));
+        ensure!(retract(&cluster, untouched).await.is_none());
+    }
+    ensure!(retract(&cluster, 3).await.is_none());
+    expect(&cluster, json!([2, 5])).await
+}
+
+async fn racing_updates() -> Result<()> {
+    let cluster = with_rows("0,0").await?;
+    for seq in 1..=30 {
+        cluster.save("t", "p", seq, &format!("k,n\n{seq},0")).await?;
+        cluster.ask("UPDATE t SET n = n + 1 WHERE k = 0", None).await?;
+        let update = format!("UPDATE t SET n = 1 WHERE k = {seq}");
+        let retracting = sleep(Duration::from_millis(seq * seq)).then(|()| retract(&cluster, seq));
+        let (updated, refusal) = tokio::join!(cluster.ask(&update, None), retracting);
+        updated?;
+        let left = cluster.ask(&format!("SELECT count(*) FROM t WHERE k = {seq}"), None).await?;
+        ensure!(left.rows == [[u8::from(refusal.is_some())]], "{seq}: {refusal:?}");
+    }
+    Ok(())
 }

@@ -260,6 +260,7 @@ impl State {
         self.kept_taken.remove(&table);
         self.extension.expiries.remove(&table);
         self.extension.retractions_barred.remove(&table);
+        self.extension.moves.remove(&table);
         Arc::make_mut(&mut self.locks).forget(table);
         self.last_discard = at;
     }

@@ -4,7 +4,7 @@
 //! read it, so the [`Extension`] is neither filled nor written. Afterwards it follows the other fields,
 //! and a reader knows that from the version among them.
 
-use std::{collections::BTreeMap, fmt};
+use std::{collections::BTreeMap, fmt, sync::Arc};
 
 use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
@@ -14,7 +14,7 @@ use serde::{
 use tallyfold_model::{Snapshot, TableId, Version};
 
 use super::State;
-use crate::rules::{cascaded_views::CascadedViews, expiries::Expiries};
+use crate::rules::{cascaded_views::CascadedViews, expiries::Expiries, gaps::Gaps};
 
 /// What the ledger keeps only once version 11 is active. A rule must not change it before then.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -23,6 +23,8 @@ pub struct Extension {
     pub(super) expiries: BTreeMap<TableId, Expiries>,
     /// The snapshot of each table's last [`crate::Step::BarRetractions`].
     pub(super) retractions_barred: BTreeMap<TableId, Snapshot>,
+    /// When, and at which times, updates have moved rows out of their batches.
+    pub(super) moves: BTreeMap<TableId, Arc<Gaps>>,
     pub(super) cascaded_views: CascadedViews,
 }
 

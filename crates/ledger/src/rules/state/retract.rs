@@ -4,7 +4,11 @@
 //! batches, with tallies of their own, and readers take the one off the other. They are never sealed,
 //! since a removal must outlast every worker's disk.
 
-use tallyfold_model::{BatchId, Entry, Result, Shard, Snapshot, Span, TableId, Tombstone};
+use std::sync::Arc;
+
+use tallyfold_model::{
+    BatchId, Entry, KeySet, Result, Shard, Snapshot, Span, TableId, TimeSpan, Tombstone, ZoneMap,
+};
 
 use super::State;
 use crate::rules::{
@@ -66,6 +70,7 @@ impl State {
                 && !self.is_being_folded(table, tombstone.times)
                 && self.removals.last_truncation(table) <= tombstone.saved_at
                 && !self.is_fixed_by_alter(table, tombstone.saved_at)
+                && !self.may_have_moved_rows(table, tombstone)
         };
         let is_other = |entry: &Entry| parts.iter().all(|it| it.tombstone.attempt != entry.attempt);
         let is_keyed = self.definitions.table(table).is_some_and(|it| it.is_keyed());
@@ -79,6 +84,21 @@ impl State {
     pub(crate) fn is_fixed_by_alter(&self, table: TableId, saved_at: Snapshot) -> bool {
         self.definitions.table(table).is_some_and(|it| it.was_rewritten_since(saved_at))
             || self.extension.retractions_barred.get(&table).is_some_and(|&at| saved_at <= at)
+    }
+
+    /// Whether an update may have moved rows out of a batch since it was last known to be whole. Until its
+    /// tombstone is recorded, that has the snapshot at which it was.
+    pub(crate) fn may_have_moved_rows(&self, table: TableId, batch: &Tombstone) -> bool {
+        let moves = self.extension.moves.get(&table);
+        moves.is_some_and(|it| it.since(batch.snapshot, batch.times).next().is_some())
+    }
+
+    pub(super) fn note_moved_rows(&mut self, at: Snapshot, table: TableId, times: TimeSpan) {
+        if self.definitions.table(table).is_some() {
+            let rows = ZoneMap { times: Some(times), keys: KeySet::Any };
+            let moves = Arc::make_mut(self.extension.moves.entry(table).or_default());
+            moves.add(Gap::new(Snapshot::EMPTY, at, rows));
+        }
     }
 
     pub(super) fn is_retracted(

@@ -145,6 +145,7 @@ impl State {
                     return Err(conflict(format!("created {name:?} in public")));
                 }
                 Step::Checked(_) | Step::StillLocked(_) | Step::KeepPurged => {}
+                Step::MoveRows { id, times } => self.note_moved_rows(at, id, times),
                 Step::ChangeView(change) => {
                     self.require_keepable(&change)?;
                     let now_micros = self.time.start_of_grace(now_micros.unwrap_or(i64::MAX));
