@@ -60,7 +60,9 @@ fn an_erasure_ends_only_the_cursors_that_may_have_its_rows() {
     client.ask("CREATE TABLE t (id INT, ts DATE) WITH (time_column = 'ts')");
     client.ask("INSERT INTO t VALUES (1, '2026-01-01'), (2, '2026-02-01')");
     for (open, side) in [(&mut early, '<'), (&mut late, '>')] {
-        open.ask("SET statement_timeout = 0; BEGIN");
+        open.ask("SET statement_timeout = 0; BEGIN ISOLATION LEVEL REPEATABLE READ");
+        // Once its snapshot is fixed, no cache answers for it.
+        open.ask("SELECT count(*) FROM t");
         let query =
             format!("SELECT id FROM t WHERE ts {side} '2026-01-15' UNION ALL SELECT 9 ORDER BY 1");
         assert_eq!(open.ask(&format!("DECLARE c CURSOR FOR {query}")), "N C ZT");
