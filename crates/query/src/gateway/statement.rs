@@ -48,6 +48,8 @@ impl Gateway {
                     // A table was purged under it, and another may have taken the name in the same commit.
                     Err(Error { code: Code::UnknownTable, .. })
                         if !self.0.has_no_ddl_after(last_ddl) && Instant::now() < deadline => {}
+                    // Only the statement of which this is a part can begin again.
+                    Err(error) if error == redefined() => return Err(error),
                     // A change that commits by itself has lost to a rival, and is planned again.
                     Err(Error { code: Code::SerializationFailure, .. })
                         if request.transaction.is_none()
