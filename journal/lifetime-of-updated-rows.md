@@ -15,19 +15,20 @@ row's lifetime, the gateway must learn when its old batch ends, and a query cann
 | A hidden column with the batch's last time | One query, but tiles mix batches, so every scan would have to carry it. |
 | Ask which rows outlast a watermark, and bisect | Chosen. The store can already split a read at a watermark, for the folds of views. |
 
-A chunk of rows first asks about the step after its latest row, since most batches are shorter than a step. So a plain
-correction takes at most one more query, and none in the newest step. Equal rows from different batches are told apart
-by counting, longest lifetime first.
+The first version bisected over all steps. That took two queries for each step of each chunk: a year of daily batches
+of 16,000 rows ran into the timeout of 30 s, where it had taken 3 s. The ledger knows what the batches of each step
+span, so only rows at which two steps overlap are now asked about. Equal rows from different batches are told apart by
+counting, longest lifetime first.
 
-The new batch is widened to the *end* of the step, so that no later change of the retention can take it early. The
-ledger is told a time and not a bucket, since buckets are counted anew when the retention shrinks. A backup keeps that
-time, as it does for a batch whose newest row was erased.
+The new batch is widened to the last time of its step, so that no later change of the retention can take it early. The
+ledger is told a time and not a bucket, since buckets are counted anew when the retention shrinks. It was a wrong guess
+that backups kept that time already.
 
 A row whose time is changed goes by its new time. That is how a row from a bad clock is brought back.
 
 ## Cost
 
 - `Wording::Outlasting` needs version 11. Before that, rows without a time never expire once updated, and others go by their new batch.
-- A transaction's 4,096 batches now hold rows of one step each. Rewriting some ten years of daily steps at once gets a 413.
+- An update makes a batch for each step. Of batches from before version 11 the ledger knows no first time, so each of their steps also takes a query for each chunk.
 - Equal rows of different lifetimes that fall into different chunks of 8 MiB may all get the longer one.
-- A table without a retention has no steps, so only its rows from batches without times are kept apart.
+- A table without a retention has steps of a day. If a chunk has rows of over 32 days, all get the longest of their lifetimes.

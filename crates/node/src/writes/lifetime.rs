@@ -2,10 +2,15 @@
 //!
 //! Without a key, a row lives as long as its batch, and an update moves it to a new one. So the new rows
 //! are sorted by the step of the retention in which their old batches end, and each step gets batches of
-//! its own, whose times are widened to its end. A query cannot tell which batch a row is from, but it can
-//! leave out the batches that expire below a watermark. A binary search over such queries finds each step.
+//! its own, whose times are widened to its last. The ledger knows what the batches of each step span, which
+//! places most rows. A query cannot tell which batch one of the others is from, but it can leave out the
+//! batches that expire below a watermark. A binary search over such queries finds their steps.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use arrow::{
     array::{AsArray, RecordBatch, UInt32Array},
@@ -27,6 +32,8 @@ use super::{
 
 /// Only a batch without any time outlasts it.
 const END_OF_TIME: RetentionWatermark = RetentionWatermark(i64::MAX);
+/// A table without a retention pays for no more batches than this, for each chunk of updated rows.
+const MOST_STEPS_WITHOUT_RETENTION: usize = 32;
 
 /// When some rows of a transaction expire. Rows that differ in this share no batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -57,6 +64,14 @@ impl Lifetime {
     }
 }
 
+/// The batches of a table that end within one step of its retention.
+#[derive(Clone, Copy)]
+struct Cohort {
+    /// The highest watermark that they outlast.
+    step: RetentionWatermark,
+    times: TimeSpan,
+}
+
 /// Some rows of a table as they were before an update.
 struct OldRows<'a> {
     rows: &'a RecordBatch,
@@ -72,6 +87,19 @@ impl OldRows<'_> {
     fn place(&mut self, rows: &[usize]) {
         rows.iter().for_each(|&row| *self.placed.entry(self.hashes[row]).or_default() += 1);
     }
+
+    /// Those of some cohorts that meet the span of the rows at some positions.
+    fn meeting(&self, rows: &[usize], cohorts: &[Cohort]) -> Vec<Cohort> {
+        let span_of = |&row: &usize| {
+            self.times[row].map_or(TimeSpan::ALL, |it| TimeSpan { first: it, last: it })
+        };
+        let span = rows.iter().map(span_of).reduce(TimeSpan::hull);
+        cohorts
+            .iter()
+            .filter(|it| span.is_some_and(|span| span.overlaps(it.times)))
+            .copied()
+            .collect()
+    }
 }
 
 impl Writer<'_> {
@@ -86,8 +114,8 @@ impl Writer<'_> {
             return Ok(vec![(Lifetime::OfNewBatch, new.clone())]);
         };
         let (times, new_times) = (times_in(old, time)?, times_in(new, time)?);
-        // A table that has no retention may get one, which must still spare the batches without times.
-        let goes_with_batch = spec.retention.is_some() && !spec.expires_by_row();
+        // That holds without a retention too, since the table may get one.
+        let goes_with_batch = !spec.expires_by_row();
         let is_kept = |&row: &usize| {
             times[row] == new_times[row] && (goes_with_batch || times[row].is_none())
         };
@@ -142,52 +170,93 @@ impl Writer<'_> {
         let [forever, mortal] = self.split(old, timeless, END_OF_TIME).await?;
         old.place(&forever);
         timed.extend(mortal);
-        let ledger = &self.front.ledger;
-        let shards = ledger.shards(self.table.id, ledger.applied())?;
-        let all_times = shards.iter().filter_map(|it| it.zone_map.times).reduce(TimeSpan::hull);
-        let mut found = match self.table.spec.retention.zip(all_times) {
-            Some((retention, times)) => self.search(old, timed, retention, times).await?,
-            None => Vec::new(),
+        let retention = self.table.spec.retention;
+        let step_of = |time| RetentionWatermark::under(time, retention.unwrap_or(Duration::MAX));
+        let own_steps = BTreeSet::from_iter(timed.iter().map(|&row| old.times[row].map(step_of)));
+        let cohorts = self.cohorts();
+        let mut found = if retention.is_none() && own_steps.len() > MOST_STEPS_WITHOUT_RETENTION {
+            // They all get the longest of their lifetimes, so that none is lost.
+            let last = old.meeting(&timed, &cohorts).pop();
+            Vec::from_iter(last.map(|it| (Lifetime::Until(it.times.last), timed)))
+        } else {
+            self.search(old, timed, cohorts).await?
         };
         found.push((Lifetime::Forever, forever));
         Ok(found)
     }
 
-    /// Finds the step in which each row's batch ends. All the table's batches lie within `times`.
+    /// Those of the table, from the first to expire to the last.
+    fn cohorts(&self) -> Vec<Cohort> {
+        let retention = self.table.spec.retention.unwrap_or(Duration::MAX);
+        let mut steps = BTreeMap::<_, TimeSpan>::new();
+        for (ttl_bucket, times) in self.front.ledger.ttl_buckets(self.table.id) {
+            // A bucket from the time of a longer retention has several steps.
+            let first_end = ttl_bucket.max(self.table.watermark).0.min(times.last);
+            let mut step = RetentionWatermark::under(first_end, retention);
+            while step.0 <= times.last {
+                let next = RetentionWatermark::over(step.0, retention);
+                let times = TimeSpan { last: times.last.min(next.0 - 1), ..times };
+                if times.first <= times.last {
+                    steps.entry(step).and_modify(|it| *it = it.hull(times)).or_insert(times);
+                }
+                step = next;
+            }
+        }
+        steps.into_iter().map(|(step, times)| Cohort { step, times }).collect()
+    }
+
+    /// Finds the cohort of each row's batch.
     async fn search(
         &self,
         old: &mut OldRows<'_>,
         rows: Vec<usize>,
-        retention: Duration,
-        times: TimeSpan,
+        cohorts: Vec<Cohort>,
     ) -> Result<Vec<(Lifetime, Vec<usize>)>> {
-        let step_of = |time: i64| RetentionWatermark::under(time, retention).0;
-        let step_after = |time: i64| RetentionWatermark::over(time, retention).0;
-        let oldest = times.first.max(self.table.watermark.0);
-        let (mut open, mut found) =
-            (vec![(rows, step_of(oldest), step_of(times.last))], Vec::new());
-        while let Some((rows, first, last)) = open.pop() {
-            let own_steps = || rows.iter().map(|&row| old.times[row].map(step_of));
-            // No batch ends before its own rows.
-            let Some(first) = own_steps().min().map(|it| first.max(it.unwrap_or(first))) else {
-                continue;
+        let (mut open, mut found) = (vec![(rows, cohorts)], BTreeMap::<_, Vec<_>>::new());
+        while let Some((rows, cohorts)) = open.pop() {
+            let cohorts = old.meeting(&rows, &cohorts);
+            // For each cohort, the oldest time in it or in any later one.
+            let mut oldest = Vec::from_iter(cohorts.iter().map(|it| it.times.first));
+            (1..oldest.len()).rev().for_each(|at| oldest[at - 1] = oldest[at - 1].min(oldest[at]));
+            let candidates = |time: Option<i64>| {
+                time.map_or(0..cohorts.len(), |time| {
+                    cohorts.partition_point(|it| it.times.last < time)
+                        ..oldest.partition_point(|&it| it <= time)
+                })
             };
-            if last <= first {
-                let end = (step_after(first) - 1).min(times.last);
-                old.place(&rows);
-                found.push((Lifetime::Until(end), rows));
-                continue;
+            let mut unsure = Vec::new();
+            for row in rows {
+                match candidates(old.times[row]) {
+                    several if several.len() > 1 => unsure.push((row, several)),
+                    none if none.is_empty() => {}
+                    one => {
+                        old.place(&[row]);
+                        let lifetime = Lifetime::Until(cohorts[one.start].times.last);
+                        found.entry(lifetime).or_default().push(row);
+                    }
+                }
             }
             // Most batches are shorter than a step, and so end in that of their rows.
-            let latest = own_steps().flatten().max().filter(|it| (first..last).contains(it));
-            let pivot = step_after(latest.unwrap_or(first.midpoint(last - 1)));
-            let (mut later, others): (Vec<_>, Vec<_>) =
-                rows.iter().partition(|&&row| old.times[row] >= Some(pivot));
-            let [outlasting, earlier] = self.split(old, others, RetentionWatermark(pivot)).await?;
+            let Some(latest) = unsure.iter().map(|(_, it)| it.start).max() else { continue };
+            // So one query often settles all. If only late batches reach back, it leaves out just those.
+            let late = (1..cohorts.len())
+                .rfind(|&at| cohorts[at].times.first < cohorts[at - 1].times.first);
+            let after_rows = Some(latest + 1).filter(|it| it + 1 < cohorts.len());
+            let pivot = after_rows.or(late).unwrap_or(cohorts.len() / 2);
+            let [mut earlier, mut either, mut later] = [const { Vec::new() }; 3];
+            for (row, candidates) in unsure {
+                match candidates {
+                    _ if candidates.end <= pivot => earlier.push(row),
+                    _ if pivot <= candidates.start => later.push(row),
+                    _ => either.push(row),
+                }
+            }
+            let [outlasting, others] = self.split(old, either, cohorts[pivot].step).await?;
             later.extend(outlasting);
-            open.extend([(earlier, first, step_of(pivot - 1)), (later, pivot, last)]);
+            earlier.extend(others);
+            open.extend([(earlier, cohorts[..pivot].to_vec()), (later, cohorts[pivot..].to_vec())]);
         }
-        Ok(found)
+        Ok(found.into_iter().collect())
     }
 
     /// Those of some rows whose batches outlast a watermark, and the others. Equal rows are told apart by

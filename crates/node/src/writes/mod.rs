@@ -148,11 +148,9 @@ impl Writes {
         self.reads.values().filter_map(Reads::write_set).collect()
     }
 
-    /// Those that it has staged, and those that its commit will stage for rows that were updated.
+    /// Those that it has staged. Its commit adds a small one for each table and lifetime.
     fn batches(&self) -> usize {
-        let updated = |it: &&Lifetime| **it != Lifetime::OfNewBatch;
-        let of = |it: &PendingRows| it.staged.len() + it.buffers.keys().filter(updated).count();
-        self.rows.values().map(of).sum()
+        self.rows.values().map(|rows| rows.staged.len()).sum()
     }
 }
 
@@ -312,9 +310,6 @@ fn overtaken_by_expiry() -> Error {
 }
 
 fn too_many_batches() -> Error {
-    let message = format!(
-        "a transaction may write {MOST_BATCHES} batches, of about 8 MiB each; updated rows share one \
-         only if they expire together"
-    );
+    let message = format!("a transaction may write {MOST_BATCHES} batches, of up to 8 MiB each");
     Error::new(Code::TooLarge, message)
 }

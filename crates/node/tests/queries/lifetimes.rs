@@ -17,6 +17,8 @@ pub const STORIES: &[(&str, Story)] = &[
     ("rows_without_a_time_keep_it_where_others_go_alone", || twins(BY_ROW, UPDATE).boxed_local()),
     ("a_later_retention_spares_rows_that_had_no_times", || later().boxed_local()),
     ("a_row_that_is_given_another_time_goes_by_that", || moved().boxed_local()),
+    ("a_later_retention_spares_a_row_as_long_as_its_old_batch", || spared().boxed_local()),
+    ("a_long_history_is_updated_at_once", || many_days().boxed_local()),
 ];
 
 const SETUP: Setup =
@@ -100,5 +102,49 @@ async fn moved() -> Result<()> {
     cluster.ask("UPDATE t SET ts = now() - INTERVAL '200 seconds' WHERE k = 6", None).await?;
     sleep(Duration::from_secs(80)).await;
     ensure!(cluster.ask("SELECT count(*) FROM t WHERE k = 6", None).await?.rows == [[0]]);
+    Ok(())
+}
+
+async fn spared() -> Result<()> {
+    let cluster = Cluster::start(&SETUP).await;
+    // The second has too many days to be told apart.
+    for (table, days) in [("few", 1), ("many", 40)] {
+        for sql in [
+            format!("CREATE TABLE {table} (n INT, day DATE) WITH (time_column = 'day')"),
+            format!(
+                "INSERT INTO {table} SELECT 0, current_date - 50 - n::INT FROM generate_series(1, {days}) n UNION ALL SELECT 9, current_date"
+            ),
+            format!("UPDATE {table} SET n = 1 WHERE n = 0"),
+            format!("ALTER TABLE {table} SET (retention = '35 days')"),
+        ] {
+            cluster.ask(&sql, None).await?;
+        }
+        sleep(Duration::from_secs(30)).await;
+        ensure!(
+            cluster.ask(&format!("SELECT count(*) FROM {table}"), None).await?.rows == [[days + 1]]
+        );
+    }
+    Ok(())
+}
+
+/// Each day needs a batch of its own, and they are more than a transaction's 4,096 full ones.
+async fn many_days() -> Result<()> {
+    let cluster = Cluster::start(&Setup { name: "days", nodes: 1, sites: 1, tune: |_| {} }).await;
+    let options = "time_column = 'day', retention = '15 years'";
+    cluster.ask(&format!("CREATE TABLE t (n INT, day DATE) WITH ({options})"), None).await?;
+    for year in 2014..2027 {
+        let save = |nth: u64| {
+            let (cluster, csv) =
+                (&cluster, format!("n,day\n0,{year}-{:02}-{:02}", nth / 28 + 1, nth % 28 + 1));
+            async move { cluster.save("t", "p", year * 1000 + nth, &csv).await }
+        };
+        for month in 0..12 {
+            futures::future::try_join_all((28 * month..28 * (month + 1)).map(save)).await?;
+        }
+    }
+    cluster.ask("UPDATE t SET n = 1", None).await?;
+    ensure!(
+        cluster.ask("SELECT count(*) FROM t WHERE n = 1", None).await?.rows == [[13 * 12 * 28]]
+    );
     Ok(())
 }

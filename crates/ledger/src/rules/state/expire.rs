@@ -66,7 +66,7 @@ impl State {
     }
 
     /// `None` before version 11, and for a table that has never had a row with a time.
-    pub(super) fn expiries(&self, table: TableId) -> Option<&Expiries> {
+    pub(crate) fn expiries(&self, table: TableId) -> Option<&Expiries> {
         self.extension.expiries.get(&table)
     }
 
