@@ -172,9 +172,16 @@ async fn overtaken(cluster: &Cluster, sql: &str, steps: usize, rival: Open<'_>) 
     });
     let early = early.await;
     rival.commit().await?;
-    match early {
+    let outcome = match early {
         Some(outcome) => outcome,
         None => running.await,
+    };
+    match outcome {
+        // The commit of a plain `INSERT` fails if its table has been altered, and its client tries again.
+        Err(error) if error.code == Code::SerializationFailure && sql.starts_with("INSERT") => {
+            cluster.ask(sql, None).await
+        }
+        outcome => outcome,
     }
     .map(drop)
     .with_context(|| format!("{sql}, after {steps} steps"))

@@ -23,6 +23,7 @@ use super::{
 };
 use crate::{
     plan::Plan,
+    region::Region,
     stream::Rows,
     tuning::gateway::{RETRY, TEXT_BYTES},
 };
@@ -50,6 +51,8 @@ pub struct Run<'a> {
     pub counted: BTreeSet<PartitionId>,
     /// The tables read so far.
     pub tables: BTreeSet<TableId>,
+    /// The rows that the fragments of its stages may have read.
+    pub regions: Vec<(TableId, Region)>,
     /// Whether rows have been read that hold only at this very snapshot.
     pub is_pinned: bool,
     /// The rows that small sides were made of. The snapshot may move on only while these stay the same.
@@ -89,6 +92,7 @@ impl<'a> Run<'a> {
             left_out: BTreeSet::new(),
             counted: BTreeSet::new(),
             tables: BTreeSet::new(),
+            regions: Vec::new(),
             is_pinned: false,
             assumed_unchanged: Vec::new(),
             waiting_for: None,
@@ -221,6 +225,10 @@ impl<'a> Run<'a> {
         let weight = Weight::of(fragments.iter());
         let _reserved = self.gateway.planner.sandboxed().reserve(weight).await?;
         let mut inputs = Vec::new();
+        for fragment in &query.fragments {
+            let table = self.catalog.tables.get(&fragment.table);
+            self.regions.extend(table.map(|it| (it.id, Region::of(&fragment.filter, &it.spec))));
+        }
         for fragment in fragments.iter() {
             // A stream would meet a row with several matches only when it is too late for another plan.
             if matches!(fragment.shape, Shape::Stream(_)) && may_match_several(fragment) {

@@ -18,17 +18,12 @@ pub(crate) struct Sources {
 
 impl Run<'_> {
     /// Has the query's stats name its sources for as long as its rows exist.
-    pub(super) fn with_sources(&self, query: &PlannedQuery, rows: Rows) -> Rows {
-        let first = query
-            .fragments
-            .iter()
-            .map(|it| (it.table, Region::of(&it.filter, &self.catalog.tables[&it.table].spec)));
-        // The filters of a join and of later stages are not known here.
-        let others = match query.join_inputs().is_empty() {
-            true => BTreeSet::from_iter(query.later_tables().iter().copied()),
-            false => self.tables.clone(),
-        };
-        let regions = first.chain(others.into_iter().map(|id| (id, Region::ALL))).collect();
+    pub(super) fn with_sources(&mut self, query: &PlannedQuery, rows: Rows) -> Rows {
+        let mut regions = std::mem::take(&mut self.regions);
+        // The filters of a join's other sides are not known here.
+        let known = regions.iter().map(|(id, _)| *id).filter(|_| query.join_inputs().is_empty());
+        let known = BTreeSet::from_iter(known);
+        regions.extend(self.tables.difference(&known).map(|&id| (id, Region::ALL)));
         let sources = Arc::new(Sources { snapshot: self.snapshot, regions });
         self.stats.costs().sources = Arc::downgrade(&sources);
         rows.inspect(move |_| {
