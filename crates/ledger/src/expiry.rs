@@ -99,6 +99,11 @@ impl Ledger {
         time::agreed_if(&self.0, |time| !due(time).is_empty()).await.map(due).unwrap_or_default()
     }
 
+    /// Whether a view's newest states stand in for the rows within some times that have expired since a snapshot.
+    pub fn has_folded_exactly(&self, states: TableId, at: Snapshot, times: TimeSpan) -> bool {
+        self.0.state(|state| state.has_folded_exactly(states, at, times))
+    }
+
     /// The step that a table's retention takes towards the time `now`, if any. It may read the disk.
     pub fn next_expiry(&self, id: TableId, now: i64) -> Result<Option<Expiry>> {
         self.0.read_view(self.applied(), |view| {

@@ -124,6 +124,13 @@ impl Table {
         };
         Some(source)
     }
+
+    /// For a state table with a retention, how much earlier than its rows a group's time may be. That is the
+    /// start of its bucket, so states are kept longer than their view says by the bucket's width.
+    pub fn bucket_micros(&self) -> i64 {
+        let both = self.spec.retention.zip(self.state_source().and_then(|it| it.retention));
+        both.map_or(0, |(own, of_view)| own.saturating_sub(of_view).as_micros() as i64)
+    }
 }
 
 impl Catalog {

@@ -5,6 +5,8 @@ Two things are needed, and each is large. The ledger must tell a late batch from
 And a floor would have to be a time for each span of snapshots, whereas stores, epochs, rollups, dictionaries and caches all take a batch below the one floor for expired.
 To lower the floor without both would bring expired batches back on some replicas, which is worse than the refusal.
 
+A smaller design was weighed and not built: widen such a batch's times up to the floor, if a filter shows that its producer is new. The batch would outstay its retention by as much as it was late. Tables that expire by row would still hide its rows. And a file that is loaded again under another name would count twice in a view that has folded it.
+
 **Showed.** A batch expired under a retention of 5 seconds, which was then set to 10 years. A new producer's row that was 47 hours late got a 410.
 
 **Cause.** The floor lies just past the newest batch that has expired, and never falls. A batch is refused if all its rows are below it.

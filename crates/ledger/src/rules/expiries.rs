@@ -21,12 +21,15 @@ pub struct Expiries {
     /// By the TTL bucket that the batches had at their commit. They stay here if that is split.
     kept: RedBlackTreeMapSync<RetentionWatermark, Batches>,
     gaps: Arc<Gaps>,
+    /// The converse: each has the snapshots from before some expired rows were saved.
+    saved_later: Arc<Gaps>,
 }
 
 /// Some batches, in any shards.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 struct Batches {
     first_saved: Snapshot,
+    last_saved: Snapshot,
     times: TimeSpan,
 }
 
@@ -41,12 +44,17 @@ impl Expiries {
         for status in shards {
             let first = status.zone_map.times.map_or(i64::MIN, |it| it.first);
             for (&outlasts, tally) in &status.ages.ttl_buckets {
-                expiries.note(tally.first, outlasts, TimeSpan { first, last: tally.newest_time });
+                for saved in [tally.first, tally.last] {
+                    expiries.note(saved, outlasts, TimeSpan { first, last: tally.newest_time });
+                }
             }
         }
         if table.watermark > RetentionWatermark::NONE {
-            let all =
-                Batches { first_saved: Snapshot::EMPTY, times: table.watermark.times_below() };
+            let all = Batches {
+                first_saved: Snapshot::EMPTY,
+                last_saved: at,
+                times: table.watermark.times_below(),
+            };
             expiries.add_gap(at, all);
         }
         expiries
@@ -55,10 +63,12 @@ impl Expiries {
     /// Notes a batch that has joined a TTL bucket.
     pub fn note(&mut self, saved: Snapshot, ttl_bucket: RetentionWatermark, times: TimeSpan) {
         let known = self.kept.get(&ttl_bucket).copied();
-        let all = known.map_or(Batches { first_saved: saved, times }, |it| Batches {
-            first_saved: it.first_saved.min(saved),
-            times: it.times.hull(times),
-        });
+        let all =
+            known.map_or(Batches { first_saved: saved, last_saved: saved, times }, |it| Batches {
+                first_saved: it.first_saved.min(saved),
+                last_saved: it.last_saved.max(saved),
+                times: it.times.hull(times),
+            });
         if known != Some(all) {
             self.kept.insert_mut(ttl_bucket, all);
         }
@@ -69,9 +79,9 @@ impl Expiries {
         let by_row = table.spec.expires_by_row();
         let first = if by_row { table.watermark.0 } else { i64::MIN };
         let passed = TimeSpan { first, ..watermark.times_below() };
-        for (ttl_bucket, &Batches { first_saved, times }) in &self.kept.clone() {
+        for (ttl_bucket, &batches @ Batches { times, .. }) in &self.kept.clone() {
             if (by_row || *ttl_bucket < watermark) && times.overlaps(passed) {
-                self.add_gap(at, Batches { first_saved, times: times.intersection(passed) });
+                self.add_gap(at, Batches { times: times.intersection(passed), ..batches });
             }
             if watermark.is_above(Some(times)) {
                 self.kept.remove_mut(ttl_bucket);
@@ -99,8 +109,19 @@ impl Expiries {
         self.gaps.of(snapshot, Snapshot(u64::MAX)).filter_map(|gap| gap.rows.times)
     }
 
-    fn add_gap(&mut self, at: Snapshot, Batches { first_saved, times }: Batches) {
+    /// Whether rows within some times may have been saved after a snapshot, and have expired.
+    pub fn has_taken_later_rows(&self, snapshot: Snapshot, times: TimeSpan) -> bool {
+        let mut later = self.saved_later.of(snapshot, Snapshot(u64::MAX));
+        later.any(|gap| gap.rows.times.is_some_and(|it| it.overlaps(times)))
+    }
+
+    fn add_gap(&mut self, at: Snapshot, Batches { first_saved, last_saved, times }: Batches) {
         let rows = ZoneMap { times: Some(times), keys: KeySet::Any };
+        Arc::make_mut(&mut self.saved_later).add(Gap::new(
+            Snapshot::EMPTY,
+            last_saved,
+            rows.clone(),
+        ));
         Arc::make_mut(&mut self.gaps).add(Gap::new(first_saved, at, rows));
     }
 }

@@ -17,6 +17,7 @@ use crate::{
 };
 
 pub const STORIES: &[(&str, Story)] = &[
+    ("a_step_that_takes_no_row_bars_no_late_one", || idle_steps().boxed_local()),
     ("outlined_batches_follow_a_shorter_retention", || outlined().boxed_local()),
     ("an_update_of_expired_rows_is_a_serialization_failure", || overtaken().boxed_local()),
     ("a_fetch_lacks_no_row_that_has_expired_since", || fetched().boxed_local()),
@@ -159,5 +160,17 @@ async fn outlined() -> Result<()> {
         ensure!(ledger.shards(id, saved[19])?[0].batches == 10);
     }
     ensure!(count(&cluster, "true", None).await == Ok(json!(20)));
+    Ok(())
+}
+
+async fn idle_steps() -> Result<()> {
+    for kind in [KEYED, BY_ROW] {
+        let cluster = start(kind, "60 seconds").await?;
+        save(&cluster, 1, &[-30]).await?;
+        sleep(Duration::from_secs(120)).await;
+        cluster.ask("ALTER TABLE t SET (retention = '1 day')", None).await?;
+        save(&cluster, 2, &[0]).await?;
+        ensure!(count(&cluster, "true", None).await == Ok(json!(1)));
+    }
     Ok(())
 }

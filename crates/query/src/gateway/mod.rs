@@ -11,6 +11,7 @@ mod execute;
 mod explain;
 mod gathering;
 mod joins;
+mod later_folds;
 mod lookups;
 mod names;
 mod overlay;

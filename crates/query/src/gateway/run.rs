@@ -17,6 +17,7 @@ use super::{
     Answer, Missing, OnUnreachable, Overlay, QueryRequest, Shared, Stats,
     admitter::Admitter,
     joins::{holding, join_statistics, small_side, stored_side},
+    later_folds::LaterFolds,
     session::Session,
     stream::PageReservation,
     validity::Footprint,
@@ -37,6 +38,7 @@ pub struct Run<'a> {
     /// If the snapshot must stay, how far the ledger had come when the query last began. It reads
     /// around the erasures that had been ordered by then.
     pub began: Snapshot,
+    pub later_folds: Option<LaterFolds>,
     pub may_cache: bool,
     pub overlay: Overlay,
     pub sees_all_tables: bool,
@@ -81,6 +83,7 @@ impl<'a> Run<'a> {
             catalog,
             snapshot,
             began: Snapshot::EMPTY,
+            later_folds: None,
             may_cache: request.may_cache(),
             overlay: Overlay::default(),
             sees_all_tables: request.rights.scope().is_none(),
@@ -108,9 +111,8 @@ impl<'a> Run<'a> {
         // A look back is held to nothing that the session has seen, and adds nothing to it.
         let is_look_back = request.as_of.is_some();
         let seen = if is_look_back { Session::default() } else { session.clone() };
-        let keeps_snapshot = is_look_back || request.pinned.is_some();
         let outcome =
-            timeout_at(self.deadline, self.under_one_watermark(query, &seen, keeps_snapshot)).await;
+            timeout_at(self.deadline, self.under_one_watermark(query, &seen, request)).await;
         let (rows, missing) = outcome
             .map_err(|_| self.waiting_for.take().unwrap_or_else(|| request.too_late()))??;
         let session = match is_look_back || self.tables.is_empty() {
@@ -235,7 +237,11 @@ impl<'a> Run<'a> {
                 let count = Fragment::count(fragment.table, fragment.filter.clone());
                 drop(aside(weight.is_heavy(), Box::pin(self.fragment(&count))).await?);
             }
-            inputs.push(aside(weight.is_heavy(), self.fragment(fragment)).await?);
+            let folds = self.later_folds.filter(|it| it.states == fragment.table);
+            let own = folds.map(|it| std::mem::replace(&mut self.snapshot, it.last));
+            let rows = aside(weight.is_heavy(), self.fragment(fragment)).await;
+            self.snapshot = own.unwrap_or(self.snapshot);
+            inputs.push(rows?);
         }
         query.finish(inputs).await
     }

@@ -16,7 +16,9 @@ use tallyfold_model::{Catalog, Code, Error, Result, Snapshot, Span, Table, TimeS
 use tallyfold_sql::{Fragment, PlannedQuery};
 use tokio::time::sleep;
 
-use super::{Missing, OnUnreachable, Shared, names::plan_again, run::Run, session::Session};
+use super::{
+    Missing, OnUnreachable, QueryRequest, Shared, names::plan_again, run::Run, session::Session,
+};
 use crate::{plan::Plan, region::Region, stream::Rows, tuning::gateway::RETRY};
 
 impl Run<'_> {
@@ -47,7 +49,9 @@ impl Run<'_> {
 
     /// Fails if a row that the fragment may want has gone since the snapshot.
     pub(super) fn check_retained(&self, fragment: &Fragment, table: &Table) -> Result<()> {
-        if Transaction::is_pending(table.id) {
+        if Transaction::is_pending(table.id)
+            || self.later_folds.is_some_and(|it| it.table == table.id)
+        {
             return Ok(());
         }
         self.check_not_overtaken(table)?;
@@ -71,7 +75,9 @@ impl Run<'_> {
     /// Has the ledger fetch what it no longer keeps of an old snapshot.
     async fn recall(&mut self, query: &PlannedQuery) -> Result<()> {
         for &table in &query.names.tables {
-            while let Err(error) = self.gateway.ledger.recall(table, self.snapshot).await {
+            let folds = self.later_folds.filter(|it| it.states == table);
+            let at = folds.map_or(self.snapshot, |it| it.last);
+            while let Err(error) = self.gateway.ledger.recall(table, at).await {
                 if self.on_unreachable != OnUnreachable::Wait || !error.code.is_retryable() {
                     return Err(error);
                 }
@@ -87,11 +93,13 @@ impl Run<'_> {
         &mut self,
         query: &PlannedQuery,
         session: &Session,
-        keeps_snapshot: bool,
+        request: &QueryRequest,
     ) -> Result<(Rows, Vec<Missing>)> {
+        let keeps_snapshot = request.as_of.or(request.pinned).is_some();
         loop {
             if keeps_snapshot {
                 self.began = self.gateway.ledger.applied();
+                self.later_folds = request.as_of.and_then(|_| self.find_later_folds(query));
                 Box::pin(self.recall(query)).await?;
             }
             let outcome = self.query(query).await.and_then(|it| Ok((it, self.missing(session)?)));

@@ -1,6 +1,6 @@
 //! What declares a backup's tables and views again.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tallyfold_backup::{Manifest, TableManifest, ViewManifest};
 use tallyfold_model::{Catalog, PlainView, TableSpec, ViewId, name_in};
@@ -30,6 +30,18 @@ pub fn indexes_in(manifest: &Manifest, but_on: &BTreeSet<String>) -> BTreeSet<St
         .collect()
 }
 
+/// Leaves out each index whose name an earlier one has, as `UNDROP` could once bring about. No answer depends on it.
+pub fn drop_twin_indexes(manifest: &mut Manifest) {
+    let (catalog, mut taken) = (schemas_of(manifest), BTreeSet::new());
+    for (on, notes) in &mut manifest.notes {
+        let is_twin =
+            |index: &String, _: &mut _| !taken.insert(name_in(catalog.split(on).0, index));
+        for (index, _) in Arc::make_mut(notes).indexes.extract_if(.., is_twin) {
+            eprintln!("the index {index:?} of {on:?} is left out, since another has its name");
+        }
+    }
+}
+
 /// Writes the present names of their sources into the queries of a backup's plain views.
 pub fn write_out_renames(manifest: &mut Manifest) {
     let catalog = schemas_of(manifest);
@@ -49,4 +61,24 @@ fn interval(time: Duration) -> String {
 
 pub fn retention(table: &str, time: Duration) -> String {
     format!("ALTER TABLE {} SET (retention = '{}')", full_name(table), interval(time))
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn only_one_index_of_a_name_is_restored_in_each_schema() {
+        let notes =
+            json!({"comments": {}, "indexes": {"by_id": {"columns": [0], "is_unique": false}}});
+        let manifest = json!({
+            "cluster": 1, "snapshot": 1, "tables": [], "materialized_views": [], "plain_views": [],
+            "schemas": ["s"], "notes": {"a": notes, "b": notes, "s.a": notes},
+        });
+        let mut manifest: Manifest = serde_json::from_value(manifest).unwrap();
+        drop_twin_indexes(&mut manifest);
+        assert_eq!(Vec::from_iter(manifest.notes.values().map(|it| it.indexes.len())), [1, 0, 1]);
+    }
 }

@@ -206,6 +206,7 @@ impl Restore {
     fn new(admin: Admin, source: Destination, mut manifest: Manifest, jobs: usize) -> Self {
         let marker = Marker::new(&manifest);
         declarations::write_out_renames(&mut manifest);
+        declarations::drop_twin_indexes(&mut manifest);
         manifest.tables.iter_mut().for_each(TableManifest::postpone_changes_beside_batches);
         Self {
             admin,

@@ -54,10 +54,14 @@ impl State {
         table: &Table,
         limit: RetentionWatermark,
     ) -> impl Iterator<Item = &ShardStatus> {
-        // A view's watermark stays as low as it can, since it also hides the states that are yet to be made.
         let may_be_cut = table.spec.expires_by_row()
             && self.expiries(table.id).is_none_or(|expiries| {
-                table.state_source().is_none() || expiries.are_cut_by(limit)
+                match table.state_source() {
+                    // A view's watermark stays as low as it can, since it also hides the states that are yet to be made.
+                    Some(_) => expiries.are_cut_by(limit),
+                    // A shard's zone map still spans the rows that have expired.
+                    None => expiries.oldest_time().is_some_and(|it| it < limit.0),
+                }
             });
         let has_old_rows = move |it: &&ShardStatus| {
             may_be_cut && it.zone_map.times.is_some_and(|it| it.first < limit.0)

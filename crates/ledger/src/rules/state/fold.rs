@@ -118,6 +118,27 @@ impl State {
         Ok(Done::Changed(at))
     }
 
+    /// Whether rows within some times have expired since a snapshot, and a state table has gained exactly the
+    /// states of the rows that the snapshot had, and lost none.
+    pub fn has_folded_exactly(&self, states: TableId, at: Snapshot, times: TimeSpan) -> bool {
+        if let Some(states) = self.definitions.table(states)
+            && let Some((source, hidden)) =
+                states.state_source().zip(states.history.hidden.as_ref())
+            && let Some(expiries) = self.expiries(source.table)
+            && let Some(oldest) =
+                expiries.since(at).filter(|it| it.overlaps(times)).map(|it| it.first).min()
+        {
+            let is_intact = |id| self.last_removal(id).max(self.last_loss(id)) <= at;
+            hidden.since <= at
+                && is_intact(source.table)
+                && is_intact(states.id)
+                && states.limit.0 <= oldest.max(times.first).saturating_sub(states.bucket_micros())
+                && !expiries.has_taken_later_rows(at, times)
+        } else {
+            false
+        }
+    }
+
     /// Fails if a view's longer retention would be broken as soon as more rows expire. The watermark of its
     /// states cannot fall, and would hide the groups of rows that its table still has.
     pub(super) fn require_keepable(&self, change: &ViewChange) -> Result<()> {
@@ -131,11 +152,9 @@ impl State {
             if table.spec.expires_by_row() {
                 oldest = oldest.max(table.watermark.0);
             }
-            // A group goes by the start of its bucket of time, so its states are kept longer by that width.
-            let bucket = former.saturating_sub(source.retention.unwrap_or(former));
             let now = self.time.clock.as_ref().map(|it| it.latest_micros());
             let due = now.zip(spec.retention).map(|(now, kept)| RetentionWatermark::at(now, kept));
-            if oldest.saturating_sub(bucket.as_micros() as i64) < states.watermark.0
+            if oldest.saturating_sub(states.bucket_micros()) < states.watermark.0
                 && due < Some(states.watermark)
             {
                 let message = format!(

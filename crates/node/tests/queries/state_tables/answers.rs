@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use tallyfold_model::Code;
 use tokio::time::sleep;
 
 use super::{ALL, METERS, SETUP, Twins, at};
@@ -146,7 +145,7 @@ pub async fn own_retention() -> Result<()> {
     let before = twins.cluster.ask(total, None).await?;
     twins.expire_to(0).await?;
     let outcome = twins.cluster.ask(total, Some(before.snapshot)).await;
-    ensure!(outcome.as_ref().is_err_and(|it| it.code == Code::Expired), "{outcome:?}");
+    ensure!(outcome.as_ref().is_ok_and(|it| it.rows == before.rows), "{outcome:?}");
     let after = twins.cluster.ask(total, None).await?;
     twins.save("late", 0, &format!("district-0,0,{},1,1,1\n", at(100))).await?;
     ensure!(twins.cluster.ask(total, Some(after.snapshot)).await?.rows == before.rows);

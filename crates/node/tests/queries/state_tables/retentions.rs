@@ -1,4 +1,4 @@
-//! Retentions that change, of a view and of its table.
+//! Retentions that change, of a view and of its table, and what their folds must not break.
 
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use tallyfold_node::Caller;
 use tallyfold_query::{OnUnreachable, QueryRequest};
 use tokio::time::sleep;
 
-use super::{KEY, METERS, SETUP, THREE, Twins, at};
+use super::{ALL, KEY, METERS, SETUP, THREE, Twins, at, both};
 use crate::cluster::{Cluster, Setup};
 
 impl Twins {
@@ -172,4 +172,26 @@ pub async fn filled() -> Result<()> {
     ensure!(seqs.start > 10);
     sleep(Duration::from_secs(100)).await;
     twins.expire_to(0).await
+}
+
+pub async fn looked_back() -> Result<()> {
+    let late = format!("INSERT INTO t (meter, ts) VALUES (99, '{}')", at(-3));
+    for (key, change) in [("", &*late), (KEY, &late), ("", "DELETE FROM t WHERE meter = 1")] {
+        let twins = Twins::start(&SETUP, key, METERS).await?;
+        twins.fill().await?;
+        let then = twins.cluster.ask(&both(ALL)[0], None).await?;
+        let again = async |sql: &str| {
+            let reply = twins.cluster.ask(sql, Some(then.snapshot)).await;
+            reply.map(|it| (it.snapshot, it.rows)).map_err(|error| error.code)
+        };
+        twins.save("p", 0, &format!("district-0,1,{},1,1,1", at(1000))).await?;
+        twins.expire_to(200).await?;
+        ensure!(again(&both(ALL)[0]).await == Ok((then.snapshot, then.rows.clone())));
+        let with_table = "SELECT sum(n)::BIGINT FROM v UNION ALL SELECT count(*) FROM t";
+        ensure!(again(with_table).await == Err(Code::Expired));
+        twins.ask(change).await?;
+        twins.expire_to(1).await?;
+        ensure!(again(&both(ALL)[0]).await == Err(Code::Expired), "{change}");
+    }
+    Ok(())
 }
