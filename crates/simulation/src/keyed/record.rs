@@ -130,6 +130,25 @@ impl Record {
         Ok(())
     }
 
+    /// Whether a row's key had a greater version at a snapshot. A `DELETE` of that also takes the row, if it
+    /// comes before the commit.
+    fn is_outranked_at(&self, row: &Row, at: Snapshot) -> bool {
+        let earlier = self.deletions.iter().filter(|it| it.0 == row.meter && it.2 <= at);
+        let deleted = earlier.map(|&(_, through, _)| through).max();
+        let outranks = |it: &Row| {
+            it.meter == row.meter
+                && (!self.shape.has_time || it.time == row.time)
+                && it.version > row.version
+        };
+        self.shape.has_version
+            && self.batches.iter().any(|(batch, (saved, rows))| {
+                deleted < Some(*saved)
+                    && *saved <= at
+                    && self.retractions.get(batch).is_none_or(|&it| at < it)
+                    && rows.iter().any(outranks)
+            })
+    }
+
     /// For each meter, the count, sum and greatest value of the rows that count at a snapshot.
     fn truth(&self, order: &[BatchId], at: Snapshot) -> impl Iterator<Item = [i64; 4]> {
         let mut winners = BTreeMap::<_, &Row>::new();
@@ -138,7 +157,10 @@ impl Record {
             let is_deleted = |row: &Row| {
                 let mut all = self.deletions.iter();
                 all.any(|&(meter, through, since)| {
-                    meter == row.meter && *saved <= through && since <= at
+                    meter == row.meter
+                        && since <= at
+                        && (*saved <= through
+                            || *saved < since && self.is_outranked_at(row, through))
                 })
             };
             for row in rows.iter().filter(|row| *saved <= at && !is_deleted(row)) {

@@ -30,6 +30,11 @@ impl PrimaryKey {
         (row[Column::Meter as usize], row[Column::Ts as usize].filter(|_| self.has_time))
     }
 
+    /// Whether a row counts in the place of another with its key, even if that comes later.
+    pub fn outranks(self, row: &Row, other: &Row) -> bool {
+        self.version.is_some_and(|column| row[column as usize] > other[column as usize])
+    }
+
     /// Leaves only the rows that count in some batches, which are in the ledger's order.
     pub fn keep_winners(self, batches: &mut [Batch]) {
         let mut winners = HashMap::new();

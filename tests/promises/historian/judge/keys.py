@@ -108,8 +108,10 @@ class Table:
         taken = [versions for versions in self.versions[deletion["meter"]].values() if (row := self.winner(versions, deletion["through"])) and matches(row, deletion["where"])]
         self.counts[deletion["id"]] = len(taken)
         for versions in taken:
+            counted = self.version_of(self.winner(versions, deletion["through"]))
             for version in versions:
-                if version.born <= deletion["through"]:
+                is_outranked = version.born < deletion["snapshot"] and self.version_of(version.row) < counted
+                if version.born <= deletion["through"] or is_outranked:
                     version.died = min(version.died, deletion["snapshot"])
 
     def reigns_of(self, versions):

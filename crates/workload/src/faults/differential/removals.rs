@@ -4,7 +4,7 @@
 //! `DELETE` takes are worked out here.
 
 use std::{
-    collections::{BTreeMap, HashSet},
+    collections::{BTreeMap, HashMap},
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
@@ -33,8 +33,9 @@ pub struct Removals {
     deletions: Vec<(Vec<Filter>, Option<u64>)>,
     /// For each of them that has been answered, by its position, the last snapshot that it reaches.
     reaches: BTreeMap<usize, u64>,
-    /// In a keyed table, the keys of the rows that counted there and matched. All their versions go.
-    keys: BTreeMap<usize, HashSet<RowKey>>,
+    /// In a keyed table, the keys of the rows that counted there and matched. All their versions go, and so do
+    /// those that come before the commit and leave the key's row as it was.
+    keys: BTreeMap<usize, HashMap<RowKey, Row>>,
 }
 
 impl Incarnation {
@@ -69,13 +70,19 @@ impl Incarnation {
         if let Some(removals) = &self.removals {
             let Removals { deletions, reaches, keys, .. } = &*removals.lock();
             let deletions = deletions[..count].iter().enumerate();
-            for (nth, (filters, _)) in deletions.filter(|(_, (_, at))| *at <= Some(snapshot)) {
-                let is_kept = |row: &&Row| match self.key.zip(keys.get(&nth)) {
-                    Some((key, deleted)) => !deleted.contains(&key.of(row)),
-                    None => !filters.iter().all(|filter| filter.holds(row)),
-                };
-                for batch in batches.iter_mut().filter(|batch| batch.snapshot <= reaches[&nth]) {
-                    batch.rows = batch.rows.iter().filter(is_kept).copied().collect();
+            for (nth, (filters, at)) in deletions.filter(|(_, (_, at))| *at <= Some(snapshot)) {
+                for batch in batches
+                    .iter_mut()
+                    .filter(|it| it.snapshot <= reaches[&nth] || Some(it.snapshot) < *at)
+                {
+                    let was_counted = batch.snapshot <= reaches[&nth];
+                    let is_taken = |row: &Row| match self.key.zip(keys.get(&nth)) {
+                        Some((key, deleted)) => deleted.get(&key.of(row)).is_some_and(|counted| {
+                            was_counted || counted == row || key.outranks(counted, row)
+                        }),
+                        None => was_counted && filters.iter().all(|filter| filter.holds(row)),
+                    };
+                    batch.rows = batch.rows.iter().filter(|row| !is_taken(row)).copied().collect();
                 }
             }
         }
@@ -175,7 +182,10 @@ impl World {
                     let batches = incarnation.counting(batches, reach, last);
                     let rows = batches.iter().flat_map(|batch| batch.rows.iter());
                     let matching = rows.filter(|row| filters.iter().all(|it| it.holds(row)));
-                    removals.lock().keys.insert(last, matching.map(|row| key.of(row)).collect());
+                    removals
+                        .lock()
+                        .keys
+                        .insert(last, matching.map(|row| (key.of(row), *row)).collect());
                 }
                 let mut removals = removals.lock();
                 removals.deletions[last].1 = Some(answer.snapshot);
