@@ -10,9 +10,12 @@
 
 use std::{sync::Arc, time::Duration};
 
+use arrow::array::RecordBatch;
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, HiddenReason, Table, TableId, TableSpec, View};
+use crate::{
+    Catalog, Code, Error, HiddenReason, Result, RetentionWatermark, Table, TableId, TableSpec, View,
+};
 
 /// In the name of a state table's column of distinct counts, the seed of their hash follows this.
 pub const SEEDED: &str = " seeded ";
@@ -123,6 +126,38 @@ impl Table {
             return None;
         };
         Some(source)
+    }
+
+    /// Fails if this state table's retention should keep one of some new rows of its view's table, and its
+    /// watermark would hide their states. A retention that was once shorter leaves it that high.
+    /// `bucket` is the width of the view's bucket of time.
+    pub fn require_keepable(
+        &self,
+        table: &Self,
+        rows: &RecordBatch,
+        bucket: Duration,
+        now: i64,
+    ) -> Result<()> {
+        let Some(times) = table.spec.time_column.map(|at| rows.column(at)) else { return Ok(()) };
+        let due = self.spec.retention.map(|kept| RetentionWatermark::at(now, kept));
+        let may_have_grown = self.spec.retention.is_none() || self.has_changed_retention();
+        if !may_have_grown || self.watermark <= due.unwrap_or_default() {
+            return Ok(());
+        }
+        let mut least = due.unwrap_or_default();
+        if table.spec.expires_by_row() {
+            least = least.max(table.watermark);
+        }
+        let safe = RetentionWatermark(self.watermark.0.saturating_add(bucket.as_micros() as i64));
+        if safe.spares(times).true_count() < least.spares(times).true_count() {
+            let message = format!(
+                "a row is as old as groups that the view {:?} has dropped under a shorter retention, \
+                 so that view could not keep it",
+                self.spec.name
+            );
+            return Err(Error::new(Code::BadRow, message));
+        }
+        Ok(())
     }
 
     /// For a state table with a retention, how much earlier than its rows a group's time may be. That is the

@@ -174,10 +174,13 @@ impl Node {
             Arc::new(move |table, predicate| compile_predicate(&planner, table, predicate))
         };
         ingest.checks = {
-            let planner = planner.clone();
+            let (planner, host) = (planner.clone(), host.clone());
             CheckEvaluator(Arc::new(move |table, catalog, rows| {
                 planner.check_rows(&table.spec, rows)?;
-                catalog.state_tables(table.id).try_for_each(|it| planner.try_view(it, table, rows))
+                let mut views = catalog.state_tables(table.id).filter(|it| catalog.is_in_use(it));
+                views.try_for_each(|states| {
+                    planner.try_view(states, table, rows, host.wall_clock_micros())
+                })
             }))
         };
         let dictionaries = match me.roles.worker {

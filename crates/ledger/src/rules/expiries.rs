@@ -31,6 +31,9 @@ struct Batches {
     first_saved: Snapshot,
     last_saved: Snapshot,
     times: TimeSpan,
+    /// The same as `times.first`, but for batches from before version 11. Those may span all that their shard
+    /// ever had, and are here taken to begin at their table's watermark.
+    oldest_known: i64,
 }
 
 impl Expiries {
@@ -49,10 +52,15 @@ impl Expiries {
                 }
             }
         }
+        for (&ttl_bucket, &batches) in &expiries.kept.clone() {
+            let oldest_known = batches.oldest_known.max(table.watermark.0);
+            expiries.kept.insert_mut(ttl_bucket, Batches { oldest_known, ..batches });
+        }
         if table.watermark > RetentionWatermark::NONE {
             let all = Batches {
                 first_saved: Snapshot::EMPTY,
                 last_saved: at,
+                oldest_known: i64::MIN,
                 times: table.watermark.times_below(),
             };
             expiries.add_gap(at, all);
@@ -63,12 +71,15 @@ impl Expiries {
     /// Notes a batch that has joined a TTL bucket.
     pub fn note(&mut self, saved: Snapshot, ttl_bucket: RetentionWatermark, times: TimeSpan) {
         let known = self.kept.get(&ttl_bucket).copied();
-        let all =
-            known.map_or(Batches { first_saved: saved, last_saved: saved, times }, |it| Batches {
+        let all = known.map_or(
+            Batches { first_saved: saved, last_saved: saved, times, oldest_known: times.first },
+            |it| Batches {
                 first_saved: it.first_saved.min(saved),
                 last_saved: it.last_saved.max(saved),
                 times: it.times.hull(times),
-            });
+                oldest_known: it.oldest_known.min(times.first),
+            },
+        );
         if known != Some(all) {
             self.kept.insert_mut(ttl_bucket, all);
         }
@@ -104,6 +115,11 @@ impl Expiries {
         self.kept.values().map(|it| it.times.first).min()
     }
 
+    /// The same, as far as it is known.
+    pub fn oldest_known_time(&self) -> Option<i64> {
+        self.kept.values().map(|it| it.oldest_known).min()
+    }
+
     /// Spans that hold the time of every row that counted at a snapshot and has expired since.
     pub fn since(&self, snapshot: Snapshot) -> impl Iterator<Item = TimeSpan> {
         self.gaps.of(snapshot, Snapshot(u64::MAX)).filter_map(|gap| gap.rows.times)
@@ -115,7 +131,7 @@ impl Expiries {
         later.any(|gap| gap.rows.times.is_some_and(|it| it.overlaps(times)))
     }
 
-    fn add_gap(&mut self, at: Snapshot, Batches { first_saved, last_saved, times }: Batches) {
+    fn add_gap(&mut self, at: Snapshot, Batches { first_saved, last_saved, times, .. }: Batches) {
         let rows = ZoneMap { times: Some(times), keys: KeySet::Any };
         Arc::make_mut(&mut self.saved_later).add(Gap::new(
             Snapshot::EMPTY,

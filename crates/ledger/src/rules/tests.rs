@@ -585,3 +585,19 @@ fn two_histories_that_have_erased_different_rows_leave_the_same_ledger() {
     }
     assert_eq!(written(&histories[0]), written(&histories[1]));
 }
+
+#[test]
+fn rows_that_expired_before_version_11_are_not_taken_to_be_there() {
+    let (mut story, id) = (Story::new(), TableId(0));
+    let watermark = RetentionWatermark(5 * TimeSpan::MICROS_PER_DAY);
+    for (seq, time) in [(1, 0), (2, 2 * watermark.0)] {
+        let mut batch = commit(seq, seq, 7);
+        batch.zone_map.times = Some(TimeSpan { first: time, last: time });
+        story.apply(unchecked(batch)).unwrap();
+    }
+    story.state.expire_below(story.at, id, watermark, watermark);
+    let (table, shards) =
+        (story.state.definitions.table(id).unwrap(), story.state.shards.in_table(id));
+    let expiries = expiries::Expiries::of_older_table(story.at, table, shards);
+    assert_eq!(expiries.oldest_known_time(), Some(watermark.0));
+}

@@ -215,7 +215,14 @@ impl Front {
         };
         let overlay = Overlay::default().with_superseded();
         let request = QueryRequest { overlay, cache: false, ..part.part(select) };
-        self.gateway.ask(request).await?.rows.try_any(|rows| ready(rows.num_rows() > 0)).await
+        let search = async {
+            self.gateway.ask(request).await?.rows.try_any(|rows| ready(rows.num_rows() > 0)).await
+        };
+        match search.await {
+            // A row on which a check cannot be computed does not keep it.
+            Err(Error { code: Code::BadValue | Code::Overflow, .. }) => Ok(true),
+            found => found,
+        }
     }
 
     /// Adds what one statement changes to a transaction.

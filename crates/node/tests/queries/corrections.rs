@@ -356,9 +356,11 @@ async fn forbidden() -> Result<()> {
     for (seq, row) in [(1, "1,,5"), (2, "1,day,6"), (3, "1,day,7")] {
         cluster.save("t", "p", seq, &format!("meter,tariff,kwh\n{row}")).await?;
     }
-    for (rule, seq, refusal) in
-        [("ADD CHECK (kwh >= 0)", 3, None), ("ALTER tariff SET NOT NULL", 2, Some(Code::Conflict))]
-    {
+    for (rule, seq, refusal) in [
+        ("ADD CHECK (kwh >= 0)", 3, None),
+        ("ALTER tariff SET NOT NULL", 2, Some(Code::Conflict)),
+        ("ADD CHECK (1 / (kwh - 5) > 0)", 2, Some(Code::Conflict)),
+    ] {
         cluster.ask(&format!("ALTER TABLE t {rule}"), None).await?;
         let batch = tallyfold_model::BatchId { producer: "p".into(), seq };
         let outcome = cluster.intake(0).retract("t", &batch).await;

@@ -2,7 +2,7 @@
 //!
 //! Rows expire only together with their states. So one row on which a view fails would stop its table's retention.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use arrow::{
     array::{AsArray, RecordBatch},
@@ -12,7 +12,8 @@ use datafusion::logical_expr::Expr;
 use parking_lot::Mutex;
 use tallyfold_model::{Code, Error, Result, StateSource, Table, TableSpec};
 
-use crate::{Planner, Program, Shape};
+use super::Layout;
+use crate::{Planner, Program, Shape, planner::guarded};
 
 const MOST_COMPILED: usize = 256;
 
@@ -20,6 +21,7 @@ const MOST_COMPILED: usize = 256;
 struct Trial {
     conditions: Vec<Program>,
     values: Option<Program>,
+    bucket: Duration,
 }
 
 /// Those of the views whose tables were lately written to, the most recent first.
@@ -27,9 +29,18 @@ struct Trial {
 pub(crate) struct CompiledTrials(Mutex<VecDeque<(StateSource, TableSpec, Arc<Trial>)>>);
 
 impl Planner {
-    /// Fails if the view that has these states would fail on one of some rows of its table. It may wait for a sandbox.
-    pub fn try_view(&self, states: &Table, table: &Table, rows: &RecordBatch) -> Result<()> {
-        self.trial_of(states, table)?.run(rows.clone()).map_err(|error| match error.code {
+    /// Fails if the view that has these states would fail on one of some rows of its table, or lose it.
+    /// It may wait for a sandbox.
+    pub fn try_view(
+        &self,
+        states: &Table,
+        table: &Table,
+        rows: &RecordBatch,
+        now_micros: i64,
+    ) -> Result<()> {
+        let trial = self.trial_of(states, table)?;
+        states.require_keepable(table, rows, trial.bucket, now_micros)?;
+        trial.run(rows.clone()).map_err(|error| match error.code {
             Code::BadValue | Code::Overflow => {
                 Error::new(Code::BadRow, format!("in the view {:?}: {error}", states.spec.name))
             }
@@ -44,7 +55,8 @@ impl Planner {
         {
             return Ok(trial.clone());
         }
-        let (fragment, schema) = (self.state_fragment(states, table)?, table.spec.arrow_schema());
+        let layout = guarded("", || Layout::of(states, table))?;
+        let (fragment, schema) = (layout.fragment(), table.spec.arrow_schema());
         let Shape::Groups { keys: mut values, measures } = fragment.shape else {
             return Err(Error::met_a_bug());
         };
@@ -53,6 +65,7 @@ impl Planner {
         values.dedup();
         let conditions = fragment.filter.chunks(1).map(|one| self.compile(one, &schema));
         let trial = Arc::new(Trial {
+            bucket: layout.bucket,
             conditions: conditions.collect::<Result<_>>()?,
             values: (!values.is_empty()).then(|| self.compile(&values, &schema)).transpose()?,
         });

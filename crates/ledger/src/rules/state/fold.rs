@@ -147,7 +147,7 @@ impl State {
             && let Some((source, former)) = states.state_source().zip(states.spec.retention)
             && spec.retention.is_none_or(|new| former < new)
             && let Some(table) = self.definitions.table(source.table)
-            && let Some(mut oldest) = self.expiries(table.id).and_then(|it| it.oldest_time())
+            && let Some(mut oldest) = self.expiries(table.id).and_then(|it| it.oldest_known_time())
         {
             if table.spec.expires_by_row() {
                 oldest = oldest.max(table.watermark.0);

@@ -40,7 +40,9 @@ pub async fn refused() -> Result<()> {
     twins.refuses("INSERT INTO t (meter, kwh, phase) VALUES (1, 1, 0)", Code::BadRow).await?;
     twins.refuses("UPDATE t SET phase = 0", Code::BadRow).await?;
     twins.expire_to(0).await?;
-    twins.agree("SELECT * FROM {v}").await
+    twins.agree("SELECT * FROM {v}").await?;
+    twins.ask("DROP MATERIALIZED VIEW v").await?;
+    twins.ask("INSERT INTO t (meter, kwh, phase) VALUES (1, 1, 0)").await.map(drop)
 }
 
 /// The requests to fold vanish in a cut that is too short to make any node suspect.

@@ -83,7 +83,10 @@ pub async fn too_late() -> Result<()> {
     twins.refuses("ALTER MATERIALIZED VIEW v SET (retention = 'forever')", Code::Conflict).await?;
     twins.keep("TABLE t", "30 days").await?;
     twins.keep("MATERIALIZED VIEW v", "forever").await?;
-    twins.expect_ages(json!([[50]])).await
+    let backfill = "INSERT INTO t VALUES (now() - interval '250 days', 250), (now(), 0)";
+    twins.refuses(backfill, Code::BadRow).await?;
+    twins.add_aged(&[140, 1]).await?;
+    twins.expect_ages(json!([[140], [50], [1]])).await
 }
 
 pub async fn born_old() -> Result<()> {
