@@ -23,6 +23,8 @@ pub enum RestoredDeclaration {
     Table(TableSpec),
     /// A table's columns after so many changes to them. It has had all the earlier ones.
     Columns(String, usize, Vec<Column>),
+    /// That the batches which a table has been given so far cannot be retracted.
+    NoRetractions(String),
     /// A table's rules. It has all its columns by now.
     Rules(String, Arc<Declared>),
     /// A comment or an index, and the [name](Catalog::noted_id) of what it is on.
@@ -69,6 +71,11 @@ pub(crate) async fn restore(ledger: &Ledger, restored: RestoredDeclaration) -> R
                 return Err(refused(format!("the table {name:?} has other columns")));
             }
             alteration(table, TableSpec { columns, ..table.spec.clone() })
+        }
+        RestoredDeclaration::NoRetractions(name) => {
+            let id = catalog.table(&name)?.id;
+            let is_new = ledger.head().retractions_barred(id).is_none();
+            is_new.then_some(Step::BarRetractions { id, name })
         }
         RestoredDeclaration::Rules(name, declared) => {
             let table = catalog.table(&name)?;

@@ -165,6 +165,7 @@ impl Backups {
                 watermark: table.watermark,
                 losses: table.real_losses().map(lost).collect(),
                 kept_taken,
+                retractions_barred: head.retractions_barred(table.id),
                 offsets: offsets.iter().map(|(name, offset)| (name.clone(), offset.next)).collect(),
                 states_of: table.state_source().cloned(),
                 parts: Vec::new(),

@@ -78,6 +78,9 @@ pub struct TableManifest {
     /// Those of their identities that stay taken, since a retry could bring removed rows back.
     #[serde(default, skip_serializing_if = "IdentitySet::is_empty")]
     pub kept_taken: IdentitySet,
+    /// Its batches through this snapshot cannot be retracted, since they supersede rows that its rules forbid.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retractions_barred: Option<Snapshot>,
     /// How far each producer that copies from a log, such as Kafka, had read it.
     pub offsets: BTreeMap<String, u64>,
     /// Present if it is the state table of the materialized view of its name.

@@ -53,6 +53,11 @@ impl<Read: FnMut(PartFile) -> Result<Bytes>> MergedBatches<Read> {
         Ok(merged)
     }
 
+    /// The snapshot of the batch that comes next.
+    pub fn next_snapshot(&self) -> Option<model::Snapshot> {
+        self.runs.keys().next().map(|(position, _)| position.snapshot)
+    }
+
     /// Puts a run in its place by its next piece, if it has one.
     fn advance(&mut self, number: usize, mut run: Run) -> Result<()> {
         loop {

@@ -26,6 +26,11 @@ impl LedgerHead {
         history.leading_to(history.newest().snapshot)
     }
 
+    /// The snapshot of a table's last [`crate::Step::BarRetractions`].
+    pub fn retractions_barred(&self, table: TableId) -> Option<Snapshot> {
+        self.state.retractions_barred(table)
+    }
+
     /// The offsets of a table's producers.
     pub fn offsets(&self, table: TableId) -> Offsets {
         self.state.offsets.0.get(&table).cloned().unwrap_or_default()

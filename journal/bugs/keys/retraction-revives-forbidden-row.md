@@ -9,6 +9,6 @@ To delete those rows instead would have a retraction take their keys away withou
 
 **Test.** The case, and `corrections::no_retraction_revives_a_forbidden_row` in the node's `queries`.
 
-**Cost.** A second scan for each new constraint. The bar is for all the table's earlier batches, and no backup carries it.
+**Cost.** A second scan for each new constraint. The bar is for all the table's earlier batches.
 
 **Left.** A constraint from before version 11 bars nothing until a check is validated again, or `NOT NULL` is dropped and set. To bar every such table at the upgrade would refuse sound retractions.

@@ -29,22 +29,31 @@ impl Restore {
         let (sender, mut runs) = mpsc::channel(1);
         let first_width = table.former_columns.first().map_or(usize::MAX, Vec::len);
         let (spec, source, runtime) = (table.spec.clone(), self.source.clone(), Handle::current());
+        let barred = table.retractions_barred;
         let merging = spawn_blocking(move || -> Result<()> {
             let read = |file| runtime.block_on(source.read_part(&spec.name, file));
             let (mut run, mut bytes) = (Vec::new(), 0);
-            for batch in MergedBatches::new(spec.clone(), parts.iter(), read)? {
+            let mut batches = MergedBatches::new(spec.clone(), parts.iter(), read)?;
+            let mut follows_bar = false;
+            while let Some((snapshot, batch)) = batches.next_snapshot().zip(batches.next()) {
                 let (record, rows) = batch?;
                 let batch = Batch::new(record, rows, &spec, first_width)?;
                 bytes += batch.rows_bytes;
-                if run.len() == RUN_BATCHES || RUN_BYTES < bytes && !run.is_empty() {
-                    sender.blocking_send(std::mem::take(&mut run))?;
+                let passes_bar = !follows_bar && barred.is_some_and(|at| at < snapshot);
+                if run.len() == RUN_BATCHES || (RUN_BYTES < bytes || passes_bar) && !run.is_empty()
+                {
+                    sender.blocking_send((std::mem::take(&mut run), follows_bar))?;
                     bytes = batch.rows_bytes;
                 }
+                follows_bar |= passes_bar;
                 run.push(batch);
             }
-            Ok(sender.blocking_send(run)?)
+            Ok(sender.blocking_send((run, follows_bar))?)
         });
-        while let Some(run) = runs.recv().await {
+        while let Some((run, follows_bar)) = runs.recv().await {
+            if follows_bar {
+                self.bar_retractions(table).await?;
+            }
             self.save_run(table, &run).await?;
             progress.advance(run.iter().map(|batch| batch.record.rows as u64).sum());
         }

@@ -360,6 +360,7 @@ impl Restore {
         }
         self.save_batches(tables).await?;
         for table in tables {
+            self.bar_retractions(table).await?;
             // These go last, since some batches that count may be among them.
             let trimmed = self.trimmed.borrow_mut().remove(&table.id).unwrap_or_default();
             let sets = [&table.kept_taken, &trimmed].map(|set| set.split(IDENTITY_BLOCKS_AT_ONCE));
@@ -385,6 +386,14 @@ impl Restore {
                 };
                 self.admin.post("/v1/restore/table", &state, TIMEOUT).await?;
             }
+        }
+        Ok(())
+    }
+
+    /// Bars the retraction of the batches so far, if the backup has such a bar. Only the first call counts.
+    pub async fn bar_retractions(&self, table: &TableManifest) -> Result<()> {
+        if table.retractions_barred.is_some() {
+            self.declare(RestoredDeclaration::NoRetractions(self.temporary_name(table))).await?;
         }
         Ok(())
     }

@@ -83,7 +83,11 @@ impl State {
     /// forbidden rows that a tombstone might bring back.
     pub(crate) fn is_fixed_by_alter(&self, table: TableId, saved_at: Snapshot) -> bool {
         self.definitions.table(table).is_some_and(|it| it.was_rewritten_since(saved_at))
-            || self.extension.retractions_barred.get(&table).is_some_and(|&at| saved_at <= at)
+            || Some(saved_at) <= self.retractions_barred(table)
+    }
+
+    pub(crate) fn retractions_barred(&self, table: TableId) -> Option<Snapshot> {
+        self.extension.retractions_barred.get(&table).copied()
     }
 
     /// Whether an update may have moved rows out of a batch since it was last known to be whole. Until its

@@ -97,3 +97,26 @@ async fn a_restore_gives_the_same_winners_and_the_same_batches() {
     other.ask("DROP TABLE t PURGE").await;
     assert!(restore(&other, folder.path()).unwrap_err().contains("superseded"));
 }
+
+#[tokio::test]
+async fn a_restore_bars_just_the_retractions_that_were_barred() {
+    for has_later_batch in [false, true] {
+        let (cluster, folder) = (Cluster::start(1), TempDir::new().unwrap());
+        cluster.ask("CREATE TABLE t (meter INT PRIMARY KEY, wh INT)").await;
+        cluster.put(0, 1, "meter,wh\n1,\n").await.unwrap();
+        cluster.put(0, 2, "meter,wh\n1,5\n").await.unwrap();
+        cluster.ask("ALTER TABLE t ALTER wh SET NOT NULL").await;
+        let save_later = async || cluster.put(0, 3, "meter,wh\n1,6\n").await.unwrap();
+        if has_later_batch {
+            save_later().await;
+        }
+        back_up(&cluster, folder.path());
+        cluster.ask("DROP TABLE t PURGE").await;
+        restore(&cluster, folder.path()).unwrap();
+        save_later().await;
+        for (seq, status) in [(3, 200), (2, 409)] {
+            assert_eq!(send(&cluster, "DELETE", &seq.to_string(), "").0, status);
+        }
+        assert_eq!(cluster.rows("SELECT wh FROM t").await, json!([[5]]));
+    }
+}
