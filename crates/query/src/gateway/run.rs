@@ -228,8 +228,7 @@ impl<'a> Run<'a> {
         let _reserved = self.gateway.planner.sandboxed().reserve(weight).await?;
         let mut inputs = Vec::new();
         for fragment in &query.fragments {
-            let table = self.catalog.tables.get(&fragment.table);
-            self.regions.extend(table.map(|it| (it.id, Region::of(&fragment.filter, &it.spec))));
+            self.regions.extend(self.region_of(fragment));
         }
         for fragment in fragments.iter() {
             // A stream would meet a row with several matches only when it is too late for another plan.

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use futures::StreamExt;
 use tallyfold_model::{Snapshot, TableId};
-use tallyfold_sql::PlannedQuery;
+use tallyfold_sql::{Fragment, PlannedQuery};
 
 use super::{Gateway, Stats, run::Run};
 use crate::{region::Region, stream::Rows};
@@ -17,12 +17,17 @@ pub(crate) struct Sources {
 }
 
 impl Run<'_> {
+    /// A fragment's table, and those of its rows that the fragment may read.
+    pub(super) fn region_of(&self, fragment: &Fragment) -> Option<(TableId, Region)> {
+        let table = self.catalog.tables.get(&fragment.table)?;
+        Some((table.id, Region::of(&fragment.filter, &table.spec)))
+    }
+
     /// Has the query's stats name its sources for as long as its rows exist.
     pub(super) fn with_sources(&mut self, query: &PlannedQuery, rows: Rows) -> Rows {
         let mut regions = std::mem::take(&mut self.regions);
-        // The filters of a join's other sides are not known here.
-        let known = regions.iter().map(|(id, _)| *id).filter(|_| query.join_inputs().is_empty());
-        let known = BTreeSet::from_iter(known);
+        regions.extend(query.join_inputs().iter().filter_map(|it| self.region_of(&it.count)));
+        let known = BTreeSet::from_iter(regions.iter().map(|(id, _)| *id));
         regions.extend(self.tables.difference(&known).map(|&id| (id, Region::ALL)));
         let sources = Arc::new(Sources { snapshot: self.snapshot, regions });
         self.stats.costs().sources = Arc::downgrade(&sources);
