@@ -8,7 +8,7 @@
 //! The one ledger entry that expires rows of the table also counts their states, so a row is always in
 //! just one of the two terms. In all other respects its batches are like any others.
 
-use std::{sync::Arc, time::Duration};
+use std::{fmt::Display, sync::Arc, time::Duration};
 
 use arrow::array::RecordBatch;
 use serde::{Deserialize, Serialize};
@@ -52,6 +52,11 @@ pub struct StateSource {
     pub retention: Option<Duration>,
     /// Whether the view has been dropped. Rows are still folded, so that it can be brought back whole.
     pub is_dropped: bool,
+}
+
+impl StateSource {
+    /// The words by which a client knows a row that a view has refused. Its table's declaration does not show that.
+    pub const REFUSAL: &str = "in the view";
 }
 
 /// A change to a view with a state table. The ledger's log stores these by position.
@@ -150,14 +155,15 @@ impl Table {
         }
         let safe = RetentionWatermark(self.watermark.0.saturating_add(bucket.as_micros() as i64));
         if safe.spares(times).true_count() < least.spares(times).true_count() {
-            let message = format!(
-                "a row is as old as groups that the view {:?} has dropped under a shorter retention, \
-                 so that view could not keep it",
-                self.spec.name
-            );
-            return Err(Error::new(Code::BadRow, message));
+            let why = "a row is as old as groups that a shorter retention has dropped, and could not be kept";
+            return Err(self.refusal_of_row(why));
         }
         Ok(())
+    }
+
+    /// How this state table's view refuses a new row of its table.
+    pub fn refusal_of_row(&self, why: impl Display) -> Error {
+        Error::new(Code::BadRow, format!("{} {:?}: {why}", StateSource::REFUSAL, self.spec.name))
     }
 
     /// For a state table with a retention, how much earlier than its rows a group's time may be. That is the

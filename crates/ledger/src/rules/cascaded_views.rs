@@ -42,6 +42,10 @@ impl CascadedViews {
         let all = [self.0.to_vec(), dropped_in_order(at, before, &in_use)].concat();
         let mut waiting = Vec::new();
         for (nth, cascaded) in all.into_iter().enumerate() {
+            // Without its schema, the view's name would be one in `public`.
+            if before.split(&cascaded.name).0 != after.split(&cascaded.name).0 {
+                continue;
+            }
             let mut absent = cascaded.sources.values().filter(|id| !in_use.contains(id)).peekable();
             if absent.peek().is_none() {
                 // One that has only just been dropped was dropped by itself.

@@ -17,6 +17,7 @@ use crate::{
 };
 
 pub const STORIES: &[(&str, Story)] = &[
+    ("no_view_comes_back_without_its_schema", || without_schema().boxed_local()),
     ("an_index_that_comes_back_takes_a_free_name", || twin_indexes().boxed_local()),
     ("an_answer_has_the_tables_of_its_snapshot", || swapped_while_queueing().boxed_local()),
     ("a_worker_reads_one_column_across_a_rename", || renamed_during_a_recall().boxed_local()),
@@ -284,5 +285,17 @@ async fn twin_indexes() -> Result<()> {
     let catalog = cluster.ledger.catalog();
     let indexes = Vec::from_iter(catalog.indexes().into_iter().map(|(name, (of, _))| (name, of)));
     ensure!(indexes == [("by_id".into(), "u"), ("by_id1".into(), "t")], "{indexes:?}");
+    Ok(())
+}
+
+async fn without_schema() -> Result<()> {
+    let cluster = Cluster::start(&crate::cluster::PLAIN).await;
+    let story = "CREATE TABLE t (a INT); CREATE SCHEMA s; CREATE VIEW s.v AS SELECT * FROM t; \
+        DROP TABLE t CASCADE; DROP SCHEMA s; UNDROP TABLE t; CREATE SCHEMA s";
+    for sql in story.split(';') {
+        cluster.ask(sql, None).await?;
+    }
+    cluster.ledger.newest().await?;
+    ensure!(cluster.ledger.catalog().plain_views.is_empty());
     Ok(())
 }

@@ -16,6 +16,8 @@ use super::Layout;
 use crate::{Planner, Program, Shape, planner::guarded};
 
 const MOST_COMPILED: usize = 256;
+/// What a view computes may be far larger than its rows, so a worker does not compute it all at once either.
+const ROWS_AT_ONCE: usize = 8192;
 
 /// What a view computes from each row. It is empty if the view only picks columns, which cannot fail.
 struct Trial {
@@ -40,10 +42,10 @@ impl Planner {
     ) -> Result<()> {
         let trial = self.trial_of(states, table)?;
         states.require_keepable(table, rows, trial.bucket, now_micros)?;
-        trial.run(rows.clone()).map_err(|error| match error.code {
-            Code::BadValue | Code::Overflow => {
-                Error::new(Code::BadRow, format!("in the view {:?}: {error}", states.spec.name))
-            }
+        let mut starts = (0..rows.num_rows()).step_by(ROWS_AT_ONCE);
+        let slice = |start| rows.slice(start, ROWS_AT_ONCE.min(rows.num_rows() - start));
+        starts.try_for_each(|start| trial.run(slice(start))).map_err(|error| match error.code {
+            Code::BadValue | Code::Overflow => states.refusal_of_row(error),
             _ => error,
         })
     }

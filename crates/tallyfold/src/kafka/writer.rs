@@ -8,7 +8,7 @@ use futures::{StreamExt, stream};
 use krafka::ConsumerRecord;
 use parking_lot::Mutex;
 use tallyfold_client::{Failure, arrow_stream};
-use tallyfold_model::Code;
+use tallyfold_model::{Code, StateSource};
 use tokio::{sync::mpsc, time::sleep};
 
 use super::{
@@ -202,14 +202,19 @@ impl Writer {
             let has_rows = rows.num_rows() > 0;
             let is_expired = is_refusal(&failure, Code::Expired);
             let is_too_large = is_refusal(&failure, Code::TooLarge);
+            let is_refused_by_view = is_refusal(&failure, Code::BadRow)
+                && failure.to_string().contains(StateSource::REFUSAL);
             if is_expired && !rejects.is_empty() && self.restamp(&mut form).await? {
                 continue;
             } else if is_expired && has_rows && rejects.is_empty() {
                 // Only a plain batch is refused because all of its rows are too old.
                 rows = rows.slice(0, 0);
                 has_expired = true;
-            } else if (is_expired || is_too_large) && records > 1 {
+            } else if (is_expired || is_too_large || is_refused_by_view) && records > 1 {
                 return Ok(Next::CutAtMost(records / 2));
+            } else if is_refused_by_view && has_rows {
+                rows = rows.slice(0, 0);
+                rejects.push(Reject { record: cut.records()[0].clone(), why: failure.to_string() });
             } else if is_too_large && has_rows {
                 rows = rows.slice(0, 0);
                 let why = format!("its rows are too large for a batch: {failure}");
