@@ -70,9 +70,7 @@ impl Statement {
         if told.get_or_insert(Told { digest, is_for_good: false }).digest == digest {
             return Ok(());
         }
-        // Drivers prepare the statement again if the error names this function of PostgreSQL.
-        let stale = Report::error("0A000", "cached plan must not change result type");
-        Err(Report { routine: Some("RevalidateCachedQuery"), ..stale })
+        Err(stale("cached plan must not change result type"))
     }
 
     pub fn bytes(&self, name: &Option<String>) -> usize {
@@ -131,6 +129,12 @@ impl Statements {
     pub fn bytes(&self) -> usize {
         self.bytes + self.by_name.len() * ENTRY_BYTES
     }
+}
+
+/// The refusal of a statement that must be prepared again.
+pub fn stale(message: &str) -> Report {
+    // Drivers do so by themselves if the error names this function of PostgreSQL.
+    Report { routine: Some("RevalidateCachedQuery"), ..Report::error("0A000", message) }
 }
 
 /// The name of a statement or a portal.

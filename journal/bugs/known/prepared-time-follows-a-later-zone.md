@@ -11,3 +11,5 @@
 **Test.** `postgres::statements::the_instants_of_a_prepared_statement_keep_their_zone` in `end_to_end`.
 
 **Cost.** None.
+
+**Open.** The times within a quoted array, as in `= ANY('{2026-01-02}')`, still follow the later zone.

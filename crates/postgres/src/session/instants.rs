@@ -10,7 +10,11 @@ use tallyfold_model::time::{SessionZone, Source, Written, offset_text};
 use tallyfold_sql::{postgres_type, token_places};
 
 use super::{ROW_VERBS, Session, is_query, words_of_command};
-use crate::{link::Link, report::Result, statements::Statement};
+use crate::{
+    link::Link,
+    report::Result,
+    statements::{Statement, stale},
+};
 
 /// A quoted constant that can be read as a time without a zone.
 struct Constant {
@@ -48,17 +52,33 @@ impl Session {
         if constants.is_empty() || !writes_rows && !is_query(sql)? {
             return Ok(sql.to_string());
         }
-        // A constant takes the type that it meets, just as one more parameter would.
-        let numbered = || constants.iter().zip(parameter_types.len()..);
-        let untyped = numbered().filter(|(it, _)| !it.is_typed);
-        let probe = replaced(sql, untyped.map(|(it, at)| (it, format!("${}", at + 1))));
-        let types = self.parameter_types(link, &probe).await?;
-        let instants = numbered().filter(|&(it, at)| {
-            let inferred = types.get(at).and_then(Option::as_ref);
-            it.is_typed
-                || inferred.is_some_and(|it| postgres_type(it).oid == Type::TIMESTAMPTZ.oid())
-        });
-        Ok(replaced(sql, instants.map(|(it, _)| (it, it.anchored.clone()))))
+        // A constant takes the type that it meets, just as one more parameter would. Equal ones may meet
+        // different types, but must be one parameter if a `GROUP BY` repeats them.
+        let first_equal =
+            |it: &Constant| constants.iter().position(|other| other.anchored == it.anchored);
+        for numbers in
+            [Vec::from_iter(0..constants.len()), constants.iter().filter_map(first_equal).collect()]
+        {
+            let numbered = Vec::from_iter(
+                constants.iter().zip(numbers.into_iter().map(|it| it + parameter_types.len())),
+            );
+            let untyped = numbered.iter().filter(|(it, _)| !it.is_typed);
+            let probe = replaced(sql, untyped.map(|&(it, at)| (it, format!("${}", at + 1))));
+            let types = self.parameter_types(link, &probe).await?;
+            let is_instant = |&(it, at): &(&Constant, usize)| match it.is_typed {
+                true => Some(true),
+                false => {
+                    Some(postgres_type(types.get(at)?.as_ref()?).oid == Type::TIMESTAMPTZ.oid())
+                }
+            };
+            if let Some(are_instants) = numbered.iter().map(is_instant).collect::<Option<Vec<_>>>()
+            {
+                let instants =
+                    constants.iter().zip(are_instants).filter(|(_, is_instant)| *is_instant);
+                return Ok(replaced(sql, instants.map(|(it, _)| (it, it.anchored.clone()))));
+            }
+        }
+        Err(stale("the time zone has changed since this statement was prepared"))
     }
 }
 
@@ -66,16 +86,22 @@ impl Session {
 fn constants(sql: &str, zone: SessionZone) -> Result<Vec<Constant>> {
     let places = token_places(sql)?;
     let constant = |(nth, place): (usize, &Range<usize>)| {
-        let text = sql[place.clone()].strip_prefix('\'')?.strip_suffix('\'')?.trim();
+        let token = sql[place.clone()].trim_start_matches(['e', 'E']);
+        let text = match token.strip_prefix('\'') {
+            Some(quoted) => quoted.strip_suffix('\'')?.trim(),
+            None => token.strip_prefix('$')?.split('$').nth(1)?.trim(),
+        };
         let time = Written::parse(text, Source::Sql).filter(|it| it.zone.is_none())?;
         let instant = time.instant(&zone.rules())?;
         let offset = offset_text(((time.wall_clock()? - instant) / 1_000_000) as i32);
         let anchored = format!("{text} {offset}");
         Written::parse(&anchored, Source::Sql)?;
-        let before = places[nth.saturating_sub(3)..nth].iter();
+        let before = places[nth.saturating_sub(4)..nth].iter();
         let before = Vec::from_iter(before.map(|it| sql[it.clone()].to_lowercase()));
         let is_typed = match Vec::from_iter(before.iter().map(String::as_str))[..] {
-            [.., "timestamptz"] | ["with", "time", "zone"] => true,
+            [.., "timestamptz"] | ["timestamptz", "(", _, ")"] | [.., "with", "time", "zone"] => {
+                true
+            }
             [.., "date" | "timestamp" | "time" | "zone" | "text" | "varchar" | ")"] => return None,
             _ => false,
         };

@@ -144,7 +144,13 @@ fn the_instants_of_a_prepared_statement_keep_their_zone() {
         AND day = '2026-01-02' AND note = '2026-01-02'";
     assert_eq!(client.ask(&format!("PREPARE p AS {query} AND ts = $1")), "C Z");
     client.say(b'P', format!("q\0{query}\0\0\0")).say(b'S', "").hear();
+    let bin = "date_bin('7 days', ts, '2026-01-01')";
+    let bounds = "ts < E'2026-01-02' AND ts < $$2026-01-02$$ AND ts < TIMESTAMPTZ(3) '2026-01-02'";
+    let grouped =
+        format!("PREPARE g AS SELECT count(*), {bin} FROM t WHERE {bounds} GROUP BY {bin}");
+    assert_eq!(client.ask(&grouped), "C Z");
     client.ask("SET TIME ZONE 'Asia/Tokyo'");
+    assert!(client.ask("EXECUTE g").starts_with("T N 1"));
     assert_eq!(client.ask("EXECUTE p ('2026-01-02 05:00')"), "T N 1 C Z");
     client.say(b'B', "\0q\0\0\0\0\0\0\0").say(b'E', [0; 5]);
     assert_eq!(client.say(b'S', "").hear(), "2 N 1 C Z");
