@@ -29,6 +29,8 @@ A row whose time is changed goes by its new time. That is how a row from a bad c
 ## Cost
 
 - `Wording::Outlasting` needs version 11. Before that, rows without a time never expire once updated, and others go by their new batch.
-- An update makes a batch for each step. Of batches from before version 11 the ledger knows no first time, so each of their steps also takes a query for each chunk.
+- An update makes a batch for each step, and many more if its rows come in no order of time and outgrow the buffers: that year's
+  `UPDATE` made over 4,096 on a node of 1 GiB. So a transaction may have 65,536 such batches.
+- Of batches from before version 11 the ledger knows no first time, so each of their steps also takes a query.
 - Equal rows of different lifetimes that fall into different chunks of 8 MiB may all get the longer one.
 - A table without a retention has steps of a day. If a chunk has rows of over 32 days, all get the longest of their lifetimes.

@@ -13,9 +13,7 @@ use tallyfold_model::{ColumnDefault, Result, Right, Snapshot, Table};
 use tallyfold_query::QueryRequest;
 use tallyfold_sql::{batch_bytes, table_to_write};
 
-use super::{
-    Buffer, Lifetime, MOST_BATCHES, PendingRows, Reads, Writes, statement::Writer, too_many_batches,
-};
+use super::{Lifetime, PendingRows, Reads, Writes, statement::Writer};
 use crate::{Caller, Front, activity::Listing, ask::before};
 
 /// So many batches of one statement are copied at once, while the next is being read.
@@ -86,17 +84,17 @@ impl Front {
         &self,
         writes: &mut Writes,
         table: &Arc<Table>,
-        rows: impl Stream<Item = Result<RecordBatch>>,
-        lifetime: Lifetime,
+        rows: impl Stream<Item = Result<(Lifetime, RecordBatch)>>,
         request: &QueryRequest,
     ) -> Result<u64> {
-        let mut reservation =
-            MOST_BATCHES.checked_sub(writes.batches()).ok_or_else(too_many_batches)?;
+        let mut batches = writes.batches();
         let catalog = writes.steps.applied_to(self.ledger.catalog())?;
         let copied = writes.reads.get(&table.id).and_then(Reads::copied);
         let pending = writes.pending_rows(table)?;
-        let mut slices =
-            pin!(rows.map_ok(|rows| slices_of(rows, table, None)).try_flatten().fuse());
+        let slices = rows.map_ok(|(lifetime, rows)| {
+            slices_of(rows, table, None).map_ok(move |it| (lifetime, it))
+        });
+        let mut slices = pin!(slices.try_flatten().fuse());
         let mut staging = FuturesOrdered::new();
         let mut count = 0;
         while !slices.is_done() || !staging.is_empty() {
@@ -109,8 +107,7 @@ impl Front {
                 }
                 slice = slices.try_next(), if wants_rows => slice?,
             };
-            let is_last = slice.is_none();
-            if let Some(slice) = slice {
+            let due = if let Some((lifetime, slice)) = slice {
                 let (owned, catalog) = (table.clone(), catalog.clone());
                 let bytes = batch_bytes(&slice);
                 let CheckEvaluator(test) = self.checks.clone();
@@ -121,15 +118,15 @@ impl Front {
                 let checked = self.host.bulk_of(bytes, check).await?;
                 count += checked.num_rows();
                 pending.bytes += batch_bytes(&checked);
-                pending.buffers.entry(lifetime).or_default().push(
-                    checked,
-                    &table.spec,
-                    &self.intake,
-                )?;
-            }
-            let is_due = |it: &Buffer| it.is_full() || is_last && it.bytes() > IDLE_BUFFER_BYTES;
-            if pending.buffers.get(&lifetime).is_some_and(is_due) {
-                reservation = reservation.checked_sub(1).ok_or_else(too_many_batches)?;
+                let buffer = pending.buffers.entry(lifetime).or_default();
+                buffer.push(checked, &table.spec, &self.intake)?;
+                Vec::from_iter(buffer.is_full().then_some(lifetime))
+            } else {
+                let large = pending.buffers.iter().filter(|(_, it)| it.bytes() > IDLE_BUFFER_BYTES);
+                large.map(|(&lifetime, _)| lifetime).collect()
+            };
+            for lifetime in due {
+                batches.add(lifetime)?;
                 let batch =
                     before(request.deadline(), pending.take_batch(lifetime, copied, self)).await?;
                 staging.push_back(before(request.deadline(), batch));

@@ -17,7 +17,7 @@ use arrow::{
     compute::{cast, take_record_batch},
     datatypes::TimestampMicrosecondType,
 };
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 use hashbrown::HashMap;
 use tallyfold_ingest::StagedBatch;
 use tallyfold_model::{ColumnType, Result, RetentionWatermark, Table, TimeSpan, Version};
@@ -26,6 +26,7 @@ use tallyfold_sql::{RowSet, row_hashes};
 
 use super::{
     held::{columns_at, too_large},
+    late_rows::{Hashes, LateRows, count_copies},
     removal::is_long,
     statement::Writer,
 };
@@ -81,6 +82,8 @@ struct OldRows<'a> {
     width: usize,
     /// How many copies of each row have been given a lifetime. The longest are given first.
     placed: HashMap<u128, u64>,
+    /// Those of the statement, unless its rows are so few that it has no use for them.
+    late_rows: Option<LateRows>,
 }
 
 impl OldRows<'_> {
@@ -105,7 +108,7 @@ impl OldRows<'_> {
 impl Writer<'_> {
     /// The new forms of some rows, by their lifetimes. The old forms must not have been removed yet.
     pub(super) async fn by_lifetime(
-        &self,
+        &mut self,
         old: &RecordBatch,
         new: &RecordBatch,
     ) -> Result<Vec<(Lifetime, RecordBatch)>> {
@@ -131,9 +134,14 @@ impl Writer<'_> {
         if !unknown.is_empty() {
             let width = self.front.gateway.committed_width(self.table);
             let hashes = row_hashes(&old.columns()[..width])?;
-            let mut old = OldRows { rows: old, times, hashes, width, placed: HashMap::new() };
+            let late_rows = is_long(old.columns()).then(|| std::mem::take(&mut self.late_rows));
+            let mut old =
+                OldRows { rows: old, times, hashes, width, placed: HashMap::new(), late_rows };
             for (lifetime, rows) in self.committed_lifetimes(&mut old, unknown).await? {
                 rows.into_iter().for_each(|row| lifetimes[row] = lifetime);
+            }
+            if let Some(late_rows) = old.late_rows {
+                self.late_rows = late_rows;
             }
         }
         let mut groups = BTreeMap::<_, Vec<_>>::new();
@@ -213,6 +221,7 @@ impl Writer<'_> {
         cohorts: Vec<Cohort>,
     ) -> Result<Vec<(Lifetime, Vec<usize>)>> {
         let (mut open, mut found) = (vec![(rows, cohorts)], BTreeMap::<_, Vec<_>>::new());
+        let mut is_first = true;
         while let Some((rows, cohorts)) = open.pop() {
             let cohorts = old.meeting(&rows, &cohorts);
             // For each cohort, the oldest time in it or in any later one.
@@ -238,11 +247,13 @@ impl Writer<'_> {
             }
             // Most batches are shorter than a step, and so end in that of their rows.
             let Some(latest) = unsure.iter().map(|(_, it)| it.start).max() else { continue };
-            // So one query often settles all. If only late batches reach back, it leaves out just those.
+            // So one query often settles all. The first may instead set one late batch apart that reaches far back.
             let late = (1..cohorts.len())
                 .rfind(|&at| cohorts[at].times.first < cohorts[at - 1].times.first);
             let after_rows = Some(latest + 1).filter(|it| it + 1 < cohorts.len());
-            let pivot = after_rows.or(late).unwrap_or(cohorts.len() / 2);
+            let pivot = after_rows
+                .or(late.filter(|_| std::mem::take(&mut is_first)))
+                .unwrap_or(cohorts.len() / 2);
             let [mut earlier, mut either, mut later] = [const { Vec::new() }; 3];
             for (row, candidates) in unsure {
                 match candidates {
@@ -263,27 +274,37 @@ impl Writer<'_> {
     /// counting them.
     async fn split(
         &self,
-        old: &OldRows<'_>,
+        old: &mut OldRows<'_>,
         rows: Vec<usize>,
         watermark: RetentionWatermark,
     ) -> Result<[Vec<usize>; 2]> {
         if rows.is_empty() {
             return Ok(Default::default());
         }
-        let gateway = &self.front.gateway;
-        let (table, sought) = (gateway.committed_table(self.table.id)?, rows_at(old.rows, &rows)?);
-        let columns = match is_long(sought.columns()) {
-            true => Vec::from_iter(table.spec.time_column.into_iter().chain(table.spec.cluster_by)),
-            false => Vec::from_iter(0..old.width),
-        };
-        let listed = Arc::new(RowSet::new(&columns_at(&sought, &columns))?);
-        let overlay = Overlay::default().among(&table, &columns, listed)?.outlasting(watermark);
+        let (table, width) = (self.front.gateway.committed_table(self.table.id)?, old.width);
+        let outlasting = Overlay::default().outlasting(watermark);
         let mut copies =
             HashMap::<u128, u64>::from_iter(rows.iter().map(|&row| (old.hashes[row], 0)));
-        let mut found = gateway.rows(&self.request, &table, overlay, self.snapshot()).await?;
-        while let Some(piece) = found.try_next().await? {
-            for hash in row_hashes(&piece.columns()[..old.width])? {
-                copies.entry(hash).and_modify(|count| *count += 1);
+        let are_below = rows.iter().all(|&row| old.times[row].is_some_and(|it| it < watermark.0));
+        let all_below =
+            Box::pin(self.hashes(&table, outlasting.clone().below(&table, watermark)?, width));
+        if let Some(late_rows) = old.late_rows.as_mut().filter(|_| are_below)
+            && let Some(hashes) = late_rows.at(watermark, all_below, &self.front.sandboxed).await?
+        {
+            count_copies(&mut copies, hashes);
+        } else {
+            let sought = rows_at(old.rows, &rows)?;
+            let columns = match is_long(sought.columns()) {
+                true => {
+                    Vec::from_iter(table.spec.time_column.into_iter().chain(table.spec.cluster_by))
+                }
+                false => Vec::from_iter(0..width),
+            };
+            let listed = Arc::new(RowSet::new(&columns_at(&sought, &columns))?);
+            let mut found =
+                self.hashes(&table, outlasting.among(&table, &columns, listed)?, width).await?;
+            while let Some(hashes) = found.try_next().await? {
+                count_copies(&mut copies, &hashes);
             }
         }
         for (hash, count) in &mut copies {
@@ -294,6 +315,12 @@ impl Writer<'_> {
             left.checked_sub(1).map(|fewer| *left = fewer).is_some()
         });
         Ok([outlasting, others])
+    }
+
+    /// The hashes of the first columns of the committed rows that an overlay leaves.
+    async fn hashes(&self, table: &Table, overlay: Overlay, width: usize) -> Result<Hashes> {
+        let rows = self.front.gateway.rows(&self.request, table, overlay, self.snapshot()).await?;
+        Ok(rows.map(move |rows| row_hashes(&rows?.columns()[..width])).boxed())
     }
 }
 

@@ -19,6 +19,7 @@ mod held;
 mod insert;
 mod key_states;
 mod keyed;
+mod late_rows;
 mod lifetime;
 mod own_rows;
 mod reads;
@@ -54,6 +55,8 @@ use crate::{Front, ask::before};
 
 /// The commit names each batch, and other commits wait while it is replicated.
 const MOST_BATCHES: usize = 4096;
+/// Those of updated rows that keep their lifetimes may be small, since all lifetimes share the buffers' memory.
+const MOST_BATCHES_WITH_LIFETIMES: usize = 1 << 16;
 
 /// All that an open transaction has done. A clone shares the rows, and so serves as a savepoint.
 #[derive(Clone, Default)]
@@ -149,8 +152,10 @@ impl Writes {
     }
 
     /// Those that it has staged. Its commit adds a small one for each table and lifetime.
-    fn batches(&self) -> usize {
-        self.rows.values().map(|rows| rows.staged.len()).sum()
+    fn batches(&self) -> BatchCount {
+        let staged = || self.rows.values().flat_map(|rows| &rows.staged);
+        let with_lifetimes = staged().filter(|it| it.lasts_until().is_some()).count();
+        BatchCount { plain: staged().count() - with_lifetimes, with_lifetimes }
     }
 }
 
@@ -261,6 +266,29 @@ impl Front {
     }
 }
 
+/// How many batches a transaction has staged, of either kind.
+struct BatchCount {
+    plain: usize,
+    with_lifetimes: usize,
+}
+
+impl BatchCount {
+    /// Counts one more, and fails if that is too many.
+    fn add(&mut self, lifetime: Lifetime) -> Result<()> {
+        let (count, most, kind) = match lifetime.last_time() {
+            None => (&mut self.plain, MOST_BATCHES, "up to 8 MiB each"),
+            Some(_) => (
+                &mut self.with_lifetimes,
+                MOST_BATCHES_WITH_LIFETIMES,
+                "updated rows that expire together",
+            ),
+        };
+        *count += 1;
+        let message = || format!("a transaction may write {most} batches, of {kind}");
+        (*count <= most).then_some(()).ok_or_else(|| Error::new(Code::TooLarge, message()))
+    }
+}
+
 impl PendingRows {
     fn new(table: Arc<Table>) -> Self {
         Self { table, reserved: None, buffers: BTreeMap::new(), staged: Vec::new(), bytes: 0 }
@@ -314,9 +342,4 @@ async fn require_no_flaw(answer: &mut Answer) -> Result<()> {
 fn overtaken_by_expiry() -> Error {
     let message = "rows that this transaction writes have expired meanwhile, so it changes nothing";
     Error::new(Code::SerializationFailure, message)
-}
-
-fn too_many_batches() -> Error {
-    let message = format!("a transaction may write {MOST_BATCHES} batches, of up to 8 MiB each");
-    Error::new(Code::TooLarge, message)
 }

@@ -59,10 +59,7 @@ impl Writer<'_> {
             reads.note_write(table, times_of(table, &old), hashes.as_deref(), snapshot);
             reads.overwrites |= all.iter().any(|it| it.verb == Verb::Update);
         }
-        for (lifetime, rows) in added {
-            self.add_for(lifetime, &rows).await?;
-        }
-        Ok(())
+        self.add_pieces(added).await
     }
 
     /// Removes the committed rows that agree with one of these in some columns, through a snapshot.
@@ -147,9 +144,7 @@ impl Writer<'_> {
         }
         if has_lost_rows {
             self.writes.forget_rows(self.table.id);
-            for (lifetime, rows) in kept {
-                self.add_for(lifetime, &rows).await?;
-            }
+            self.add_pieces(kept).await?;
         }
         Ok(())
     }

@@ -23,6 +23,7 @@ use super::{
     held::{HeldRows, columns_at, rows_where, with_defaults},
     insert::slices_of,
     key_states::KeyStates,
+    late_rows::LateRows,
 };
 use crate::Front;
 
@@ -51,6 +52,8 @@ pub(super) struct Writer<'a> {
     pub is_removed_by_where: bool,
     /// The keys that an `ON CONFLICT DO UPDATE` has written so far.
     pub upserted: KeyStates,
+    /// What it has read so far to find the lifetimes of its rows.
+    pub late_rows: LateRows,
     count: u64,
     returned: HeldRows,
 }
@@ -81,6 +84,7 @@ impl<'a> Writer<'a> {
             had_own_rows,
             is_removed_by_where: false,
             upserted,
+            late_rows: LateRows::default(),
             count: 0,
             returned,
         }
@@ -183,7 +187,12 @@ impl<'a> Writer<'a> {
         if table.spec.primary_key.is_none() && self.write.is_none_or(|it| it.returning.is_none()) {
             self.count = self
                 .front
-                .buffer_rows(self.writes, table, rows, Lifetime::OfNewBatch, &self.request)
+                .buffer_rows(
+                    self.writes,
+                    table,
+                    rows.map_ok(|it| (Lifetime::OfNewBatch, it)).boxed(),
+                    &self.request,
+                )
                 .await?;
             return Ok(self.count);
         }
@@ -254,13 +263,14 @@ impl<'a> Writer<'a> {
     }
 
     pub async fn add(&mut self, rows: &RecordBatch) -> Result<()> {
-        self.add_for(Lifetime::OfNewBatch, rows).await
+        self.add_pieces(vec![(Lifetime::OfNewBatch, rows.clone())]).await
     }
 
-    pub async fn add_for(&mut self, lifetime: Lifetime, rows: &RecordBatch) -> Result<()> {
-        if rows.num_rows() > 0 {
-            let rows = stream::iter([Ok(rows.clone())]);
-            self.front.buffer_rows(self.writes, self.table, rows, lifetime, &self.request).await?;
+    pub async fn add_pieces(&mut self, mut pieces: Vec<(Lifetime, RecordBatch)>) -> Result<()> {
+        pieces.retain(|(_, rows)| rows.num_rows() > 0);
+        if !pieces.is_empty() {
+            let rows = stream::iter(pieces).map(Ok);
+            self.front.buffer_rows(self.writes, self.table, rows, &self.request).await?;
         }
         Ok(())
     }

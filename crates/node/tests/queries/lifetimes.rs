@@ -19,6 +19,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_row_that_is_given_another_time_goes_by_that", || moved().boxed_local()),
     ("a_later_retention_spares_a_row_as_long_as_its_old_batch", || spared().boxed_local()),
     ("a_long_history_is_updated_at_once", || many_days().boxed_local()),
+    ("a_long_update_finds_the_same_lifetimes", || long().boxed_local()),
 ];
 
 const SETUP: Setup =
@@ -146,5 +147,15 @@ async fn many_days() -> Result<()> {
     ensure!(
         cluster.ask("SELECT count(*) FROM t WHERE n = 1", None).await?.rows == [[13 * 12 * 28]]
     );
+    Ok(())
+}
+
+async fn long() -> Result<()> {
+    let cluster = filled(BY_BATCH).await?;
+    for sql in ["UPDATE t SET s = repeat('x', 100000)", "UPDATE t SET n = 1 WHERE ts IS NOT NULL"] {
+        cluster.ask(sql, None).await?;
+    }
+    let (ours, theirs) = tokio::try_join!(history(&cluster, "t"), history(&cluster, "twin"))?;
+    ensure!(ours == theirs && theirs.len() >= 5, "{ours:?} is not {theirs:?}");
     Ok(())
 }

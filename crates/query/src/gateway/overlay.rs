@@ -4,14 +4,17 @@ use std::{borrow::Cow, collections::BTreeMap, sync::Arc};
 
 use arrow::array::ArrayRef;
 use bytes::Bytes;
-use datafusion::logical_expr::{Expr, lit, utils::conjunction};
+use datafusion::{
+    common::ScalarValue,
+    logical_expr::{Expr, ident, lit, utils::conjunction},
+};
 use tallyfold_model::{
     Catalog, Predicate, Result, RetentionWatermark, Table, TableId, Uncommitted,
 };
 use tallyfold_sql::{Fragment, Given, Planner, RowSet, among, lists_exclude_each_other};
 
 use super::Gateway;
-use crate::{messages::Wording, predicate::mismatch};
+use crate::{error::OrModelError, messages::Wording, predicate::mismatch};
 
 /// Conditions on the committed rows of some tables, and rows that stand for further tables.
 #[derive(Clone, Debug, Default)]
@@ -26,6 +29,16 @@ impl Overlay {
     /// Keeps only those of a table's rows that have a row of the set in these columns.
     pub fn among(mut self, table: &Table, columns: &[usize], rows: Arc<RowSet>) -> Result<Self> {
         self.filter(table).extend(among(&table.spec, columns, rows)?);
+        Ok(self)
+    }
+
+    /// Keeps only those whose own times lie below a watermark.
+    pub fn below(mut self, table: &Table, watermark: RetentionWatermark) -> Result<Self> {
+        if let Some(column) = table.spec.time_column.map(|at| &table.spec.columns[at]) {
+            let last = ScalarValue::TimestampMicrosecond(Some(watermark.times_below().last), None);
+            let last = last.cast_to(&column.column_type.arrow()).or_model()?;
+            self.filter(table).push(ident(&column.name).lt_eq(lit(last)));
+        }
         Ok(self)
     }
 
