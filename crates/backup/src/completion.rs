@@ -106,6 +106,10 @@ impl Destination {
         // A hold that is taken after this look is for the new manifest.
         let mut holds = Vec::new();
         for (hold, held) in self.holds().await? {
+            let Some(held) = held else {
+                // A hold that cannot be read may be for any file.
+                return Ok(Completed { deleted: 0, holds: vec![hold] });
+            };
             let before = unlisted.len();
             let names = self.paths_in(&held).map(|(path, file)| {
                 unlisted.remove(&path);

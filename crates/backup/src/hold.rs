@@ -37,7 +37,7 @@ impl Destination {
 
     /// The manifest that a restore into some cluster holds. A hold that cannot be read counts as none.
     pub async fn held_for(&self, cluster: u32) -> Option<Manifest> {
-        self.held_at(&self.hold_path(cluster)).await
+        Some(self.read_manifest_at(&self.hold_path(cluster)).await.ok()??.manifest)
     }
 
     /// Ends that hold.
@@ -45,24 +45,25 @@ impl Destination {
         self.delete(&[self.hold_path(cluster)]).await
     }
 
-    /// The holds with their manifests. Those that have outlived [`Hold::LIFE`] are deleted.
-    pub(crate) async fn holds(&self) -> Result<Vec<(Hold, Manifest)>> {
+    /// The holds with their manifests, if those can be read. Those that have outlived [`Hold::LIFE`] are deleted.
+    pub(crate) async fn holds(&self) -> Result<Vec<(Hold, Option<Manifest>)>> {
         let mut holds = Vec::new();
         for object in self.objects_in(&self.prefix.clone().join(HOLDS_FOLDER)).await? {
-            let Some(manifest) = self.held_at(&object.location).await else { continue };
+            let cluster = object.location.filename().and_then(|it| it.strip_suffix(".json"));
+            if cluster.is_none_or(|id| id.parse::<u32>().is_err()) {
+                continue;
+            }
             let age = SystemTime::from(object.last_modified).elapsed().unwrap_or_default();
             if age < Hold::LIFE {
-                holds.push((Hold { file: self.shown(&object.location) }, manifest));
+                let hold = Hold { file: self.shown(&object.location) };
+                let read = self.read_manifest_at(&object.location).await.transpose();
+                holds.extend(read.map(|read| (hold, read.ok().map(|it| it.manifest))));
             } else {
                 // It may belong to another user, and does no harm if it stays.
                 self.delete(&[object.location]).await.ok();
             }
         }
         Ok(holds)
-    }
-
-    async fn held_at(&self, path: &Path) -> Option<Manifest> {
-        Some(self.read_manifest_at(path).await.ok()??.manifest)
     }
 
     fn hold_path(&self, cluster: u32) -> Path {

@@ -10,4 +10,4 @@
 
 **Test.** `a_given_up_batch_is_saved_again_unless_that_would_undo_a_correction`.
 
-**Cost.** One search for each resent part, and one more lookup of the identity for every batch of a keyed table with losses. Until version 11 is active, such a batch gets a 503. If the names of two lost batches with common keys are lost too, the second to be sent is refused.
+**Cost.** One search for each resent part, and one more lookup of the identity for every batch of a keyed table with losses. Until version 11 is active, such a batch gets a 503. If the names of two producers' lost batches with common keys are lost too, the second to be sent is refused.

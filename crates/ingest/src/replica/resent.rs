@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tallyfold_ledger::{Clause, Commit, Ledger, Outcome, Parts};
+use tallyfold_ledger::{Clause, Commit, FirstSaved, Ledger, Outcome, Parts};
 use tallyfold_model::{Attempt, Code, Digest, Entry, Error, Result, Shard, Span, Version};
 use tallyfold_net::{Method, Net, Purpose, Request};
 
@@ -36,7 +36,7 @@ pub async fn commit(
     clause: Option<Clause>,
 ) -> Result<Outcome> {
     let table = ledger.catalog().tables.get(&parts.table()).cloned();
-    if table.is_some_and(|it| it.is_keyed() && it.lost_batches().next().is_some()) {
+    if table.is_some_and(|it| it.is_keyed() && it.real_losses().next().is_some()) {
         Box::pin(require_uncorrected(net, ledger, &parts)).await?;
     }
     ledger.commit_with(parts, clause).await
@@ -44,21 +44,32 @@ pub async fn commit(
 
 async fn require_uncorrected(net: &Net, ledger: &Ledger, parts: &Parts) -> Result<()> {
     let (table, batch) = (parts.table(), parts.batch());
-    let Some(first) = ledger.first_given_up(table, batch).await? else { return Ok(()) };
+    let first = match ledger.first_given_up(table, batch).await? {
+        // A restored table knows of the lost part only by the others.
+        None if parts.beside.is_some() => {
+            ledger.find_parts(table, batch).await?.first().map(|(_, part)| FirstSaved::of(part))
+        }
+        lost => lost,
+    };
+    let Some(first) = first else { return Ok(()) };
+    // The ledger will call such a batch a duplicate, and a replay may have made no copy to search by.
+    let is_saved = async || {
+        let saved = ledger.find_parts(table, batch).await?;
+        Result::<_>::Ok(saved.iter().any(|(_, entry)| parts.beside < Some(entry.snapshot)))
+    };
+    if is_saved().await? {
+        return Ok(());
+    }
     let span = Span { after: first.position.0.previous(), through: ledger.newest().await? };
     for part in Vec::from_iter(parts.iter()) {
         for rival in rivals(net, ledger, part, span).await? {
-            // An older batch that was lost too, and has been sent again, is no correction.
-            if let Some(lost) = ledger.first_given_up(table, &rival.batch).await?
-                && let Some((_, saved)) = ledger.find(table, &rival.batch).await?
-                && lost.digest == Some(saved.batch_digest())
-                && lost.position < first.position
+            if (rival.snapshot, rival.attempt) < first.position
+                || is_resent_forerunner(ledger, parts, &first, &rival).await?
             {
                 continue;
             }
-            // If it has been saved again already, the ledger will call this a duplicate.
-            let saved = ledger.find_parts(table, batch).await?;
-            if saved.iter().any(|(_, entry)| parts.beside < Some(entry.snapshot)) {
+            // The rival may be another try at this very batch.
+            if is_saved().await? {
                 return Ok(());
             }
             let message = format!(
@@ -70,6 +81,33 @@ async fn require_uncorrected(net: &Net, ledger: &Ledger, parts: &Parts) -> Resul
         }
     }
     Ok(())
+}
+
+/// Whether a rival is no correction, but an older batch that was lost too and has been sent again.
+async fn is_resent_forerunner(
+    ledger: &Ledger,
+    parts: &Parts,
+    first: &FirstSaved,
+    rival: &Entry,
+) -> Result<bool> {
+    let (table, batch) = (parts.table(), parts.batch());
+    let Some(lost) = ledger.first_given_up(table, &rival.batch).await? else { return Ok(false) };
+    let is_resent =
+        match lost.digest {
+            Some(digest) => ledger
+                .find(table, &rival.batch)
+                .await?
+                .is_some_and(|(_, it)| it.batch_digest() == digest),
+            None => ledger.catalog().tables.get(&table).is_some_and(|table| {
+                table.lost_batches().any(|loss| loss.snapshot <= rival.snapshot)
+            }),
+        };
+    // Without both records, only a producer's own numbers tell which came first.
+    let is_older = match lost.digest.and(first.digest) {
+        Some(_) => lost.position < first.position,
+        None => rival.batch.producer == batch.producer && rival.batch.seq < batch.seq,
+    };
+    Ok(is_resent && is_older)
 }
 
 async fn rivals(net: &Net, ledger: &Ledger, part: &Commit, span: Span) -> Result<Vec<Entry>> {

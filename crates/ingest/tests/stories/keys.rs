@@ -15,7 +15,7 @@ use arrow::{
 use futures::future::join_all;
 use tallyfold_host::{Machine, MemoryMachine};
 use tallyfold_ingest::{Format, Permit, Receipt};
-use tallyfold_ledger::{Clause, Staged, Step, Transaction};
+use tallyfold_ledger::{Clause, ErasureStep, Staged, Step, Transaction};
 use tallyfold_model::*;
 use tallyfold_net::Purpose;
 
@@ -515,6 +515,14 @@ async fn a_given_up_batch_is_saved_again_unless_that_would_undo_a_correction() {
             );
         }
     }
+
+    // A restored table could place the last batch by its other parts, but not the very first.
+    let (ledger, table) = (story.cluster.ledger(0), story.table().id);
+    ledger.keep_taken(table, ledger.identities_kept_taken(table).await.unwrap()).await.unwrap();
+    for (seq, rows, reason) in [(0, &readings(0..10, 0), "stays taken"), (4, &lost[3], "editor")] {
+        let refusal = story.save(0, id("a", seq), rows).await.unwrap_err();
+        assert!(refusal.message.contains(reason), "{refusal}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -579,4 +587,44 @@ async fn replicas_that_are_behind_with_corrections_say_so_and_slow_producers_dow
     seconds(200).await;
     story.cluster.heal().await;
     assert!(time_to_save(3, readings(0..5000, 2)).await < 1000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resent_batch_is_a_duplicate_without_a_search_for_rivals() {
+    let mut story = Story::new().await.settled().await;
+    let (batch, rows) = (id("a", 0), readings(0..10, 0));
+    for worker in story.wipe(story.owner(3, 0)) {
+        story.cluster.start(worker, MemoryMachine::new(u64::from(worker) + 20)).await;
+    }
+    seconds(10).await;
+    story.cluster.controller(0).give_up("t", 1).await.unwrap();
+    seconds(3).await;
+    let replace = || story.save_with(0, batch.clone(), Some(Clause::Replaces(id("b", 0))), &rows);
+    let saved = replace().await.unwrap();
+    // After an erasure, a replay makes no copy.
+    let removals = story.cluster.ledger(0).removals(story.table().id);
+    for step in [ErasureStep::Schedule(0), ErasureStep::Begin(saved.snapshot)] {
+        removals.erase(step).await.unwrap();
+    }
+    assert!(replace().await.unwrap().duplicate);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_producers_states_are_saved_again_in_their_order_though_their_names_are_lost() {
+    let mut story = Story::of(Cluster::with_epochs_of(8, 3).await, spec(&[0, 1])).await;
+    let rows = readings([7], 0);
+    for seq in 0..20 {
+        story.save(0, id("a", seq), &rows).await.unwrap();
+    }
+    seconds(10).await;
+    for worker in story.wipe(story.owner(7, 0)) {
+        story.cluster.start(worker, MemoryMachine::new(u64::from(worker) + 20)).await;
+    }
+    seconds(10).await;
+    story.cluster.controller(0).give_up("t", 20).await.unwrap();
+    story.cluster.heal().await;
+    for seq in 1..20 {
+        assert!(!story.save(0, id("a", seq), &rows).await.unwrap().duplicate);
+    }
+    assert_eq!(story.save(0, id("a", 0), &rows).await.unwrap_err().code, Code::Conflict);
 }

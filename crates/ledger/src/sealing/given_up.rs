@@ -36,13 +36,19 @@ pub struct FirstSaved {
     pub digest: Option<Digest>,
 }
 
+impl FirstSaved {
+    /// What the record of any of its parts says.
+    pub fn of(entry: &Entry) -> Self {
+        Self { position: (entry.snapshot, entry.attempt), digest: Some(entry.batch_digest()) }
+    }
+}
+
 impl Ledger {
     /// The first batch with this identity that has been given up, wholly or in part, if there may be any.
     pub async fn first_given_up(&self, id: TableId, batch: &BatchId) -> Result<Option<FirstSaved>> {
         let (node, after) = (&self.0, Sought::GivenUpAfter(Snapshot::EMPTY));
         if let Some((_, entry)) = node.seek(after, id, batch).await? {
-            let (position, digest) = ((entry.snapshot, entry.attempt), Some(entry.batch_digest()));
-            return Ok(Some(FirstSaved { position, digest }));
+            return Ok(Some(FirstSaved::of(&entry)));
         }
         let before = node.read_view(node.furthest(), |view| {
             let Some(table) = view.head.state.definitions.table(id) else { return Ok(None) };
@@ -156,10 +162,14 @@ impl View {
         let state = &self.head.state;
         let mut kept =
             state.kept_taken.get(&id).map(|it| IdentitySet::clone(it)).unwrap_or_default();
-        let Some(table) = state.definitions.table(id).filter(|_| state.removals.of(id).is_some())
+        let table = state.definitions.table(id);
+        let Some(table) = table.filter(|it| it.is_keyed() || state.removals.of(id).is_some())
         else {
             return Ok(kept);
         };
+        // A restored table cannot tell which batches came after one of which it has no part.
+        let last_batch = state.shards.in_table(id).map(|status| status.changed).max();
+        let may_be_corrected = |saved_at| table.is_keyed() && Some(saved_at) < last_batch;
         // A sealed record moves to the filter, so in this order it cannot be missed.
         for partition in BTreeSet::from_iter(table.lost_batches().map(|loss| loss.partition)) {
             let (shard, all) =
@@ -173,7 +183,13 @@ impl View {
                         || entry.part.is_some()
                             && self.may_have_outlived_retraction(id, Span::only(entry.snapshot))
                 };
-                if is_lost && may_be_removed() {
+                let counts =
+                    |partition, it: &Entry| state.counts(Shard { table: id, partition }, it);
+                if is_lost
+                    && (may_be_removed()
+                        || may_be_corrected(entry.snapshot)
+                            && self.find(id, &entry.batch, counts)?.is_none())
+                {
                     kept.insert(&entry.batch);
                 }
             }
@@ -185,7 +201,10 @@ impl View {
             }
         }
         if table.real_losses().next().is_some() {
-            self.identities(id).copy_to(&mut kept, |it| self.may_hide_a_removal(id, it))?;
+            self.identities(id).copy_to(&mut kept, |it| {
+                self.may_hide_a_removal(id, it)
+                    || may_be_corrected(Snapshot(it.span.after.0 + 1)) && self.may_be_lost(id, it)
+            })?;
         }
         Ok(kept)
     }
@@ -210,11 +229,13 @@ impl View {
 
     /// Whether a loss may have taken a sealed record from some place, of a batch
     /// whose rows may have been removed.
-    fn may_hide_a_removal(
-        &self,
-        id: TableId,
-        Whereabouts { partition, span }: Whereabouts,
-    ) -> bool {
+    fn may_hide_a_removal(&self, id: TableId, place: Whereabouts) -> bool {
+        self.may_be_lost(id, place)
+            && (self.may_be_removed(id, Snapshot(place.span.after.0 + 1), &ZoneMap::EVERYTHING)
+                || self.may_have_outlived_retraction(id, place.span))
+    }
+
+    fn may_be_lost(&self, id: TableId, Whereabouts { partition, span }: Whereabouts) -> bool {
         let losses = self
             .head
             .state
@@ -225,15 +246,13 @@ impl View {
         let mut losses = losses.filter(|loss| partition.is_none_or(|it| it == loss.partition));
 
         losses.any(|loss| loss.touches(span))
-            && (self.may_be_removed(id, Snapshot(span.after.0 + 1), &ZoneMap::EVERYTHING)
-                || self.may_have_outlived_retraction(id, span))
     }
 }
 
 fn stays_taken(batch: &BatchId) -> Error {
     let message = format!(
         "batch {batch} was saved and has been given up, but its identity stays taken, since some of \
-         its rows may have been removed; send the rows that should count under another identity"
+         its rows may have been removed or corrected; send the rows that should count under another identity"
     );
     Error::new(Code::Conflict, message)
 }

@@ -1,6 +1,9 @@
 //! Finds the batches that a copy would correct, were it committed. It blocks.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use tallyfold_codec::Reader;
 use tallyfold_model::{Entry, Error, Result, Span};
@@ -10,7 +13,7 @@ use super::{
     search::{Appetite, Order, Search},
     sightings::Sightings,
 };
-use crate::{batch::CopyName, batch_copy::decode, shard::LocalShard};
+use crate::{batch::CopyName, batch_copy::decode, key::versions_of, shard::LocalShard};
 
 /// See [`crate::Store::rivals`].
 pub fn rivals(shard: &Arc<LocalShard>, name: CopyName, span: Span) -> Result<Vec<Entry>> {
@@ -25,14 +28,22 @@ pub fn rivals(shard: &Arc<LocalShard>, name: CopyName, span: Span) -> Result<Vec
     let copy = copy.ok_or_else(|| Error::unavailable(format!("{} is behind", folder.shard)))?;
     let rows = Rows { shard, table: folder.table()?, columns, as_of: span.through };
     let sent = decode(&rows.table, Reader::new(&copy.bytes))?;
-    let mut keys = columns.keys(sent.num_rows(), |at| Ok(sent.column(at).clone()))?;
-    keys.sort_unstable();
-    keys.dedup();
+    let keys = columns.keys(sent.num_rows(), |at| Ok(sent.column(at).clone()))?;
+    let numbers = versions_of(columns.version.map(|at| sent.column(at).clone()), keys.len());
+    let mut greatest = BTreeMap::new();
+    for (key, number) in keys.into_iter().zip(numbers) {
+        let known = greatest.entry(key).or_insert(number);
+        *known = number.max(*known);
+    }
 
     let (sightings, mut found) = (&Sightings::new(&folder.context), BTreeSet::new());
     let search = Search { rows: &rows, sightings, keeps_values: false };
-    search.run(keys, (span, Order::OldestFirst), |version| {
-        found.extend((!version.is_superseded_at(span.through)).then(|| version.batch.position()));
+    search.run(greatest.keys().copied().collect(), (span, Order::OldestFirst), |version| {
+        // Between unequal versions, the order of arrival decides nothing.
+        let is_tied = greatest.get(&version.key) == Some(&version.number);
+        found.extend(
+            (is_tied && !version.is_superseded_at(span.through)).then(|| version.batch.position()),
+        );
         Ok(Appetite::More)
     })?;
     let Some((first, last)) = found.first().zip(found.last()) else { return Ok(Vec::new()) };

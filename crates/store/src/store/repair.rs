@@ -74,8 +74,8 @@ impl Store {
         local.io(read).await
     }
 
-    /// The batches of a span that have a row which counts, and whose key an uncommitted copy has too.
-    /// It fails unless the shard is [resolved](Self::resolved) that far.
+    /// The batches of a span that have a row which counts, and whose key and version an uncommitted copy
+    /// has too. It fails unless the shard is [resolved](Self::resolved) that far.
     pub async fn rivals(
         &self,
         shard: Shard,

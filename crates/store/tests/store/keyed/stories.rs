@@ -5,7 +5,7 @@ use tallyfold_model::*;
 use tallyfold_store::{Scan, Sign, StoreConfig};
 
 use super::{model::*, replica::*};
-use crate::world::{rest, tiny};
+use crate::world::{SHARD, rest, tiny};
 
 /// So many rounds of some meters, each of which also corrects the first meter's reading of the round before.
 async fn corrected(meters: i64, rounds: i64, config: StoreConfig) -> (Model, Replica) {
@@ -232,4 +232,29 @@ async fn corrections_that_have_filled_the_disk_are_answered() {
     replica.machine.set_capacity(Some(0));
     replica.feed(&model);
     replica.check(&model, Span { after: Snapshot(1), through: model.newest }).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_row_with_the_same_key_and_version_is_a_rival_of_a_copy() {
+    let mut model = Model::new(&[METER, TIME], Some(VERSION));
+    let replica = Replica::start(MemoryMachine::new(0), tiny()).await;
+    let row =
+        |meter, version| Row { value: 0, meter, time: 1, version: Some(version), district: 0 };
+    model.newest.0 += 1;
+    replica.put(model.save(0, vec![row(7, 2)])).await;
+    replica.feed(&model);
+    replica.reader(&model, model.newest).await.unwrap();
+    let span = Span::through(model.newest);
+    for (rows, rivals) in [
+        (vec![row(7, 1)], 0),
+        (vec![row(7, 2)], 1),
+        (vec![row(7, 3), row(7, 2)], 0),
+        (vec![row(8, 2)], 0),
+    ] {
+        let copy = model.save(1, rows);
+        replica.put(copy).await;
+        let found =
+            replica.store.rivals(SHARD, (copy.entry.attempt, copy.entry.digest), span).await;
+        assert_eq!(found.unwrap().len(), rivals);
+    }
 }

@@ -92,3 +92,16 @@ async fn a_hold_ends_by_itself_and_the_restore_then_begins_anew() {
     assert_eq!(target.client(0).tables().await.unwrap().len(), 2);
     assert_eq!(target.rows("SELECT viewname FROM pg_views").await, json!([]));
 }
+
+#[tokio::test]
+async fn a_hold_that_cannot_be_read_keeps_every_file() {
+    let (source, target, folder) = overtaken().await;
+    let hold =
+        fs::read_dir(folder.path().join("restores")).unwrap().next().unwrap().unwrap().path();
+    let sound = fs::read(&hold).unwrap();
+    fs::write(&hold, "{").unwrap();
+    assert!(back_up(&source, folder.path()).contains("kept for a restore"));
+    fs::write(&hold, sound).unwrap();
+    restore(&target, folder.path()).unwrap();
+    assert_eq!(target.rows(COUNTS).await, json!([[1, 1]]));
+}
