@@ -4,6 +4,6 @@
 
 **Cause.** A node learns of its removal only by being refused, and stopped at once. So it never answered `member: false`.
 
-**Fix.** A gateway that is refused for that reason gives that answer, and stays for three seconds, in which it is not ready. Asking another gateway was no option, since the status has no HTTP addresses.
+**Fix.** A gateway that is refused for that reason gives that answer, and stays for three seconds, in which it is not ready. It can no longer check any token but the root's, so it gives others a 503 with that reason, which the command takes for the same. Asking another gateway was no option, since the status has no HTTP addresses.
 
 **Test.** The case, and `commands::a_gateway_confirms_its_own_retirement` in `end_to_end`.

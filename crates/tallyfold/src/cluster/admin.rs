@@ -71,13 +71,20 @@ pub async fn retire(gateways: &[Client], id: NodeId) -> Result<()> {
     ensure!(!gateways.is_empty(), "{id} is the only gateway");
     let path = format!("/v1/nodes/{id}/retire");
     let mut last_told = Instant::now();
+    let ask = async |gateway: &Client| match gateway.post(&path, &()).await {
+        // The node itself can no longer check a token, and says why.
+        Err(Failure::Refused(it)) if it.message == tallyfold_ledger::retired(id).message => {
+            Ok(None)
+        }
+        reply => reply.map(Some),
+    };
     loop {
-        let reply = persist(gateways, async |gateway| gateway.post(&path, &()).await).await?;
-        let reply: Value = serde_json::from_slice(&reply)?;
-        if reply["member"] == false {
+        let reply = persist(gateways, &ask).await?;
+        let reply = reply.map(|json| serde_json::from_slice::<Value>(&json)).transpose()?;
+        let Some(reply) = reply.filter(|reply| reply["member"] != false) else {
             println!("{id} has left the cluster");
             return Ok(());
-        }
+        };
         if let Some(awaited) = reply["waiting_for"].as_str()
             && last_told.elapsed() >= TELL_EVERY
         {

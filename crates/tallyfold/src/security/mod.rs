@@ -54,7 +54,12 @@ impl Guard {
             return Ok(Rights::ALL);
         }
         let cut_off = |_| Error::unavailable("no majority of the ledger, to check the token");
-        let rights = timeout(PATIENCE, self.node.rights(hash)).await.map_err(cut_off)??;
+        let rights = tokio::select! {
+            biased;
+            // The ledger may never answer a node that it has refused.
+            why = self.node.refused() => return Err(Error::unavailable(why.message)),
+            rights = timeout(PATIENCE, self.node.rights(hash)) => rights.map_err(cut_off)??,
+        };
         rights.ok_or_else(|| refusal("the token is unknown, has expired, or has been revoked"))
     }
 
