@@ -35,9 +35,13 @@ impl Buffer {
         self.bytes
     }
 
-    /// Whether its rows should be staged now.
+    pub fn is_over_budget(&self) -> bool {
+        self.is_over_budget
+    }
+
+    /// Whether it has enough rows for a batch.
     pub fn is_full(&self) -> bool {
-        self.bytes >= FULL_BYTES || self.is_over_budget
+        self.bytes >= FULL_BYTES
     }
 
     /// Adds rows. Small pieces are merged like the digits of a binary counter, so that a row is

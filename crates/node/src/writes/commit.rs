@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use tallyfold_ingest::CopiedRows;
 use tallyfold_ledger::{CheckedWrites, Lock, Staged, Step, conflict};
 use tallyfold_model::{Catalog, Code, Result, Snapshot, Table};
 use tallyfold_query::{QueryRequest, authorize_step, check_renames};
@@ -10,7 +11,7 @@ use tallyfold_query::{QueryRequest, authorize_step, check_renames};
 use super::{PendingRows, Writes, reads::Reads, validation::Validation};
 use crate::{Front, ask::before};
 
-/// What is left for the commit to stage is small.
+/// What is left in the buffers is small.
 const BATCHES_AT_ONCE: usize = 32;
 
 impl Front {
@@ -100,14 +101,24 @@ impl Front {
 impl PendingRows {
     async fn stage_all(&mut self, front: &Front) -> Result<bool> {
         let has_restaged = front.intake.restage(&mut self.staged).await?;
+        let has_staged = !self.buffers.is_empty();
+        self.stage_buffers(None, front).await?;
+        Ok(has_restaged || has_staged)
+    }
+
+    /// Stages the buffered rows of every lifetime.
+    pub(super) async fn stage_buffers(
+        &mut self,
+        copied: Option<CopiedRows>,
+        front: &Front,
+    ) -> Result<()> {
         let mut staging = Vec::new();
         while let Some((&lifetime, _)) = self.buffers.first_key_value() {
-            staging.push(self.take_batch(lifetime, None, front).await?);
+            staging.push(self.take_batch(lifetime, copied, front).await?);
         }
         let staged: Vec<_> = stream::iter(staging).buffered(BATCHES_AT_ONCE).try_collect().await?;
-        let has_staged = !staged.is_empty();
         self.staged.extend(staged);
-        Ok(has_restaged || has_staged)
+        Ok(())
     }
 }
 

@@ -9,16 +9,16 @@ use futures::{
 };
 use tallyfold_ingest::{CheckEvaluator, conform};
 use tallyfold_ledger::{Step, Transaction};
-use tallyfold_model::{ColumnDefault, Result, Right, Snapshot, Table};
+use tallyfold_model::{ColumnDefault, Result, Right, Snapshot, Table, TableId};
 use tallyfold_query::QueryRequest;
 use tallyfold_sql::{batch_bytes, table_to_write};
 
-use super::{Lifetime, PendingRows, Reads, Writes, statement::Writer};
+use super::{Buffer, Lifetime, PendingRows, Reads, Writes, statement::Writer};
 use crate::{Caller, Front, activity::Listing, ask::before};
 
 /// So many batches of one statement are copied at once, while the next is being read.
 const BATCHES_IN_FLIGHT: usize = 3;
-/// Between statements a table's rows of one lifetime take no more memory than this, however long the client waits.
+/// Between statements a table's rows take no more memory than this, however long the client waits.
 const IDLE_BUFFER_BYTES: usize = 1 << 20;
 /// Rows are checked in slices of this many values, counting the NULLs of the columns that they lack.
 const VALUES_A_SLICE: usize = 1 << 18;
@@ -120,7 +120,10 @@ impl Front {
                 pending.bytes += batch_bytes(&checked);
                 let buffer = pending.buffers.entry(lifetime).or_default();
                 buffer.push(checked, &table.spec, &self.intake)?;
-                Vec::from_iter(buffer.is_full().then_some(lifetime))
+                // Updated rows are in hand anyway, and all their lifetimes are staged together below.
+                let is_due =
+                    buffer.is_full() || buffer.is_over_budget() && lifetime == Lifetime::OfNewBatch;
+                Vec::from_iter(is_due.then_some(lifetime))
             } else {
                 let large = pending.buffers.iter().filter(|(_, it)| it.bytes() > IDLE_BUFFER_BYTES);
                 large.map(|(&lifetime, _)| lifetime).collect()
@@ -132,7 +135,38 @@ impl Front {
                 staging.push_back(before(request.deadline(), batch));
             }
         }
+        if pending.buffers.values().any(Buffer::is_over_budget) {
+            self.stage_buffers(writes, table.id, request).await?;
+        }
         Ok(count as u64)
+    }
+
+    /// Ends a statement. The buffers of its many lifetimes must not keep the budget of all transactions.
+    pub(super) async fn shrink_buffers(
+        &self,
+        writes: &mut Writes,
+        table: TableId,
+        request: &QueryRequest,
+    ) -> Result<()> {
+        let bytes =
+            writes.rows.get(&table).map_or(0, |it| it.buffers.values().map(Buffer::bytes).sum());
+        if bytes > IDLE_BUFFER_BYTES {
+            self.stage_buffers(writes, table, request).await?;
+        }
+        Ok(())
+    }
+
+    async fn stage_buffers(
+        &self,
+        writes: &mut Writes,
+        table: TableId,
+        request: &QueryRequest,
+    ) -> Result<()> {
+        let (mut batches, copied) =
+            (writes.batches(), writes.reads.get(&table).and_then(Reads::copied));
+        let Some(pending) = writes.rows.get_mut(&table) else { return Ok(()) };
+        pending.buffers.keys().try_for_each(|&lifetime| batches.add(lifetime))?;
+        before(request.deadline(), Box::pin(pending.stage_buffers(copied, self))).await
     }
 }
 

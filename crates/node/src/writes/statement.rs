@@ -145,6 +145,7 @@ impl<'a> Writer<'a> {
         if write.verb == Verb::Delete && self.table.real_losses().next().is_some() {
             self.remove_by_where(write, self.snapshot()).await?;
         }
+        self.front.shrink_buffers(self.writes, self.table.id, &self.request).await?;
         outcome.rows_affected = Some(self.count);
         if let Some(returning) = &write.returning {
             outcome.columns = returning.columns()?;

@@ -20,6 +20,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_later_retention_spares_a_row_as_long_as_its_old_batch", || spared().boxed_local()),
     ("a_long_history_is_updated_at_once", || many_days().boxed_local()),
     ("a_long_update_finds_the_same_lifetimes", || long().boxed_local()),
+    ("an_open_update_of_many_days_keeps_no_buffers", || idle().boxed_local()),
 ];
 
 const SETUP: Setup =
@@ -157,5 +158,19 @@ async fn long() -> Result<()> {
     }
     let (ours, theirs) = tokio::try_join!(history(&cluster, "t"), history(&cluster, "twin"))?;
     ensure!(ours == theirs && theirs.len() >= 5, "{ours:?} is not {theirs:?}");
+    Ok(())
+}
+
+async fn idle() -> Result<()> {
+    let cluster = Cluster::start(&SETUP).await;
+    let options = "time_column = 'day', retention = '1 year'";
+    cluster.ask(&format!("CREATE TABLE t (s TEXT, day DATE) WITH ({options})"), None).await?;
+    for day in 10..20 {
+        cluster.save("t", "p", day, &format!("day\n2026-12-{day}")).await?;
+    }
+    let open = Open::with(&cluster, &["UPDATE t SET s = repeat('x', 500000)"]).await?;
+    ensure!(cluster.nth_front(0).intake.reserve_buffer(usize::MAX).is_some());
+    open.commit().await?;
+    ensure!(cluster.ask("SELECT count(s) FROM t", None).await?.rows == [[10]]);
     Ok(())
 }
