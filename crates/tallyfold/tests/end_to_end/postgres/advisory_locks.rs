@@ -1,6 +1,6 @@
 //! An advisory lock ends with its transaction, and a try fails only if another transaction holds it.
 
-use std::{net::TcpStream, thread};
+use std::{net::TcpStream, thread, time::Duration};
 
 use nix::sys::signal::Signal;
 
@@ -63,7 +63,10 @@ fn a_lock_that_is_let_go_in_an_outage_is_free_after_it() {
     holder.ask("BEGIN");
     assert!(is_free(&mut holder, 7));
     [1, 2].into_iter().for_each(|nth| signal(cluster.node(nth).pid, Signal::SIGSTOP));
+    // The outage begins well before the release, and outlasts any single try.
+    thread::sleep(Duration::from_secs(2));
     let heard = holder.ask("ROLLBACK");
+    thread::sleep(Duration::from_secs(5));
     [1, 2].into_iter().for_each(|nth| signal(cluster.node(nth).pid, Signal::SIGCONT));
     assert_eq!(heard, "C Z");
     eventually("the lock is free", || is_free(&mut other, 7));
