@@ -105,9 +105,6 @@ class Table:
                     if lot.key_of(version.row) in keys and version.born <= event["through"]:
                         version.died = min(version.died, event["snapshot"])
 
-    def has_old_rows(self, update):
-        return any(row[AT["ts"]] / SECOND + RETENTION_S <= update["end"] for rows in self.rows.values() for row in rows if f" i = {row[AT['i']]} " in update["sql"])
-
     def lines_of(self, rows, where):
         return sorted([*(row[AT[column]] for column in FINE_KEYS), 1, row[AT["kwh"]]] for row in rows if row[0] not in self.hazy and matches(row, where))
 
@@ -140,7 +137,7 @@ def judge(world, verdict, recompute):
 def refusals(table, verdict):
     for event in (event for kind in KINDS[1:] for event in table.events[kind] if "status" in event and not in_doubt(event)):
         is_old = "seq" in event and all(row[AT["ts"]] / SECOND + RETENTION_S <= event["end"] for row in table.rows[event["seq"]])
-        has_reason = event["status"] in (404, 410) and is_old or event["status"] == 410 and ("as_of" in event or event["kind"] == "lasting_update" and table.has_old_rows(event))
+        has_reason = event["status"] in (404, 410) and is_old or event["status"] == 410 and "as_of" in event
         verdict.check([6 if "seq" in event else 45], event["status"] == 200 or has_reason, event, f"a good {event['kind']} was refused with {event['status']} {event.get('code')}")
     for answer in table.succeeded("answer"):
         is_due = answer["snapshot"] == answer["as_of"] if "as_of" in answer else answer["snapshot"] >= table.confirmed.before(answer["start"])
