@@ -6,7 +6,7 @@
 //!
 //! A round is *finished* when all who hold a partition have rewritten their files, and the ledger then
 //! forgets its deletions, of which it can keep only so many. A silent member that holds none needs no
-//! deletion, since it will drop its shards whole, and a holder is not awaited [for ever](super::absentees). But the round is *done* only once that member, too, has
+//! deletion, since it will drop its shards whole. But the round is *done* only once that member, too, has
 //! shown a clean folder or has been retired.
 //!
 //! A round ends the backup of every earlier snapshot. So that a backup can finish even if it takes longer
@@ -25,7 +25,7 @@ use tallyfold_model::{Layout, NodeId, Removals, Result, Roles, Snapshot, Table, 
 use tallyfold_net::{Method, Net, Purpose, Request};
 use tokio::time::timeout;
 
-use super::{absentees::Absentees, release::Searched, taken};
+use super::{release::Searched, taken};
 use crate::table_tasks::TableTasks;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -100,7 +100,6 @@ pub async fn keep_erasing(
     net: Net,
     ledger: Ledger,
     searched: Searched,
-    absentees: Absentees,
     within: Duration,
 ) {
     let wait_micros = i64::try_from((within / 3).as_micros()).unwrap_or(i64::MAX);
@@ -108,16 +107,15 @@ pub async fn keep_erasing(
     loop {
         rest(LOOK_EVERY).await;
         if ledger.leader() != Some(net.me()) {
-            absentees.forget();
             continue;
         }
         for &table in ledger.catalog().tables.keys() {
             let removals = ledger.removals(table);
             let Some(state) = removals.state() else { continue };
             if state.erased < removals.last().max(state.erasing) || state.scheduled.is_some() {
-                let (net, ledger, absentees) = (net.clone(), ledger.clone(), absentees.clone());
+                let (net, ledger) = (net.clone(), ledger.clone());
                 rounds.start_unless_running(table, async move {
-                    let step = tend(&net, &ledger, table, &absentees, wait_micros);
+                    let step = tend(&net, &ledger, table, wait_micros);
                     // Whatever fails or is late is found still to do at the next look.
                     drop(timeout(ledger.stretched(STEP_TIMEOUT), step).await);
                 });
@@ -132,13 +130,7 @@ pub async fn keep_erasing(
     }
 }
 
-async fn tend(
-    net: &Net,
-    ledger: &Ledger,
-    table: TableId,
-    absentees: &Absentees,
-    wait_micros: i64,
-) -> Result<()> {
+async fn tend(net: &Net, ledger: &Ledger, table: TableId, wait_micros: i64) -> Result<()> {
     let removals = ledger.removals(table);
     let Some(state) = removals.state() else { return Ok(()) };
     let is_crowded = !has_capacity_for(&state.deletions, CROWDED_AT_ONE_IN);
@@ -160,7 +152,7 @@ async fn tend(
         _ => {}
     }
     if state.erased < state.erasing {
-        finish(net, ledger, table, &state, absentees).await?;
+        finish(net, ledger, table, &state).await?;
     }
     Ok(())
 }
@@ -197,21 +189,12 @@ async fn confirm(net: &Net, ledger: &Ledger, table: TableId, searched: &Searched
 }
 
 /// Records how far the holders of partitions, and all others that answer, have come.
-async fn finish(
-    net: &Net,
-    ledger: &Ledger,
-    table: TableId,
-    state: &Removals,
-    absentees: &Absentees,
-) -> Result<()> {
+async fn finish(net: &Net, ledger: &Ledger, table: TableId, state: &Removals) -> Result<()> {
     let layout = ledger.layout();
     let mut replies = survey_workers(net, ledger, &layout, table).await;
     let have_all_answered = replies.values().all(Option::is_some);
     let is_holder = |node| layout.partitions.values().any(|it| it.is_held_by(node));
-    absentees.note(&replies);
-    let is_half_full = !has_capacity_for(&state.deletions, 2);
-    let excused = if is_half_full { absentees.dispensable(&layout) } else { BTreeSet::new() };
-    replies.retain(|node, reply| reply.is_some() || is_holder(*node) && !excused.contains(node));
+    replies.retain(|&node, reply| reply.is_some() || is_holder(node));
     let through = replies.into_values().min().flatten().unwrap_or_default();
     if through <= state.erased {
         return Ok(());

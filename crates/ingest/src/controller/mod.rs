@@ -5,7 +5,6 @@
 //! epoch that it was planned for, so the ledger refuses the plans of a placement controller that
 //! has fallen behind.
 
-mod absentees;
 pub(crate) mod correction;
 pub(crate) mod erasure;
 pub(crate) mod keys;
@@ -117,7 +116,6 @@ impl PlacementController {
             controller.net.clone(),
             controller.ledger.clone(),
             searched,
-            absentees::Absentees::after(config.replace_after),
             config.erase_within,
         ));
         controller

@@ -26,7 +26,6 @@ pub const STORIES: &[(&str, Story)] = &[
     ("promoted_workers_vote_after_a_power_loss", || power_loss().boxed_local()),
     ("a_site_that_is_cut_off_sends_its_clients_away", || cut_off_site().boxed_local()),
     ("a_replaced_worker_ends_no_delete", || endless_deletes().boxed_local()),
-    ("nor_does_one_that_cannot_be_replaced", || deletes_without_a_holder().boxed_local()),
     ("no_truncation_is_erased_without_a_replaced_worker", || truncation().boxed_local()),
 ];
 
@@ -231,35 +230,4 @@ async fn truncation() -> Result<()> {
     let cluster = start_with_a_dead_worker().await?;
     ask(&cluster, "TRUNCATE t").await?;
     expect_erasure_only_with_the_dead_worker(cluster).await
-}
-
-async fn deletes_without_a_holder() -> Result<()> {
-    const THREE: Setup = Setup { name: "three", nodes: 3, ..FOUR };
-    let is_done = async |cluster: &Cluster| {
-        ask(cluster, "SELECT done FROM system.erasures").await.ok() == Some(json!([[true]]))
-    };
-    for restarts in [false, true] {
-        let mut cluster = start(&THREE).await?;
-        ask(&cluster, "INSERT INTO t VALUES (-1, 'kept')").await?;
-        cluster.wires.isolate(NodeId(2));
-        for v in 0..1100 {
-            ask(&cluster, &format!("DELETE FROM t WHERE v = {v}")).await?;
-            sleep(Duration::from_millis(20)).await;
-        }
-        ensure!(has_secret(&cluster, 2) && !is_done(&cluster).await);
-
-        cluster.wires.heal();
-        if restarts {
-            cluster.restart(NodeId(2)).await;
-        }
-        let count = QueryRequest {
-            insists_on_waiting: true,
-            ..QueryRequest::new("SELECT count(*) FROM t")
-        };
-        ensure!(cluster.put_at(2, count).await?.rows == [[1]]);
-        until("the erasure is done", async || is_done(&cluster).await).await?;
-        ensure!(!has_secret(&cluster, 2));
-        heal(&cluster).await?;
-    }
-    Ok(())
 }
