@@ -217,8 +217,13 @@ pub fn with_statement_time(sql: String, since_micros: i64) -> Result<String> {
     }
     let tokens = Vec::from_iter(tokens(&sql)?);
     let (mut timed, mut copied) = (String::new(), 0);
+    let is = |token: &Token, word| matches!(token, Token::Word(it) if it.quote_style.is_none() && it.value.eq_ignore_ascii_case(word));
+    let (alters, mut is_kept) = (tokens.first().is_some_and(|it| is(&it.0, "alter")), false);
     for call in tokens.windows(3) {
+        // `ALTER TABLE` keeps a default too, but runs a `USING` only once.
+        is_kept = alters && is(&call[0].0, "default") || is_kept && !is(&call[0].0, "using");
         if let [(Token::Word(name), _), (Token::LParen, _), (Token::RParen, closing)] = call
+            && !is_kept
             && name.value.eq_ignore_ascii_case(STATEMENT_TIME)
         {
             timed += &sql[copied..closing.start];

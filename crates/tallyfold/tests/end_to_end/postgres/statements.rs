@@ -180,3 +180,15 @@ fn a_transaction_looks_up_the_keys_of_a_table_that_it_has_brought_back() {
     assert_eq!(client.ask("UNDROP TABLE t; INSERT INTO t VALUES (2)"), "C C Z");
     assert_eq!(client.ask("SELECT sum(k) FROM t"), "T N 3 C Z");
 }
+
+#[test]
+fn a_default_keeps_no_delay_of_the_statement_that_set_it() {
+    let cluster = Cluster::start(1);
+    let [mut client, _] = two_clients(&cluster, "CREATE TABLE t (n INT, a TIMESTAMPTZ)");
+    client.ask("BEGIN; SELECT now() FROM t");
+    let alter = "ALTER TABLE t ALTER a SET DEFAULT statement_timestamp(),
+        ADD b TIMESTAMPTZ DEFAULT statement_timestamp(); COMMIT";
+    assert_eq!(client.ask(alter), "C C Z");
+    let insert = "INSERT INTO t (n) VALUES (1) RETURNING a = now() AND b = now()";
+    assert_eq!(client.ask(insert), "T N t C Z");
+}
