@@ -21,6 +21,7 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [compaction.md](compaction.md): Compaction in tiers, and a store whose memory does not grow
 - [console.md](console.md): The console
 - [copies.md](copies.md): Copies that carry only the news
+- [corrections-at-the-mark.md](corrections-at-the-mark.md): Bringing corrections to 1.5 times the plain run
 - [corrections-through-sql.md](corrections-through-sql.md): `UPDATE`, `MERGE` and `ON CONFLICT`
 - [cost-of-corrections.md](cost-of-corrections.md): What a stream of corrections costs
 - [cost-of-saving.md](cost-of-saving.md): What it costs to save a reading, up to the log
@@ -32,37 +33,56 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [dialect.md](dialect.md): PostgreSQL's value, or an error
 - [differential-fuzzer.md](differential-fuzzer.md): A fuzzer for caches
 - [erasure.md](erasure.md): Erasing removed rows
+- [everyday-statements.md](everyday-statements.md): What a new user writes next
 - [exact-states.md](exact-states.md): Exact states: sums that no tree can change
 - [exceptions.md](exceptions.md): What became of the exceptions to the promises
+- [expired-times.md](expired-times.md): Which times an expiry has taken
 - [fault-tests.md](fault-tests.md): Testing the promises
 - [file-dialects.md](file-dialects.md): File dialects
 - [filters.md](filters.md): Who applies a filter
 - [first-matches-and-recursion.md](first-matches-and-recursion.md): LATERAL … LIMIT, WITH RECURSIVE, and statements that stand for several
+- [fixed-cost-of-a-batch.md](fixed-cost-of-a-batch.md): What a batch costs besides its readings
+- [fixed-costs.md](fixed-costs.md): What a request, a tick and a wake-up cost
 - [full-disks.md](full-disks.md): Real disks that fill up
 - [full-scale.md](full-scale.md): The full scale
 - [growth.md](growth.md): Adding workers without losing locality
 - [homes.md](homes.md): A batch enters at its replica
-- [independent-check-of-keys.md](independent-check-of-keys.md): An independent check of keys
-- [independent-check-of-pairs.md](independent-check-of-pairs.md): An independent check of new features against old ones
-- [independent-check.md](independent-check.md): An independent check
+- [independent-check-of-changed-tests.md](independent-check-of-changed-tests.md): An independent check of changed tests
+- [independent-check-of-clients.md](independent-check-of-clients.md): An independent check of clients
+- [independent-check-of-connector-fixes.md](independent-check-of-connector-fixes.md): An independent check of the connectors' fixes
+- [independent-check-of-core-fixes.md](independent-check-of-core-fixes.md): An independent check of the core fixes
+- [independent-check-of-expiry-fixes.md](independent-check-of-expiry-fixes.md): An independent check of the fixes of expiry
 - [independent-check-of-history.md](independent-check-of-history.md): An independent check of lasting views, looks back and regions
+- [independent-check-of-keys.md](independent-check-of-keys.md): An independent check of keys
+- [independent-check-of-operations.md](independent-check-of-operations.md): An independent check of operations
+- [independent-check-of-pairs.md](independent-check-of-pairs.md): An independent check of new features against old ones
+- [independent-check-of-replica-fixes.md](independent-check-of-replica-fixes.md): An independent check of the replicas' fixes
+- [independent-check-of-the-core.md](independent-check-of-the-core.md): An independent check of the core
+- [independent-check-of-transaction-fixes.md](independent-check-of-transaction-fixes.md): An independent check of the fixes to transactions
+- [independent-check-of-write-fixes.md](independent-check-of-write-fixes.md): An independent check of the fixes of writes
+- [independent-check.md](independent-check.md): An independent check
 - [isolation.md](isolation.md): Where greedy statements run
 - [joins.md](joins.md): Joins that leave the large table where it is
+- [kafka-fingerprints.md](kafka-fingerprints.md): Knowing a Kafka log by its last record
 - [kafka.md](kafka.md): Kafka: exactly once, with the offsets in the ledger
 - [key-pages.md](key-pages.md): Which partition has a key, in four bytes
+- [last-copies.md](last-copies.md): Judging a loss
 - [leader-loss.md](leader-loss.md): Losing the leader
 - [ledger.md](ledger.md): The ledger
 - [levels.md](levels.md): Questions about every meter: levels and stretches
 - [libraries.md](libraries.md): What we borrow, and what we wrote
+- [lifetime-of-updated-rows.md](lifetime-of-updated-rows.md): When an updated row expires
 - [loader.md](loader.md): Loading a file so that every row counts once
 - [locality.md](locality.md): Finishing where the data is, and proving that we may
 - [looking-back.md](looking-back.md): Past erasures, by time, and a ledger that stays small
 - [lookups.md](lookups.md): One meter's history
 - [many-groups-as-integers.md](many-groups-as-integers.md): Many groups, windows and exports: cheaper steps, and the same design
 - [many-groups.md](many-groups.md): Many groups
+- [many-to-many-joins.md](many-to-many-joins.md): Joining many rows to many
 - [memory.md](memory.md): One statement, all of a node's memory
 - [merge-tree.md](merge-tree.md): Partials, rollups and the merge tree
 - [migration.md](migration.md): One eager migration
+- [national-fleet.md](national-fleet.md): The regional and the national scale
 - [numerics.md](numerics.md): Computing with means in decimals
 - [one-beat-for-a-batch.md](one-beat-for-a-batch.md): One beat for a batch: fewer packets, and fewer wake-ups
 - [other-workloads.md](other-workloads.md): Workloads that are not ours
@@ -77,6 +97,7 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [peers.md](peers.md): Measuring beside ClickHouse
 - [placement.md](placement.md): Which partition a batch goes to
 - [planner.md](planner.md): One planner and one cache
+- [points-in-names.md](points-in-names.md): Points in names
 - [pools.md](pools.md): Homes for five million producers
 - [postgres-wire.md](postgres-wire.md): The PostgreSQL wire
 - [processes.md](processes.md): A thousand processes on one machine, and none left behind
@@ -85,15 +106,21 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [removals.md](removals.md): Removing batches and rows
 - [repair.md](repair.md): Keeping three copies
 - [repeated-queries.md](repeated-queries.md): Repeated queries
+- [resolver-backlog.md](resolver-backlog.md): Bounding the resolver's work
+- [restoring-beside-backups.md](restoring-beside-backups.md): Restoring beside scheduled backups
 - [retention.md](retention.md): Retention
+- [retracting-updated-batches.md](retracting-updated-batches.md): Retracting a batch after an update
 - [returning-voter.md](returning-voter.md): A voter that returns
 - [rolling-upgrades.md](rolling-upgrades.md): Rolling upgrades
+- [rooflines-of-aggregation.md](rooflines-of-aggregation.md): How far aggregation is from its marks
 - [rounds.md](rounds.md): HAVING, LIMIT, exact percentiles and huge sets
+- [runs-of-0.2.md](runs-of-0.2.md): The timings of 0.2
 - [scheduler.md](scheduler.md): One scheduler
 - [sealing.md](sealing.md): Sealing: a ledger that forgets old batches
 - [security.md](security.md): Doors and keys
 - [segments.md](segments.md): Dense segments, and the scan over them
 - [series-dictionary.md](series-dictionary.md): One dictionary of series
+- [series-order.md](series-order.md): Windows and exports in the order of series
 - [session-zones.md](session-zones.md): The session's time zone
 - [shard-changes.md](shard-changes.md): One type for a change to a shard
 - [shared-refreshes.md](shared-refreshes.md): Many gateways, and many sites
@@ -103,8 +130,9 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [slow-and-cut-off-nodes.md](slow-and-cut-off-nodes.md): A slow leader, and a gateway that is cut off
 - [small-messages.md](small-messages.md): Small messages: fewer packets, and only their news
 - [sql.md](sql.md): SQL: how much of DataFusion to use
-- [state-tables.md](state-tables.md): Views that outlive their rows
 - [standing-questions.md](standing-questions.md): Sending only what is new
+- [state-tables.md](state-tables.md): Views that outlive their rows
+- [statement-context.md](statement-context.md): One context for a statement
 - [store-structure.md](store-structure.md): The parts of a shard
 - [store.md](store.md): The store, and the bytes in it
 - [streamed-rows.md](streamed-rows.md): Streamed rows, first rows and windows
@@ -119,10 +147,13 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [tiles-of-topics.md](tiles-of-topics.md): Tiles of topics and of real values, and one proof for a block
 - [tiles.md](tiles.md): Series tiles
 - [time.md](time.md): Instants and wall-clock times
+- [tools-and-declarations.md](tools-and-declarations.md): What the tools may assume of a table
 - [transactions.md](transactions.md): Transactions
 - [transport.md](transport.md): Calls between nodes: our own framing, not gRPC
 - [trimmed-digests.md](trimmed-digests.md): Digests for trimmed batches
+- [unreleased-work.md](unreleased-work.md): The work that was never released
 - [vortex-or-pages.md](vortex-or-pages.md): Vortex, or our own pages
+- [what-clients-keep-open.md](what-clients-keep-open.md): What clients keep open
 - [what-the-ledger-deletes.md](what-the-ledger-deletes.md): What the ledger deletes
 - [who-votes.md](who-votes.md): Who votes
 - [windows-on-all-cores.md](windows-on-all-cores.md): Windows, exports and first rows

@@ -1,6 +1,7 @@
 # query/partial-look-back-differs
 
-**Open, and not traced.** It is not known whether the engine or the recomputation is wrong. It has no case.
+**Open, though probably mended.** It has no case, and has never been reproduced. [A fetch dropped expired rows](../history/fetch-drops-rows-expired-since.md), which spoils just such a recomputation.
+The same test later failed in 1 of 20 runs with a `version_column`. By reading, its model of a keyed `DELETE` was out of date, which `d17483dc` mends.
 
 **Showed.** `faults::nearly_identical_queries_each_get_their_own_answer` failed in one of three runs of all tests, on `f506ed5c`, whose code is that of `efefb4a8`. The test is unchanged.
 While a partition was dead, partial answers about a keyed table with a retention of 8 s differed from the recomputation. These are the first lines of each reported difference.

@@ -1,0 +1,9 @@
+# operator/accepted-loss-of-two-disks-is-silent
+
+**Showed.** An independent check of operations stopped one node of three, confirmed a batch, and destroyed the other two disks. It started one of those on an empty folder and ran `accept-loss`, as the runbook says. The cluster became `healthy`, and complete answers lacked the batch and had no `given_up` (4 of 4 runs).
+
+**Cause.** `accept_loss` (crates/ledger/src/consensus/inquiry.rs:290) records a loss only if a witness has shown one. Here none is left. But unlike an old disk, an empty one is known: the empty voter and the excused one are a majority, which may have confirmed anything.
+
+**Fix.** Open.
+
+**Test.** `tests/promises/cases/operator/accepted-loss-of-two-disks-is-silent.py`.
