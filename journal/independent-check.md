@@ -1412,3 +1412,18 @@ And a statement with a rank that differs is put to PostgreSQL again, with the ra
 | 4420408 | "nobody leads" | **open, and not traced** |
 
 200 seeds of an earlier build had passed.
+
+## An upgrade from 02dc40cf under faults
+
+Seed 950493 with `--faults kill:all --seconds 90` broke nothing on `212d66af`.
+
+Seed 540001 went from `02dc40cf` to `b3dd9329` with `--upgrade-to`. A first run, to `212d66af`, was stopped before it was judged, since the machine was overloaded. The second had 62 faults, 14,551 confirmed writes and 27,659 recomputed answers. No row was lost and no answer was wrong, but it ended `BROKEN`:
+
+| promise | what | why |
+| --- | --- | --- |
+| P45 | 7 updates got a 410, all before `finalize` | Probably the old release's [known bug](bugs/retention/update-refused-as-its-row-expires.md). Which release served them was not looked up. |
+| P6 | 19 retractions got a 409, all after `finalize` | The [new guard](bugs/review/replaced-batch-keeps-its-updated-rows.md) for updated rows. **Open:** the check is unchanged, so a history with such a retraction fails. The guard also refuses batches that lost rows only to a `DELETE`. |
+| P54 | Both restores failed with `unknown variant table` | By that message, the new `restore` met a gateway of the old release. It should say so. |
+| P65 | The new version was not seen in use | The check looks for two lines that only a build of `_next_release.py` logs. |
+
+Two runs of all Rust tests at once in one network failed for want of ports. `free_ports` has 550 blocks, and a process keeps each until it ends, so `end_to_end` alone will outgrow them.

@@ -24,8 +24,8 @@ const LONGEST_VALUE_BYTES: usize = 1 << 20;
 /// Makes the table unless it exists.
 pub async fn create(cluster: &Cluster, table: &str) -> Result<()> {
     if cluster.table(table).await?.is_none() {
-        let quoted = table.replace('"', "\"\"");
-        let create = format!("CREATE TABLE IF NOT EXISTS \"{quoted}\" ({COLUMNS})");
+        let name = tallyfold_sql::full_name(table);
+        let create = format!("CREATE TABLE IF NOT EXISTS {name} ({COLUMNS})");
         cluster.execute(&create).await.context(create)?;
     }
     Ok(())

@@ -39,9 +39,10 @@ def a_bad_record_stops_the_consumer_or_is_put_aside():
     for _ in range(2):
         says(it.drain(), 'partition 1: offset 2: column "n"')
         same(it.numbers(), [0, 1])
-    same(it.drain("--dead-letter-table=bad_letters"), None)
+    cluster.ask("CREATE SCHEMA rejects")
+    same(it.drain("--dead-letter-table=rejects.letters"), None)
     same(it.numbers(), [0, 1, 3, 6])
-    letters = it.rows("SELECT kafka_partition, kafka_offset, key, value FROM bad_letters ORDER BY 2 LIMIT 9")
+    letters = it.rows("SELECT kafka_partition, kafka_offset, key, value FROM rejects.letters ORDER BY 2 LIMIT 9")
     same(letters, [[1, 2, "k", '{"n": "two"}'], [1, 4, "k", "\\xff00"]])
 
 
