@@ -51,7 +51,7 @@ Our own tests had only ever replaced a folder whole. The mark now lists a finger
 
 ## No erasure waits for a later one
 
-*This was measured on [unreleased work](unreleased-work.md). Its six steps are back, but the goal and the ended searches are in the leader's memory, which changes no stored format. The fence around slow attempts, of the last paragraph, is not back: it changes a message and the state, and its gain was not proven.*
+*This was measured on [unreleased work](unreleased-work.md). Its six steps are back, but the goal and the ended searches are in the leader's memory, which changes no stored format. The fence around slow attempts is back under version 11.*
 
 Every history with a short `erase_within_ms` broke P32. We suspected one place, the purge of vacated keys. Reading the whole way of a round showed one mistake in six places: a step followed the newest goal, or answered "nothing" while any later work was pending.
 

@@ -27,8 +27,6 @@ Rollups and earlier memos are not used past an erasure, so such a query scans. `
 
 ## Past an erased meter
 
-*This is about work that was [never released](unreleased-work.md).*
-
 The erased key must not be kept, so at first one erased meter barred every bill of its district. These options were weighed, and only the last was built.
 
 | what a gap keeps | verdict |
@@ -49,6 +47,9 @@ Three things needed care.
 
 A retraction, an unkeyed `UPDATE` of few rows and a `DELETE` with a subquery still bar all meters at their times. For the first, to know that a meter was not in the batch is to remember who was.
 The times are up to 32 spans, and those within an hour are joined, so that single events cannot be read off.
+
+This was first built by changing the layouts of predicates and gaps, which a rolling upgrade does not allow. Now the columns travel in a step of their own, and a gap's detail is stored after the state. A second list of gaps would have had to be kept in step with the first.
+Two things had to change on the way. A commit may raise a listed deletion's snapshot, so the lag is counted from the statement's own. And a query that begins again after a later erasure forgets its survivors, since that erasure may have taken them.
 
 A column that has got another type is a new column beside a hidden one. A look back is planned with the two swapped. Only a query is, since an `ALTER TABLE` in a session with `as_of` would otherwise store the swap.
 At first the query of an `INSERT … SELECT` was swapped too. Its types then differed from the statement's, which took that for a rival's `ALTER` and tried again until its timeout. It gets a 400.

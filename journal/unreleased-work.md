@@ -21,6 +21,7 @@ To keep that tree and mend it would have meant checking 15,000 lines, and migrat
 | [ledger/shorter-retention-waits-for-a-removed-loss](bugs/ledger/shorter-retention-waits-for-a-removed-loss.md) | back, as a new command of version 11 |
 | [tools/backup-outrun-by-purges](bugs/tools/backup-outrun-by-purges.md) | back, as a new step of version 11 |
 | [a refused expiry is named in `problems`](bugs/known/failing-view-stops-expiry.md) | back, under version 11 |
+| [looks back past an erased meter](bugs/pairs/erasure-bars-other-months-and-meters.md), [the fence around slow attempts](bugs/saving/slow-attempt-holds-up-an-erasure.md), and [an idle ledger's notes](bugs/ledger/idle-ledger-grows.md) | back, under version 11 |
 | groups that were too old at their fold stayed for a day | mended with [late rows](bugs/backups/restore-counts-expired-rows.md) |
 | a condition with `random()` was moved below a window | back |
 
@@ -39,6 +40,5 @@ All of this is in `7c508f85`, and its entries say so under their headings.
 
 - **Features:** [everyday statements](everyday-statements.md), [joins of many rows to many](many-to-many-joins.md), and the ledger's usage by kind.
 - **Speed:** the feed's delay and other [fixed costs](fixed-costs.md), [those of a batch](fixed-cost-of-a-batch.md), [series order](series-order.md), [aggregation](rooflines-of-aggregation.md), point queries, [corrections](corrections-at-the-mark.md), and the patience of overloaded nodes. `a_burst_of_deltas_may_overtake…`, which failed there, belongs to that work.
-- **Three fixes that change released formats with no new version**, and need a new design for that: [looks back past an erased meter](bugs/pairs/erasure-bars-other-months-and-meters.md), [the fence around slow attempts](erasure.md#no-erasure-waits-for-a-later-one), and the thinning of an idle ledger's notes of the time. None of those bugs loses a row or changes an answer. The README lists them.
 - **Bugs that cost only speed:** [a second home](bugs/ledger/a-correction-gives-a-second-home.md), [an overtaken opening](bugs/saving/overtaken-opening-ends-a-stream.md) and [lost ticks](bugs/scan/a-tiny-first-batch-loses-the-ticks.md).
 - **Its measurements:** [timings](runs-of-0.2.md) and [the national fleet](national-fleet.md).

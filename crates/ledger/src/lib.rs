@@ -63,9 +63,9 @@ pub use locking::{Lock, LockRequest, Locker};
 pub use removals::{CountRows, RemovedBatches, TableRemovals};
 pub use rules::{
     Advance, AlterTable, Claim, Clause, Commit, CountedRows, Dependencies, Epoch, ErasureStep,
-    Fences, HandOver, HomeRequest, KeyChange, KeySearch, OLD_BACKUP_NOTE, Offset, Offsets, Outcome,
-    Parts, Placed, RemainingKeys, Route, ShardStatus, Staged, Step, Takings, Transaction,
-    UPGRADE_NOTE, conflict, has_capacity_for, retired, too_old,
+    Fences, Gap, GapDetail, HandOver, HomeRequest, KeyChange, KeySearch, OLD_BACKUP_NOTE, Offset,
+    Offsets, Outcome, Parts, Placed, RemainingKeys, Route, ShardStatus, Spared, Staged, Step,
+    Takings, TestedBy, Transaction, UPGRADE_NOTE, conflict, retired, too_old,
 };
 pub use rules::{CheckedWrites, ClusterVersion, WriteSet};
 pub use scheduling_lag::is_slow_beside;

@@ -114,6 +114,16 @@ impl TableRemovals {
         self.state().map_or(Snapshot::EMPTY, |removals| removals.erasing)
     }
 
+    /// See [`ErasureStep::FinishAtReachable`].
+    pub fn erased_by_reachable(&self) -> Snapshot {
+        self.node.state(|state| state.erased_by_reachable(self.table))
+    }
+
+    /// Whether so many times the deletions that slow down scans could await their erasure.
+    pub fn has_capacity_for(&self, times: usize) -> bool {
+        self.node.state(|state| state.has_capacity_for(self.table, times))
+    }
+
     /// The snapshot of the last removal, or the empty one.
     pub fn last(&self) -> Snapshot {
         self.node.state(|state| state.last_removal(self.table))

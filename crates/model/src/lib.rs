@@ -25,6 +25,7 @@ mod plain_view;
 mod removal;
 mod schema;
 mod state_table;
+mod taken;
 pub mod time;
 mod version;
 mod watermark;
@@ -52,8 +53,9 @@ pub use namespace::{
 pub use notes::{Index, Note, Notes};
 pub use owners::Owners;
 pub use plain_view::PlainView;
-pub use removal::{Deletion, Predicate, Removals, Taken, Tombstone};
+pub use removal::{Deletion, Predicate, Removals, Tombstone};
 pub use schema::{Column, ColumnType, Expiry, Placement, TableSpec};
 pub use state_table::{SEEDED, StateSource, ViewChange, without_seed};
+pub use taken::{Criterion, Taken, TakenHull, TimeSpans};
 pub use version::{Version, VersionRange};
 pub use watermark::RetentionWatermark;

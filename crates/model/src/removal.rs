@@ -128,23 +128,6 @@ impl Deletion {
     }
 }
 
-/// The rows that a `DELETE` has been found to take.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Taken {
-    /// The first snapshot that held any of them.
-    pub first_saved: Snapshot,
-    /// What they span.
-    pub rows: ZoneMap,
-}
-
-impl Taken {
-    /// These and some others.
-    pub fn hull(mut self, other: Self) -> Self {
-        self.rows.include(&other.rows);
-        Self { first_saved: self.first_saved.min(other.first_saved), ..self }
-    }
-}
-
 impl ZoneMap {
     /// The zone map of rows of which nothing is known.
     pub const EVERYTHING: Self = Self { times: Some(TimeSpan::ALL), keys: KeySet::Any };

@@ -1,19 +1,39 @@
 //! The predicate of a `DELETE`, on its way into the ledger and out of it.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use datafusion::logical_expr::{Case, Expr, Operator, binary_expr, lit};
 use tallyfold_codec::Condition;
-use tallyfold_model::{Catalog, Error, Predicate, Result, Table, TimeSpan, ZoneMap};
+use tallyfold_model::{
+    Catalog, Criterion, Error, Predicate, Result, Table, TableSpec, TimeSpan, ZoneMap,
+};
 use tallyfold_sql::{Fragment, Planner, RowSet, among};
 
-use crate::{fold::condition, region::Region};
+use crate::{
+    fold::condition,
+    region::{Region, window},
+};
 
 /// A fragment's filter as a predicate.
 pub fn predicate_of(fragment: &Fragment, table: &Table) -> Result<Predicate> {
     let Region { times, keys } = Region::of(&fragment.filter, &table.spec);
     let zone_map = ZoneMap { times: times.or(Some(TimeSpan::ALL)), keys };
     Ok(Predicate::new(fragment.encode(table)?.into(), zone_map))
+}
+
+/// The columns that a filter tests within its range of times, unless it tells single times apart.
+pub fn criterion_of(filter: &[Expr], table: &TableSpec) -> Option<Criterion> {
+    let (times, others) =
+        table.time_column_name().map_or_else(|| (None, filter.into()), |time| window(filter, time));
+    let tested = BTreeSet::from_iter(others.iter().flat_map(Expr::column_refs).map(|it| &it.name));
+    let columns = Vec::from_iter(
+        (0..table.columns.len()).filter(|&at| tested.contains(&table.columns[at].name)),
+    );
+    let is_usable = columns.len() == tested.len()
+        && !columns.is_empty()
+        && table.time_column.is_none_or(|time| !columns.contains(&time))
+        && times.is_none_or(|it| it.first <= it.last);
+    is_usable.then_some(Criterion { columns, times })
 }
 
 /// The predicate that some columns of a row are a row of the set. With no columns, all rows match.

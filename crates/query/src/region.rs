@@ -80,6 +80,18 @@ pub fn within(column: &str, times: TimeSpan) -> Vec<Expr> {
     tests
 }
 
+/// The same for a `TIMESTAMP` or a `DATE` column.
+pub fn column_within(column: &Column, times: TimeSpan) -> Vec<Expr> {
+    if column.column_type != ColumnType::Date {
+        return within(&column.name, times);
+    }
+    let day = |micros: i64| {
+        lit(ScalarValue::Date32(Some(micros.div_euclid(TimeSpan::MICROS_PER_DAY) as i32)))
+    };
+    let date = || ident(&column.name);
+    vec![date().gt(day(times.first.saturating_sub(1))), date().lt_eq(day(times.last))]
+}
+
 /// The times that pass `time <op> literal`, where the time may be rounded down to a bucket.
 pub fn times_passing(test: &Expr, column: &str) -> Option<TimeSpan> {
     let (time, op, literal) = comparison(test)?;

@@ -1,7 +1,13 @@
 //! Finds out which earlier snapshots a `DELETE` has taken rows from, before they are erased.
 
+use arrow::{
+    array::{Array, AsArray},
+    datatypes::{Date32Type, TimestampMicrosecondType},
+};
 use tallyfold_codec::Slice;
-use tallyfold_model::{KeySet, Result, Snapshot, Span, Table, TableSpec, Taken, TimeSpan, ZoneMap};
+use tallyfold_model::{
+    KeySet, Result, Snapshot, Span, Table, TableSpec, Taken, TimeSpan, TimeSpans,
+};
 
 use crate::{reader::ShardReader, removed::Filter};
 
@@ -9,17 +15,17 @@ impl ShardReader {
     /// `None` if the deletion has taken no row. It blocks.
     pub(crate) fn taken_by(&self, filter: &Filter, table: &Table) -> Result<Option<Taken>> {
         let (spec, schema) = (&table.spec, table.spec.arrow_schema());
-        // A zone map of a span's deleted rows, or of the first few.
+        // A span's deleted rows, or the first few.
         let rows_in = |span: Span, wants_all: bool| {
             let columns = spec.time_column.into_iter().chain(spec.cluster_by).collect();
             let rows = self.deleted_rows(filter, span, &schema, columns);
-            let mut all = None::<ZoneMap>;
+            let mut all = None::<Taken>;
             while (wants_all || all.is_none())
                 && let Some(mut tile) = rows.next_tile()?
             {
                 let slice = tile.next_slice(usize::MAX)?;
                 if slice.rows() > 0 {
-                    all.get_or_insert_default().include(&zone_map_of(&slice, spec)?);
+                    all = all.into_iter().chain([outline(&slice, spec)?]).reduce(Taken::hull);
                 }
                 if !tile.is_finished() {
                     rows.put_back(tile);
@@ -36,16 +42,23 @@ impl ShardReader {
                 None => rest.after = middle,
             }
         }
-        Ok(Some(Taken { first_saved: rest.through, rows }))
+        Ok(Some(Taken { first_saved: rest.through, ..rows }))
     }
 }
 
-/// One row without a time makes them all times.
-fn zone_map_of(slice: &Slice, spec: &TableSpec) -> Result<ZoneMap> {
+fn outline(slice: &Slice, spec: &TableSpec) -> Result<Taken> {
     let column = |at: Option<usize>| at.map(|at| slice.column(at, None)).transpose();
-    let times = column(spec.time_column)?.filter(|it| it.null_count() == 0);
-    Ok(ZoneMap {
-        times: times.and_then(|it| TimeSpan::of(&it)).or(Some(TimeSpan::ALL)),
-        keys: column(spec.cluster_by)?.map_or(KeySet::Any, |it| KeySet::of(&it)),
-    })
+    let (mut times, instant) = (TimeSpans::default(), |time| TimeSpan { first: time, last: time });
+    match &column(spec.time_column)?.filter(|it| it.null_count() == 0) {
+        None => times.extend([TimeSpan::ALL]),
+        Some(all) if let Some(days) = all.as_primitive_opt::<Date32Type>() => {
+            times.extend(days.values().iter().map(|&day| instant(TimeSpan::midnight(day))));
+        }
+        Some(all) => {
+            let micros = all.as_primitive::<TimestampMicrosecondType>().values();
+            times.extend(micros.iter().copied().map(instant));
+        }
+    }
+    let keys = column(spec.cluster_by)?.map_or(KeySet::Any, |it| KeySet::of(&it));
+    Ok(Taken { first_saved: Snapshot::EMPTY, times, keys })
 }

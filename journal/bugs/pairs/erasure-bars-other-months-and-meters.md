@@ -1,10 +1,11 @@
 # pairs/erasure-bars-other-months-and-meters
 
-**Open.** P20 allows a 410 only if an erasure has removed what the query needs. Once a meter with rows in January and March is erased, a look back at February is refused, and so is one at another meter of its district.
-So one erased customer of long standing ends the repeating of all earlier bills, unless they name another `cluster_by` value. In a keyed table that helps only if `cluster_by` is in the key. No answer is wrong.
+**Showed.** Once a meter with rows in January and March was erased, a look back at February was refused, and so was one at another meter of its district. So one erased customer of long standing ended the repeating of all earlier bills. No answer was wrong.
 
-**Cause.** The ledger keeps one [gap](../../looking-back.md) for a removal, from its first time to its last. It keeps no meter, since that is what was to be forgotten.
+**Cause.** The ledger kept one gap for a removal, from its first time to its last. It keeps no meter, since that is what was to be forgotten.
 
-**Tried.** Gaps now know their `cluster_by` values, which at first they did only if the `WHERE` named them. To tell that a meter is not the erased one, without keeping that one, was not tried.
+**Fix.** From version 11, a gap has up to 32 spans of time, and the columns that its `DELETE` went by. [A row that has survived it](../../looking-back.md#past-an-erased-meter) then clears its meter.
 
-**Test.** The case `pairs/erasure-bars-other-months-and-meters` is expected to fail.
+**Test.** The case, and `years::an_erased_meter_bars_no_other` with the two stories after it, in the node's `queries`.
+
+**Cost.** Up to 600 bytes more for each of a table's 512 gaps. A look back that names meters makes one more query. Removals from before `finalize` bar as much as they did.

@@ -9,6 +9,9 @@
 //! deletion, since it will drop its shards whole. But the round is *done* only once that member, too, has
 //! shown a clean folder or has been retired.
 //!
+//! A silent holder may have the last copy of a batch, which is of use only together with the deletions. So
+//! those are kept for it. Once all others have erased them, they leave room for new ones all the same.
+//!
 //! A round ends the backup of every earlier snapshot. So that a backup can finish even if it takes longer
 //! than the time between rounds, it may put the next one on [hold](HoldErasure).
 
@@ -20,7 +23,7 @@ use std::{
 use futures::future::{join, join_all};
 use serde::{Deserialize, Serialize};
 use tallyfold_host::{Host, rest};
-use tallyfold_ledger::{ErasureStep, Ledger, has_capacity_for};
+use tallyfold_ledger::{ErasureStep, Ledger};
 use tallyfold_model::{Layout, NodeId, Removals, Result, Roles, Snapshot, Table, TableId, Version};
 use tallyfold_net::{Method, Net, Purpose, Request};
 use tokio::time::timeout;
@@ -133,7 +136,7 @@ pub async fn keep_erasing(
 async fn tend(net: &Net, ledger: &Ledger, table: TableId, wait_micros: i64) -> Result<()> {
     let removals = ledger.removals(table);
     let Some(state) = removals.state() else { return Ok(()) };
-    let is_crowded = !has_capacity_for(&state.deletions, CROWDED_AT_ONE_IN);
+    let is_crowded = !removals.has_capacity_for(CROWDED_AT_ONE_IN);
     match state.scheduled {
         None if state.erasing < removals.last() => {
             removals.erase(ErasureStep::Schedule(ledger.steady_micros().await)).await?
@@ -143,10 +146,10 @@ async fn tend(net: &Net, ledger: &Ledger, table: TableId, wait_micros: i64) -> R
             if is_crowded || ledger.has_time_come(since.saturating_add(wait_micros)).await =>
         {
             let (takings, is_looking) = taken::survey(net, ledger, (table, &state), through).await;
-            let must_begin = !has_capacity_for(&state.deletions, CROWDED_AT_ONE_IN / 2);
+            let must_begin = !removals.has_capacity_for(CROWDED_AT_ONE_IN / 2);
             let latest = since.saturating_add(wait_micros).saturating_add(wait_micros / 8);
             if !is_looking || must_begin || ledger.has_time_come(latest).await {
-                removals.erase(ErasureStep::BeginKnowing(through, takings)).await?;
+                removals.erase(taken::beginning(net, through, takings)).await?;
             }
         }
         _ => {}
@@ -195,8 +198,15 @@ async fn finish(net: &Net, ledger: &Ledger, table: TableId, state: &Removals) ->
     let have_all_answered = replies.values().all(Option::is_some);
     let is_holder = |node| layout.partitions.values().any(|it| it.is_held_by(node));
     replies.retain(|&node, reply| reply.is_some() || is_holder(node));
+    let by_reachable = replies.values().flatten().min().copied().unwrap_or_default();
     let through = replies.into_values().min().flatten().unwrap_or_default();
+    let removals = ledger.removals(table);
     if through <= state.erased {
+        if state.erased.max(removals.erased_by_reachable()) < by_reachable
+            && net.versions().has(Version::V11)
+        {
+            removals.erase(ErasureStep::FinishAtReachable(by_reachable)).await?;
+        }
         return Ok(());
     }
     super::keys::narrow(net, ledger, table, through).await?;
@@ -204,7 +214,7 @@ async fn finish(net: &Net, ledger: &Ledger, table: TableId, state: &Removals) ->
         true => ErasureStep::Finish { through, layout: layout.version },
         false => ErasureStep::FinishAtHolders { through, layout: layout.version },
     };
-    ledger.removals(table).erase(step).await
+    removals.erase(step).await
 }
 
 /// The members that may still have rows or values of the removals through a snapshot, or an entry of the

@@ -7,19 +7,57 @@ use std::{collections::BTreeSet, time::Duration};
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tallyfold_ledger::{Ledger, Takings};
-use tallyfold_model::{Removals, Shard, Snapshot, Span, TableId, Taken};
+use tallyfold_ledger::{ErasureStep, Ledger, Takings};
+use tallyfold_model::{
+    NodeId, Removals, Result, Shard, Snapshot, Span, TableId, Taken, TakenHull, Version,
+};
 use tallyfold_net::{Method, Net, Purpose, Request};
 
 const TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Asks a replica for [`tallyfold_store::Store::taken`].
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct ListTaken(pub Shard, pub BTreeSet<Snapshot>);
 
 impl Request for ListTaken {
     type Reply = Option<Vec<Option<Taken>>>;
+    const METHOD: Method = Method { id: 247, purpose: Purpose::Maintenance, cancellable: true };
+    const SINCE: Version = Version::V11;
+}
+
+/// The same before version 11.
+#[derive(Serialize, Deserialize)]
+pub struct ListTakenHulls(pub ListTaken);
+
+impl Request for ListTakenHulls {
+    type Reply = Option<Vec<Option<TakenHull>>>;
     const METHOD: Method = Method { id: 240, purpose: Purpose::Maintenance, cancellable: true };
+}
+
+/// The reply to one of those two requests as that to the other.
+pub fn converted<A, B: From<A>>(reply: Option<Vec<Option<A>>>) -> Option<Vec<Option<B>>> {
+    Some(reply?.into_iter().map(|taken| taken.map(B::from)).collect())
+}
+
+async fn ask(
+    net: &Net,
+    replica: NodeId,
+    list: &ListTaken,
+    limit: Duration,
+) -> Result<Option<Vec<Option<Taken>>>> {
+    match net.versions().has(Version::V11) {
+        true => net.call(replica, list, limit).await,
+        false => net.call(replica, &ListTakenHulls(list.clone()), limit).await.map(converted),
+    }
+}
+
+/// The step that begins a round, with as much of what is known as the active version can keep.
+pub fn beginning(net: &Net, through: Snapshot, takings: Takings) -> ErasureStep {
+    if net.versions().has(Version::V11) {
+        return ErasureStep::BeginInDetail(through, takings);
+    }
+    let hulls = takings.into_iter().map(|(at, taken)| (at, taken.map(TakenHull::from)));
+    ErasureStep::BeginKnowing(through, hulls.collect())
 }
 
 /// What is known of the unerased deletions through a snapshot, and whether some replica is still looking.
@@ -36,7 +74,7 @@ pub async fn survey(
         let own = due.iter().filter(|it| it.concerns(partition)).map(|it| it.snapshot);
         let list = ListTaken(Shard { table, partition }, own.collect());
         for &replica in holders.replicas.iter().filter(|_| !list.1.is_empty()) {
-            if let Ok(reply) = net.call(replica, &list, ledger.stretched(TIMEOUT)).await {
+            if let Ok(reply) = ask(net, replica, &list, ledger.stretched(TIMEOUT)).await {
                 return (list.1.clone(), Some(reply));
             }
         }

@@ -11,7 +11,8 @@
 //!
 //! An erasure waits for the garbage, which may have rows of the batches that were removed. So when one
 //! begins, the leases are [recalled](RecallLease) and the fence rises at once. A staged batch that
-//! stands in its way is *given up*: it is fenced too, and its transaction fails.
+//! stands in its way is *given up*: it is fenced too, and its transaction fails. From version 11 on, the
+//! fence spares any other attempts that are slow to end, so that those do not keep all later garbage.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -27,8 +28,8 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyfold_host::{Host, rest};
-use tallyfold_ledger::Ledger;
-use tallyfold_model::{Attempt, NodeId, Result, Snapshot, TableId, TimeSpan, WriterId};
+use tallyfold_ledger::{Ledger, Spared};
+use tallyfold_model::{Attempt, NodeId, Result, Snapshot, TableId, TimeSpan, Version, WriterId};
 use tallyfold_net::{Method, Net, Purpose, Request};
 use tokio::time::{Instant, sleep};
 
@@ -57,7 +58,8 @@ pub struct Writer {
 #[derive(Default)]
 struct Serials {
     next: u64,
-    open: BTreeSet<u64>,
+    /// The first serial of each run of attempts that is under way, and how many it has.
+    open: BTreeMap<u64, u64>,
     /// Those of the open ones that wait for their transactions to commit.
     staged: BTreeMap<u64, Option<CopiedRows>>,
     /// The holder of each lease, by its first name, whose serial is open.
@@ -136,9 +138,7 @@ impl Writer {
     /// Begins so many attempts, with consecutive names.
     pub async fn begin(self: &Arc<Self>, count: usize) -> Result<Vec<OpenAttempt>> {
         let writer = self.id().await?;
-        // The first holds the fence below the others until they are open too.
-        let serials = self.open(count as u64);
-        self.serials.lock().open.extend(serials.clone());
+        let serials = self.open(count as u64, 1);
         let attempt = |serial| OpenAttempt {
             name: Attempt { writer, serial },
             writer: Some(self.clone()),
@@ -150,7 +150,7 @@ impl Writer {
 
     /// Begins one attempt, and sets the names after it aside, so many in all. None is fenced while it lives.
     pub async fn begin_run(self: &Arc<Self>, count: u64) -> Result<OpenAttempt> {
-        let name = Attempt { writer: self.id().await?, serial: self.open(count).start };
+        let name = Attempt { writer: self.id().await?, serial: self.open(1, count).start };
         Ok(OpenAttempt {
             name,
             writer: Some(self.clone()),
@@ -161,7 +161,7 @@ impl Writer {
 
     pub async fn lease(self: Arc<Self>, worker: NodeId, count: u16) -> Result<Lease> {
         let writer = self.id().await?;
-        let serials = self.open(count.max(1).into());
+        let serials = self.open(1, count.max(1).into());
         let first = Attempt { writer, serial: serials.start };
         self.serials.lock().leases.insert(first, worker);
         self.host.clone().spawn(async move {
@@ -201,12 +201,12 @@ impl Writer {
         removals.filter(|it| it.erased < it.erasing).map(|it| it.erasing_since).max()
     }
 
-    /// Takes the next serials. The fence stays below them until the first is no longer open.
-    fn open(&self, count: u64) -> Range<u64> {
+    /// Takes the next serials, in so many runs. None of a run is fenced until its first is no longer open.
+    fn open(&self, runs: u64, each: u64) -> Range<u64> {
         let mut serials = self.serials.lock();
         let first = serials.next;
-        serials.next += count;
-        serials.open.insert(first);
+        serials.next += runs * each;
+        serials.open.extend((0..runs).map(|nth| (first + nth * each, each)));
         first..serials.next
     }
 
@@ -220,8 +220,8 @@ impl Writer {
         while self.id().await.is_err() {
             sleep(FENCE_ABANDONED_EVERY).await;
         }
-        let (mut fence, mut raised) = (0, Instant::now());
-        let mut spared = BTreeSet::new();
+        let (mut fence, mut raised) = (0_u64, Instant::now());
+        let (mut spared, mut begun_by_last_look) = (Spared::default(), 0);
         let (mut erasure, mut pause) = (None, FENCE_ABANDONED_EVERY);
         let mut held_up_since = None;
         loop {
@@ -246,29 +246,39 @@ impl Writer {
                 held_up_since.get_or_insert_with(Instant::now);
             }
             let is_urgent = raised.elapsed() >= FENCE_ALL_EVERY || erasure.is_some();
+            let spares_slow = erasure.is_some() && self.net.versions().has(Version::V11);
+            let slow_below = if spares_slow { fence.max(begun_by_last_look) } else { fence };
             let is_due = {
                 let serials = self.serials.lock();
+                begun_by_last_look = serials.next;
                 serials.highest_abandoned >= Some(fence)
                     || serials.next > fence && is_urgent
-                    || !spared.iter().all(|it| serials.staged.contains_key(it))
-                    || !spared.is_empty() && erasure.is_some()
+                    || !spared.staged.iter().all(|it| serials.staged.contains_key(it))
+                    || !spared.slow.keys().all(|it| serials.open.contains_key(it))
+                    || spared != Spared::default() && erasure.is_some()
             };
-            if is_due && let Ok(higher) = self.raise_fence().await {
+            if is_due && let Ok(higher) = self.raise_fence(slow_below).await {
                 (fence, spared) = higher;
                 raised = Instant::now();
             }
         }
     }
 
-    /// Gives the new fence, and the serials that it spares.
-    async fn raise_fence(&self) -> Result<(u64, BTreeSet<u64>)> {
+    /// Spares the staged attempts, and the others below a serial. Gives the new fence, and what it spares.
+    async fn raise_fence(&self, slow_below: u64) -> Result<(u64, Spared)> {
         let writer = self.id().await?;
         self.give_up(|_, copied| copied.is_some_and(|it| it.may_be_erased(&self.ledger)));
         let (serial, spared) = {
             let Serials { next, open, staged, .. } = &*self.serials.lock();
-            let spared = BTreeSet::from_iter(staged.keys().copied().take(MOST_SPARED));
-            let serial = open.difference(&spared).next().copied().unwrap_or(*next);
-            (serial, BTreeSet::from_iter(spared.range(..serial).copied()))
+            let slow = open.range(..slow_below).filter(|(first, _)| !staged.contains_key(first));
+            let mut slow =
+                BTreeMap::from_iter(slow.take(MOST_SPARED).map(|(&first, &count)| (first, count)));
+            let mut staged = BTreeSet::from_iter(staged.keys().copied().take(MOST_SPARED));
+            let is_unspared = |first: &u64| !staged.contains(first) && !slow.contains_key(first);
+            let serial = open.keys().copied().find(is_unspared).unwrap_or(*next);
+            staged.retain(|&it| it < serial);
+            slow.retain(|&first, _| first < serial);
+            (serial, Spared { staged, slow })
         };
         self.ledger.fence_around(Attempt { writer, serial }, spared.clone()).await?;
         Ok((serial, spared))
@@ -319,7 +329,9 @@ impl OpenAttempt {
 
     /// Whether it was staged, and has been given up for the sake of an erasure.
     pub fn is_given_up(&self) -> bool {
-        self.writer.as_ref().is_some_and(|it| !it.serials.lock().open.contains(&self.name.serial))
+        self.writer
+            .as_ref()
+            .is_some_and(|it| !it.serials.lock().open.contains_key(&self.name.serial))
     }
 
     /// Says that it may end before it has made any copy, and will then need no fence.

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use super::{Replica, View, resent::FindRivals};
 use crate::{
     budget,
-    controller::taken::ListTaken,
+    controller::taken::{ListTaken, ListTakenHulls, converted},
     controller::{
         erasure::ProbeErasure,
         keys::ListKeys,
@@ -77,6 +77,9 @@ impl Replica {
             .serve_with(self.store.clone(), |store, _, ListTaken(shard, deletions)| async move {
                 store.taken(shard, deletions).await
             });
+        self.net.serve_with(self.store.clone(), |store, _, ListTakenHulls(list)| async move {
+            store.taken(list.0, list.1).await.map(converted)
+        });
         self.net.serve_with(
             self.store.clone(),
             |store, _, ListKeys { shard, erased }| async move {

@@ -6,14 +6,19 @@ use arrow::array::{Int64Array, RecordBatch};
 use tallyfold_host::MemoryMachine;
 use tallyfold_ingest::StagedBatch;
 use tallyfold_ledger::{ErasureStep, Outcome};
+use tallyfold_model::{Attempt, Entry, NodeId};
 
 use crate::cluster::*;
 
 pub async fn stage(cluster: &Cluster) -> StagedBatch {
+    stage_at(cluster, 0).await
+}
+
+async fn stage_at(cluster: &Cluster, gateway: u32) -> StagedBatch {
     let table = cluster.ledger(0).catalog().table("t").unwrap().clone();
     let values = Arc::new(Int64Array::from(vec![7]));
     let rows = RecordBatch::try_new(table.spec.arrow_schema(), vec![values]).unwrap();
-    cluster.intake(0).stage(&table, rows).await.unwrap()
+    cluster.intake(gateway).stage(&table, rows).await.unwrap()
 }
 
 #[tokio::test(start_paused = true)]
@@ -90,4 +95,23 @@ async fn an_erasure_waits_only_half_as_long_for_the_lease_of_a_dead_worker() {
     }
     seconds(45).await;
     assert!(cluster.ledger(0).fences().covers(entry.attempt));
+}
+
+#[tokio::test(start_paused = true)]
+async fn attempts_that_are_slow_to_end_keep_no_later_garbage_from_an_erasure() {
+    let cluster = Cluster::of(4).await;
+    let spare = (3..7).find(|worker| !cluster.replicas(0).contains(worker)).unwrap();
+    cluster.save_csv(spare, 0, "v\n0").await.unwrap();
+    cluster.wires.isolate(NodeId(spare));
+    for gateway in 0..3 {
+        drop(stage_at(&cluster, gateway).await);
+    }
+    crate::garbage::erase(&cluster, 0).await;
+    seconds(8).await;
+    assert!((3..7).all(|worker| worker == spare || cluster.count(worker, uncommitted) == 0));
+
+    let table = cluster.ledger(0).catalog().table("t").unwrap().id;
+    let (_, Entry { attempt, .. }) =
+        cluster.ledger(0).find(table, &batch(0)).await.unwrap().unwrap();
+    assert!(!cluster.ledger(0).fences().covers(Attempt { serial: attempt.serial + 1, ..attempt }));
 }

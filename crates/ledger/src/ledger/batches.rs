@@ -1,5 +1,7 @@
 //! What a replica knows of a table's batches, and of those that are lost.
 
+use std::sync::Arc;
+
 use tallyfold_model::{
     BatchId, Entry, Loss, NodeId, PartitionId, Result, RetentionWatermark, Shard, Snapshot, Span,
     Table, TableId, TimeSpan, ZoneMap,
@@ -7,7 +9,7 @@ use tallyfold_model::{
 
 use super::{Ledger, check_producer};
 use crate::{
-    IdentitySet, Inventory, Lost, ShardStatus, TableRemovals,
+    Gap, IdentitySet, Inventory, Lost, ShardStatus, TableRemovals,
     rules::{Change, Command, State, overtaken},
 };
 
@@ -38,16 +40,18 @@ impl Ledger {
     /// or been erased since. If there are none, all that was read of that span before this call was
     /// whole.
     pub fn lost(&self, table: TableId, span: Span) -> Result<Vec<ZoneMap>> {
-        self.lost_during(table, span, TimeSpan::ALL)
+        let mut lost = self.lost_during(table, span, TimeSpan::ALL)?;
+        lost.extend(self.erased(table, span.through).iter().map(|gap| gap.rows.clone()));
+        Ok(lost)
     }
 
-    /// The same for a reader that wants only some times. Expired rows of other times are left out.
+    /// The same for a reader that wants only some times. [Erased](Self::erased) rows are left out, and so
+    /// are expired rows of other times.
     pub fn lost_during(&self, table: TableId, span: Span, times: TimeSpan) -> Result<Vec<ZoneMap>> {
         self.0.state(|state| {
             state.statuses(table).map(drop)?;
-            let erased = state.removals.gaps_of(table, span.through).map(|gap| gap.rows.clone());
             let given_up = state.given_up_since(table, span);
-            Ok(state.expired(table, span, times).chain(given_up).chain(erased).collect())
+            Ok(state.expired(table, span, times).chain(given_up).collect())
         })
     }
 
@@ -69,8 +73,8 @@ impl Ledger {
     }
 
     /// Those of [`Self::lost`] that an erasure has taken from a snapshot.
-    pub fn erased(&self, table: TableId, at: Snapshot) -> Vec<ZoneMap> {
-        self.0.state(|state| state.removals.gaps_of(table, at).map(|it| it.rows.clone()).collect())
+    pub fn erased(&self, table: TableId, at: Snapshot) -> Vec<Arc<Gap>> {
+        self.0.state(|state| state.removals.gaps_of(table, at).cloned().collect())
     }
 
     /// A snapshot that held at most a minute before a time, in microseconds since 1970.

@@ -1,7 +1,5 @@
 //! Commits and transactions, and the homes, offsets and writers that they go by.
 
-use std::collections::BTreeSet;
-
 use tallyfold_model::{
     Attempt, Code, Error, PartitionId, RESTORING, Result, Snapshot, TableId, TableSpec, WriterId,
 };
@@ -97,9 +95,8 @@ impl Ledger {
         }
     }
 
-    /// Fences a writer's attempts below this one, but for those with some serials, which open
-    /// transactions have staged.
-    pub async fn fence_around(&self, attempt: Attempt, spared: BTreeSet<u64>) -> Result<()> {
+    /// Fences a writer's attempts below this one, but for some.
+    pub async fn fence_around(&self, attempt: Attempt, spared: crate::Spared) -> Result<()> {
         self.command(Command::FenceAround(attempt, spared)).await.map(drop)
     }
 
@@ -122,14 +119,16 @@ impl Ledger {
         staged: Staged,
     ) -> Result<Snapshot> {
         let guards = transaction.steps().iter().filter_map(Step::guard);
-        let mut steps = Vec::from_iter(guards.chain(transaction.steps().iter().cloned()));
+        let mut steps = Vec::from_iter(guards);
+        let is_extended = self.0.state(|state| state.is_extended());
+        for step in transaction.steps() {
+            steps.push(step.clone());
+            steps.extend(step.addendum().filter(|_| is_extended));
+        }
         if steps.iter().any(Step::declares) {
             steps.extend(self.catalog_bytes().map(Step::CatalogWithin));
         }
-        if self.is_held_for_backup()
-            && steps.iter().any(Step::may_purge)
-            && self.0.state(|state| state.is_extended())
-        {
+        if self.is_held_for_backup() && steps.iter().any(Step::may_purge) && is_extended {
             steps.push(Step::KeepPurged);
         }
         for step in &steps {

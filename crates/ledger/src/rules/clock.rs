@@ -38,14 +38,6 @@ pub struct Anchor {
     pub offsets: Vec<(NodeId, String, i64)>,
 }
 
-/// A snapshot, and a time just before which it was the newest.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Moment {
-    pub snapshot: Snapshot,
-    pub wall_micros: i64,
-    pub steady_micros: i64,
-}
-
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Clock {
     /// The snapshot at which an offset was last given.

@@ -1,9 +1,6 @@
 //! What the log is made of, and what each command answers.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
@@ -16,6 +13,7 @@ use super::{
     clock::Anchor,
     commit::{Clause, Outcome, Parts},
     epochs::{Closing, Resealing},
+    fences::Spared,
     homes::{HomeRequest, Placed},
     keys::RemainingKeys,
     locks::WriteSet,
@@ -77,8 +75,8 @@ pub enum Command {
     /// Comes before the first commands of a leader.
     TimelineId(TimelineId),
     Appeal(Appeal),
-    /// Fences a writer's attempts below this one, but for those with these serials.
-    FenceAround(Attempt, BTreeSet<u64>),
+    /// Fences a writer's attempts below this one, but for some.
+    FenceAround(Attempt, Spared),
     Reseal(Resealing),
     /// See [`super::State::kept_taken`].
     KeepTaken(TableId, IdentitySet),
@@ -198,6 +196,19 @@ impl Command {
 
     pub(super) fn ends_entry(&self, tokens: &Tokens) -> bool {
         matches!(self, Self::UnlessRevokedSince(known) if *known < tokens.last_revocation)
+    }
+
+    /// Whether a ledger that nobody writes to has such commands. They change no answer, apart from an expiry
+    /// that raises a watermark, which says so itself.
+    pub(super) fn is_idle(&self) -> bool {
+        matches!(
+            self,
+            Self::TimelineId(_)
+                | Self::UnlessRevokedSince(_)
+                | Self::Anchor(_)
+                | Self::Note(_)
+                | Self::Expire(..)
+        )
     }
 
     pub(super) fn truncates(&self) -> bool {

@@ -19,19 +19,56 @@ struct Writer {
     node: NodeId,
     /// Its attempts with a lower serial are fenced.
     fence: u64,
-    /// The serials below the fence that are excepted, since open transactions have staged them.
-    spared: BTreeSet<u64>,
-    /// The snapshot at which it last said so.
+    spared: Spared,
+    /// The snapshot at which it last said which are spared.
     spared_at: Snapshot,
+}
+
+/// The attempts below a fence that are still under way, and so are excepted from it.
+///
+/// Version 10 lays this out as the list of the staged serials. Any slow runs follow in the same list, after a
+/// number that is no serial.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<u64>", into = "Vec<u64>")]
+pub struct Spared {
+    /// The serials of the batches of open transactions.
+    pub staged: BTreeSet<u64>,
+    /// Runs of other attempts, such as a worker's lease or the states of a fold: the first serial of each,
+    /// and how many it has. There are none before version 11.
+    pub slow: BTreeMap<u64, u64>,
+}
+
+impl Spared {
+    const END_OF_STAGED: u64 = u64::MAX;
+
+    fn has(&self, serial: u64) -> bool {
+        let run = self.slow.range(..=serial).next_back();
+        self.staged.contains(&serial) || run.is_some_and(|(first, &count)| serial - first < count)
+    }
+}
+
+impl From<Vec<u64>> for Spared {
+    fn from(numbers: Vec<u64>) -> Self {
+        let mut numbers = numbers.into_iter();
+        let staged = numbers.by_ref().take_while(|&it| it != Self::END_OF_STAGED).collect();
+        Self { staged, slow: std::iter::from_fn(|| numbers.next().zip(numbers.next())).collect() }
+    }
+}
+
+impl From<Spared> for Vec<u64> {
+    fn from(Spared { staged, slow }: Spared) -> Self {
+        let end = (!slow.is_empty()).then_some(Spared::END_OF_STAGED);
+        staged.into_iter().chain(end).chain(slow.into_iter().flat_map(<[u64; 2]>::from)).collect()
+    }
 }
 
 impl Writer {
     fn new(node: NodeId, fence: u64) -> Self {
-        Self { node, fence, spared: BTreeSet::new(), spared_at: Snapshot::EMPTY }
+        Self { node, fence, spared: Spared::default(), spared_at: Snapshot::EMPTY }
     }
 
     fn admits(&self, serial: u64) -> bool {
-        serial >= self.fence || self.spared.contains(&serial)
+        serial >= self.fence || self.spared.has(serial)
     }
 }
 
@@ -49,7 +86,7 @@ impl Fences {
     /// Whether an attempt was still a batch of an open transaction at some snapshot, or later.
     pub fn was_staged_at(&self, attempt: Attempt, at: Snapshot) -> bool {
         let writer = self.open.get(&attempt.writer);
-        writer.is_some_and(|it| at <= it.spared_at && it.spared.contains(&attempt.serial))
+        writer.is_some_and(|it| at <= it.spared_at && it.spared.staged.contains(&attempt.serial))
     }
 
     /// Whether the attempt will never be committed, unless it has been already. False for a writer
@@ -79,10 +116,12 @@ impl Fences {
     }
 
     /// An attempt that is fenced stays so, even if a late command would spare it.
-    pub(super) fn raise(&mut self, at: Snapshot, to: Attempt, mut spared: BTreeSet<u64>) {
+    pub(super) fn raise(&mut self, at: Snapshot, to: Attempt, mut spared: Spared) {
         if let Some(writer) = self.open.get_mut(&to.writer) {
-            spared.retain(|&serial| serial < to.serial && writer.admits(serial));
-            spared.extend(writer.spared.range(to.serial..));
+            spared.staged.retain(|&serial| serial < to.serial && writer.admits(serial));
+            spared.staged.extend(writer.spared.staged.range(to.serial..));
+            spared.slow.retain(|&first, _| first < to.serial && writer.admits(first));
+            spared.slow.extend(writer.spared.slow.range(to.serial..));
             writer.spared = spared;
             if to.serial >= writer.fence {
                 writer.spared_at = at;

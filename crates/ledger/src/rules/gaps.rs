@@ -3,11 +3,15 @@
 //! A predicate is forgotten with its rows, since it may spell out the erased value. What stays is a
 //! [`Gap`]: the snapshots that held the rows, and their times. A table has only so many gaps, and the two
 //! that are most alike then become one. That refuses more, and never less.
+//!
+//! From version 11 on, the gap of a `DELETE` also has a [`GapDetail`].
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{ClusterKey, KeySet, Snapshot, Span, TableSpec, TimeSpan, ZoneMap};
+use tallyfold_model::{
+    ClusterKey, Criterion, KeySet, Snapshot, Span, TableSpec, TimeSpan, TimeSpans, ZoneMap,
+};
 
 const MOST_GAPS: usize = 512;
 
@@ -22,12 +26,72 @@ pub struct Gap {
     pub last_removed: Snapshot,
     /// What they span.
     pub rows: ZoneMap,
+    /// It is stored apart, since the layout of version 10 has no place for it.
+    #[serde(skip)]
+    pub detail: GapDetail,
+}
+
+/// What tells a gap's rows from others within its zone map. By default nothing does.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct GapDetail {
+    /// The rows' times, with the pauses between them.
+    pub(super) times: Option<TimeSpans>,
+    /// What holds of each of their removals, if all are `DELETE`s that went by the same columns.
+    pub criterion: Option<Criterion>,
+    /// None of those had tested its rows more than so many snapshots before it took effect.
+    pub(super) lag: u64,
+}
+
+impl GapDetail {
+    /// Two gaps of one kind lose no detail when they become one, unless their ranges of times differ.
+    fn kind(&self) -> (bool, Option<(&[usize], bool)>) {
+        let criterion = self.criterion.as_ref().map(|it| (&it.columns[..], it.times.is_some()));
+        (self.times.is_some(), criterion)
+    }
+
+    fn include(&mut self, other: &Self) {
+        match (&mut self.times, &other.times) {
+            (Some(ours), Some(theirs)) => ours.include(theirs),
+            _ => self.times = None,
+        }
+        self.lag = self.lag.max(other.lag);
+        self.criterion = match (self.criterion.take(), &other.criterion) {
+            (Some(ours), Some(theirs)) if ours.columns == theirs.columns => {
+                let times =
+                    ours.times.into_iter().chain(theirs.times).reduce(TimeSpan::intersection);
+                times.is_none_or(|it| it.first <= it.last).then_some(Criterion { times, ..ours })
+            }
+            _ => None,
+        };
+    }
 }
 
 impl Gap {
     /// The gap that one removal leaves.
     pub fn new(first_saved: Snapshot, removed: Snapshot, rows: ZoneMap) -> Self {
-        Self { first_saved, first_removed: removed, last_removed: removed, rows }
+        Self {
+            first_saved,
+            first_removed: removed,
+            last_removed: removed,
+            rows,
+            detail: GapDetail::default(),
+        }
+    }
+
+    /// Whether one of its rows may lie at some times, or at any if none are given, and have one of some
+    /// `cluster_by` values.
+    pub fn meets(&self, times: Option<TimeSpan>, keys: &KeySet) -> bool {
+        let is_in_time = |times| {
+            self.rows.times.is_some_and(|all| all.overlaps(times))
+                && self.detail.times.as_ref().is_none_or(|spans| spans.overlap(times))
+        };
+        times.is_none_or(is_in_time) && keys.overlaps(&self.rows.keys)
+    }
+
+    /// A snapshot through `at`, all of whose rows were tested by each of its deletions that came after `at`.
+    pub fn tested_through(&self, at: Snapshot) -> Snapshot {
+        let first_later = self.first_removed.0.max(at.0.saturating_add(1));
+        at.min(Snapshot(first_later.saturating_sub(self.detail.lag)))
     }
 
     /// The measure of the snapshots and times that it and another cover together.
@@ -43,6 +107,7 @@ impl Gap {
         self.first_removed = self.first_removed.min(other.first_removed);
         self.last_removed = self.last_removed.max(other.last_removed);
         self.rows.include(&other.rows);
+        self.detail.include(&other.detail);
     }
 }
 
@@ -54,18 +119,35 @@ impl Gaps {
     pub fn add(&mut self, gap: Gap) {
         self.0.push(Arc::new(gap));
         if self.0.len() > MOST_GAPS {
-            let growth =
-                |[a, b]: &[Arc<Gap>; 2]| a.area_with(b) - a.area_with(a).max(b.area_with(b));
-            let pairs = self.0.array_windows().map(growth).enumerate();
-            let (at, _) = pairs.min_by(|a, b| a.1.total_cmp(&b.1)).expect("there are several");
-            let later = self.0.remove(at + 1);
-            Arc::make_mut(&mut self.0[at]).include(&later);
+            let (earlier, later) = self.most_alike();
+            let later = self.0.remove(later);
+            Arc::make_mut(&mut self.0[earlier]).include(&later);
         }
     }
 
+    /// Among the neighbours of each kind, the two whose hull adds the least.
+    fn most_alike(&self) -> (usize, usize) {
+        let mut last_of_kind = BTreeMap::new();
+        let pairs = self.0.iter().enumerate().filter_map(|(later, b)| {
+            let earlier = last_of_kind.insert(b.detail.kind(), later)?;
+            let a = &self.0[earlier];
+            Some(((earlier, later), a.area_with(b) - a.area_with(a).max(b.area_with(b))))
+        });
+        pairs.min_by(|a, b| a.1.total_cmp(&b.1)).map_or((0, 1), |(pair, _)| pair)
+    }
+
+    /// The detail of each, in their order.
+    pub(super) fn details(&self) -> impl Iterator<Item = &GapDetail> {
+        self.0.iter().map(|gap| &gap.detail)
+    }
+
+    pub(super) fn details_mut(&mut self) -> impl Iterator<Item = &mut GapDetail> {
+        self.0.iter_mut().map(|gap| &mut Arc::make_mut(gap).detail)
+    }
+
     /// Those that a snapshot has, once the removals through `erasing` are erased.
-    pub fn of(&self, at: Snapshot, erasing: Snapshot) -> impl Iterator<Item = &Gap> {
-        self.0.iter().map(Arc::as_ref).filter(move |gap| {
+    pub fn of(&self, at: Snapshot, erasing: Snapshot) -> impl Iterator<Item = &Arc<Gap>> {
+        self.0.iter().filter(move |gap| {
             gap.first_removed <= erasing
                 && (gap.first_saved..gap.last_removed.min(erasing)).contains(&at)
         })
@@ -130,5 +212,25 @@ mod tests {
             assert!(!bars(nth * 10, nth * 10, nth as i64));
             assert!(!bars(nth * 10, u64::MAX, nth as i64 - 100));
         }
+    }
+
+    #[test]
+    fn erased_meters_keep_their_criterion_among_any_number_of_retractions() {
+        let criterion = Some(Criterion { columns: vec![0], times: None });
+        let mut gaps = Gaps::default();
+        for at in (10..10_000).step_by(10) {
+            let detail = GapDetail { times: None, criterion: criterion.clone(), lag: 3 };
+            gaps.add(Gap {
+                detail,
+                ..Gap::new(Snapshot::EMPTY, Snapshot(at), ZoneMap::EVERYTHING)
+            });
+            gaps.add(Gap::new(Snapshot(at), Snapshot(at + 1), ZoneMap::EVERYTHING));
+        }
+        let of = |at| gaps.of(Snapshot(at), Snapshot(u64::MAX));
+        assert!(of(5).count() > 0 && of(5).all(|gap| gap.detail.criterion == criterion));
+        assert_eq!(
+            of(4999).map(|it| it.tested_through(Snapshot(4999))).min(),
+            Some(Snapshot(4997))
+        );
     }
 }

@@ -140,7 +140,8 @@ pub trait Records {
     fn add(&mut self, shard: Shard, record: Record);
     fn add_tombstone(&mut self, shard: Shard, record: Record<Tombstone>);
     fn directory(&mut self) -> &mut impl Directory;
-    fn note(&mut self, moment: super::Moment);
+    /// Writes or deletes the note of a time by the wall clocks.
+    fn note(&mut self, wall_micros: i64, note: Option<super::TimeNote>);
     fn close(&mut self, closing: Closing);
     /// Does nothing if the epoch has been resealed before, so that all holders get the same manifest.
     fn reseal(&mut self, resealing: Resealing) -> Result<()>;

@@ -7,12 +7,12 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Code, Deletion, Error, Predicate, Removals, Result, Snapshot, Span, Table, TableId, Taken,
+    Criterion, Deletion, Predicate, Removals, Snapshot, Span, Table, TableId, Taken, TakenHull,
     ZoneMap,
 };
 
 use super::{
-    gaps::{Gap, Gaps},
+    gaps::{Gap, GapDetail, Gaps},
     step::CountedRows,
 };
 
@@ -20,6 +20,9 @@ use super::{
 const MOST_DELETIONS: usize = 1024;
 /// Every replica of the ledger has them in memory, and a worker that starts is sent its own in one page.
 const MOST_PREDICATE_BYTES: usize = 4 << 20;
+/// Deletions that only an absent holder has yet to erase slow down no scan, so far more of those may wait.
+const MOST_DELETIONS_IN_ALL: usize = 64 * MOST_DELETIONS;
+const MOST_PREDICATE_BYTES_IN_ALL: usize = 4 * MOST_PREDICATE_BYTES;
 
 /// What the deletions of some snapshots have been found to take, if anything.
 pub type Takings = BTreeMap<Snapshot, Option<Taken>>;
@@ -50,10 +53,33 @@ pub enum ErasureStep {
         layout: Snapshot,
     },
     /// A `Begin` that knows more of some deletions than their predicates say.
-    BeginKnowing(Snapshot, Takings),
+    BeginKnowing(Snapshot, BTreeMap<Snapshot, Option<TakenHull>>),
     /// Records that no member has a row, a key or a predicate of the removals through this snapshot.
     /// Unlike a `Confirm`, it holds whatever later rounds have finished meanwhile.
     ConfirmThrough(Snapshot),
+    /// A `BeginKnowing` that also knows the pauses between the rows' times.
+    BeginInDetail(Snapshot, Takings),
+    /// Records that all workers who answer have erased the removals through this snapshot. The deletions are
+    /// kept for the holders who do not.
+    FinishAtReachable(Snapshot),
+}
+
+/// What version 11 keeps of one table's deletions until they are erased.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct WaitingDeletions {
+    /// Until their erasure begins, by their snapshots and their places among the deletions of those.
+    pub criteria: BTreeMap<(Snapshot, usize), TestedBy>,
+    /// See [`ErasureStep::FinishAtReachable`].
+    pub erased_by_reachable: Snapshot,
+}
+
+/// How a `DELETE` has picked its rows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TestedBy {
+    /// What its `WHERE` went by.
+    pub criterion: Criterion,
+    /// The snapshot whose rows it has tested. Its predicate may be only a list of those that passed.
+    pub at: Snapshot,
 }
 
 /// The deletions of each table from which anything was ever removed, and how far erasure has come.
@@ -71,7 +97,7 @@ impl RemovalHistory {
     }
 
     /// The rows that a snapshot held of a table, and that are erased by now or being erased.
-    pub fn gaps_of(&self, table: TableId, at: Snapshot) -> impl Iterator<Item = &Gap> {
+    pub fn gaps_of(&self, table: TableId, at: Snapshot) -> impl Iterator<Item = &Arc<Gap>> {
         let both = self.gaps.get(&table).zip(self.of(table).filter(|it| at < it.erasing));
         both.into_iter().flat_map(move |(gaps, removals)| gaps.of(at, removals.erasing))
     }
@@ -84,7 +110,8 @@ impl RemovalHistory {
         at: Snapshot,
         batch: &ZoneMap,
     ) -> bool {
-        let meets = |gap: &Gap| gap.rows.times.zip(batch.times).is_none_or(|(a, b)| a.overlaps(b));
+        let meets =
+            |gap: &Arc<Gap>| gap.rows.times.zip(batch.times).is_none_or(|(a, b)| a.overlaps(b));
         at < self.last_truncation(table)
             || self.gaps.get(&table).is_some_and(|it| it.of(at, Snapshot(u64::MAX)).any(meets))
     }
@@ -93,26 +120,40 @@ impl RemovalHistory {
         Arc::make_mut(self.gaps.entry(table).or_default()).add(gap);
     }
 
-    /// Has the workers erase the scheduled removals, which end at `through`.
+    /// Has the workers erase the scheduled removals, which end at `through`. Before version 11 nothing
+    /// is `waiting`, and their gaps have no detail.
     pub(super) fn begin(
         &mut self,
         at: Snapshot,
         table: &Table,
         through: Snapshot,
         found: &Takings,
+        waiting: Option<&WaitingDeletions>,
     ) {
         let (removals, mut gaps) = (self.of_mut(at, table.id), Vec::new());
-        for deletion in removals.deletions_in(Span { after: removals.erasing, through }) {
-            let since = |first_saved, rows| Gap::new(first_saved, deletion.snapshot, rows);
+        let due = Vec::from_iter(removals.deletions_in(Span { after: removals.erasing, through }));
+        let by_snapshot = due.chunk_by(|a, b| a.snapshot == b.snapshot);
+        for (nth, deletion) in by_snapshot.flat_map(|together| together.iter().enumerate()) {
+            let tested = waiting.and_then(|it| it.criteria.get(&(deletion.snapshot, nth)));
+            let gap_of = |Taken { first_saved, times, keys }| {
+                let rows = ZoneMap { times: times.hull(), keys };
+                let detail = GapDetail {
+                    times: waiting.and(Some(times)),
+                    criterion: tested.map(|it| it.criterion.clone()),
+                    lag: tested.map_or(0, |it| deletion.snapshot.0.saturating_sub(it.at.0)),
+                };
+                Gap { detail, ..Gap::new(first_saved, deletion.snapshot, rows) }
+            };
+            let any_since = |saved| gap_of(Taken::within(saved, deletion.zone_map()));
             let Some(taken) = deletion.predicate.as_ref().and(found.get(&deletion.snapshot)) else {
-                gaps.push(since(Snapshot::EMPTY, deletion.zone_map()));
+                gaps.push(any_since(Snapshot::EMPTY));
                 continue;
             };
-            gaps.extend(taken.clone().map(|Taken { first_saved, rows }| since(first_saved, rows)));
+            gaps.extend(taken.clone().map(gap_of));
             // Those rows may have outranked versions that came while it ran, and which it has spared.
             let first_spared = Snapshot(deletion.through.0 + 1);
             if table.is_keyed() && taken.is_some() && first_spared < deletion.snapshot {
-                gaps.push(since(first_spared, deletion.zone_map()));
+                gaps.push(any_since(first_spared));
             }
         }
         (removals.scheduled, removals.erasing, removals.erasing_since) = (None, through, at);
@@ -159,7 +200,7 @@ impl RemovalHistory {
         at: Snapshot,
         table: TableId,
         rows: Option<(Predicate, Snapshot)>,
-    ) -> Result<()> {
+    ) {
         let (predicate, through) = rows.unzip();
         let deletion =
             Deletion { snapshot: at, through: through.unwrap_or(at.previous()), predicate };
@@ -169,11 +210,6 @@ impl RemovalHistory {
             removals.common_version = common_version;
         }
         removals.deletions.push(Arc::new(deletion));
-        if !has_capacity_for(&removals.deletions, 1) {
-            let message = "too many deletions from this table await their erasure; try again soon";
-            return Err(Error::new(Code::Overloaded, message));
-        }
-        Ok(())
     }
 
     /// Notes the truncations through a snapshot, before their deletions are forgotten.
@@ -193,9 +229,19 @@ impl RemovalHistory {
     }
 }
 
-/// Whether so many times these deletions could await their erasure.
-pub fn has_capacity_for(deletions: &[Arc<Deletion>], times: usize) -> bool {
-    let predicates = deletions.iter().filter_map(|deletion| deletion.predicate.as_ref());
-    let bytes: usize = predicates.map(|predicate| predicate.fragment.len()).sum();
-    deletions.len() * times <= MOST_DELETIONS && bytes * times <= MOST_PREDICATE_BYTES
+/// Whether there is room for a table's deletions, if those that reachable workers have yet to erase were so
+/// many times as large.
+pub(super) fn has_capacity_for(
+    deletions: &[Arc<Deletion>],
+    erased_by_reachable: Snapshot,
+    times: usize,
+) -> bool {
+    let bytes = |deletions: &[Arc<Deletion>]| -> usize {
+        deletions.iter().filter_map(|it| it.predicate.as_ref()).map(|it| it.fragment.len()).sum()
+    };
+    let scanned = &deletions[deletions.partition_point(|it| it.snapshot <= erased_by_reachable)..];
+    scanned.len() * times <= MOST_DELETIONS
+        && bytes(scanned) * times <= MOST_PREDICATE_BYTES
+        && deletions.len() <= MOST_DELETIONS_IN_ALL
+        && bytes(deletions) <= MOST_PREDICATE_BYTES_IN_ALL
 }

@@ -10,6 +10,7 @@ use tallyfold_model::{
 
 use super::{
     alter::AlterTable, dependencies::Dependencies, locks::CheckedWrites, offsets::Advance,
+    removals::TestedBy,
 };
 
 /// Far above any id that the ledger gives, and low enough to make a positive PostgreSQL oid.
@@ -196,6 +197,8 @@ pub enum Step {
         /// The rows lay within these times.
         times: TimeSpan,
     },
+    /// Carries the [`CountedRows::tested_by`] of the step just before it. It needs version 11.
+    NoteCriterion(TableId, TestedBy),
 }
 
 /// The rows that a `DELETE` has counted. No other transaction may have deleted any of them since.
@@ -211,6 +214,9 @@ pub struct CountedRows {
     pub are_all: bool,
     /// The snapshot of the count. Later batches keep their rows.
     pub through: Snapshot,
+    /// Known if its `WHERE` goes by more than a range of times, and does not tell single times apart.
+    #[serde(skip)]
+    pub tested_by: Option<TestedBy>,
 }
 
 impl Step {
@@ -255,6 +261,12 @@ impl Step {
             }
             _ => None,
         }
+    }
+
+    /// The step that must follow it, if it has something that its own layout has no place for.
+    pub(crate) fn addendum(&self) -> Option<Self> {
+        let Self::DeleteCounted(CountedRows { id, tested_by, .. }) = self else { return None };
+        Some(Self::NoteCriterion(*id, tested_by.clone()?))
     }
 
     /// Whether it needs space in the catalog. `DROP` and `UNDROP` never do.

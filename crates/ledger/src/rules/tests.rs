@@ -49,7 +49,7 @@ impl Records for Vec<(Shard, Record)> {
         Box::leak(Box::<MemoryDirectory>::default())
     }
 
-    fn note(&mut self, _: crate::rules::Moment) {}
+    fn note(&mut self, _: i64, _: Option<crate::rules::TimeNote>) {}
 
     fn close(&mut self, _: Closing) {}
 
@@ -238,7 +238,7 @@ fn a_batch_counts_once_and_its_retry_hears_so_even_when_fenced() {
 fn a_spared_attempt_may_commit_until_a_fence_no_longer_spares_it() {
     let mut story = Story::new();
     let mut fence = |serial, spared: &[u64]| {
-        let spared = spared.iter().copied().collect();
+        let spared = spared.to_vec().into();
         story.apply(Command::FenceAround(attempt(1, serial), spared)).unwrap();
         Vec::from_iter((0..7).filter(|&serial| !story.state.fences.covers(attempt(1, serial))))
     };
@@ -250,10 +250,69 @@ fn a_spared_attempt_may_commit_until_a_fence_no_longer_spares_it() {
 }
 
 #[test]
+fn a_fence_spares_all_of_a_slow_run_once_version_11_is_active() {
+    let mut story = Story::new();
+    let spared = Spared { staged: [1].into(), slow: [(3, 2)].into() };
+    let command = Command::FenceAround(attempt(1, 6), spared);
+    assert_eq!(command.since(), Version::V11);
+    let mut unfenced_after = |command| {
+        story.apply(command).unwrap();
+        let sent = postcard::to_stdvec(&story.state.fences).unwrap();
+        let fences: Fences = postcard::from_bytes(&sent).unwrap();
+        Vec::from_iter((0..7).filter(|&serial| !fences.covers(attempt(1, serial))))
+    };
+    assert_eq!(unfenced_after(command.clone()), [1, 3, 4, 6]);
+    assert_eq!(unfenced_after(Command::FenceAround(attempt(1, 3), vec![1].into())), [1, 3, 4, 6]);
+    assert_eq!(unfenced_after(Command::FenceAround(attempt(1, 6), vec![1].into())), [1, 6]);
+    assert_eq!(unfenced_after(command), [1, 6], "a late command changes nothing");
+}
+
+#[test]
+fn a_checkpoint_keeps_what_an_erased_deletion_went_by() {
+    let (mut story, id) = (Story::new(), TableId(0));
+    story.state.membership.version = ClusterVersion::at(Version::V11);
+    story.commit(1, 0, 7);
+    let (criterion, at) = (Criterion { columns: vec![0], times: None }, story.at);
+    let predicate = Some(Predicate::new(Vec::new(), ZoneMap::EVERYTHING));
+    let delete = Step::Delete { id, name: "t".into(), predicate };
+    let note = Step::NoteCriterion(id, TestedBy { criterion: criterion.clone(), at });
+    story.change(transact(&[delete.clone(), delete.clone(), note, delete])).unwrap();
+    for step in [ErasureStep::Schedule(0), ErasureStep::Begin(story.at)] {
+        story.apply(Command::Erase(id, step)).unwrap();
+        story.state = postcard::from_bytes(&postcard::to_stdvec(&story.state).unwrap()).unwrap();
+    }
+    let criteria = story.state.removals.gaps_of(id, at).map(|gap| gap.detail.criterion.clone());
+    assert_eq!(Vec::from_iter(criteria), [None, Some(criterion), None]);
+}
+
+#[test]
+fn deletions_that_only_an_absent_holder_has_yet_to_erase_are_kept_and_stop_no_others() {
+    let (mut story, id) = (Story::new(), TableId(0));
+    story.state.membership.version = ClusterVersion::at(Version::V11);
+    story.commit(1, 0, 7);
+    let predicate = Some(Predicate::new(Vec::new(), ZoneMap::EVERYTHING));
+    let delete = transact(&[Step::Delete { id, name: "t".into(), predicate }]);
+    for _ in 0..2 {
+        let taken = (0..2000).take_while(|_| story.change(delete.clone()).is_ok());
+        assert_eq!(taken.count(), 1024);
+        let last = story.state.last_removal(id);
+        for step in [
+            ErasureStep::Schedule(0),
+            ErasureStep::Begin(last),
+            ErasureStep::FinishAtReachable(last),
+        ] {
+            story.apply(Command::Erase(id, step)).unwrap();
+        }
+    }
+    let removals = story.state.removals.of(id).unwrap();
+    assert_eq!((removals.deletions.len(), removals.erased), (2048, Snapshot::EMPTY));
+}
+
+#[test]
 fn fences_only_rise_and_say_nothing_of_later_writers() {
     let mut story = Story::new();
-    story.apply(Command::FenceAround(attempt(1, 5), BTreeSet::new())).unwrap();
-    story.apply(Command::FenceAround(attempt(1, 2), BTreeSet::new())).unwrap();
+    story.apply(Command::FenceAround(attempt(1, 5), Spared::default())).unwrap();
+    story.apply(Command::FenceAround(attempt(1, 2), Spared::default())).unwrap();
     assert_eq!(story.commit(1, 4, 0), Outcome::Fenced);
     let covered = |story: &Story| {
         [attempt(1, 4), attempt(1, 5), attempt(2, 0)].map(|a| story.state.fences.covers(a))

@@ -78,6 +78,7 @@ impl Command {
             Self::Erase(_, step) => step.since(),
             Self::Keys(_, change) => change.since(),
             Self::SplitWithRemoved { .. } => Version::V11,
+            Self::FenceAround(_, spared) if !spared.slow.is_empty() => Version::V11,
             Self::FenceWriter(..)
             | Self::Found(..)
             | Self::Expire(..)
@@ -141,7 +142,9 @@ impl ErasureStep {
             | Self::Confirm(..)
             | Self::FinishAtHolders { .. }
             | Self::BeginKnowing(..) => Version::FIRST,
-            Self::ConfirmThrough(..) => Version::V11,
+            Self::ConfirmThrough(..) | Self::BeginInDetail(..) | Self::FinishAtReachable(..) => {
+                Version::V11
+            }
         }
     }
 }
@@ -180,7 +183,7 @@ impl MembershipChange {
 impl Step {
     fn since(&self) -> Version {
         match self {
-            Self::MoveRows { .. } => Version::V11,
+            Self::MoveRows { .. } | Self::NoteCriterion(..) => Version::V11,
             Self::CreateTable(spec) => spec.since(),
             Self::AlterTable(alter) => alter.spec.since(),
             Self::SameSchema { .. } | Self::KeepPurged | Self::BarRetractions { .. } => {

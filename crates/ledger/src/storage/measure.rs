@@ -122,7 +122,7 @@ impl Records for Open {
         Box::leak(Box::<MemoryDirectory>::default())
     }
 
-    fn note(&mut self, _: crate::rules::Moment) {}
+    fn note(&mut self, _: i64, _: Option<crate::rules::TimeNote>) {}
 
     fn close(&mut self, _: Closing) {}
 

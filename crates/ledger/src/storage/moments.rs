@@ -6,30 +6,55 @@
 use chrono::{DateTime, SecondsFormat};
 use tallyfold_model::{Code, Error, Result, Snapshot};
 
-use super::{View, decode, keys};
-use crate::rules::Moment;
+use super::{View, decode, encode, encoded_bytes, keys};
+use crate::rules::{Moment, TimeNote};
 
-/// The snapshot for a time has held at most so long before it.
-const PRECISION_MICROS: i64 = 60_000_000;
+impl TimeNote {
+    /// One that is not prolonged is just its moment, which is all that version 10 has stored.
+    pub(super) fn encode(self) -> Vec<u8> {
+        match self.idle_micros {
+            0 => encode(&self.moment),
+            idle_micros => encode(&(self.moment, idle_micros)),
+        }
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self> {
+        let moment: Moment = decode(bytes)?;
+        match &bytes[encoded_bytes(&moment)..] {
+            [] => Ok(moment.into()),
+            rest => Ok(Self { moment, idle_micros: decode(rest)? }),
+        }
+    }
+}
 
 impl View {
     /// The newest snapshot that is known to have held in the minute up to a time.
     pub fn snapshot_at(&self, micros: i64) -> Result<Snapshot> {
-        let (start, end) = (micros.saturating_sub(PRECISION_MICROS), micros.saturating_add(1));
-        let moments = self.moments(start, end).collect::<Result<Vec<_>>>()?;
+        let (start, end) =
+            (micros.saturating_sub(Moment::PRECISION_MICROS), micros.saturating_add(1));
+        let latest = |note: Result<TimeNote>| {
+            let TimeNote { moment, idle_micros } = note?;
+            let later = idle_micros.min(micros.saturating_sub(moment.wall_micros)).max(0);
+            let [wall_micros, steady_micros] =
+                [moment.wall_micros, moment.steady_micros].map(|it| it.saturating_add(later));
+            Result::<_>::Ok(Moment { wall_micros, steady_micros, ..moment })
+        };
+        let notes = self.notes(start.saturating_sub(TimeNote::LONGEST_MICROS), end);
+        let mut moments = notes.map(latest).collect::<Result<Vec<_>>>()?;
+        moments.retain(|moment| start <= moment.wall_micros);
         let refusal =
             |why| Err(Error::new(Code::Expired, format!("as_of {}: {why}", spelled(micros))));
         let Some(last) = moments.last() else {
             let nearest =
-                [self.moments(i64::MIN, start).next_back(), self.moments(end, i64::MAX).next()];
-            let nearest = nearest.into_iter().flatten().map(|moment| {
+                [self.notes(i64::MIN, start).next_back(), self.notes(end, i64::MAX).next()];
+            let nearest = nearest.into_iter().flatten().map(latest).map(|moment| {
                 moment.map(|it| format!("; {} held at {}", it.snapshot, spelled(it.wall_micros)))
             });
             let nearest = nearest.collect::<Result<String>>()?;
             return refusal(format!("no snapshot was noted in the minute before{nearest}"));
         };
         let is_of_another_time = |it: &Moment| {
-            it.steady_micros.abs_diff(last.steady_micros) > 2 * PRECISION_MICROS as u64
+            it.steady_micros.abs_diff(last.steady_micros) > 2 * Moment::PRECISION_MICROS as u64
         };
         match moments.iter().find(|it| is_of_another_time(it)) {
             None => Ok(last.snapshot),
@@ -40,13 +65,93 @@ impl View {
         }
     }
 
-    fn moments(&self, start: i64, end: i64) -> impl DoubleEndedIterator<Item = Result<Moment>> {
+    fn notes(&self, start: i64, end: i64) -> impl DoubleEndedIterator<Item = Result<TimeNote>> {
         let pairs = (start < end).then(|| self.index.range(keys::moment(start)..keys::moment(end)));
-        pairs.into_iter().flatten().map(|pair| decode(&pair?.1))
+        pairs.into_iter().flatten().map(|pair| TimeNote::decode(&pair?.1))
     }
 }
 
 fn spelled(micros: i64) -> String {
     let time = DateTime::from_timestamp_micros(micros).unwrap_or_default();
     time.to_rfc3339_opts(SecondsFormat::AutoSi, true)
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyfold_host::{Host, MemoryMachine};
+    use tallyfold_model::Version;
+
+    use super::*;
+    use crate::{
+        Storage,
+        rules::{ClusterVersion, Command},
+        storage::{Replica, records::Additions},
+    };
+
+    const SECOND: i64 = 1_000_000;
+    const DAY_S: i64 = 86_400;
+
+    struct Story(View, Snapshot);
+
+    impl Story {
+        fn under(version: Version) -> Self {
+            let replica =
+                Replica::new(Host::new(MemoryMachine::new(0)), Storage::Plain, "l".into());
+            let mut view = replica.empty_view().unwrap();
+            view.head.state.membership.version = ClusterVersion::at(version);
+            Self(view, Snapshot::EMPTY)
+        }
+
+        fn apply(&mut self, command: Command) -> Snapshot {
+            let before = self.0.clone();
+            let mut additions = Additions::to(&before);
+            self.1.0 += 1;
+            self.0.head.state.apply(self.1, command, &mut additions).unwrap().unwrap();
+            before.index.write(additions.writes().unwrap()).unwrap();
+            self.1
+        }
+
+        /// Makes a change, and then only notes these seconds of steady time, under wall clocks that are so far behind.
+        fn idle(&mut self, seconds: std::ops::Range<i64>, behind_s: i64) -> Snapshot {
+            let changed = self.apply(Command::Unlock(0));
+            for steady_micros in seconds.step_by(40).map(|second| second * SECOND) {
+                let wall_micros = steady_micros - behind_s * SECOND;
+                self.apply(Command::Note(Moment { snapshot: self.1, wall_micros, steady_micros }));
+            }
+            changed
+        }
+
+        fn at(&self, second: i64) -> Option<Snapshot> {
+            self.0.snapshot_at(second * SECOND).ok()
+        }
+    }
+
+    #[test]
+    fn an_idle_day_leaves_one_note_and_every_time_still_has_its_snapshot() {
+        let mut story = Story::under(Version::V11);
+        let first = story.idle(0..2 * DAY_S, 0);
+        let second = story.idle(2 * DAY_S..4 * DAY_S, 0);
+        assert_eq!(story.0.index.all().count(), 4 + 8);
+        for time in (0..4 * DAY_S - 400).step_by(997).chain([2 * DAY_S - 1, 2 * DAY_S]) {
+            let alike = if time < 2 * DAY_S { first..second } else { second..story.1 };
+            assert!(alike.contains(&story.at(time).unwrap()), "{time}");
+        }
+    }
+
+    #[test]
+    fn no_note_is_thinned_out_while_an_older_release_may_read_the_index() {
+        let mut story = Story::under(Version::FIRST);
+        story.idle(0..4000, 0);
+        assert_eq!(story.0.index.all().count(), 100);
+    }
+
+    #[test]
+    fn thinning_hides_neither_an_outage_nor_a_time_that_was_shown_twice() {
+        let mut story = Story::under(Version::V11);
+        let first = story.idle(0..9000, 0);
+        story.idle(9000..10_000, 5000);
+        let last = story.idle(20_000..30_000, 0);
+        let found = [1000, 4500, 7000, 15_000, 25_000].map(|time| story.at(time));
+        assert_eq!(found, [Some(first), None, Some(first), None, Some(last)]);
+    }
 }

@@ -18,7 +18,7 @@ use super::{
     Identities, Index, Pair, Pairs, View, Writes, decode, directory::Amendments, encode, keys,
     keys::Keyed,
 };
-use crate::rules::{Closing, Directory, Moment, Record, Recorded, Records, Resealing};
+use crate::rules::{Closing, Directory, Record, Recorded, Records, Resealing, TimeNote};
 
 /// The key of a record's identity, and its own.
 pub fn keys_of<E: Keyed>(shard: Shard, Record { entry, batches, .. }: &Record<E>) -> [Bytes; 2] {
@@ -192,7 +192,7 @@ pub(super) struct Additions<'a> {
     /// Likewise.
     tombstones: BTreeMap<Bytes, (Shard, Record<Tombstone>)>,
     closings: Vec<Closing>,
-    moments: Vec<Moment>,
+    time_notes: Writes,
     /// By their keys.
     resealings: BTreeMap<Bytes, Resealing>,
     directory: Amendments<'a>,
@@ -205,7 +205,7 @@ impl<'a> Additions<'a> {
             added: BTreeMap::new(),
             tombstones: BTreeMap::new(),
             closings: Vec::new(),
-            moments: Vec::new(),
+            time_notes: Writes::new(),
             resealings: BTreeMap::new(),
             directory: Amendments::to(view),
         }
@@ -240,10 +240,9 @@ impl<'a> Additions<'a> {
                 (key.clone(), encode(resealing).into()),
             ]
         });
-        let moments =
-            self.moments.iter().map(|it| (keys::moment(it.wall_micros), encode(it).into()));
-        let all = records.chain(epochs).chain(resealed).chain(moments);
+        let all = records.chain(epochs).chain(resealed);
         writes.extend(all.map(|(key, value)| (key, Some(value))));
+        writes.append(&mut self.time_notes);
         Ok(writes)
     }
 }
@@ -303,8 +302,8 @@ impl Records for Additions<'_> {
         &mut self.directory
     }
 
-    fn note(&mut self, moment: Moment) {
-        self.moments.push(moment);
+    fn note(&mut self, wall_micros: i64, note: Option<TimeNote>) {
+        self.time_notes.insert(keys::moment(wall_micros), note.map(|it| it.encode().into()));
     }
 
     fn close(&mut self, closing: Closing) {

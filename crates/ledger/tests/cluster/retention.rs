@@ -78,6 +78,15 @@ impl Story {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_idle_ledger_does_not_grow_with_its_notes_of_the_time() {
+    let story = Story::keeping(3600).await;
+    sleep(ms(900_000)).await;
+    let ledger = story.cluster.ledger(0);
+    let at = async |seconds| ledger.snapshot_at(story.start + seconds * SECOND).await.unwrap();
+    assert_eq!(at(200_i64).await, at(500).await, "one note covers both times");
+}
+
+#[tokio::test(start_paused = true)]
 async fn batches_expire_by_their_newest_row_and_past_snapshots_say_what_they_have_lost() {
     let story = Story::new().await;
     assert_eq!(story.commit(9, -12).await.unwrap_err().code, Code::Expired);

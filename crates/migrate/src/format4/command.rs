@@ -1,6 +1,6 @@
 //! The commands of the log. Each becomes one of today's that has the same outcome.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use serde::Deserialize;
 use tallyfold_ledger::{
@@ -49,7 +49,7 @@ pub enum Command {
     Anchor(Anchor),
     TimelineId(TimelineId),
     Appeal(Appeal),
-    FenceAround(Attempt, BTreeSet<u64>),
+    FenceAround(Attempt, Vec<u64>),
     Reseal(Resealing),
     KeepTaken(TableId, IdentitySet),
     Split(Split),
@@ -104,7 +104,9 @@ impl Command {
             Self::Commit(commit) => {
                 rules::Command::CheckedCommit { parts: commit.into(), checked: Snapshot::EMPTY }
             }
-            Self::FenceBelow(attempt) => rules::Command::FenceAround(attempt, BTreeSet::new()),
+            Self::FenceBelow(attempt) => {
+                rules::Command::FenceAround(attempt, rules::Spared::default())
+            }
             Self::FenceWriter(writer) => rules::Command::FenceWriter(writer),
             Self::Found(layout) => rules::Command::Found(layout.into(), Version::FIRST),
             Self::Expire(table, now) => rules::Command::Expire(table, now),
@@ -142,7 +144,9 @@ impl Command {
             Self::Anchor(anchor) => rules::Command::Anchor(anchor),
             Self::TimelineId(id) => rules::Command::TimelineId(id),
             Self::Appeal(appeal) => rules::Command::Appeal(appeal),
-            Self::FenceAround(attempt, spared) => rules::Command::FenceAround(attempt, spared),
+            Self::FenceAround(attempt, spared) => {
+                rules::Command::FenceAround(attempt, spared.into())
+            }
             Self::KeepTaken(table, identities) => rules::Command::KeepTaken(table, identities),
             Self::Split(split) => {
                 rules::Command::SplitWithLosses(split.into(), LossTtlBuckets::new())

@@ -131,7 +131,14 @@ impl From<Step> for rules::Step {
             }
             Step::DeleteCounted { id, name, predicate, are_all, through } => {
                 let predicate = predicate.into();
-                Self::DeleteCounted(rules::CountedRows { id, name, predicate, are_all, through })
+                Self::DeleteCounted(rules::CountedRows {
+                    id,
+                    name,
+                    predicate,
+                    are_all,
+                    through,
+                    tested_by: None,
+                })
             }
             Step::Truncate { id, name, since } => Self::Truncate { id, name, since },
             Step::SameNames { names, since } => Self::SameNames { names, since },

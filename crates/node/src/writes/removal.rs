@@ -89,12 +89,17 @@ impl Writer<'_> {
         let mut predicate = predicate_among(table, columns, listed.map(Into::into))?;
         predicate.partitions = self.owners_of(rows).await?;
         let (id, name, are_all) = (table.id, table.spec.name.clone(), columns.is_empty());
+        let by_where = match self.write.filter(|it| it.verb == Verb::Delete) {
+            Some(write) => self.front.gateway.rows_by_where(&self.request, write, through).await?,
+            None => None,
+        };
         let pushed = self.writes.steps.push(Step::DeleteCounted(CountedRows {
             id,
             name,
             predicate,
             are_all,
             through,
+            tested_by: by_where.and_then(|it| it.tested_by),
         }));
         pushed.map_err(|error| error.at("the removed rows must be listed"))
     }

@@ -18,6 +18,11 @@ use crate::{
 pub const STORIES: &[(&str, Story)] = &[
     ("an_erasure_bars_only_what_needs_its_rows", || past_an_erasure("").boxed_local()),
     ("so_it_does_with_keys", || past_an_erasure(", PRIMARY KEY (meter, ts)").boxed_local()),
+    ("an_erased_meter_bars_no_other", || beside_an_erased_meter("TIMESTAMP").boxed_local()),
+    ("nor_does_one_of_a_keyed_table", || {
+        beside_an_erased_meter("DATE, PRIMARY KEY (meter, ts)").boxed_local()
+    }),
+    ("a_row_that_a_delete_has_not_tested_clears_no_meter", || spared().boxed_local()),
     ("a_look_back_reads_a_column_in_its_former_type", || retyped().boxed_local()),
     ("a_time_names_a_snapshot_of_the_minute_before", || by_time().boxed_local()),
     ("outlined_epochs_are_counted_at_every_snapshot", || outlined().boxed_local()),
@@ -114,6 +119,71 @@ async fn past_an_erasure(key: &str) -> Result<()> {
             sleep(Duration::from_secs(3)).await;
         }
     }
+    Ok(())
+}
+
+async fn beside_an_erased_meter(time: &str) -> Result<()> {
+    let cluster = Cluster::start(&SETUP).await;
+    let create =
+        format!("CREATE TABLE t (meter INT, kwh INT, ts {time}) WITH (time_column = 'ts')");
+    cluster.ask(&create, None).await?;
+    for (meter, month) in (5..10).flat_map(|meter| (1..4).map(move |month| (meter, month))) {
+        if (meter, month) != (7, 2) {
+            let csv = format!("meter,kwh,ts\n{meter},{},2026-0{month}-05", meter * month);
+            cluster.save("t", &format!("p{meter}"), month, &csv).await?;
+        }
+    }
+    let conditions = [
+        "ts BETWEEN '2026-02-01' AND '2026-02-28'",
+        "meter = 8",
+        "meter IN (5, 8, 9, 8)",
+        "meter = 6 AND ts > '2026-02-01'",
+    ];
+    let shapes = [
+        "SELECT sum(kwh) FROM t WHERE #",
+        "SELECT * FROM t WHERE # ORDER BY 1, 3",
+        "SELECT meter, kwh - lag(kwh) OVER (PARTITION BY meter ORDER BY ts) FROM t WHERE # ORDER BY 1, 2",
+    ];
+    let mut bills = Vec::new();
+    for sql in conditions.iter().flat_map(|it| shapes.map(|shape| shape.replace('#', it))) {
+        bills.push((cluster.ask(&sql, None).await?, sql));
+    }
+    let then = Some(bills[0].0.snapshot);
+    for gone in ["meter = 7", "meter = 6 AND ts < '2026-02-01'"] {
+        cluster.ask(&format!("DELETE FROM t WHERE {gone}"), None).await?;
+    }
+    erased(&cluster).await?;
+    cluster.save("t", "p7", 9, "meter,kwh,ts\n7,1,2026-01-05").await?;
+
+    for (first, sql) in bills {
+        let again = cluster.ask(&sql, then).await.context(sql.clone())?.rows;
+        ensure!(again == first.rows, "{sql} gave {:?}, and now {again:?}", first.rows);
+    }
+    // Meter 4 never was, and its refusal must not differ from that of the erased one.
+    let ask = async |rows| cluster.ask(&format!("SELECT sum(kwh) FROM t WHERE {rows}"), then).await;
+    let refusal = ask("meter = 4").await.err().filter(|it| it.code == Code::Expired);
+    for rows in ["meter = 7", "meter IN (7, 8)", "meter = 6", "meter <> 7", "meter = 8 OR kwh = 7"]
+    {
+        ensure!(refusal.is_some() && ask(rows).await.err() == refusal, "{rows}");
+    }
+    Ok(())
+}
+
+/// A row of the meter comes between the count of its `DELETE` and the commit, and so stays.
+async fn spared() -> Result<()> {
+    let cluster = Cluster::start(&SETUP).await;
+    cluster.ask("CREATE TABLE t (meter INT)", None).await?;
+    cluster.save("t", "p", 0, "meter\n7\n8").await?;
+    let mut writes = tallyfold_node::Writes::default();
+    cluster.put_in(0, &mut writes, QueryRequest::new("DELETE FROM t WHERE meter = 7")).await?;
+    let then = Some(cluster.save("t", "p", 1, "meter\n7\n8").await?.snapshot);
+    cluster.nth_front(0).commit(writes, &QueryRequest::new("COMMIT")).await?;
+    erased(&cluster).await?;
+    let count = async |meter| {
+        cluster.ask(&format!("SELECT count(*) FROM t WHERE meter = {meter}"), then).await
+    };
+    ensure!(count(8).await?.rows == [[2]]);
+    ensure!(count(7).await.is_err_and(|it| it.code == Code::Expired));
     Ok(())
 }
 

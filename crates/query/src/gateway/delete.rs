@@ -8,12 +8,12 @@ use std::sync::Arc;
 
 use arrow::{array::AsArray, datatypes::Int64Type};
 use futures::TryStreamExt;
-use tallyfold_ledger::{CountedRows, Step};
+use tallyfold_ledger::{CountedRows, Step, TestedBy};
 use tallyfold_model::{Catalog, Code, Error, Result, Snapshot, Span, Table, TableId};
 use tallyfold_sql::{Clock, Fragment, Planned, PlannedQuery, Shape, Verb, Weight, Write};
 
 use super::{Answer, Gateway, QueryRequest, Shared, statement::Statement, validity::Footprint};
-use crate::predicate::{mismatch, predicate_of};
+use crate::predicate::{criterion_of, mismatch, predicate_of};
 
 /// A `DELETE` of more keys than this does not read them, and so conflicts with any `UPDATE` of its table.
 const MOST_KEYS_READ: u64 = 100_000;
@@ -93,6 +93,7 @@ async fn count_rows(
         rows.predicate.partitions = statement.stats.costs().partitions_with_rows.take();
     }
     rows.through = through;
+    rows.tested_by.iter_mut().for_each(|it| it.at = through);
     Ok(match count {
         0 if is_keyed && !has_losses => Some((None, 0)),
         ..=MOST_KEYS_READ if is_keyed => None,
@@ -102,7 +103,16 @@ async fn count_rows(
 
 fn counted_rows(fragment: &Fragment, table: &Table, through: Snapshot) -> Result<CountedRows> {
     let (id, name, are_all) = (table.id, table.spec.name.clone(), fragment.filter.is_empty());
-    Ok(CountedRows { id, name, predicate: predicate_of(fragment, table)?, are_all, through })
+    let criterion = criterion_of(&fragment.filter, &table.spec);
+    let tested_by = criterion.map(|criterion| TestedBy { criterion, at: through });
+    Ok(CountedRows {
+        id,
+        name,
+        predicate: predicate_of(fragment, table)?,
+        are_all,
+        through,
+        tested_by,
+    })
 }
 
 impl Gateway {

@@ -222,6 +222,7 @@ impl Run<'_> {
             gateway: self.gateway,
             snapshot: self.snapshot,
             left_out: &self.left_out,
+            survivors: &self.survivors,
             may_cache: self.may_cache,
             stats: &self.stats,
             cutoff: CancellationToken::new(),

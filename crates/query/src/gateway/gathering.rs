@@ -29,6 +29,7 @@ use super::{
     execute::{Attempt, Stop},
     lookups::Holders,
     scope::{Held, Scope, Widening},
+    survivors::Survivors,
 };
 use crate::{
     fold::identifying_column,
@@ -50,6 +51,7 @@ pub struct Fanout<'a> {
     pub snapshot: Snapshot,
     /// The partitions that are not asked.
     pub left_out: &'a BTreeSet<PartitionId>,
+    pub survivors: &'a Survivors,
     pub may_cache: bool,
     pub stats: &'a Stats,
     /// Once this is cancelled, the partitions that have yet to answer count as out of reach.
@@ -252,7 +254,11 @@ impl Gathering {
             Some(pieces) => pieces,
             None => self.begin_again(gateway).map(|()| scope.pieces(&self.held))?,
         };
-        gateway.check_readable(&self.plan, fanout.snapshot)?;
+        gateway.check_readable(
+            &self.plan,
+            fanout.snapshot,
+            fanout.survivors.cleared(&self.plan.table),
+        )?;
         if fanout.may_cache {
             gateway.check_unerased(&self.plan.table, fanout.snapshot)?;
         }
@@ -335,7 +341,11 @@ impl Gathering {
             may_cache,
             table: self.plan.table.id,
             watermark: RowWatermark::of(&self.plan.table),
-            erased: gateway.check_readable(&self.plan, fanout.snapshot)?,
+            erased: gateway.check_readable(
+                &self.plan,
+                fanout.snapshot,
+                fanout.survivors.cleared(&self.plan.table),
+            )?,
             fragment,
             privacy: self.privacy.clone(),
             extensions: extensions.to_vec(),

@@ -29,6 +29,7 @@ mod shuffle;
 mod sources;
 mod statement;
 mod stream;
+mod survivors;
 mod validity;
 mod watermarks;
 

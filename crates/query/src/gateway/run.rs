@@ -20,6 +20,7 @@ use super::{
     later_folds::LaterFolds,
     session::Session,
     stream::PageReservation,
+    survivors::Survivors,
     validity::Footprint,
 };
 use crate::{
@@ -39,6 +40,7 @@ pub struct Run<'a> {
     /// around the erasures that had been ordered by then.
     pub began: Snapshot,
     pub later_folds: Option<LaterFolds>,
+    pub survivors: Survivors,
     pub may_cache: bool,
     pub overlay: Overlay,
     pub sees_all_tables: bool,
@@ -84,6 +86,7 @@ impl<'a> Run<'a> {
             snapshot,
             began: Snapshot::EMPTY,
             later_folds: None,
+            survivors: Survivors::default(),
             may_cache: request.may_cache(),
             overlay: Overlay::default(),
             sees_all_tables: request.rights.scope().is_none(),

@@ -44,9 +44,8 @@ impl Gateway {
     pub fn holds_erased_rows(&self, query: &Stats, table: TableId, through: Snapshot) -> bool {
         let sources = query.costs().sources.upgrade();
         sources.filter(|it| it.snapshot < through).is_some_and(|sources| {
-            let erased = self.0.ledger.erased(table, sources.snapshot);
             let mut regions = sources.regions.iter().filter(|(id, _)| *id == table);
-            regions.any(|(_, region)| erased.iter().any(|rows| region.meets(rows)))
+            regions.any(|(_, region)| !self.0.gaps(table, region, sources.snapshot).is_empty())
         })
     }
 }

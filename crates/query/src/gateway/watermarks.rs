@@ -11,8 +11,8 @@
 
 use std::sync::Arc;
 
-use tallyfold_ledger::{ShardStatus, Transaction};
-use tallyfold_model::{Catalog, Code, Error, Result, Snapshot, Span, Table, TimeSpan};
+use tallyfold_ledger::{Gap, ShardStatus, Transaction};
+use tallyfold_model::{Catalog, Code, Error, Result, Snapshot, Span, Table, TableId, TimeSpan};
 use tallyfold_sql::{Fragment, PlannedQuery};
 use tokio::time::sleep;
 
@@ -38,7 +38,7 @@ impl Run<'_> {
     }
 
     /// Fails if an erasure has been ordered since the query began, for which it must begin again.
-    fn check_not_overtaken(&self, table: &Table) -> Result<()> {
+    pub(super) fn check_not_overtaken(&self, table: &Table) -> Result<()> {
         match self.gateway.ledger.removals(table.id).state() {
             Some(it) if self.began < it.erasing_since => {
                 self.gateway.check_unerased(table, self.snapshot)
@@ -48,20 +48,19 @@ impl Run<'_> {
     }
 
     /// Fails if a row that the fragment may want has gone since the snapshot.
-    pub(super) fn check_retained(&self, fragment: &Fragment, table: &Table) -> Result<()> {
+    pub(super) fn check_retained(&mut self, fragment: &Fragment, table: &Table) -> Result<()> {
         if Transaction::is_pending(table.id)
             || self.later_folds.is_some_and(|it| it.table == table.id)
         {
             return Ok(());
         }
-        self.check_not_overtaken(table)?;
+        self.check_gaps(&fragment.filter, table)?;
         let (at, region) = (self.snapshot, Region::of(&fragment.filter, &table.spec));
         let times = region.times.unwrap_or(TimeSpan::ALL);
         let lost = self.gateway.ledger.lost_during(table.id, Span::through(at), times)?;
-        if !lost.iter().any(|zone_map| region.meets(zone_map)) {
+        if self.survivors.is_searching || !lost.iter().any(|zone_map| region.meets(zone_map)) {
             return Ok(());
         }
-        self.gateway.check_gaps(table, &region, at)?;
         let name = &table.spec.name;
         let is_loss = table.real_losses().last().is_some_and(|loss| at < loss.snapshot());
         let cause = if is_loss { "a loss" } else { "retention" };
@@ -88,6 +87,24 @@ impl Run<'_> {
         Ok(())
     }
 
+    /// A query's rows. If it is refused for erased rows that it may not need, that is looked into.
+    async fn around_gaps(&mut self, query: &PlannedQuery) -> Result<Rows> {
+        loop {
+            let refusal = match self.query(query).await {
+                Err(error) if error.code == Code::Expired && !self.may_cache => error,
+                outcome => return outcome,
+            };
+            if !Box::pin(self.find_survivors()).await? {
+                return Err(refusal);
+            }
+        }
+    }
+
+    /// See [`Shared::check_readable`].
+    pub(super) fn check_readable(&self, plan: &Plan) -> Result<Snapshot> {
+        self.gateway.check_readable(plan, self.snapshot, self.survivors.cleared(&plan.table))
+    }
+
     /// A query's rows and what they lack, however often it must begin again.
     pub async fn under_one_watermark(
         &mut self,
@@ -102,7 +119,8 @@ impl Run<'_> {
                 self.later_folds = request.as_of.and_then(|_| self.find_later_folds(query));
                 Box::pin(self.recall(query)).await?;
             }
-            let outcome = self.query(query).await.and_then(|it| Ok((it, self.missing(session)?)));
+            let outcome =
+                self.around_gaps(query).await.and_then(|it| Ok((it, self.missing(session)?)));
             let has_expired = outcome.as_ref().is_err_and(|error| error.code == Code::Expired);
             let raised = has_expired.then(|| self.gateway.raised(&self.catalog)).flatten();
             let is_erased = |table: &Arc<Table>| self.check_not_overtaken(table).is_err();
@@ -118,6 +136,7 @@ impl Run<'_> {
                     return Err(plan_again());
                 }
             }
+            self.survivors = Default::default();
             self.left_out.clear();
             self.tables.clear();
             self.is_pinned = false;
@@ -149,20 +168,39 @@ impl Shared {
     /// Follows each reading of the key directories. A directory refresh from after an erasure lacks
     /// keys of the snapshots before it, and a worker that has yet to hear of that erasure would
     /// still answer. It gives the [`Task::erased`](crate::messages::Task::erased) that holds by now.
-    pub(super) fn check_readable(&self, plan: &Plan, at: Snapshot) -> Result<Snapshot> {
+    ///
+    /// The plan is known to want none of the rows that were removed through `cleared`.
+    pub(super) fn check_readable(
+        &self,
+        plan: &Plan,
+        at: Snapshot,
+        cleared: Snapshot,
+    ) -> Result<Snapshot> {
         self.check_generation(&plan.table)?;
         let erasing = self.ledger.removals(plan.table.id).erasing();
         if erasing <= at {
             return Ok(Snapshot::EMPTY);
         }
-        self.check_gaps(&plan.table, &plan.region, at).map(|()| erasing)
+        if self
+            .gaps(plan.table.id, &plan.region, at)
+            .iter()
+            .any(|it| cleared < it.last_removed.min(erasing))
+        {
+            self.check_unerased(&plan.table, at)?;
+        }
+        Ok(erasing)
     }
 
     /// Precedes each retry of a query whose rows have begun to go out, so that it cannot begin again. It gives
     /// the [`Task::erased`](crate::messages::Task::erased) for the retry, and fails if no waiting can help.
-    pub(super) fn renew_terms(&self, plan: &Plan, at: Snapshot) -> Result<Snapshot> {
+    pub(super) fn renew_terms(
+        &self,
+        plan: &Plan,
+        at: Snapshot,
+        cleared: Snapshot,
+    ) -> Result<Snapshot> {
         self.check_not_purged(&plan.table)?;
-        self.check_readable(plan, at).map_err(|_| {
+        self.check_readable(plan, at, cleared).map_err(|_| {
             Error::unavailable("rows expired or were erased before they had been sent")
         })
     }
@@ -178,12 +216,11 @@ impl Shared {
         Err(Error::new(Code::UnknownTable, message))
     }
 
-    /// Fails if an erasure has taken rows that a snapshot may have held in a region.
-    fn check_gaps(&self, table: &Table, region: &Region, at: Snapshot) -> Result<()> {
-        match self.ledger.erased(table.id, at).iter().any(|rows| region.meets(rows)) {
-            true => self.check_unerased(table, at),
-            false => Ok(()),
-        }
+    /// What erasures may have taken from a region of a snapshot.
+    pub(super) fn gaps(&self, table: TableId, region: &Region, at: Snapshot) -> Vec<Arc<Gap>> {
+        let mut gaps = self.ledger.erased(table, at);
+        gaps.retain(|gap| gap.meets(region.times, &region.keys));
+        gaps
     }
 
     pub(super) fn check_generation(&self, table: &Table) -> Result<()> {

@@ -56,6 +56,9 @@ impl State {
             }
             (_, Ok(())) => self.timeline_ids.extend(at, None),
         }
+        if !command.is_idle() {
+            self.note_change(at);
+        }
         match command {
             Command::TimelineId(_) | Command::UnlessRevokedSince(_) => {}
             Command::Appeal(appeal) => {
@@ -146,7 +149,10 @@ impl State {
                 let layout = &self.membership.layout;
                 self.time.anchor(at, anchor, layout, &self.shards, &mut self.definitions);
             }
-            Command::Note(moment) => records.note(moment),
+            Command::Note(moment) if self.is_extended() => {
+                self.extension.idleness.note(moment, records)
+            }
+            Command::Note(moment) => records.note(moment.wall_micros, Some(moment.into())),
             Command::Promote(node) => self.membership.promote(at, node),
             Command::Found(layout, version) => {
                 self.membership.version = ClusterVersion::at(version);
@@ -261,6 +267,7 @@ impl State {
         self.extension.expiries.remove(&table);
         self.extension.retractions_barred.remove(&table);
         self.extension.moves.remove(&table);
+        self.extension.waiting_deletions.remove(&table);
         Arc::make_mut(&mut self.locks).forget(table);
         self.last_discard = at;
     }

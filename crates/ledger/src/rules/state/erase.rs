@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use tallyfold_model::{
-    ClusterKey, KeySet, Loss, PartitionId, Shard, Snapshot, Span, Table, TableId,
+    ClusterKey, KeySet, Loss, PartitionId, Shard, Snapshot, Span, Table, TableId, Taken,
 };
 
 use super::State;
 use crate::rules::{
     claims::KeySearch,
     keys::RemainingKeys,
-    removals::{ErasureStep, Takings},
+    removals::{ErasureStep, Takings, TestedBy, WaitingDeletions, has_capacity_for},
 };
 
 impl State {
@@ -40,6 +40,42 @@ impl State {
         self.definitions.table(table).is_some_and(|it| it.spec.cluster_by.is_some())
     }
 
+    /// See [`ErasureStep::FinishAtReachable`].
+    pub fn erased_by_reachable(&self, table: TableId) -> Snapshot {
+        self.extension
+            .waiting_deletions
+            .get(&table)
+            .map_or(Snapshot::EMPTY, |it| it.erased_by_reachable)
+    }
+
+    /// Whether so many times the deletions that slow down a table's scans could await their erasure.
+    pub fn has_capacity_for(&self, table: TableId, times: usize) -> bool {
+        let erased = self.erased_by_reachable(table);
+        self.removals.of(table).is_none_or(|it| has_capacity_for(&it.deletions, erased, times))
+    }
+
+    /// Notes how the deletion that was just made has picked its rows.
+    pub(super) fn note_criterion(&mut self, at: Snapshot, table: TableId, tested: TestedBy) {
+        let made = self.removals.of(table).map(|it| it.deletions_in(Span::only(at)).count());
+        if let Some(nth) = made.and_then(|count| count.checked_sub(1)) {
+            self.waiting_deletions_mut(table).criteria.insert((at, nth), tested);
+        }
+    }
+
+    fn waiting_deletions_mut(&mut self, table: TableId) -> &mut WaitingDeletions {
+        Arc::make_mut(self.extension.waiting_deletions.entry(table).or_default())
+    }
+
+    fn begin_erasure(&mut self, at: Snapshot, table: TableId, through: Snapshot, found: &Takings) {
+        let waiting = self.is_extended().then(|| {
+            let all = self.waiting_deletions_mut(table);
+            let due = all.criteria.extract_if(..=(through, usize::MAX), |_, _| true).collect();
+            WaitingDeletions { criteria: due, ..*all }
+        });
+        let table = &self.definitions.catalog.tables[&table];
+        self.removals.begin(at, table, through, found, waiting.as_ref());
+    }
+
     pub(super) fn erase(&mut self, at: Snapshot, table: TableId, step: ErasureStep) {
         let Some(removals) = self.removals.of(table) else { return };
         let last = self.last_removal(table);
@@ -51,15 +87,19 @@ impl State {
             }
             // A worker that is away must not keep the others from erasing later removals.
             ErasureStep::Begin(through) if scheduled == Some(through) => {
-                self.removals.begin(
-                    at,
-                    &self.definitions.catalog.tables[&table],
-                    through,
-                    &Takings::new(),
-                );
+                self.begin_erasure(at, table, through, &Takings::new());
             }
             ErasureStep::BeginKnowing(through, found) if scheduled == Some(through) => {
-                self.removals.begin(at, &self.definitions.catalog.tables[&table], through, &found);
+                let found = found.into_iter().map(|(at, hull)| (at, hull.map(Taken::from)));
+                self.begin_erasure(at, table, through, &found.collect());
+            }
+            ErasureStep::BeginInDetail(through, found) if scheduled == Some(through) => {
+                self.begin_erasure(at, table, through, &found);
+            }
+            ErasureStep::FinishAtReachable(through)
+                if self.erased_by_reachable(table) < through =>
+            {
+                self.waiting_deletions_mut(table).erased_by_reachable = through;
             }
             ErasureStep::Finish { through, layout }
             | ErasureStep::FinishAtHolders { through, layout }

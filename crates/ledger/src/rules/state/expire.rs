@@ -22,7 +22,6 @@ use crate::rules::{
     command::{LossTtlBuckets, Split},
     expiries::Expiries,
     future_rows::FutureRows,
-    removals::has_capacity_for,
     tallies::{ShardStatus, Tally, TtlBuckets},
 };
 
@@ -146,14 +145,13 @@ impl State {
         let table = &self.definitions.catalog.tables[&id];
         let is_trimming = |it: &Arc<Deletion>| it.predicate.as_ref().is_some_and(|it| it.is_expiry);
         let must_wait = self.removals.of(id).is_some_and(|removals| {
-            removals.deletions.iter().any(is_trimming) || !has_capacity_for(&removals.deletions, 2)
+            removals.deletions.iter().any(is_trimming) || !self.has_capacity_for(id, 2)
         });
         if let Some(retention) = table.spec.retention.filter(|_| table.spec.expires_by_row())
             && let Some(rows) = self.future_rows.get_mut(&id).filter(|_| !must_wait)
             && let Some(expired) = Arc::make_mut(rows).take_due(table.watermark, retention)
         {
-            let deleted = self.removals.delete(at, id, Some((expired, at.previous())));
-            deleted.expect("there is space for it");
+            self.removals.delete(at, id, Some((expired, at.previous())));
         }
     }
 
@@ -168,6 +166,7 @@ impl State {
         let mut table = Table::clone(&self.definitions.catalog.tables[&id]);
         if table.watermark < watermark {
             table.last_rise = at;
+            self.note_change(at);
             if let Some(expiries) = self.extension.expiries.get_mut(&id) {
                 expiries.rise(at, &table, watermark);
             }

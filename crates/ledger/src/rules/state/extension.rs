@@ -2,7 +2,7 @@
 //!
 //! The state is stored and sent by position. Until version 11 is active, an older binary must be able to
 //! read it, so the [`Extension`] is neither filled nor written. Afterwards it follows the other fields,
-//! and a reader knows that from the version among them.
+//! and a reader knows that from the version among them. Last comes the [`GapDetail`] of each gap.
 
 use std::{collections::BTreeMap, fmt, sync::Arc};
 
@@ -14,7 +14,13 @@ use serde::{
 use tallyfold_model::{Snapshot, TableId, Version};
 
 use super::State;
-use crate::rules::{cascaded_views::CascadedViews, expiries::Expiries, gaps::Gaps};
+use crate::rules::{
+    cascaded_views::CascadedViews,
+    expiries::Expiries,
+    gaps::{GapDetail, Gaps},
+    moments::Idleness,
+    removals::WaitingDeletions,
+};
 
 /// What the ledger keeps only once version 11 is active. A rule must not change it before then.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -26,6 +32,8 @@ pub struct Extension {
     /// When, and at which times, updates have moved rows out of their batches.
     pub(super) moves: BTreeMap<TableId, Arc<Gaps>>,
     pub(super) cascaded_views: CascadedViews,
+    pub(super) waiting_deletions: BTreeMap<TableId, Arc<WaitingDeletions>>,
+    pub(super) idleness: Idleness,
 }
 
 impl State {
@@ -34,8 +42,16 @@ impl State {
         self.membership.version.has(Version::V11)
     }
 
+    /// Notes that the answers at a snapshot may differ from those at the one before.
+    pub(super) fn note_change(&mut self, at: Snapshot) {
+        if self.is_extended() {
+            self.extension.idleness.since = at;
+        }
+    }
+
     /// Fills the [`Extension`] from the other fields, as version 11 becomes active.
     pub(super) fn extend(&mut self, at: Snapshot) {
+        self.note_change(at);
         self.definitions.rename_twin_indexes(at, &self.definitions.catalog.clone());
         for table in self.definitions.catalog.clone().tables.values() {
             let expiries = Expiries::of_older_table(at, table, self.shards.in_table(table.id));
@@ -54,10 +70,12 @@ struct Base(#[serde(with = "State")] State);
 
 impl Serialize for State {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut sections = serializer.serialize_tuple(1 + usize::from(self.is_extended()))?;
+        let mut sections = serializer.serialize_tuple(1 + 2 * usize::from(self.is_extended()))?;
         sections.serialize_element(&BaseRef(self))?;
         if self.is_extended() {
             sections.serialize_element(&self.extension)?;
+            let details = self.removals.gaps.values().flat_map(|gaps| gaps.details());
+            sections.serialize_element(&Vec::from_iter(details))?;
         }
         sections.end()
     }
@@ -65,7 +83,7 @@ impl Serialize for State {
 
 impl<'de> Deserialize<'de> for State {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(2, Sections)
+        deserializer.deserialize_tuple(3, Sections)
     }
 }
 
@@ -83,6 +101,9 @@ impl<'de> Visitor<'de> for Sections {
         let Base(mut state) = sections.next_element()?.ok_or_else(|| missing(0))?;
         if state.is_extended() {
             state.extension = sections.next_element()?.ok_or_else(|| missing(1))?;
+            let details: Vec<GapDetail> = sections.next_element()?.ok_or_else(|| missing(2))?;
+            let gaps = state.removals.gaps.values_mut().map(Arc::make_mut);
+            gaps.flat_map(Gaps::details_mut).zip(details).for_each(|(place, it)| *place = it);
         }
         Ok(state)
     }

@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tallyfold_model::{
-    Declaration, Predicate, Result, RetentionWatermark, Shard, Snapshot, TableId, ViewId,
+    Code, Declaration, Error, Predicate, Result, RetentionWatermark, Shard, Snapshot, TableId,
+    ViewId,
 };
 
 use super::State;
@@ -145,6 +146,7 @@ impl State {
                     return Err(conflict(format!("created {name:?} in public")));
                 }
                 Step::Checked(_) | Step::StillLocked(_) | Step::KeepPurged => {}
+                Step::NoteCriterion(id, tested) => self.note_criterion(at, id, tested),
                 Step::MoveRows { id, times } => self.note_moved_rows(at, id, times),
                 Step::ChangeView(change) => {
                     self.require_keepable(&change)?;
@@ -197,7 +199,9 @@ impl State {
                     let id = self.definitions.require_visible(TableId(resolve(id.0)), &name)?.id;
                     self.delete(at, id, predicate.map(|it| (it, at.previous())))?;
                 }
-                Step::DeleteCounted(CountedRows { id, name, predicate, are_all, through }) => {
+                Step::DeleteCounted(CountedRows {
+                    id, name, predicate, are_all, through, ..
+                }) => {
                     let id = self.definitions.require_visible(TableId(resolve(id.0)), &name)?.id;
                     let truncates = are_all && !self.has_batches_after(id, through);
                     self.delete(at, id, (!truncates).then_some((predicate, through)))?;
@@ -385,9 +389,12 @@ impl State {
         table: TableId,
         rows: Option<(Predicate, Snapshot)>,
     ) -> Result<()> {
-        match self.shards.0.contains_key(&table) {
-            true => self.removals.delete(at, table, rows),
-            false => Ok(()),
+        if self.shards.0.contains_key(&table) {
+            self.removals.delete(at, table, rows);
         }
+        let message = "too many deletions from this table await their erasure; try again soon";
+        self.has_capacity_for(table, 1)
+            .then_some(())
+            .ok_or_else(|| Error::new(Code::Overloaded, message))
     }
 }

@@ -175,6 +175,7 @@ impl Refresher {
             gateway,
             snapshot: flight.snapshot,
             left_out: &entry.definition.key.left_out,
+            survivors: &Default::default(),
             may_cache: true,
             stats: &request.stats,
             cutoff: CancellationToken::new(),

@@ -41,7 +41,8 @@ pub fn stored_side(
         return Ok(None);
     }
 
-    let erased = gateway.check_readable(&plan, run.snapshot)?;
+    run.check_retained(fragment, &table)?;
+    let erased = run.check_readable(&plan)?;
     let mut scope = Scope::of(gateway, &plan, run.snapshot, &run.left_out)?;
     scope.directories.clear();
     let pieces = scope.pieces(&Default::default());

@@ -80,7 +80,7 @@ impl Run<'_> {
                 may_cache: self.may_cache,
                 table,
                 watermark: RowWatermark::of(&plan.table),
-                erased: gateway.check_readable(plan, self.snapshot)?,
+                erased: self.check_readable(plan)?,
                 fragment,
                 privacy,
                 extensions: Vec::new(),
@@ -93,7 +93,7 @@ impl Run<'_> {
             mergers: Mutex::default(),
             mending: Default::default(),
         };
-        gateway.check_readable(plan, self.snapshot)?;
+        self.check_readable(plan)?;
         let (mut samples, mut lacking) = (Vec::new(), shuffle.partitions());
         while !lacking.is_empty() {
             let unreached = shuffle.spill_groups(&shuffle.task, &lacking, &mut samples).await;
@@ -177,7 +177,7 @@ impl Shuffle {
         let holders = self.lease.holders.lock().clone();
         let still = lost.iter().filter(|(partition, holder)| holders[partition] == *holder);
         let still: Vec<_> = still.map(|(partition, _)| *partition).collect();
-        let erased = self.gateway.renew_terms(&self.plan, self.snapshot)?;
+        let erased = self.gateway.renew_terms(&self.plan, self.snapshot, self.task.erased)?;
         let task = Task { erased, ..self.task.clone() };
         let unreached = self.spill_groups(&task, &still, &mut Vec::new()).await.map_err(|error| {
             match error.code {

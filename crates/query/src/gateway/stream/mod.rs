@@ -116,7 +116,7 @@ async fn open_sources(
             may_cache: run.may_cache,
             table: plan.table.id,
             watermark: RowWatermark::of(&plan.table),
-            erased: gateway.check_readable(plan, run.snapshot)?,
+            erased: run.check_readable(plan)?,
             fragment: run.overlay.wording(plan.encoded.clone()),
             privacy,
             extensions: Vec::new(),
@@ -129,7 +129,7 @@ async fn open_sources(
         deadline: run.deadline,
         stats: run.stats.clone(),
     });
-    gateway.check_readable(plan, run.snapshot)?;
+    run.check_readable(plan)?;
     let sources = shares.into_iter().map(|(piece, share)| Source::new(&terms, piece, share));
     let mut sources = sources.collect::<Result<Vec<_>>>()?;
     loop {

@@ -231,7 +231,7 @@ impl Source {
                 error
             });
         }
-        let erased = gateway.renew_terms(plan, *snapshot)?;
+        let erased = gateway.renew_terms(plan, *snapshot, self.erased)?;
         if std::mem::replace(&mut self.erased, erased) != erased {
             return Ok(());
         } else if *on_unreachable != OnUnreachable::Wait && error.code != Code::Overloaded {

@@ -1,0 +1,118 @@
+//! Shows that a look back wants no erased row, though nobody remembers whose rows were erased.
+//!
+//! Of `DELETE … WHERE meter = 7` the ledger keeps only that it went by `meter`. So it took all the rows of
+//! a meter or none, and one *survivor*, a row from before it that is still there, clears that row's meter.
+//! A query that names its meters is answered if each has a survivor. One that names the erased meter is
+//! refused just like one that names a meter which never was, so refusals do not give the erased one away.
+
+use std::collections::{BTreeMap, HashSet};
+
+use datafusion::logical_expr::{Expr, ident};
+use futures::TryStreamExt;
+use tallyfold_ledger::Gap;
+use tallyfold_model::{Criterion, Result, Snapshot, Table, TableId};
+use tallyfold_sql::{Fragment, Shape};
+
+use super::run::Run;
+use crate::region::{Region, column_within, values_passing};
+
+/// The query for a survivor of each of the values that some filter names.
+#[derive(Clone, PartialEq)]
+struct Search {
+    /// It has one group for each value that has a survivor.
+    fragment: Fragment,
+    snapshot: Snapshot,
+    values: usize,
+}
+
+impl Search {
+    /// `None` unless the filter names values of all the columns that the gap's deletions went by.
+    fn that_clears(gap: &Gap, filter: &[Expr], table: &Table, at: Snapshot) -> Option<Self> {
+        let Criterion { columns, times } = gap.detail.criterion.as_ref()?;
+        let (mut tests, mut keys, mut values) = (Vec::new(), Vec::new(), 1usize);
+        for &position in columns {
+            let column = table.spec.columns.get(position)?;
+            let count = |test| Some(HashSet::<_>::from_iter(values_passing(test, column)?).len());
+            let (count, test) = filter
+                .iter()
+                .filter_map(|test| Some((count(test)?, test)))
+                .min_by_key(|it| it.0)?;
+            values = values.checked_mul(count)?;
+            tests.push(test.clone());
+            keys.push(ident(&column.name));
+        }
+        if let Some(times) = times {
+            tests.extend(column_within(&table.spec.columns[table.spec.time_column?], *times));
+        }
+        let fragment = Fragment::new(table.id, tests, Shape::Groups { keys, measures: Vec::new() });
+        Some(Self { fragment, snapshot: gap.tested_through(at), values })
+    }
+}
+
+/// What one query has found out about survivors.
+#[derive(Default)]
+pub struct Survivors {
+    wanted: Vec<Search>,
+    found: Vec<Search>,
+    /// For each table, the last removal whose erased rows the latest fragment is known not to want.
+    cleared: BTreeMap<TableId, Snapshot>,
+    /// Whether it is running a search, which may read around any rows that are gone.
+    pub is_searching: bool,
+}
+
+impl Survivors {
+    pub fn cleared(&self, table: &Table) -> Snapshot {
+        self.cleared.get(&table.id).copied().unwrap_or_default()
+    }
+}
+
+impl Run<'_> {
+    /// Fails if an erased row may pass a filter. If searches may yet show that none does, they become wanted.
+    pub(super) fn check_gaps(&mut self, filter: &[Expr], table: &Table) -> Result<()> {
+        let (at, erasing) = (self.snapshot, self.gateway.ledger.removals(table.id).erasing());
+        if erasing <= at {
+            return Ok(());
+        }
+        let gaps = self.gateway.gaps(table.id, &Region::of(filter, &table.spec), at);
+        // A survivor says nothing of an erasure that began after it was found.
+        self.check_not_overtaken(table)?;
+        let survivors = &mut self.survivors;
+        if !survivors.is_searching {
+            let searches: Option<Vec<_>> =
+                gaps.iter().map(|gap| Search::that_clears(gap, filter, table, at)).collect();
+            let is_hopeless = searches.is_none();
+            survivors.wanted = searches.unwrap_or_default();
+            survivors.wanted.retain(|search| !survivors.found.contains(search));
+            if is_hopeless || !survivors.wanted.is_empty() {
+                return self.gateway.check_unerased(table, at);
+            }
+        }
+        survivors.cleared.insert(table.id, erasing);
+        Ok(())
+    }
+
+    /// Makes the wanted searches, and says whether the query should be tried again.
+    pub(super) async fn find_survivors(&mut self) -> Result<bool> {
+        let wanted = std::mem::take(&mut self.survivors.wanted);
+        let is_any_wanted = !wanted.is_empty();
+        for search in wanted {
+            if self.survivors.found.contains(&search) {
+                continue;
+            } else if !self.catalog.tables[&search.fragment.table].was_visible_at(search.snapshot)
+                || self.count_survivors(&search).await? < search.values
+            {
+                return Ok(false);
+            }
+            self.survivors.found.push(search);
+        }
+        Ok(is_any_wanted)
+    }
+
+    async fn count_survivors(&mut self, search: &Search) -> Result<usize> {
+        let own_snapshot = std::mem::replace(&mut self.snapshot, search.snapshot);
+        self.survivors.is_searching = true;
+        let groups = self.fragment(&search.fragment).await;
+        (self.snapshot, self.survivors.is_searching) = (own_snapshot, false);
+        groups?.try_fold(0, |count, batch| std::future::ready(Ok(count + batch.num_rows()))).await
+    }
+}
