@@ -11,7 +11,7 @@ use arrow::{array::RecordBatch, datatypes::Schema};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyfold_codec::{BatchRows, Reader, Writer};
-use tallyfold_model::{Digest, Result, Table};
+use tallyfold_model::{Digest, Result, Snapshot, Table};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::runs;
@@ -19,11 +19,48 @@ use crate::runs;
 /// A hash of the rows that an erasure has left of a batch. It takes in the batch's digest in the
 /// ledger, so it cannot vouch for the remains of another batch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "CodedDigest", into = "CodedDigest")]
 pub struct TrimmedDigest {
     hash: [u8; 16],
     /// In a keyed table, the [runs] of positions that those rows had among the saved ones. Nothing else
     /// could put them in order with the rows of the batch's other parts.
     positions: Box<[u8]>,
+    /// Its *date*: the last `DELETE` that took rows from the batch. A ledger that has gone back can tell
+    /// by it whether it still knows why they are gone. The hash leaves it out, since a replica that
+    /// trimmed the batch before version 11 has none.
+    last_deletion: Option<Snapshot>,
+}
+
+/// A [`TrimmedDigest`] as files and messages have it.
+#[derive(Serialize, Deserialize)]
+struct CodedDigest {
+    hash: [u8; 16],
+    /// [`DATED`] and the date if there is one, and then the positions.
+    rest: Vec<u8>,
+}
+
+/// Positions begin with the number of their runs, which is never this.
+const DATED: u8 = 0;
+
+impl From<TrimmedDigest> for CodedDigest {
+    fn from(TrimmedDigest { hash, positions, last_deletion }: TrimmedDigest) -> Self {
+        let mut rest = Writer::new();
+        if let Some(Snapshot(date)) = last_deletion {
+            rest.u8(DATED);
+            rest.varint(date);
+        }
+        rest.raw(&positions);
+        Self { hash, rest: rest.into_bytes() }
+    }
+}
+
+impl From<CodedDigest> for TrimmedDigest {
+    fn from(CodedDigest { hash, rest }: CodedDigest) -> Self {
+        let mut input = Reader::new(&rest);
+        let date = (input.u8() == Ok(DATED)).then(|| input.varint().ok()).flatten();
+        let start = date.map_or(0, |_| rest.len() - input.remaining());
+        Self { hash, positions: rest[start..].into(), last_deletion: date.map(Snapshot) }
+    }
 }
 
 impl TrimmedDigest {
@@ -48,7 +85,11 @@ impl TrimmedDigest {
     fn of_digest(saved: Digest, rows: usize, remaining: Digest, positions: Box<[u8]>) -> Self {
         let hashed =
             [&saved.0[..], &(rows as u64).to_le_bytes(), &remaining.0, &positions].concat();
-        Self { hash: xxh3_128(&hashed).to_le_bytes(), positions }
+        Self { hash: xxh3_128(&hashed).to_le_bytes(), positions, last_deletion: None }
+    }
+
+    pub(crate) fn with_last_deletion(self, last_deletion: Option<Snapshot>) -> Self {
+        Self { last_deletion, ..self }
     }
 
     /// What stands for all of it.
@@ -57,12 +98,14 @@ impl TrimmedDigest {
     }
 
     pub(crate) fn read(input: &mut Reader) -> Result<Self> {
-        Ok(Self { hash: input.raw(16)?.as_chunks().0[0], positions: input.bytes()?.into() })
+        Ok(CodedDigest { hash: input.raw(16)?.as_chunks().0[0], rest: input.bytes()?.into() }
+            .into())
     }
 
     pub(crate) fn write(&self, out: &mut Writer) {
-        out.raw(&self.hash);
-        out.bytes(&self.positions);
+        let CodedDigest { hash, rest } = self.clone().into();
+        out.raw(&hash);
+        out.bytes(&rest);
     }
 
     /// The digest of a batch of which no row remains.
@@ -103,6 +146,11 @@ impl BatchCopy {
         self.trimmed.is_some() && Reader::new(&self.bytes).row_count() == Ok(0)
     }
 
+    /// The last `DELETE` that took some of its rows and left others, if its digest says.
+    pub fn last_deletion(&self) -> Option<Snapshot> {
+        self.trimmed.as_ref()?.last_deletion
+    }
+
     /// Where the rows of a verified copy, which has so many, stood among those that were saved. Without
     /// a key they are only numbered in their order.
     pub fn positions(&self, rows: usize) -> Result<Vec<u32>> {
@@ -117,7 +165,8 @@ impl BatchCopy {
     pub fn is_verified_by(&self, table: &Table, saved: Digest, rows: &RecordBatch) -> bool {
         match &self.trimmed {
             Some(agreed) => {
-                *agreed == TrimmedDigest::with_positions(saved, rows, agreed.positions.clone())
+                agreed.hash
+                    == TrimmedDigest::with_positions(saved, rows, agreed.positions.clone()).hash
             }
             None => saved.is_verified_by(tallyfold_codec::digest(&table.stored_form(rows.clone()))),
         }
@@ -135,7 +184,8 @@ pub fn are_right(
     Ok(match trimmed {
         Some(agreed) => {
             let (count, digest) = (rows.count()?, rows.digest(&schema, 0)?);
-            *agreed == TrimmedDigest::of_digest(saved, count, digest, agreed.positions.clone())
+            agreed.hash
+                == TrimmedDigest::of_digest(saved, count, digest, agreed.positions.clone()).hash
         }
         None => saved.is_verified_by(rows.digest(&schema, table.original_width())?),
     })
@@ -159,6 +209,20 @@ mod tests {
         let columns =
             columns.iter().map(|it| ("", Arc::new(Int64Array::from(it.to_vec())) as ArrayRef));
         TrimmedDigest::of(Digest([saved; 16]), &RecordBatch::try_from_iter(columns).unwrap())
+    }
+
+    #[test]
+    fn a_date_comes_back_and_a_digest_without_one_keeps_its_first_layout() {
+        for positions in [Vec::new(), runs::encode(&[0, 1, 5])] {
+            let first_layout = postcard::to_stdvec(&([7u8; 16], &positions)).unwrap();
+            let undated: TrimmedDigest = postcard::from_bytes(&first_layout).unwrap();
+            assert_eq!((&*undated.positions, undated.last_deletion), (&positions[..], None));
+            assert_eq!(postcard::to_stdvec(&undated).unwrap(), first_layout);
+
+            let (dated, mut out) = (undated.with_last_deletion(Some(Snapshot(300))), Writer::new());
+            dated.write(&mut out);
+            assert_eq!(TrimmedDigest::read(&mut Reader::new(&out.into_bytes())), Ok(dated));
+        }
     }
 
     #[test]

@@ -2,7 +2,10 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, OnceLock, atomic::AtomicU64},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, AtomicU64},
+    },
 };
 
 use parking_lot::Mutex;
@@ -26,6 +29,8 @@ pub struct StoreContext {
     pub tables: OnceLock<Tables>,
     /// See [`crate::Store::end_earlier_incarnations`].
     pub earlier_incarnations_end: OnceLock<Snapshot>,
+    /// See [`crate::Store::date_trimmed_digests`].
+    pub dates_digests: AtomicBool,
     /// Held while a large batch is decoded for its verification.
     pub verifying: Mutex<()>,
     /// The folders of removed shards that may still be on the disk.
@@ -71,6 +76,7 @@ impl StoreContext {
             config,
             tables: Default::default(),
             earlier_incarnations_end: Default::default(),
+            dates_digests: Default::default(),
             verifying: Default::default(),
             undeleted: Default::default(),
             damage_found: Default::default(),

@@ -17,7 +17,7 @@
 //! | --- | --- |
 //! | `store`, `recovery` | all shards of one node, as others see them and as a start finds them |
 //! | `maintenance` | a shard's tasks, which drive the next row |
-//! | `reader`, `compaction`, `erasure`, `quarantine`, `shipping`, `resolver` | what is done with a shard |
+//! | `reader`, `compaction`, `alignment`, `erasure`, `quarantine`, `shipping`, `resolver` | what is done with a shard |
 //! | `masks`, `blocks`, `key_lookup`, `kept_rows` | how its rows are read, less those that do not count |
 //! | `shard` | a shard, put together from the next row |
 //! | `segment_set`, `wal`, `mark`, `notice` | each kind of file in a shard's folder, with its locks |
@@ -28,6 +28,7 @@
 //! This crate must not know about the network: others bring it entries, missing copies, and the
 //! segments of other replicas (`shipping`).
 
+mod alignment;
 mod allowance;
 mod batch;
 mod batch_copy;
@@ -59,6 +60,7 @@ mod morsels;
 mod notice;
 mod open_files;
 mod parity;
+mod peers;
 mod quarantine;
 mod reader;
 mod recovery;
@@ -81,14 +83,16 @@ mod superseded;
 mod taken;
 mod wal;
 
+pub use alignment::SegmentSpans;
 pub use batch::Wanted;
 pub use batch_copy::{BatchCopy, CopyHash, TrimmedDigest};
 pub use blobs::Blobs;
 pub use config::StoreConfig;
 pub use context::Tables;
-pub use erasure::{Peers, TrimCheck, TrimVerdict};
+pub use erasure::{TrimCheck, TrimVerdict};
 pub use erasure_progress::Erasure;
 pub use morsels::Morsels;
+pub use peers::Peers;
 pub use reader::{Scan, ShardReader};
 pub use recovery::has_shards;
 pub use remains::Hole;

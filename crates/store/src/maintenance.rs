@@ -1,5 +1,5 @@
 //! A shard's tasks. One saves copies, in groups. Another reviews the quarantine, erases, flushes, compacts
-//! and frees the log. A keyed shard also has its [resolver](crate::resolver).
+//! and frees the log. A third announces new segments. A keyed shard also has its [resolver](crate::resolver).
 
 use std::{
     sync::{
@@ -17,15 +17,17 @@ use tokio::{
 };
 
 use crate::{
+    alignment,
     batch_copy::CopyHash,
     burst::{Burst, Phase},
     compaction::write_units,
     config::StoreConfig,
     context::StoreContext,
-    erasure::{Eraser, SharedPeers, Trimming},
+    erasure::{Eraser, Trimming},
     folder::{Folder, unless_gone},
     log::LogCopy,
     lull::Lull,
+    peers::SharedPeers,
     quarantine::Quarantine,
     recovery::ROOT,
     resolver::keep_resolved,
@@ -51,8 +53,14 @@ pub struct Put {
 /// Serves a shard until it is removed, and then deletes its files.
 pub async fn serve(shard: Arc<LocalShard>, peers: SharedPeers, puts: mpsc::UnboundedReceiver<Put>) {
     let saved_bytes = AtomicU64::new(0);
-    tokio::join!(biased; save(&shard, puts, &saved_bytes), keep_up(&shard, peers, &saved_bytes), keep_resolved(&shard));
     let folder = &shard.folder;
+    tokio::join!(
+        biased;
+        save(&shard, puts, &saved_bytes),
+        keep_up(&shard, &peers, &saved_bytes),
+        keep_resolved(&shard),
+        folder.removed.run_until_cancelled(alignment::keep_announcing(&shard, &peers)),
+    );
     let delete = || {
         let job = folder.clone();
         folder.context.host.io(move || {
@@ -93,7 +101,7 @@ async fn save(
     }
 }
 
-async fn keep_up(shard: &Arc<LocalShard>, peers: SharedPeers, saved_bytes: &AtomicU64) {
+async fn keep_up(shard: &Arc<LocalShard>, peers: &SharedPeers, saved_bytes: &AtomicU64) {
     let folder = &shard.folder;
     let due = || async {
         folder.may_need_maintenance.notified().await;
@@ -103,7 +111,7 @@ async fn keep_up(shard: &Arc<LocalShard>, peers: SharedPeers, saved_bytes: &Atom
     let (mut burst, mut stepped) = (Burst::default(), Instant::now());
     let mut config = staggered(folder);
     let mut quarantine = Quarantine::new(shard.clone());
-    let mut eraser = Eraser::new(shard.clone(), peers);
+    let mut eraser = Eraser::new(shard.clone(), peers.clone());
     while folder.removed.run_until_cancelled(due()).await.is_some() {
         let commit = folder.shard_state.lock().changed(Snapshot(u64::MAX));
         let is_quiet = lull.step(commit, || folder.context.host.random());
@@ -115,10 +123,19 @@ async fn keep_up(shard: &Arc<LocalShard>, peers: SharedPeers, saved_bytes: &Atom
         let elapsed = std::mem::replace(&mut stepped, Instant::now()).elapsed();
         let phase = burst.step(saved_bytes.swap(0, Relaxed), elapsed, is_quiet);
         let usual = &folder.context.config;
+        let consult_peers = async |sizes: &StoreConfig, is_quiet| {
+            let due = folder.shard_state.lock().compaction_candidate(sizes, is_quiet);
+            // What has failed may be the large compaction that their segments call for.
+            if let Some(span) = due.filter(|_| !was_failing) {
+                alignment::consult(folder, peers, span).await;
+            }
+        };
         let done = if phase != Phase::Outside && may_pack_once(shard).await {
             let (large, has_ended) = (usual.for_burst(), phase == Phase::Ending);
+            consult_peers(&large, has_ended).await;
             do_chores(shard, &mut eraser, &mut large.clone(), &large, has_ended, || false).await
         } else {
+            consult_peers(&config, is_quiet).await;
             // Small flushes that cannot keep up would never end, and so hide the burst.
             let must_pause = || !is_quiet && burst.may_begin(saved_bytes.load(Relaxed));
             do_chores(shard, &mut eraser, &mut config, usual, is_quiet, must_pause).await

@@ -5,7 +5,10 @@
 //! goes back gives snapshots out again, so the file lists where each of the ledger's timelines had
 //! ended by then. The list is there twice. If it is lost all the same, the shard only vouches for less.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use parking_lot::Mutex;
 use tallyfold_model::{Result, Snapshot, Span};
@@ -34,8 +37,8 @@ pub struct Notice {
 struct Order {
     erasing: Snapshot,
     timeline_ids: TimelineIds,
-    /// See [`Notice::last_deletion`].
-    last_deletion: Snapshot,
+    /// See [`Notice::last_undated_deletion`].
+    last_undated_deletion: Snapshot,
 }
 
 impl Order {
@@ -58,10 +61,11 @@ impl Notice {
     pub fn recover(&self, paths: &[String]) {
         for path in paths {
             if let Some(erasing) = snapshot_in_name(path, PREFIX) {
-                let (timeline_ids, last_deletion) = self.read(path).unwrap_or_default();
+                let (timeline_ids, last_undated_deletion) = self.read(path).unwrap_or_default();
                 let mut on_disk = self.on_disk.lock();
                 on_disk.include(erasing, &timeline_ids);
-                on_disk.last_deletion = on_disk.last_deletion.max(last_deletion.unwrap_or(erasing));
+                on_disk.last_undated_deletion =
+                    on_disk.last_undated_deletion.max(last_undated_deletion.unwrap_or(erasing));
             }
         }
     }
@@ -81,10 +85,10 @@ impl Notice {
         self.on_disk.lock().erasing.max(marked)
     }
 
-    /// The last removal that may have taken only some of a batch's rows. Later ones have taken whole batches.
-    pub fn last_deletion(&self) -> Snapshot {
+    /// The last removal that may have taken only some of a batch's rows, without a date in its digest.
+    pub fn last_undated_deletion(&self) -> Snapshot {
         let (erasing, on_disk) = (self.erasing(), self.on_disk.lock());
-        if on_disk.erasing < erasing { erasing } else { on_disk.last_deletion }
+        if on_disk.erasing < erasing { erasing } else { on_disk.last_undated_deletion }
     }
 
     /// The timelines that have led to the last removal.
@@ -116,8 +120,14 @@ impl Notice {
         due.include(erasing, &self.ordered.lock());
         if former.erasing < erasing {
             let new = Span { after: former.erasing, through: erasing };
-            let last = self.folder.shard_state.lock().removals.last_deletion_in(new);
-            due.last_deletion = last.unwrap_or(former.last_deletion);
+            let dates_digests = self.folder.context.dates_digests.load(Relaxed);
+            let last = self
+                .folder
+                .shard_state
+                .lock()
+                .removals
+                .last_undated_deletion_in(new, dates_digests);
+            due.last_undated_deletion = last.unwrap_or(former.last_undated_deletion);
         }
         (due != former).then_some((former, due))
     }
@@ -127,7 +137,7 @@ impl Notice {
         let (folder, _alone) = (&self.folder, self.writing.lock());
         let Some((former, due)) = self.change_for(erasing) else { return Ok(()) };
         let path = |order: &Order| format!("{}/{PREFIX}{}", folder.path, order.erasing);
-        let list = postcard::to_stdvec(&(&due.timeline_ids, due.last_deletion))
+        let list = postcard::to_stdvec(&(&due.timeline_ids, due.last_undated_deletion))
             .expect("plain data can be serialized");
         let mut file = Vec::new();
         (0..2).for_each(|_| Framing::new(&path(&due), FORMAT).append(&mut file, 0, &[&list]));

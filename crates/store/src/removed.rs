@@ -238,7 +238,7 @@ impl Removed {
 
     /// A batch's copy without its removed rows.
     pub fn trimmed_copy(&self, batch: &Batch, copy: &[u8]) -> Result<Bytes> {
-        encode(&self.survivors(batch, copy, &mut Vec::new())?)
+        encode(&self.survivors(batch, copy, &mut Vec::new())?.rows)
     }
 
     /// The copy of a batch that has no rows left.
@@ -252,11 +252,14 @@ impl Removed {
         batch: &Batch,
         copy: &[u8],
         positions: &mut Vec<u32>,
-    ) -> Result<RecordBatch> {
+    ) -> Result<Survivors> {
         let schema = self.schema()?;
         if self.has_whole(batch) {
             positions.clear();
-            return Ok(RecordBatch::new_empty(schema.clone()));
+            return Ok(Survivors {
+                rows: RecordBatch::new_empty(schema.clone()),
+                last_deletion: None,
+            });
         }
         // A copy lacks the columns that were added to its table later.
         let width = Reader::new(copy).column_count()?;
@@ -283,6 +286,14 @@ pub fn undeleted(
     let filters = deletions.filter_map(|deletion| Filter::new(&deletion, 0, compile.clone()));
     let schema = rows.schema();
     surviving(rows, &schema, &Vec::from_iter(filters.map(Arc::new)), &mut Vec::new())
+        .map(|it| it.rows)
+}
+
+/// What some removals leave of a batch.
+pub struct Survivors {
+    pub rows: RecordBatch,
+    /// The last of the deletions with a predicate that has taken any row.
+    pub last_deletion: Option<Snapshot>,
 }
 
 fn surviving(
@@ -290,7 +301,8 @@ fn surviving(
     schema: &SchemaRef,
     filters: &[Arc<Filter>],
     positions: &mut Vec<u32>,
-) -> Result<RecordBatch> {
+) -> Result<Survivors> {
+    let mut last_deletion = None;
     for filter in filters {
         let Condition { test, .. } = filter.survives()?;
         let columns = test.columns().iter().map(|&column| {
@@ -299,6 +311,9 @@ fn surviving(
         });
         let survives = test.apply(columns.collect(), rows.num_rows())?;
         let survives = survives.as_boolean();
+        if survives.true_count() < rows.num_rows() {
+            last_deletion = last_deletion.max(Some(filter.snapshot()));
+        }
         let mut each_survives = survives.iter();
         positions.retain(|_| each_survives.next() == Some(Some(true)));
         // A column that was added later takes no memory until it is copied.
@@ -312,7 +327,7 @@ fn surviving(
         rows =
             RecordBatch::try_new_with_options(rows.schema(), columns, &count).map_err(internal)?;
     }
-    Ok(rows)
+    Ok(Survivors { rows, last_deletion })
 }
 
 fn encode(rows: &RecordBatch) -> Result<Bytes> {

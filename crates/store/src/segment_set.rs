@@ -38,19 +38,22 @@ pub struct SegmentSet {
     /// The span that is being flushed or compacted. Whoever names, mends or deletes a segment holds
     /// this lock meanwhile. It is not held while rows are coded.
     pub span_in_compaction: tokio::sync::Mutex<Option<Span>>,
+    /// Wakes the task that [announces](crate::alignment) new segments.
+    pub added: tokio::sync::Notify,
     /// The segments whose parity is missing or damaged, by the ends of their spans.
     without_parity: Mutex<BTreeSet<Snapshot>>,
 }
 
 impl SegmentSet {
     pub fn new(folder: Arc<Folder>, wal: Arc<Wal>, notice: Arc<Notice>) -> Self {
-        let (span_in_compaction, without_parity) = Default::default();
+        let (span_in_compaction, added, without_parity) = Default::default();
         Self {
             mark: Mark::new(folder.clone()),
             folder,
             wal,
             notice,
             span_in_compaction,
+            added,
             without_parity,
         }
     }
@@ -73,7 +76,9 @@ impl SegmentSet {
             let mut shard_state = self.folder.shard_state.lock();
             shard_state.mark_thin_segments();
             let to_trim = to_trim.filter(|&span| shard_state.can_compact(span));
-            let span = to_trim.or_else(|| shard_state.compaction_candidate(config, is_quiet));
+            let span = to_trim
+                .or_else(|| shard_state.take_span_to_align(&self.folder.context.config))
+                .or_else(|| shard_state.compaction_candidate(config, is_quiet));
             span.map(|span| (span, shard_state.watermark()))
         };
         self.empty_trash().map(|()| chosen)
@@ -149,6 +154,7 @@ impl SegmentSet {
         shard_state.trash.retain(|path| *path != segment.path);
         if shard_state.erasure().clean == clean {
             shard_state.install_segment(segment);
+            self.added.notify_one();
         } else {
             shard_state.quarantine.add(segment.path.clone(), segment.span());
         }

@@ -8,7 +8,7 @@
 
 **Fix.** The notice of an erasure now ends with the last deletion that had a predicate, which earlier releases pass over. If the ledger remembers that, the forgotten removals took only whole batches, and every copy that has rows is taken back.
 
-**Still open.** If the forgotten removal is itself a `DELETE`, all trimmed copies of its partitions are refused as before. Telling them apart needs a snapshot in each trimmed digest, which is in segments, logs and three messages. A list of trimmed batches beside the notice would not do, since trimmed copies also arrive from peers.
+A forgotten `DELETE` has [its own fix](forgotten-delete-costs-other-batches.md).
 
 **Test.** `a_forgotten_retraction_costs_no_batch_that_an_earlier_deletion_has_trimmed`.
 

@@ -1,13 +1,13 @@
 # replicas/unlike-damage-is-not-mended
 
-**Open.** Two replicas each lose more of a segment than its parity mends, in different places, and the third loses its disk. If the two had flushed different spans, the batches of the damaged tiles are lost. An independent check of storage and replication found it.
+**Found by** an independent check of storage and replication.
 
-**Cause.** A flaw costs all the batches of a tile, and pages are exchanged only between equal files.
+**Showed.** Two replicas each lost more of a segment than its parity mends, in different places, and the third lost its disk. The two had flushed different spans, and the batches of the damaged tiles were lost.
 
-**Considered, not built.**
+**Cause.** A flaw costs all the batches of a tile, and pages are exchanged only between equal files. Each replica cut its segments by its own clock and its own chance.
 
-- Cutting segments where the ledger says. An idle shard flushes when its own batches stop, so every replica would have to cut wherever any might have paused, or the ledger would have to order each flush and merge.
-- Searching a peer's file for the bytes of a bad page. That works only for columns that neither file has compressed, as in the case, and would mend little else.
-- A checksum for each part of a tile, and repair by rows. That is a new format of segments.
+**Fix.** Replicas tell each other their spans, and [come to the same ones](../../equal-segments.md).
 
-**Test.** The case `replicas/unlike-damage-is-not-mended` is expected to fail.
+**Test.** The case, `two_replicas_that_flushed_different_spans_mend_each_other` and `a_segment_has_the_same_bytes_whatever_it_was_merged_from`.
+
+**Cost.** Up to four small calls for each segment, and one more compaction where replicas have flushed while cut off from each other.

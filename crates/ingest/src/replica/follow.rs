@@ -13,7 +13,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
 use tallyfold_ledger::{Cursor, Fences, Progress, Tail, Update};
-use tallyfold_model::{Catalog, PartitionId, Shard, Snapshot, Span, Table, TableId};
+use tallyfold_model::{Catalog, PartitionId, Shard, Snapshot, Span, Table, TableId, Version};
 use tallyfold_store::RemovalNews;
 
 use super::{Replica, View};
@@ -99,6 +99,9 @@ impl Replica {
         self.dictionaries.expire(shard, table.limit);
         self.store.give_up(shard, &table.losses);
         let Some(removals) = self.follower.removals(table.id) else { return };
+        if self.net.versions().has(Version::V11) {
+            self.store.date_trimmed_digests();
+        }
         self.store
             .note_timeline_ids(shard, self.follower.timeline_ids_leading_to(removals.erasing));
         self.dictionaries.erase(shard, removals.erasing);

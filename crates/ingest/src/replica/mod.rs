@@ -8,6 +8,7 @@ mod absent_keys;
 mod deltas;
 mod disk;
 mod follow;
+mod peers;
 mod quarantine;
 mod released;
 mod remains;
@@ -20,7 +21,6 @@ mod serve;
 mod shipping;
 mod summaries;
 mod throttle;
-mod trim_checks;
 
 use std::{
     collections::BTreeSet,
@@ -110,7 +110,7 @@ impl Replica {
     ) -> Arc<Self> {
         let ledger = follower.clone();
         store.verify_by(Box::new(move |table| ledger.catalog().tables.get(&table).cloned()));
-        trim_checks::connect(&store, &net, &follower);
+        peers::connect(&store, &net, &follower);
         let replica = Arc::new(Self {
             host: host.clone(),
             net,

@@ -108,10 +108,14 @@ impl Replica {
                 let mut copies = store.read(shard, wanted, Fetch::PAGE_BYTES).await;
                 let (mut trimmed, timeline_ids) =
                     (store.trimmed_through(shard), store.timeline_ids(shard));
-                // A forgotten retraction or truncation has harmed only the batches that it has emptied.
-                if follower.shared_with(&timeline_ids) < trimmed {
-                    trimmed = store.last_deletion(shard);
-                    copies.iter_mut().for_each(|copy| drop(copy.take_if(|it| it.is_emptied())));
+                // A forgotten removal has harmed only the batches that it has emptied or dated.
+                let shared = follower.shared_with(&timeline_ids);
+                if shared < trimmed {
+                    for copy in &mut copies {
+                        copy.take_if(|it| it.is_emptied() || it.last_deletion() > Some(shared));
+                    }
+                    let dates = copies.iter().flatten().filter_map(BatchCopy::last_deletion);
+                    trimmed = dates.fold(store.last_undated_deletion(shard), Snapshot::max);
                 }
                 Ok(Page { copies, clean: store.erasure(shard).clean, trimmed, timeline_ids })
             }

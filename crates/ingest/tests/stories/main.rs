@@ -1,5 +1,6 @@
 //! Stories of batches and their copies, on a paused clock.
 
+mod alignment;
 mod beats;
 mod clock_gap;
 mod cluster;

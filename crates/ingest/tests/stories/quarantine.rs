@@ -678,3 +678,17 @@ async fn a_forgotten_retraction_costs_no_batch_that_an_earlier_deletion_has_trim
     cluster.controller(0).give_up("t", 1).await.unwrap();
     assert_come_back(&cluster, 1..BATCHES).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_forgotten_deletion_costs_only_the_batches_that_it_has_trimmed() {
+    let mut cluster = past_with_negative_row().await;
+    erase_and_forget(&cluster, delete_negatives(&cluster).await).await;
+    cluster.save_csv(0, BATCHES + 1, "v\n8\n-2").await.unwrap();
+    seconds(1).await;
+    let voters = back_up(&cluster);
+    erase(&cluster, delete_negatives(&cluster).await).await;
+    let disk = go_back(&mut cluster, voters).await;
+    start_outsider(&mut cluster, disk).await;
+    assert_eq!(rows_taken_back(&cluster).await, Some(1));
+    assert!(cluster.fetch(0, BATCHES + 1).await.is_err());
+}

@@ -13,13 +13,8 @@
 //! not trimmed unless another peer agrees. One that no peer within reach holds is planned a second time
 //! on this node, as is everything on a sole replica. If there are peers and none answers, the erasure waits.
 
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, OnceLock},
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Error, NodeId, Result, Shard, Snapshot, Span};
@@ -29,23 +24,17 @@ use tokio::{
 };
 
 use super::plan::{Outcome, OutcomeHash, TrimPlan, TrimPlanner};
-use crate::{batch::Position, folder::Folder, shard::LocalShard};
+use crate::{
+    batch::Position,
+    folder::Folder,
+    peers::{Peers, SharedPeers},
+    shard::LocalShard,
+};
 
 /// How long a peer holds a request while its own plan is unfinished.
 const HOLD: Duration = Duration::from_secs(1);
 /// A peer that has not finished by then may have a disk that hangs, and another is asked.
 const PATIENCE: Duration = Duration::from_secs(600);
-
-/// The other holders of a store's shards.
-pub trait Peers: Send + Sync {
-    /// Those of one shard, best first.
-    fn of(&self, shard: Shard) -> Vec<NodeId>;
-    /// Has one of them call [`crate::Store::check_trim`].
-    fn ask(&self, peer: NodeId, check: TrimCheck) -> BoxFuture<'_, Result<TrimVerdict>>;
-}
-
-/// A store learns its peers after it has opened its shards.
-pub type SharedPeers = Arc<OnceLock<Box<dyn Peers>>>;
 
 /// Asks a peer what the removals through a snapshot leave of the batches of a span.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,7 +91,7 @@ impl PlansForPeers {
         let Self(plans) = self;
         let Step::Compare(theirs) = step else {
             let planner = TrimPlanner::new(shard, subject.span, subject.erasing)?;
-            let plan = async move { Ok(planner.plan().await?.outcome) };
+            let plan = async move { Ok(planner.plan().await?.outcome.undated()) };
             plans.lock().insert(peer, (subject, in_background(&shard.folder, plan)));
             return Ok(TrimVerdict::Working);
         };
@@ -142,7 +131,7 @@ pub async fn agreed_plan(
             Some(tally) => tally,
             None => tally.insert(Tally::of(planner.plan().await?)),
         };
-        match peer.compare(tally.plan.outcome.hash()).await {
+        match peer.compare(tally.plan.outcome.undated().hash()).await {
             Ok(TrimVerdict::Same) => tally.unconfirmed.0.clear(),
             Ok(TrimVerdict::Other(theirs)) => tally.compare(&theirs),
             Ok(TrimVerdict::Working) | Err(_) => continue,
@@ -158,7 +147,7 @@ pub async fn agreed_plan(
         None => return Err(Error::unavailable("no other holder can check an erasure for now")),
     };
     if !tally.unconfirmed.0.is_empty() && !tally.is_contradicted() {
-        tally.compare(&planner.plan().await?.outcome);
+        tally.compare(&planner.plan().await?.outcome.undated());
     }
     match tally.unconfirmed.0.first_key_value() {
         None => Ok(tally.plan),
@@ -203,7 +192,12 @@ struct Tally {
 
 impl Tally {
     fn of(plan: TrimPlan) -> Self {
-        Self { unconfirmed: plan.outcome.clone(), plan, contradicted: Vec::new(), has_reply: false }
+        Self {
+            unconfirmed: plan.outcome.undated(),
+            plan,
+            contradicted: Vec::new(),
+            has_reply: false,
+        }
     }
 
     fn compare(&mut self, other: &Outcome) {

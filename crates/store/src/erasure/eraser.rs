@@ -9,10 +9,10 @@ use tallyfold_model::{Error, Result, Snapshot, Span};
 use tokio::{sync::oneshot, time::timeout};
 
 use super::{
-    agreement::{SharedPeers, agreed_plan, in_background},
+    agreement::{agreed_plan, in_background},
     plan::TrimPlan,
 };
-use crate::{log::LogCopy, shard::LocalShard, shard_state::Step};
+use crate::{log::LogCopy, peers::SharedPeers, shard::LocalShard, shard_state::Step};
 
 /// How long maintenance waits for a plan, before it sees to its other work.
 const PLAN_WAIT: Duration = Duration::from_secs(1);

@@ -22,7 +22,7 @@ mod eraser;
 mod plan;
 
 pub use self::{
-    agreement::{Peers, PlansForPeers, SharedPeers, TrimCheck, TrimVerdict},
+    agreement::{PlansForPeers, TrimCheck, TrimVerdict},
     eraser::{Eraser, Trimming},
     plan::TrimPlan,
 };

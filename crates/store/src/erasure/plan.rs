@@ -3,7 +3,10 @@
 //! A replica plans its own trimming this way, and so does the peer that checks it. The two need not have
 //! the same files, nor have come equally far: the [`Outcome`] depends only on the rows and the removals.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use serde::{Deserialize, Serialize};
 use tallyfold_codec::Reader;
@@ -14,7 +17,7 @@ use crate::{
     batch::{Batch, Position},
     batch_copy::{BatchCopy, TrimmedDigest},
     log::Place,
-    removed::{Locations, Removed},
+    removed::{Locations, Removed, Survivors},
     removed_search::{may_match, uncached_filters_by_unit},
     runs,
     segment_handle::Segment,
@@ -32,6 +35,12 @@ pub struct Outcome(pub(crate) BTreeMap<Position, Option<TrimmedDigest>>);
 pub type OutcomeHash = [u8; 16];
 
 impl Outcome {
+    /// What two replicas must agree on. One of them may have trimmed a batch before digests had dates.
+    pub(super) fn undated(&self) -> Self {
+        let undated = |digest: &TrimmedDigest| digest.clone().with_last_deletion(None);
+        Self(self.0.iter().map(|(&batch, digest)| (batch, digest.as_ref().map(undated))).collect())
+    }
+
     pub(super) fn hash(&self) -> OutcomeHash {
         xxh3_128(&postcard::to_stdvec(self).expect("plain data can be serialized")).to_le_bytes()
     }
@@ -43,6 +52,7 @@ pub struct TrimPlan {
     /// What remains of each batch that still has removed rows on this disk.
     pub remainders: BTreeMap<Position, Remainder>,
     pub removed: Removed,
+    dates_digests: bool,
 }
 
 /// What a segment's list says of a batch once it is trimmed, besides its digest.
@@ -71,7 +81,8 @@ impl TrimPlan {
             Some(_) => copy.positions(stored_rows)?,
             None => Vec::new(),
         };
-        let survivors = self.removed.survivors(batch, &copy.bytes, &mut positions)?;
+        let Survivors { rows: survivors, last_deletion } =
+            self.removed.survivors(batch, &copy.bytes, &mut positions)?;
         if survivors.num_rows() < stored_rows {
             let positions = (!positions.is_empty()).then(|| runs::encode(&positions));
             let digest = TrimmedDigest::with_positions(
@@ -79,6 +90,9 @@ impl TrimPlan {
                 &survivors,
                 positions.unwrap_or_default().into(),
             );
+            let is_dated = self.dates_digests && survivors.num_rows() > 0;
+            let last_deletion = last_deletion.max(copy.last_deletion()).filter(|_| is_dated);
+            let digest = digest.with_last_deletion(last_deletion);
             let keys = ZoneMap::of(table, &survivors).keys;
             self.note(batch, Remainder { rows: survivors.num_rows() as u32, keys }, digest);
         }
@@ -135,7 +149,9 @@ impl TrimPlanner {
 
     fn read_all(&self) -> Result<TrimPlan> {
         let (outcome, remainders) = Default::default();
-        let mut plan = TrimPlan { outcome, remainders, removed: self.removed.clone() };
+        let dates_digests = self.shard.folder.context.dates_digests.load(Relaxed);
+        let mut plan =
+            TrimPlan { outcome, remainders, removed: self.removed.clone(), dates_digests };
         for segment in &self.segments {
             self.read_segment(&Source::open(&self.shard.folder, segment)?, &mut plan)?;
         }

@@ -10,6 +10,7 @@
 //! so it is fetched and served like any other until the segment has been written anew. If a whole
 //! segment cannot be read, it is in [`quarantine`], and the cursor goes back to where it began.
 
+mod alignment;
 mod erasure;
 mod expiry;
 mod losses;
@@ -26,13 +27,13 @@ use std::{
 
 use tallyfold_model::{Attempt, KeySet, LostBatches, RetentionWatermark, Snapshot, Span};
 
+use self::{alignment::Alignment, quarantine::QuarantinedFiles, removals::KnownRemovals};
 pub use self::{
     erasure::{ErasureState, Step},
     losses::is_given_up,
     quarantine::Readmission,
     removals::Rivals,
 };
-use self::{quarantine::QuarantinedFiles, removals::KnownRemovals};
 use crate::{
     batch::{Batch, CopyName, Listed, Listing, Position, Wanted, positions},
     log::Place,
@@ -88,6 +89,7 @@ pub struct ShardState {
     doubtful: BTreeSet<Snapshot>,
     pub removals: KnownRemovals,
     pub erasure: ErasureState,
+    pub alignment: Alignment,
     /// Whether the ledger has been heard in this incarnation. Until then, expired batches may be
     /// back.
     pub is_fed: bool,
@@ -350,6 +352,7 @@ impl ShardState {
         }
         self.quarantine.segments.remove(&segment.path);
         self.doubt_if_touched(&segment);
+        self.alignment.note_unannounced(segment.span().after);
         self.segments.insert(segment.span().through, Arc::new(segment));
         self.pass_segments();
         // The watermark may have risen while it was being written.

@@ -89,11 +89,6 @@ impl ShardState {
     /// The span of the most segments that should be merged, from the first on. The largest of them
     /// must be a small share of the whole, so that each rewrite of a row moves it up a tier.
     fn merge_from(&self, segments: &[&Arc<Segment>], config: &StoreConfig) -> Option<Span> {
-        let most_batches = MERGED_SIZE.saturating_mul(config.segment_batches as u64);
-        let most_weight = MERGED_SIZE.saturating_mul(config.block_rows as u64);
-        let fullness = |batches: u64, weight: u64| {
-            f64::max(batches as f64 / most_batches as f64, weight as f64 / most_weight as f64)
-        };
         let mut batches = 0u64;
         let mut weight = 0u64;
         let mut largest = 0.0;
@@ -103,8 +98,8 @@ impl ShardState {
             let span = Span { after: segments[0].span().after, ..metadata.span };
             batches = batches.saturating_add(metadata.batches);
             weight = weight.saturating_add(metadata.weight);
-            largest = fullness(metadata.batches, metadata.weight).max(largest);
-            let total = fullness(batches, weight);
+            largest = fullness(metadata.batches, metadata.weight, config).max(largest);
+            let total = fullness(batches, weight, config);
             if largest >= 0.5 || total > 1.0 || self.loose(span).next().is_some() {
                 break;
             }
@@ -117,4 +112,11 @@ impl ShardState {
         }
         best
     }
+}
+
+/// The share of the largest merged segment that so many batches of this weight take.
+pub(super) fn fullness(batches: u64, weight: u64, config: &StoreConfig) -> f64 {
+    let most_batches = MERGED_SIZE.saturating_mul(config.segment_batches as u64);
+    let most_weight = MERGED_SIZE.saturating_mul(config.block_rows as u64);
+    f64::max(batches as f64 / most_batches as f64, weight as f64 / most_weight as f64)
 }

@@ -11,8 +11,9 @@ use tokio::{sync::oneshot, time::timeout};
 
 use super::Store;
 use crate::{
-    erasure::{Peers, TrimCheck, TrimVerdict},
+    erasure::{TrimCheck, TrimVerdict},
     erasure_progress::Erasure,
+    peers::Peers,
     removed::Filter,
     shard_state::ShardState,
 };
@@ -31,9 +32,16 @@ impl Store {
         self.local(shard).map(|local| local.notice.erasing()).unwrap_or_default()
     }
 
-    /// The last of those removals that may have left a batch some of its rows.
-    pub fn last_deletion(&self, shard: Shard) -> Snapshot {
-        self.local(shard).map(|local| local.notice.last_deletion()).unwrap_or_default()
+    /// The last of those removals that may have left a batch some of its rows, and a digest without a
+    /// [date](crate::BatchCopy::last_deletion).
+    pub fn last_undated_deletion(&self, shard: Shard) -> Snapshot {
+        self.local(shard).map(|local| local.notice.last_undated_deletion()).unwrap_or_default()
+    }
+
+    /// Gives each batch that is trimmed from now on a [date](crate::BatchCopy::last_deletion), which
+    /// releases before version 11 cannot read.
+    pub fn date_trimmed_digests(&self) {
+        self.context.dates_digests.store(true, std::sync::atomic::Ordering::Relaxed);
     }
 
     /// Takes in how far each of the ledger's timelines had come at the last removal that is to be

@@ -7,6 +7,7 @@ use tallyfold_model::{Attempt, Digest, Entry, Result, Shard, Snapshot, Span};
 
 use super::Store;
 use crate::{
+    alignment::SegmentSpans,
     batch::Wanted,
     batch_copy::BatchCopy,
     blobs::Blobs,
@@ -155,6 +156,11 @@ impl Store {
             sound.map(|segment| Offer::of(segment)).collect()
         };
         self.inspect(shard, offers).unwrap_or_default()
+    }
+
+    /// Takes in where another holder has cut its segments, and says where this one has.
+    pub fn exchange_spans(&self, theirs: &SegmentSpans) -> Vec<Span> {
+        self.folder(theirs.shard).map(|folder| theirs.answer(&folder)).unwrap_or_default()
     }
 
     /// Some bytes of a segment's file, unchecked. It is `None` if they cannot be read, as when the

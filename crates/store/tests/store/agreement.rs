@@ -15,7 +15,7 @@ use futures::{
 };
 use tallyfold_codec::{Condition, Expression};
 use tallyfold_model::*;
-use tallyfold_store::{Peers, RemovalNews, Store, TrimCheck, TrimVerdict};
+use tallyfold_store::{Peers, RemovalNews, SegmentSpans, Store, TrimCheck, TrimVerdict};
 
 use crate::{doubts::go_on_alone, erasure::*, world::*};
 
@@ -36,6 +36,14 @@ impl Peers for Wires {
             true => async { Err(Error::unavailable("it is out of reach")) }.boxed(),
             false => self.stores[peer.0 as usize].check_trim(self.me, check).boxed(),
         }
+    }
+
+    fn exchange_spans(&self, peer: NodeId, own: SegmentSpans) -> BoxFuture<'_, Result<Vec<Span>>> {
+        let reply = match self.is_cut.load(Relaxed) {
+            true => Err(Error::unavailable("it is out of reach")),
+            false => Ok(self.stores[peer.0 as usize].exchange_spans(&own)),
+        };
+        async { reply }.boxed()
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod agreement;
 mod blocks;
+mod bursts;
 mod crashes;
 mod damage;
 mod density;
