@@ -4,6 +4,7 @@
 //! and never wait for the disk's writes.
 
 use std::{
+    cmp::Reverse,
     collections::BTreeSet,
     sync::{
         Arc,
@@ -35,6 +36,8 @@ use crate::{
 /// The commands of about 15,000 batches. Raft checkpoints by the number of entries, and under load an
 /// entry holds so many batches that a restart would take seconds to apply them all again.
 const MOST_REPLAY_BYTES: u64 = 1 << 20;
+/// The log before a checkpoint is deleted, so nothing else could make up for a flipped bit in it.
+const HEAD_COPY: &str = "spare-head";
 
 /// The state, and the place in the log at which it stands.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -148,19 +151,28 @@ impl Replica {
         Self { new_claims_bytes, ..self }
     }
 
-    /// The last checkpoint, if there is one and it can be read.
+    /// The last checkpoint, if there is one and either of its copies can be read.
     pub fn load(&self) -> Result<Option<View>> {
-        let opened = frame::load(&self.host, &self.head_path())?.map(|it| self.open_view(it));
-        let checked =
-            opened.map(|view| view.and_then(|it| Ok((it.index.fits(it.head.snapshot())?, it))));
-        match checked {
-            Some(Ok((true, view))) => {
-                self.saved.lock().0 = view.head.snapshot();
-                Ok(Some(view))
+        let (mut heads, mut failure) = (Vec::<(u64, Head)>::new(), None);
+        for path in self.head_paths() {
+            match frame::load(&self.host, &path) {
+                Err(error) if error.code == Code::Disk => failure = Some(error),
+                head => heads.extend(head?),
             }
-            Some(Err(error)) if error.code != Code::Corrupt => Err(error),
-            _ => Ok(None),
         }
+        heads.sort_by_key(|(_, head)| Reverse(head.applied));
+        for head in heads {
+            let opened = self.open_view(head);
+            match opened.and_then(|view| Ok((view.index.fits(view.head.snapshot())?, view))) {
+                Ok((true, view)) => {
+                    self.saved.lock().0 = view.head.snapshot();
+                    return Ok(Some(view));
+                }
+                Err(error) if error.code != Code::Corrupt => return Err(error),
+                _ => {}
+            }
+        }
+        failure.map_or(Ok(None), Err)
     }
 
     fn open_view(&self, (generation, head): (u64, Head)) -> Result<View> {
@@ -186,7 +198,8 @@ impl Replica {
             return Ok(());
         }
         view.index.sync_through(view.head.snapshot())?;
-        self.host.replace(&self.head_path(), &frame::seal(&(view.generation, &view.head)))?;
+        let head = frame::seal(&(view.generation, &view.head));
+        self.head_paths_of(view).try_for_each(|path| self.host.replace(&path, &head))?;
         *saved = view.head.snapshot();
         self.saved_bytes.store(view.applied_bytes, Relaxed);
         Ok(())
@@ -224,9 +237,11 @@ impl Replica {
 
     /// Reads the checkpoint and the index, and mends what a new checkpoint can. `Corrupt` if that is not all.
     pub fn scrub(&self, view: &View) -> Result<()> {
-        let head = self.host.read(&self.head_path()).unwrap_or_default();
-        let has_head = matches!(frame::first_body(&head, Salt::default()), Ok(Some(_)));
-        if has_head && view.index.check().is_ok() {
+        let is_sound = |path: String| {
+            let head = self.host.read(&path).unwrap_or_default();
+            matches!(frame::first_body(&head, Salt::default()), Ok(Some(_)))
+        };
+        if self.head_paths_of(view).all(is_sound) && view.index.check().is_ok() {
             return Ok(());
         }
         tracing::warn!("the ledger's checkpoint is damaged, and is written again");
@@ -248,12 +263,15 @@ impl Replica {
         *self.swept.lock() < view.head.state.last_discard
     }
 
-    /// Deletes every index but this view's.
+    /// Deletes every index but this view's, and a copy of the checkpoint that it has not replaced.
     pub fn keep_only(&self, view: &View) -> Result<()> {
         let _no_checkpoint_meanwhile = self.saved.lock();
         for name in self.host.list(&self.folder)? {
             let path = format!("{}/{name}", self.folder);
-            if name.starts_with("index-") && path != self.index_path(view.generation) {
+            let is_stale_copy = name == HEAD_COPY && !view.head.state.is_extended();
+            if is_stale_copy
+                || name.starts_with("index-") && path != self.index_path(view.generation)
+            {
                 self.host.remove(&path)?;
             }
         }
@@ -268,7 +286,12 @@ impl Replica {
         format!("{}/index-{generation:016x}", self.folder)
     }
 
-    fn head_path(&self) -> String {
-        format!("{}/head", self.folder)
+    fn head_paths(&self) -> [String; 2] {
+        ["head", HEAD_COPY].map(|name| format!("{}/{name}", self.folder))
+    }
+
+    /// Until version 11 a node may go back to a release that would leave erased values in the copy.
+    fn head_paths_of(&self, view: &View) -> impl Iterator<Item = String> {
+        self.head_paths().into_iter().take(1 + usize::from(view.head.state.is_extended()))
     }
 }

@@ -155,3 +155,23 @@ fn a_tree_whose_flush_has_failed_writes_nothing_until_it_is_opened_again() {
     add_key(&index, "b").unwrap();
     assert!(index.get(b"a").unwrap().is_some());
 }
+
+#[test]
+fn either_copy_of_a_checkpoint_is_enough() {
+    let machine = MemoryMachine::new(0);
+    let host = Host::new(machine.clone());
+    let replica = || Replica::new(host.clone(), Storage::Plain, "l".into());
+    let mut view = replica().empty_view().unwrap();
+    view.head.applied = Some(id((1, 5)));
+    view.head.state.membership.version.active = Some(tallyfold_model::Version::V11);
+    replica().checkpoint(&view).unwrap();
+    let loaded = || replica().load().unwrap().and_then(|view| view.head.applied);
+    for path in ["l/head", "l/spare-head", "l/head"] {
+        machine.fail_reads(Some(path));
+        assert_eq!(loaded(), view.head.applied);
+        machine.fail_reads(None);
+        machine.flip_bit(path).unwrap();
+        assert_eq!(loaded(), view.head.applied);
+        replica().scrub(&view).unwrap();
+    }
+}
