@@ -42,6 +42,7 @@ pub fn move_old_parts(host: &Host, quarantined: &[Host]) -> Result<OldParts> {
     HIGH_WATER_MARKS.iter().try_for_each(|path| convert_high_water_mark(host, path))?;
     for name in host.list("ledger")?.iter().filter(|name| u32::from_str_radix(name, 16).is_ok()) {
         let folder = format!("ledger/{name}");
+        ledger::remove_superseded_files(host, &folder)?;
         if !ledger::is_old(host, &folder) {
             continue;
         }

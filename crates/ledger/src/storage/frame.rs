@@ -14,7 +14,7 @@ use tallyfold_host::Host;
 use tallyfold_model::{Code, Error, Result};
 
 /// Only the crate `migrate` reads the earlier ones.
-const FORMAT: u8 = 5;
+pub const FORMAT: u8 = 5;
 const HEADER_BYTES: usize = 12;
 
 /// A random number for each file of the log.
@@ -68,7 +68,7 @@ fn unknown_layout() -> Error {
 }
 
 /// The value of every frame that is whole. Fails only on what another version wrote.
-pub(super) fn unseal<T: DeserializeOwned>(bytes: &[u8], salt: Salt) -> Result<Vec<T>> {
+pub fn unseal<T: DeserializeOwned>(bytes: &[u8], salt: Salt) -> Result<Vec<T>> {
     unseal_formats(bytes, salt, FORMAT..=FORMAT)
 }
 

@@ -30,7 +30,8 @@ pub struct Run {
 }
 
 impl Run {
-    fn last(&self) -> Option<LogId> {
+    /// Where a log ends after it.
+    pub fn last(&self) -> Option<LogId> {
         self.entries.last().map(|entry| entry.log_id).or(self.previous)
     }
 

@@ -14,7 +14,7 @@ mod tombstones;
 
 pub use self::{
     choice::Standing,
-    old_replica::{OldPairs, is_old},
+    old_replica::{OldPairs, is_old, remove_superseded_files},
 };
 
 /// With the id of the cluster, the name of an old replica within [`crate::folder::ROOT`].

@@ -47,6 +47,29 @@ pub struct OldReplica {
     pub true_end: Option<LogId>,
 }
 
+/// Deletes the files from before its migration that have been put back into a replica which has run since.
+/// It then counts as damaged, and gets what it lacks from the others. To convert those files instead
+/// would lose the newer entries.
+pub fn remove_superseded_files(host: &Host, folder: &str) -> Result<()> {
+    let log = host.list(&format!("{folder}/log")).unwrap_or_default();
+    let log = log.iter().filter_map(|it| Some((format!("{folder}/log/{it}"), parse_name(it)?.1)));
+    let log = Vec::from_iter(log);
+    let read = |path: &str| host.read(path).unwrap_or_default();
+    let singles = ["head", "vote"].map(|name| (format!("{folder}/{name}"), Salt::default()));
+    let old = Vec::from_iter(singles.iter().chain(&log).filter(|(path, salt)| {
+        frame::first_frame(&read(path), *salt).is_some_and(|it| format4::FORMATS.contains(&it.0))
+    }));
+    let has_newer_entries = |(path, salt): &(String, Salt)| {
+        let frames = frame::unseal::<Vec<Run>>(&read(path), *salt).unwrap_or_default();
+        frames.iter().flatten().any(|run| run.last().is_some())
+    };
+    if old.is_empty() || !log.iter().any(has_newer_entries) {
+        return Ok(());
+    }
+    tracing::warn!(folder, "files from before the migration are deleted from the ledger");
+    old.iter().try_for_each(|(path, _)| crate::folder::remove(host, path))
+}
+
 /// Whether an earlier release has written the replica in a folder. What cannot be read says nothing.
 pub fn is_old(host: &Host, folder: &str) -> bool {
     let of_head = format4::is_old_file(&host.read(&format!("{folder}/head")).unwrap_or_default());
@@ -81,6 +104,10 @@ impl OldReplica {
         for name in host.list(&format!("{folder}/log"))? {
             if let Some((_, salt)) = parse_name(&name) {
                 let file = host.read(&format!("{folder}/log/{name}"))?;
+                if frame::first_frame(&file, salt).is_some_and(|it| it.0 == frame::FORMAT) {
+                    // The old files were put into the folder of an empty replica.
+                    continue;
+                }
                 let frames = frame::unseal_formats::<Vec<Run>>(&file, salt, format4::FORMATS)?;
                 runs.extend(frames.into_iter().flatten());
             }

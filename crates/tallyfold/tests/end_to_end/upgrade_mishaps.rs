@@ -198,3 +198,18 @@ async fn a_ledger_that_was_abandoned_under_format_3_trusts_no_store_with_its_era
         QueryRequest { timeout_ms: Some(5000), ..QueryRequest::new("SELECT min(v) FROM t") };
     assert!(refusal(cluster.client(0).ask(&erased).await).status >= 503);
 }
+
+#[tokio::test]
+async fn a_checkpoint_from_before_the_migration_stops_no_voter_and_undoes_nothing() {
+    let cluster = crashed_cluster();
+    let heads = files(cluster.local.dir()).into_iter().filter(|path| path.ends_with("head"));
+    let heads = Vec::from_iter(heads.map(|path| (fs::read(&path).unwrap(), path)));
+    assert!(!heads.is_empty());
+    cluster.local.up().unwrap();
+    cluster.ask("CREATE TABLE later AS SELECT 7 AS n").await;
+    cluster.local.command(&["down"]).unwrap();
+    fs::write(&heads[1].1, &heads[1].0).unwrap();
+    cluster.local.up().unwrap();
+    await_readiness(&cluster, 1, 200, "");
+    assert_eq!(cluster.rows("SELECT n FROM later").await, json!([[7]]));
+}
