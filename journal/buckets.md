@@ -14,3 +14,8 @@ To trust a file's name and size would have been simpler, but would keep one that
 That does not see decay under an unchanged ETag, for which there is `--read-all`. A folder's ETags say nothing of contents, so its files are always read.
 
 `test_bucket_faults.py` tries each row, with outages of five seconds and an upload of 32. One of minutes is too long for CI.
+
+## Trust is no longer the default
+
+A backup that exits with 0 must be restorable, and [with a trusted ETag it was not](bugs/backups/decayed-file-is-kept.md). So every kept file is read again, and `--trust-etags` brings the fourth row back.
+That costs the download of the whole backup at each run, 114 MB in the trial above. To read a share of the files at each run would only bound how many backups are wrongly called good.

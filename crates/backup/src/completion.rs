@@ -3,10 +3,7 @@
 use std::{
     collections::BTreeSet,
     fs::{File, TryLockError},
-    io::{
-        self,
-        ErrorKind::{NotADirectory, NotFound},
-    },
+    io::{self, ErrorKind::NotFound},
     path::PathBuf,
     time::Duration,
 };
@@ -17,7 +14,7 @@ use tokio::time::sleep;
 
 use crate::{
     Destination, ETags, Hold, Manifest, Part, PartFile, PartName, StoredManifest,
-    destination::{SUPERSEDED_FOLDER, TABLES_FOLDER},
+    destination::{SUPERSEDED_FOLDER, TABLES_FOLDER, entries},
     location::refused,
 };
 
@@ -189,10 +186,6 @@ impl Destination {
 /// The files of a folder that the manifest does not list, and that the library may hide: those that workers
 /// died while writing, which it names `NAME#1`, and any part that it fails to examine.
 fn leftovers(tables: &std::path::Path, manifest: &Manifest) -> io::Result<Vec<PathBuf>> {
-    let entries = |folder: &std::path::Path| match std::fs::read_dir(folder) {
-        Err(why) if matches!(why.kind(), NotFound | NotADirectory) => Ok(Vec::new()),
-        entries => entries?.collect(),
-    };
     let parts = manifest.tables.iter().flat_map(|table| &table.parts);
     let listed = BTreeSet::from_iter(parts.flat_map(Part::files).map(|file| file.name.to_string()));
     let mut found = Vec::new();

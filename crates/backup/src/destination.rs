@@ -1,6 +1,16 @@
 //! Where a backup is kept: a folder that all workers share, or a prefix in an S3 bucket.
 
-use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    fs::DirEntry,
+    io::{
+        self,
+        ErrorKind::{NotADirectory, NotFound},
+    },
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -289,6 +299,14 @@ impl Destination {
     /// Whatever could pass has been repeated, so this is for the operator to mend.
     pub(crate) fn failure(&self, path: &Path, why: &object_store::Error) -> Error {
         refused(format!("{}: {why}", self.shown(path)))
+    }
+}
+
+/// What a folder has, if there is such a folder.
+pub(crate) fn entries(folder: &std::path::Path) -> io::Result<Vec<DirEntry>> {
+    match std::fs::read_dir(folder) {
+        Err(why) if matches!(why.kind(), NotFound | NotADirectory) => Ok(Vec::new()),
+        entries => entries?.collect(),
     }
 }
 

@@ -1,6 +1,6 @@
 //! A gateway's share of a backup: it describes a snapshot, and lists each part's batches for a worker.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use serde::{Deserialize, Serialize};
 use tallyfold_ingest::{Original, ask_holder};
@@ -36,6 +36,12 @@ pub struct Inventory {
     /// How far each timeline of the ledger's history has come.
     #[serde(default)]
     pub timelines: BTreeMap<u32, Snapshot>,
+    /// How often an operator has accepted that the ledger had forgotten entries.
+    #[serde(default)]
+    accepted_losses: usize,
+    /// For each table, the snapshots that held batches which have been given up since, and would still count.
+    #[serde(default)]
+    given_up: BTreeMap<TableId, Vec<Range<Snapshot>>>,
 }
 
 impl Inventory {
@@ -48,9 +54,19 @@ impl Inventory {
         let unknown_losses = |table: &TableManifest| {
             table.losses.iter().filter(|it| it.ttl_buckets.is_empty()).count()
         };
-        earlier.tables.iter().any(|before| {
-            let now = self.manifest.tables.iter().find(|it| it.id == before.id);
-            now.is_some_and(|now| unknown_losses(before) < unknown_losses(now))
+        // The tables themselves may be forgotten.
+        earlier.tables.iter().map(unknown_losses).max().is_some_and(|it| it < self.accepted_losses)
+            || earlier.tables.iter().any(|before| {
+                let now = self.manifest.tables.iter().find(|it| it.id == before.id);
+                now.is_some_and(|now| unknown_losses(before) < unknown_losses(now))
+            })
+    }
+
+    /// A table of an earlier backup that has batches there which the cluster has given up since.
+    pub fn table_with_given_up<'a>(&self, earlier: &'a Manifest) -> Option<&'a TableManifest> {
+        earlier.tables.iter().find(|table| {
+            let mut held_during = self.given_up.get(&table.id).into_iter().flatten();
+            held_during.any(|snapshots| snapshots.contains(&earlier.snapshot))
         })
     }
 }
@@ -209,7 +225,9 @@ impl Backups {
             schemas: catalog.schemas.keys().cloned().collect(),
             notes: declarations::notes_by_name(&catalog),
         };
-        Ok(Inventory { manifest, shards, timelines })
+        let given_up = catalog.tables.values().map(|it| (it.id, given_up_during(it))).collect();
+        let accepted_losses = head.accepted_losses() as usize;
+        Ok(Inventory { manifest, shards, timelines, accepted_losses, given_up })
     }
 
     /// Keeps the batches that had expired out of a table that is being restored. It is safe to repeat.
@@ -391,6 +409,16 @@ fn end_at_column_change(table: &Table, entries: &mut Vec<Entry>, existing: &mut 
         entries.retain(|entry| entry.snapshot < end);
         existing.retain(|file| file.name.through.snapshot < end);
     }
+}
+
+/// For each of a table's losses that answers still name, the snapshots that held any of its batches.
+fn given_up_during(table: &Table) -> Vec<Range<Snapshot>> {
+    let named = table.lost_batches().filter(|it| it.counted_amount(table.watermark).batches > 0);
+    let held_during = named.filter_map(|lost| {
+        let spans = lost.spans.iter().map(|span| Snapshot(span.after.0 + 1));
+        Some(spans.chain(lost.singles.keys().map(|&(at, _)| at)).min()?..lost.snapshot)
+    });
+    held_during.collect()
 }
 
 fn overtaken(table: &Table, cause: &str) -> Error {

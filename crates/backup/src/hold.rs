@@ -7,12 +7,15 @@
 //! A restore writes its hold and then reads the manifest again. A backup writes the manifest and then
 //! reads the holds. So one of the two always sees the other.
 
-use std::time::{Duration, SystemTime};
+use std::{
+    fs::DirEntry,
+    time::{Duration, SystemTime},
+};
 
 use object_store::{ObjectStoreExt, path::Path};
 use tallyfold_model::Result;
 
-use crate::{Destination, Manifest};
+use crate::{Destination, Manifest, destination::entries, location::refused};
 
 const HOLDS_FOLDER: &str = "restores";
 
@@ -35,9 +38,9 @@ impl Destination {
         written.map(drop).map_err(|why| self.failure(&path, &why))
     }
 
-    /// The manifest that a restore into some cluster holds. A hold that cannot be read counts as none.
-    pub async fn held_for(&self, cluster: u32) -> Option<Manifest> {
-        Some(self.read_manifest_at(&self.hold_path(cluster)).await.ok()??.manifest)
+    /// The manifest that a restore into some cluster holds.
+    pub async fn held_for(&self, cluster: u32) -> Result<Option<Manifest>> {
+        Ok(self.read_manifest_at(&self.hold_path(cluster)).await?.map(|held| held.manifest))
     }
 
     /// Ends that hold.
@@ -48,22 +51,39 @@ impl Destination {
     /// The holds with their manifests, if those can be read. Those that have outlived [`Hold::LIFE`] are deleted.
     pub(crate) async fn holds(&self) -> Result<Vec<(Hold, Option<Manifest>)>> {
         let mut holds = Vec::new();
-        for object in self.objects_in(&self.prefix.clone().join(HOLDS_FOLDER)).await? {
-            let cluster = object.location.filename().and_then(|it| it.strip_suffix(".json"));
-            if cluster.is_none_or(|id| id.parse::<u32>().is_err()) {
-                continue;
-            }
-            let age = SystemTime::from(object.last_modified).elapsed().unwrap_or_default();
-            if age < Hold::LIFE {
-                let hold = Hold { file: self.shown(&object.location) };
-                let read = self.read_manifest_at(&object.location).await.transpose();
+        for (name, renewed) in self.list_holds().await? {
+            let Some(Ok(cluster)) = name.strip_suffix(".json").map(str::parse) else { continue };
+            let path = self.hold_path(cluster);
+            if renewed.is_none() {
+                holds.push((Hold { file: self.shown(&path) }, None));
+            } else if renewed > SystemTime::now().checked_sub(Hold::LIFE) {
+                let hold = Hold { file: self.shown(&path) };
+                let read = self.read_manifest_at(&path).await.transpose();
                 holds.extend(read.map(|read| (hold, read.ok().map(|it| it.manifest))));
             } else {
                 // It may belong to another user, and does no harm if it stays.
-                self.delete(&[object.location]).await.ok();
+                self.delete(&[path]).await.ok();
             }
         }
         Ok(holds)
+    }
+
+    /// The name of each file among the holds, and when it was written if that can be told. The library's
+    /// listing of a folder passes over a file that it fails to examine.
+    async fn list_holds(&self) -> Result<Vec<(String, Option<SystemTime>)>> {
+        let Some(folder) = self.folder().map(|it| it.join(HOLDS_FOLDER)) else {
+            let objects = self.objects_in(&self.prefix.clone().join(HOLDS_FOLDER)).await?;
+            let dated = objects.iter().filter_map(|object| {
+                Some((object.location.filename()?.into(), Some(object.last_modified.into())))
+            });
+            return Ok(dated.collect());
+        };
+        let dated = |file: DirEntry| {
+            let renewed = file.path().metadata().and_then(|it| it.modified());
+            (file.file_name().to_string_lossy().into_owned(), renewed.ok())
+        };
+        let files = entries(&folder).map_err(|why| refused(format!("{}: {why}", folder.display())));
+        Ok(files?.into_iter().map(dated).collect())
     }
 
     fn hold_path(&self, cluster: u32) -> Path {

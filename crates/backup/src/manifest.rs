@@ -45,7 +45,7 @@ pub struct Manifest {
     pub materialized_views: Vec<ViewManifest>,
     /// The plain views, oldest first.
     pub plain_views: Vec<ViewManifest>,
-    /// A file that still has the same is not read again.
+    /// A file that still has the same has not been written since.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub etags: ETags,
     /// The schemas other than `public`.

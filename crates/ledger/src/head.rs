@@ -26,6 +26,11 @@ impl LedgerHead {
         history.leading_to(history.newest().snapshot)
     }
 
+    /// How often an operator has accepted that the ledger had forgotten entries.
+    pub fn accepted_losses(&self) -> u32 {
+        self.state.timeline_ids.newest().losses
+    }
+
     /// The snapshot of a table's last [`crate::Step::BarRetractions`].
     pub fn retractions_barred(&self, table: TableId) -> Option<Snapshot> {
         self.state.retractions_barred(table)

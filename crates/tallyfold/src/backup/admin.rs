@@ -5,9 +5,11 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytes::Bytes;
+use futures::future::try_join_all;
 use serde::Serialize;
+use serde_json::Value;
 use tallyfold_backup::Inventory;
 use tallyfold_client::{Client, Failure, Gateways, QueryRequest};
 use tokio::time::sleep;
@@ -32,6 +34,21 @@ impl Admin {
     pub async fn inventory(&self) -> Result<Inventory> {
         let get = async |to: &Client| watched(to, to.get("/v1/backup")).await;
         Ok(serde_json::from_slice(&self.connection.request(get).await?)?)
+    }
+
+    /// Fails if a gateway that answers is of a release that cannot take a restore's declarations.
+    pub async fn require_upgraded_gateways(&self) -> Result<()> {
+        let check = async |to: &Client| {
+            let Ok(reply) = watched(to, to.get("/v1/backup")).await else { return Ok(()) };
+            ensure!(
+                serde_json::from_slice::<Value>(&reply)?.get("timelines").is_some(),
+                "{} runs an earlier release: upgrade it, name another gateway, or use the `restore` \
+                 of that release; nothing was restored",
+                to.url()
+            );
+            Ok(())
+        };
+        try_join_all(self.connection.clients.iter().map(check)).await.map(drop)
     }
 
     /// Runs a statement, at most once.

@@ -87,8 +87,9 @@ pub async fn run(args: Args) -> Result<()> {
     }
     let admin = Admin::new(&args.connect);
     let present = admin.inventory().await?.manifest;
+    admin.require_upgraded_gateways().await?;
     let cluster = present.cluster;
-    match source.held_for(cluster).await.filter(|it| Marker::new(it).found_in(&present).is_some()) {
+    match begun_backup(&source, &backup, &present).await? {
         Some(begun) => {
             backup = begun;
             hold(&source, cluster, &backup).await;
@@ -130,6 +131,24 @@ pub async fn run(args: Args) -> Result<()> {
         began.elapsed().as_secs_f64()
     );
     Ok(())
+}
+
+/// The backup that an unfinished restore into the cluster holds. A hold that cannot be read is passed over
+/// only if that restore needs none, since to replace it would let the next backup delete its files.
+async fn begun_backup(
+    source: &Destination,
+    newest: &Manifest,
+    present: &Manifest,
+) -> Result<Option<Manifest>> {
+    let unfinished = Marker::of_series(present, &newest.series());
+    match source.held_for(present.cluster).await {
+        Ok(held) => Ok(held.filter(|it| Marker::new(it).found_in(present).is_some())),
+        Err(_) if unfinished.iter().all(|marker| marker.id == newest.checksum()) => Ok(None),
+        Err(error) => bail!(
+            "{error}\nThat file has the snapshot of an unfinished restore. Run this again once it can be \
+             read, or delete it to restore the newest snapshot instead."
+        ),
+    }
 }
 
 /// Whoever may only read a backup can still restore it.

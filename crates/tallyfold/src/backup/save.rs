@@ -37,9 +37,13 @@ pub struct Args {
     /// How many parts are written at once, in all of the cluster
     #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u16).range(1..))]
     jobs: u16,
-    /// Download and check each file that is kept, even if its ETag in the bucket is unchanged
-    #[arg(long)]
+    /// Download and check each file that is kept [default]
+    #[arg(long, overrides_with = "trust_etags")]
     read_all: bool,
+    /// Keep a file unread if its ETag in the bucket is unchanged, though it may have decayed
+    // This spares the download of the whole backup, and suits a store that scrubs itself. See journal/buckets.md.
+    #[arg(long)]
+    trust_etags: bool,
     #[command(flatten)]
     connect: connect::Args,
 }
@@ -70,7 +74,7 @@ pub async fn run(args: Args) -> Result<()> {
         location,
         destination,
         previous,
-        reads_all: args.read_all,
+        reads_all: !args.trust_etags,
         written_files: Cell::new(0),
         written_bytes: Cell::new(0),
     };
@@ -225,6 +229,12 @@ impl Backup {
             !present.may_have_forgotten(previous),
             "the cluster has gone back since its backup in {location}, which may have the only copy of what it has forgotten; name another place"
         );
+        if let Some(table) = present.table_with_given_up(previous) {
+            bail!(
+                "batches of {:?} have been given up since the backup in {location}, which may have their only copy; name another place",
+                table.spec.name
+            );
+        }
         Ok(previous.generation + 1)
     }
 

@@ -104,15 +104,16 @@ class BucketFaults(unittest.TestCase):
         self.back_up()
         count = len(files("t") + files("u"))
         self.assertEqual(self.proxy.files_by_method(), {"PUT": count})
-        self.back_up()
+        self.back_up("--trust-etags")
         self.assertEqual(self.proxy.files_by_method(), {})
-        self.back_up("--read-all")
-        self.assertEqual(self.proxy.files_by_method(), {"GET": count})
+        for flags in [], ["--read-all"]:
+            self.back_up(*flags)
+            self.assertEqual(self.proxy.files_by_method(), {"GET": count})
 
         file = files("t")[0]
         self.s3.put_object(Bucket="backups", Key=file["Key"], Body=bytes(file["Size"]))
         self.tallyfold(self.source, "sql", "-c", "DROP TABLE u PURGE")
-        self.assertIn("1 file written", self.back_up())
+        self.assertIn("1 file written", self.back_up("--trust-etags"))
         self.assertEqual((self.proxy.files_by_method()["DELETE"], files("u")), (0, []))
         self.tallyfold(self.source, "sql", "-c", "DELETE FROM t WHERE n = 7")
         self.back_up()

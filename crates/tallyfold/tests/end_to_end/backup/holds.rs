@@ -101,6 +101,13 @@ async fn a_hold_that_cannot_be_read_keeps_every_file() {
     let sound = fs::read(&hold).unwrap();
     fs::write(&hold, "{").unwrap();
     assert!(back_up(&source, folder.path()).contains("kept for a restore"));
+    let refusal = restore(&target, folder.path()).unwrap_err();
+    assert!(refusal.contains("once it can be read"), "{refusal}");
+    // A link to itself can be listed but not examined, like a file on a failing disk.
+    fs::remove_file(&hold).unwrap();
+    std::os::unix::fs::symlink(&hold, &hold).unwrap();
+    assert!(back_up(&source, folder.path()).contains("kept for a restore"));
+    fs::remove_file(&hold).unwrap();
     fs::write(&hold, sound).unwrap();
     restore(&target, folder.path()).unwrap();
     assert_eq!(target.rows(COUNTS).await, json!([[1, 1]]));

@@ -465,3 +465,40 @@ async fn a_restore_whose_last_reply_is_lost_ends_well() {
     succeeds(cluster.command(&["restore", "--url", &url, "--from"]).arg(folder.path()));
     assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[3]]));
 }
+
+#[tokio::test]
+async fn a_backup_is_not_replaced_while_it_has_the_last_copy_of_a_given_up_batch() {
+    let (cluster, [earlier, later]) =
+        (Cluster::start(1), [(); 2].map(|()| TempDir::new().unwrap()));
+    cluster.ask("CREATE TABLE t (n INT)").await;
+    back_up(&cluster, earlier.path());
+    cluster.put(0, 1, "n\n7\n").await.unwrap();
+    back_up(&cluster, later.path());
+    while_stopped(&cluster, |data| fs::remove_dir_all(data.join("shards")).unwrap());
+    let give_up = ["cluster", "give-up", "--table", "t", "--confirm", "1"];
+    eventually("the batch is given up", || cluster.run(&give_up, b"").status.success());
+
+    back_up(&cluster, earlier.path());
+    let refusal = run(&cluster, ["backup", "--to"], later.path()).unwrap_err();
+    assert!(refusal.contains("their only copy"), "{refusal}");
+    // Whoever restores the table must drop it first, and the scheduled backup may come in between.
+    cluster.ask("DROP TABLE t").await;
+    run(&cluster, ["backup", "--to"], later.path()).unwrap_err();
+    restore(&cluster, later.path()).unwrap();
+    assert_eq!(cluster.rows("SELECT n FROM t").await, json!([[7]]));
+}
+
+#[tokio::test]
+async fn a_restore_changes_nothing_through_a_gateway_of_an_earlier_release() {
+    let (cluster, folder) = small(1, &[]).await;
+    back_up(&cluster, folder.path());
+    cluster.ask("DROP TABLE t").await;
+    let url = forging_relay(cluster.node(0).http, |_, reply| {
+        *reply = text(reply).replace("\"timelines\"", "\"something\"").into();
+        true
+    });
+    let mut command = cluster.command(&["restore", "--url", &url, "--from"]);
+    let refusal = text(&command.arg(folder.path()).output().unwrap().stderr);
+    assert!(refusal.contains("runs an earlier release"), "{refusal}");
+    assert_eq!(cluster.rows("SELECT viewname FROM pg_views").await, json!([]));
+}
