@@ -48,8 +48,16 @@ impl Ledger {
         loop {
             sleep(self.stretched(GRACE)).await;
             if self.is_isolated() {
-                return Error::unavailable(Error::NO_LEDGER);
+                return self.unanswered();
             }
+        }
+    }
+
+    /// What a request is told that has waited for the ledger in vain.
+    pub fn unanswered(&self) -> Error {
+        match self.why_waiting() {
+            Some(why) => Error::unavailable(format!("{}; {}", Error::NO_LEDGER, why.message)),
+            None => Error::unavailable(Error::NO_LEDGER),
         }
     }
 }

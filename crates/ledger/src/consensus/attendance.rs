@@ -47,8 +47,8 @@ pub(super) fn why_held(missing: Option<(NodeId, LogPosition)>, awaited: &[NodeId
         )),
         None => Error::unavailable(format!(
             "the ledger waits for {names}, since its voters have restarted and cannot tell whether \
-             their disks are old: start those nodes, or run `tallyfold cluster accept-loss` to go on \
-             without what only they may have seen"
+             their disks are old: start those nodes on the folders that they had, or run \
+             `tallyfold cluster accept-loss` to go on without what only they may have seen"
         )),
     }
 }

@@ -28,7 +28,6 @@ use super::{
     damage::{read_disk, scrub},
     failover::{FailureDetector, watch_over_leaders},
     incarnation_number::IncarnationNumbers,
-    inquiry::Prospect,
     lease::{Promises, outgrown},
     machine::Machine,
     peers::Peers,
@@ -65,7 +64,7 @@ pub(crate) struct Incarnation {
     /// Whether it began with all that this process had in its last incarnation.
     is_unbroken: bool,
     /// Where its log was last found to lead.
-    pub(super) prospect: AsyncMutex<Option<Prospect>>,
+    pub(super) prospect: AsyncMutex<Option<Head>>,
     /// Whether an operator has ended its inquiry.
     pub(super) may_go_on: AtomicBool,
     /// The ballot of the last leader that lacked entries which this replica has.

@@ -10,6 +10,9 @@
 //! A bare majority of the voters has no target yet, and waits for another voter. That wait is announced
 //! and ended in the same way.
 //!
+//! Voters with empty disks are no witnesses. If they and the silent ones are a quorum, that may have
+//! confirmed anything. They wait too, and an operator who ends that wait accepts a loss of unknown size.
+//!
 //! An observer that comes later is heard when it comes, and stops the ledger by an entry of the
 //! log.
 
@@ -20,15 +23,16 @@ use std::{
 };
 
 use futures::future::join_all;
-use openraft::{LogIdOptionExt, RaftLogReader, ReadPolicy};
+use openraft::ReadPolicy;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Code, Error, Layout, Member, NodeId, Result};
+use tallyfold_model::{Code, Error, Layout, Member, NodeId, Result, Snapshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     Ballot, Commands, Incarnation, LogId,
     attendance::{are_enough, why_held},
+    prospect::{Foresee, Prospect},
     returning::{Report, awaited_by_majority},
     unavailable,
 };
@@ -37,7 +41,9 @@ use crate::{
     high_water_mark::{AskReplica, AskWorker, LossAccepted, given_up, read_slots},
     lineage,
     node::Node,
-    rules::{Appeal, Command, Finding, LogPosition, TimelineHistory, TimelineId},
+    rules::{
+        Appeal, Change, Command, Finding, LogPosition, TimelineHistory, TimelineId, TokenChange,
+    },
     ticks::Lane,
 };
 
@@ -53,18 +59,6 @@ pub(crate) const ELECTION_BITS: u32 = 24;
 
 /// A node, and a log position that it has seen.
 type Testimony = (NodeId, LogPosition);
-
-/// Asks a replica what the state would be, if all its log were committed.
-#[derive(Serialize, Deserialize)]
-struct Foresee;
-message!(Foresee => Prospect, 17, Maintenance);
-
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Prospect {
-    last: Option<LogId>,
-    layout: Arc<Layout>,
-    timeline_ids: TimelineHistory,
-}
 
 /// What one replica tells all others, while there may be no leader.
 #[derive(Clone, Serialize, Deserialize)]
@@ -117,7 +111,6 @@ pub(super) fn serve(node: &Arc<Node>) {
         let of_worker = one.max(other).max(lineage::read(&node.cluster).await.ok());
         Ok(node.cluster.high_water_mark.seen().max(of_worker.unwrap_or_default()))
     });
-    node.serve(|node, _, Foresee| async move { foresee(&node).await });
     node.serve(|node, _, news: News| async move {
         let mut told = node.peer_reports.0.lock();
         match news {
@@ -160,9 +153,10 @@ async fn accept(node: &Node, incarnation: &Incarnation, missing: Option<Testimon
     incarnation.get_in_touch().await;
     incarnation.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(unavailable)?;
     if let Some((observer, seen)) = missing {
-        appeal(incarnation, Appeal::Testify { observer, seen }).await?;
+        write(incarnation, &[Command::Appeal(Appeal::Testify { observer, seen })]).await?;
     }
-    let timeline_ids = node.view()?.head.state.timeline_ids.clone();
+    let state = node.view()?.head.state.clone();
+    let timeline_ids = &state.timeline_ids;
     if timeline_ids.check().is_ok() {
         // The reply to an earlier try may have been lost.
         let nothing =
@@ -172,38 +166,26 @@ async fn accept(node: &Node, incarnation: &Incarnation, missing: Option<Testimon
     }
     tracing::warn!("going on without what the ledger has forgotten");
     let next = TimelineId::drawn(node.host.random());
-    appeal(incarnation, Appeal::AcceptLoss { at: timeline_ids.newest(), next }).await
+    let acceptance = Command::Appeal(Appeal::AcceptLoss { at: timeline_ids.newest(), next });
+    // Any token may have been revoked in the forgotten entries. In one entry, none is honoured in between.
+    let revocations = state.tokens.by_hash.values().map(|token| Command::Once {
+        nonce: node.host.random(),
+        // These are never sent again, so no answer need be remembered.
+        basis: Snapshot(u64::MAX),
+        change: Change::Token(TokenChange::Revoke(token.name.clone())),
+    });
+    let commands = Vec::from_iter([acceptance].into_iter().chain(revocations));
+    write(incarnation, &commands).await
 }
 
 async fn testify(incarnation: &Incarnation, observer: NodeId, seen: LogPosition) -> Result<()> {
     tracing::error!(%observer, ?seen, "the ledger has forgotten entries, and stops");
-    appeal(incarnation, Appeal::Testify { observer, seen }).await
+    write(incarnation, &[Command::Appeal(Appeal::Testify { observer, seen })]).await
 }
 
-async fn appeal(incarnation: &Incarnation, appeal: Appeal) -> Result<()> {
-    let written = incarnation.raft.client_write(Commands::of(&[Command::Appeal(appeal)])).await;
+async fn write(incarnation: &Incarnation, commands: &[Command]) -> Result<()> {
+    let written = incarnation.raft.client_write(Commands::of(commands)).await;
     written.map(drop).map_err(unavailable)
-}
-
-async fn foresee(node: &Node) -> Result<Prospect> {
-    let incarnation = node.incarnation()?;
-    let mut known = incarnation.prospect.lock().await;
-    if let Some(prospect) = known.as_ref().filter(|known| known.last == incarnation.log.last()) {
-        return Ok(prospect.clone());
-    }
-    let view = node.view()?;
-    let next = view.head.applied.next_index();
-    let entries = incarnation.log.clone().try_get_log_entries(next..).await?;
-    if entries.first().is_some_and(|entry| entry.log_id.index != next) {
-        return Err(unavailable("the log has moved on"));
-    }
-    let head = node.suspect_index(node.host.io(move || view.foresee(entries)).await)?;
-    let prospect = Prospect {
-        last: head.applied,
-        layout: head.state.membership.layout,
-        timeline_ids: head.state.timeline_ids,
-    };
-    Ok(known.insert(prospect).clone())
 }
 
 impl Node {
@@ -252,6 +234,11 @@ impl Node {
             .or_else(|| self.why_partner_is_needed())
     }
 
+    /// Whether this replica knows that entries are missing from the ledger.
+    pub(super) fn has_forgotten(&self) -> bool {
+        self.missing().is_some() || self.state(|state| state.timeline_ids.check().is_err())
+    }
+
     /// What an inquiry has missed, until this replica has it after all or its loss is accepted.
     fn missing(&self) -> Option<Testimony> {
         let missing = self.peer_reports.0.lock().missing;
@@ -278,7 +265,7 @@ impl Node {
             self.is_damage_accepted.store(true, Relaxed);
             return Ok(());
         }
-        let missing = self.missing();
+        let mut missing = self.missing();
         let is_awaiting_members = !self.awaited().members.is_empty() && !self.has_a_leader();
         if !self.has_a_leader() && self.replace_partner().await? {
             return self.await_a_leader().await;
@@ -287,6 +274,7 @@ impl Node {
             self.tell_replicas(News::GoOn).await;
             self.await_a_leader().await?;
             // Whatever an observer may have shown since then, the operator has yet to hear of it.
+            missing = missing.or(self.missing().filter(|(_, seen)| seen.is_beyond_all()));
             if missing.is_none() {
                 return Ok(());
             }
@@ -407,18 +395,30 @@ impl Inquiry {
             return None;
         }
         let voters = report.voters.iter().flatten().copied().collect();
-        if lacks || !unheard_voters.is_empty() || !are_enough(&layout, &voters, &silent) {
-            let may_go_on = incarnation.may_go_on.load(Relaxed);
+        let may_go_on = incarnation.may_go_on.load(Relaxed);
+        let newest_seen = self.seen.values().copied().max().unwrap_or_default();
+        // After a founding or a migration, all voters but one begin with nothing.
+        let is_beginning =
+            node.config.may_open.is_some() || timeline_ids.is_in(TimelineId::default());
+        let emptied =
+            if is_beginning { Vec::new() } else { self.emptied_quorum(me, reports, report) };
+        let is_loss_presumed = may_go_on && !emptied.is_empty();
+        let missing = missing.or(is_loss_presumed.then_some((me, newest_seen.beyond_all())));
+        let lacks = missing.is_some();
+        let lacks_voters = !unheard_voters.is_empty() || !emptied.is_empty();
+        if lacks || lacks_voters || !are_enough(&layout, &voters, &silent) {
             if lacks || began.elapsed() >= PATIENCE {
-                let why = why_held(missing, &silent);
+                let members = if silent.is_empty() && !lacks { emptied } else { silent.clone() };
+                let why = why_held(missing, &members);
                 if self.logged.replace(why.clone()).as_ref() != Some(&why) {
                     tracing::error!("{}", why.message);
                 }
-                let refuses_requests =
-                    unheard_voters.is_empty() || reports.values().all(|it| !it.remembers);
+                // A replica without a vote remembers as soon as it has started.
+                let remembers = |voter| reports.get(voter).is_some_and(|it| it.remembers);
+                let refuses_requests = unheard_voters.is_empty() || !voters.iter().any(remembers);
                 let awaited = match may_go_on {
                     true => Awaited::default(),
-                    false => Awaited { members: silent.clone(), refuses_requests },
+                    false => Awaited { members, refuses_requests },
                 };
                 node.tell_replicas(News::Held(missing, awaited)).await;
             }
@@ -432,9 +432,26 @@ impl Inquiry {
         }
 
         let may_fork = lacks || silent.iter().any(|id| layout.members[id].roles.keeps_ledger());
-        let accepted = self.seen.values().map(|seen| seen.losses).max().unwrap_or(0);
-        let losses = accepted.saturating_add(lacks.into());
+        let losses = newest_seen.losses.saturating_add(lacks.into());
         Some(Clearance { target: last, leap_past_losses: may_fork.then_some(losses) })
+    }
+
+    /// The voters that have lost both their logs and their high-water marks, if this is one of them and
+    /// they are a quorum with the silent ones. No leader can then be elected without one of them.
+    fn emptied_quorum(
+        &self,
+        me: NodeId,
+        reports: &BTreeMap<NodeId, Report>,
+        best: &Report,
+    ) -> Vec<NodeId> {
+        let has_seen = |id: &NodeId| self.seen.get(id) > Some(&LogPosition::default());
+        let emptied = reports.iter().filter(|(id, it)| it.last.is_none() && !has_seen(id));
+        let emptied = Vec::from_iter(emptied.map(|(&id, _)| id));
+        let is_quorum = best.is_quorum(|it| emptied.contains(&it) || !reports.contains_key(&it));
+        match is_quorum && emptied.contains(&me) {
+            true => emptied,
+            false => Vec::new(),
+        }
     }
 
     fn lacking_in(&self, timeline_ids: &TimelineHistory) -> Option<Testimony> {

@@ -6,6 +6,7 @@
 //! replaces a leader that is lost, and `lease` says how soon; `damage` finds and mends rot;
 //! `incarnation_number` tells a replica from its twin; `inquiry` has voters that restart together
 //! ask whether the ledger has forgotten anything, and `attendance` says whose answers they need;
+//! `prospect` reads a log while there is no leader;
 //! and `sole_voter` guards a node whose disk may be from before there were others.
 //! With `partner`, an operator has one of two voters go on without the other.
 
@@ -19,6 +20,7 @@ pub(crate) mod lease;
 mod machine;
 mod partner;
 mod peers;
+mod prospect;
 mod returning;
 mod runtime;
 mod sole_voter;
@@ -91,6 +93,7 @@ pub(crate) fn serve(node: &Arc<Node>) {
     failover::serve(node);
     inquiry::serve(node);
     peers::serve(node);
+    prospect::serve(node);
     sole_voter::serve(node);
     standing::serve(node);
     succession::serve(node);

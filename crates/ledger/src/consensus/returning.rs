@@ -60,12 +60,11 @@ impl Report {
         })
     }
 
-    /// Whether this node and those that are heard are a majority of the voters.
-    fn has_majority(&self, me: NodeId, is_heard: impl Fn(NodeId) -> bool) -> bool {
-        self.voters.iter().all(|voters| {
-            2 * voters.iter().filter(|&&voter| voter == me || is_heard(voter)).count()
-                > voters.len()
-        })
+    /// Whether those that pass a test are a majority of the voters.
+    pub fn is_quorum(&self, passes: impl Fn(NodeId) -> bool) -> bool {
+        self.voters
+            .iter()
+            .all(|voters| 2 * voters.iter().filter(|&&voter| passes(voter)).count() > voters.len())
     }
 }
 
@@ -108,6 +107,18 @@ pub(super) fn may_forget(
     let Some(best) = best(others).filter(|_| !is_alone(me, others)) else { return false };
     others.iter().any(|(&node, report)| best.names(node) && report.last >= last)
         || best.is_met_by(me, |voter| others.contains_key(&voter))
+}
+
+/// A replica whose log has every committed entry unless a disk is old, and this one if it can be. There is
+/// none while the voters that are silent or have no log are a quorum.
+pub(super) fn holder_of_all_commits(
+    me: NodeId,
+    reports: &BTreeMap<NodeId, Report>,
+) -> Option<NodeId> {
+    let lacks_a_log = |voter| reports.get(&voter).is_none_or(|report| report.last.is_none());
+    let best = best(reports).filter(|best| !best.is_quorum(lacks_a_log))?;
+    let holders = reports.iter().filter(|(_, report)| report.last == best.last);
+    holders.map(|(&holder, _)| holder).max_by_key(|&holder| holder == me)
 }
 
 /// Judges the reports of one poll, this node's own among them.
@@ -176,7 +187,7 @@ fn weigh(
     let enough = |counts: &dyn Fn(&Report) -> bool| {
         let is_heard = |voter| reports.get(&voter).is_some_and(counts);
         named.is_met_by(me, is_heard)
-            || own_disk == OwnDisk::Trusted && named.has_majority(me, is_heard)
+            || own_disk == OwnDisk::Trusted && named.is_quorum(|it| it == me || is_heard(it))
     };
     let is_owner_silent = !reports.contains_key(&top.node_id);
 

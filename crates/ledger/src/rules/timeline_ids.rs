@@ -40,6 +40,15 @@ impl LogPosition {
         Self { snapshot, timeline_id: TimelineId::UNKNOWN, ..self }
     }
 
+    /// One that stands for whatever may have followed, of which nobody knows. Every ledger lacks it.
+    pub fn beyond_all(self) -> Self {
+        self.extended_to(Snapshot(u64::MAX))
+    }
+
+    pub fn is_beyond_all(self) -> bool {
+        self == self.beyond_all()
+    }
+
     /// The snapshot through which a ledger that holds it surely has the same history.
     pub fn vouched(self) -> Snapshot {
         if self.timeline_id == TimelineId::UNKNOWN { Snapshot::EMPTY } else { self.snapshot }
@@ -58,10 +67,13 @@ pub enum Finding {
 
 /// What clients are told by a ledger that lacks a log position.
 pub(crate) fn forgotten(observer: NodeId, seen: LogPosition) -> Error {
+    let when = match seen.is_beyond_all() {
+        true => "before it lost its disk".into(),
+        false => format!("at snapshot {}", seen.snapshot),
+    };
     Error::unavailable(format!(
-        "the ledger has forgotten what {observer} saw at snapshot {}, and has stopped: \
-         put back a newer ledger, or run `tallyfold cluster accept-loss`",
-        seen.snapshot
+        "the ledger has forgotten what {observer} saw {when}, and has stopped: \
+         put back a newer ledger, or run `tallyfold cluster accept-loss`"
     ))
 }
 

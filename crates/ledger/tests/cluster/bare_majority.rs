@@ -1,7 +1,7 @@
 //! Voters that restart and are only just a majority wait for another, until an operator ends that.
 
 use tallyfold_host::DiskImage;
-use tallyfold_model::NodeId;
+use tallyfold_model::{Code, NodeId, Rights, Token};
 use tokio::time::{sleep, timeout};
 
 use crate::harness::*;
@@ -99,5 +99,114 @@ async fn an_operator_has_one_of_two_voters_go_on_with_the_third_node() {
         until(|| cluster.ledger(goes).voters() == ids([0, 1, 2])).await;
         cluster.check(0..3).await;
         assert!(!cluster.ledger(goes).catalog().has_accepted_loss());
+    }
+}
+
+fn admin(name: &str) -> Token {
+    Token { name: name.into(), rights: Rights::ALL }
+}
+
+#[test]
+fn a_quorum_that_has_lost_its_disks_waits_and_then_names_a_loss() {
+    for_seeds(async |seed| {
+        let mut cluster = Cluster::new(seed, 3, 3, |_| {}).await;
+        cluster.save(2, 0..5).await;
+        cluster.kill(2);
+        cluster.save(0, 5..10).await;
+        (0..2).for_each(|node| cluster.kill(node));
+        let (emptied, awaited) = [(0..1, "n1,"), (0..2, "n0, n1,")][seed as usize % 2].clone();
+        for node in emptied {
+            cluster.restart_from(node, DiskImage::default()).await;
+        }
+        cluster.restart(2).await;
+        let refusal = soon(cluster.ledger(2).newest()).await.unwrap_err();
+        assert!(refusal.message.contains(&format!("waits for {awaited}")), "{refusal}");
+
+        sleep(ms(1000)).await;
+        soon(cluster.ledger(seed as u32 & 2).accept_loss()).await.unwrap();
+        sleep(ms(5000)).await;
+        for node in [0, 2] {
+            soon(cluster.ledger(node).newest()).await.unwrap();
+            assert!(cluster.ledger(node).catalog().has_accepted_loss());
+        }
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn voters_that_were_started_without_their_disks_lose_nothing_once_those_are_back() {
+    let mut cluster = Cluster::new(5, 3, 3, |_| {}).await;
+    cluster.save(2, 0..5).await;
+    cluster.kill(2);
+    cluster.save(0, 5..10).await;
+    let disks = [0, 1].map(|node| cluster.nodes[&node].machine.image());
+    for node in 0..2 {
+        cluster.restart_from(node, DiskImage::default()).await;
+    }
+    cluster.restart(2).await;
+    expect_wait(&cluster, "waits for n0, n1").await;
+    for (node, disk) in (0..).zip(disks) {
+        cluster.restart_from(node, disk).await;
+    }
+    cluster.settle().await;
+    cluster.check(0..3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_token_outlasts_entries_that_may_have_revoked_it() {
+    let mut cluster = Cluster::new(6, 4, 3, |_| {}).await;
+    soon(cluster.ledger(0).add_token([1; 32], admin("stolen"))).await.unwrap();
+    sleep(ms(2000)).await;
+    let disks = [0, 1, 2].map(|node| cluster.nodes[&node].machine.image());
+    soon(cluster.ledger(0).revoke_token("stolen".into())).await.unwrap();
+    cluster.save(0, 0..5).await;
+    cluster.enrol_workers().await;
+    (0..3).for_each(|node| cluster.kill(node));
+    for (node, disk) in (0..).zip(disks) {
+        cluster.restart_from(node, disk).await;
+    }
+    expect_wait(&cluster, "has forgotten").await;
+    let refusal = cluster.ledger(0).token_in_best_log([1; 32]).await.unwrap_err();
+    assert_eq!(refusal.code, Code::Forbidden);
+    soon(cluster.ledger(0).accept_loss()).await.unwrap();
+    cluster.settle().await;
+    soon(cluster.ledger(1).newest()).await.unwrap();
+    assert!(cluster.ledger(1).tokens().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_waiting_voter_knows_of_the_tokens_and_revocations_that_it_has_missed() {
+    let mut cluster = Cluster::new(7, 3, 3, |_| {}).await;
+    soon(cluster.ledger(1).add_token([1; 32], admin("stolen"))).await.unwrap();
+    sleep(ms(2000)).await;
+    cluster.kill(1);
+    soon(cluster.ledger(0).revoke_token("stolen".into())).await.unwrap();
+    soon(cluster.ledger(0).add_token([2; 32], admin("operator"))).await.unwrap();
+    (0..3).for_each(|node| cluster.kill(node));
+    cluster.restart(1).await;
+    sleep(ms(2000)).await;
+    cluster.ledger(1).token_in_best_log([1; 32]).await.expect_err("it is alone");
+
+    cluster.restart(0).await;
+    expect_wait(&cluster, "waits for n2").await;
+    for ledger in [0, 1].map(|node| cluster.ledger(node)) {
+        assert_eq!(ledger.token_in_best_log([1; 32]).await, Ok(None));
+        assert_eq!(ledger.token_in_best_log([2; 32]).await, Ok(Some(admin("operator"))));
+    }
+    soon(cluster.ledger(1).accept_loss()).await.unwrap();
+    soon(cluster.ledger(1).newest()).await.unwrap();
+    assert_eq!(cluster.ledger(1).tokens().len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn requests_hear_who_is_awaited_though_a_replica_without_a_vote_has_kept_running() {
+    let members = (0..3).map(|i| member(i, 3)).chain([gateway(3)]).collect();
+    let mut cluster = Cluster::of(8, members, |_| {}).await;
+    (0..3).for_each(|node| cluster.kill(node));
+    for node in 0..2 {
+        cluster.restart(node).await;
+    }
+    let refusal = soon(cluster.ledger(0).newest()).await.unwrap_err();
+    for why in [refusal, cluster.ledger(0).unanswered()] {
+        assert!(why.message.contains("waits for n2"), "{why}");
     }
 }

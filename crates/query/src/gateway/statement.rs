@@ -36,7 +36,7 @@ impl Gateway {
         let answering = async {
             if let Some(micros) = request.as_of_micros {
                 let chosen = timeout_at(deadline, Box::pin(self.0.snapshot_at(micros))).await;
-                request.as_of = Some(chosen.map_err(|_| Error::unavailable(Error::NO_LEDGER))??);
+                request.as_of = Some(chosen.map_err(|_| self.0.ledger.unanswered())??);
             }
             loop {
                 let stats = Stats::of(query, work.clone());
@@ -130,7 +130,7 @@ impl<'a> Statement<'a> {
             () = gateway.ledger.cut_off(LONGEST_ELECTION), if may_give_up => None,
             why = gateway.ledger.isolated(), if !request.insists_on_waiting => Some(Err(why)),
         };
-        let heard = heard.ok_or_else(|| Error::unavailable(Error::NO_LEDGER))??;
+        let heard = heard.ok_or_else(|| gateway.ledger.unanswered())??;
         let applied = gateway.ledger.applied();
         let committed = gateway.ledger.catalog();
         let catalog = request.catalog(committed.clone())?;

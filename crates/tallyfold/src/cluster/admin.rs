@@ -98,7 +98,8 @@ pub async fn retire(gateways: &[Client], id: NodeId) -> Result<()> {
 pub async fn accept_loss(voter: Client) -> Result<()> {
     persist(&[voter], async |voter| voter.post("/v1/cluster/accept-loss", &()).await).await?;
     println!(
-        "the loss is accepted; the nodes that had seen more of the ledger stop, and must be started again"
+        "the loss is accepted; the nodes that had seen more of the ledger stop, and must be started again\n\
+         if the ledger had forgotten anything, every token but the root token is now revoked"
     );
     Ok(())
 }

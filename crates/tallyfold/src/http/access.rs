@@ -24,6 +24,7 @@ use tallyfold_node::Bearer;
 use super::{App, Reply, Shared, TIMEOUT, within};
 use crate::security::tokens::{DescribedToken, Issued, Listing};
 
+const ACCEPT_LOSS: &str = "/v1/cluster/accept-loss";
 const NO_LEDGER: &str = "the ledger is out of reach; the change may or may not be made";
 
 /// The rights of a request's sender, if they suffice for its route and for the table in its path.
@@ -52,13 +53,16 @@ pub async fn admit(
     if is_foreign {
         return Err(Error::new(Code::Forbidden, "a page of another origin may not call this node"));
     }
-    let rights = app.guard.rights(token(headers)).await?;
+    let rights = match route {
+        ACCEPT_LOSS => app.guard.rights_without_leader(token(headers)).await?,
+        _ => app.guard.rights(token(headers)).await?,
+    };
     let table = table.unwrap_or_default();
     if route.contains("{table}") {
         rights.require_without_session(table)?;
     }
     authorize(&rights, method, route, table)?;
-    if !matches!(route, "/v1/cluster" | "/v1/cluster/accept-loss") {
+    if !matches!(route, "/v1/cluster" | ACCEPT_LOSS) {
         app.migration.check_finished()?;
     }
     Ok(rights)
@@ -81,7 +85,7 @@ pub async fn run(app: &App, route: &str, mut request: Request, next: Next) -> Re
         // Only its handler knows whether a statement that is cut short may have changed anything.
         "/v1/query" => next.run(request).await,
         // Its handler must be able to outlast a token that revokes itself.
-        "/v1/tokens/{name}/revoke" => next.run(request).await,
+        "/v1/tokens/{name}/revoke" | ACCEPT_LOSS => next.run(request).await,
         _ => {
             let token = app.guard.revocable(token(request.headers()));
             bearer.while_honoured(with_token(token, next.run(request))).await?

@@ -47,9 +47,9 @@ impl Guard {
     /// What the bearer of a token may do. On an open node that is everything, for everyone.
     pub async fn rights(&self, token: Option<&str>) -> Result<Rights> {
         let Some(keys) = &self.keys else { return Ok(Rights::ALL) };
-        let refusal = |why| Error::new(Code::Unauthenticated, why);
+        let no_token = || Error::new(Code::Unauthenticated, "this cluster wants a token");
         // Only hashes are compared, so the time that it takes tells nothing about a secret.
-        let hash = hash(token.ok_or_else(|| refusal("this cluster wants a token"))?);
+        let hash = hash(token.ok_or_else(no_token)?);
         if hash == keys.root {
             return Ok(Rights::ALL);
         }
@@ -60,7 +60,20 @@ impl Guard {
             why = self.node.refused() => return Err(Error::unavailable(why.message)),
             rights = timeout(PATIENCE, self.node.rights(hash)) => rights.map_err(cut_off)??,
         };
-        rights.ok_or_else(|| refusal("the token is unknown, has expired, or has been revoked"))
+        rights.ok_or_else(unknown_token)
+    }
+
+    /// The same for the request that is to give the ledger a leader again, and so cannot wait for one.
+    pub async fn rights_without_leader(&self, token: Option<&str>) -> Result<Rights> {
+        match (self.rights(token).await, self.node.ledger(), token) {
+            (Err(why), Ok(ledger), Some(secret)) if why.code.is_retryable() => {
+                let found = ledger.token_in_best_log(hash(secret)).await?;
+                let now_micros =
+                    chrono::Utc::now().timestamp_micros().max(ledger.recorded_micros());
+                found.and_then(|token| token.rights_at(now_micros)).ok_or_else(unknown_token)
+            }
+            (outcome, ..) => outcome,
+        }
     }
 
     /// What the ledger knows this token by, unless it is one that cannot be revoked.
@@ -101,6 +114,10 @@ impl Guard {
         sleep(LEASE_AND_SLACK).await;
         outcome
     }
+}
+
+fn unknown_token() -> Error {
+    Error::new(Code::Unauthenticated, "the token is unknown, has expired, or has been revoked")
 }
 
 /// 256 random bits are beyond guessing, so their hash needs no salt and need not be slow.
