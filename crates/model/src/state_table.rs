@@ -145,7 +145,11 @@ impl Table {
     ) -> Result<()> {
         let Some(times) = table.spec.time_column.map(|at| rows.column(at)) else { return Ok(()) };
         let due = self.spec.retention.map(|kept| RetentionWatermark::at(now, kept));
-        let may_have_grown = self.spec.retention.is_none() || self.has_changed_retention();
+        // A restored one was filled before it was hidden, and does not know its former retentions.
+        let may_be_restored =
+            self.history.hidden.as_ref().is_some_and(|it| self.created < it.since);
+        let may_have_grown =
+            self.spec.retention.is_none() || self.has_changed_retention() || may_be_restored;
         if !may_have_grown || self.watermark <= due.unwrap_or_default() {
             return Ok(());
         }

@@ -94,3 +94,24 @@ async fn states_outlast_growth_and_a_restore_into_one_partition() {
     restore(&new, folder.path()).unwrap();
     assert_eq!(new.rows(totals).await, json!([[3, 3000]]));
 }
+
+#[tokio::test]
+async fn a_restored_view_refuses_a_row_that_its_former_retention_would_hide() {
+    let (cluster, folder) = (Cluster::start(1), TempDir::new().unwrap());
+    let row =
+        |days| format!("ts\n{}\n", (chrono::Utc::now() - chrono::Days::new(days)).date_naive());
+    cluster.ask("CREATE TABLE t (ts TIMESTAMP) WITH (time_column = 'ts')").await;
+    cluster.ask("CREATE MATERIALIZED VIEW v WITH (retention = '10 years') AS SELECT ts::date AS day, count(*) FROM t GROUP BY 1").await;
+    cluster.put(0, 1, &row(100)).await.unwrap();
+    cluster.ask("ALTER TABLE t SET (retention = '35 days')").await;
+    await_rows(&cluster, 0);
+    cluster.ask("ALTER MATERIALIZED VIEW v SET (retention = '90 days')").await;
+    eventually("the group has expired", || back_up(&cluster, folder.path()).contains("v: 0 rows"));
+    cluster.ask("ALTER MATERIALIZED VIEW v SET (retention = '10 years')").await;
+    back_up(&cluster, folder.path());
+    cluster.ask("DROP TABLE t CASCADE PURGE").await;
+    restore(&cluster, folder.path()).unwrap();
+    let late = row(30) + &row(120)["ts\n".len()..];
+    assert_eq!(crate::harness::refusal(cluster.put(0, 2, &late).await).status, 400);
+    cluster.put(0, 2, &row(30)).await.unwrap();
+}
