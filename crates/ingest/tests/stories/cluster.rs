@@ -33,6 +33,7 @@ pub struct Cluster {
     pub former_stores: Vec<Store>,
     /// For the nodes that start from now on.
     pub seeds: Vec<String>,
+    detailed_batches: u64,
     epoch_batches: u64,
     nodes: BTreeMap<u32, Node>,
 }
@@ -89,16 +90,28 @@ impl Cluster {
         cluster
     }
 
+    /// A cluster whose ledger keeps only outlines of its epochs, each of eight batches.
+    pub async fn outlining(workers: u32) -> Self {
+        let mut cluster = Self::with_epochs_of(8, workers).await;
+        cluster.detailed_batches = 0;
+        cluster.restart_gateways().await;
+        cluster
+    }
+
     /// A cluster whose erasures are due within three seconds.
     pub async fn erasing_promptly(workers: u32) -> Self {
         let mut cluster = Self::of(workers).await;
         cluster.config.erase_within = Duration::from_secs(3);
-        for gateway in 0..GATEWAYS {
-            let machine = cluster.kill(gateway);
-            cluster.start(gateway, machine).await;
-            cluster.heal().await;
-        }
+        cluster.restart_gateways().await;
         cluster
+    }
+
+    async fn restart_gateways(&mut self) {
+        for gateway in 0..GATEWAYS {
+            let machine = self.kill(gateway);
+            self.start(gateway, machine).await;
+            self.heal().await;
+        }
     }
 
     /// These workers keep no summaries, and nobody else says so.
@@ -124,6 +137,7 @@ impl Cluster {
             store_config,
             former_stores: Vec::new(),
             seeds,
+            detailed_batches: u64::MAX,
             epoch_batches,
             nodes: BTreeMap::new(),
         };
@@ -143,6 +157,7 @@ impl Cluster {
         let net = self.wires.attach(&me, host.clone());
         let joining = tallyfold_ledger::Config {
             epoch_batches: self.epoch_batches,
+            detailed_batches: self.detailed_batches,
             promotes_workers: false,
             has_quarantined: !self.former_stores.is_empty(),
             ..tallyfold_ledger::Config::new(me, self.seeds.clone())

@@ -127,3 +127,22 @@ async fn a_replaced_holder_counts_until_it_has_given_back_the_last_copies() {
         assert_eq!(cluster.count(3, held), 0);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_lost_batches_of_an_outlined_epoch_are_given_up_and_the_others_kept() {
+    let mut cluster = Cluster::outlining(3).await;
+    cluster.save(0..3).await;
+    seconds(3).await;
+    let disk = cluster.machine(3).image();
+    cluster.save(3..30).await;
+    seconds(30).await;
+    let machines = [3, 4, 5].map(|worker| cluster.kill(worker));
+    for ((worker, machine), disk) in (3..).zip(machines).zip([Some(disk), None, None]) {
+        cluster.start(worker, machine.restart_from(disk.unwrap_or_default())).await;
+    }
+    seconds(10).await;
+    cluster.controller(0).give_up("t", 27).await.unwrap();
+    seconds(20).await;
+    cluster.heal().await;
+    cluster.assert_holds(3).await;
+}

@@ -294,8 +294,11 @@ async fn nor_does_it_once_the_retracted_parts_have_expired() {
 
 #[tokio::test(start_paused = true)]
 async fn a_batch_in_parts_is_one_batch_after_its_manifests_were_made_again() {
-    for lost_partitions in [1, 3] {
-        let cluster = Cluster::with_epochs_of(4, 9).await;
+    for (lost_partitions, is_outlined) in [(1, false), (3, false), (3, true)] {
+        let cluster = match is_outlined {
+            true => Cluster::outlining(9).await,
+            false => Cluster::with_epochs_of(4, 9).await,
+        };
         let mut story = Story::of(cluster, spec(&[0, 1])).await.settled().await;
         let (batch, rows) = (id("editor", 1), readings([21, 3, 12], 0));
         let saved = story.save(5, batch.clone(), &rows).await.unwrap();
@@ -523,6 +526,30 @@ async fn a_given_up_batch_is_saved_again_unless_that_would_undo_a_correction() {
         let refusal = story.save(0, id("a", seq), rows).await.unwrap_err();
         assert!(refusal.message.contains(reason), "{refusal}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_is_no_duplicate_while_a_part_stays_lost_of_which_no_record_is_left() {
+    let cluster = Cluster::with_epochs_of(4, 9).await;
+    let mut story = Story::of(cluster, spec(&[0, 1])).await.settled().await;
+    let (batch, rows) = (id("editor", 1), readings([21, 3, 12], 0));
+    story.save(0, batch.clone(), &rows).await.unwrap();
+    for seq in 0..12 {
+        story.save(0, id("filler", seq), &mixed(-1)).await.unwrap();
+    }
+    seconds(10).await;
+    for worker in story.wipe(story.owner(3, 0)) {
+        story.cluster.start(worker, MemoryMachine::new(u64::from(worker) + 20)).await;
+    }
+    seconds(10).await;
+    let (controller, ledger) = (story.cluster.controller(0), story.cluster.ledger(0));
+    let (table, lost) = controller.lost("t").await.unwrap();
+    controller.give_up("t", lost[0].loss.amount(table.watermark).batches).await.unwrap();
+    let kept = ledger.identities_kept_taken(table.id).await.unwrap();
+    ledger.keep_taken(table.id, kept).await.unwrap();
+    seconds(3).await;
+    let refusal = story.save(0, batch, &rows).await.unwrap_err();
+    assert!(refusal.message.contains("stays taken"), "{refusal}");
 }
 
 #[tokio::test(start_paused = true)]

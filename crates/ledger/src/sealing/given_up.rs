@@ -167,6 +167,7 @@ impl View {
         else {
             return Ok(kept);
         };
+        let mut lost = IdentitySet::default();
         // A restored table cannot tell which batches came after one of which it has no part.
         let last_batch = state.shards.in_table(id).map(|status| status.changed).max();
         let may_be_corrected = |saved_at| table.is_keyed() && Some(saved_at) < last_batch;
@@ -190,7 +191,7 @@ impl View {
                         || may_be_corrected(entry.snapshot)
                             && self.find(id, &entry.batch, counts)?.is_none())
                 {
-                    kept.insert(&entry.batch);
+                    lost.insert(&entry.batch);
                 }
             }
             for record in self.live_tombstones(shard, all) {
@@ -201,12 +202,20 @@ impl View {
             }
         }
         if table.real_losses().next().is_some() {
-            self.identities(id).copy_to(&mut kept, |it| {
+            self.identities(id).copy_to(&mut lost, |it| {
                 self.may_hide_a_removal(id, it)
                     || may_be_corrected(Snapshot(it.span.after.0 + 1)) && self.may_be_lost(id, it)
             })?;
         }
+        kept.include_as_lost(&lost);
         Ok(kept)
+    }
+
+    /// Whether a batch may have had a part that was given up, though no record of that is left.
+    pub(super) fn may_have_lost_a_part(&self, table: TableId, batch: &BatchId) -> Result<bool> {
+        let places = self.identities(table).look_up(batch)?;
+        Ok(places.into_iter().any(|place| self.may_be_lost(table, place))
+            || self.head.state.kept_taken.get(&table).is_some_and(|kept| kept.has_as_lost(batch)))
     }
 
     /// Whether a `TRUNCATE` or a `DELETE` may have taken rows of a batch with this snapshot.

@@ -16,6 +16,7 @@ use tallyfold_net::{Method, Purpose, Request};
 use super::{
     manifest,
     messages::{ReadManifest, TIMEOUT},
+    remnant::Remnant,
 };
 use crate::{
     Epoch,
@@ -94,7 +95,7 @@ impl Inventories {
         all
     }
 
-    fn followed(&self) -> Snapshot {
+    pub fn followed(&self) -> Snapshot {
         self.heard.iter().map(|it| it.followed).max().unwrap_or_default()
     }
 
@@ -408,7 +409,8 @@ impl Lost {
         }
     }
 
-    /// Adds an old epoch whole. Nothing says which of its batches are lost if some are not.
+    /// Adds what is lost of an old epoch that has no manifest: all that its outline counts, less the
+    /// batches of which a copy is left.
     fn add_outlined(
         &mut self,
         table: &Table,
@@ -417,23 +419,33 @@ impl Lost {
         heard: &Inventories,
     ) -> Result<()> {
         let Epoch { span, times, .. } = epoch;
-        if span.after < heard.followed()
-            || !heard.entries(|entry| span.contains(entry.snapshot) && heard.hold(entry)).is_empty()
-            || table.losses_in(self.loss.partition).any(|earlier| earlier.touches(span))
-        {
-            return Err(Error::unavailable(format!(
-                "only some batches of snapshots {span} are lost, and no holder has their manifest; \
-                 put back a copy of it, or restore the table from a backup"
-            )));
+        let remnant = Remnant::of(table, self.loss.partition, span, heard);
+        if remnant.is_complete(outline) && remnant.listed.iter().all(|it| heard.hold(it)) {
+            return Ok(());
         }
-        let mut batches = 0;
-        for (outlasts, amount) in outline.under(table.watermark) {
+        let unlisted = remnant.unlisted(outline).ok_or_else(|| {
+            Error::unavailable(format!(
+                "no holder has the manifest of snapshots {span}, and their files do not tell how much \
+                 is lost; put back a copy of it, or restore the table from a backup"
+            ))
+        })?;
+        let has_survivors = remnant.listed.iter().any(|entry| heard.hold(entry));
+        if !has_survivors {
+            self.loss.spans.push(span);
+        } else if !unlisted.is_empty() {
+            self.loss.spans.extend(remnant.gaps);
+        }
+        for entry in remnant.listed.into_iter().filter(|entry| !heard.hold(entry)) {
+            self.add(table, &entry, has_survivors);
+            self.name(entry);
+        }
+        if let batches @ 1.. = unlisted.iter().map(|(_, amount)| amount.batches).sum() {
+            self.loss.zone_map.include(&ZoneMap { times, ..ZoneMap::default() });
+            self.unlisted.push(Epoch { batches, ..epoch });
+        }
+        for (outlasts, amount) in unlisted {
             self.count_all(span.through, outlasts, amount);
-            batches += amount.batches;
         }
-        self.loss.spans.push(span);
-        self.loss.zone_map.include(&ZoneMap { times, ..ZoneMap::default() });
-        self.unlisted.push(Epoch { batches, ..epoch });
         Ok(())
     }
 

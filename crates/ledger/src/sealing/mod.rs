@@ -24,6 +24,7 @@ mod messages;
 mod model;
 mod parts;
 mod recovered;
+mod remnant;
 mod reseal;
 mod sealer;
 

@@ -89,7 +89,9 @@ impl Node {
                 self.read_view(self.furthest(), |it| it.require_untouched(&parts, first))
             {
                 // A restored batch lacks the rows that had been deleted, without having lost any.
-                let has_lost = self.find_given_up(table, batch).await?.is_some();
+                let has_lost = self.find_given_up(table, batch).await?.is_some()
+                    || self
+                        .read_view(self.furthest(), |it| it.may_have_lost_a_part(table, batch))?;
                 return if has_lost || taken.code.is_retryable() {
                     Err(taken)
                 } else {

@@ -7,6 +7,7 @@
 //!
 //! A list may be of a history that the ledger has forgotten. The fingerprints in the timeline
 //! rule such batches out. An old epoch has no timeline, so its lists must give the very same digest.
+//! They cannot if it has lost batches or has parts of keyed ones, and must then [add up](super::remnant).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,6 +20,7 @@ use super::{
     losses::{Inventories, Listing},
     manifest,
     messages::{ReadManifestFile, TIMEOUT},
+    remnant::Remnant,
 };
 use crate::{
     Epoch,
@@ -98,6 +100,13 @@ impl Node {
                     let mut listed = quarantined.quarantined_entries();
                     listed.retain(|entry| !epoch.watermark.is_above(entry.zone_map.times));
                     entries = manifest::with_digest(listed, epoch.digest);
+                }
+                let is_last_resort = entries.is_none() && found.is_ok() && have_all_answered;
+                if is_last_resort && view.timeline(shard, &epoch)?.is_none() {
+                    let remnant = Remnant::of(table, shard.partition, span, &heard);
+                    entries = remnant
+                        .is_complete(&view.outline(shard, &epoch)?)
+                        .then_some(remnant.listed);
                 }
             }
             if let Some(entries) = entries {

@@ -46,6 +46,19 @@ impl Outline {
         Self(by_bucket.into_values().collect())
     }
 
+    /// The rest, once some distinct batches are taken away. `None` if they cannot all be among its own.
+    pub fn without(&self, marks: impl IntoIterator<Item = Mark>) -> Option<Self> {
+        let mut rest = self.0.clone();
+        for mark in marks {
+            let bucket = rest.partition_point(|&(outlasts, _)| outlasts < mark.outlasts);
+            let (_, amount) = rest.get_mut(bucket)?;
+            amount.batches = amount.batches.checked_sub(1)?;
+            amount.rows = amount.rows.checked_sub(mark.rows.into())?;
+        }
+        rest.retain(|(_, amount)| amount.batches > 0);
+        Some(Self(rest))
+    }
+
     /// Those that have not expired under a watermark.
     pub fn under(
         &self,

@@ -5,7 +5,10 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::BatchId;
 
-use super::block::{OFFSETS, place_of};
+use super::block::{LAST_FINGERPRINT, OFFSETS, place_of};
+
+/// A bit that no fingerprint has, so a release that does not know it only passes those blocks on.
+const LOST: u64 = LAST_FINGERPRINT + 1;
 
 /// Some identities, as runs of offsets by the fingerprints of their blocks. It never misses one, and
 /// has another only for a clash of hashes. Backups store it, so the hash must not change.
@@ -31,7 +34,16 @@ impl IdentitySet {
     }
 
     pub(crate) fn has(&self, batch: &BatchId) -> bool {
+        self.has_at(place_of(batch))
+    }
+
+    /// Whether an identity has been [included as lost](Self::include_as_lost).
+    pub(crate) fn has_as_lost(&self, batch: &BatchId) -> bool {
         let (fingerprint, offset) = place_of(batch);
+        self.has_at((fingerprint | LOST, offset))
+    }
+
+    fn has_at(&self, (fingerprint, offset): (u64, u32)) -> bool {
         let mut runs = self.0.get(&fingerprint).into_iter().flatten();
         runs.any(|&(start, end)| (start..end).contains(&offset))
     }
@@ -51,6 +63,12 @@ impl IdentitySet {
 
     pub(crate) fn include(&mut self, other: &Self) {
         other.0.iter().for_each(|(&fingerprint, runs)| self.insert_runs(fingerprint, runs));
+    }
+
+    /// The same, and notes that those batches may have lost rows, where others have only had some removed.
+    pub(crate) fn include_as_lost(&mut self, other: &Self) {
+        self.include(other);
+        other.0.iter().for_each(|(&fingerprint, runs)| self.insert_runs(fingerprint | LOST, runs));
     }
 
     pub(super) fn insert_runs(&mut self, fingerprint: u64, more: &[(u32, u32)]) {
