@@ -1,6 +1,6 @@
 //! A cluster on this machine, started the way an operator would: by running `tallyfold cluster`.
 
-use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -8,10 +8,8 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tallyfold_client::{Client, Credentials};
-use tokio::net::TcpSocket;
 
-/// A node listens for peers, HTTP and PostgreSQL clients.
-pub(crate) const PORTS_PER_NODE: usize = 3;
+use crate::ports::Ports;
 
 /// What to start.
 #[derive(Clone, Debug)]
@@ -134,7 +132,7 @@ pub fn nodes_in(dir: &Path) -> Result<Vec<Node>> {
 #[derive(Debug)]
 pub struct LocalCluster {
     spec: Spec,
-    base_port: u16,
+    ports: Ports,
     keep_data: bool,
 }
 
@@ -142,8 +140,8 @@ impl LocalCluster {
     /// Starts a fresh cluster, and returns once it takes writes.
     pub fn start(spec: Spec) -> Result<Self> {
         ensure!(!spec.dir.exists(), "{} exists already; name a new folder", spec.dir.display());
-        let base_port = spec.base_port.map_or_else(|| free_ports(spec.nodes), Ok)?;
-        let cluster = Self { spec, base_port, keep_data: false };
+        let ports = Ports::given_or_free(spec.base_port, spec.nodes)?;
+        let cluster = Self { spec, ports, keep_data: false };
         cluster.up()?;
         Ok(cluster)
     }
@@ -151,7 +149,7 @@ impl LocalCluster {
     /// Starts every node that is not running.
     pub fn up(&self) -> Result<()> {
         let [nodes, sites, port] =
-            [self.spec.nodes, self.spec.sites, self.base_port.into()].map(|n| n.to_string());
+            [self.spec.nodes, self.spec.sites, self.ports.first.into()].map(|n| n.to_string());
         let mut arguments = vec!["up", "--nodes", &nodes, "--sites", &sites, "--base-port", &port];
         arguments.extend(self.spec.options.iter().map(String::as_str));
         self.command(&arguments)
@@ -213,35 +211,4 @@ impl Drop for LocalCluster {
             eprintln!("could not clean up {}: {error:#}", self.spec.dir.display());
         }
     }
-}
-
-/// The start of a range of free ports, below those that the kernel hands to outgoing connections.
-///
-/// A port that is free now may be about to be used, or belong to a node that is down. So ranges are
-/// also claimed, in blocks, until this process ends: by holding the UDP port that begins each block.
-pub fn free_ports(nodes: usize) -> Result<u16> {
-    const FIRST: usize = 10_000;
-    const END: usize = 32_000;
-    const BLOCK: usize = 40;
-    let count = nodes * PORTS_PER_NODE;
-    let at = |port: usize| (Ipv4Addr::LOCALHOST, port as u16);
-    let claim = |&base: &usize| {
-        let blocks = (base..base + count).step_by(BLOCK).map(|port| UdpSocket::bind(at(port)));
-        let Ok(claims) = blocks.collect::<Result<Vec<_>, _>>() else { return false };
-        let is_free = (base..base + count).all(|port| try_bind(at(port).into()).is_ok());
-        if is_free {
-            std::mem::forget(claims);
-        }
-        is_free
-    };
-    let base = (FIRST..END.saturating_sub(count)).step_by(BLOCK).rev().find(claim);
-    base.map(|base| base as u16).with_context(|| format!("found no {count} free ports in a row"))
-}
-
-/// Without listening: a child that another thread is just starting has a copy of the socket for a
-/// moment, and a listener would keep the port taken for that long.
-fn try_bind(address: SocketAddr) -> std::io::Result<()> {
-    let socket = TcpSocket::new_v4()?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)
 }

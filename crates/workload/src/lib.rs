@@ -9,4 +9,5 @@ pub mod cluster;
 pub mod faults;
 pub mod greedy;
 pub mod meters;
+pub mod ports;
 pub mod postgres;

@@ -6,7 +6,7 @@ use std::{
 };
 
 use serde_json::{Value, json};
-use tallyfold_workload::cluster::free_ports;
+use tallyfold_workload::ports::free_ports;
 use tempfile::TempDir;
 
 use crate::harness::{BINARY, Cluster, text};

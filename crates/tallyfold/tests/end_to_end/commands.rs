@@ -9,7 +9,8 @@ use std::{
 use nix::sys::signal::Signal;
 use serde_json::json;
 use tallyfold_client::{Client, QueryRequest};
-use tallyfold_workload::cluster::{free_ports, nodes_in};
+use tallyfold_workload::cluster::nodes_in;
+use tallyfold_workload::ports::free_ports;
 use tempfile::TempDir;
 
 use crate::harness::{BINARY, Cluster, eventually, is_listening, signal, text};

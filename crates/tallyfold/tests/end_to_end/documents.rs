@@ -17,7 +17,7 @@ use nix::{
     unistd::Pid,
 };
 use tallyfold_client::{Client, QueryRequest};
-use tallyfold_workload::cluster::free_ports;
+use tallyfold_workload::ports::free_ports;
 use tempfile::TempDir;
 use tokio::{
     io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines},

@@ -14,7 +14,7 @@ use nix::sys::signal::Signal;
 use serde_json::json;
 use tallyfold_client::{Client, Credentials, Failure, Format, QueryRequest};
 use tallyfold_net::PeerTls;
-use tallyfold_workload::cluster::free_ports;
+use tallyfold_workload::ports::free_ports;
 use tokio_rustls::rustls::{
     ClientConfig, ClientConnection, RootCertStore, StreamOwned,
     pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},

@@ -24,7 +24,8 @@ use tokio::{
 };
 
 use super::stage::members_in;
-use crate::cluster::{PORTS_PER_NODE, Spec, free_ports};
+use crate::cluster::Spec;
+use crate::ports::{PORTS_PER_NODE, free_ports};
 
 /// How many reads may be on their way in one direction, before the sender is held up.
 const MOST_IN_FLIGHT: usize = 256;
