@@ -116,8 +116,8 @@ def only_committed_transactions_count():
     consumer.kill()
 
 
-def a_compacted_topic_has_gaps():
-    it = pipe("compacted", **{"cleanup.policy": "compact", "segment.ms": "100", "min.cleanable.dirty.ratio": "0"})
+def a_compacted_topic_has_gaps(later_policy="compact"):
+    it = pipe(f"compacted_then_{later_policy}", **{"cleanup.policy": "compact", "segment.ms": "100", "min.cleanable.dirty.ratio": "0"})
     it.send(range(5), key=str)
     same(it.drain(), None)
     it.send(range(5, 100), key=lambda n: str(n % 10))
@@ -132,12 +132,16 @@ def a_compacted_topic_has_gaps():
         reader.close()
         return record.offset()
     eventually("the first record that compaction has left", first_offset_from_five, 90)
-    # The last record that was read is gone, and nothing says any more that compaction took it.
-    policy = ConfigEntry("cleanup.policy", "delete", incremental_operation=AlterConfigOpType.SET)
+    policy = ConfigEntry("cleanup.policy", later_policy, incremental_operation=AlterConfigOpType.SET)
     topic = ConfigResource("topic", it.name, incremental_configs=[policy])
     brokers.admin.incremental_alter_configs([topic])[topic].result()
     same(it.drain(), None)
     same(it.numbers(), [*range(5), *range(90, 101)])
+
+
+def a_topic_that_was_once_compacted_has_gaps():
+    """The last record that was read is gone, and nothing says any more that compaction took it."""
+    a_compacted_topic_has_gaps("delete")
 
 
 def a_partition_that_is_added_is_read_from_its_start():
@@ -556,6 +560,7 @@ SIDE_BY_SIDE = [
     a_batch_that_cannot_be_unpacked_stops_the_consumer,
     only_committed_transactions_count,
     a_compacted_topic_has_gaps,
+    a_topic_that_was_once_compacted_has_gaps,
     a_partition_that_is_added_is_read_from_its_start,
     records_that_kafka_has_deleted_are_never_passed_over_in_silence,
     a_topic_that_is_made_again_is_another_topic,
