@@ -1,7 +1,7 @@
 """The errors that plant.py plants in views with a retention, in looks far back and in regions. Each is listed with the promise that it breaks."""
 from .judge.keys import AT
 from .judge.lasting import Table
-from .judge.retracing import may_bar, removals_of
+from .judge.retracing import looks_back, may_bar, removals_of
 from .judge.world import NEVER
 from .keyed import METERS_OF_A_COHORT
 from .plant_keys import first
@@ -104,6 +104,17 @@ def any_erasure_bars_a_keyed_look_back(world):
     return [forged for answer in answers[:20] for forged in refused(answer)]
 
 
+def any_expiry_bars_a_look_back(world):
+    table = Table(world, "by_row")
+    return refused(first(answer for answer in table.succeeded("answer") if answer["source"] == "table" and "as_of" in answer and not table.may_bar(answer)))
+
+
+def any_expired_batch_bars_a_look_back(world):
+    def is_about_the_future(answer):
+        return answer | {"query": answer["query"] | {"where": [["ts", ">", NEVER - 1], ["district", "IN", [0]]]}, "as_of": max(world.removals("fleeting"), default=1)}
+    return refused(is_about_the_future(first(looks_back(world, "fleeting"))))
+
+
 def a_look_back_lacks_erased_rows(world):
     def is_removed(line):
         return any(life.died != NEVER for life in world.lives_of_tag[line[0]])
@@ -133,10 +144,10 @@ def a_partition_spans_regions(world):
 PLANTS_OF_LASTING_VIEWS = [
     (an_expired_row_is_not_folded, 64), (a_row_is_folded_twice, 64), (a_superseded_row_is_folded, 64), (a_removed_row_is_folded, 64), (an_erased_group_returns, 64),
     (a_removal_reaches_an_expired_row, 64), (merged_states_count_a_meter_twice, 64), (a_late_row_is_dropped_in_silence, 64), (a_query_of_the_table_sees_history, 33),
-    (a_delete_counts_a_row_that_the_view_keeps, 28), (a_restore_loses_history, 54), (a_restore_folds_a_row_again, 54),
+    (any_expiry_bars_a_look_back, 20), (a_delete_counts_a_row_that_the_view_keeps, 28), (a_restore_loses_history, 54), (a_restore_folds_a_row_again, 54),
 ]
 PLANTS_OF_LOOKS_BACK = [
     (any_erasure_bars_a_look_back, 20), (any_erasure_bars_a_keyed_look_back, 20), (a_look_back_lacks_erased_rows, 20),
-    (a_time_gets_a_later_snapshot, 20), (a_time_gets_a_stale_snapshot, 20),
+    (any_expired_batch_bars_a_look_back, 20), (a_time_gets_a_later_snapshot, 20), (a_time_gets_a_stale_snapshot, 20),
 ]
 PLANTS_OF_REGIONS = [(a_partition_spans_regions, 48)]

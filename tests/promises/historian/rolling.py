@@ -1,15 +1,16 @@
-"""A rolling upgrade to the release that upgrades/_next_release.py makes, which is drawn out over most of a trial's faults.
+"""A rolling upgrade to a later release, which is drawn out over most of a trial's faults.
 
 After each fault one node changes its release, mostly forwards. So elections, repairs and old disks all meet a cluster of both.
 Every step is an event, and judge/service.py tells whether it should have been possible.
 """
+import pathlib
 import subprocess
 
 from lab import BINARY
 
 from .nemesis import SERVICE_S
 
-NOVELTIES = "received the new message", "applied the new command"
+NOVELTIES = "received the new message", "applied the new command"  # Only a build of upgrades/_next_release.py logs these.
 
 
 class Rollout:
@@ -17,6 +18,8 @@ class Rollout:
         self.nemesis, self.stage, self.record, self.chance = nemesis, nemesis.stage, nemesis.record, nemesis.chance
         self.next_release = next_release
         self.is_final = False
+        self.first_version = self.stage.insist("GET", "/v1/cluster")["version"]["active"]
+        self.novelties = [words for words in NOVELTIES if words.encode() in pathlib.Path(next_release).read_bytes()]
 
     def old_nodes(self):
         return [node for node in self.stage.members() if self.stage.binary_of(node) != self.next_release]
@@ -63,7 +66,11 @@ class Rollout:
             self.go_back_too_late(late)
             self.nemesis.recover()
         with self.record.timed("command", promises=[65], what="to use the new version once it was final", state="") as event:
-            event["ok"] = self.nemesis.within(SERVICE_S, lambda: all(words in self.stage.log(node) for node in self.stage.gateways() for words in NOVELTIES))
+            event["ok"] = self.nemesis.within(SERVICE_S, self.is_new_version_used)
+
+    def is_new_version_used(self):
+        has_risen = self.nemesis.state().get("version", {}).get("active", 0) > self.first_version
+        return has_risen and all(words in self.stage.log(node) for node in self.stage.gateways() for words in self.novelties)
 
     def go_back_too_late(self, node):
         stage = self.stage

@@ -77,7 +77,7 @@ class Archivist(Client):
     @contextlib.contextmanager
     def restored(self, nodes):
         """Another cluster that has been filled from a new backup, or None."""
-        with Cluster(nodes, "--base-port", str(9000 + 100 * nodes)) as other:  # A node that was just killed may still hold its port.
+        with Cluster(nodes, "--base-port", str(9000 + 100 * nodes), binary=self.stage.binary) as other:  # A node that was just killed may still hold its port.
             is_done = self.demand([53], "to finish a backup while it was healthy", *self.backup_words()) and self.demand(
                 [54], "to be restored from its backup", "restore", "--from", self.folder, "--url", f"http://{other.nodes['n0']['http']}")
             yield other if is_done else None

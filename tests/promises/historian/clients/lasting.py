@@ -8,6 +8,7 @@ from .client import in_doubt
 from .keys import STEP_S, KeyedClient, numbers_of
 
 FUTURE = int(now()) * SECOND + 9000 * HOUR
+HISTORY_S = 90  # Rows of this age had expired before any snapshot that is looked back at.
 MOST_ROWS = 8
 REPLAYS_AFTER_A_RESTORE = 40
 
@@ -73,6 +74,7 @@ class Annalist(KeyedClient):
         options = {"as_of": self.chance.choice(self.snapshots[-30:])} if options == "as_of" else {"cache": False} if options else {}
         if "as_of" in options and source in ("table", "fine"):
             where = [["ts", ">=", int(now() - self.chance.uniform(10, 30)) * SECOND]]
+            self.read(self.chance.choice(list(LASTING_TABLES)), source, [["ts", "<=", int(now() - HISTORY_S) * SECOND]], **options)
         if (event := self.read(self.chance.choice(list(LASTING_TABLES)), source, where, **options))["status"] == 200:
             self.snapshots.append(event["snapshot"])
 

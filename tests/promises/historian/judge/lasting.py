@@ -10,6 +10,7 @@ from ..keyed import METERS_OF_A_COHORT
 from ..lasting import FINE_KEYS, LASTING_TABLES
 from ..rows import RETENTION_S, SECOND
 from .keys import AT, Version, has_unknown_outcome, matches
+from .retracing import can_be_met, hull_of
 from .world import NEVER, HighWater, grouped
 
 KINDS = ("batch", "save", "retraction", "update", "deletion", "erasure", "answer")
@@ -61,7 +62,9 @@ class Table:
         self.events = {kind: [event for event in world.events[f"lasting_{kind}"] if event["table"] == name] for kind in KINDS}
         self.rows = {batch["seq"]: batch["rows"] for batch in self.events["batch"]}
         self.lot_column = "b" if name == "by_batch" else "ts"
+        self.faults = world.events["fault"]
         self.lots = {}
+        self.retracted = {}  # by `i`. Without a key, an updated row is still its batch's.
         self.taken = {}  # by deletion: how many rows it takes from each lot that has not expired
         self.hazy = {event["meter"] for kind in ("update", "deletion", "erasure") for event in self.events[kind] if has_unknown_outcome(event)}
         self.confirmed = HighWater((event["end"], event["snapshot"]) for kind in KINDS[1:-1] for event in self.succeeded(kind))
@@ -86,6 +89,7 @@ class Table:
             born, died = snapshots = [min((event["snapshot"] for event in events[seq] if event.get("status") == 200), default=NEVER) for events in tries]
             if any(snapshot == NEVER and any("status" not in event or in_doubt(event) for event in events[seq]) for snapshot, events in zip(snapshots, tries)):
                 self.hazy.update(row[0] for row in rows)
+            self.retracted |= {row[AT["i"]]: died for row in rows}
             for row in rows if born != NEVER else []:
                 self.lot_of(row).versions.append(Version(row, born, None, died))
 
@@ -94,7 +98,7 @@ class Table:
             for version in (version for lot in self.lots.values() if not lot.is_keyed for version in lot.versions):
                 if version.row[AT["i"]] == row[AT["i"]]:
                     version.died = min(version.died, event["snapshot"])
-            self.lot_of(row).versions.append(Version(row, event["snapshot"], None, NEVER))
+            self.lot_of(row).versions.append(Version(row, event["snapshot"], None, NEVER if self.name == "by_key" else self.retracted[row[AT["i"]]]))
 
     def delete(self, event):
         taken = self.taken[event["id"]] = {}
@@ -111,6 +115,28 @@ class Table:
     def lots_within(self, where):
         return {name: lot for name, lot in self.lots.items() if any(matches(version.row, where) for version in lot.versions)}
 
+    def may_bar(self, answer):
+        """Whether rows that a look back needs may be gone. A view still has those that expired, but cannot tell them from later ones."""
+        snapshot, times = answer["as_of"], [condition for condition in answer["where"] if condition[0] == "ts"]
+        removals = [event for kind in ("retraction", "deletion", *["update"] * (self.name != "by_key"), *["erasure"] * (answer["source"] == "fine")) for event in self.events[kind]
+                    if event["start"] < answer["end"] and (event.get("snapshot", 0) > snapshot or has_unknown_outcome(event))]
+        expired = [version for lot in self.lots.values() if lot.due_s() <= answer["end"] and lot.ends[-1] >= lot.last_change(snapshot) for version in lot.versions]
+        if answer["source"] != "table":
+            return bool(removals) or reaches([version.row for version in expired], times) and any(version.born > snapshot for version in expired)
+        return reaches([version.row for version in expired], times) or any(self.may_reach(removal, times, answer) for removal in removals)
+
+    def may_reach(self, removal, times, answer):
+        """Under faults, nobody may be there to tell which rows a DELETE took."""
+        if "seq" in removal:
+            return reaches(self.rows[removal["seq"]], times)
+        if any(removal["start"] < fault["end"] and fault["start"] < answer["end"] for fault in self.faults):
+            return can_be_met(removal.get("where", []) + times)
+        return reaches([row for rows in self.rows.values() for row in rows if row[0] == removal["meter"]], times)
+
+
+def reaches(rows, times):
+    return bool(rows) and can_be_met(hull_of([row[AT["ts"]] for row in rows]) + times)
+
 
 def judge(world, verdict, recompute):
     """Each reply is judged by all the others, so it is all or none."""
@@ -119,13 +145,13 @@ def judge(world, verdict, recompute):
     for name in LASTING_TABLES:
         table = Table(world, name)
         answers = grouped(table.succeeded("answer"), lambda answer: answer["source"])
-        refusals(table, verdict)
         for answer in answers["table"]:
             judge_rows(table, verdict, answer)
         batches(table, verdict)
         for answer in answers["fine"]:
             judge_rows(table, verdict, answer)
         statements(table, verdict)
+        refusals(table, verdict)
         for answer in answers["coarse"] + answers["merged"]:
             judge_groups(table, verdict, answer)
         verdict.notes["answers about views with a retention recomputed"] += len(table.succeeded("answer"))
@@ -137,8 +163,8 @@ def judge(world, verdict, recompute):
 def refusals(table, verdict):
     for event in (event for kind in KINDS[1:] for event in table.events[kind] if "status" in event and not in_doubt(event)):
         is_old = "seq" in event and all(row[AT["ts"]] / SECOND + RETENTION_S <= event["end"] for row in table.rows[event["seq"]])
-        has_reason = event["status"] in (404, 410) and is_old or event["status"] == 410 and "as_of" in event
-        verdict.check([6 if "seq" in event else 45], event["status"] == 200 or has_reason, event, f"a good {event['kind']} was refused with {event['status']} {event.get('code')}")
+        has_reason = event["status"] in (404, 410) and is_old or event["status"] == 410 and "as_of" in event and table.may_bar(event)
+        verdict.check([6 if "seq" in event else 20 if "as_of" in event else 45], event["status"] == 200 or has_reason, event, f"a good {event['kind']} was refused with {event['status']} {event.get('code')}")
     for answer in table.succeeded("answer"):
         is_due = answer["snapshot"] == answer["as_of"] if "as_of" in answer else answer["snapshot"] >= table.confirmed.before(answer["start"])
         verdict.check([20 if "as_of" in answer else 2], is_due and answer["is_complete"], answer, "an answer about a view with a retention is partial, or of the wrong snapshot")

@@ -3,7 +3,7 @@ import collections
 
 from ..queries import tables_of
 from ..rows import DISTRICT_SHARES, columns_of
-from .world import NEVER
+from .world import NEVER, is_whole_census
 
 MOST_REMOVALS = 512  # Beyond that, neighbouring ones are remembered as one.
 MOST_LAG_S = 60
@@ -30,24 +30,45 @@ def may_bar(removals, snapshot, where):
 
 
 def removals_of(world, table):
-    """A DELETE reaches as far as its condition allows: under faults, nobody may be there to tell which rows it took.
-
-    A retraction reaches the districts of its whole partition, which are taken to be all.
-    """
+    """A DELETE reaches as far as its condition allows: under faults, nobody may be there to tell which rows it took."""
     removals = [Removal(0, deletion.snapshot, deletion.statement["where"] or []) for deletion in world.deletions[table]]
-    return removals + [Removal(life.born, life.died, hull_of(columns_of(life.batch)["ts"].tolist())) for life in world.lives_of_table[table] if life.died != NEVER]
+    for life in world.lives_of_table[table]:
+        if life.died != NEVER:
+            columns = columns_of(life.batch)
+            removals.append(Removal(life.born, life.died, [*hull_of(columns["ts"].tolist()), ["district", "IN", columns["district"].tolist()]]))
+    return removals
+
+
+def doubts_of(world, table):
+    return [Removal(0, NEVER, event["where"] or []) for event in world.events["deletion"] if event["table"] == table and event.get("code") in ("no_reply", "in_doubt")]
+
+
+def looks_back(world, table):
+    """Those at this table alone whose refusals can be judged."""
+    destroyed = min((fault["start"] for fault in world.events["fault"] if fault["name"] == "destroy"), default=NEVER)
+    upgraded = max((world.seen.before(fault["end"]) for fault in world.events["fault"] if fault["name"] == "upgrade"), default=0)  # Earlier releases kept no gaps.
+    return [event for event in world.events["answer"]
+            if event.get("as_of", 0) > upgraded and tables_of(event["query"]) == [table] and event["end"] <= destroyed and not world.is_hazy(table, NEVER - 1)]
+
+
+def expiries(world, verdict):
+    """A batch has expired by the first census that lacks it. Of those that expire together, only the first and last time are remembered."""
+    censuses = sorted((answer["snapshot"], {row[0] for row in answer["rows"]}) for answer in world.succeeded("answer") if answer["complete"] and is_whole_census(answer["query"], "fleeting"))
+    ends = [(life.batch, next((snapshot for snapshot, tags in censuses if snapshot >= life.born and life.batch["tag"] not in tags), NEVER)) for life in world.lives_of_table["fleeting"]]
+    ends += [(world.batches[tag], NEVER) for tag in world.loose]
+    removals = removals_of(world, "fleeting") + doubts_of(world, "fleeting")
+    for event in looks_back(world, "fleeting"):
+        if event.get("status") == 410:
+            gone = [batch for batch, end in ends if end > event["as_of"] and world.may_have_expired(batch["tag"], event["end"])]
+            expiry = [Removal(0, NEVER, hull_of([batch["newest"] - span for batch in gone for span in (0, batch["span"])]))] if gone else []
+            verdict.check([20, 33], may_bar(removals + expiry, event["as_of"], event["query"]["where"]), event, "a look back was refused though no expiry or removal reaches its times")
 
 
 def refusals(world, verdict):
-    destroyed = min((fault["start"] for fault in world.events["fault"] if fault["name"] == "destroy"), default=NEVER)
-    upgraded = max((world.seen.before(fault["end"]) for fault in world.events["fault"] if fault["name"] == "upgrade"), default=0)  # Earlier releases kept no gaps.
     erasure_s = world.events["trial"][0]["settings"]["erase_within_ms"] / 1000 + SURELY_ERASED_S
     for table in ("archived", "mended", "spread"):
-        removals = removals_of(world, table)
-        doubts = [Removal(0, NEVER, event["where"] or []) for event in world.events["deletion"] if event["table"] == table and event.get("code") in ("no_reply", "in_doubt")]
-        for event in world.events["answer"]:
-            if event.get("as_of", 0) <= upgraded or tables_of(event["query"]) != [table] or event["end"] > destroyed or world.is_hazy(table, NEVER - 1):
-                continue
+        removals, doubts = removals_of(world, table), doubts_of(world, table)
+        for event in looks_back(world, table):
             if event.get("status") == 410:
                 made = [removal for removal in removals if removal.died <= world.seen.before(event["end"] + SURELY_ERASED_S)]
                 where = event["query"]["where"]
