@@ -6,4 +6,4 @@
 
 **Fix.** It halves a batch that a view refuses, and treats the lone record as a bad one.
 
-**Test.** The case, which needs a broker.
+**Test.** The case, and `a_record_that_a_view_refuses_is_a_dead_letter` in the Kafka suite.

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use arrow::{
     array::{Array, ArrayRef, AsArray, RecordBatch, StringArray, StructArray},
     compute::{cast, is_null, nullif},
-    datatypes::{DataType, Int32Type, Int64Type, TimeUnit},
+    datatypes::{
+        DECIMAL256_MAX_PRECISION, DataType, Decimal256Type, Int32Type, Int64Type, TimeUnit,
+    },
     error::ArrowError,
 };
 use arrow_avro::{
@@ -120,7 +122,13 @@ fn converted(
     to: ColumnType,
     epoch: Option<TimeUnit>,
 ) -> Result<ArrayRef, ArrowError> {
+    if let Some(scale) = shape.and_then(|it| it.scale) {
+        return with_scale(values, scale);
+    }
     match shape.and_then(|it| it.logical) {
+        Some(Logical::Decimal) if values.data_type().is_binary() => {
+            return spelled(&values, |_| None);
+        }
         Some(Logical::VariableScaleDecimal) => {
             return spelled(&values, |at| variable_decimal(&values, at));
         }
@@ -149,6 +157,23 @@ fn converted(
     }
 }
 
+/// The library gives the bare bytes of a decimal without a `logicalType`, and takes a scale that it
+/// cannot read for 0.
+fn with_scale(values: ArrayRef, scale: i32) -> Result<ArrayRef, ArrowError> {
+    match values.data_type() {
+        DataType::Binary | DataType::FixedSizeBinary(_) => {
+            let bytes = cast(&values, &DataType::Binary)?;
+            spelled(&values, |at| decimal(bytes.as_binary::<i32>().value(at), scale))
+        }
+        DataType::Decimal128(_, 0) | DataType::Decimal256(_, 0) if scale != 0 => {
+            let units = cast(&values, &DataType::Decimal256(DECIMAL256_MAX_PRECISION, 0))?;
+            let units = units.as_primitive::<Decimal256Type>();
+            spelled(&values, |at| decimal(&units.value(at).to_be_bytes(), scale))
+        }
+        _ => Ok(values),
+    }
+}
+
 /// The text for each value that is not NULL, by its position.
 fn spelled(
     values: &ArrayRef,
@@ -168,4 +193,40 @@ fn variable_decimal(values: &ArrayRef, at: usize) -> Option<String> {
 
 fn bad_avro(error: impl std::fmt::Display) -> String {
     format!("bad Avro: {error}")
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::util::display::array_value_to_string;
+    use tallyfold_model::Column;
+
+    use super::*;
+
+    #[test]
+    fn a_decimal_has_its_scale_however_that_is_declared() {
+        let column_type = ColumnType::Decimal { precision: 12, scale: 2 };
+        let kwh = Column { name: "kwh".into(), column_type, nullable: true };
+        let table = TableSpec::plain("t", vec![kwh]);
+        let read = |annotations: &str| {
+            let field = format!(r#"{{"name": "kwh", "type": {{"type": "bytes", {annotations}}}}}"#);
+            let schema = format!(r#"{{"type": "record", "name": "R", "fields": [{field}]}}"#);
+            let units_12345 = Some(b"\0\0\0\0\x01\x04\x30\x39"[..].into());
+            let record = ConsumerRecord::new("topic", 0, 0, None, units_12345);
+            let rows = rows(&[record], &Schema::new(1, schema).ok()?, &table, &Mapping::default());
+            let rows = tallyfold_ingest::conform(&table, &rows.ok()?, 0).ok()?;
+            array_value_to_string(rows.column(0), 0).ok()
+        };
+        let avros = r#""logicalType": "decimal", "precision": 9"#;
+        let connects = r#""connect.name": "org.apache.kafka.connect.data.Decimal""#;
+        for (annotations, expected) in [
+            (format!(r#"{avros}, "scale": 2"#), Some("123.45")),
+            (format!(r#"{avros}, "scale": "2""#), Some("123.45")),
+            (format!(r#"{avros}, "scale": -1"#), Some("123450.00")),
+            (format!(r#"{connects}, "connect.parameters": {{"scale": "2"}}"#), Some("123.45")),
+            (avros.into(), Some("12345.00")),
+            (connects.into(), None),
+        ] {
+            assert_eq!(read(&annotations).as_deref(), expected, "{annotations}");
+        }
+    }
 }

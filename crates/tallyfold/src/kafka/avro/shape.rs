@@ -19,6 +19,8 @@ pub struct Shape {
     /// What Kafka Connect calls it.
     pub logical: Option<Logical>,
     pub is_uuid: bool,
+    /// That of a decimal, which some programs write in quotes, or only among Connect's parameters.
+    pub scale: Option<i32>,
 }
 
 enum Kind {
@@ -87,7 +89,11 @@ impl Shape {
             _ => return None,
         };
         let logical = schema["connect.name"].as_str().or(name.as_deref()).and_then(Logical::named);
-        let shape = Arc::new(Self { kind, logical, is_uuid: schema["logicalType"] == "uuid" });
+        let is_decimal = schema["logicalType"] == "decimal" || logical == Some(Logical::Decimal);
+        let scale = schema.get("scale").unwrap_or(&schema["connect.parameters"]["scale"]);
+        let scale = scale.to_string().trim_matches('"').parse().ok().filter(|_| is_decimal);
+        let is_uuid = schema["logicalType"] == "uuid";
+        let shape = Arc::new(Self { kind, logical, is_uuid, scale });
         named.extend(name.map(|name| (name, shape.clone())));
         Some(shape)
     }

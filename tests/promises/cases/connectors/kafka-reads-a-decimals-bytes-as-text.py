@@ -1,0 +1,19 @@
+"""D50, P55: Kafka Connect's decimal in Avro is saved with its value, or is a dead letter."""
+from _connectors import CONTROL, registry
+from _kafka import Kafka
+from lab import Cluster, case, demand
+
+DECIMAL = {"type": "bytes", "connect.name": "org.apache.kafka.connect.data.Decimal", "connect.parameters": {"scale": "2"}}
+
+
+@case
+def _():
+    with Cluster(1) as c:
+        c.sql("CREATE TABLE t (kwh DECIMAL(12,2))")
+        kind = DECIMAL | ({"logicalType": "decimal", "precision": 64, "scale": 2} if CONTROL else {})
+        url = registry({1: {"type": "record", "name": "R", "fields": [{"name": "kwh", "type": kind}]}})
+        kafka = Kafka(c)
+        kafka.send(b"\0\0\0\0\1\4" + (12345).to_bytes(2, "big"))
+        assert kafka.drain("--format=avro", "--schema-registry", url, "--dead-letter-table=bad")[0] == 0
+        rows = c.rows("SELECT kwh FROM t")
+        demand(rows == [["123.45"]] or not rows and c.rows("SELECT 1 FROM bad"), f"123.45 is saved as {rows}")
