@@ -2,9 +2,10 @@
 
 use anyhow::{Context, Result, ensure};
 use tallyfold_client::QueryRequest;
+use tallyfold_model::{Column, TableSpec};
 
 use super::{
-    dialect,
+    dialect::{self, column_named},
     guess::{self, Guesses},
     input::Input,
 };
@@ -53,6 +54,23 @@ pub async fn table(
     println!("{};", request.sql);
     connection.request(async |to| to.ask(&request).await).await?;
     find().await?.context("the table was dropped as soon as it was made")
+}
+
+/// The columns of numbers that have the type which `--create` guesses from this file. They may be
+/// those of an earlier run, which was interrupted.
+pub fn guessed_numbers(table: &TableSpec, args: &Args, input: &Input) -> Result<Vec<Column>> {
+    if !args.create {
+        return Ok(Vec::new());
+    }
+    let is_given = |name: &str| {
+        let mut given = args.types.iter().filter_map(|it| it.rsplit_once('='));
+        given.any(|(it, _)| it.trim().eq_ignore_ascii_case(name))
+    };
+    let guesses = guess::columns(&input.content, &input.dialect)?.into_iter();
+    let guessed = guesses.filter(|(name, _)| !is_given(name)).filter_map(|(name, guess)| {
+        column_named(table, &name).filter(|it| Some(it.column_type) == guess.ok())
+    });
+    Ok(guessed.filter(|it| it.column_type.arrow().is_numeric()).cloned().collect())
 }
 
 /// Names are in lower case, so that queries need not quote them.

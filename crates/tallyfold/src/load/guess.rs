@@ -4,20 +4,21 @@
 //! later value would be quietly cut short: a fraction makes a double, not a decimal of some scale.
 //! Nor do a few odd values quietly make text of numbers or times, which would then sort wrongly.
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use arrow::datatypes::DataType;
-use tallyfold_ingest::parse_timestamp;
-use tallyfold_model::ColumnType;
+use tallyfold_ingest::{CsvRecords, parse_timestamp};
+use tallyfold_model::{Column, ColumnType};
 
 use super::{
     content::{Content, Format, OPENING_BYTES},
     dialect::{
-        Dialect, is_null_word,
+        Dialect, is_null_word, members,
         numbers::{is_address, may_be_number},
         sample::{self, Cell, SampledColumn},
         times::{begins_year_first, may_be_time},
     },
     parquet,
+    piece::Piece,
 };
 
 /// Holds any integer of 64 bits, such as a hash, which a double would round.
@@ -48,6 +49,50 @@ pub fn columns(content: &Content, dialect: &Dialect) -> Result<Guesses> {
     Ok(guesses)
 }
 
+/// Fails at a value that its column would change, and that would have made it text had it come earlier.
+pub fn require_numbers(piece: &Piece) -> Result<()> {
+    let Dialect { guessed_numbers, layout, format, .. } = &*piece.dialect;
+    let guessed = |name: &str| guessed_numbers.iter().find(|it| it.name == name.to_lowercase());
+    let require = |line: u64, column: Option<&Column>, word: &str, is_json: bool| {
+        let Some(Column { name, column_type, .. }) = column else { return Ok(()) };
+        let is_changed = *column_type == ColumnType::Double && is_no_double(word)
+            || !is_json && of_spelling(word) == ColumnType::Text && word.parse::<f64>().is_ok();
+        ensure!(
+            !is_changed || piece.dialect.is_given_as_null(word),
+            "line {line}: column {name:?} was guessed to hold numbers, and {word:?} would not stay as \
+             it is. To keep it, drop the table and add --type '{name}=TEXT'. If it is a number, add \
+             --type '{name}={column_type}'"
+        );
+        Ok(())
+    };
+    let rows = &piece.body[piece.header_bytes..];
+    match format {
+        _ if guessed_numbers.is_empty() => {}
+        Format::Csv => {
+            let columns = Vec::from_iter(layout.names.iter().map(|name| guessed(name)));
+            let mut reader = CsvRecords::new(rows, layout.delimiter, layout.skips_spaces);
+            let (mut line, mut fields) = (piece.places.start, Vec::new());
+            // The piece's own check names a malformed row.
+            while reader.read(&mut fields).unwrap_or(false) {
+                for (&column, field) in columns.iter().zip(&fields) {
+                    require(line, column, field.as_deref().unwrap_or("").trim_ascii(), false)?;
+                }
+                line = piece.places.start + reader.lines_read();
+            }
+        }
+        Format::Ndjson => {
+            for (line, object) in (piece.places.start..).zip(rows.split(|&byte| byte == b'\n')) {
+                for (name, value) in members(object).unwrap_or_default() {
+                    let word = value.get().trim_matches('"');
+                    require(line, guessed(&name), word, word == value.get())?;
+                }
+            }
+        }
+        Format::Parquet => {}
+    }
+    Ok(())
+}
+
 fn stated(data_type: &DataType) -> Result<ColumnType> {
     use DataType::*;
     Ok(match data_type {
@@ -63,7 +108,7 @@ fn stated(data_type: &DataType) -> Result<ColumnType> {
 }
 
 fn of_column(
-    SampledColumn { name, cells }: &SampledColumn,
+    SampledColumn { name, cells, .. }: &SampledColumn,
     dialect: &Dialect,
 ) -> Result<ColumnType> {
     let is_null = |word| is_null_word(word) || dialect.is_given_as_null(word);

@@ -80,16 +80,18 @@ pub struct Args {
     dialect: dialect::Args,
 }
 
-pub async fn run(args: Args) -> Result<()> {
+pub async fn run(mut args: Args) -> Result<()> {
     let connection = Connection::new(&args.connect);
     // A misspelt name should not come to light after an hour.
     for path in args.files.iter().filter(|path| !input::is_stdin(path)) {
         path.metadata().with_context(|| format!("cannot read {}", path.display()))?;
     }
-    let mut inputs = args.files.iter().map(|path| Input::open(path, &args.dialect));
-    let mut first = inputs.next().expect("there is a default")?;
+    let (first, others) = args.files.split_first().expect("there is a default");
+    let mut first = Input::open(first, &args.dialect)?;
     let table = create::table(&connection, &args.table, &args.create, &args.dialect, &mut first);
     let table = Arc::new(table.await?);
+    first.find_dialect(&args.dialect, Some(&table.spec))?;
+    args.dialect.guessed_numbers = create::guessed_numbers(&table.spec, &args.create, &first)?;
     let mut saved = Saved::list(&connection, &table.spec.name).await?;
     let loader = Loader {
         forgotten: Forgotten::of(&connection, &table).await?.filter(|_| !args.never_loaded),
@@ -101,7 +103,8 @@ pub async fn run(args: Args) -> Result<()> {
         fetched: RefCell::default(),
         taken_without_folders: RefCell::default(),
     };
-    for input in [Ok(first)].into_iter().chain(inputs) {
+    let others = others.iter().map(|path| Input::open(path, &args.dialect));
+    for input in [Ok(first)].into_iter().chain(others) {
         let mut input = input?;
         input.find_dialect(&args.dialect, Some(&loader.table.spec))?;
         input.read_first_batch(&loader.table.spec)?;

@@ -7,6 +7,7 @@ use anyhow::Result;
 use tallyfold_model::Digest;
 
 use super::{
+    guess,
     identity::{Span, was_saved_with},
     piece::{Batch, Piece},
 };
@@ -45,6 +46,7 @@ impl Ready {
         };
         let Some(span) = span else {
             piece.require_only_rows()?;
+            guess::require_numbers(piece)?;
             return Ok(vec![checked(piece.check(spec)?, has_regular_end, Standing::New)?]);
         };
         let Some(saved) = as_saved(piece, span, table) else {

@@ -68,6 +68,9 @@ pub struct Args {
     /// Take no columns from folders such as meter=2/, and do not tell files apart by them
     #[arg(long)]
     ignore_folders: bool,
+    /// The table's columns that hold numbers only by a guess.
+    #[arg(skip)]
+    pub guessed_numbers: Vec<Column>,
 }
 
 fn encoding_named(name: &str) -> Result<&'static Encoding, &'static str> {
@@ -88,6 +91,8 @@ pub struct Dialect {
     pub parquet_names: Vec<Option<String>>,
     pub numbers: Numbers,
     pub times: Times,
+    /// As in [`Args`].
+    pub guessed_numbers: Vec<Column>,
     null_words: Vec<String>,
     /// Those of [`NULL_WORDS`] that have been met, as the file spells them.
     met_null_words: Mutex<BTreeSet<String>>,
@@ -102,8 +107,8 @@ impl Dialect {
         args: &Args,
         table: Option<&TableSpec>,
     ) -> Result<Self> {
-        let null_words = args.null_words.clone();
-        let mut dialect = Self { null_words, ..Self::default() };
+        let (null_words, guessed_numbers) = (args.null_words.clone(), args.guessed_numbers.clone());
+        let mut dialect = Self { null_words, guessed_numbers, ..Self::default() };
         let folders_beside = |own: &[String]| match path.filter(|_| !args.ignore_folders) {
             Some(path) => folders::of(path, own, table),
             None => Ok(Vec::new()),

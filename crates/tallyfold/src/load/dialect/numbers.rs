@@ -43,8 +43,10 @@ impl Numbers {
 
     /// By the columns of a file's opening that have numbers.
     pub fn of(columns: &[&SampledColumn], delimiter: u8) -> Self {
-        let mark = DecimalMark::of(columns.iter().flat_map(|column| column.words()), delimiter);
-        let showing = columns.iter().filter(|it| DecimalMark::of(it.words(), delimiter) == mark);
+        let is_any_in_doubt = columns.iter().flat_map(|it| it.words()).any(has_two_readings);
+        let evidence = |column| evidence(column, is_any_in_doubt);
+        let mark = DecimalMark::of(columns.iter().flat_map(|it| evidence(it)), delimiter);
+        let showing = columns.iter().filter(|it| DecimalMark::of(evidence(it), delimiter) == mark);
         // No version or code is written like 1,234.5.
         let mut words = showing.clone().flat_map(|column| column.words());
         let is_certain = words.any(|it| it.contains('.') && it.contains(',') && may_be_number(it));
@@ -74,6 +76,19 @@ impl Numbers {
             _ => self.has_met_groups.load(Relaxed).then_some("decimal point"),
         }
     }
+}
+
+/// The words that show a column's mark. A last `1.25` that may yet become `1.250` settles no doubt.
+fn evidence(column: &SampledColumn, is_any_in_doubt: bool) -> impl Iterator<Item = &str> {
+    let may_grow =
+        |word| ["", "0", "00", "000"].iter().any(|it| has_two_readings(&format!("{word}{it}")));
+    let is_unsure =
+        is_any_in_doubt && column.is_open && column.words().last().is_some_and(may_grow);
+    column.words().take(column.cells.len() - usize::from(is_unsure))
+}
+
+fn has_two_readings(word: &str) -> bool {
+    word.contains(['.', ',']) && ['.', ','].iter().all(|&mark| plain(word, mark).is_some())
 }
 
 fn two_ways(word: &str) -> String {

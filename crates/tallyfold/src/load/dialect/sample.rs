@@ -14,6 +14,8 @@ pub const SAMPLE_BYTES: usize = 256 << 10;
 pub struct SampledColumn {
     pub name: String,
     pub cells: Vec<Cell>,
+    /// Whether the text ends in the last of those, so that its writer may not have finished it.
+    pub is_open: bool,
 }
 
 pub struct Cell {
@@ -71,17 +73,22 @@ pub fn records(opening: &[u8], bytes: usize, layout: &super::Layout) -> Vec<Reco
 
 /// The columns within so many bytes, in the file's order.
 pub fn columns(opening: &[u8], bytes: usize, dialect: &Dialect) -> Vec<SampledColumn> {
-    let empty = |name: &str| SampledColumn { name: name.into(), cells: Vec::new() };
+    let empty = |name: &str| SampledColumn { name: name.into(), cells: Vec::new(), is_open: false };
     let mut columns = Vec::from_iter(dialect.layout.names.iter().map(|name| empty(name)));
     if dialect.format == Format::Csv {
-        let rows = records(opening, bytes, &dialect.layout).into_iter();
-        let rows = rows.skip(dialect.layout.has_header.into());
+        let rows = records(opening, bytes, &dialect.layout);
+        let is_open = !first_lines(opening, bytes).ends_with('\n');
+        let open_line = rows.last().map(|row| row.line).filter(|_| is_open);
+        let rows = rows.into_iter().skip(dialect.layout.has_header.into());
         for Record { line, fields } in
             rows.take_while(|it| it.fields.len() == dialect.layout.width())
         {
             for (column, text) in columns.iter_mut().zip(fields).filter(|(_, it)| !it.is_empty()) {
                 column.cells.push(Cell { line, text, is_json: false });
             }
+        }
+        if let Some(last) = columns.last_mut() {
+            last.is_open = last.cells.last().is_some_and(|cell| Some(cell.line) == open_line);
         }
         return columns;
     }

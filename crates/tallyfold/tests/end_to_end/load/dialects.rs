@@ -160,6 +160,34 @@ async fn the_first_reading_that_fits_is_not_taken_if_another_fits_too() {
 }
 
 #[tokio::test]
+async fn a_number_that_may_be_unfinished_settles_no_other() {
+    let cluster = Cluster::start(1);
+    let rows = async |text| rows_of(&cluster, "meter INT, wh FLOAT8", "a", text, &[]).await;
+    says(rows("meter;wh\n1;1.234\n2;1.25").await.unwrap_err(), "--decimal-comma");
+    assert_eq!(rows("meter;wh\n1;1.234\n2;1.25\n").await.unwrap(), json!([[1, 1.234], [2, 1.25]]));
+    assert_eq!(rows("meter;wh\n1;7\n2;1,25").await.unwrap(), json!([[1, 7.0], [2, 1.25]]));
+}
+
+#[tokio::test]
+async fn a_guessed_type_changes_no_later_value() {
+    let cluster = Cluster::start(1);
+    let note = "x".repeat(1000);
+    let csv = |id| format!("{id},{note}\n");
+    let json = |id| format!("{{\"id\": {id}, \"note\": \"{note}\"}}\n");
+    for (text, line) in [
+        (format!("id,note\n{}{}", csv("10115").repeat(9000), csv("01067")), "line 9002"),
+        (json("0.5").repeat(9000) + &json("9007199254740993"), "line 9001"),
+    ] {
+        cluster.ask("DROP TABLE IF EXISTS t PURGE").await;
+        for words in [line, "--type 'id=TEXT'"] {
+            says(load(&cluster, "a", text.as_bytes(), &[]).unwrap_err(), words);
+        }
+        load(&cluster, "a", text.as_bytes(), &["--type", "id=FLOAT8"]).unwrap();
+        assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[9001]]));
+    }
+}
+
+#[tokio::test]
 async fn no_part_of_a_time_is_dropped_or_guessed() {
     let cluster = Cluster::start(1);
     let rows =
