@@ -33,4 +33,4 @@ A row whose time is changed goes by its new time. That is how a row from a bad c
   `UPDATE` made over 4,096 on a node of 1 GiB. So a transaction may have 65,536 such batches.
 - Of batches from before version 11 the ledger knows no first time, so each of their steps also takes a query.
 - Equal rows of different lifetimes that fall into different chunks of 8 MiB may all get the longer one.
-- A table without a retention has steps of a day. If a chunk has rows of over 32 days, all get the longest of their lifetimes.
+- A table without a retention has steps of a day. Once a transaction would have over 8,192 such batches, the rows of a chunk with over 32 days all get the longest of their lifetimes.

@@ -41,6 +41,25 @@ impl Ledger {
         self.0.read_view(self.0.furthest(), |view| view.owners(table, keys))
     }
 
+    /// Some keys, each under every partition that owns it for some times.
+    pub async fn by_owner(
+        &self,
+        table: TableId,
+        keys: Vec<KeyFingerprint>,
+    ) -> Result<BTreeMap<PartitionId, Vec<KeyFingerprint>>> {
+        let read = move |view: &Arc<View>| {
+            let mut by_owner = BTreeMap::<_, Vec<_>>::new();
+            for (&key, owners) in keys.iter().zip(view.owners(table, &keys)?) {
+                for (_, owner) in owners.iter().flat_map(Owners::tenures) {
+                    by_owner.entry(owner).or_default().push(key);
+                }
+            }
+            by_owner.values_mut().for_each(Vec::dedup);
+            Ok(by_owner)
+        };
+        self.0.read_at_length(self.0.furthest(), read).await
+    }
+
     /// The last snapshot at which a key of a table was handed over, which is the empty one if none ever
     /// was. Nothing is known of a table that has been dropped.
     pub fn last_hand_over(&self, table: TableId) -> Option<Snapshot> {

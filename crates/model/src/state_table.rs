@@ -14,7 +14,8 @@ use arrow::array::RecordBatch;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Catalog, Code, Error, HiddenReason, Result, RetentionWatermark, Table, TableId, TableSpec, View,
+    Catalog, Code, Error, HiddenReason, Result, RetentionWatermark, Table, TableId, TableSpec,
+    TimeSpan, View,
 };
 
 /// In the name of a state table's column of distinct counts, the seed of their hash follows this.
@@ -144,16 +145,7 @@ impl Table {
         now: i64,
     ) -> Result<()> {
         let Some(times) = table.spec.time_column.map(|at| rows.column(at)) else { return Ok(()) };
-        let due = self.spec.retention.map(|kept| RetentionWatermark::at(now, kept));
-        // A restored one was filled before it was hidden, and does not know its former retentions.
-        let may_be_restored =
-            self.history.hidden.as_ref().is_some_and(|it| self.created < it.since);
-        let may_have_grown =
-            self.spec.retention.is_none() || self.has_changed_retention() || may_be_restored;
-        if !may_have_grown || self.watermark <= due.unwrap_or_default() {
-            return Ok(());
-        }
-        let mut least = due.unwrap_or_default();
+        let Some(mut least) = self.due_below_watermark(now) else { return Ok(()) };
         if table.spec.expires_by_row() {
             least = least.max(table.watermark);
         }
@@ -163,6 +155,24 @@ impl Table {
             return Err(self.refusal_of_row(why));
         }
         Ok(())
+    }
+
+    /// The same test of new states within some times: whether its watermark may hide one that it should keep.
+    pub fn would_hide(&self, times: Option<TimeSpan>, now: i64) -> bool {
+        self.due_below_watermark(now).zip(times).is_some_and(|(due, times)| {
+            times.overlaps(TimeSpan { first: due.0, ..self.watermark.times_below() })
+        })
+    }
+
+    /// Where its watermark belongs at a time, if a shorter retention has left it higher than that.
+    fn due_below_watermark(&self, now: i64) -> Option<RetentionWatermark> {
+        let due = self.spec.retention.map(|kept| RetentionWatermark::at(now, kept));
+        // A restored one was filled before it was hidden, and does not know its former retentions.
+        let may_be_restored =
+            self.history.hidden.as_ref().is_some_and(|it| self.created < it.since);
+        let may_have_grown =
+            self.spec.retention.is_none() || self.has_changed_retention() || may_be_restored;
+        Some(due.unwrap_or_default()).filter(|&due| may_have_grown && due < self.watermark)
     }
 
     /// How this state table's view refuses a new row of its table.

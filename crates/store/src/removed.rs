@@ -142,7 +142,7 @@ impl Filter {
         Ok(Condition { key_hashes, ..Condition::new(test) })
     }
 
-    fn predicate(&self) -> &Predicate {
+    pub fn predicate(&self) -> &Predicate {
         self.deletion.predicate.as_ref().expect("only a deletion with a predicate has a filter")
     }
 

@@ -12,8 +12,11 @@ use tallyfold_model::{
 use crate::{reader::ShardReader, removed::Filter};
 
 impl ShardReader {
-    /// `None` if the deletion has taken no row. It blocks.
+    /// `None` if the deletion has taken no row that counted. It blocks.
     pub(crate) fn taken_by(&self, filter: &Filter, table: &Table) -> Result<Option<Taken>> {
+        if filter.predicate().is_expiry {
+            return Ok(None);
+        }
         let (spec, schema) = (&table.spec, table.spec.arrow_schema());
         // A span's deleted rows, or the first few.
         let rows_in = |span: Span, wants_all: bool| {

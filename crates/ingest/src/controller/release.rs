@@ -3,6 +3,9 @@
 //! The ledger sees no rows, so a holder is asked which of a shard's keys it has none of. Those are
 //! doubted and fenced, the holder is asked about the batches that have come meanwhile, and the keys that
 //! are still absent are vacated. Every step may be repeated, so a new leader simply begins again.
+//!
+//! A key may have been handed over to a partition that has no row of it yet. An erasure calls for no search
+//! there, so the keys that it has taken are looked for at their other owners too.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -10,7 +13,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyfold_host::{Host, rest};
 use tallyfold_ledger::{KeyChange, KeySearch, Ledger};
-use tallyfold_model::{Error, KeyFingerprint, Result, Shard, Snapshot, Span, TableId};
+use tallyfold_model::{Error, KeyFingerprint, PartitionId, Result, Shard, Snapshot, Span, TableId};
 use tallyfold_net::{Method, Net, Purpose, Request};
 use tokio::time::Instant;
 
@@ -72,11 +75,11 @@ async fn search_table(net: Net, ledger: Ledger, table: TableId, searched: Search
     let due = || ledger.key_searches().into_iter().filter(|search| search.shard.table == table);
     let is_awaited = || due().any(|search| search.erasure.is_some());
     let began = Instant::now();
-    for KeySearch { shard, due, erasure, .. } in due() {
+    for search @ KeySearch { shard, due, erasure } in due() {
         if ledger.leader() != Some(net.me()) || erasure.is_none() && is_awaited() {
             continue;
         }
-        match release(&net, &ledger, shard, due).await {
+        match release(&net, &ledger, search).await {
             Ok(()) => _ = searched.0.lock().insert(shard, due),
             Err(error) => {
                 let error = error.for_log();
@@ -90,28 +93,61 @@ async fn search_table(net: Net, ledger: Ledger, table: TableId, searched: Search
     }
 }
 
-async fn release(net: &Net, ledger: &Ledger, shard: Shard, due: Snapshot) -> Result<()> {
-    let Shard { table, partition } = shard;
+async fn release(net: &Net, ledger: &Ledger, search: KeySearch) -> Result<()> {
+    let KeySearch { shard, due, erasure } = search;
     let mut next = Some(KeyFingerprint(0));
     while let Some(from) = next {
         let keys;
         (keys, next) = ledger.keys_of(shard, from, KEYS_AT_ONCE).await?;
-        let (keys, searched) = absent(net, ledger, shard, Snapshot::EMPTY, keys).await?;
-        if keys.is_empty() {
-            continue;
+        let found = absent(net, ledger, shard, Snapshot::EMPTY, keys).await?;
+        // The other owners come first, since a new leader finds the keys only while this shard has them.
+        if erasure.is_some() {
+            for (partition, keys) in by_other_owner(ledger, shard, found.0.clone()).await? {
+                let other = Shard { partition, ..shard };
+                let found = absent(net, ledger, other, Snapshot::EMPTY, keys).await?;
+                vacate(net, ledger, other, found).await?;
+            }
         }
-        for keys in keys.chunks(KEYS_IN_A_COMMAND) {
-            ledger.change_keys(table, KeyChange::Doubt(keys.to_vec())).await?;
-        }
-        let fence = ledger.change_keys(table, KeyChange::Fence(partition)).await?;
-        let (keys, _) = absent(net, ledger, shard, searched, keys).await?;
-        for keys in keys.chunks(KEYS_IN_A_COMMAND) {
-            ledger
-                .change_keys(table, KeyChange::Vacate { partition, keys: keys.to_vec(), fence })
-                .await?;
-        }
+        vacate(net, ledger, shard, found).await?;
     }
-    ledger.change_keys(table, KeyChange::Searched(partition, due)).await.map(drop)
+    ledger.change_keys(shard.table, KeyChange::Searched(shard.partition, due)).await.map(drop)
+}
+
+async fn by_other_owner(
+    ledger: &Ledger,
+    shard: Shard,
+    keys: Vec<KeyFingerprint>,
+) -> Result<BTreeMap<PartitionId, Vec<KeyFingerprint>>> {
+    if keys.is_empty() || ledger.last_hand_over(shard.table) == Some(Snapshot::EMPTY) {
+        return Ok(BTreeMap::new());
+    }
+    let mut by_owner = ledger.by_owner(shard.table, keys).await?;
+    by_owner.remove(&shard.partition);
+    Ok(by_owner)
+}
+
+/// Has a shard give up some keys that were [`absent`] through a snapshot, unless they have rows by now.
+async fn vacate(
+    net: &Net,
+    ledger: &Ledger,
+    shard: Shard,
+    (keys, searched): (Vec<KeyFingerprint>, Snapshot),
+) -> Result<()> {
+    if keys.is_empty() {
+        return Ok(());
+    }
+    let Shard { table, partition } = shard;
+    for keys in keys.chunks(KEYS_IN_A_COMMAND) {
+        ledger.change_keys(table, KeyChange::Doubt(keys.to_vec())).await?;
+    }
+    let fence = ledger.change_keys(table, KeyChange::Fence(partition)).await?;
+    let (keys, _) = absent(net, ledger, shard, searched, keys).await?;
+    for keys in keys.chunks(KEYS_IN_A_COMMAND) {
+        ledger
+            .change_keys(table, KeyChange::Vacate { partition, keys: keys.to_vec(), fence })
+            .await?;
+    }
+    Ok(())
 }
 
 /// Those of some keys that no batch has from after a snapshot through the one that is returned, which is

@@ -33,6 +33,8 @@ const MOST_BATCHES: u64 = 1 << 14;
 /// Once a quorum agrees, the last replica gets as long again and at least this long, since it would
 /// otherwise have to fetch the states.
 const LEAST_WAIT_FOR_THE_LAST: Duration = Duration::from_secs(1);
+/// The time that the leader has named is hardly ever older than this when its request arrives.
+const LONGEST_DISPATCH: Duration = Duration::from_secs(2);
 const LOCK_RETRY: Duration = Duration::from_millis(10);
 
 /// Carries out expiries on a gateway.
@@ -60,6 +62,7 @@ impl Coordinator {
 
     /// It also succeeds if it was overtaken, since the leader then finds the step still to be taken.
     async fn expire(&self, table: TableId, now: i64) -> Result<()> {
+        let began = Instant::now();
         self.ledger.newest().await?;
         let Some(first) = self.look(table, now).await? else { return Ok(()) };
         let mut staged =
@@ -79,7 +82,9 @@ impl Coordinator {
             return Ok(());
         };
         staged.extend(again?);
-        let commits = staged.values().flatten().flat_map(|it| it.commits.clone()).collect();
+        let commits = Vec::from_iter(staged.values().flatten().flat_map(|it| it.commits.clone()));
+        let passed = began.elapsed() + LONGEST_DISPATCH;
+        require_keepable(&expiry, &commits, now.saturating_add(passed.as_micros() as i64))?;
         if self.ledger.expire_folded(&expiry, lock, commits).await? {
             staged.values().flatten().for_each(|it| it.attempts.committed());
         }
@@ -245,4 +250,21 @@ impl Coordinator {
         let differ = || Error::new(Code::Internal, "its replicas have made different states");
         Err(failure.unwrap_or_else(differ))
     }
+}
+
+/// Fails if a view would lose some of its new states. Such rows are refused when they are written, but those
+/// from before version 11 were not, nor are those of a transaction that was open as the retention grew.
+fn require_keepable(expiry: &Expiry, commits: &[Commit], now: i64) -> Result<()> {
+    for states in &expiry.state_tables {
+        let mut own = commits.iter().filter(|commit| commit.shard.table == states.id);
+        if own.any(|commit| states.would_hide(commit.zone_map.times, now)) {
+            let message = format!(
+                "view {:?} has dropped groups as old as these rows, and would lose them; give it a \
+                 shorter retention to accept that, or make a new view in its place",
+                states.spec.name
+            );
+            return Err(Error::new(Code::Conflict, message));
+        }
+    }
+    Ok(())
 }

@@ -9,7 +9,7 @@ use tallyfold_model::{
 
 use super::{Ledger, check_producer};
 use crate::{
-    Gap, IdentitySet, Inventory, Lost, ShardStatus, TableRemovals,
+    Gap, IdentitySet, Inventory, Lost, ShardStatus, Step, TableRemovals, Transaction,
     rules::{Change, Command, State, overtaken},
 };
 
@@ -64,6 +64,13 @@ impl Ledger {
     pub fn ttl_buckets(&self, table: TableId) -> Vec<(RetentionWatermark, TimeSpan)> {
         let expiries = self.0.state(|state| state.expiries(table).cloned());
         expiries.iter().flat_map(|it| it.ttl_buckets()).collect()
+    }
+
+    /// The [`Step::TrimExpired`] that a transaction still needs if it deletes from a table. None does before
+    /// version 11.
+    pub fn trimming(&self, table: TableId, transaction: Option<&Transaction>) -> Option<Step> {
+        let is_due = self.0.state(|state| state.has_cut_batches(table)) && !transaction.is_some_and(|it| it.has_trimmed(table));
+        is_due.then_some(Step::TrimExpired(table))
     }
 
     /// Whether a batch that a shard had been given by some snapshot has expired.

@@ -23,6 +23,8 @@ pub struct Expiries {
     gaps: Arc<Gaps>,
     /// The converse: each has the snapshots from before some expired rows were saved.
     saved_later: Arc<Gaps>,
+    /// The rows below this have been [trimmed off](super::Step::TrimExpired) all the batches.
+    pub(super) trimmed: RetentionWatermark,
 }
 
 /// Some batches, in any shards.
@@ -70,6 +72,7 @@ impl Expiries {
 
     /// Notes a batch that has joined a TTL bucket.
     pub fn note(&mut self, saved: Snapshot, ttl_bucket: RetentionWatermark, times: TimeSpan) {
+        self.trimmed = self.trimmed.min(RetentionWatermark(times.first));
         let known = self.kept.get(&ttl_bucket).copied();
         let all = known.map_or(
             Batches { first_saved: saved, last_saved: saved, times, oldest_known: times.first },
@@ -102,7 +105,16 @@ impl Expiries {
 
     /// Whether a batch may have rows on both sides of a watermark.
     pub fn are_cut_by(&self, watermark: RetentionWatermark) -> bool {
-        self.kept.values().any(|it| it.times.first < watermark.0 && watermark.0 <= it.times.last)
+        self.have_rows_between(watermark, watermark)
+    }
+
+    /// Whether a batch that outlasts a watermark may have rows below a limit.
+    pub fn have_rows_between(
+        &self,
+        watermark: RetentionWatermark,
+        limit: RetentionWatermark,
+    ) -> bool {
+        self.kept.values().any(|it| it.times.first < limit.0 && watermark.0 <= it.times.last)
     }
 
     /// Each TTL bucket that has not expired whole, with the times that its batches span.

@@ -134,6 +134,10 @@ impl RemovalHistory {
         let due = Vec::from_iter(removals.deletions_in(Span { after: removals.erasing, through }));
         let by_snapshot = due.chunk_by(|a, b| a.snapshot == b.snapshot);
         for (nth, deletion) in by_snapshot.flat_map(|together| together.iter().enumerate()) {
+            // A look back that needs expired rows is refused whether or not they are erased.
+            if waiting.is_some() && deletion.predicate.as_ref().is_some_and(|it| it.is_expiry) {
+                continue;
+            }
             let tested = waiting.and_then(|it| it.criteria.get(&(deletion.snapshot, nth)));
             let gap_of = |Taken { first_saved, times, keys }| {
                 let rows = ZoneMap { times: times.hull(), keys };

@@ -199,6 +199,9 @@ pub enum Step {
     },
     /// Carries the [`CountedRows::tested_by`] of the step just before it. It needs version 11.
     NoteCriterion(TableId, TestedBy),
+    /// Has the rows erased that have expired in batches which have not. A `DELETE` cannot see them, so it cannot
+    /// tell whether it matches some. It needs version 11.
+    TrimExpired(TableId),
 }
 
 /// The rows that a `DELETE` has counted. No other transaction may have deleted any of them since.

@@ -147,6 +147,11 @@ impl Transaction {
         self.steps.iter().any(|step| matches!(step, Step::Truncate { id, .. } if *id == table))
     }
 
+    /// Whether it has a [`Step::TrimExpired`] for a table.
+    pub(crate) fn has_trimmed(&self, table: TableId) -> bool {
+        self.steps.iter().any(|step| matches!(step, Step::TrimExpired(id) if *id == table))
+    }
+
     /// Whether it takes all of a committed table's rows away from under that table's name, or the values
     /// of a column from under that column's.
     pub fn displaces(&self, table: &Table) -> bool {

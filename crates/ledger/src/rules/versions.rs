@@ -183,7 +183,7 @@ impl MembershipChange {
 impl Step {
     fn since(&self) -> Version {
         match self {
-            Self::MoveRows { .. } | Self::NoteCriterion(..) => Version::V11,
+            Self::MoveRows { .. } | Self::NoteCriterion(..) | Self::TrimExpired(..) => Version::V11,
             Self::CreateTable(spec) => spec.since(),
             Self::AlterTable(alter) => alter.spec.since(),
             Self::SameSchema { .. } | Self::KeepPurged | Self::BarRetractions { .. } => {

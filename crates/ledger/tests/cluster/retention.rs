@@ -78,6 +78,24 @@ impl Story {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_retraction_that_takes_effect_is_confirmed_even_if_its_batch_expires_at_once() {
+    let cluster = Cluster::new(1, 3, 3, |it| it.tick = ms(200)).await;
+    let story = Story::on(cluster, 2).await;
+    let (ledger, machine) = (story.cluster.ledger(0), &story.cluster.nodes[&0].machine);
+    let (removals, mut confirmed) = (ledger.removals(story.shard.table), 0);
+    for seq in 0..60 {
+        let second = 5 * seq as i64;
+        let saved = story.save(seq, second).await;
+        let due = story.start + (second + 2) * SECOND + seq as i64 * SECOND / 30;
+        sleep(ms((due - machine.wall_clock_micros()) as u64 / 1000)).await;
+        let outcome = removals.retract(&story.writer.request(seq).batch).await;
+        assert_eq!(outcome.is_ok(), saved < removals.last(), "{outcome:?}");
+        confirmed += usize::from(outcome.is_ok());
+    }
+    assert!((1..60).contains(&confirmed), "{confirmed}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_idle_ledger_does_not_grow_with_its_notes_of_the_time() {
     let story = Story::keeping(3600).await;
     sleep(ms(900_000)).await;

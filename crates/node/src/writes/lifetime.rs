@@ -33,7 +33,9 @@ use super::{
 
 /// Only a batch without any time outlasts it.
 const END_OF_TIME: RetentionWatermark = RetentionWatermark(i64::MAX);
-/// A table without a retention pays for no more batches than this, for each chunk of updated rows.
+/// A table without a retention pays for no more batches than this in one transaction, which is 22 years of days.
+const MOST_BATCHES_WITHOUT_RETENTION: usize = 8192;
+/// Beyond those, it still pays for this many for each chunk of updated rows.
 const MOST_STEPS_WITHOUT_RETENTION: usize = 32;
 
 /// When some rows of a transaction expire. Rows that differ in this share no batch.
@@ -182,7 +184,11 @@ impl Writer<'_> {
         let step_of = |time| RetentionWatermark::under(time, retention.unwrap_or(Duration::MAX));
         let own_steps = BTreeSet::from_iter(timed.iter().map(|&row| old.times[row].map(step_of)));
         let cohorts = self.cohorts();
-        let mut found = if retention.is_none() && own_steps.len() > MOST_STEPS_WITHOUT_RETENTION {
+        let batches = self.writes.batches().with_lifetimes
+            + old.meeting(&timed, &cohorts).len().min(timed.len());
+        let are_too_many = batches > MOST_BATCHES_WITHOUT_RETENTION
+            && own_steps.len() > MOST_STEPS_WITHOUT_RETENTION;
+        let mut found = if retention.is_none() && are_too_many {
             // They all get the longest of their lifetimes, so that none is lost.
             let last = old.meeting(&timed, &cohorts).pop();
             Vec::from_iter(last.map(|it| (Lifetime::Until(it.times.last), timed)))
@@ -286,8 +292,8 @@ impl Writer<'_> {
         let mut copies =
             HashMap::<u128, u64>::from_iter(rows.iter().map(|&row| (old.hashes[row], 0)));
         let are_below = rows.iter().all(|&row| old.times[row].is_some_and(|it| it < watermark.0));
-        let all_below =
-            Box::pin(self.hashes(&table, outlasting.clone().below(&table, watermark)?, width));
+        // It must be lazy, since no date is as late as the end of time.
+        let all_below = Box::pin(async { self.hashes(&table, outlasting.clone().below(&table, watermark)?, width).await });
         if let Some(late_rows) = old.late_rows.as_mut().filter(|_| are_below)
             && let Some(hashes) = late_rows.at(watermark, all_below, &self.front.sandboxed).await?
         {

@@ -238,6 +238,11 @@ impl Front {
         request: &QueryRequest,
         deadline: Instant,
     ) -> Result<()> {
+        let deletes = match &answer.write {
+            Some(write) => write.parts.iter().any(|part| part.verb == Verb::Delete),
+            None => answer.counted_through.is_some(),
+        };
+        let deleted_from = answer.tables.first().map(|table| table.id).filter(|_| deletes);
         if let Some(step) = answer.uncommitted.take() {
             if let Step::DropTable { id, .. }
             | Step::SoftDropTable { id, .. }
@@ -261,6 +266,9 @@ impl Front {
                 return Err(overtaken_by_expiry());
             }
             outcome?;
+        }
+        if let Some(step) = deleted_from.and_then(|id| self.ledger.trimming(id, Some(&writes.steps))) {
+            writes.steps.push(step)?;
         }
         Ok(())
     }

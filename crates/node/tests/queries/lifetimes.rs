@@ -18,6 +18,8 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_later_retention_spares_rows_that_had_no_times", || later().boxed_local()),
     ("a_row_that_is_given_another_time_goes_by_that", || moved().boxed_local()),
     ("a_later_retention_spares_a_row_as_long_as_its_old_batch", || spared().boxed_local()),
+    ("a_later_retention_takes_a_row_as_soon_as_its_old_batch", || taken().boxed_local()),
+    ("a_row_without_a_date_is_updated", || dateless().boxed_local()),
     ("a_long_history_is_updated_at_once", || many_days().boxed_local()),
     ("a_long_update_finds_the_same_lifetimes", || long().boxed_local()),
     ("an_open_update_of_many_days_keeps_no_buffers", || idle().boxed_local()),
@@ -109,7 +111,6 @@ async fn moved() -> Result<()> {
 
 async fn spared() -> Result<()> {
     let cluster = Cluster::start(&SETUP).await;
-    // The second has too many days to be told apart.
     for (table, days) in [("few", 1), ("many", 40)] {
         for sql in [
             format!("CREATE TABLE {table} (n INT, day DATE) WITH (time_column = 'day')"),
@@ -172,5 +173,27 @@ async fn idle() -> Result<()> {
     ensure!(cluster.nth_front(0).intake.reserve_buffer(usize::MAX).is_some());
     open.commit().await?;
     ensure!(cluster.ask("SELECT count(s) FROM t", None).await?.rows == [[10]]);
+    Ok(())
+}
+
+async fn taken() -> Result<()> {
+    let cluster = Cluster::start(&SETUP).await;
+    cluster.ask("CREATE TABLE t (n INT, day DATE) WITH (time_column = 'day')", None).await?;
+    for age in [0].into_iter().chain(40..90) {
+        cluster.ask(&format!("INSERT INTO t VALUES (0, current_date - {age})"), None).await?;
+    }
+    cluster.ask("UPDATE t SET n = 1", None).await?;
+    cluster.ask("ALTER TABLE t SET (retention = '35 days')", None).await?;
+    sleep(Duration::from_secs(30)).await;
+    ensure!(cluster.ask("SELECT count(*) FROM t", None).await?.rows == [[1]]);
+    Ok(())
+}
+
+async fn dateless() -> Result<()> {
+    let cluster = Cluster::start(&SETUP).await;
+    cluster.ask("CREATE TABLE t (n INT, day DATE) WITH (time_column = 'day')", None).await?;
+    cluster.ask("INSERT INTO t VALUES (0, current_date), (0, NULL)", None).await?;
+    cluster.ask("UPDATE t SET n = 1", None).await?;
+    ensure!(cluster.ask("SELECT count(*) FROM t WHERE n = 1", None).await?.rows == [[2]]);
     Ok(())
 }

@@ -6,7 +6,8 @@ use anyhow::{Context, Result, bail, ensure};
 use chrono::DateTime;
 use futures::FutureExt;
 use serde_json::json;
-use tallyfold_model::{BatchId, Code, NodeId, Snapshot};
+use tallyfold_ledger::{HandOver, KeyChange};
+use tallyfold_model::{BatchId, Code, KeyFingerprint, NodeId, Shard, Snapshot};
 use tallyfold_query::QueryRequest;
 use tokio::time::sleep;
 
@@ -28,9 +29,23 @@ pub const STORIES: &[(&str, Story)] = &[
     ("outlined_epochs_are_counted_at_every_snapshot", || outlined().boxed_local()),
     ("a_row_from_the_future_keeps_no_other", || future("", ", expiry = 'row'").boxed_local()),
     ("nor_does_it_with_keys", || future(", PRIMARY KEY (meter, ts)", "").boxed_local()),
+    ("a_delete_erases_the_expired_rows_of_a_key", || {
+        expired_and_deleted(KEY, "", "meter = 7").boxed_local()
+    }),
+    ("so_does_one_that_finds_no_key", || {
+        expired_and_deleted(KEY, "", "note LIKE 'Z%'").boxed_local()
+    }),
+    ("so_does_one_that_counts_no_row", || {
+        expired_and_deleted("", ", expiry = 'row'", "note LIKE 'Z%'").boxed_local()
+    }),
+    ("a_longer_retention_takes_keys_that_are_younger_than_all_expired", || {
+        late_keys().boxed_local()
+    }),
+    ("an_erasure_releases_a_claim_that_has_no_rows", || empty_claim().boxed_local()),
     ("a_reply_counts_rows_that_expire_on_the_way", || expiring_on_the_way().boxed_local()),
 ];
 
+const KEY: &str = ", PRIMARY KEY (meter, ts)";
 const SETUP: Setup = Setup {
     name: "years",
     nodes: 6,
@@ -276,10 +291,7 @@ async fn future(key: &str, expiry: &str) -> Result<()> {
     cluster.save("t", "right clock", 0, &format!("meter,ts\nother,{now}")).await?;
     let named = json!(cluster.controller().status().await.clocks_ahead);
     ensure!(named == json!({"t": ["wrong clock"]}), "{named}");
-    let is_on_disk = || {
-        let mut files = cluster.machines.iter().flat_map(|machine| machine.image().files);
-        files.any(|(_, bytes)| bytes.windows(OLD.len()).any(|it| it == OLD.as_bytes()))
-    };
+    let is_on_disk = || is_stored(&cluster, OLD);
     let meters = "SELECT meter, count(*) FROM t GROUP BY 1 ORDER BY 1";
     ensure!(is_on_disk() && cluster.ask(meters, None).await?.rows.len() >= 3);
 
@@ -316,5 +328,77 @@ async fn expiring_on_the_way() -> Result<()> {
         }
         ensure!(seq < 5000, "no step has overtaken a batch");
     }
+    Ok(())
+}
+
+fn is_stored(cluster: &Cluster, text: &str) -> bool {
+    let mut files = cluster.machines.iter().flat_map(|machine| machine.image().files);
+    files.any(|(_, bytes)| bytes.windows(text.len()).any(|it| it == text.as_bytes()))
+}
+
+const EXPIRED: &str = "Zq7-an-expired-reading";
+
+/// A table with a retention of 30 days, in which a row has expired beside younger ones of its batch.
+async fn expired_and_deleted(key: &str, expiry: &str, condition: &str) -> Result<()> {
+    let cluster = Cluster::start(&SETUP).await;
+    for sql in [
+        format!(
+            "CREATE TABLE t (meter INT, ts DATE, note TEXT{key}) WITH (time_column = 'ts'{expiry})"
+        ),
+        format!(
+            "INSERT INTO t VALUES (7, current_date - 40, '{EXPIRED}'), (7, current_date, ''), (8, current_date, '')"
+        ),
+        "ALTER TABLE t SET (retention = '30 days')".into(),
+    ] {
+        cluster.ask(&sql, None).await?;
+    }
+    sleep(Duration::from_secs(20)).await;
+    let bill = "SELECT count(*) FROM t WHERE meter = 8";
+    let then = cluster.ask(bill, None).await?.snapshot;
+    ensure!(is_stored(&cluster, EXPIRED));
+    cluster.ask(&format!("DELETE FROM t WHERE {condition}"), None).await?;
+    erased(&cluster).await?;
+    ensure!(!is_stored(&cluster, EXPIRED), "the expired row is still stored");
+    ensure!(cluster.ask(bill, Some(then)).await?.rows == [[1]]);
+    Ok(())
+}
+
+async fn late_keys() -> Result<()> {
+    let cluster = Cluster::start(&SETUP).await;
+    for sql in [
+        &format!("CREATE TABLE t (meter INT, ts DATE{KEY}) WITH (time_column = 'ts')"),
+        "INSERT INTO t VALUES (1, current_date - 300)",
+        "INSERT INTO t VALUES (1, current_date)",
+        "ALTER TABLE t SET (retention = '30 days')",
+        "ALTER TABLE t SET (retention = '400 days')",
+        "INSERT INTO t VALUES (1, current_date - 60)",
+    ] {
+        cluster.ask(sql, None).await?;
+        sleep(Duration::from_secs(10)).await;
+    }
+    ensure!(
+        cluster.ask("SELECT current_date - ts FROM t ORDER BY 1", None).await?.rows == [[0], [60]]
+    );
+    Ok(())
+}
+
+/// A meter is handed over to a partition, and erased before it has had a row there.
+async fn empty_claim() -> Result<()> {
+    let cluster = Cluster::start(&SETUP).await;
+    let create = format!("CREATE TABLE t (meter INT, ts DATE{KEY}) WITH (time_column = 'ts')");
+    cluster.ask(&create, None).await?;
+    cluster.save("t", "p", 0, "meter,ts\n7,2026-01-01").await?;
+    let (ledger, layout) = (&cluster.ledger, cluster.layout());
+    let table = ledger.catalog().table("t")?.id;
+    let partition = ledger.shards(table, ledger.newest().await?)?[0].partition;
+    let (keys, _) = ledger.keys_of(Shard { table, partition }, KeyFingerprint(0), 9).await?;
+    let to = *layout.partitions.keys().find(|&&it| it != partition).context("it is alone")?;
+    let hand_over = HandOver { keys: keys.clone(), to, within: i64::MAX };
+    ledger.change_keys(table, KeyChange::HandOver(hand_over)).await?;
+    ensure!(ledger.last_hand_over(table) > Some(Snapshot::EMPTY));
+    cluster.ask("DELETE FROM t WHERE meter = 7", None).await?;
+    erased(&cluster).await?;
+    ledger.newest().await?;
+    ensure!(ledger.owners(table, &keys)? == [None], "the meter's fingerprint is still known");
     Ok(())
 }

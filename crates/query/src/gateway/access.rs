@@ -44,9 +44,10 @@ pub fn authorize_step(rights: &Rights, step: &Step) -> Result<()> {
         | Step::SameSchema { .. }
         | Step::Checked(_)
         | Step::NoLoss { .. } => rights.require(Right::Read),
-        Step::StillLocked(_) | Step::MoveRows { .. } | Step::NoteCriterion(..) => {
-            rights.require_somewhere(Right::Write)
-        }
+        Step::StillLocked(_)
+        | Step::MoveRows { .. }
+        | Step::NoteCriterion(..)
+        | Step::TrimExpired(_) => rights.require_somewhere(Right::Write),
         Step::Insert { name, .. } | Step::Advance { name, .. } => {
             rights.require_on(Right::Write, name)
         }

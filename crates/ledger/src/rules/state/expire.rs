@@ -12,8 +12,8 @@
 use std::{cell::LazyCell, sync::Arc, time::Duration};
 
 use tallyfold_model::{
-    Alteration, Code, Deletion, Error, KeySet, Loss, Result, RetentionWatermark, Shard, Snapshot,
-    Span, Table, TableId, TimeSpan, ZoneMap,
+    Alteration, Code, Deletion, Error, KeySet, Loss, Predicate, Result, RetentionWatermark, Shard,
+    Snapshot, Span, Table, TableId, TimeSpan, ZoneMap,
 };
 
 use super::State;
@@ -115,7 +115,10 @@ impl State {
         let Some(limit) = self.raised_limit(table, now) else { return };
         let mut watermark = self.watermark_past_batches(table, limit);
         for partition in Vec::from_iter(self.shards_cut_by(table, limit).map(|it| it.partition)) {
-            watermark = limit;
+            // It stays as low as it can, since no longer retention can take rows below it.
+            if self.expiries(id).is_none_or(|it| it.have_rows_between(watermark, limit)) {
+                watermark = limit;
+            }
             self.ownership.0.entry(id).or_default().rows_expired_at = at;
             let shard = Shard { table: id, partition };
             self.ownership.call_search(table, KeySearch { shard, due: at, erasure: None });
@@ -153,6 +156,30 @@ impl State {
         {
             self.removals.delete(at, id, Some((expired, at.previous())));
         }
+    }
+
+    /// Whether a table's batches may have rows on the disk that have expired by their own times.
+    pub fn has_cut_batches(&self, id: TableId) -> bool {
+        self.definitions.table(id).zip(self.expiries(id)).is_some_and(|(table, expiries)| {
+            table.spec.expires_by_row()
+                && expiries.trimmed < table.watermark
+                && expiries.are_cut_by(table.watermark)
+        })
+    }
+
+    /// Has those rows erased.
+    pub(super) fn trim_cut_batches(&mut self, at: Snapshot, id: TableId) -> Result<()> {
+        if !self.has_cut_batches(id) {
+            return Ok(());
+        }
+        let watermark = self.definitions.watermark(id);
+        let is_old = |it: &&ShardStatus| it.zone_map.times.is_some_and(|it| it.first < watermark.0);
+        let partitions = self.shards.in_table(id).filter(is_old).map(|it| it.partition).collect();
+        // A deletion spares the batches of its own snapshot.
+        if self.shards.last_in(id) < at || self.definitions.catalog.tables[&id].is_keyed() {
+            self.extension.expiries.entry(id).or_default().trimmed = watermark;
+        }
+        self.delete(at, id, Some((Predicate::expired(watermark, partitions), at.previous())))
     }
 
     /// Gives a table, which must exist, a limit and a watermark that cut none of its TTL buckets.

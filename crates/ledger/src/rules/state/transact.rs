@@ -146,6 +146,7 @@ impl State {
                     return Err(conflict(format!("created {name:?} in public")));
                 }
                 Step::Checked(_) | Step::StillLocked(_) | Step::KeepPurged => {}
+                Step::TrimExpired(id) => self.trim_cut_batches(at, id)?,
                 Step::NoteCriterion(id, tested) => self.note_criterion(at, id, tested),
                 Step::MoveRows { id, times } => self.note_moved_rows(at, id, times),
                 Step::ChangeView(change) => {
@@ -383,7 +384,7 @@ impl State {
     }
 
     /// Nothing is recorded for a table that has never had a batch.
-    fn delete(
+    pub(super) fn delete(
         &mut self,
         at: Snapshot,
         table: TableId,

@@ -48,6 +48,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("folds_at_one_limit_have_their_own_identities", || retentions::same_limit().boxed_local()),
     ("a_view_keeps_all_rows_under_a_longer_retention", || retentions::lengthened().boxed_local()),
     ("a_view_refuses_a_retention_that_it_cannot_keep", || retentions::too_late().boxed_local()),
+    ("rows_stay_while_their_view_would_lose_them", || retentions::unkeepable().boxed_local()),
     ("groups_that_are_folded_too_old_expire_at_once", || retentions::born_old().boxed_local()),
     ("a_session_keeps_the_rows_that_were_folded", || retentions::in_session().boxed_local()),
     ("a_group_beyond_the_memory_is_folded_in_parts", || retentions::large_group().boxed_local()),

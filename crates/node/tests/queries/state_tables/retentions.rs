@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use tallyfold_model::{Code, Shard, Span};
-use tallyfold_node::Caller;
+use tallyfold_node::{Caller, Writes};
 use tallyfold_query::{OnUnreachable, QueryRequest};
 use tokio::time::sleep;
 
@@ -87,6 +87,27 @@ pub async fn too_late() -> Result<()> {
     twins.refuses(backfill, Code::BadRow).await?;
     twins.add_aged(&[140, 1]).await?;
     twins.expect_ages(json!([[140], [50], [1]])).await
+}
+
+/// Old rows get past both refusals, since their transaction is open while the retention grows.
+pub async fn unkeepable() -> Result<()> {
+    let twins = Twins::by_day("forever").await?;
+    twins.add_aged(&[200]).await?;
+    twins.keep("TABLE t", "100 days").await?;
+    twins.keep("MATERIALIZED VIEW v", "150 days").await?;
+    let (cluster, mut writes) = (&twins.cluster, Writes::default());
+    let backfill =
+        "INSERT INTO t VALUES (now() - interval '250 days', 250), (now() - interval '50 days', 50)";
+    cluster.put_in(0, &mut writes, QueryRequest::new(backfill)).await?;
+    twins.ask("ALTER MATERIALIZED VIEW v SET (retention = 'forever')").await?;
+    cluster.nth_front(0).commit(writes, &QueryRequest::new("COMMIT")).await?;
+    twins.keep("TABLE t", "30 days").await?;
+    twins.expect_ages(json!([[250], [50]])).await?;
+    let problems = cluster.controller().status().await.problems.concat();
+    ensure!(problems.contains("view \"v\"") && problems.contains("shorter"), "{problems}");
+    twins.keep("MATERIALIZED VIEW v", "150 days").await?;
+    twins.expire_to(0).await?;
+    twins.expect_ages(json!([[50]])).await
 }
 
 pub async fn born_old() -> Result<()> {
