@@ -1,4 +1,5 @@
-//! Finds out which earlier snapshots a `DELETE` has taken rows from, before they are erased.
+//! Finds out which earlier snapshots a `DELETE` has taken rows from, and which `cluster_by` values a
+//! retraction has, before the rows are erased.
 
 use arrow::{
     array::{Array, AsArray},
@@ -6,10 +7,10 @@ use arrow::{
 };
 use tallyfold_codec::Slice;
 use tallyfold_model::{
-    KeySet, Result, Snapshot, Span, Table, TableSpec, Taken, TimeSpan, TimeSpans,
+    Error, KeySet, Result, Snapshot, Span, Table, TableSpec, Taken, TimeSpan, TimeSpans,
 };
 
-use crate::{reader::ShardReader, removed::Filter};
+use crate::{reader::ShardReader, removed::Filter, shard::LocalShard, source::Source};
 
 impl ShardReader {
     /// `None` if the deletion has taken no row that counted. It blocks.
@@ -46,6 +47,38 @@ impl ShardReader {
             }
         }
         Ok(Some(Taken { first_saved: rest.through, ..rows }))
+    }
+}
+
+impl LocalShard {
+    /// The `cluster_by` values of the batches that one snapshot has saved and another has retracted. It blocks.
+    pub fn retracted_keys(&self, saved: Snapshot, removed: Snapshot) -> Result<KeySet> {
+        let state = self.folder.shard_state.lock();
+        if state.removals.complete_through() < removed {
+            return Err(Error::unavailable(format!("{} has not caught up", self.folder.shard)));
+        }
+        let retracted = state.removals.retracted_at(saved, removed);
+        let (logged, segment) = (state.logged(Span::only(saved)), state.segment_at(saved).cloned());
+        drop(state);
+        let mut keys = KeySet::default();
+        for position in retracted {
+            if let Some((batch, place)) = logged.iter().find(|it| it.0.id.position() == position) {
+                keys.include(&self.wal.zone_map(batch, place)?.keys);
+            } else if let Some(segment) = &segment
+                && let source = Source::open(&self.folder, segment)?
+                && let Some(batch) = source
+                    .contents()?
+                    .listing
+                    .batches
+                    .iter()
+                    .find(|it| it.id.position() == position)
+            {
+                keys.include(&batch.keys);
+            } else {
+                return Ok(KeySet::Any);
+            }
+        }
+        Ok(keys)
     }
 }
 

@@ -24,7 +24,9 @@ use futures::future::{join, join_all};
 use serde::{Deserialize, Serialize};
 use tallyfold_host::{Host, rest};
 use tallyfold_ledger::{ErasureStep, Ledger};
-use tallyfold_model::{Layout, NodeId, Removals, Result, Roles, Snapshot, Table, TableId, Version};
+use tallyfold_model::{
+    Layout, NodeId, Removals, Result, Roles, Snapshot, Span, Table, TableId, Version,
+};
 use tallyfold_net::{Method, Net, Purpose, Request};
 use tokio::time::timeout;
 
@@ -33,7 +35,8 @@ use crate::table_tasks::TableTasks;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
-const STEP_TIMEOUT: Duration = Duration::from_secs(5);
+const NARROWING_TIMEOUT: Duration = Duration::from_secs(3);
+const STEP_TIMEOUT: Duration = Duration::from_secs(8);
 /// A round begins early once the deletions take one part in so many of what the ledger allows.
 const CROWDED_AT_ONE_IN: usize = 4;
 
@@ -149,6 +152,14 @@ async fn tend(net: &Net, ledger: &Ledger, table: TableId, wait_micros: i64) -> R
             let must_begin = !removals.has_capacity_for(CROWDED_AT_ONE_IN / 2);
             let latest = since.saturating_add(wait_micros).saturating_add(wait_micros / 8);
             if !is_looking || must_begin || ledger.has_time_come(latest).await {
+                // Without it more looks back are refused, which must not hold up an erasure.
+                let narrowing = taken::narrow_retractions(
+                    net,
+                    ledger,
+                    table,
+                    Span { after: state.erasing, through },
+                );
+                drop(timeout(ledger.stretched(NARROWING_TIMEOUT), narrowing).await);
                 removals.erase(taken::beginning(net, through, takings)).await?;
             }
         }

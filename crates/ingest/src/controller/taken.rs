@@ -1,19 +1,25 @@
 //! Asks the workers what the deletions of a round have taken, just before it is erased.
 //!
 //! A predicate such as `meter_id = 7` may match at any time and in any batch. Were nothing more known of
-//! it, its erasure would bar every look back at its table.
+//! it, its erasure would bar every look back at its table. Likewise, the ledger knows only the `cluster_by` values
+//! of a retracted batch's whole partition.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tallyfold_ledger::{ErasureStep, Ledger, Takings};
 use tallyfold_model::{
-    NodeId, Removals, Result, Shard, Snapshot, Span, TableId, Taken, TakenHull, Version,
+    KeySet, NodeId, Removals, Result, Shard, Snapshot, Span, TableId, Taken, TakenHull, Version,
 };
 use tallyfold_net::{Method, Net, Purpose, Request};
 
 const TIMEOUT: Duration = Duration::from_secs(1);
+/// One entry of the log has the values of up to 512 retractions.
+const MOST_RETRACTED_KEYS: usize = 32;
 
 /// Asks a replica for [`tallyfold_store::Store::taken`].
 #[derive(Clone, Serialize, Deserialize)]
@@ -95,4 +101,45 @@ pub async fn survey(
         }
     }
     (takings, is_looking)
+}
+
+/// Asks a replica for [`tallyfold_store::Store::retracted_keys`].
+#[derive(Serialize, Deserialize)]
+pub struct ListRetractedKeys(pub Shard, pub Vec<(Snapshot, Snapshot)>);
+
+impl Request for ListRetractedKeys {
+    type Reply = Vec<KeySet>;
+    const METHOD: Method = Method { id: 248, purpose: Purpose::Maintenance, cancellable: true };
+    const SINCE: Version = Version::V11;
+}
+
+/// Tells the ledger the `cluster_by` values of the batches that a span has retracted, as far as replicas answer.
+pub async fn narrow_retractions(
+    net: &Net,
+    ledger: &Ledger,
+    table: TableId,
+    span: Span,
+) -> Result<()> {
+    let (layout, wanted) = (&ledger.layout(), ledger.retractions_to_narrow(table, span).await?);
+    let asked = wanted.into_iter().map(|(partition, lives)| async move {
+        let list = ListRetractedKeys(Shard { table, partition }, lives);
+        let replicas = layout.partitions.get(&partition).into_iter().flat_map(|it| &it.replicas);
+        let calls = replicas.map(|&replica| net.probe(replica, &list, ledger.stretched(TIMEOUT)));
+        let replies = join_all(Vec::from_iter(calls)).await;
+        // A replica that lacks a batch says that it may have any value.
+        let listed = |nth: usize| {
+            let mut each = replies.iter().flatten().filter_map(|reply| reply.get(nth));
+            each.find(|keys| keys.values().is_some()).cloned().unwrap_or(KeySet::Any)
+        };
+        Vec::from_iter(list.1.iter().enumerate().map(|(nth, &life)| (life, listed(nth))))
+    });
+    let mut found = BTreeMap::<_, KeySet>::new();
+    for (life, keys) in join_all(Vec::from_iter(asked)).await.into_iter().flatten() {
+        found.entry(life).or_default().include(&keys);
+    }
+    found.retain(|_, keys| keys.values().is_some_and(|it| it.len() <= MOST_RETRACTED_KEYS));
+    match found.is_empty() {
+        true => Ok(()),
+        false => ledger.removals(table).erase(ErasureStep::NarrowRetractions(found)).await,
+    }
 }

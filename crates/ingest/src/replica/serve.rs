@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use super::{Replica, View, resent::FindRivals};
 use crate::{
     budget,
-    controller::taken::{ListTaken, ListTakenHulls, converted},
+    controller::taken::{ListRetractedKeys, ListTaken, ListTakenHulls, converted},
     controller::{
         erasure::ProbeErasure,
         keys::ListKeys,
@@ -77,6 +77,12 @@ impl Replica {
             .serve_with(self.store.clone(), |store, _, ListTaken(shard, deletions)| async move {
                 store.taken(shard, deletions).await
             });
+        self.net.serve_with(
+            self.store.clone(),
+            |store, _, ListRetractedKeys(shard, lives)| async move {
+                store.retracted_keys(shard, lives).await
+            },
+        );
         self.net.serve_with(self.store.clone(), |store, _, ListTakenHulls(list)| async move {
             store.taken(list.0, list.1).await.map(converted)
         });

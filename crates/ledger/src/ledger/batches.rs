@@ -1,6 +1,9 @@
 //! What a replica knows of a table's batches, and of those that are lost.
 
-use std::sync::Arc;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use tallyfold_model::{
     BatchId, Entry, Loss, NodeId, PartitionId, Result, RetentionWatermark, Shard, Snapshot, Span,
@@ -11,6 +14,7 @@ use super::{Ledger, check_producer};
 use crate::{
     Gap, IdentitySet, Inventory, Lost, ShardStatus, Step, TableRemovals, Transaction,
     rules::{Change, Command, State, overtaken},
+    storage::View,
 };
 
 impl Ledger {
@@ -69,7 +73,8 @@ impl Ledger {
     /// The [`Step::TrimExpired`] that a transaction still needs if it deletes from a table. None does before
     /// version 11.
     pub fn trimming(&self, table: TableId, transaction: Option<&Transaction>) -> Option<Step> {
-        let is_due = self.0.state(|state| state.has_cut_batches(table)) && !transaction.is_some_and(|it| it.has_trimmed(table));
+        let is_due = self.0.state(|state| state.has_cut_batches(table))
+            && !transaction.is_some_and(|it| it.has_trimmed(table));
         is_due.then_some(Step::TrimExpired(table))
     }
 
@@ -82,6 +87,38 @@ impl Ledger {
     /// Those of [`Self::lost`] that an erasure has taken from a snapshot.
     pub fn erased(&self, table: TableId, at: Snapshot) -> Vec<Arc<Gap>> {
         self.0.state(|state| state.removals.gaps_of(table, at).cloned().collect())
+    }
+
+    /// The retractions of a span that [`crate::ErasureStep::NarrowRetractions`] could say more of, by partition.
+    pub async fn retractions_to_narrow(
+        &self,
+        table: TableId,
+        span: Span,
+    ) -> Result<BTreeMap<PartitionId, Vec<(Snapshot, Snapshot)>>> {
+        let read = move |view: &Arc<View>| {
+            let (state, mut by_partition) = (&view.head.state, BTreeMap::<_, Vec<_>>::new());
+            // In a keyed table, the rows that come back have the same values only if those are in the key.
+            let has_own_values = state.definitions.table(table).is_some_and(|it| {
+                it.spec.cluster_by.is_some_and(|at| {
+                    it.spec.primary_key.iter().all(|key| key.columns.contains(&at))
+                })
+            });
+            let gaps = state.removals.gaps.get(&table).filter(|_| has_own_values);
+            for (saved, removed) in
+                BTreeSet::from_iter(gaps.into_iter().flat_map(|it| it.retractions_in(span)))
+            {
+                for status in state.retracted.in_table(table).filter(|it| removed <= it.changed) {
+                    let shard = Shard { table, partition: status.partition };
+                    let tombstones =
+                        view.tombstones(shard, Span::only(removed)).collect::<Result<Vec<_>>>()?;
+                    if tombstones.iter().any(|it| it.saved_at == saved) {
+                        by_partition.entry(shard.partition).or_default().push((saved, removed));
+                    }
+                }
+            }
+            Ok(by_partition)
+        };
+        self.0.read_at_length(span.through, read).await
     }
 
     /// A snapshot that held at most a minute before a time, in microseconds since 1970.

@@ -15,6 +15,9 @@ use tallyfold_model::{
 
 const MOST_GAPS: usize = 512;
 
+/// The `cluster_by` values of some batches, by the snapshots that saved and retracted them.
+pub type RetractedKeys = BTreeMap<(Snapshot, Snapshot), KeySet>;
+
 /// Rows that some snapshots held, and that are erased or will be.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Gap {
@@ -40,6 +43,8 @@ pub struct GapDetail {
     pub criterion: Option<Criterion>,
     /// None of those had tested its rows more than so many snapshots before it took effect.
     pub(super) lag: u64,
+    /// Whether it cannot be [narrowed](Gaps::narrow_retractions), since it may be of more than one retraction.
+    pub(super) is_final: bool,
 }
 
 impl GapDetail {
@@ -54,7 +59,7 @@ impl GapDetail {
             (Some(ours), Some(theirs)) => ours.include(theirs),
             _ => self.times = None,
         }
-        self.lag = self.lag.max(other.lag);
+        (self.lag, self.is_final) = (self.lag.max(other.lag), true);
         self.criterion = match (self.criterion.take(), &other.criterion) {
             (Some(ours), Some(theirs)) if ours.columns == theirs.columns => {
                 let times =
@@ -92,6 +97,11 @@ impl Gap {
     pub fn tested_through(&self, at: Snapshot) -> Snapshot {
         let first_later = self.first_removed.0.max(at.0.saturating_add(1));
         at.min(Snapshot(first_later.saturating_sub(self.detail.lag)))
+    }
+
+    /// The snapshots that saved and removed its rows, if it is the gap of a single retraction.
+    fn life(&self) -> Option<(Snapshot, Snapshot)> {
+        (!self.detail.is_final).then_some((self.first_saved, self.last_removed))
     }
 
     /// The measure of the snapshots and times that it and another cover together.
@@ -169,6 +179,23 @@ impl Gaps {
         })
     }
 
+    /// The snapshots that saved and retracted the batches of a span's retractions, unless their gaps have become
+    /// one with others.
+    pub fn retractions_in(&self, span: Span) -> impl Iterator<Item = (Snapshot, Snapshot)> {
+        self.0
+            .iter()
+            .filter_map(move |gap| gap.life().filter(|&(_, removed)| span.contains(removed)))
+    }
+
+    /// Gives those of the retractions after `erasing` the `cluster_by` values that their batches have.
+    pub(super) fn narrow_retractions(&mut self, erasing: Snapshot, found: &RetractedKeys) {
+        for gap in self.0.iter_mut().filter(|gap| erasing < gap.first_removed) {
+            if let Some(keys @ KeySet::Only(_)) = gap.life().and_then(|life| found.get(&life)) {
+                Arc::make_mut(gap).rows.keys = keys.clone();
+            }
+        }
+    }
+
     /// Leaves no trace of some `cluster_by` values.
     pub(super) fn forget_keys(&mut self, is_erased: impl Fn(&ClusterKey) -> bool) {
         for gap in &mut self.0 {
@@ -219,7 +246,7 @@ mod tests {
         let criterion = Some(Criterion { columns: vec![0], times: None });
         let mut gaps = Gaps::default();
         for at in (10..10_000).step_by(10) {
-            let detail = GapDetail { times: None, criterion: criterion.clone(), lag: 3 };
+            let detail = GapDetail { criterion: criterion.clone(), lag: 3, ..GapDetail::default() };
             gaps.add(Gap {
                 detail,
                 ..Gap::new(Snapshot::EMPTY, Snapshot(at), ZoneMap::EVERYTHING)

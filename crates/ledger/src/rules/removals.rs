@@ -12,7 +12,7 @@ use tallyfold_model::{
 };
 
 use super::{
-    gaps::{Gap, GapDetail, Gaps},
+    gaps::{Gap, GapDetail, Gaps, RetractedKeys},
     step::CountedRows,
 };
 
@@ -62,6 +62,8 @@ pub enum ErasureStep {
     /// Records that all workers who answer have erased the removals through this snapshot. The deletions are
     /// kept for the holders who do not.
     FinishAtReachable(Snapshot),
+    /// Comes before a `Begin`, and says more of some retracted batches than the ledger knows.
+    NarrowRetractions(RetractedKeys),
 }
 
 /// What version 11 keeps of one table's deletions until they are erased.
@@ -145,6 +147,7 @@ impl RemovalHistory {
                     times: waiting.and(Some(times)),
                     criterion: tested.map(|it| it.criterion.clone()),
                     lag: tested.map_or(0, |it| deletion.snapshot.0.saturating_sub(it.at.0)),
+                    is_final: true,
                 };
                 Gap { detail, ..Gap::new(first_saved, deletion.snapshot, rows) }
             };

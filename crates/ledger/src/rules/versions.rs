@@ -142,9 +142,10 @@ impl ErasureStep {
             | Self::Confirm(..)
             | Self::FinishAtHolders { .. }
             | Self::BeginKnowing(..) => Version::FIRST,
-            Self::ConfirmThrough(..) | Self::BeginInDetail(..) | Self::FinishAtReachable(..) => {
-                Version::V11
-            }
+            Self::ConfirmThrough(..)
+            | Self::BeginInDetail(..)
+            | Self::FinishAtReachable(..)
+            | Self::NarrowRetractions(..) => Version::V11,
         }
     }
 }

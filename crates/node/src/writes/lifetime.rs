@@ -293,7 +293,9 @@ impl Writer<'_> {
             HashMap::<u128, u64>::from_iter(rows.iter().map(|&row| (old.hashes[row], 0)));
         let are_below = rows.iter().all(|&row| old.times[row].is_some_and(|it| it < watermark.0));
         // It must be lazy, since no date is as late as the end of time.
-        let all_below = Box::pin(async { self.hashes(&table, outlasting.clone().below(&table, watermark)?, width).await });
+        let all_below = Box::pin(async {
+            self.hashes(&table, outlasting.clone().below(&table, watermark)?, width).await
+        });
         if let Some(late_rows) = old.late_rows.as_mut().filter(|_| are_below)
             && let Some(hashes) = late_rows.at(watermark, all_below, &self.front.sandboxed).await?
         {
@@ -307,8 +309,9 @@ impl Writer<'_> {
                 false => Vec::from_iter(0..width),
             };
             let listed = Arc::new(RowSet::new(&columns_at(&sought, &columns))?);
-            let mut found =
-                self.hashes(&table, outlasting.among(&table, &columns, listed)?, width).await?;
+            let mut found = self
+                .hashes(&table, outlasting.clone().among(&table, &columns, listed)?, width)
+                .await?;
             while let Some(hashes) = found.try_next().await? {
                 count_copies(&mut copies, &hashes);
             }

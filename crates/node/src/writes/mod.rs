@@ -267,7 +267,9 @@ impl Front {
             }
             outcome?;
         }
-        if let Some(step) = deleted_from.and_then(|id| self.ledger.trimming(id, Some(&writes.steps))) {
+        if let Some(step) =
+            deleted_from.and_then(|id| self.ledger.trimming(id, Some(&writes.steps)))
+        {
             writes.steps.push(step)?;
         }
         Ok(())

@@ -42,6 +42,10 @@ pub const STORIES: &[(&str, Story)] = &[
         late_keys().boxed_local()
     }),
     ("an_erasure_releases_a_claim_that_has_no_rows", || empty_claim().boxed_local()),
+    ("an_erased_batch_bars_no_other_district", || beside_a_retraction("").boxed_local()),
+    ("nor_does_a_keyed_one", || {
+        beside_a_retraction(", PRIMARY KEY (district, meter, ts)").boxed_local()
+    }),
     ("a_reply_counts_rows_that_expire_on_the_way", || expiring_on_the_way().boxed_local()),
 ];
 
@@ -400,5 +404,40 @@ async fn empty_claim() -> Result<()> {
     erased(&cluster).await?;
     ledger.newest().await?;
     ensure!(ledger.owners(table, &keys)? == [None], "the meter's fingerprint is still known");
+    Ok(())
+}
+
+/// Three nodes have one partition, which all districts share. One retracted batch is in a segment, and one in the log.
+async fn beside_a_retraction(key: &str) -> Result<()> {
+    const THREE: Setup = Setup {
+        nodes: 3,
+        tune: |it| (it.ingest.erase_within, it.store.segment_batches) = (Duration::from_secs(6), 6),
+        ..SETUP
+    };
+    let cluster = Cluster::start(&THREE).await;
+    let options = "time_column = 'ts', cluster_by = 'district'";
+    cluster
+        .ask(
+            &format!("CREATE TABLE t (district INT, meter INT, ts DATE{key}) WITH ({options})"),
+            None,
+        )
+        .await?;
+    let mut then = None;
+    for (seq, district) in (0..).zip([0, 1, 0, 1, 2, 0, 2, 0]) {
+        let csv = format!("district,meter,ts\n{district},{seq},2026-01-01");
+        then = Some(cluster.save("t", "p", seq, &csv).await?.snapshot);
+        sleep(Duration::from_secs(2)).await;
+    }
+    for seq in [1, 6] {
+        cluster.intake(0).retract("t", &BatchId { producer: "p".into(), seq }).await?;
+    }
+    erased(&cluster).await?;
+    let count = async |it| {
+        cluster.ask(&format!("SELECT count(*) FROM t WHERE district = {it}"), then).await
+    };
+    ensure!(count(0).await?.rows == [[4]]);
+    for district in [1, 2] {
+        ensure!(count(district).await.is_err_and(|it| it.code == Code::Expired));
+    }
     Ok(())
 }

@@ -37,8 +37,10 @@ pub async fn run_or_pass_on(statement: &Statement<'_>, write: Box<Write>) -> Res
     };
     let snapshot = rows.as_ref().map_or(answer.snapshot, |rows| rows.through);
     let rows = rows.filter(|it| it.predicate.partitions.as_ref().is_none_or(|it| !it.is_empty()));
-    let trimming = || statement.gateway.ledger.trimming(table.id, statement.request.transaction.as_ref());
-    let (uncommitted, counted_through) = (rows.map(Step::DeleteCounted).or_else(trimming), Some(snapshot));
+    let trimming =
+        || statement.gateway.ledger.trimming(table.id, statement.request.transaction.as_ref());
+    let (uncommitted, counted_through) =
+        (rows.map(Step::DeleteCounted).or_else(trimming), Some(snapshot));
     let session = statement.session.after(snapshot, std::iter::empty()).to_string();
     let rows_affected = Some(count);
     Ok(Answer { uncommitted, rows_affected, counted_through, snapshot, session, ..answer })

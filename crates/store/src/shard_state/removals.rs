@@ -97,6 +97,12 @@ impl KnownRemovals {
         self.filters.iter().filter(|filter| filter.snapshot() == at).cloned().collect()
     }
 
+    /// The batches that one snapshot has saved and another has retracted.
+    pub fn retracted_at(&self, saved: Snapshot, removed: Snapshot) -> Vec<Position> {
+        let of_snapshot = self.retracted.range(positions(Span::only(saved)));
+        of_snapshot.filter(|(_, at)| **at == removed).map(|(&batch, _)| batch).collect()
+    }
+
     /// The snapshot through which no tombstone is missing here.
     pub fn complete_through(&self) -> Snapshot {
         let none_before = self.state.tombstones_after.unwrap_or(Snapshot(u64::MAX));

@@ -105,6 +105,21 @@ impl Store {
         timeout(PATIENCE, outcome).await.ok().and_then(|it| it.ok()).transpose()
     }
 
+    /// The `cluster_by` values of some retracted batches, by the snapshots that saved and retracted them.
+    pub async fn retracted_keys(
+        &self,
+        shard: Shard,
+        lives: Vec<(Snapshot, Snapshot)>,
+    ) -> Result<Vec<KeySet>> {
+        let through = self.local_reader(shard)?.through();
+        if lives.iter().any(|&(_, removed)| through < removed) {
+            return Err(Error::unavailable(format!("{shard} has not caught up")));
+        }
+        self.local(shard)?
+            .io(move |local| lives.iter().map(|it| local.retracted_keys(it.0, it.1)).collect())
+            .await
+    }
+
     /// Lets a shard's erasure end without waiting for some uncommitted copies. They are of
     /// transactions that were open after it began, so none of their rows is among those that it takes.
     pub fn excuse(&self, shard: Shard, is_staged: impl Fn(Attempt) -> bool) {

@@ -96,6 +96,12 @@ impl State {
             ErasureStep::BeginInDetail(through, found) if scheduled == Some(through) => {
                 self.begin_erasure(at, table, through, &found);
             }
+            ErasureStep::NarrowRetractions(found) => {
+                let erasing = removals.erasing;
+                if let Some(gaps) = self.removals.gaps.get_mut(&table) {
+                    Arc::make_mut(gaps).narrow_retractions(erasing, &found);
+                }
+            }
             ErasureStep::FinishAtReachable(through)
                 if self.erased_by_reachable(table) < through =>
             {

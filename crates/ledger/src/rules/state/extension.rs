@@ -52,6 +52,8 @@ impl State {
     /// Fills the [`Extension`] from the other fields, as version 11 becomes active.
     pub(super) fn extend(&mut self, at: Snapshot) {
         self.note_change(at);
+        let gaps = self.removals.gaps.values_mut().map(Arc::make_mut);
+        gaps.flat_map(Gaps::details_mut).for_each(|detail| detail.is_final = true);
         self.definitions.rename_twin_indexes(at, &self.definitions.catalog.clone());
         for table in self.definitions.catalog.clone().tables.values() {
             let expiries = Expiries::of_older_table(at, table, self.shards.in_table(table.id));
