@@ -5,10 +5,10 @@ import { ask } from "./api.js";
 
 const TOKEN = /'[^']*'|"[^"]*"|--.*|\/\*[^]*?\*\/|[\w.]+|[^]/g;
 
-/** The rows of the two answers, at the same snapshot; or null if the question cannot be bent. */
+/** The rows of the two answers, at the same snapshot; or null for a write, or a question that cannot be bent. */
 export async function neighbours(sql, answer, epsilon, signal) {
   const bent = [-epsilon, epsilon].map((by) => shifted(sql, by));
-  if (!answer.complete || bent.includes(null)) return null;
+  if (!answer.complete || answer.rows_affected != null || bent.includes(null)) return null;
   const asking = bent.map((sql) => ask({ sql, as_of: answer.snapshot, on_unreachable: "refuse" }, signal));
   return (await Promise.all(asking)).map(({ rows }) => rows);
 }

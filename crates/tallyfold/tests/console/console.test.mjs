@@ -191,6 +191,14 @@ test("nothing is claimed that the gateway has not said", async (t) => {
     }
   });
 
+  await t.test("a write that returns a quantile is not asked again for its band", async () => {
+    let sent = 0;
+    page.on("request", (request) => (sent += Boolean(request.postData()?.includes("VALUES (7)"))));
+    await ask("INSERT INTO t VALUES (7), (8) RETURNING owed, (SELECT approx_median(owed) FROM t) AS median");
+    await ask("SELECT count(*) FROM t WHERE owed = 7");
+    assert.deepEqual([sent, await page.textContent("#rows td")], [1, "1"]);
+  });
+
   await t.test("an answer is shown with its caveats and all that it lacks", async () => {
     const gap = { table: "t", partition: 1, after: 2 };
     const lacks = {
