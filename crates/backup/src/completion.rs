@@ -38,6 +38,8 @@ pub struct Completed {
     pub deleted: usize,
     /// The restores for whose sake it has kept some.
     pub holds: Vec<Hold>,
+    /// Where earlier backups are [kept](Destination::keep) whole.
+    pub kept: BTreeSet<String>,
 }
 
 impl Destination {
@@ -99,13 +101,14 @@ impl Destination {
         let Completion { manifest, mode, lock, mut unlisted, mut leftovers } = completion;
         self.write_manifest(&manifest, mode).await?;
         drop(lock);
+        let kept = self.kept().await?;
 
         // A hold that is taken after this look is for the new manifest.
         let mut holds = Vec::new();
         for (hold, held) in self.holds().await? {
             let Some(held) = held else {
                 // A hold that cannot be read may be for any file.
-                return Ok(Completed { deleted: 0, holds: vec![hold] });
+                return Ok(Completed { deleted: 0, holds: vec![hold], kept });
             };
             let before = unlisted.len();
             let names = self.paths_in(&held).map(|(path, file)| {
@@ -127,7 +130,7 @@ impl Destination {
                 return Err(refused(format!("{}: {why}", file.display())));
             }
         }
-        Ok(Completed { deleted: unneeded.len(), holds })
+        Ok(Completed { deleted: unneeded.len(), holds, kept })
     }
 
     async fn write_manifest(&self, manifest: &Manifest, mode: PutMode) -> Result<()> {
@@ -175,7 +178,7 @@ impl Destination {
         )
     }
 
-    fn paths_in(&self, manifest: &Manifest) -> impl Iterator<Item = (Path, PartFile)> {
+    pub(crate) fn paths_in(&self, manifest: &Manifest) -> impl Iterator<Item = (Path, PartFile)> {
         manifest.tables.iter().flat_map(move |table| {
             let files = table.parts.iter().flat_map(Part::files);
             files.map(move |file| (self.path_of(&table.spec.name, file), file))

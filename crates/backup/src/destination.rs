@@ -136,9 +136,12 @@ impl Destination {
         file: PartFile,
         bytes: Bytes,
     ) -> Result<ETags> {
-        let path = self.path_of(table, file);
-        let written = self.uploads.put(&path, bytes.into()).await;
-        Ok(self.etag_of(&path, written.map_err(|why| self.failure(&path, &why))?.e_tag))
+        self.write(&self.path_of(table, file), bytes).await
+    }
+
+    pub(crate) async fn write(&self, path: &Path, bytes: Bytes) -> Result<ETags> {
+        let written = self.uploads.put(path, bytes.into()).await;
+        Ok(self.etag_of(path, written.map_err(|why| self.failure(path, &why))?.e_tag))
     }
 
     /// A folder's ETags say nothing of a file's contents, and are left out.
@@ -263,7 +266,7 @@ impl Destination {
         self.repeating(path, reading).await
     }
 
-    async fn repeating<T, Request: Future<Output = object_store::Result<T>>>(
+    pub(crate) async fn repeating<T, Request: Future<Output = object_store::Result<T>>>(
         &self,
         path: &Path,
         request: impl Fn() -> Request,

@@ -51,24 +51,28 @@ impl Inventory {
             return self.timelines.get(&id) < Some(&end);
         }
         // A manifest without a timeline shows only whether a loss has been accepted since.
-        let unknown_losses = |table: &TableManifest| {
-            table.losses.iter().filter(|it| it.ttl_buckets.is_empty()).count()
-        };
-        // The tables themselves may be forgotten.
-        earlier.tables.iter().map(unknown_losses).max().is_some_and(|it| it < self.accepted_losses)
-            || earlier.tables.iter().any(|before| {
-                let now = self.manifest.tables.iter().find(|it| it.id == before.id);
-                now.is_some_and(|now| unknown_losses(before) < unknown_losses(now))
-            })
+        let named = earlier.tables.iter().map(unknown_losses).max();
+        named.is_some_and(|named| named < self.accepted_losses)
+            || self.has_unknown_loss_since(earlier)
     }
 
-    /// A table of an earlier backup that has batches there which the cluster has given up since.
-    pub fn table_with_given_up<'a>(&self, earlier: &'a Manifest) -> Option<&'a TableManifest> {
-        earlier.tables.iter().find(|table| {
-            let mut held_during = self.given_up.get(&table.id).into_iter().flatten();
-            held_during.any(|snapshots| snapshots.contains(&earlier.snapshot))
+    /// Whether an earlier backup may have the last sound copy of batches, which the cluster has since given
+    /// up, or readmitted with their removed rows.
+    pub fn may_have_lost(&self, earlier: &Manifest) -> bool {
+        let mut held_during = self.given_up.values().flatten();
+        held_during.any(|it| it.contains(&earlier.snapshot)) || self.has_unknown_loss_since(earlier)
+    }
+
+    fn has_unknown_loss_since(&self, earlier: &Manifest) -> bool {
+        earlier.tables.iter().any(|before| {
+            let now = self.manifest.tables.iter().find(|it| it.id == before.id);
+            now.is_some_and(|now| unknown_losses(before) < unknown_losses(now))
         })
     }
+}
+
+fn unknown_losses(table: &TableManifest) -> usize {
+    table.losses.iter().filter(|loss| loss.ttl_buckets.is_empty()).count()
 }
 
 /// One shard of an [`Inventory`].

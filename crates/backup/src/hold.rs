@@ -33,9 +33,7 @@ impl Hold {
 impl Destination {
     /// Takes or renews the hold of a restore into some cluster.
     pub async fn hold(&self, cluster: u32, manifest: &Manifest) -> Result<()> {
-        let path = self.hold_path(cluster);
-        let written = self.uploads.put(&path, manifest.encode().into()).await;
-        written.map(drop).map_err(|why| self.failure(&path, &why))
+        self.write(&self.hold_path(cluster), manifest.encode().into()).await.map(drop)
     }
 
     /// The manifest that a restore into some cluster holds.
@@ -43,29 +41,49 @@ impl Destination {
         Ok(self.read_manifest_at(&self.hold_path(cluster)).await?.map(|held| held.manifest))
     }
 
+    /// Notes whether the holder has yet to leave its marker in the cluster. Any other hold without a
+    /// marker is that of a restore which has ended or been abandoned.
+    pub async fn set_pending(&self, cluster: u32, is_pending: bool) -> Result<()> {
+        match is_pending {
+            true => self.write(&self.pending_path(cluster), Default::default()).await.map(drop),
+            false => self.delete(&[self.pending_path(cluster)]).await,
+        }
+    }
+
+    /// See [`Self::set_pending`].
+    pub async fn is_pending(&self, cluster: u32) -> Result<bool> {
+        Ok(self.read(&self.pending_path(cluster)).await?.is_some())
+    }
+
     /// Ends that hold.
     pub async fn release(&self, cluster: u32) -> Result<()> {
-        self.delete(&[self.hold_path(cluster)]).await
+        self.delete(&[self.hold_path(cluster), self.pending_path(cluster)]).await
     }
 
     /// The holds with their manifests, if those can be read. Those that have outlived [`Hold::LIFE`] are deleted.
-    pub(crate) async fn holds(&self) -> Result<Vec<(Hold, Option<Manifest>)>> {
+    pub async fn holds(&self) -> Result<Vec<(Hold, Option<Manifest>)>> {
         let mut holds = Vec::new();
         for (name, renewed) in self.list_holds().await? {
             let Some(Ok(cluster)) = name.strip_suffix(".json").map(str::parse) else { continue };
             let path = self.hold_path(cluster);
             if renewed.is_none() {
                 holds.push((Hold { file: self.shown(&path) }, None));
-            } else if renewed > SystemTime::now().checked_sub(Hold::LIFE) {
+            } else if renewed > self.manifest_time().await?.checked_sub(Hold::LIFE) {
                 let hold = Hold { file: self.shown(&path) };
                 let read = self.read_manifest_at(&path).await.transpose();
                 holds.extend(read.map(|read| (hold, read.ok().map(|it| it.manifest))));
             } else {
                 // It may belong to another user, and does no harm if it stays.
-                self.delete(&[path]).await.ok();
+                self.release(cluster).await.ok();
             }
         }
         Ok(holds)
+    }
+
+    /// When the manifest was written. That is by the clock that dates the holds, which this machine's may not be.
+    async fn manifest_time(&self) -> Result<SystemTime> {
+        let path = self.prefix.clone().join(Manifest::FILE);
+        Ok(self.repeating(&path, || self.store.get(&path)).await?.meta.last_modified.into())
     }
 
     /// The name of each file among the holds, and when it was written if that can be told. The library's
@@ -84,6 +102,10 @@ impl Destination {
         };
         let files = entries(&folder).map_err(|why| refused(format!("{}: {why}", folder.display())));
         Ok(files?.into_iter().map(dated).collect())
+    }
+
+    fn pending_path(&self, cluster: u32) -> Path {
+        self.prefix.clone().join(HOLDS_FOLDER).join(format!("{cluster}.pending"))
     }
 
     fn hold_path(&self, cluster: u32) -> Path {

@@ -5,6 +5,7 @@
 //! tables/readings/p3-812.2.77-….parquet  a part: the rows of consecutive batches of one shard
 //! tables/readings/superseded/p3-….parquet  in a keyed table, those of its rows that no longer count
 //! restores/17.json                     the manifest that a restore into the cluster 17 is reading
+//! kept/812/                            the whole backup of snapshot 812, which has batches that are lost
 //! ```
 //!
 //! The command `tallyfold backup` leads, and the cluster keeps no state about it. The command asks
@@ -31,6 +32,7 @@ mod declarations;
 mod destination;
 mod gateway;
 mod hold;
+mod kept;
 mod location;
 mod manifest;
 mod merge;

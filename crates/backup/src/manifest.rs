@@ -10,15 +10,16 @@ use serde_json::value::RawValue;
 use tallyfold_ledger::{IdentitySet, OLD_BACKUP_NOTE};
 use tallyfold_model::{
     Amount, Code, Column, Error, InheritedLoss, Notes, RESTORING, Result, RetentionWatermark,
-    Snapshot, StateSource, Table, TableId, TableSpec, ZoneMap,
+    Snapshot, StateSource, Table, TableId, TableSpec, Version, ZoneMap,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Part;
 
 /// Formats 1 and 2 are still read. Neither says when columns were changed, and format 1 has no
-/// generations and no losses. Format 3 has no primary keys.
-const FORMAT: u32 = 4;
+/// generations and no losses. Format 3 has no primary keys. Format 4 has nothing that needs version 11,
+/// and is written while that is so, since the release before can restore it.
+const FORMAT: u32 = 5;
 
 /// What a bucket has called the contents of some files, by their paths, when those were known to be sound.
 pub type ETags = BTreeMap<String, String>;
@@ -219,7 +220,11 @@ impl Manifest {
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
-        let envelope = Envelope { format: FORMAT, checksum: self.checksum(), backup: self };
+        let needs_version_11 = |table: &TableManifest| {
+            table.spec.since() >= Version::V11 || table.retractions_barred.is_some()
+        };
+        let format = if self.tables.iter().any(needs_version_11) { FORMAT } else { 4 };
+        let envelope = Envelope { format, checksum: self.checksum(), backup: self };
         serde_json::to_vec_pretty(&envelope).expect("a manifest is plain data")
     }
 

@@ -59,8 +59,6 @@ pub struct Config {
 }
 
 impl Config {
-    /// How the name of the view begins that a restore keeps while it gives tables their names.
-    pub const RESTORE_MARKER: &str = "restored_";
     /// The default for [`Self::tick`].
     pub const USUAL_TICK: Duration = Duration::from_millis(100);
     /// Enough for [`Self::reserved_bytes`] to hold a checkpoint and the log twice over.

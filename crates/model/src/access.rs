@@ -321,6 +321,13 @@ impl Token {
     }
 }
 
+impl crate::TableSpec {
+    /// Whether a restore is filling the table.
+    pub fn is_being_restored(&self) -> bool {
+        is_being_restored(&self.name)
+    }
+}
+
 /// Such a name goes on with the backup's checksum and the table's id.
 fn is_being_restored(name: &str) -> bool {
     let parts = name.strip_prefix(RESTORING).and_then(|rest| rest.split_once('_'));

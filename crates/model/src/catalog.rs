@@ -307,6 +307,15 @@ impl Catalog {
         self.tables.values().filter(|table| table.is_visible())
     }
 
+    /// How the name of the view begins that marks an unfinished restore.
+    pub const RESTORE_MARKER: &str = "restored_";
+
+    /// Whether a restore may be under way, which must not fail at a limit that its backup just kept.
+    pub fn is_being_restored(&self) -> bool {
+        self.tables.values().any(|table| table.spec.name.starts_with(crate::RESTORING))
+            || self.plain_views.keys().any(|name| name.starts_with(Self::RESTORE_MARKER))
+    }
+
     /// Whether some table is older than an accepted loss of the ledger.
     pub fn has_accepted_loss(&self) -> bool {
         self.tables.values().any(|table| table.last_accepted_loss().is_some())

@@ -26,7 +26,8 @@ use crate::{
 };
 
 const MOST_COLUMNS: usize = 1600;
-pub(crate) const LONGEST_NAME_BYTES: usize = 63;
+/// The longest name of a table, a view, a column or a schema.
+pub const LONGEST_NAME_BYTES: usize = 63;
 const OPTIONS: [&str; 6] =
     ["time_column", "cluster_by", "retention", "expiry", "placement", "version_column"];
 

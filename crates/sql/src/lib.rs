@@ -101,6 +101,7 @@ pub use aggregate::statistic_of;
 pub use bindings::FormerColumns;
 pub use clock::Clock;
 pub use copy::{ColumnChoice, CopyDirection, CopyFormat, CopyHeader, CopyOptions, CopyStatement};
+pub use ddl::LONGEST_NAME_BYTES;
 pub use declare::columns::FIRST_FLAW;
 pub use declare::rules::timed_defaults;
 pub use error::error_of;

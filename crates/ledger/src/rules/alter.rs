@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Alteration, Result, RetentionWatermark, Snapshot, TableId, TableSpec, View};
+use tallyfold_model::{
+    Alteration, Result, RetentionWatermark, Snapshot, Span, Table, TableId, TableSpec, View,
+};
 
 use super::{catalog::Definitions, declaration::follow_rename, refusals::conflict};
 
@@ -24,6 +26,15 @@ pub struct AlterTable {
 }
 
 impl Definitions {
+    /// Keeps a look back from reading a restored table as it was while it was being filled.
+    pub(super) fn end_restore(&mut self, at: Snapshot, id: TableId) {
+        if let Some(table) = self.table(id).filter(|table| table.spec.is_being_restored()) {
+            let mut table = Table::clone(table);
+            table.history.absences.push(Span::through(at.previous()));
+            self.catalog_mut(at).tables.insert(id, Arc::new(table));
+        }
+    }
+
     pub(super) fn alter_table(
         &mut self,
         at: Snapshot,

@@ -66,6 +66,13 @@ impl Ledger {
             });
             Ok(beginnings.min())
         })?;
+        // A restored table knows only that it was lost, unless it has other parts of it.
+        let is_inherited =
+            node.state(|it| it.kept_taken.get(&id).is_some_and(|kept| kept.has_as_lost(batch)));
+        let before = match is_inherited && node.find(id, batch).await?.is_none() {
+            true => Some(Snapshot::EMPTY),
+            false => before,
+        };
         let attempt = Attempt { writer: WriterId(0), serial: 0 };
         Ok(before.map(|it| FirstSaved { position: (Snapshot(it.0 + 1), attempt), digest: None }))
     }
@@ -138,6 +145,8 @@ impl View {
             None => {
                 let hits = self.identities(table).look_up(batch)?;
                 hits.into_iter().any(|hit| self.may_hide_a_removal(table, hit))
+                    || state.kept_taken.get(&table).is_some_and(|kept| kept.has_as_lost(batch))
+                        && self.may_be_removed(table, Snapshot(1), &parts.zone_map())
             }
         };
         if may_be_removed || state.kept_taken.get(&table).is_some_and(|kept| kept.has(batch)) {
@@ -163,8 +172,7 @@ impl View {
         let mut kept =
             state.kept_taken.get(&id).map(|it| IdentitySet::clone(it)).unwrap_or_default();
         let table = state.definitions.table(id);
-        let Some(table) = table.filter(|it| it.is_keyed() || state.removals.of(id).is_some())
-        else {
+        let Some(table) = table.filter(|it| it.lost_batches().next().is_some()) else {
             return Ok(kept);
         };
         let mut lost = IdentitySet::default();
@@ -186,12 +194,15 @@ impl View {
                 };
                 let counts =
                     |partition, it: &Entry| state.counts(Shard { table: id, partition }, it);
-                if is_lost
-                    && (may_be_removed()
-                        || may_be_corrected(entry.snapshot)
-                            && self.find(id, &entry.batch, counts)?.is_none())
+                if !is_lost {
+                    continue;
+                }
+                lost.insert(&entry.batch);
+                if may_be_removed()
+                    || may_be_corrected(entry.snapshot)
+                        && self.find(id, &entry.batch, counts)?.is_none()
                 {
-                    lost.insert(&entry.batch);
+                    kept.insert(&entry.batch);
                 }
             }
             for record in self.live_tombstones(shard, all) {
@@ -201,12 +212,11 @@ impl View {
                 }
             }
         }
-        if table.real_losses().next().is_some() {
-            self.identities(id).copy_to(&mut lost, |it| {
-                self.may_hide_a_removal(id, it)
-                    || may_be_corrected(Snapshot(it.span.after.0 + 1)) && self.may_be_lost(id, it)
-            })?;
-        }
+        self.identities(id).copy_to(&mut kept, |it| {
+            self.may_hide_a_removal(id, it)
+                || may_be_corrected(Snapshot(it.span.after.0 + 1)) && self.may_be_lost(id, it)
+        })?;
+        self.identities(id).copy_to(&mut lost, |it| self.may_be_lost(id, it))?;
         kept.include_as_lost(&lost);
         Ok(kept)
     }

@@ -46,6 +46,8 @@ use crate::{Clock, Statement, Subject, System, Weight, error_of, quoted_name, sy
 const VIEW_USAGE: Usage = Usage { grown_bytes: 8 << 20, cpu_time: Duration::from_millis(100) };
 /// As its table gains columns, it may come to take so many times that.
 const VIEW_GROWTH: u32 = 5;
+/// A restore makes such a view again, on a machine that may be so many times slower.
+const RESTORE_SLACK: u32 = 4;
 
 /// Tokens that are limited to different tables see different catalogs. So many are kept at once.
 const MOST_CATALOGS: usize = 16;
@@ -149,8 +151,13 @@ impl Sandboxed {
                     other => matches!(other, Statement::CreateView { .. }),
                 };
                 // A table's conditions are planned several times over, and so are its views.
-                let times =
-                    if matches!(statement, Statement::CreateView { .. }) { 1 } else { VIEW_GROWTH };
+                let times = match statement {
+                    Statement::CreateView { .. } if catalog.catalog.is_being_restored() => {
+                        VIEW_GROWTH * RESTORE_SLACK
+                    }
+                    Statement::CreateView { .. } => 1,
+                    _ => VIEW_GROWTH,
+                };
                 if is_planned_by_nodes && is_over(usage, times) {
                     return Err(Error::new(
                         Code::TooLarge,

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tallyfold_backup::{Manifest, TableManifest, ViewManifest};
 use tallyfold_model::{Catalog, PlainView, TableSpec, ViewId, name_in};
-use tallyfold_sql::{full_name, present_text};
+use tallyfold_sql::{LONGEST_NAME_BYTES, full_name, present_text};
 
 /// A table as it first was, without its rules.
 pub fn first_spec(table: &TableManifest, name: String) -> TableSpec {
@@ -40,6 +40,23 @@ pub fn drop_twin_indexes(manifest: &mut Manifest) {
             eprintln!("the index {index:?} of {on:?} is left out, since another has its name");
         }
     }
+}
+
+/// Gives a backup the schemas without which `UNDROP` has brought back a table or a view, if its name is
+/// too long to be declared in `public`.
+pub fn add_missing_schemas(manifest: &mut Manifest) {
+    let catalog = schemas_of(manifest);
+    let names = names_in(manifest);
+    let too_long = names.iter().filter(|name| catalog.split(name).1.len() > LONGEST_NAME_BYTES);
+    let missing = too_long.filter_map(|name| Some(name.split_once('.')?.0.to_owned()));
+    manifest.schemas.extend(BTreeSet::from_iter(missing));
+}
+
+/// The names of all the tables and views of a cluster or a backup.
+pub fn names_in(manifest: &Manifest) -> BTreeSet<String> {
+    let views = manifest.materialized_views.iter().chain(&manifest.plain_views);
+    let tables = manifest.tables.iter().map(|table| &table.spec.name);
+    tables.chain(views.map(|view| &view.name)).cloned().collect()
 }
 
 /// Writes the present names of their sources into the queries of a backup's plain views.

@@ -6,12 +6,12 @@
 use std::collections::BTreeSet;
 
 use tallyfold_backup::{Manifest, TableManifest, ViewManifest};
-use tallyfold_ledger::Config;
-use tallyfold_model::{RESTORING, TableId};
+use tallyfold_model::{Catalog, RESTORING, TableId};
 
 #[derive(Clone)]
 pub struct Marker {
-    /// The checksum of the manifest that is restored.
+    /// The checksum of the manifest that is restored, with its renames written out. An unfinished
+    /// restore outlasts an upgrade, so every release must give the same.
     pub id: String,
     /// See [`Manifest::series`].
     pub series: String,
@@ -21,11 +21,13 @@ pub struct Marker {
 
 impl Marker {
     pub fn new(backup: &Manifest) -> Self {
-        Self { id: backup.checksum(), series: backup.series(), filled: BTreeSet::new() }
+        let mut restored = backup.clone();
+        super::declarations::write_out_renames(&mut restored);
+        Self { id: restored.checksum(), series: backup.series(), filled: BTreeSet::new() }
     }
 
     fn parse(view: &ViewManifest) -> Option<Self> {
-        let id = view.name.strip_prefix(Config::RESTORE_MARKER)?;
+        let id = view.name.strip_prefix(Catalog::RESTORE_MARKER)?;
         let is_checksum = id.len() == 16 && id.bytes().all(|digit| digit.is_ascii_hexdigit());
         let mut texts = view.select.split('\'').skip(1).step_by(2);
         let ids = texts.next().filter(|_| is_checksum)?.split_whitespace();
@@ -53,7 +55,7 @@ impl Marker {
     }
 
     fn name(&self) -> String {
-        format!("{}{}", Config::RESTORE_MARKER, self.id)
+        format!("{}{}", Catalog::RESTORE_MARKER, self.id)
     }
 
     /// What a table of the backup is called while it is filled.
@@ -84,5 +86,22 @@ impl Marker {
         };
         let tables = present.tables.iter().filter(|table| self.is_filling(table));
         tables.map(drop).chain([self.statement_to_drop()]).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn the_id_is_the_same_before_and_after_renames_are_written_out() {
+        let view = json!({"name": "v", "select": "SELECT * FROM draft", "renamed": {"draft": "t"}});
+        let backup = json!({"cluster": 1, "snapshot": 1, "tables": [], "materialized_views": [], "plain_views": [view]});
+        let mut backup: Manifest = serde_json::from_value(backup).unwrap();
+        let id = Marker::new(&backup).id;
+        crate::backup::declarations::write_out_renames(&mut backup);
+        assert_eq!(id, backup.checksum());
     }
 }

@@ -116,7 +116,13 @@ impl Backup {
                 false => error,
             })?;
             // A restore may have begun meanwhile.
-            self.require_no_restore(&self.admin.inventory().await?.manifest)?;
+            let present = self.admin.inventory().await?;
+            self.require_no_restore(&present.manifest)?;
+            if let Some(StoredManifest { manifest: previous, .. }) = &self.previous
+                && present.may_have_lost(previous)
+            {
+                self.destination.keep(previous).await?;
+            }
             match self.destination.prepare(self.previous.as_ref(), &manifest).await {
                 Err(flaw) if flaw.code == Code::Corrupt && passes.next().is_some() => {
                     eprintln!("{flaw}; writing it again");
@@ -229,12 +235,6 @@ impl Backup {
             !present.may_have_forgotten(previous),
             "the cluster has gone back since its backup in {location}, which may have the only copy of what it has forgotten; name another place"
         );
-        if let Some(table) = present.table_with_given_up(previous) {
-            bail!(
-                "batches of {:?} have been given up since the backup in {location}, which may have their only copy; name another place",
-                table.spec.name
-            );
-        }
         Ok(previous.generation + 1)
     }
 
@@ -286,12 +286,17 @@ impl Backup {
     }
 
     fn report(&self, manifest: &Manifest, completed: Completed, elapsed: Duration) {
-        let Completed { deleted, holds } = completed;
+        let Completed { deleted, holds, kept } = completed;
         for TableManifest { spec, parts, .. } in &manifest.tables {
             let rows = count(parts.iter().map(|part| part.file.rows).sum(), "row", "rows");
             let files = count(parts.len() as u64, "file", "files");
             let bytes = HumanBytes(parts.iter().map(|part| part.bytes).sum());
             println!("{}: {rows} in {files}, {bytes}", spec.name);
+        }
+        for place in kept {
+            println!(
+                "an earlier backup is kept in {place}, since it has batches that the cluster has lost; delete it once they are recovered"
+            );
         }
         for Hold { file } in holds {
             println!("earlier files are kept for a restore; if it was abandoned, delete {file}");

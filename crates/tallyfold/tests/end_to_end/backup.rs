@@ -5,6 +5,7 @@ mod holds;
 mod keys;
 mod mishaps;
 mod renames;
+mod restored;
 mod states;
 mod stored;
 

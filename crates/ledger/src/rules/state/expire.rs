@@ -261,8 +261,17 @@ impl State {
     ) -> RetentionWatermark {
         let statuses = self.statuses(table.id).into_iter().flatten();
         let due = statuses.flat_map(|status| status.ages.ttl_buckets.range(..limit));
-        let newest =
-            due.map(|(_, ttl_bucket)| ttl_bucket.newest_time).max().zip(table.spec.retention);
+        // No shard of a restored table counts the batches that were lost before its backup.
+        let inherited =
+            table.losses.iter().filter(|_| self.is_extended()).filter_map(|loss| match loss {
+                Loss::Inherited { rows: Some(lost), .. } => {
+                    lost.until.range(..limit).next_back().map(|(end, _)| end.0)
+                }
+                _ => None,
+            });
+        let inherited = inherited.filter(|&end| table.watermark.0 <= end);
+        let newest = due.map(|(_, ttl_bucket)| ttl_bucket.newest_time).chain(inherited).max();
+        let newest = newest.zip(table.spec.retention);
         let past =
             newest.map(|(time, retention)| RetentionWatermark::over(time, retention).min(limit));
         table.watermark.max(past.unwrap_or(RetentionWatermark::NONE))

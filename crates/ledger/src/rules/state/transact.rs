@@ -116,6 +116,9 @@ impl State {
                 Step::AlterTable(alter) => {
                     let id = TableId(resolve(alter.id.0));
                     let had_retention = self.has_retention(id);
+                    if self.is_extended() && !alter.spec.is_being_restored() {
+                        self.definitions.end_restore(at, id);
+                    }
                     self.definitions.alter_table(at, AlterTable { id, ..alter }, now_micros)?;
                     if self.is_extended() && !had_retention {
                         self.find_future_rows(id);

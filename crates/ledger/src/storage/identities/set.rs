@@ -65,9 +65,8 @@ impl IdentitySet {
         other.0.iter().for_each(|(&fingerprint, runs)| self.insert_runs(fingerprint, runs));
     }
 
-    /// The same, and notes that those batches may have lost rows, where others have only had some removed.
+    /// Notes that some batches may have been given up, wholly or in part. It does not [have](Self::has) them for that.
     pub(crate) fn include_as_lost(&mut self, other: &Self) {
-        self.include(other);
         other.0.iter().for_each(|(&fingerprint, runs)| self.insert_runs(fingerprint | LOST, runs));
     }
 

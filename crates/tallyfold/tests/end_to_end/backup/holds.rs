@@ -7,7 +7,7 @@ use std::{
 };
 
 use serde_json::json;
-use tallyfold_backup::Hold;
+use tallyfold_backup::{Hold, Inventory, Location};
 use tempfile::TempDir;
 
 use super::{back_up, files, mishaps::small, restore, run};
@@ -111,4 +111,56 @@ async fn a_hold_that_cannot_be_read_keeps_every_file() {
     fs::write(&hold, sound).unwrap();
     restore(&target, folder.path()).unwrap();
     assert_eq!(target.rows(COUNTS).await, json!([[1, 1]]));
+}
+
+#[tokio::test]
+async fn a_hold_is_aged_by_the_clock_of_the_destination() {
+    let (_source, _target, folder) = overtaken().await;
+    let folder = folder.path();
+    let hold = fs::read_dir(folder.join("restores")).unwrap().next().unwrap().unwrap().path();
+    for file in [hold, folder.join("manifest.json")] {
+        File::open(file).unwrap().set_modified(SystemTime::now() - Hold::LIFE * 2).unwrap();
+    }
+    let destination = Location::of_argument(folder.to_str().unwrap()).unwrap().open().unwrap();
+    assert_eq!(destination.holds().await.unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn a_hold_without_a_marker_counts_unless_its_restore_was_abandoned() {
+    for (interrupted_at, rows) in [("CREATE OR REPLACE VIEW", 3), ("RENAME TO", 0)] {
+        let ((source, folder), target) = (small(1, &[]).await, Cluster::start(1));
+        back_up(&source, folder.path());
+        interrupt(&target, folder.path(), interrupted_at);
+        let marker = target.rows("SELECT viewname FROM pg_views").await;
+        target.ask(&format!("DROP VIEW {}", marker[0][0])).await;
+        target.ask("DROP TABLE IF EXISTS t").await;
+        source.ask("TRUNCATE t").await;
+        back_up(&source, folder.path());
+        restore(&target, folder.path()).unwrap();
+        assert_eq!(target.rows("SELECT count(*) FROM t").await, json!([[rows]]));
+    }
+}
+
+#[tokio::test]
+async fn a_second_run_leaves_a_retention_as_it_has_been_set_since_the_first() {
+    let (source, target, folder) = (Cluster::start(1), Cluster::start(1), TempDir::new().unwrap());
+    source
+        .ask("CREATE TABLE t (ts TIMESTAMP) WITH (time_column = 'ts', retention = '35 days')")
+        .await;
+    source
+        .ask("CREATE MATERIALIZED VIEW v WITH (retention = '10 years') AS SELECT count(*) FROM t")
+        .await;
+    back_up(&source, folder.path());
+    interrupt(&target, folder.path(), "SET (retention");
+    target.ask("ALTER TABLE t SET (retention = '1 year')").await;
+    let retention = async || {
+        let inventory = target.client(0).get("/v1/backup").await.unwrap();
+        serde_json::from_slice::<Inventory>(&inventory).unwrap().manifest.tables[0]
+            .spec
+            .retention
+            .unwrap()
+    };
+    let lengthened = retention().await;
+    restore(&target, folder.path()).unwrap();
+    assert_eq!(retention().await, lengthened);
 }

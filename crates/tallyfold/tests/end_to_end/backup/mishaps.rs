@@ -21,7 +21,7 @@ pub(super) async fn small(nodes: usize, settings: &[&str]) -> (Cluster, TempDir)
     (cluster, TempDir::new().unwrap())
 }
 
-async fn drop_and_restore(cluster: &Cluster, folder: &Path) {
+pub(super) async fn drop_and_restore(cluster: &Cluster, folder: &Path) {
     cluster.ask("DROP TABLE t").await;
     restore(cluster, folder).unwrap();
 }
@@ -32,7 +32,7 @@ fn succeeds(command: &mut Command) {
 }
 
 /// Stops the only node, changes its folder, and starts it again.
-fn while_stopped(cluster: &Cluster, change: impl FnOnce(&Path)) {
+pub(super) fn while_stopped(cluster: &Cluster, change: impl FnOnce(&Path)) {
     let node = cluster.node(0);
     signal(node.pid, Signal::SIGKILL);
     eventually("the node has stopped", || !crate::harness::is_listening(node.http));
@@ -467,7 +467,7 @@ async fn a_restore_whose_last_reply_is_lost_ends_well() {
 }
 
 #[tokio::test]
-async fn a_backup_is_not_replaced_while_it_has_the_last_copy_of_a_given_up_batch() {
+async fn an_earlier_backup_is_kept_if_it_has_the_last_copy_of_a_given_up_batch() {
     let (cluster, [earlier, later]) =
         (Cluster::start(1), [(); 2].map(|()| TempDir::new().unwrap()));
     cluster.ask("CREATE TABLE t (n INT)").await;
@@ -478,13 +478,13 @@ async fn a_backup_is_not_replaced_while_it_has_the_last_copy_of_a_given_up_batch
     let give_up = ["cluster", "give-up", "--table", "t", "--confirm", "1"];
     eventually("the batch is given up", || cluster.run(&give_up, b"").status.success());
 
-    back_up(&cluster, earlier.path());
-    let refusal = run(&cluster, ["backup", "--to"], later.path()).unwrap_err();
-    assert!(refusal.contains("their only copy"), "{refusal}");
+    assert!(!back_up(&cluster, earlier.path()).contains("is kept"));
     // Whoever restores the table must drop it first, and the scheduled backup may come in between.
     cluster.ask("DROP TABLE t").await;
-    run(&cluster, ["backup", "--to"], later.path()).unwrap_err();
-    restore(&cluster, later.path()).unwrap();
+    back_up(&cluster, later.path());
+    let report = back_up(&cluster, later.path());
+    let kept = report.split_once("is kept in ").unwrap().1.split_once(',').unwrap().0;
+    restore(&cluster, Path::new(kept)).unwrap();
     assert_eq!(cluster.rows("SELECT n FROM t").await, json!([[7]]));
 }
 

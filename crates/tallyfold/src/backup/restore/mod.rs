@@ -1,0 +1,234 @@
+//! `tallyfold restore`: checks every file of a backup, and then saves each batch under its own identity.
+//!
+//! Tables are filled under temporary names, so nobody can query half of one, and no producer's replay
+//! can overtake the batch that it repeats. Those names follow from the manifest, and saving a batch twice
+//! does no harm, so an interrupted restore is finished by running it again.
+//!
+//! A table's columns are changed between its batches, in the order in which that first happened. The
+//! cluster then knows by which names each batch was saved, and so can tell its replay from other rows.
+//!
+//! The restore leaves a [marker](super::marker) in the cluster and a [hold](tallyfold_backup::Hold) in the
+//! backup, so that no later backup takes away the files that it has yet to read.
+
+mod fill;
+mod hold;
+mod publish;
+
+use std::{
+    cell::{Cell, OnceCell, RefCell},
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail};
+use tallyfold_backup::{Destination, Location, Manifest, RestoredDeclaration, TableManifest};
+use tallyfold_client::{Client, QueryRequest};
+use tallyfold_ledger::IdentitySet;
+use tallyfold_model::TableId;
+
+use super::{
+    admin::Admin,
+    check::{Twins, check_files},
+    declarations,
+    marker::Marker,
+    states::defer_retentions,
+};
+use crate::{connect, shell::show::count};
+
+pub(super) const TIMEOUT: Duration = Duration::from_secs(60);
+const DISTURBED: &str =
+    "a table was changed while it was being restored, perhaps by another restore";
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The folder or s3://bucket/prefix that `tallyfold backup` wrote
+    #[arg(long, value_name = "DEST")]
+    from: String,
+    /// Only check that the backup is complete and undamaged; this needs no cluster
+    #[arg(long)]
+    check: bool,
+    /// How many files are read at once
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..))]
+    jobs: u16,
+    #[command(flatten)]
+    connect: connect::Args,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let began = Instant::now();
+    let location = Location::of_argument(&args.from)?;
+    location.require_reachable().await?;
+    let (source, jobs) = (location.open()?, args.jobs.into());
+    let newest = async || {
+        let missing =
+            || format!("{location}/{} is missing: no backup was completed there", Manifest::FILE);
+        anyhow::Ok(source.read_manifest().await?.with_context(missing)?.manifest)
+    };
+    let backup = newest().await?;
+    if args.check {
+        check_files(&source, &backup, jobs).await?;
+        let snapshot = backup.snapshot;
+        println!("the backup of snapshot {snapshot} in {location} is complete and undamaged");
+        return Ok(());
+    }
+    let admin = Admin::new(&args.connect);
+    let present = admin.inventory().await?.manifest;
+    admin.require_upgraded_gateways().await?;
+    let cluster = present.cluster;
+    let backup = hold::take(&source, &present, backup, newest).await?;
+    let restore = Restore::new(admin, source, backup.clone(), jobs);
+    let outcome = tokio::select! {
+        outcome = restore.run(&present) => outcome,
+        never = hold::keep_renewing(&restore.source, cluster, &backup) => never,
+    };
+    if !restore.is_unfinished.get() {
+        // A hold that stays ends by itself.
+        restore.source.release(cluster).await.ok();
+    }
+    outcome?;
+    let snapshot = backup.snapshot;
+    for TableManifest { spec, parts, .. } in &restore.manifest.tables {
+        let rows = count(parts.iter().map(|part| part.file.rows).sum(), "row", "rows");
+        println!("{}: {rows}", spec.name);
+    }
+    if let expired @ 1.. = restore.expired_rows.get() {
+        println!("{} of those had passed their retention", count(expired, "row", "rows"));
+    }
+    println!(
+        "snapshot {snapshot} of {location} is restored · {:.1} s",
+        began.elapsed().as_secs_f64()
+    );
+    Ok(())
+}
+
+pub(super) struct Restore {
+    pub admin: Admin,
+    pub source: Arc<Destination>,
+    pub manifest: Manifest,
+    /// See [`defer_retentions`].
+    deferred_retentions: Vec<(String, Duration)>,
+    marker: Marker,
+    /// Whether the cluster may have the marker.
+    is_unfinished: Cell<bool>,
+    /// Known once the files have been checked.
+    twins: OnceCell<Twins>,
+    jobs: usize,
+    pub expired_rows: Cell<u64>,
+    /// For each keyed table, the batches that have lost rows, which no retry may bring back.
+    pub trimmed: RefCell<BTreeMap<TableId, IdentitySet>>,
+    /// For each table, the newest time in the batches that have passed its retention since the backup.
+    expired_through: RefCell<BTreeMap<TableId, i64>>,
+}
+
+/// What a cluster has of a backup's tables, under some names. Each has had the first of its changes
+/// to the columns, and no others.
+fn begun_in<'a>(
+    present: &'a Manifest,
+    tables: &[&TableManifest],
+    name: impl Fn(&TableManifest) -> String,
+) -> Result<Vec<&'a TableManifest>> {
+    let begun = |table: &&TableManifest| {
+        let name = name(table);
+        let found = present.tables.iter().find(|it| it.spec.name == name);
+        found.filter(|it| is_on_the_way_to(it, table))
+    };
+    tables.iter().map(begun).collect::<Option<_>>().context(DISTURBED)
+}
+
+/// Whether the further changes to a table's columns would give it the history of a backup's.
+fn is_on_the_way_to(begun: &TableManifest, table: &TableManifest) -> bool {
+    let types =
+        |of: &TableManifest| Vec::from_iter(of.spec.columns.iter().map(|it| it.column_type));
+    table.column_history().starts_with(&begun.column_history())
+        && types(table).starts_with(&types(begun))
+}
+
+impl Restore {
+    fn new(admin: Admin, source: Destination, mut manifest: Manifest, jobs: usize) -> Self {
+        let marker = Marker::new(&manifest);
+        declarations::add_missing_schemas(&mut manifest);
+        declarations::write_out_renames(&mut manifest);
+        declarations::drop_twin_indexes(&mut manifest);
+        manifest.tables.iter_mut().for_each(TableManifest::postpone_changes_beside_batches);
+        Self {
+            admin,
+            source: source.into(),
+            marker,
+            is_unfinished: Cell::new(false),
+            twins: OnceCell::new(),
+            deferred_retentions: defer_retentions(&mut manifest),
+            manifest,
+            jobs,
+            expired_rows: Cell::new(0),
+            trimmed: RefCell::default(),
+            expired_through: RefCell::default(),
+        }
+    }
+
+    async fn run(&self, present: &Manifest) -> Result<()> {
+        let is_resumed = self.marker.found_in(present).is_some();
+        let mut superseded = Marker::of_series(present, &self.marker.series);
+        superseded.retain(|marker| marker.id != self.marker.id);
+        self.is_unfinished.set(is_resumed);
+        self.require_free_names(present, &superseded)?;
+        if !is_resumed {
+            self.is_unfinished.set(true);
+            self.execute(&self.marker.statement_to_create()).await?;
+        }
+        // Whoever may only read the backup has no hold.
+        self.source.set_pending(present.cluster, false).await.ok();
+        match check_files(&self.source, &self.manifest, self.jobs).await {
+            Ok(twins) => _ = self.twins.set(twins),
+            Err(flaws) if is_resumed => {
+                let abandon = self.marker.statements_to_abandon(present).join("; ");
+                bail!("{flaws:#}\nTo abandon the unfinished restore, run: {abandon}")
+            }
+            Err(flaws) => return self.unmark().await.and(Err(flaws)),
+        }
+        let mut waiting = Vec::from_iter(&self.manifest.tables);
+        waiting.retain(|table| present.tables.iter().all(|it| it.spec.name != table.spec.name));
+        let finishing = async {
+            for statement in superseded.iter().flat_map(|it| it.statements_to_abandon(present)) {
+                self.execute(&statement).await?;
+            }
+            self.create_tables(&waiting, present).await?;
+            let present = self.admin.inventory().await?.manifest;
+            let begun = begun_in(&present, &waiting, |table| self.temporary_name(table))?;
+            self.fill_tables(&waiting).await?;
+            self.publish(&waiting, &Vec::from_iter(begun.iter().map(|it| it.id))).await?;
+            self.unmark().await
+        };
+        match finishing.await {
+            Err(error) => {
+                bail!("{error:#}\nRun this again to finish. It never counts a row twice.")
+            }
+            done => done,
+        }
+    }
+
+    /// No later run could tell that this one has finished, so a lost reply must not pass for a failure.
+    async fn unmark(&self) -> Result<()> {
+        let request = &QueryRequest::new(self.marker.statement_to_drop());
+        if self.execute(&self.marker.statement_to_drop()).await.is_err()
+            && self.marker.found_in(&self.admin.inventory().await?.manifest).is_some()
+        {
+            self.admin.request(|to: Client| async move { to.ask_unparsed(request).await }).await?;
+        }
+        self.is_unfinished.set(false);
+        Ok(())
+    }
+
+    pub fn temporary_name(&self, table: &TableManifest) -> String {
+        self.marker.temporary_name(table.id)
+    }
+
+    async fn declare(&self, declaration: RestoredDeclaration) -> Result<()> {
+        self.admin.post("/v1/restore/declaration", &declaration, TIMEOUT).await?;
+        Ok(())
+    }
+
+    async fn execute(&self, sql: &str) -> Result<()> {
+        self.admin.execute(sql).await.with_context(|| sql.to_owned())
+    }
+}

@@ -1,0 +1,121 @@
+//! A restored cluster takes what the first one had, and treats its past as that would have.
+
+use std::fs;
+
+use serde_json::json;
+use tallyfold_client::QueryRequest;
+use tempfile::TempDir;
+
+use super::{
+    back_up,
+    mishaps::{drop_and_restore, small, while_stopped},
+    restore,
+};
+use crate::harness::{Cluster, eventually, refusal};
+
+fn give_up(cluster: &Cluster, batches: &str) {
+    while_stopped(cluster, |data| fs::remove_dir_all(data.join("shards")).unwrap());
+    let give_up = ["cluster", "give-up", "--table", "t", "--confirm", batches];
+    eventually("they are given up", || cluster.run(&give_up, b"").status.success());
+}
+
+#[tokio::test]
+async fn a_given_up_batch_undoes_nothing_that_was_done_after_the_restore() {
+    for (key, change) in
+        [("PRIMARY KEY", "INSERT INTO t VALUES (1)"), ("", "DELETE FROM t WHERE n < 2")]
+    {
+        let (cluster, folder) = (Cluster::start(1), TempDir::new().unwrap());
+        cluster.ask(&format!("CREATE TABLE t (n INT {key})")).await;
+        cluster.put(0, 1, "n\n1\n").await.unwrap();
+        give_up(&cluster, "1");
+        back_up(&cluster, folder.path());
+        drop_and_restore(&cluster, folder.path()).await;
+        assert!(!cluster.put(0, 1, "n\n1\n").await.unwrap().duplicate);
+
+        drop_and_restore(&cluster, folder.path()).await;
+        cluster.put(0, 2, "n\n0\n").await.unwrap();
+        cluster.ask(change).await;
+        assert_eq!(refusal(cluster.put(0, 1, "n\n1\n").await).status, 409);
+        cluster.put(0, 3, "n\n1\n").await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn an_inherited_loss_expires_with_its_batches() {
+    let (cluster, folder) = (Cluster::start(1), TempDir::new().unwrap());
+    cluster.ask("CREATE TABLE t (day DATE) WITH (time_column = 'day')").await;
+    cluster.put(0, 1, "day\n2020-01-01\n").await.unwrap();
+    give_up(&cluster, "1");
+    back_up(&cluster, folder.path());
+    drop_and_restore(&cluster, folder.path()).await;
+    let is_named = async || !cluster.ask("SELECT count(*) FROM t").await.given_up.is_empty();
+    assert!(is_named().await);
+    cluster.ask("ALTER TABLE t SET (retention = '3 days')").await;
+    let expiry = async { while is_named().await {} };
+    tokio::time::timeout(std::time::Duration::from_secs(60), expiry).await.unwrap();
+}
+
+#[tokio::test]
+async fn no_look_back_reads_half_of_a_restored_table() {
+    let ((old, folder), new) = (small(1, &[]).await, Cluster::start(1));
+    back_up(&old, folder.path());
+    restore(&new, folder.path()).unwrap();
+    let mut counts = Vec::new();
+    for snapshot in 1..=new.ask("SELECT count(*) FROM t").await.snapshot {
+        let request = json!({"sql": "SELECT count(*) FROM t", "as_of": snapshot});
+        if let Ok(answer) = new.client(0).post("/v1/query", &request).await {
+            counts
+                .push(serde_json::from_slice::<serde_json::Value>(&answer).unwrap()["rows"].take());
+        }
+    }
+    counts.dedup();
+    assert_eq!(counts, [json!([[3]])]);
+}
+
+#[tokio::test]
+async fn views_that_could_not_be_declared_anew_are_restored() {
+    let (old, new, folder) = (Cluster::start(1), Cluster::start(1), TempDir::new().unwrap());
+    old.ask("CREATE TABLE t AS SELECT 7 AS n").await;
+    let schema = "s".repeat(63);
+    old.ask(&format!("CREATE SCHEMA {schema}")).await;
+    old.ask(&format!("CREATE MATERIALIZED VIEW {schema}.total AS SELECT sum(n) FROM t")).await;
+    for statement in ["DROP TABLE t CASCADE", &format!("DROP SCHEMA {schema}"), "UNDROP TABLE t"] {
+        old.ask(statement).await;
+    }
+    let view = |sums: u32| {
+        let sum = |i| format!(", sum(CASE WHEN n + {i} > 9 THEN n * {i} ELSE n - {i} END) AS s{i}");
+        let list = String::from_iter((0..sums).map(sum));
+        format!("CREATE MATERIALIZED VIEW v{sums} AS SELECT count(*){list} FROM t")
+    };
+    let mut sums = 16;
+    while old.client(0).ask(&QueryRequest::new(view(sums))).await.is_ok() {
+        sums += sums / 2;
+    }
+    // Beside a restore's marker, this machine stands in for a faster one.
+    old.ask("CREATE VIEW restored_ AS SELECT 1").await;
+    old.ask(&view(sums)).await;
+    old.ask("DROP VIEW restored_").await;
+    back_up(&old, folder.path());
+    restore(&new, folder.path()).unwrap();
+    assert_eq!(new.rows(&format!("SELECT count(*) FROM {schema}.total")).await, json!([[1]]));
+}
+
+#[tokio::test]
+async fn a_backup_has_the_format_of_the_last_release_only_if_that_can_restore_it() {
+    let (cluster, folder) = (Cluster::start(1), TempDir::new().unwrap());
+    for (statement, format) in [
+        ("CREATE TABLE t (ts TIMESTAMP) WITH (time_column = 'ts')", 4),
+        (
+            "CREATE MATERIALIZED VIEW v WITH (retention = '1 year') AS SELECT approx_count_distinct(ts) FROM t",
+            5,
+        ),
+    ] {
+        cluster.ask(statement).await;
+        back_up(&cluster, folder.path());
+        let manifest = fs::read(folder.path().join("manifest.json")).unwrap();
+        assert_eq!(
+            serde_json::from_slice::<serde_json::Value>(&manifest).unwrap()["format"],
+            format
+        );
+    }
+}
