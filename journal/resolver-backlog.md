@@ -27,6 +27,8 @@ of the oversized snapshot itself still decode it once each.
 A 429 would fail the statement that follows a large `UPDATE`, and a resolver that is stuck would stop all writes. So a replica only
 delays its acknowledgement: by 200 µs a row, for at most half of the sender's first timeout, and no longer than it is behind.
 
+That slowed each sender, but not their sum, so [many senders still outran it](bugs/overload/overload-outlasts-its-load.md). The 200 µs are now shared by all, and what does not fit is refused.
+
 ## Health
 
 Unresolved rows are normal under load, so their number cannot be the test. Their age alone would call a replica healthy for the first

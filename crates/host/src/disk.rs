@@ -1,8 +1,12 @@
 //! The few things that Tallyfold asks of a file system. Every call may block.
 
-use std::{io::Result, sync::Arc};
+use std::{
+    io::{Error, Result},
+    sync::Arc,
+};
 
 use bytes::Bytes;
+use nix::errno::Errno;
 
 use crate::Reserve;
 
@@ -65,4 +69,13 @@ pub trait File: Send + Sync {
     /// Makes its contents durable. After a failure, what was written since the last success may be
     /// lost even if a later call succeeds.
     fn sync(&self) -> Result<()>;
+}
+
+/// Whether an error, however it has been wrapped, only says that too many files are open. Such an error
+/// says nothing of the file's health.
+pub fn is_out_of_descriptors(error: &impl ToString) -> bool {
+    let message = error.to_string();
+    [Errno::EMFILE, Errno::ENFILE]
+        .into_iter()
+        .any(|it| message.contains(&Error::from(it).to_string()))
 }

@@ -30,7 +30,7 @@ use tokio_util::sync::CancellationToken;
 pub use aside::{MOST_ASIDE, aside};
 pub use backlog::{Admitted, Backlog};
 pub use budget::{Budget, Reservation, limit_of_a_use};
-pub use disk::{Disk, File};
+pub use disk::{Disk, File, is_out_of_descriptors};
 pub use local::LocalMachine;
 pub use memory::{DiskImage, MemoryMachine};
 pub use queue::{Demand, Place, Queue};

@@ -239,12 +239,15 @@ impl Disk for LocalMachine {
     }
 
     fn list(&self, folder: &str) -> Result<Vec<String>> {
+        let named = |error: std::io::Error| {
+            std::io::Error::new(error.kind(), format!("listing `{folder}`: {error}"))
+        };
         let entries = match fs::read_dir(self.root.join(folder)) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
-            entries => entries?,
+            entries => entries.map_err(named)?,
         };
         let names = entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
-        let mut names = names.collect::<Result<Vec<_>>>()?;
+        let mut names = names.collect::<Result<Vec<_>>>().map_err(named)?;
         names.sort();
         Ok(names)
     }

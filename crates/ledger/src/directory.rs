@@ -16,6 +16,10 @@ use crate::{
     storage::View,
 };
 
+/// A replica submits claims of at most so many keys at a time. A flood of new keys would otherwise queue
+/// for longer than any commit or heartbeat can wait, and go on being applied after its senders had gone.
+pub(crate) const MOST_KEYS_IN_FLIGHT: usize = 1 << 15;
+
 /// The answer to a [`Claim`].
 #[derive(Default, Serialize, Deserialize)]
 pub struct Claimed {
@@ -112,7 +116,14 @@ impl Ledger {
             let read = move |view: &Arc<View>| view.claimed(table, &asked);
             match self.0.read_at_length(self.0.furthest(), read).await? {
                 Ok(claimed) => return Ok(claimed),
-                Err(unmet) => self.change_keys(table, unmet).await?,
+                Err(unmet) => {
+                    let keys = match &unmet {
+                        KeyChange::Claim(unmet) => unmet.keys.len().min(MOST_KEYS_IN_FLIGHT),
+                        _ => 0,
+                    };
+                    let _turn = self.0.keys_in_flight.acquire_many(keys as u32).await;
+                    self.change_keys(table, unmet).await?
+                }
             };
         }
     }

@@ -12,7 +12,7 @@ use std::{
 use parking_lot::Mutex;
 use tallyfold_host::{Host, Reserve};
 use tallyfold_model::{Code, Error, NodeId, PartitionId, Result, Snapshot};
-use tokio::sync::{SetOnce, watch};
+use tokio::sync::{Semaphore, SetOnce, watch};
 
 use crate::{
     Config, LedgerHead, Outdated, Storage,
@@ -35,6 +35,8 @@ pub(crate) struct Node {
     pub peer_reports: PeerReports,
     /// See [`crate::Ledger::note_sound_members`].
     pub sound_members: Mutex<BTreeSet<NodeId>>,
+    /// A permit for each key that it is claiming.
+    pub keys_in_flight: Semaphore,
     /// How many of a gateway's [probes](crate::isolation) in a row have reached no majority.
     pub isolation: Mutex<crate::isolation::Isolation>,
     /// That of the running incarnation, or of the next.
@@ -94,6 +96,7 @@ impl Node {
             rivals: Rivals::default(),
             peer_reports: PeerReports::default(),
             sound_members: Mutex::default(),
+            keys_in_flight: Semaphore::new(crate::directory::MOST_KEYS_IN_FLIGHT),
             isolation: Mutex::default(),
             left_off: Mutex::default(),
             forced_entry: Mutex::default(),

@@ -12,7 +12,7 @@ use std::{io::ErrorKind, sync::Arc};
 use bytes::Bytes;
 use crc32c::{crc32c, crc32c_append};
 use parking_lot::RwLock;
-use tallyfold_host::Host;
+use tallyfold_host::{Host, is_out_of_descriptors};
 use tallyfold_model::{Error, Result};
 use tokio_util::sync::CancellationToken;
 
@@ -70,9 +70,17 @@ impl Blobs {
 
     /// Reads a blob, or gives `None` if it is missing, unreadable or damaged.
     pub fn get(&self, name: &str) -> Option<Bytes> {
-        let file = self.host.read(&self.path(name)).ok()?;
-        let (contents, stored) = file.split_last_chunk()?;
-        (*stored == checksum(name, contents)).then(|| file.slice_ref(contents))
+        self.try_get(name).ok()?
+    }
+
+    /// The same, but it fails if no descriptor is free.
+    pub(crate) fn try_get(&self, name: &str) -> Result<Option<Bytes>> {
+        let file = match self.host.read(&self.path(name)) {
+            Err(error) if is_out_of_descriptors(&error) => return Err(error.into()),
+            file => file.unwrap_or_default(),
+        };
+        let sound = file.split_last_chunk().filter(|(it, stored)| **stored == checksum(name, it));
+        Ok(sound.map(|(contents, _)| file.slice_ref(contents)))
     }
 
     /// The names of all files in the folder, including what interrupted writes have left.

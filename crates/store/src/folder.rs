@@ -8,6 +8,7 @@ use std::{
 
 use parking_lot::Mutex;
 use tallyfold_codec::{BatchRows, Reader};
+use tallyfold_host::Host;
 use tallyfold_model::{Code, Error, Result, Shard, Snapshot, Table};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
@@ -79,14 +80,9 @@ impl Folder {
     pub fn files(&self) -> Result<Vec<String>> {
         let mut files = Vec::new();
         for folder in self.listable_paths() {
-            files.extend(self.files_in(folder)?);
+            files.extend(files_in(&self.context.host, folder)?);
         }
         Ok(files)
-    }
-
-    pub fn files_in(&self, folder: &str) -> Result<Vec<String>> {
-        let names = self.context.host.list(folder).map_err(|it| Error::from(it).at(folder))?;
-        Ok(names.iter().map(|name| format!("{folder}/{name}")).collect())
     }
 
     pub fn delete(&self, path: &str) -> Result<()> {
@@ -170,6 +166,12 @@ impl Folder {
     pub fn damaged(&self) -> Error {
         Error::corrupt(format!("this node's copy of {} is damaged and awaits repair", self.shard))
     }
+}
+
+/// The paths of the files in one folder.
+pub fn files_in(host: &Host, folder: &str) -> Result<Vec<String>> {
+    let names = host.list(folder).map_err(|it| Error::from(it).at(folder))?;
+    Ok(names.iter().map(|name| format!("{folder}/{name}")).collect())
 }
 
 pub fn unless_gone(outcome: std::io::Result<()>) -> Result<()> {

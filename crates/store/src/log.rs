@@ -14,7 +14,7 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tallyfold_codec::{Reader, Writer};
-use tallyfold_host::{File, Host};
+use tallyfold_host::{File, Host, is_out_of_descriptors};
 use tallyfold_model::{Attempt, Digest, Error, Result, WriterId, ZoneMap};
 
 use crate::{
@@ -130,8 +130,16 @@ impl Place {
 
     /// The copy, unless it is damaged or known to be wrong.
     pub fn read(&self) -> Option<BatchCopy> {
-        (self.is_right() != Some(false)).then_some(())?;
-        self.copy_in(self.file.file.read_at(self.offset, self.length as usize).ok()?)
+        self.try_read().ok()?
+    }
+
+    /// The same, but it fails if no descriptor is free for its file.
+    pub fn try_read(&self) -> Result<Option<BatchCopy>> {
+        match self.file.file.read_at(self.offset, self.length as usize) {
+            Ok(frame) if self.is_right() != Some(false) => Ok(self.copy_in(frame)),
+            Err(error) if is_out_of_descriptors(&error) => Err(error.into()),
+            _ => Ok(None),
+        }
     }
 
     fn copy_in(&self, frame: Bytes) -> Option<BatchCopy> {

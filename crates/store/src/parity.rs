@@ -150,9 +150,9 @@ pub fn mend_unopened(
     let parity_bytes = parity.size().ok()?;
     for stripe in Stripe::all_of(size_bytes).take_while(|it| it.record_offset < parity_bytes) {
         let Some(record) = stripe.read_record(&header, &*parity) else { continue };
-        for (page, bytes) in stripe.patches(&record, &*segment).iter().filter(|it| it.0.is(&it.1)) {
-            segment.write_at(page.range.start, bytes).ok()?;
-        }
+        let mut patches = stripe.patches(&record, &*segment);
+        patches.retain(|(page, bytes)| page.is(bytes));
+        write_pages(&*segment, &patches).ok()?;
     }
     Some(())
 }
@@ -192,15 +192,23 @@ pub fn mend(host: &Host, path: &str) -> Result<Vec<Page>> {
     };
     for stripe in Stripe::all_of(size_bytes).take_while(|_| is_its_parity) {
         let Some(record) = stripe.read_record(&header, &*parity) else { continue };
-        for (page, bytes) in stripe.patches(&record, &*file) {
-            if !page.is(&bytes) {
-                unmended.push(page);
-                continue;
-            }
+        let mut patches = stripe.patches(&record, &*file);
+        unmended.extend(patches.extract_if(.., |(page, bytes)| !page.is(bytes)).map(|it| it.0));
+        if let Some((page, _)) = patches.first() {
             tracing::warn!(path, page.range.start, "mending a page of a segment from its parity");
-            file.write_at(page.range.start, &bytes)?;
+            write_pages(&*file, &patches)?;
             file.sync()?;
         }
     }
     Ok(unmended)
+}
+
+/// Writes neighbouring pages in one call. To write a part of a sector, the kernel must read the rest, and
+/// a bad sector refuses that.
+pub fn write_pages(segment: &dyn File, pages: &[(Page, Vec<u8>)]) -> Result<()> {
+    for run in pages.chunk_by(|(page, _), (next, _)| page.range.end == next.range.start) {
+        let bytes = Vec::from_iter(run.iter().flat_map(|(_, bytes)| bytes).copied());
+        segment.write_at(run[0].0.range.start, &bytes)?;
+    }
+    Ok(())
 }

@@ -17,7 +17,7 @@ use tallyfold_model::{Code, Result, Span};
 use tokio::time::Instant;
 
 use crate::{
-    folder::Folder,
+    folder::{Folder, files_in},
     log::{self, LogCopy, Salvage},
     parity,
     recovery::{ROOT, derived_folders, is_draft},
@@ -44,19 +44,26 @@ pub struct Quarantine {
     shard: Arc<LocalShard>,
     /// Keeps a disk that is damaged for good from being read all the time.
     next_try: Option<Instant>,
+    /// Whether the shard has been without doubts since it last looked for an order to readmit.
+    is_settled: bool,
 }
 
 impl Quarantine {
     pub fn new(shard: Arc<LocalShard>) -> Self {
-        Self { shard, next_try: None }
+        Self { shard, next_try: None, is_settled: false }
     }
 
     /// Lets go of the files that are no longer needed, and tries the others again if that is due.
     pub async fn review(&mut self) -> Result<()> {
         let LocalShard { folder, segments, .. } = &*self.shard;
         if !segments.lacks_parity() && !folder.shard_state.lock().has_doubts() {
+            if !self.is_settled {
+                self.is_settled =
+                    self.shard.io(|it| withdraw_needless_readmission(&it.folder)).await;
+            }
             return Ok(());
         }
+        self.is_settled = false;
         folder.may_need_maintenance.notify_one();
         let _claim = segments.span_in_compaction.lock().await;
         let began = Instant::now();
@@ -72,6 +79,25 @@ impl Quarantine {
         }
         reviewed
     }
+}
+
+/// Deletes an operator's order that a whole shard has no use for. It would readmit whatever old files came
+/// next. It says whether the shard is whole, and blocks.
+pub fn withdraw_needless_readmission(folder: &Folder) -> bool {
+    let mut state = folder.shard_state.lock();
+    let is_whole = state.is_whole() && !state.has_doubts();
+    if is_whole {
+        state.quarantine.readmission = Readmission::Unordered;
+        drop(state);
+        let order = format!("{}/{READMIT}", folder.path);
+        if folder.context.host.open(&order).is_ok() && folder.delete(&order).is_ok() {
+            tracing::warn!(
+                path = order,
+                "nothing needed to be readmitted, so the order is deleted"
+            );
+        }
+    }
+    is_whole
 }
 
 /// One round through the files. It blocks.
@@ -124,10 +150,9 @@ impl Review<'_> {
             let source = Source::open(self.folder, segment)?;
             (0..source.units()?.len()).try_for_each(|at| source.verify_rows(at, |_| true).map(drop))
         };
-        segments
-            .iter()
-            .all(|segment| check_segment(self.folder, segment) && is_verified(segment).is_ok())
-            && logged.iter().all(|(batch, place)| self.wal.read_verified(batch, place).is_ok())
+        segments.iter().all(|segment| {
+            check_segment(self.folder, segment).is_ok() && is_verified(segment).is_ok()
+        }) && logged.iter().all(|(batch, place)| self.wal.read_verified(batch, place).is_ok())
             && self.folder.shard_state.lock().holds(span)
     }
 
@@ -179,7 +204,7 @@ impl Review<'_> {
 
     /// Puts the files of a folder that can be listed at last among those that are tried one by one.
     fn retry_folder(&self, path: &str) -> Result<()> {
-        let files = match self.folder.files_in(path) {
+        let files = match files_in(&self.folder.context.host, path) {
             // Its mark has not been read, so only the ledger can tell which erasures it must have had.
             Ok(_) if !self.folder.shard_state.lock().is_fed => return Ok(()),
             Ok(files) => files,

@@ -22,7 +22,7 @@ use crate::{
     batch::{CopyName, Listing},
     blobs::SUMMARIES,
     context::StoreContext,
-    folder::Folder,
+    folder::{Folder, files_in},
     log, mark, parity,
     segment::{self, OpenSegment, SegmentWriter},
     segment_handle::Segment,
@@ -67,13 +67,16 @@ pub fn recover(context: &Arc<StoreContext>) -> Result<(Vec<Arc<LocalShard>>, u64
     }
     let mut last_generation = found.last().map_or(0, |(generation, _)| *generation);
     let folders = paths.into_iter().map(|(shard, mut former)| {
-        let unlistable = former.iter().filter(|path| {
-            let listed = context.host.list(path).inspect_err(|error| {
-                tracing::warn!(path, %error, "a shard's folder cannot be listed, and is set aside");
-            });
-            listed.is_err()
-        });
-        let unlistable = BTreeSet::from_iter(unlistable.cloned());
+        let (mut unlistable, mut files) = (BTreeSet::new(), BTreeMap::new());
+        for path in &former {
+            match files_in(&context.host, path) {
+                Ok(own) => _ = files.insert(path.clone(), own),
+                Err(error) => {
+                    tracing::warn!(%error, "a shard's folder cannot be listed, and is set aside");
+                    unlistable.insert(path.clone());
+                }
+            }
+        }
         let path = former.pop_if(|newest| !unlistable.contains(newest)).unwrap_or_else(|| {
             last_generation += 1;
             folder_path(shard, last_generation)
@@ -81,7 +84,9 @@ pub fn recover(context: &Arc<StoreContext>) -> Result<(Vec<Arc<LocalShard>>, u64
         former.retain(|path| !delete_if_spent(&context.host, path));
         let shard = LocalShard::new(Folder::new(context.clone(), shard, path, former));
         shard.folder.shard_state.lock().quarantine.folders = unlistable;
-        recover_shard(&shard).map(|()| shard)
+        let files =
+            Vec::from_iter(shard.folder.paths().filter_map(|it| files.remove(it)).flatten());
+        recover_shard(&shard, files).map(|()| shard)
     });
     let folders: Vec<_> = folders.collect::<Result<_>>()?;
     Ok((folders, last_generation))
@@ -106,14 +111,17 @@ fn delete_if_spent(host: &Host, folder: &str) -> bool {
     !names.iter().any(has_rows) && host.remove(folder).is_ok()
 }
 
-/// Those of some copies in the log that a segment has too.
+/// Those of some copies in the log that a segment has too. They are matched by their attempts, since a copy
+/// that was fetched after an erasure is named by [another digest](crate::Erasure::digest_of).
 fn twins<'a>(open: &OpenSegment, copies: impl Iterator<Item = &'a CopyName>) -> Vec<CopyName> {
-    let likely = copies.filter(|(attempt, _)| open.metadata.may_hold(*attempt));
-    let likely: BTreeSet<_> = likely.collect();
+    let mut likely = Vec::from_iter(copies.filter(|it| open.metadata.may_hold(it.0)).copied());
     let contents = (!likely.is_empty()).then(|| open.contents()).flatten();
     let batches = contents.iter().flat_map(|contents| &contents.listing.batches);
-    batches.map(|batch| batch.id.copy_name()).filter(|name| likely.contains(name)).collect()
+    let stored = BTreeSet::from_iter(batches.map(|batch| batch.id.attempt));
+    likely.retain(|(attempt, _)| stored.contains(attempt));
+    likely
 }
+
 /// Takes in the copies of the log's files. Gives their listings, and how many bytes they count for.
 fn recover_log(folder: &Folder, wal: &Wal, logs: Vec<String>) -> Result<(Vec<Listing>, u64)> {
     let mut listings = Vec::new();
@@ -142,11 +150,11 @@ fn recover_log(folder: &Folder, wal: &Wal, logs: Vec<String>) -> Result<(Vec<Lis
     Ok((listings, log_bytes))
 }
 
-fn recover_shard(shard: &LocalShard) -> Result<()> {
+fn recover_shard(shard: &LocalShard, files: Vec<String>) -> Result<()> {
     let LocalShard { folder, notice, wal, .. } = shard;
     let host = &folder.context.host;
     let (logs, others): (Vec<_>, Vec<_>) =
-        folder.files()?.into_iter().partition(|path| path.ends_with(log::SUFFIX));
+        files.into_iter().partition(|path| path.ends_with(log::SUFFIX));
     let (mut listings, log_bytes) = recover_log(folder, wal, logs)?;
     // What this incarnation says that it holds must outlast a power loss, as far as the disk
     // allows.
@@ -217,7 +225,7 @@ fn recover_shard(shard: &LocalShard) -> Result<()> {
     drop(shard_state);
 
     for (segment, twins) in suspects {
-        let is_checked = check_segment(folder, &segment);
+        let is_checked = check_segment(folder, &segment).is_ok();
         let mut shard_state = folder.shard_state.lock();
         if is_checked && shard_state.is_sound(&segment) {
             twins.into_iter().for_each(|name| shard_state.drop_copy(name));

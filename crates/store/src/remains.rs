@@ -1,7 +1,7 @@
 //! What is left of damaged files, for when no replica has a good copy of some batch.
 //!
 //! Replicas are seldom damaged in the same bytes. Their copies in the log are equal, and so are their
-//! segments if they happened to flush the same span.
+//! [segments](crate::alignment).
 
 use std::{ops::Range, sync::Arc};
 
@@ -9,7 +9,10 @@ use bytes::Bytes;
 use tallyfold_model::Result;
 
 use crate::{
-    parity::Page, segment::OpenSegment, segment_handle::Segment, shard::LocalShard,
+    parity::{Page, write_pages},
+    segment::OpenSegment,
+    segment_handle::Segment,
+    shard::LocalShard,
     shipping::SegmentId,
 };
 
@@ -53,7 +56,7 @@ impl Hole {
         let patch = |page: &Page| {
             let own = bytes
                 .get((page.range.start - start) as usize..(page.range.end - start) as usize)?;
-            page.is(own).then(|| (page.range.start, bytes.slice_ref(own)))
+            page.is(own).then(|| (page.clone(), own.to_vec()))
         };
         let patches = Vec::from_iter(self.pages.iter().filter_map(patch));
         let _claim = self.shard.segments.span_in_compaction.lock().await;
@@ -67,7 +70,7 @@ impl Hole {
                     .is_some_and(|it| it.metadata.fingerprint() == segment.metadata.fingerprint())
             {
                 let file = folder.context.host.open(&segment.path)?;
-                patches.iter().try_for_each(|(offset, page)| file.write_at(*offset, page))?;
+                write_pages(&*file, &patches)?;
                 file.sync()?;
             }
             Ok(())

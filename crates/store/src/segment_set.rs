@@ -11,7 +11,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tallyfold_host::File;
+use tallyfold_host::{File, is_out_of_descriptors};
 use tallyfold_model::{Attempt, Result, RetentionWatermark, Snapshot, Span};
 
 use crate::{
@@ -231,16 +231,19 @@ impl SegmentSet {
         }
     }
 
-    /// Reads all of a segment and of its parity, and reports what is damaged.
-    pub fn scrub(&self, segment: &Arc<Segment>) {
+    /// Reads all of a segment and of its parity, and reports what is damaged. It fails only for want of
+    /// descriptors.
+    pub fn scrub(&self, segment: &Arc<Segment>) -> Result<()> {
         let folder = &self.folder;
         let StoreContext { host, config, .. } = &*folder.context;
-        // A file that cannot be opened is no copy, whatever it holds.
-        if !check_segment(folder, segment) {
-            lose(folder, segment);
+        match check_segment(folder, segment) {
+            Err(error) if is_out_of_descriptors(&error) => return Err(error),
+            // A file that cannot be opened is no copy, whatever it holds.
+            Err(_) => drop(lose(folder, segment)),
+            Ok(()) => {}
         }
         if !folder.shard_state.lock().is_sound(segment) {
-            return;
+            return Ok(());
         }
         if config.keeps_parity && !parity::is_sound(host, &segment.path, &segment.metadata) {
             self.without_parity.lock().insert(segment.span().through);
@@ -248,6 +251,7 @@ impl SegmentSet {
         }
         // What this finds it reports, and what it cannot tell the next round does.
         let _ = Source::open(folder, segment).and_then(|source| source.check_hashes());
+        Ok(())
     }
 
     pub fn lacks_parity(&self) -> bool {

@@ -113,7 +113,7 @@ impl Source {
     /// already awaits its rewrite is searched again only if rows are at stake.
     pub fn report_damage(&self, is_essential: bool) -> Error {
         if is_essential || self.folder.shard_state.lock().is_sound(&self.segment) {
-            check_segment(&self.folder, &self.segment);
+            let _ = check_segment(&self.folder, &self.segment);
         }
         self.folder.damaged()
     }
@@ -295,17 +295,16 @@ pub fn lose(folder: &Folder, segment: &Arc<Segment>) -> Error {
     folder.damaged()
 }
 
-/// Reads all of a segment, and reports what is damaged. Says whether it got as far as trying.
-pub fn check_segment(folder: &Folder, segment: &Arc<Segment>) -> bool {
-    let Ok(open) = segment.open(&folder.context.host) else { return false };
-    match open.and_then(|open| open.check()) {
+/// Reads all of a segment, and reports what is damaged. It fails if the file does not open.
+pub fn check_segment(folder: &Folder, segment: &Arc<Segment>) -> Result<()> {
+    match segment.open(&folder.context.host)?.and_then(|open| open.check()) {
         None => drop(lose(folder, segment)),
         Some((true, lost)) => {
             folder.report(&segment.path, |shard_state| shard_state.mark_damaged(segment, lost))
         }
         Some((false, _)) => {}
     }
-    true
+    Ok(())
 }
 
 pub fn metadata_of(batch: &Batch) -> BatchMetadata {

@@ -11,6 +11,7 @@ use std::{
 
 use parking_lot::Mutex;
 use tallyfold_codec::BatchRows;
+use tallyfold_host::is_out_of_descriptors;
 use tallyfold_model::{Digest, Result, Snapshot, ZoneMap};
 
 use crate::{
@@ -94,11 +95,16 @@ impl Wal {
     /// A committed batch's copy in the log.
     pub fn read_committed(&self, batch: &Batch, place: &Place) -> Result<BatchCopy> {
         let name = self.folder.shard_state.lock().copy_name(&batch.id);
-        self.read_copy(name, place).ok_or_else(|| self.folder.damaged())
+        self.try_read_copy(name, place)?.ok_or_else(|| self.folder.damaged())
     }
 
     pub fn read_copy(&self, name: CopyName, place: &Place) -> Option<BatchCopy> {
-        let copy = place.read();
+        self.try_read_copy(name, place).ok()?
+    }
+
+    /// Fails only for want of descriptors, which is no damage.
+    fn try_read_copy(&self, name: CopyName, place: &Place) -> Result<Option<BatchCopy>> {
+        let copy = place.try_read()?;
         if copy.is_none() {
             self.folder.report(&place.file.path, |shard_state| {
                 self.folder
@@ -108,7 +114,7 @@ impl Wal {
                 shard_state.quarantine_copy(name, place);
             });
         }
-        copy
+        Ok(copy)
     }
 
     /// A committed batch's copy in the log, unless it is damaged or wrong.
@@ -141,21 +147,22 @@ impl Wal {
     }
 
     /// Reads every copy in the log, reports what is damaged, and says how many bytes that was.
-    pub fn check(&self) -> u64 {
+    pub fn check(&self) -> Result<u64> {
         let copies = self.folder.shard_state.lock().copies().clone();
         for (name, place) in &copies {
-            self.read_copy(*name, place);
+            self.try_read_copy(*name, place)?;
         }
         // A file that was deleted under us can still be read, and so be saved by a rewrite.
         let log = self.log.lock();
-        let mut unopenable =
-            log.files.iter().filter(|it| self.folder.context.host.open(&it.path).is_err());
+        let mut unopenable = log.files.iter().filter(|it| {
+            self.folder.context.host.open(&it.path).is_err_and(|it| !is_out_of_descriptors(&it))
+        });
         if let Some(gone) = unopenable.find(|file| !file.is_spent.load(SeqCst)) {
             let slack_bytes = self.folder.context.config.log_slack_bytes;
             self.folder
                 .report(&gone.path, |held| held.dead_bytes += held.live_bytes() + slack_bytes);
         }
-        copies.values().map(|place| u64::from(place.length)).sum()
+        Ok(copies.values().map(|place| u64::from(place.length)).sum())
     }
 
     /// Writes the latest entries; and if a third of the log is dead or it `must_rewrite`, moves the
@@ -280,7 +287,7 @@ mod tests {
                 wal.delete_file(&file).unwrap_err();
             }
             machine.remove(&file.path).unwrap();
-            wal.check();
+            wal.check().unwrap();
             assert_eq!(context.damage_found.notified().now_or_never().is_none(), is_maintenance);
         }
     }

@@ -291,7 +291,7 @@ impl MemoryMachine {
         let State { open_files, most_open_files, .. } = &mut *self.state.lock();
         open_files.retain(|file| file.strong_count() > 0);
         if open_files.len() >= *most_open_files {
-            return Err(std::io::Error::other("too many files are open"));
+            return Err(nix::errno::Errno::EMFILE.into());
         }
         open_files.push(Arc::downgrade(&file));
         Ok(file)

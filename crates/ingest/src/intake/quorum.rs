@@ -6,7 +6,7 @@ use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tallyfold_model::{Error, Layout, NodeId, Partition, PartitionId, Result};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{Shared, delta::Delta, timetable::Slot};
+use super::{Shared, delta::Delta, hint::AskUrl, timetable::Slot};
 use crate::{
     budget,
     copies::{Keep, Kept, until},
@@ -14,6 +14,7 @@ use crate::{
 
 /// How long replicas that answer, but are slow to sync, are waited for at the first try.
 const PATIENCE: Duration = Duration::from_secs(2);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const HURRY_AGAIN: Duration = Duration::from_millis(50);
 const SLOWEST_BYTES_PER_SECOND: f64 = 2e6;
 
@@ -119,6 +120,21 @@ impl Shared {
                 _ => Err(Error::corrupt(format!("{to} refuses a whole copy"))),
             }
         }
+    }
+
+    /// Whether enough of a partition's replicas answer now. This node may not have called them lately.
+    pub(super) async fn has_quorum(&self, partition: PartitionId) -> bool {
+        let layout = self.ledger.layout();
+        let Some(partition) = layout.partitions.get(&partition) else { return false };
+        let probe = |&node| self.net.probe(node, &AskUrl, PROBE_TIMEOUT);
+        let mut replies = FuturesUnordered::from_iter(partition.replicas.iter().map(probe));
+        let mut needed = partition.write_quorum();
+        while needed > 0
+            && let Some(reply) = replies.next().await
+        {
+            needed -= usize::from(reply.is_ok());
+        }
+        needed == 0
     }
 
     pub(super) fn seems_reachable(&self, partition: &Partition) -> bool {

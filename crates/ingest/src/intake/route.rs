@@ -8,7 +8,11 @@ use std::{
     sync::Arc,
 };
 
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures::{
+    StreamExt, TryStreamExt,
+    future::{join_all, try_join_all},
+    stream,
+};
 use tallyfold_ledger::Claim;
 use tallyfold_model::{
     Error, KeyFingerprint, Owners, PartitionId, Result, RowKeys, Shard, Snapshot, Table, TableId,
@@ -21,6 +25,8 @@ const AHEAD_MICROS: i64 = 600_000_000;
 /// Other commands wait while the ledger enters so many keys, which takes some tens of milliseconds.
 pub const KEYS_IN_A_COMMAND: usize = 8192;
 const CLAIMS_AT_ONCE: usize = 4;
+/// Homes that do not answer are given up for others so many times.
+const CHOICES_OF_HOMES: usize = 3;
 /// Routing more rows than this is no work for a socket's thread.
 const QUICK_ROWS: usize = 16_384;
 
@@ -117,7 +123,7 @@ impl Shared {
         table: &Table,
         keys: &Arc<RowKeys>,
         rows: Vec<u32>,
-        homes: impl FnOnce() -> Vec<PartitionId>,
+        homes: impl Fn() -> Vec<PartitionId>,
     ) -> Result<Vec<Share>> {
         let horizon = self.host.wall_clock_micros().max(0).saturating_add(AHEAD_MICROS);
         let (id, cache, count) = (table.id, self.owners.clone(), rows.len());
@@ -140,7 +146,7 @@ impl Shared {
             return routing.finish();
         }
 
-        let homes = homes();
+        let homes = self.answering_homes(&routing, homes).await;
         let listing = move || (routing.claims(&homes), routing);
         let claims;
         (claims, routing) = self.work_on(count, listing).await;
@@ -163,6 +169,36 @@ impl Shared {
             routing.finish()
         };
         self.work_on(count, from_answers).await
+    }
+
+    /// The homes for a batch's new keys. A key stays with its owner, so one that was dealt to a partition
+    /// whose failure nobody had noticed could be saved nowhere. A probe that fails changes the next choice.
+    async fn answering_homes(
+        &self,
+        routing: &Routing,
+        choose: impl Fn() -> Vec<PartitionId>,
+    ) -> Vec<PartitionId> {
+        let mut homes = choose();
+        if self.ledger.layout().partitions.len() == 1 {
+            return homes;
+        }
+        for _ in 0..CHOICES_OF_HOMES {
+            let keys = routing.unknown.iter().map(|&row| routing.keys.fingerprints[row as usize]);
+            let mut takers = BTreeSet::new();
+            for key in keys {
+                takers.extend(key.slot().checked_rem(homes.len()).map(|at| homes[at]));
+                if takers.len() == homes.len() {
+                    break;
+                }
+            }
+            let probes = Vec::from_iter(takers.into_iter().map(|home| self.has_quorum(home)));
+            if !join_all(probes).await.contains(&false)
+                || std::mem::replace(&mut homes, choose()) == homes
+            {
+                break;
+            }
+        }
+        homes
     }
 
     /// Forgets the keys that some partitions have given up through a snapshot.

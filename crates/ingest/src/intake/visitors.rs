@@ -8,10 +8,8 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
-    time::Duration,
 };
 
-use futures::future::join_all;
 use parking_lot::Mutex;
 use tallyfold_ledger::HandOver;
 use tallyfold_model::{KeyFingerprint, PartitionId, Result, RowKeys, Table, TableId};
@@ -19,7 +17,6 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     Shared,
-    hint::AskUrl,
     route::{KEYS_IN_A_COMMAND, Share},
 };
 use crate::cache::Cache;
@@ -105,15 +102,6 @@ impl Shared {
             // If it fails, the visitors are due again some batches later.
             self.host.spawn(async move { drop(intake.hand_over(table, due, owners, home).await) });
         }
-    }
-
-    /// Whether enough of a partition's replicas answer now. This node may not have called them lately.
-    async fn has_quorum(&self, partition: PartitionId) -> bool {
-        const PATIENCE: Duration = Duration::from_secs(1);
-        let layout = self.ledger.layout();
-        let Some(partition) = layout.partitions.get(&partition) else { return false };
-        let calls = partition.replicas.iter().map(|&node| self.net.probe(node, &AskUrl, PATIENCE));
-        join_all(Vec::from_iter(calls)).await.iter().flatten().count() >= partition.write_quorum()
     }
 
     async fn hand_over(

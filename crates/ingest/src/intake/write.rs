@@ -28,6 +28,7 @@ use super::{
 use crate::copies::{self, Form, Keep};
 
 const MOST_TRIES: u32 = 6;
+const OVERLOAD_PAUSE: Duration = Duration::from_millis(250);
 
 /// A checked batch, or a part of one, ready to travel.
 #[derive(Clone)]
@@ -189,6 +190,16 @@ impl<'a> Copier<'a> {
                     return Ok(Copies { parts, attempts });
                 }
                 Err((_, error)) if error.code == Code::SerializationFailure => return Err(error),
+                // A statement cannot be sent again in part, so it waits for owners that are behind.
+                Err((_, error))
+                    if error.code == Code::Overloaded
+                        && parcel.keys.is_some()
+                        && self.transfer == Transfer::Staged =>
+                {
+                    self.tries.start = tries;
+                    sleep(OVERLOAD_PAUSE).await;
+                    continue;
+                }
                 Err(failure) => failure,
             };
             last_error = error.at(format_args!("too few replicas of partition {id} took it"));

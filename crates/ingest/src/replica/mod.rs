@@ -5,6 +5,7 @@
 //! batches. `follow` and `replay` mend the first, and `repair` the second.
 
 mod absent_keys;
+mod backpressure;
 mod deltas;
 mod disk;
 mod follow;
@@ -39,7 +40,7 @@ use tokio::{
     time::sleep,
 };
 
-use self::{disk::DiskHealth, throttle::Throttle};
+use self::{backpressure::Backpressure, disk::DiskHealth, throttle::Throttle};
 use crate::{Config, Dictionaries, PredicateCompiler, controller::restart::AnnounceStart};
 
 const ANNOUNCE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -68,6 +69,7 @@ pub struct Replica {
     repair_pages: Semaphore,
     shipments: Semaphore,
     throttle: Throttle,
+    backpressure: Backpressure,
     /// See [`Config::most_lacking_batches`].
     most_lacking_batches: usize,
     /// Tells the feed to go back for a shard whose entries it has been passing over.
@@ -77,6 +79,8 @@ pub struct Replica {
     must_announce: Notify,
     /// Whether all that was on the disk at the start has been read.
     is_disk_checked: AtomicBool,
+    /// See [`Store::unlistable`]. A report does not wait for the disk, so it is looked for beforehand.
+    unlistable: Mutex<Option<String>>,
 }
 
 /// The reply to an [`AnnounceStart`], and how many uncommitted copies the store had lost before it.
@@ -128,11 +132,13 @@ impl Replica {
             repair_pages: Semaphore::new(repair::PAGES_AT_ONCE),
             shipments: Semaphore::new(shipping::FILES_AT_ONCE),
             throttle: Throttle::new(config.repair_bytes_per_second),
+            backpressure: Backpressure::default(),
             most_lacking_batches: config.most_lacking_batches,
             feed_must_rewind: Notify::new(),
             disk: DiskHealth::start(&host),
             announced: Mutex::default(),
             must_announce: Notify::new(),
+            unlistable: Mutex::default(),
             is_disk_checked: AtomicBool::new(config.scrub_bytes_per_second == 0),
         });
         replica.serve();
@@ -143,6 +149,7 @@ impl Replica {
         host.spawn(replica.clone().keep_following());
         host.spawn(replica.clone().announce_start());
         host.spawn(replica.clone().repair_damage());
+        host.spawn(replica.clone().watch_for_unlistable());
         if config.scrub_bytes_per_second > 0 {
             host.spawn(replica.clone().keep_scrubbing(config.scrub_bytes_per_second));
         }

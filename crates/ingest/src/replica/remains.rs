@@ -1,6 +1,6 @@
 //! Repair's last resort: pieces a batch together from replicas that are each damaged in another place.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -9,7 +9,10 @@ use tallyfold_net::{Method, Purpose, Request};
 use tallyfold_store::{BatchCopy, Erasure, Wanted};
 
 use super::{Replica, repair::Sweep, shipping::ReadChunk};
-use crate::copies::ask_holder;
+use crate::copies::{ask_holder, verified_rows};
+
+/// Two copies mend each other if they have so many flaws between them. Each more doubles the search.
+const MOST_PIECES: usize = 4;
 
 /// Asks for what a holder's log has of a copy that fails its checksum.
 #[derive(Serialize, Deserialize)]
@@ -50,7 +53,7 @@ impl Sweep<'_> {
         Ok(())
     }
 
-    /// Stores the bytes that most holders' damaged copies agree on, if they have the batch's digest.
+    /// Stores what can be pieced together from the holders' damaged copies, if it has the batch's digest.
     pub(super) async fn outvote_damage(&self) -> Result<()> {
         let Self { replica, shard, .. } = *self;
         let Replica { host, net, store, throttle, .. } = replica;
@@ -62,18 +65,59 @@ impl Sweep<'_> {
                 others.extend(ask_holder(net, holder, &request, self.timeout).await.ok().flatten());
             }
             throttle.admit(others.iter().map(|copy| copy.bytes.len() as u64).sum()).await;
-            let [second, third, ..] = &others[..] else { continue };
             let Some(own) = store.remains(shard, batch).await else { continue };
-            let copies = [own, second.clone(), third.clone()];
+            let copies = [vec![own], others].concat();
+            let bytes = Vec::from_iter(copies.iter().map(|copy| copy.bytes.clone()));
             // The damage may be in the digest of a trimmed batch, so each holder's is tried.
-            let digests = copies.each_ref().map(|copy| copy.trimmed.clone());
-            let voted = host.bulk(move || majority(&copies.map(|copy| copy.bytes))).await;
-            let tries = digests.map(|trimmed| (batch, BatchCopy { bytes: voted.clone(), trimmed }));
-            let verified = self.verified(tries.into(), erasure).await.pop();
-            self.verify_and_put(Vec::from_iter(verified), erasure).await?;
+            let mut digests = Vec::from_iter(copies.into_iter().map(|copy| copy.trimmed));
+            digests.dedup();
+            let table = self.table.clone();
+            let search = move || {
+                let mut tries = guesses(&bytes).flat_map(|bytes| {
+                    digests
+                        .iter()
+                        .cloned()
+                        .map(move |trimmed| BatchCopy { bytes: bytes.clone(), trimmed })
+                });
+                tries.find(|copy| verified_rows(&table, &batch, copy, erasure).is_ok())
+            };
+            let found = host.bulk(search).await.map(|copy| (batch, copy));
+            self.verify_and_put(Vec::from_iter(found), erasure).await?;
         }
         Ok(())
     }
+}
+
+/// What some damaged copies of one batch may have been, the likeliest first.
+fn guesses(copies: &[Bytes]) -> impl Iterator<Item = Bytes> {
+    let spliced = copies.iter().skip(1).flat_map(|other| splices(&copies[0], other));
+    copies.first_chunk().map(majority).into_iter().chain(spliced)
+}
+
+/// Two copies cannot vote. So they are cut within the longest stretches on which they agree, and each
+/// piece is taken from the one or from the other.
+fn splices(one: &[u8], other: &[u8]) -> impl Iterator<Item = Bytes> {
+    let length = if one.len() == other.len() { one.len() } else { 0 };
+    let differences = (0..length).filter(|&at| one[at] != other[at]);
+    let mut widest_gaps = BTreeSet::new();
+    for (before, at) in differences.clone().zip(differences.skip(1)) {
+        widest_gaps.insert((at - before, at));
+        if widest_gaps.len() == MOST_PIECES {
+            widest_gaps.pop_first();
+        }
+    }
+    let mut cuts = Vec::from_iter(widest_gaps.into_iter().map(|(_, at)| at).chain([0, length]));
+    cuts.sort_unstable();
+    // A choice has a bit for each piece. The first and the last would be the copies themselves.
+    (1..(1 << (cuts.len() - 1)) - 1).map(move |choice: u32| {
+        let mut spliced = one.to_vec();
+        for (nth, &[start, end]) in cuts.array_windows().enumerate() {
+            if choice >> nth & 1 == 1 {
+                spliced[start..end].copy_from_slice(&other[start..end]);
+            }
+        }
+        spliced.into()
+    })
 }
 
 fn majority([one, two, three]: &[Bytes; 3]) -> Bytes {

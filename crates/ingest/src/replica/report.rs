@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use tallyfold_host::rest;
 use tallyfold_model::{PartitionId, Result, Shard, Snapshot};
 use tokio::time::{Instant, sleep};
 
@@ -13,6 +14,7 @@ use crate::controller::survey::{Fitness, Probe, Report};
 
 /// A shard that is further behind with its corrections keeps queries waiting for too long.
 const LONGEST_RESOLVER_LAG: Duration = Duration::from_secs(5);
+const LIST_EVERY: Duration = Duration::from_secs(5);
 
 impl Replica {
     /// The reply has no place for a [`Fitness`], so an unfit worker calls none of its partitions whole.
@@ -39,10 +41,12 @@ impl Replica {
         let incomplete =
             short.flat_map(|(&(id, through), _)| self.incomplete(id, through)).collect();
         let shards = self.store.shards().into_iter();
+        let unlistable = u64::from(self.unlistable.lock().is_some());
         let report = Report {
             lacking,
             incomplete,
-            files_quarantined: shards.map(|it| self.store.files_quarantined(it)).sum(),
+            files_quarantined: shards.map(|it| self.store.files_quarantined(it)).sum::<u64>()
+                + unlistable,
             is_disk_failing: self.disk.is_failing(),
             is_adrift: self.follower.is_adrift(),
             scheduling_lag: self.follower.scheduling_lag(),
@@ -69,7 +73,21 @@ impl Replica {
         Fitness {
             is_checking_disk: !self.is_disk_checked.load(Relaxed),
             is_resolving: !resolving.is_empty(),
-            unopened: shards.iter().find_map(|&shard| self.store.unopened(shard)),
+            unopened: shards
+                .iter()
+                .find_map(|&shard| self.store.unopened(shard))
+                .or_else(|| self.unlistable.lock().clone()),
+        }
+    }
+
+    pub(super) async fn watch_for_unlistable(self: Arc<Self>) {
+        loop {
+            rest(LIST_EVERY).await;
+            let mut found = None;
+            for shard in self.store.shards() {
+                found = found.or(self.store.unlistable(shard).await);
+            }
+            *self.unlistable.lock() = found;
         }
     }
 

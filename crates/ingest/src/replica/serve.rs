@@ -3,14 +3,14 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use tallyfold_codec::{BatchRows, Reader};
+use tallyfold_codec::Reader;
 use tallyfold_ledger::{FindUnlisted, Inventory, TakeInventory, UnlistedCopy};
 use tallyfold_model::{
     Attempt, Code, Digest, Entry, Error, NodeId, Result, Shard, Snapshot, Span, Table, TableId,
     ZoneMap,
 };
 use tallyfold_store::{BatchCopy, CopyHash};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::timeout;
 
 use super::{Replica, View, resent::FindRivals};
 use crate::{
@@ -31,12 +31,6 @@ const NEWS_TIMEOUT: Duration = Duration::from_secs(3);
 const LEAST_ROOM_FOR_FOLDS_BYTES: u64 = 8 << 20;
 /// A step takes about a 24th of a table's rows at most, and their states are usually a small part of that.
 const ROOM_FOR_FOLDS_ONE_PART_IN: u64 = 256;
-/// New rows of a keyed shard are held up once it is so far behind with working out which rows count.
-const TOLERATED_RESOLVER_LAG: Duration = Duration::from_secs(2);
-/// Each then waits for longer than it takes to resolve, but a copy never for as long as its sender does.
-const BACKPRESSURE_PER_ROW: Duration = Duration::from_micros(200);
-const LONGEST_BACKPRESSURE: Duration = Duration::from_secs(1);
-const RESOLVER_POLL: Duration = Duration::from_millis(20);
 
 impl Replica {
     pub(super) fn serve(self: &Arc<Self>) {
@@ -128,24 +122,6 @@ impl Replica {
         self.store.rivals(shard, copy, span).await
     }
 
-    /// Keeps corrections from coming faster than they are resolved, which would shut readers out.
-    async fn apply_backpressure(&self, shard: Shard, copy: &[u8]) {
-        let keeps_up = || self.store.resolver_lag(shard) <= TOLERATED_RESOLVER_LAG;
-        if !keeps_up() {
-            let rows = BatchRows::of(copy).count().unwrap_or(0) as u32;
-            let limit = LONGEST_BACKPRESSURE.min(BACKPRESSURE_PER_ROW * rows);
-            self.await_resolver(shard, limit, keeps_up).await;
-        }
-    }
-
-    async fn await_resolver(&self, shard: Shard, limit: Duration, is_done: impl Fn() -> bool) {
-        let deadline = Instant::now() + limit;
-        while !is_done() && Instant::now() < deadline {
-            self.store.hasten_resolver(shard);
-            sleep_until(deadline.min(Instant::now() + RESOLVER_POLL)).await;
-        }
-    }
-
     async fn keep(self: Arc<Self>, from: NodeId, keep: Keep) -> Result<Kept> {
         let _reservation = budget::admit(&self.budget, keep.form.bytes().len())?;
         let attempt = keep.attempt;
@@ -193,22 +169,15 @@ impl Replica {
         copy: Bytes,
         verified: Option<CopyHash>,
     ) -> Result<()> {
+        self.apply_backpressure(shard, &copy).await?;
         self.follower.note_copy(shard, attempt, digest);
         let bytes = copy.len();
-        let put = self.store.put_verified(
-            shard,
-            attempt,
-            digest,
-            BatchCopy::whole(copy.clone()),
-            verified,
-        );
+        let put = self.store.put_verified(shard, attempt, digest, BatchCopy::whole(copy), verified);
         let admitted = async {
             self.disk.take_space(bytes, || self.room_for_folds(shard))?;
             put.await
         };
-        self.disk.watch(bytes, admitted).await?;
-        self.apply_backpressure(shard, &copy).await;
-        Ok(())
+        self.disk.watch(bytes, admitted).await
     }
 
     /// The space that a shard's new copies must leave. Rows that a view outlives free theirs only once their

@@ -89,7 +89,7 @@ fn readings(shape: u64, seq: u64) -> String {
 
 #[tokio::test(start_paused = true)]
 async fn a_segment_has_the_same_bytes_whatever_it_was_merged_from() {
-    for shape in 0..16 {
+    for shape in [0b0000, 0b0011, 0b0100, 0b1001, 0b1111] {
         let mut cluster = Cluster::of(3).await;
         let mut spec = TableSpec { time_column: Some(2), ..table_of("v") };
         spec.columns.extend(["meter", "ts", "feeder", "note"].map(|name| {

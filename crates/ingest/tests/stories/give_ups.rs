@@ -146,3 +146,29 @@ async fn the_lost_batches_of_an_outlined_epoch_are_given_up_and_the_others_kept(
     cluster.heal().await;
     cluster.assert_holds(3).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_replaced_holder_counts_with_a_copy_whose_entry_it_never_got() {
+    let mut cluster = Cluster::with_epochs_of(8, 3).await;
+    let copying = async {
+        while cluster.count(3, uncommitted) == 0 {
+            sleep(Duration::from_millis(1)).await;
+        }
+        cluster.machine(3).image()
+    };
+    let (disk, ()) = tokio::join!(biased; copying, cluster.save(0..1));
+    let former = cluster.kill(3).restart_from(disk);
+    cluster.save(1..20).await;
+    cluster.start(6, MemoryMachine::new(6)).await;
+    seconds(LONG_ENOUGH).await;
+    (4..7).for_each(|worker| drop(cluster.kill(worker)));
+    for worker in 4..7 {
+        cluster.start(worker, MemoryMachine::new(u64::from(worker) + 10)).await;
+    }
+    cluster.start(3, former).await;
+    seconds(30).await;
+    cluster.controller(0).give_up("t", 19).await.unwrap();
+    seconds(60).await;
+    cluster.heal().await;
+    assert_eq!((cluster.total(held), cluster.count(3, uncommitted)), (3, 0));
+}

@@ -360,6 +360,45 @@ async fn no_meter_is_handed_over_to_a_home_that_takes_no_batches() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn no_new_key_is_dealt_to_a_partition_that_has_just_fallen_silent() {
+    for key in [&[0, 1][..], &[0]] {
+        let story = Story::of(Cluster::of(9).await, spec(key)).await;
+        story.save(0, id("a", 0), &readings(0..30, 0)).await.unwrap();
+        for &worker in &story.cluster.replicas(story.owner(0, 0).0)[..2] {
+            story.cluster.wires.cut(NodeId(0), NodeId(worker));
+        }
+        story.save(0, id("a", 1), &readings(30..60, 1)).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lagging_resolver_has_a_flood_refused_and_lets_a_statement_wait() {
+    let mut cluster = Cluster::of(3).await;
+    cluster.store_config.masks_budget_bytes = 1024;
+    for worker in 3..6 {
+        let machine = cluster.kill(worker);
+        // Its resolver is stuck once it has more marks than it may keep in memory.
+        machine.panic_on("superseded");
+        cluster.start(worker, machine).await;
+    }
+    let story = Story::of(cluster, spec(&[0, 1])).await;
+    for seq in 0..2 {
+        story.save(0, id("a", seq), &readings(0..1000, 0)).await.unwrap();
+    }
+    seconds(5).await;
+    story.save(0, id("a", 2), &readings(0..10, 0)).await.unwrap();
+
+    let rows = readings(0..20_000, 0);
+    let flood = join_all((0..8).map(|seq| story.save(0, id("b", seq), &rows))).await;
+    let refusals = Vec::from_iter(flood.into_iter().filter_map(|it| Some(it.err()?.code)));
+    assert!((5..8).contains(&refusals.len()), "{refusals:?}");
+    assert!(refusals.iter().all(|&code| code == Code::Overloaded), "{refusals:?}");
+    let (table, intake) = (story.table(), story.cluster.intake(0));
+    let staged = join_all((0..4).map(|_| intake.stage(&table, story.arrow(&rows)))).await;
+    assert!(staged.iter().all(Result::is_ok));
+}
+
+#[tokio::test(start_paused = true)]
 async fn corrections_move_no_meter() {
     let story = Story::new().await.settled().await;
     story.save(0, id("a", 1), &readings(0..10, 500)).await.unwrap();

@@ -692,3 +692,16 @@ async fn a_forgotten_deletion_costs_only_the_batches_that_it_has_trimmed() {
     assert_eq!(rows_taken_back(&cluster).await, Some(1));
     assert!(cluster.fetch(0, BATCHES + 1).await.is_err());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_folder_of_summaries_that_holds_up_an_erasure_is_named() {
+    let (cluster, _) = past().await;
+    let mut paths = cluster.machine(3).image().files.into_keys();
+    let segment = paths.find(|path| path.ends_with(".segment")).unwrap();
+    let folder = format!("{}/summaries", segment.rsplit_once('/').unwrap().0);
+    cluster.machine(3).fail_listings(Some(&folder));
+    erase(&cluster, retract(&cluster, 0).await).await;
+    assert!(cluster.status(0).await.problems.concat().contains(&folder));
+    cluster.machine(3).fail_listings(None);
+    cluster.heal().await;
+}

@@ -159,6 +159,11 @@ async fn a_worker_that_rotted_while_it_was_down_is_not_called_whole_until_it_is(
 
 /// Zeroes so many bytes of each replica's largest file of a kind, each at another place.
 async fn survives_rot_on_all(rows: u64, suffix: &str, rotten_bytes: usize) {
+    survives_rot_on(&[3, 4, 5], rows, suffix, rotten_bytes).await;
+}
+
+/// The same for some replicas. The others lose their disks.
+async fn survives_rot_on(rotten: &[u32], rows: u64, suffix: &str, rotten_bytes: usize) {
     let mut cluster = Cluster::of(3).await;
     let values = (0..rows).map(|row| row.pow(3).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 1);
     let csv = values.fold("v".to_owned(), |csv, value| format!("{csv}\n{value}"));
@@ -172,7 +177,7 @@ async fn survives_rot_on_all(rows: u64, suffix: &str, rotten_bytes: usize) {
         let (path, bytes) = files.max_by_key(|(_, bytes)| bytes.len()).unwrap();
         let (file, at) = (machine.open(&path).unwrap(), bytes.len() as u64 * u64::from(id - 2) / 4);
         file.write_at(at, &vec![0; rotten_bytes]).and_then(|()| file.sync()).unwrap();
-        cluster.start(id, machine).await;
+        cluster.start(id, if rotten.contains(&id) { machine } else { MemoryMachine::new(9) }).await;
     }
     cluster.heal().await;
     assert_eq!(cluster.fetch(0, 0).await.unwrap(), saved);
@@ -186,6 +191,11 @@ async fn a_segment_that_has_rotted_everywhere_is_mended_from_the_sound_pages_of_
 #[tokio::test(start_paused = true)]
 async fn a_copy_that_has_rotted_in_every_log_is_outvoted_byte_by_byte() {
     survives_rot_on_all(3000, ".log", 100).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_last_two_copies_in_logs_are_spliced() {
+    survives_rot_on(&[3, 4], 3000, ".log", 1000).await;
 }
 
 #[tokio::test(start_paused = true)]

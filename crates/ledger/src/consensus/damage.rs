@@ -11,6 +11,7 @@ use std::{sync::Arc, sync::atomic::Ordering::Relaxed, time::Duration};
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
+use tallyfold_host::is_out_of_descriptors;
 use tallyfold_model::{Code, Error, Result};
 use tokio::time::{Instant, sleep};
 
@@ -65,7 +66,11 @@ pub(super) async fn read_disk(
             node.fail(error);
             sleep(PATIENCE).await;
             match read().await {
-                Err(error) if error.code == Code::Disk && others_have_all(node).await => {
+                Err(error)
+                    if error.code == Code::Disk
+                        && !is_out_of_descriptors(&error)
+                        && others_have_all(node).await =>
+                {
                     tracing::warn!(%error, "the ledger on disk cannot be read, and will be fetched again");
                     Default::default()
                 }

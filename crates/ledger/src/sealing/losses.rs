@@ -95,6 +95,18 @@ impl Inventories {
         all
     }
 
+    /// Adds the copies of which released holders have no entry, since they stopped before it came.
+    pub fn include_released(&mut self, workers: &Self) {
+        for (&worker, inventory) in workers.holders.iter().zip(&workers.heard) {
+            let mut attempts = inventory.attempts.clone();
+            inventory.entries.iter().for_each(|entry| _ = attempts.remove(&entry.attempt));
+            if !attempts.is_empty() && !self.holders.contains(&worker) {
+                self.holders.push(worker);
+                self.heard.push(Inventory { attempts, ..Inventory::default() });
+            }
+        }
+    }
+
     pub fn followed(&self) -> Snapshot {
         self.heard.iter().map(|it| it.followed).max().unwrap_or_default()
     }
@@ -211,11 +223,12 @@ impl Node {
                 let mut heard =
                     Inventories::of(&holders, |it| take_inventory(it, span, true)).await;
                 heard.silence.clone()?;
-                let unlisted = self.recover_unlisted(&view, shard, &epoch, &mut heard).await?;
-                lost.add_nameless(table, epoch, unlisted);
                 let quarantined =
                     Inventories::of(&workers, |it| take_inventory(it, span, true)).await;
                 quarantined.check_none_quarantined(span)?;
+                heard.include_released(&quarantined);
+                let unlisted = self.recover_unlisted(&view, shard, &epoch, &mut heard).await?;
+                lost.add_nameless(table, epoch, unlisted);
                 match view.detail(shard, &epoch)? {
                     Detail::Marks(marks) => lost.add_unlisted(table, epoch, &marks, &heard),
                     Detail::Outline(outline) => {

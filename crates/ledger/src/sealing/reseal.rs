@@ -73,8 +73,11 @@ impl Node {
             if entries.is_none() {
                 let mut heard =
                     Inventories::of(&holders, |it| take_inventory(it, span, true)).await;
+                let quarantined =
+                    Inventories::of(&workers, |it| take_inventory(it, span, true)).await;
                 // A silent holder may know the true identities.
                 if heard.silence.is_ok() && have_all_answered {
+                    heard.include_released(&quarantined);
                     self.recover_unlisted(&view, shard, &epoch, &mut heard).await.ok();
                 }
                 entries = match view.timeline(shard, &epoch)? {
@@ -95,8 +98,6 @@ impl Node {
                 // What was quarantined may have forgotten batches, so only the digest can vouch for
                 // it.
                 if entries.is_none() {
-                    let quarantined =
-                        Inventories::of(&workers, |it| take_inventory(it, span, true)).await;
                     let mut listed = quarantined.quarantined_entries();
                     listed.retain(|entry| !epoch.watermark.is_above(entry.zone_map.times));
                     entries = manifest::with_digest(listed, epoch.digest);

@@ -195,7 +195,7 @@ impl Resolver {
         let rows = |as_of| Result::<_>::Ok(Rows { shard, table: folder.table()?, columns, as_of });
         match chore {
             Chore::Restore => {
-                list.restore();
+                list.restore()?;
                 self.is_restored = true;
             }
             Chore::BeginAgain(progress) => {

@@ -25,10 +25,14 @@ use crate::{
     log::LogCopy,
     maintenance::{Put, serve},
     peers::SharedPeers,
+    quarantine::withdraw_needless_readmission,
     recovery::{folder_path, recover},
     shard::LocalShard,
     shard_state::ShardState,
 };
+
+/// The scrubber waits this long when the process may open no more files.
+const DESCRIPTOR_PAUSE: std::time::Duration = std::time::Duration::from_secs(1);
 
 /// What a waiting copy takes besides its bytes.
 const PUT_OVERHEAD_BYTES: usize = 256;
@@ -196,17 +200,20 @@ impl Store {
             };
             (open.local.clone(), segment, shards.scrubbed.is_none())
         };
-        let check = move |local: &Arc<LocalShard>| match segment {
-            Some(segment) => {
-                local.segments.scrub(&segment);
-                segment.metadata.size_bytes
-            }
+        let check = move |local: &Arc<LocalShard>| match &segment {
+            Some(segment) => local.segments.scrub(segment).map(|()| segment.metadata.size_bytes),
             None => {
+                withdraw_needless_readmission(&local.folder);
                 local.segments.delete_needless_incoming();
                 local.wal.check()
             }
         };
-        Scrubbed { bytes: local.io(check).await, round_ended }
+        loop {
+            match local.io(check.clone()).await {
+                Ok(bytes) => return Scrubbed { bytes, round_ended },
+                Err(_) => tokio::time::sleep(DESCRIPTOR_PAUSE).await,
+            }
+        }
     }
 
     /// The bytes of the segments that were written since the start: by flushes, and by all other

@@ -12,6 +12,7 @@ use crate::{
     batch_copy::BatchCopy,
     blobs::Blobs,
     erasure_progress::Erasure,
+    recovery::derived_folders,
     remains::Hole,
     resolver::rivals,
     shard::LocalShard,
@@ -38,6 +39,17 @@ impl Store {
     /// A file or folder of a shard that has not opened since the start, if there is any.
     pub fn unopened(&self, shard: Shard) -> Option<String> {
         self.inspect(shard, |it| it.quarantine.unopened().next().cloned())?
+    }
+
+    /// A folder with what was worked out from a shard's rows, which holds up an erasure because it cannot
+    /// be listed.
+    pub async fn unlistable(&self, shard: Shard) -> Option<String> {
+        (self.erased(shard) < self.erasure(shard).erasing).then_some(())?;
+        let find = |local: &Arc<LocalShard>| {
+            derived_folders(&local.folder.path)
+                .find(|it| local.folder.context.host.list(it).is_err())
+        };
+        self.local(shard).ok()?.io(find).await
     }
 
     /// Whether an operator has ordered old files of a shard to count again, which the ledger has yet to hear.

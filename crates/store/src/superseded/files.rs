@@ -59,16 +59,19 @@ fn start_of_second_page(marks: &Marks, page_bytes: usize) -> Option<Position> {
 
 impl Superseded {
     /// Takes in the last checkpoint, if there is a sound one.
-    pub fn restore(&self) {
-        let Some((manifest, recent)) = self.read_manifest() else { return };
+    pub fn restore(&self) -> Result<()> {
+        let file = self.blobs.try_get(Blobs::MANIFEST)?;
+        let Some((manifest, recent)) = file.and_then(|it| self.read_manifest(&it)) else {
+            return Ok(());
+        };
         let Manifest { progress, last_change, pages, .. } = manifest;
         let (recent_bytes, empty) = (bytes_of(&recent), State::new(&self.context, last_change));
         *self.state.lock() =
             State { progress: Some(progress), pages, recent, recent_bytes, ..empty };
+        Ok(())
     }
 
-    fn read_manifest(&self) -> Option<(Manifest, Marks)> {
-        let file = self.blobs.get(Blobs::MANIFEST)?;
+    fn read_manifest(&self, file: &[u8]) -> Option<(Manifest, Marks)> {
         let (bytes, _) =
             file.split_last_chunk().filter(|it| xxh3_64(it.0).to_le_bytes() == *it.1)?;
         let (manifest, recent) = postcard::take_from_bytes::<Manifest>(bytes).ok()?;
@@ -107,7 +110,7 @@ impl Superseded {
 
     pub(super) fn load_page(&self, hash: u64) -> Result<Arc<Marks>> {
         self.context.cache.get_or_make((self.shard, Subject::Page(hash)), || {
-            let bytes = self.blobs.get(&name_of(hash)).filter(|bytes| xxh3_64(bytes) == hash);
+            let bytes = self.blobs.try_get(&name_of(hash))?.filter(|bytes| xxh3_64(bytes) == hash);
             let bytes = bytes.ok_or_else(|| Error::corrupt("a page of marks is damaged"))?;
             let marks = marks::read(&mut Reader::new(&bytes))?;
             let bytes = bytes_of(&marks);

@@ -24,6 +24,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use arrow::array::RecordBatch;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tallyfold_host::is_out_of_descriptors;
 use tallyfold_model::{Error, Generation, Result, Shard, Snapshot, Span, TimeSpan, ZoneMap};
 use tokio::sync::Notify;
 
@@ -258,8 +259,10 @@ impl Superseded {
                 return Err(unusable());
             }
             drop(state);
-            if let Ok(stored) = load(hash) {
-                return Ok((Some(stored), recent));
+            match load(hash) {
+                Ok(stored) => return Ok((Some(stored), recent)),
+                Err(error) if is_out_of_descriptors(&error) => return Err(error),
+                Err(_) => {}
             }
         }
     }

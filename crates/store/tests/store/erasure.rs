@@ -232,6 +232,39 @@ async fn an_old_folder_neither_answers_nor_deletes_until_a_peer_has_refilled_it(
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_order_to_readmit_that_was_not_needed_does_not_wait_for_the_next_old_files() {
+    let mut world = World::new(0).await;
+    world.save(11).await;
+    let delete = Delete::carry_out(&mut world).await;
+    world.machine.replace("shards/3-7-1/readmit", &[]).unwrap();
+    let image = world.machine.image();
+    world.scrub().await;
+    assert_eq!(world.files("readmit"), [""; 0]);
+    delete.restart_from(&mut world, image).await;
+    assert_eq!(world.files("readmit"), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_mends_an_erased_segment_outlasts_a_restart() {
+    let mut world = World::new(0).await;
+    world.save(11).await;
+    rest().await;
+    let delete = Delete::carry_out(&mut world).await;
+    let Copy { entry, bytes } = world.committed[0].clone();
+    let wanted = Wanted::from(&entry);
+    let name = world.store.erasure(SHARD).digest_of(&wanted);
+    world.store.put(SHARD, entry.attempt, name, bytes).await.unwrap();
+    let sound = world.machine.image();
+    let path = world.files(".segment").into_iter().find(|path| path.contains("/0-")).unwrap();
+    for at in (0..sound.files[&path].len()).step_by(7) {
+        let mut image = sound.clone();
+        image.files.get_mut(&path).unwrap()[at] ^= 1;
+        delete.restart_from(&mut world, image).await;
+        assert!(world.store.read(SHARD, vec![wanted], usize::MAX).await[0].is_some(), "byte {at}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_operator_may_readmit_an_old_folder_with_its_removed_rows() {
     let mut world = World::new(0).await;
     world.save(11).await;
@@ -342,6 +375,26 @@ async fn no_erasure_is_done_until_an_unopened_log_file_has_been_read_and_its_cop
     rest().await;
     assert_eq!(answer(&world), Some(rows_left(&world)));
     assert!(!delete.is_erased(&world), "no fence has passed its copies");
+    go_on_alone(&world).await;
+    assert!(delete.is_erased(&world) && !is_on_disk(&world, VICTIM));
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_erasure_is_done_while_an_unopened_log_file_may_have_a_last_copy() {
+    let mut world = World::new(0).await;
+    world.save(3).await;
+    world.machine.fail_opens(Some(&world.files(".log")[0]));
+    world.begin_incarnation(world.machine.restart()).await;
+    world.repair().await;
+    let delete = Delete::order(&mut world);
+    delete.tell(&world);
+    // A copy of the earlier incarnation may yet be committed, since nobody has said otherwise.
+    for _ in 0..2 {
+        world.feed();
+        world.store.collect(world.newest, |_| true);
+        rest().await;
+    }
+    assert!(!delete.is_erased(&world) && is_on_disk(&world, VICTIM));
     go_on_alone(&world).await;
     assert!(delete.is_erased(&world) && !is_on_disk(&world, VICTIM));
 }

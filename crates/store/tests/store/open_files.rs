@@ -28,3 +28,21 @@ async fn more_shards_than_descriptors_are_written_and_read_after_a_power_loss() 
         machine = machine.power_loss();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_lack_of_descriptors_is_not_taken_for_damage() {
+    let mut world = World::new(0).await;
+    world.save(17).await;
+    rest().await;
+    world.machine.limit_open_files(0);
+    let relief = async {
+        rest().await;
+        assert_eq!(
+            (world.store.files_quarantined(SHARD), world.status().followed),
+            (0, world.newest)
+        );
+        world.machine.limit_open_files(1000);
+    };
+    tokio::join!(biased; world.scrub(), relief);
+    world.check_claims().await.unwrap();
+}

@@ -1,6 +1,6 @@
 //! A replica mends small flaws in its segments by itself, wherever they lie.
 
-use tallyfold_host::Disk;
+use tallyfold_host::{Disk, Host};
 
 use crate::{doubts::go_on_alone, world::*};
 
@@ -33,6 +33,19 @@ fn a_flipped_bit_or_a_zeroed_sector_costs_no_batch_even_without_a_peer() {
             assert_eq!(world.store.followed(SHARD), world.newest, "byte {at}");
             world.check_claims().await.unwrap();
         }
+    });
+}
+
+/// A bad sector takes only a write that covers all of it.
+#[test]
+fn a_sector_is_mended_by_one_write() {
+    CROWDED.with_parity().for_seeds(1, async |mut world| {
+        let path = fill(&mut world).await;
+        let sound = world.machine.read(&path).unwrap();
+        world.machine.open(&path).unwrap().write_at(8192, &[0xaa; 4096]).unwrap();
+        world.machine.fail_once_after(1);
+        tallyfold_store::import::mend_unopened(&Host::new(world.machine.clone()), &path, None);
+        assert!(world.machine.read(&path).unwrap() == sound);
     });
 }
 
