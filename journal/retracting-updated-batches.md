@@ -2,23 +2,47 @@
 
 ## Problem
 
-Without a key, an `UPDATE` removes a row and adds another in a new batch. A later retraction or replacement of the old
-batch was confirmed, and left the updated row. Neither a query nor the ledger knows which batch a row came from.
+Without a key, an `UPDATE` or a rewriting `ALTER TABLE` removes a row and adds another in a new batch. A later retraction
+or replacement of the old batch was confirmed and left the updated row, or was refused after an `ALTER`. Neither a query
+nor the ledger knew which batch a row came from.
 
 ## Options
 
 | option | verdict |
 | --- | --- |
-| Have each new row remember its batch | Retractions would work, but it takes a hidden column in every stored format. |
-| Refuse every earlier batch, as after an `ALTER TABLE` | One `UPDATE` would end retractions for the whole table. |
-| Have each update find its batches | One more scan for every update, and a list in the ledger that has no bound. |
-| Note the times of each update, and count the rows of a batch that they meet | Chosen. A batch that has all its rows has lost none to an update. |
+| Refuse every earlier batch | One `UPDATE` would end retractions for the whole table. |
+| Note the times of each update, and refuse a batch that they meet and that has lost rows | Built first. It refused what the documents promise, also for batches that had only met a `DELETE`: 19 retractions in one history. |
+| Narrow that to the batches that an update has really touched | The history check retracts those too. |
+| A hidden column with each row's batch | It has no bound on batches. But the first `UPDATE` would alter the table under all open transactions, and a retraction would be a `DELETE`, of which only 1,024 may await erasure. |
+| A list in the ledger from old batches to new ones | It has no bound, and no backup has it. |
+| Give the rows of each old batch a new batch, whose identity names the old | Chosen. No format changes, manifests and backups have the note, and a retraction is still only tombstones. |
 
-The ledger keeps up to 512 spans of times for a table, and then merges the two that are most alike. That makes more
-retractions count, and refuses none by itself. The request names the snapshot of its count, and the ledger takes it only
-if no update has met the batch since. So the lock around the count serves only to keep updates from starving it.
+## How it works
+
+- **Tracing.** The update sends the hashes of its old rows to their partitions, which reply with the batches that hold
+  them. Equal rows are told apart by counting. A small update stops at the first replies that account for all its rows,
+  so it waits for no partition that its query did not need. The reply also gives each row its exact lifetime.
+- **Naming.** The rows of `p/12` go to `sql-n0-5f3a….0~p/12`, also when they are updated again. A hash of the origin in
+  the seq would have spared the ledger new producers, but a clash would have removed another batch's rows.
+- **Retracting.** The ledger keeps up to 512 spans of the snapshots and times of updates. The gateway lists the batches
+  of those that meet the old batch, first without a lock and then the rest under one, and sends all tombstones in one
+  command. The ledger takes it only if no update has met any of them since. A restore keeps no spans, so for a
+  restored batch that had lost rows the whole table is listed.
+
+## Cost
+
+An `UPDATE` without a key takes one more round trip and scan, and makes a batch for each batch that it touches. One of all
+rows is no longer recorded as a truncation, which had confirmed every later retraction without effect, so its erasure
+takes longer. It all needs version 11.
 
 ## What is left
 
-- A batch that has lost rows to a `DELETE` or to expiry is refused too, if a later `UPDATE` has met its times.
-- Updates from before version 11 have left no note, and a backup does not carry the notes.
+- Rows beyond 4,096 batches of a transaction, or beyond 8 searches of a statement (2 million rows or 64 MiB at most),
+  stay *untraced* and share batches, since with 32 searches an `UPDATE` of 1.9 million rows took 8 to 10 s on a
+  debug build, against 3.6 s with none, and one of 5.8 million came near its timeout. A batch whose times such a statement has met
+  is refused with a 409 if it has lost rows.
+- Updates from before version 11 have left no note, so their rows stay. After an `ALTER` from then, the 409 stays.
+- With a key, a batch from before a rewriting `ALTER` is still refused: it would bring back superseded rows that lack the new values.
+- The note is an identity. If a row outlives its batch because its time was changed, the identity is used again, and the
+  row is then updated at the new batch's times, it is retracted with that one.
+- A batch whose rows were updated very many times needs as many tombstones in its one command.

@@ -32,6 +32,7 @@ mod ledger;
 mod lineage;
 mod locking;
 mod move_note;
+mod moved_rows;
 mod node;
 mod period;
 mod promotion;
@@ -60,7 +61,8 @@ pub use head::LedgerHead;
 pub use high_water_mark::Outdated;
 pub use ledger::Ledger;
 pub use locking::{Lock, LockRequest, Locker};
-pub use removals::{CountRows, RemovedBatches, TableRemovals};
+pub use moved_rows::CountRows;
+pub use removals::{RemovedBatches, TableRemovals};
 pub use rules::{
     Advance, AlterTable, Claim, Clause, Commit, CountedRows, Dependencies, Epoch, ErasureStep,
     Fences, Gap, GapDetail, HandOver, HomeRequest, KeyChange, KeySearch, OLD_BACKUP_NOTE, Offset,

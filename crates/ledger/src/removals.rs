@@ -3,37 +3,24 @@
 //! The batch may be sealed, so the rules cannot look it up. The gateway does,
 //! and the rules check only that nothing has happened since. If something has, it looks again.
 
-use std::{collections::BTreeMap, num::NonZeroU64, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, num::NonZeroU64, sync::Arc};
 
-use serde::{Deserialize, Serialize};
 use tallyfold_model::{
     Amount, Attempt, BatchId, Code, Entry, Error, LostBatches, PartitionId, Removals, Result,
-    RetentionWatermark, Shard, Snapshot, Span, TableId, TimeSpan, Tombstone, Version,
+    RetentionWatermark, Shard, Snapshot, Span, TableId, TimeSpan, Tombstone,
 };
-use tallyfold_net::{Method, Purpose, Request};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     ErasureStep, Ledger, Lock, Outcome, Parts, RemainingKeys, WriteSet,
     ledger::check_producer,
+    moved_rows::MovedRows,
     node::Node,
     rules::{Command, Done, Retraction, unexpected},
     sealing::AfterLoss,
     storage::{View, encode},
     ticks::Lane,
 };
-
-const COUNT_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// A gateway asks itself how many rows of a batch have not been removed. `None` if the batch is gone.
-#[derive(Serialize, Deserialize)]
-pub struct CountRows(pub TableId, pub BatchId);
-
-impl Request for CountRows {
-    type Reply = Option<u32>;
-    const METHOD: Method = Method { id: 235, purpose: Purpose::Maintenance, cancellable: true };
-    const SINCE: Version = Version::V11;
-}
 
 /// The batches of one shard that have been retracted or truncated by some snapshot.
 pub struct RemovedBatches {
@@ -55,10 +42,19 @@ impl RemovedBatches {
     }
 }
 
+#[derive(Clone, Copy)]
+enum Requester {
+    Client,
+    /// A backup says of each batch whether it counts, so no other is retracted with it.
+    Restore {
+        replacement: Option<NonZeroU64>,
+    },
+}
+
 /// What has become of a batch.
 enum Fate {
-    /// It counts, and these would retract its parts.
-    Counts(Vec<Retraction>),
+    /// It counts. This is its first part, and these would retract all.
+    Counts(Entry, Vec<Retraction>),
     Retracted(Tombstone),
     Truncated(Snapshot),
     Unknown,
@@ -67,7 +63,7 @@ enum Fate {
 impl Fate {
     fn saved_at(&self) -> Option<Snapshot> {
         match self {
-            Self::Counts(parts) => parts.first().map(|part| part.tombstone.saved_at),
+            Self::Counts(first, _) => Some(first.snapshot),
             Self::Retracted(tombstone) => Some(tombstone.saved_at),
             Self::Truncated(_) | Self::Unknown => None,
         }
@@ -132,7 +128,7 @@ impl TableRemovals {
     /// Has a batch stop counting, and gives the first snapshot that does without it. A batch that
     /// is already removed gets the snapshot at which that happened.
     pub async fn retract(&self, batch: &BatchId) -> Result<Snapshot> {
-        self.node.unless_resent(self.retract_as_replaced(batch, None)).await
+        self.node.unless_resent(self.retract_for(batch, Requester::Client)).await
     }
 
     /// The same with a given [`Tombstone::replacement`], as a backup has recorded it.
@@ -141,25 +137,28 @@ impl TableRemovals {
         batch: &BatchId,
         replacement: Option<NonZeroU64>,
     ) -> Result<Snapshot> {
-        check_producer(&batch.producer)?;
-        self.node.linearizable_read(Lane::Regular).await?;
-        loop {
-            match self.fate(batch, replacement).await? {
-                Fate::Counts(parts) if self.is_fixed_by_alter(&parts) => {
-                    return Err(fixed_by_alter(batch));
-                }
-                Fate::Counts(parts) => _ = self.submit_if_whole(parts, Command::Retract).await?,
-                Fate::Retracted(tombstone) => return Ok(tombstone.snapshot),
-                Fate::Truncated(snapshot) => return Ok(snapshot),
-                Fate::Unknown => return Err(unknown(batch)),
-            }
-        }
+        self.retract_for(batch, Requester::Restore { replacement }).await
     }
 
-    fn is_fixed_by_alter(&self, parts: &[Retraction]) -> bool {
-        self.node.state(|state| {
-            parts.iter().any(|it| state.is_fixed_by_alter(self.table, it.tombstone.saved_at))
-        })
+    async fn retract_for(&self, batch: &BatchId, requester: Requester) -> Result<Snapshot> {
+        check_producer(&batch.producer)?;
+        self.node.linearizable_read(Lane::Regular).await?;
+        let replacement =
+            if let Requester::Restore { replacement } = requester { replacement } else { None };
+        loop {
+            match (self.fate(batch, replacement).await?, requester) {
+                (Fate::Counts(first, parts), Requester::Client) => {
+                    self.submit_with_moved_rows(&first, parts, Command::Retract).await??;
+                }
+                (Fate::Counts(_, parts), Requester::Restore { .. }) => {
+                    let now = Ledger(self.node.clone()).applied();
+                    self.submit_as_of(now, None, parts, Command::Retract).await??;
+                }
+                (Fate::Retracted(tombstone), _) => return Ok(tombstone.snapshot),
+                (Fate::Truncated(snapshot), _) => return Ok(snapshot),
+                (Fate::Unknown, _) => return Err(unknown(batch)),
+            }
+        }
     }
 
     /// Commits a batch and retracts another in one snapshot, or does neither.
@@ -177,24 +176,22 @@ impl TableRemovals {
             let saved = self.node.find(self.table, batch).await?.map(|(_, entry)| entry);
             let is_ours = |tombstone: &Tombstone| tombstone.replacement == replacement;
             let refusal = match (saved, self.fate(replaced, replacement).await?) {
-                (None, Fate::Counts(_))
+                (None, Fate::Counts(..))
                     if matches!(self.node.after_loss(&parts).await?, AfterLoss::Decided(_)) =>
                 {
                     conflict(format!("batch {batch} was already saved, and then removed"))
                 }
-                (None, Fate::Counts(retractions)) if self.is_fixed_by_alter(&retractions) => {
-                    fixed_by_alter(replaced)
-                }
-                (None, Fate::Counts(retractions)) => {
+                (None, Fate::Counts(first, retractions)) => {
                     let replace = |retractions| Command::Replace {
                         parts: parts.clone(),
                         checked,
                         retractions,
                     };
-                    match self.submit_if_whole(retractions, replace).await? {
-                        Done::Commit(outcome) => return Ok(outcome),
-                        Done::CheckAgain => continue,
-                        other => return Err(unexpected(other)),
+                    match self.submit_with_moved_rows(&first, retractions, replace).await? {
+                        Ok(Done::Commit(outcome)) => return Ok(outcome),
+                        Ok(Done::CheckAgain) => continue,
+                        Ok(other) => return Err(unexpected(other)),
+                        Err(refusal) => refusal,
                     }
                 }
                 (Some(saved), Fate::Retracted(tombstone)) if is_ours(&tombstone) => {
@@ -335,7 +332,7 @@ impl TableRemovals {
             shard: Shard { table: *table, partition },
             tombstone: Tombstone::of(entry, replacement),
         };
-        Ok(Fate::Counts(parts.into_iter().map(retraction).collect()))
+        Ok(Fate::Counts(first.clone(), parts.into_iter().map(retraction).collect()))
     }
 
     fn truncation_of(&self, batch: &Entry) -> Option<Snapshot> {
@@ -351,32 +348,64 @@ impl TableRemovals {
         })
     }
 
-    /// Sends the command that retracts a batch, unless an update may have moved some of its rows to another,
-    /// where they would stay. The ledger knows only the times of updates, so the batch's rows are counted.
-    async fn submit_if_whole(
+    /// Sends the command that retracts a batch's parts, and with them the batches to which updates have moved
+    /// its rows. The inner error is a refusal for which nothing was sent.
+    async fn submit_with_moved_rows(
         &self,
+        batch: &Entry,
         mut parts: Vec<Retraction>,
         command: impl FnOnce(Vec<Retraction>) -> Command,
-    ) -> Result<Done> {
+    ) -> Result<Result<Done>> {
         let Self { node, table } = self;
-        let is_suspect = |it: &&mut Retraction| {
-            node.state(|state| state.may_have_moved_rows(*table, &it.tombstone))
-        };
-        // Only a table without a key moves rows, and its batches have one part.
-        let Some(Retraction { tombstone, .. }) = parts.first_mut().filter(is_suspect) else {
-            return self.submit(command(parts)).await;
-        };
-        // Without the lock, a stream of updates would overtake every count.
-        let mut lock =
-            Lock::wait_for(Ledger(node.clone()), WriteSet::during(*table, tombstone.times)).await?;
-        tombstone.snapshot = node.linearizable_read(Lane::Regular).await?;
-        let (net, count) = (&node.cluster.net, CountRows(*table, tombstone.batch.clone()));
-        match lock.held_during(net.call(net.me(), &count, COUNT_TIMEOUT)).await {
-            None | Some(Ok(None)) => Ok(Done::CheckAgain),
-            Some(Ok(Some(rows))) if rows < tombstone.rows => Err(updated(&tombstone.batch)),
-            Some(Ok(_)) => self.submit_all(vec![Command::Unlock(lock.id()), command(parts)]).await,
-            Some(Err(error)) => Err(error),
+        let may_have_moved = node.state(|state| {
+            state.next_moves(*table, batch.snapshot, batch.zone_map.times).is_some()
+                || state.is_extended()
+                    && batch.digest.is_of_remains()
+                    && state.definitions.table(*table).is_some_and(|it| !it.is_keyed())
+        });
+        if !may_have_moved {
+            return self.submit_as_of(Snapshot::EMPTY, None, parts, command).await;
         }
+        let mut moved = MovedRows::new(node, *table, batch);
+        Box::pin(moved.search(Ledger(node.clone()).applied())).await?;
+        // Without the lock, a stream of updates would overtake every search.
+        let mut lock =
+            Lock::wait_for(Ledger(node.clone()), WriteSet::during(*table, moved.times)).await?;
+        let now = node.linearizable_read(Lane::Regular).await?;
+        let finishing = Box::pin(async move {
+            moved.search(now).await?;
+            moved.retractions().await
+        });
+        match lock.held_during(finishing).await.transpose()? {
+            None => Ok(Ok(Done::CheckAgain)),
+            // It may have lost its rows to a rival's retraction, or to its expiry.
+            Some(None) => Ok(match self.fate(&batch.batch, None).await? {
+                Fate::Counts(..) => Err(updated(&batch.batch)),
+                _ => Ok(Done::CheckAgain),
+            }),
+            Some(Some(others)) => {
+                parts.extend(others);
+                self.submit_as_of(now, Some(&lock), parts, command).await
+            }
+        }
+    }
+
+    /// Sends the command for some parts, which are known to have all of a batch's rows at a snapshot.
+    async fn submit_as_of(
+        &self,
+        checked: Snapshot,
+        lock: Option<&Lock>,
+        mut parts: Vec<Retraction>,
+        command: impl FnOnce(Vec<Retraction>) -> Command,
+    ) -> Result<Result<Done>> {
+        if self.node.state(|state| state.is_fixed_by_alter(self.table, &parts)) {
+            return Ok(Err(fixed_by_alter(&parts[0].tombstone.batch)));
+        }
+        for Retraction { tombstone, .. } in &mut parts {
+            tombstone.snapshot = tombstone.snapshot.max(checked);
+        }
+        let unlock = lock.map(|it| Command::Unlock(it.id()));
+        self.submit_all(unlock.into_iter().chain([command(parts)]).collect()).await.map(Ok)
     }
 
     /// Waits until this replica shows what the command did.
@@ -414,7 +443,7 @@ fn fixed_by_alter(batch: &BatchId) -> Error {
 
 fn updated(batch: &BatchId) -> Error {
     conflict(format!(
-        "batch {batch} has lost rows, which an UPDATE may have moved; correct it with UPDATE or DELETE"
+        "batch {batch} has lost rows, which an UPDATE may have mixed with others; correct it with UPDATE or DELETE"
     ))
 }
 

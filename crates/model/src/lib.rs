@@ -20,6 +20,7 @@ mod loss;
 mod names;
 mod namespace;
 mod notes;
+mod origin;
 mod owners;
 mod plain_view;
 mod removal;
@@ -51,6 +52,7 @@ pub use namespace::{
     unknown_schema,
 };
 pub use notes::{Index, Note, Notes};
+pub use origin::RowOrigin;
 pub use owners::Owners;
 pub use plain_view::PlainView;
 pub use removal::{Deletion, Predicate, Removals, Tombstone};

@@ -1,12 +1,12 @@
 //! What the nodes of a merge tree say to each other.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Coverage, NodeId, PartitionId, RetentionWatermark, Shard, Snapshot, Span, Table, TableId,
-    TimeSpan,
+    Coverage, Entry, NodeId, PartitionId, Predicate, RetentionWatermark, Shard, Snapshot, Span,
+    Table, TableId, TimeSpan, Version,
 };
 use tallyfold_net::{Method, Purpose, Request};
 use tallyfold_sql::SideVersion;
@@ -414,6 +414,30 @@ pub struct RowPage {
     pub rows: Bytes,
     pub is_last: bool,
     pub rows_scanned: u64,
+}
+
+/// Which of a shard's batches hold the rows with some hashes?
+#[derive(Clone, Serialize, Deserialize)]
+pub struct FindHolders {
+    pub shard: Shard,
+    pub through: Snapshot,
+    /// See [`Piece::batches`].
+    pub batches: u64,
+    /// See [`Task::watermark`] and [`Task::erased`].
+    pub terms: (RowWatermark, Snapshot),
+    /// All those rows match it, so no other needs to be hashed.
+    pub predicate: Predicate,
+    pub hashes: Arc<[u128]>,
+    pub most_batches: usize,
+}
+
+/// Some batches, each with the place among the hashes of every sought row that it has.
+pub type Holders = Vec<(Entry, Vec<u32>)>;
+
+impl Call for FindHolders {
+    type Reply = Holders;
+    const ID: u8 = 236;
+    const SINCE: Version = Version::V11;
 }
 
 macro_rules! requests {

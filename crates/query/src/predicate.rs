@@ -46,6 +46,15 @@ pub fn predicate_among(
     predicate_of(&Fragment::count(table.id, filter.unwrap_or_default()), table)
 }
 
+/// The predicate that each of some columns has a value of its own list.
+pub fn predicate_among_each(table: &Table, lists: Vec<(usize, RowSet)>) -> Result<Predicate> {
+    let mut filter = Vec::new();
+    for (column, values) in lists {
+        filter.extend(among(&table.spec, &[column], values.into())?);
+    }
+    predicate_of(&Fragment::count(table.id, filter), table)
+}
+
 /// The conditions that a row must all meet to match a predicate.
 pub fn compile_predicate(
     planner: &Planner,

@@ -44,6 +44,7 @@ mod erasure;
 mod erasure_progress;
 mod folder;
 mod frame;
+mod holders;
 #[doc(hidden)]
 pub mod import;
 mod index_verification;

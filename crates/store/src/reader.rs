@@ -18,7 +18,7 @@ use crate::{
     morsels::Morsels,
     removed::Filter,
     selection::{Delta, Selection},
-    shard::LocalShard,
+    shard::{LocalShard, Selected},
     shard_state::ShardState,
     superseded::{Needs, Sign},
 };
@@ -331,11 +331,25 @@ impl ShardReader {
     /// The rows that count at one snapshot, and not at another if that is given.
     fn read(
         &self,
+        snapshots: (Snapshot, Option<Snapshot>),
+        scan: Scan,
+        schema: &SchemaRef,
+        conditions: Vec<Condition>,
+    ) -> Morsels {
+        match self.select(snapshots, scan, schema, conditions) {
+            Ok((request, selected)) => Morsels::new(request, selected),
+            Err(error) => Morsels::from_iter([Err(error)]),
+        }
+    }
+
+    /// Plans such a read.
+    pub(crate) fn select(
+        &self,
         (as_of, not_at): (Snapshot, Option<Snapshot>),
         Scan { span, times, keys, columns }: Scan,
         schema: &SchemaRef,
         conditions: Vec<Condition>,
-    ) -> Morsels {
+    ) -> Result<(Request, Selected)> {
         let (shard, folder) = (self.shard.clone(), &self.shard.folder);
         let mut selection = Selection {
             times,
@@ -350,39 +364,33 @@ impl ShardReader {
                 .min_by_key(|listed| listed.batches.len()),
             ..Selection::everything(span, self.watermark())
         };
-        let mut select = || {
-            if span.through > self.through {
-                let message = format!("{span} is read at snapshot {}", self.through);
-                return Err(Error::new(Code::Internal, message));
-            }
-            selection.key = folder.key_columns()?.filter(|_| !self.gives_losers).cloned();
-            if !self.gives_losers && selection.watermark != RetentionWatermark::NONE {
-                selection.expiry_column = folder.table()?.spec.row_expiry_column();
-            }
-            let selected = shard.select(&mut selection)?;
-            if selection.last_loss != self.generation.last_loss {
-                return Err(folder.overtaken());
-            }
-            // A mask may rest on a column that was added after the caller had taken its schema.
-            let newest = match selection.key {
-                Some(_) => Some(folder.table()?)
-                    .filter(|it| it.spec.columns.len() > schema.fields().len())
-                    .map(|it| it.spec.arrow_schema()),
-                None => selection
-                    .removed
-                    .schema
-                    .clone()
-                    .filter(|it| it.fields().len() > schema.fields().len()),
-            };
-            Ok((selected, newest.unwrap_or_else(|| schema.clone())))
-        };
-        match select() {
-            Ok((selected, schema)) => {
-                let request =
-                    Request { shard, selection, schema, columns, conditions, names_batches: false };
-                Morsels::new(request, selected)
-            }
-            Err(error) => Morsels::from_iter([Err(error)]),
+        if span.through > self.through {
+            let message = format!("{span} is read at snapshot {}", self.through);
+            return Err(Error::new(Code::Internal, message));
         }
+        selection.key = folder.key_columns()?.filter(|_| !self.gives_losers).cloned();
+        if !self.gives_losers && selection.watermark != RetentionWatermark::NONE {
+            selection.expiry_column = folder.table()?.spec.row_expiry_column();
+        }
+        let selected = shard.select(&mut selection)?;
+        if selection.last_loss != self.generation.last_loss {
+            return Err(folder.overtaken());
+        }
+        // A mask may rest on a column that was added after the caller had taken its schema.
+        let newest = match selection.key {
+            Some(_) => Some(folder.table()?)
+                .filter(|it| it.spec.columns.len() > schema.fields().len())
+                .map(|it| it.spec.arrow_schema()),
+            None => selection
+                .removed
+                .schema
+                .clone()
+                .filter(|it| it.fields().len() > schema.fields().len()),
+        };
+        let schema = newest.unwrap_or_else(|| schema.clone());
+        Ok((
+            Request { shard, selection, schema, columns, conditions, names_batches: false },
+            selected,
+        ))
     }
 }

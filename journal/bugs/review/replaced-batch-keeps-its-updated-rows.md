@@ -6,8 +6,8 @@
 
 **Cause.** The update moves the row to a batch of its own, and left no mark.
 
-**Fix.** Such a retraction gets a 409. See [the design](../../retracting-updated-batches.md).
+**Fix.** The new batch's identity names the old one, and is retracted with it, also after a restore. See [the design](../../retracting-updated-batches.md). A first fix refused such retractions, which broke P6.
 
-**Test.** `removals::only_a_batch_that_an_update_has_taken_from_stays` and `no_updated_row_outlasts_a_retraction_beside_it` in `queries`.
+**Test.** `removals::a_retraction_takes_the_updated_rows_of_its_batch` and the four after it, in `queries`. The case tools/restored-batch-keeps-its-updated-rows has the restore.
 
-**Cost.** It needs version 11. To retract a batch whose times a later update has met takes a lock and a fetch, and so needs a replica of it.
+**Cost.** It needs version 11, so rows that were updated before `finalize` stay.

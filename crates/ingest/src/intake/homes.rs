@@ -3,7 +3,9 @@
 use arrow::array::RecordBatch;
 use parking_lot::Mutex;
 use tallyfold_ledger::HomeRequest;
-use tallyfold_model::{ClusterKey, KeySet, PartitionId, Placement, Result, Table, TableId};
+use tallyfold_model::{
+    BatchId, ClusterKey, KeySet, PartitionId, Placement, Result, Table, TableId,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Shared, write::Parcel};
@@ -44,6 +46,8 @@ impl Shared {
             return Ok(None);
         }
         let Parcel { batch, rows, zone_map, main_key, .. } = parcel;
+        // The many names under which a gateway saves rewritten rows share its home.
+        let batch = &BatchId { producer: batch.writer().into(), seq: batch.seq };
         let request = HomeRequest::new(batch, &zone_map.keys, *rows, self.net.me());
         let request = main_key.as_ref().map_or(request, |key| request.mostly(key));
         let placed = self.ledger.home(table.id, &batch.producer, &zone_map.keys, request).await?;

@@ -18,7 +18,7 @@ use tallyfold_codec::Reader;
 use tallyfold_host::{Host, Reservation};
 use tallyfold_ledger::{Commit, Inventory, TakeInventory};
 use tallyfold_model::{
-    Attempt, BatchId, Code, Error, NodeId, Result, Shard, Snapshot, Span, Table, TableId,
+    Attempt, BatchId, Code, Error, NodeId, Result, RowOrigin, Shard, Snapshot, Span, Table, TableId,
 };
 use tallyfold_store::{Erasure, Wanted};
 
@@ -34,6 +34,8 @@ use crate::{
 
 /// A replica that takes longer to say which copies it has is taken to have none.
 const INVENTORY_TIMEOUT: Duration = Duration::from_secs(2);
+/// A producer remembers so many origins for a table, and then takes another number.
+const MOST_ORIGINS_A_NUMBER: usize = 1024;
 
 /// A batch that is durable on its replicas, and counts once a transaction commits it. The replicas
 /// keep it for as long as this value lives.
@@ -45,8 +47,10 @@ pub struct StagedBatch {
 }
 
 /// What a batch of updated rows takes over from the rows that they replace.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Provenance {
+    /// Its identity names this.
+    pub origin: Option<RowOrigin>,
     /// The batch lasts as if it also had a row of this time.
     pub lasts_until: Option<i64>,
     /// An erasure of these does not spare the batch.
@@ -65,6 +69,11 @@ impl StagedBatch {
     /// The time that it was given to expire by, if any.
     pub fn lasts_until(&self) -> Option<i64> {
         self.provenance.lasts_until
+    }
+
+    /// Where its rows were first saved, unless they are new.
+    pub fn origin(&self) -> Option<&RowOrigin> {
+        self.provenance.origin.as_ref()
     }
 
     fn require_kept(&self) -> Result<()> {
@@ -98,27 +107,50 @@ impl Parcel {
 pub struct SqlProducer {
     node: NodeId,
     host: Host,
-    last_batches: Mutex<BTreeMap<TableId, BatchId>>,
+    names: Mutex<BTreeMap<TableId, Names>>,
+}
+
+/// The identities that have been given to one table's batches.
+struct Names {
+    writer: String,
+    last_seq: u64,
+    /// Rewritten batches share a number until an origin comes again. Those of one producer then have one
+    /// producer again, and are stored together.
+    number: u64,
+    origins: BTreeSet<Arc<BatchId>>,
 }
 
 impl SqlProducer {
     pub fn new(node: NodeId, host: &Host) -> Self {
-        Self { node, host: host.clone(), last_batches: Mutex::default() }
+        Self { node, host: host.clone(), names: Mutex::default() }
     }
 
-    fn next_batch(&self, table: TableId) -> BatchId {
-        let mut last_batches = self.last_batches.lock();
-        let batch = last_batches.entry(table).or_insert_with(|| BatchId {
-            producer: format!("sql-{}-{:016x}", self.node, self.host.random()),
-            seq: 0,
+    fn next_batch(&self, table: TableId, origin: Option<&RowOrigin>) -> BatchId {
+        let mut all = self.names.lock();
+        let names = all.entry(table).or_insert_with(|| Names {
+            writer: format!("sql-{}-{:016x}", self.node, self.host.random()),
+            last_seq: 0,
+            number: 0,
+            origins: BTreeSet::new(),
         });
-        batch.seq += 1;
-        batch.clone()
+        if let Some(origin @ RowOrigin::Batch(first)) = origin {
+            if names.origins.len() == MOST_ORIGINS_A_NUMBER || names.origins.contains(first) {
+                names.number += 1;
+                names.origins.clear();
+            }
+            names.origins.insert(first.clone());
+            return origin.identity(&names.writer, names.number);
+        }
+        names.last_seq += 1;
+        match origin {
+            Some(untraced) => untraced.identity(&names.writer, names.last_seq),
+            None => BatchId { producer: names.writer.clone(), seq: names.last_seq },
+        }
     }
 
     /// Gives up a name that another writer has used.
-    fn abandon(&self, table: TableId, producer: &str) {
-        self.last_batches.lock().retain(|&id, last| id != table || last.producer != producer);
+    fn abandon(&self, table: TableId, writer: &str) {
+        self.names.lock().retain(|&id, names| id != table || names.writer != writer);
     }
 }
 
@@ -146,9 +178,10 @@ impl Intake {
         provenance: Provenance,
     ) -> Result<StagedBatch> {
         let reserved = self.0.reserve_attempts(table).await?;
-        let mut batch = self.0.sql_producer.next_batch(table.id);
+        let next_batch = || self.0.sql_producer.next_batch(table.id, provenance.origin.as_ref());
+        let mut batch = next_batch();
         while self.abandon_if_taken(table.id, &batch).await {
-            batch = self.0.sql_producer.next_batch(table.id);
+            batch = next_batch();
         }
         let size_bytes = rows.get_array_memory_size();
         let _reservation = budget::wait_for(&self.0.budget, size_bytes).await;
@@ -176,7 +209,7 @@ impl Intake {
         table: &Arc<Table>,
         body: &Bytes,
     ) -> Result<(Option<StagedBatch>, u32)> {
-        let batch = self.0.sql_producer.next_batch(table.id);
+        let batch = self.0.sql_producer.next_batch(table.id, None);
         let _reservation = budget::admit(&self.0.budget, body.len())?;
         let (mut parcel, _reservation) =
             self.0.packer.pack(table, self.0.ledger.catalog(), &batch, Format::Arrow, body).await?;
@@ -253,8 +286,8 @@ impl Intake {
             {
                 self.0.forget_ceded(shard.table, misrouted, ledger.applied()).await?;
                 let rows = self.staged_rows(staged).await?;
-                *staged =
-                    Arc::new(self.stage_updated(&staged.table, rows, staged.provenance).await?);
+                let provenance = staged.provenance.clone();
+                *staged = Arc::new(self.stage_updated(&staged.table, rows, provenance).await?);
                 has_restaged = true;
             }
             previous = Some(staged.copies.parts.first.attempt);
@@ -267,7 +300,7 @@ impl Intake {
     async fn abandon_if_taken(&self, table: TableId, batch: &BatchId) -> bool {
         let is_taken = !matches!(self.0.ledger.find(table, batch).await, Ok(None));
         if is_taken {
-            self.0.sql_producer.abandon(table, &batch.producer);
+            self.0.sql_producer.abandon(table, batch.writer());
         }
         is_taken
     }

@@ -106,15 +106,15 @@ impl PendingRows {
         Ok(has_restaged || has_staged)
     }
 
-    /// Stages the buffered rows of every lifetime.
+    /// Stages the buffered rows of every lineage.
     pub(super) async fn stage_buffers(
         &mut self,
         copied: Option<CopiedRows>,
         front: &Front,
     ) -> Result<()> {
         let mut staging = Vec::new();
-        while let Some((&lifetime, _)) = self.buffers.first_key_value() {
-            staging.push(self.take_batch(lifetime, copied, front).await?);
+        while let Some(lineage) = self.buffers.keys().next().cloned() {
+            staging.push(self.take_batch(lineage, copied, front).await?);
         }
         let staged: Vec<_> = stream::iter(staging).buffered(BATCHES_AT_ONCE).try_collect().await?;
         self.staged.extend(staged);

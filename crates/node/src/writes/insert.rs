@@ -13,7 +13,7 @@ use tallyfold_model::{ColumnDefault, Result, Right, Snapshot, Table, TableId};
 use tallyfold_query::QueryRequest;
 use tallyfold_sql::{batch_bytes, table_to_write};
 
-use super::{Buffer, Lifetime, PendingRows, Reads, Writes, statement::Writer};
+use super::{Buffer, Lineage, PendingRows, Reads, Writes, statement::Writer};
 use crate::{Caller, Front, activity::Listing, ask::before};
 
 /// So many batches of one statement are copied at once, while the next is being read.
@@ -84,15 +84,15 @@ impl Front {
         &self,
         writes: &mut Writes,
         table: &Arc<Table>,
-        rows: impl Stream<Item = Result<(Lifetime, RecordBatch)>>,
+        rows: impl Stream<Item = Result<(Lineage, RecordBatch)>>,
         request: &QueryRequest,
     ) -> Result<u64> {
         let mut batches = writes.batches();
         let catalog = writes.steps.applied_to(self.ledger.catalog())?;
         let copied = writes.reads.get(&table.id).and_then(Reads::copied);
         let pending = writes.pending_rows(table)?;
-        let slices = rows.map_ok(|(lifetime, rows)| {
-            slices_of(rows, table, None).map_ok(move |it| (lifetime, it))
+        let slices = rows.map_ok(|(lineage, rows)| {
+            slices_of(rows, table, None).map_ok(move |it| (lineage.clone(), it))
         });
         let mut slices = pin!(slices.try_flatten().fuse());
         let mut staging = FuturesOrdered::new();
@@ -107,7 +107,7 @@ impl Front {
                 }
                 slice = slices.try_next(), if wants_rows => slice?,
             };
-            let due = if let Some((lifetime, slice)) = slice {
+            let due = if let Some((lineage, slice)) = slice {
                 let (owned, catalog) = (table.clone(), catalog.clone());
                 let bytes = batch_bytes(&slice);
                 let CheckEvaluator(test) = self.checks.clone();
@@ -118,20 +118,19 @@ impl Front {
                 let checked = self.host.bulk_of(bytes, check).await?;
                 count += checked.num_rows();
                 pending.bytes += batch_bytes(&checked);
-                let buffer = pending.buffers.entry(lifetime).or_default();
+                let buffer = pending.buffers.entry(lineage.clone()).or_default();
                 buffer.push(checked, &table.spec, &self.intake)?;
-                // Updated rows are in hand anyway, and all their lifetimes are staged together below.
-                let is_due =
-                    buffer.is_full() || buffer.is_over_budget() && lifetime == Lifetime::OfNewBatch;
-                Vec::from_iter(is_due.then_some(lifetime))
+                // Updated rows are in hand anyway, and all their lineages are staged together below.
+                let is_due = buffer.is_full() || buffer.is_over_budget() && !lineage.is_inherited();
+                Vec::from_iter(is_due.then_some(lineage))
             } else {
                 let large = pending.buffers.iter().filter(|(_, it)| it.bytes() > IDLE_BUFFER_BYTES);
-                large.map(|(&lifetime, _)| lifetime).collect()
+                large.map(|(lineage, _)| lineage.clone()).collect()
             };
-            for lifetime in due {
-                batches.add(lifetime)?;
+            for lineage in due {
+                batches.add(&lineage)?;
                 let batch =
-                    before(request.deadline(), pending.take_batch(lifetime, copied, self)).await?;
+                    before(request.deadline(), pending.take_batch(lineage, copied, self)).await?;
                 staging.push_back(before(request.deadline(), batch));
             }
         }
@@ -141,7 +140,7 @@ impl Front {
         Ok(count as u64)
     }
 
-    /// Ends a statement. The buffers of its many lifetimes must not keep the budget of all transactions.
+    /// Ends a statement. The buffers of its many lineages must not keep the budget of all transactions.
     pub(super) async fn shrink_buffers(
         &self,
         writes: &mut Writes,
@@ -165,7 +164,7 @@ impl Front {
         let (mut batches, copied) =
             (writes.batches(), writes.reads.get(&table).and_then(Reads::copied));
         let Some(pending) = writes.rows.get_mut(&table) else { return Ok(()) };
-        pending.buffers.keys().try_for_each(|&lifetime| batches.add(lifetime))?;
+        pending.buffers.keys().try_for_each(|lineage| batches.add(lineage))?;
         before(request.deadline(), Box::pin(pending.stage_buffers(copied, self))).await
     }
 }

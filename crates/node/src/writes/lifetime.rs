@@ -1,6 +1,7 @@
 //! An updated row expires when it would have, unless its time is changed.
 //!
-//! Without a key, a row lives as long as its batch, and an update moves it to a new one. So the new rows
+//! Without a key, a row lives as long as its batch, and an update moves it to a new one. Rows whose
+//! [origins](super::origins) are traced take the last times of their batches. The others
 //! are sorted by the step of the retention in which their old batches end, and each step gets batches of
 //! its own, whose times are widened to its last. The ledger knows what the batches of each step span, which
 //! places most rows. A query cannot tell which batch one of the others is from, but it can leave out the
@@ -108,16 +109,16 @@ impl OldRows<'_> {
 }
 
 impl Writer<'_> {
-    /// The new forms of some rows, by their lifetimes. The old forms must not have been removed yet.
-    pub(super) async fn by_lifetime(
+    /// The lifetime of each of some rows in its new form, given those of the old forms that are known.
+    pub(super) async fn lifetimes(
         &mut self,
         old: &RecordBatch,
         new: &RecordBatch,
-    ) -> Result<Vec<(Lifetime, RecordBatch)>> {
+        known: &[Option<Lifetime>],
+    ) -> Result<Vec<Lifetime>> {
         let spec = &self.table.spec;
-        let Some(time) = spec.time_column else {
-            return Ok(vec![(Lifetime::OfNewBatch, new.clone())]);
-        };
+        let mut lifetimes = vec![Lifetime::OfNewBatch; old.num_rows()];
+        let Some(time) = spec.time_column else { return Ok(lifetimes) };
         let (times, new_times) = (times_in(old, time)?, times_in(new, time)?);
         // That holds without a retention too, since the table may get one.
         let goes_with_batch = !spec.expires_by_row();
@@ -125,14 +126,7 @@ impl Writer<'_> {
             times[row] == new_times[row] && (goes_with_batch || times[row].is_none())
         };
         let mut unknown = Vec::from_iter((0..old.num_rows()).filter(is_kept));
-        let mut lifetimes = vec![Lifetime::OfNewBatch; old.num_rows()];
-        if self.had_own_rows && !unknown.is_empty() {
-            let (mut own, hashes) = (self.own_lifetimes().await?, row_hashes(old.columns())?);
-            unknown.retain(|&row| {
-                let lifetime = own.get_mut(&hashes[row]).and_then(Vec::pop);
-                lifetime.inspect(|&it| lifetimes[row] = it).is_none()
-            });
-        }
+        unknown.retain(|&row| known[row].inspect(|&it| lifetimes[row] = it).is_none());
         if !unknown.is_empty() {
             let width = self.front.gateway.committed_width(self.table);
             let hashes = row_hashes(&old.columns()[..width])?;
@@ -144,22 +138,6 @@ impl Writer<'_> {
             }
             if let Some(late_rows) = old.late_rows {
                 self.late_rows = late_rows;
-            }
-        }
-        let mut groups = BTreeMap::<_, Vec<_>>::new();
-        lifetimes
-            .into_iter()
-            .zip(0..)
-            .for_each(|(it, row)| groups.entry(it).or_default().push(row));
-        groups.into_iter().map(|(lifetime, rows)| Ok((lifetime, rows_at(new, &rows)?))).collect()
-    }
-
-    /// The lifetime of each copy of each row that the transaction has added, by the row's hash.
-    async fn own_lifetimes(&self) -> Result<HashMap<u128, Vec<Lifetime>>> {
-        let mut lifetimes = HashMap::<_, Vec<_>>::new();
-        for (lifetime, rows) in self.writes.pieces_of(self.table, &self.front.intake).await? {
-            for hash in row_hashes(rows.columns())? {
-                lifetimes.entry(hash).or_default().push(lifetime);
             }
         }
         Ok(lifetimes)
@@ -184,7 +162,7 @@ impl Writer<'_> {
         let step_of = |time| RetentionWatermark::under(time, retention.unwrap_or(Duration::MAX));
         let own_steps = BTreeSet::from_iter(timed.iter().map(|&row| old.times[row].map(step_of)));
         let cohorts = self.cohorts();
-        let batches = self.writes.batches().with_lifetimes
+        let batches = self.writes.batches().with_lineages
             + old.meeting(&timed, &cohorts).len().min(timed.len());
         let are_too_many = batches > MOST_BATCHES_WITHOUT_RETENTION
             && own_steps.len() > MOST_STEPS_WITHOUT_RETENTION;
@@ -338,7 +316,7 @@ fn times_in(rows: &RecordBatch, column: usize) -> Result<Vec<Option<i64>>> {
     Ok(times.as_primitive::<TimestampMicrosecondType>().iter().collect())
 }
 
-fn rows_at(rows: &RecordBatch, positions: &[usize]) -> Result<RecordBatch> {
+pub(super) fn rows_at(rows: &RecordBatch, positions: &[usize]) -> Result<RecordBatch> {
     let positions = UInt32Array::from_iter_values(positions.iter().map(|&row| row as u32));
     take_record_batch(rows, &positions).map_err(too_large)
 }

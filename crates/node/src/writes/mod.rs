@@ -21,6 +21,7 @@ mod key_states;
 mod keyed;
 mod late_rows;
 mod lifetime;
+mod origins;
 mod own_rows;
 mod reads;
 mod removal;
@@ -49,14 +50,15 @@ use tokio::time::Instant;
 pub(crate) use self::own_rows::RowsSoFar;
 pub use self::{append::Append, insert::CopyIn};
 use self::{
-    buffer::Buffer, lifetime::Lifetime, reads::Reads, reserved::ReservedTable, statement::Writer,
+    buffer::Buffer, lifetime::Lifetime, origins::Lineage, reads::Reads, reserved::ReservedTable,
+    statement::Writer,
 };
 use crate::{Front, ask::before};
 
 /// The commit names each batch, and other commits wait while it is replicated.
 const MOST_BATCHES: usize = 4096;
-/// Those of updated rows that keep their lifetimes may be small, since all lifetimes share the buffers' memory.
-const MOST_BATCHES_WITH_LIFETIMES: usize = 1 << 16;
+/// Those of updated rows that keep their lineages may be small, since all lineages share the buffers' memory.
+const MOST_BATCHES_WITH_LINEAGES: usize = 1 << 16;
 
 /// All that an open transaction has done. A clone shares the rows, and so serves as a savepoint.
 #[derive(Clone, Default)]
@@ -82,7 +84,7 @@ struct PendingRows {
     table: Arc<Table>,
     reserved: Option<Arc<ReservedTable>>,
     /// None of them is empty.
-    buffers: BTreeMap<Lifetime, Buffer>,
+    buffers: BTreeMap<Lineage, Buffer>,
     staged: Vec<Arc<StagedBatch>>,
     /// What all of them would take in memory.
     bytes: usize,
@@ -151,11 +153,15 @@ impl Writes {
         self.reads.values().filter_map(Reads::write_set).collect()
     }
 
-    /// Those that it has staged. Its commit adds a small one for each table and lifetime.
+    /// Those that it has staged. Its commit adds a small one for each table and lineage.
     fn batches(&self) -> BatchCount {
-        let staged = || self.rows.values().flat_map(|rows| &rows.staged);
-        let with_lifetimes = staged().filter(|it| it.lasts_until().is_some()).count();
-        BatchCount { plain: staged().count() - with_lifetimes, with_lifetimes }
+        let staged = || {
+            self.rows
+                .values()
+                .flat_map(|rows| rows.staged.iter().map(|it| Lineage::of(it, &rows.table)))
+        };
+        let with_lineages = staged().filter(Lineage::is_inherited).count();
+        BatchCount { plain: staged().count() - with_lineages, with_lineages }
     }
 }
 
@@ -279,18 +285,18 @@ impl Front {
 /// How many batches a transaction has staged, of either kind.
 struct BatchCount {
     plain: usize,
-    with_lifetimes: usize,
+    with_lineages: usize,
 }
 
 impl BatchCount {
     /// Counts one more, and fails if that is too many.
-    fn add(&mut self, lifetime: Lifetime) -> Result<()> {
-        let (count, most, kind) = match lifetime.last_time() {
-            None => (&mut self.plain, MOST_BATCHES, "up to 8 MiB each"),
-            Some(_) => (
-                &mut self.with_lifetimes,
-                MOST_BATCHES_WITH_LIFETIMES,
-                "updated rows that expire together",
+    fn add(&mut self, lineage: &Lineage) -> Result<()> {
+        let (count, most, kind) = match lineage.is_inherited() {
+            false => (&mut self.plain, MOST_BATCHES, "up to 8 MiB each"),
+            true => (
+                &mut self.with_lineages,
+                MOST_BATCHES_WITH_LINEAGES,
+                "updated rows that expire or are retracted together",
             ),
         };
         *count += 1;
@@ -314,10 +320,10 @@ impl PendingRows {
         Ok(())
     }
 
-    /// Takes the buffered rows of one lifetime, and gives the work of staging them.
+    /// Takes the buffered rows of one lineage, and gives the work of staging them.
     async fn take_batch(
         &mut self,
-        lifetime: Lifetime,
+        lineage: Lineage,
         copied: Option<CopiedRows>,
         front: &Front,
     ) -> Result<impl Future<Output = Result<Arc<StagedBatch>>> + Send + use<>> {
@@ -325,12 +331,13 @@ impl PendingRows {
             return Err(Provenance::overtaken_by_erasure());
         }
         self.reserve_id(front).await?;
-        let buffer = self.buffers.remove(&lifetime).unwrap_or_default();
+        let buffer = self.buffers.remove(&lineage).unwrap_or_default();
         let table = self.table.clone();
         let intake = front.intake.clone();
         Ok(async move {
             let rows = buffer.rows(&table.spec)?;
-            let provenance = Provenance { lasts_until: lifetime.last_time(), copied };
+            let Lineage { lifetime, origin } = lineage;
+            let provenance = Provenance { origin, lasts_until: lifetime.last_time(), copied };
             intake.stage_updated(&table, rows, provenance).await.map(Arc::new)
         })
     }

@@ -13,7 +13,7 @@ use tallyfold_ledger::{Ledger, Step};
 use tallyfold_model::{Code, Error, Result, Span, Table, TableId, TimeSpan};
 use tallyfold_query::OwnRows;
 
-use super::{Lifetime, PendingRows, Writes, buffer::joined, overtaken_by_expiry};
+use super::{Lineage, PendingRows, Writes, buffer::joined, overtaken_by_expiry};
 use crate::Front;
 
 /// So many are read into memory, and sent whole to the sandbox that plans the statement.
@@ -81,12 +81,12 @@ impl Writes {
         joined(&table.spec, self.pieces_of(table, intake).await?.iter().map(|(_, rows)| rows))
     }
 
-    /// The same in pieces, each with its lifetime.
+    /// The same in pieces, each with its lineage.
     pub(super) async fn pieces_of(
         &self,
         table: &Table,
         intake: &Intake,
-    ) -> Result<Vec<(Lifetime, RecordBatch)>> {
+    ) -> Result<Vec<(Lineage, RecordBatch)>> {
         match self.rows.get(&table.id) {
             Some(pending) => pending.read(table, intake).await,
             None => Ok(Vec::new()),
@@ -102,7 +102,7 @@ impl Writes {
 
 impl PendingRows {
     /// All of them, in order, with the columns that the table has by now.
-    async fn read(&self, table: &Table, intake: &Intake) -> Result<Vec<(Lifetime, RecordBatch)>> {
+    async fn read(&self, table: &Table, intake: &Intake) -> Result<Vec<(Lineage, RecordBatch)>> {
         if self.bytes > MOST_READ_BYTES {
             let message = format!(
                 "this statement can hold {} MiB of the rows that its transaction has added to {:?}; commit first",
@@ -124,12 +124,12 @@ impl PendingRows {
         nth: usize,
         table: &Table,
         intake: &Intake,
-    ) -> Result<Option<(Lifetime, RecordBatch)>> {
+    ) -> Result<Option<(Lineage, RecordBatch)>> {
         if let Some(staged) = self.staged.get(nth) {
             let rows = table.spec.padded(&intake.staged_rows(staged).await?)?;
-            return Ok(Some((Lifetime::of(staged, table), rows)));
+            return Ok(Some((Lineage::of(staged, table), rows)));
         }
         let buffer = self.buffers.iter().nth(nth - self.staged.len());
-        buffer.map(|(&lifetime, buffer)| Ok((lifetime, buffer.rows(&table.spec)?))).transpose()
+        buffer.map(|(lineage, buffer)| Ok((lineage.clone(), buffer.rows(&table.spec)?))).transpose()
     }
 }

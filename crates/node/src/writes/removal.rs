@@ -12,7 +12,7 @@ use tallyfold_query::predicate_among;
 use tallyfold_sql::{RowSet, Verb, Write, row_hashes};
 
 use super::{
-    Lifetime,
+    Lineage,
     buffer::joined,
     held::{columns_at, rows_where},
     reads::times_of,
@@ -39,8 +39,8 @@ impl Writer<'_> {
         let mut added = Vec::new();
         for pair in &pairs {
             match pair {
-                [Some(old), Some(new)] => added.extend(self.by_lifetime(old, new).await?),
-                [_, new] => added.extend(new.clone().map(|rows| (Lifetime::OfNewBatch, rows))),
+                [Some(old), Some(new)] => added.extend(self.by_lineage(old, new).await?),
+                [_, new] => added.extend(new.clone().map(|rows| (Lineage::INSERTED, rows))),
             }
         }
         if self.had_own_rows {
@@ -142,10 +142,10 @@ impl Writer<'_> {
         }
         let removed = RowSet::new(&columns_at(rows, columns))?;
         let (mut kept, mut has_lost_rows) = (Vec::new(), false);
-        for (lifetime, own) in self.writes.pieces_of(self.table, &self.front.intake).await? {
+        for (lineage, own) in self.writes.pieces_of(self.table, &self.front.intake).await? {
             let found = removed.positions(&columns_at(&own, columns))?;
             has_lost_rows |= found.iter().any(Option::is_some);
-            kept.push((lifetime, rows_where(&own, |row| found[row].is_none())?));
+            kept.push((lineage, rows_where(&own, |row| found[row].is_none())?));
         }
         if has_lost_rows {
             self.writes.forget_rows(self.table.id);

@@ -19,11 +19,12 @@ use tallyfold_sql::{
 };
 
 use super::{
-    Lifetime, Writes,
+    Lineage, Writes,
     held::{HeldRows, columns_at, rows_where, with_defaults},
     insert::slices_of,
     key_states::KeyStates,
     late_rows::LateRows,
+    origins::Trace,
 };
 use crate::Front;
 
@@ -54,6 +55,7 @@ pub(super) struct Writer<'a> {
     pub upserted: KeyStates,
     /// What it has read so far to find the lifetimes of its rows.
     pub late_rows: LateRows,
+    pub trace: Trace,
     count: u64,
     returned: HeldRows,
 }
@@ -85,6 +87,7 @@ impl<'a> Writer<'a> {
             is_removed_by_where: false,
             upserted,
             late_rows: LateRows::default(),
+            trace: Trace::default(),
             count: 0,
             returned,
         }
@@ -191,7 +194,7 @@ impl<'a> Writer<'a> {
                 .buffer_rows(
                     self.writes,
                     table,
-                    rows.map_ok(|it| (Lifetime::OfNewBatch, it)).boxed(),
+                    rows.map_ok(|it| (Lineage::INSERTED, it)).boxed(),
                     &self.request,
                 )
                 .await?;
@@ -264,10 +267,10 @@ impl<'a> Writer<'a> {
     }
 
     pub async fn add(&mut self, rows: &RecordBatch) -> Result<()> {
-        self.add_pieces(vec![(Lifetime::OfNewBatch, rows.clone())]).await
+        self.add_pieces(vec![(Lineage::INSERTED, rows.clone())]).await
     }
 
-    pub async fn add_pieces(&mut self, mut pieces: Vec<(Lifetime, RecordBatch)>) -> Result<()> {
+    pub async fn add_pieces(&mut self, mut pieces: Vec<(Lineage, RecordBatch)>) -> Result<()> {
         pieces.retain(|(_, rows)| rows.num_rows() > 0);
         if !pieces.is_empty() {
             let rows = stream::iter(pieces).map(Ok);

@@ -32,7 +32,10 @@ pub const STORIES: &[(&str, Story)] = &[
     ("too_many_deletions_are_refused_for_certain", || too_many().boxed_local()),
     ("a_fetch_after_a_delete_does_not_write_out_added_columns", || added_columns().boxed_local()),
     ("a_refusal_is_certain_while_other_requests_are_resent", || beside_resends().boxed_local()),
-    ("only_a_batch_that_an_update_has_taken_from_stays", || updated_batches().boxed_local()),
+    ("a_retraction_takes_the_updated_rows_of_its_batch", || updated_batches().boxed_local()),
+    ("equal_rows_of_two_batches_are_retracted_apart", || equal_rows().boxed_local()),
+    ("a_row_is_retracted_wherever_its_time_has_been_moved", || moved_times().boxed_local()),
+    ("a_batch_stays_whose_rows_an_update_may_have_mixed", || untraced_rows().boxed_local()),
     ("no_updated_row_outlasts_a_retraction_beside_it", || racing_updates().boxed_local()),
 ];
 
@@ -409,20 +412,58 @@ async fn retract(cluster: &Cluster, seq: u64) -> Option<Code> {
 
 async fn updated_batches() -> Result<()> {
     let cluster = with_rows("1,1\n2,2").await?;
-    for seq in 1..=2 {
-        cluster.save("t", "p", seq, &format!("k,n\n3,{seq}0")).await?;
+    for seq in 1..=3 {
+        cluster.save("t", "p", seq, &format!("k,n\n1,{seq}1\n2,{seq}2\n3,{seq}3")).await?;
     }
+    cluster.ask("DELETE FROM t WHERE k = 3", None).await?;
+    cluster.ask("UPDATE t SET n = n + 100 WHERE k = 1", None).await?;
+    ensure!(retract(&cluster, 0).await.is_none());
+    expect(&cluster, json!([12, 22, 32, 111, 121, 131])).await?;
+    let update = "UPDATE t SET n = n + 100 WHERE k = 1";
+    let statements = ["INSERT INTO t VALUES (1, 0)", update, update];
+    Open::with(&cluster, &statements).await?.commit().await?;
+    // The old rows have been erased by now, and the batches sealed.
+    sleep(Duration::from_secs(400)).await;
+    ensure!(retract(&cluster, 1).await.is_none());
+    expect(&cluster, json!([22, 32, 200, 321, 331])).await?;
+    cluster.ask("ALTER TABLE t ALTER n TYPE BIGINT", None).await?;
+    ensure!(retract(&cluster, 2).await.is_none());
+    expect(&cluster, json!([32, 200, 331])).await
+}
+
+async fn equal_rows() -> Result<()> {
+    let cluster = with_rows("1,1").await?;
+    cluster.save("t", "p", 1, &format!("k,n\n{}", "1,1\n".repeat(5000))).await?;
+    cluster.save("t", "q", 0, "k,n\n1,1\n1,1").await?;
+    cluster.ask("UPDATE t SET n = 2", None).await?;
+    ensure!(retract(&cluster, 1).await.is_none());
+    expect(&cluster, json!([2, 2, 2])).await?;
+    cluster.ask("UPDATE t SET n = 3", None).await?;
+    ensure!(retract(&cluster, 0).await.is_none());
+    expect(&cluster, json!([3, 3])).await
+}
+
+async fn moved_times() -> Result<()> {
+    let cluster = Cluster::start(&SMALL).await;
+    cluster.ask("CREATE TABLE t (day DATE, n INT) WITH (time_column = 'day')", None).await?;
+    cluster.save("t", "p", 0, "day,n\n2026-01-01,1").await?;
+    cluster.save("t", "p", 1, "day,n\n2026-02-01,2").await?;
+    for day in ["'2026-02-01'", "NULL", "'2026-03-01'", "'2026-04-01'"] {
+        cluster.ask(&format!("UPDATE t SET day = {day}"), None).await?;
+    }
+    ensure!(retract(&cluster, 0).await.is_none());
+    expect(&cluster, json!([2])).await
+}
+
+async fn untraced_rows() -> Result<()> {
+    let cluster = with_rows(&"1,1\n".repeat((1 << 20) + 1)).await?;
+    cluster.save("t", "p", 1, "k,n\n2,2").await?;
+    cluster.ask("UPDATE t SET n = 3 WHERE k = 2", None).await?;
     cluster.ask("UPDATE t SET n = 5 WHERE k = 1", None).await?;
-    cluster.save("t", "p", 3, "k,n\n4,4\n6,6").await?;
-    cluster.ask("DELETE FROM t WHERE k = 4", None).await?;
-    // First while the old row is only hidden, and then once it has been erased.
-    for (seconds, untouched) in [(0, 1), (400, 2)] {
-        sleep(Duration::from_secs(seconds)).await;
-        ensure!(retract(&cluster, 0).await == Some(Code::Conflict));
-        ensure!(retract(&cluster, untouched).await.is_none());
-    }
-    ensure!(retract(&cluster, 3).await.is_none());
-    expect(&cluster, json!([2, 5])).await
+    ensure!(retract(&cluster, 0).await == Some(Code::Conflict));
+    ensure!(retract(&cluster, 1).await.is_none());
+    ensure!(cluster.ask("SELECT min(n) FROM t", None).await?.rows == [[5]]);
+    Ok(())
 }
 
 async fn racing_updates() -> Result<()> {
@@ -435,7 +476,7 @@ async fn racing_updates() -> Result<()> {
         let (updated, refusal) = tokio::join!(cluster.ask(&update, None), retracting);
         updated?;
         let left = cluster.ask(&format!("SELECT count(*) FROM t WHERE k = {seq}"), None).await?;
-        ensure!(left.rows == [[u8::from(refusal.is_some())]], "{seq}: {refusal:?}");
+        ensure!(left.rows == [[0]] && refusal.is_none(), "{seq}: {refusal:?}");
     }
     Ok(())
 }

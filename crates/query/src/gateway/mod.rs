@@ -10,6 +10,7 @@ mod directory;
 mod execute;
 mod explain;
 mod gathering;
+mod holders;
 mod joins;
 mod later_folds;
 mod lookups;

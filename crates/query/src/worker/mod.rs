@@ -14,6 +14,7 @@ mod export_removals;
 mod focus;
 mod folder;
 mod folds;
+mod holders;
 mod margin;
 mod memo;
 mod memos;
@@ -165,6 +166,8 @@ impl Worker {
             opener.clone().open_rows(request).map(move |page| line.note(page))
         });
         serve_scheduled(&net, &host, move |request| reader.clone().next_rows(request));
+        let finder = worker.clone();
+        serve_scheduled(&net, &host, move |request| finder.clone().find_holders(request));
         net.serve_with(worker.clone(), |worker, _, probe| {
             std::future::ready(Ok(worker.pulse(probe)))
         });

@@ -62,15 +62,8 @@ impl Rows<'_> {
 
     /// Where the batches of a request lie, oldest first.
     pub fn stops(&self, request: &mut Request) -> Result<Vec<Stop>> {
-        let Selected { segments, mut logged, passed_over } =
-            self.shard.select(&mut request.selection)?;
-        for (batch, place) in passed_over {
-            logged.extend(request.narrowed(&batch, &place)?.map(|batch| (batch, place)));
-        }
-        let logged = logged.into_iter().map(|(batch, place)| Stop::Logged(batch, place));
-        let mut stops = Vec::from_iter(segments.into_iter().map(Stop::Segment).chain(logged));
-        stops.sort_by_key(|stop| stop.span().through);
-        Ok(stops)
+        let selected = self.shard.select(&mut request.selection)?;
+        stops_of(request, selected)
     }
 
     /// Visits the tiles of a span that may have rows of some times, deleted ones among them.
@@ -92,6 +85,18 @@ impl Rows<'_> {
         }
         Ok(())
     }
+}
+
+/// Where the batches lie that were selected for a request, oldest first.
+pub fn stops_of(request: &Request, selected: Selected) -> Result<Vec<Stop>> {
+    let Selected { segments, mut logged, passed_over } = selected;
+    for (batch, place) in passed_over {
+        logged.extend(request.narrowed(&batch, &place)?.map(|batch| (batch, place)));
+    }
+    let logged = logged.into_iter().map(|(batch, place)| Stop::Logged(batch, place));
+    let mut stops = Vec::from_iter(segments.into_iter().map(Stop::Segment).chain(logged));
+    stops.sort_by_key(|stop| stop.span().through);
+    Ok(stops)
 }
 
 pub fn each_block(

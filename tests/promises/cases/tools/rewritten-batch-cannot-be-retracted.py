@@ -1,4 +1,5 @@
-"""P28: a batch whose rows an ALTER TABLE has rewritten is not said to be retracted, also after a restore. Later batches can be."""
+"""P28: a batch whose rows an ALTER TABLE has rewritten loses them all when it is retracted or replaced, also after a restore.
+With a key that is refused instead, since the rows that it had superseded lack the new values. Later batches can be retracted."""
 import itertools
 
 from _tools import tool
@@ -14,20 +15,23 @@ def _():
         for nth, (change, key) in tables:
             c.sql(f"CREATE TABLE t{nth} (meter INT {key}, wh INT)")
             c.save(f"t{nth}", "p", 1, "meter,wh\n1,1\n")
+            for seq in (4, 5, 6):
+                c.save(f"t{nth}", "p", seq, f"meter,wh\n{seq},{10 ** seq}\n")
             c.sql(f"ALTER TABLE t{nth} {change}")
             c.save(f"t{nth}", "p", 2, "meter,wh\n2,20\n")
             c.save(f"t{nth}", "p", 3, "meter,wh\n3,300\n")
             c.sql(f"ALTER TABLE t{nth} ADD note TEXT")
 
-        def check(later, due):
-            for nth, what in tables:
+        def check(retracted, replaced, later, keyed_sum, plain_sum):
+            for nth, (change, key) in tables:
                 batches = f"/v1/tables/t{nth}/batches/p"
-                seen = [c.call("DELETE", f"{batches}/1")[0], c.call("PUT", f"{batches}/9?replaces=p/1", "meter,wh\n9,9\n", content_type="text/csv")[0],
+                seen = [c.call("DELETE", f"{batches}/{retracted}")[0],
+                        c.call("PUT", f"{batches}/1{replaced}?replaces=p/{replaced}", "meter,wh\n9,9\n", content_type="text/csv")[0],
                         c.call("DELETE", f"{batches}/{later}")[0], c.rows(f"SELECT sum(wh)::INT FROM t{nth}")[0][0]]
-                demand(seen == [409, 409, 200, due], f"{seen} after {what}")
+                demand(seen == ([409, 409, 200, keyed_sum] if key else [200, 200, 200, plain_sum]), f"{seen} after {change} {key}")
 
-        check(2, 301)
+        check(1, 4, 2, 1_110_301, 1_100_309)
         demand(tool(c, "backup", "--to", c.folder / "copy")[0] == 0, "the backup failed")
         c.sql("DROP TABLE " + ", ".join(f"t{nth}" for nth, _ in tables))
         demand(tool(c, "restore", "--from", c.folder / "copy")[0] == 0, "the restore failed")
-        check(3, 1)
+        check(5, 6, 3, 1_110_001, 18)

@@ -61,6 +61,7 @@ impl State {
     }
 
     /// Whether these parts of a batch are sure to count still, it has gained no other, and no lock keeps it.
+    /// Without a key, the first is the whole batch, and the others are those to which its rows have moved.
     fn may_retract(&self, parts: &[Retraction], records: &impl Records) -> Result<bool> {
         let Some(first) = parts.first() else { return Ok(false) };
         let (table, batch) = (first.shard.table, &first.tombstone.batch);
@@ -69,32 +70,46 @@ impl State {
                 && !self.locks.exclude(&WriteSet::during(table, tombstone.times), None)
                 && !self.is_being_folded(table, tombstone.times)
                 && self.removals.last_truncation(table) <= tombstone.saved_at
-                && !self.is_fixed_by_alter(table, tombstone.saved_at)
-                && !self.may_have_moved_rows(table, tombstone)
+                // Until a tombstone is recorded, it has the snapshot through which its sender has searched.
+&& self.next_moves(table, tombstone.snapshot, tombstone.times).is_none()
         };
         let is_other = |entry: &Entry| parts.iter().all(|it| it.tombstone.attempt != entry.attempt);
         let is_keyed = self.definitions.table(table).is_some_and(|it| it.is_keyed());
-        Ok(parts.iter().all(counts)
+        for moved in parts.iter().map(|it| &it.tombstone.batch).filter(|it| *it != batch) {
+            if self.is_retracted(table, moved, records)? {
+                return Ok(false);
+            }
+        }
+        let are_free = parts.iter().all(counts) && !self.is_fixed_by_alter(table, parts);
+        Ok(are_free
             && !self.is_retracted(table, batch, records)?
             && !(is_keyed && self.find_open_where(table, batch, is_other, records)?.is_some()))
     }
 
     /// Whether an `ALTER TABLE` has moved a batch's rows, so that a tombstone would not remove them, or has
     /// forbidden rows that a tombstone might bring back.
-    pub(crate) fn is_fixed_by_alter(&self, table: TableId, saved_at: Snapshot) -> bool {
-        self.definitions.table(table).is_some_and(|it| it.was_rewritten_since(saved_at))
-            || Some(saved_at) <= self.retractions_barred(table)
+    pub(crate) fn is_fixed_by_alter(&self, id: TableId, parts: &[Retraction]) -> bool {
+        let Some(table) = self.definitions.table(id) else { return false };
+        let has_moved_rows = !table.is_keyed() && parts.len() > 1;
+        parts.iter().map(|it| it.tombstone.saved_at).any(|saved_at| {
+            !has_moved_rows && table.was_rewritten_since(saved_at)
+                || Some(saved_at) <= self.retractions_barred(id)
+        })
     }
 
     pub(crate) fn retractions_barred(&self, table: TableId) -> Option<Snapshot> {
         self.extension.retractions_barred.get(&table).copied()
     }
 
-    /// Whether an update may have moved rows out of a batch since it was last known to be whole. Until its
-    /// tombstone is recorded, that has the snapshot at which it was.
-    pub(crate) fn may_have_moved_rows(&self, table: TableId, batch: &Tombstone) -> bool {
-        let moves = self.extension.moves.get(&table);
-        moves.is_some_and(|it| it.since(batch.snapshot, batch.times).next().is_some())
+    /// The first snapshots after one in which updates may have moved rows of some times out of their batches.
+    pub(crate) fn next_moves(
+        &self,
+        table: TableId,
+        after: Snapshot,
+        times: Option<TimeSpan>,
+    ) -> Option<Span> {
+        let first = self.extension.moves.get(&table)?.since(after, times).next()?;
+        Some(Span { after: first.first_removed.previous().max(after), through: first.last_removed })
     }
 
     pub(super) fn note_moved_rows(&mut self, at: Snapshot, table: TableId, times: TimeSpan) {

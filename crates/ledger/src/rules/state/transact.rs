@@ -207,7 +207,11 @@ impl State {
                     id, name, predicate, are_all, through, ..
                 }) => {
                     let id = self.definitions.require_visible(TableId(resolve(id.0)), &name)?.id;
-                    let truncates = are_all && !self.has_batches_after(id, through);
+                    // A truncation would end the batches, whose moved rows can still be retracted.
+                    let moves =
+                        |it: &Step| matches!(it, Step::MoveRows { id: of, .. } if *of == id);
+                    let truncates =
+                        are_all && !self.has_batches_after(id, through) && !steps.iter().any(moves);
                     self.delete(at, id, (!truncates).then_some((predicate, through)))?;
                 }
                 Step::Truncate { id, name, .. } => {

@@ -1,0 +1,66 @@
+//! Finds out which batches hold certain rows, which an ordinary scan does not tell.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use arrow::{array::RecordBatch, datatypes::SchemaRef};
+use tallyfold_codec::Condition;
+use tallyfold_model::{Entry, Result};
+
+use crate::{
+    batch::Position,
+    blocks::rows_of,
+    masks::UnmaskedTile,
+    reader::{Scan, ShardReader},
+    resolver::{each_block, stops_of},
+};
+
+impl ShardReader {
+    /// The batches with sought rows, each with the numbers of those. `number` is shown the rows that count
+    /// and meet the conditions, and numbers the sought ones. The scan must have all the columns. It blocks.
+    pub fn batches_holding(
+        &self,
+        scan: Scan,
+        schema: &SchemaRef,
+        conditions: Vec<Condition>,
+        mut number: impl FnMut(&RecordBatch) -> Result<Vec<Option<u32>>>,
+    ) -> Result<Vec<(Entry, Vec<u32>)>> {
+        let (mut request, selected) =
+            self.select((self.through(), None), scan, schema, conditions)?;
+        request.names_batches = true;
+        let (request, mut holders) = (Arc::new(request), Vec::new());
+        for stop in stops_of(&request, selected)? {
+            let mut found = BTreeMap::<Position, Vec<u32>>::new();
+            each_block(&request, &stop, |block| {
+                let batches = block.batches.clone().unwrap_or_default();
+                for tile in UnmaskedTile::all_of(&request, block)? {
+                    let mut tile = tile.masked()?;
+                    while let Some(tile) = tile.as_mut().filter(|it| !it.is_finished()) {
+                        let slice = tile.next_slice(usize::MAX)?;
+                        let rows = match slice.rows() {
+                            0 => RecordBatch::new_empty(schema.clone()),
+                            _ => rows_of(&slice, request.columns.iter().copied(), schema)?,
+                        };
+                        for (number, at) in number(&rows)?.into_iter().zip(slice.batches()?) {
+                            if let Some(number) = number {
+                                let batch = batches[at as usize].0.position();
+                                found.entry(batch).or_default().push(number);
+                            }
+                        }
+                    }
+                }
+                Ok(())
+            })?;
+            if found.is_empty() {
+                continue;
+            }
+            for entry in request.shard.entries(stop.span())? {
+                let numbers = found.remove(&(entry.snapshot, entry.attempt));
+                holders.extend(numbers.map(|numbers| (entry.without_keys(), numbers)));
+            }
+            if !found.is_empty() {
+                return Err(request.shard.folder.overtaken());
+            }
+        }
+        Ok(holders)
+    }
+}
