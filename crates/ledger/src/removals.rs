@@ -268,7 +268,10 @@ impl TableRemovals {
             let Some(table) = view.head.state.definitions.table(self.table) else {
                 return Ok(amount);
             };
-            for loss in table.losses_in(partition).filter(|loss| loss.were_all_saved_by(at)) {
+            if !table.losses_in(partition).all(|loss| loss.were_all_saved_by(at)) {
+                return view.removed_amid_loss(table, shard, truncated, at);
+            }
+            for loss in table.losses_in(partition) {
                 // The truncation may have come between the listing of the loss and its record.
                 let both = match loss.touches(Span { after: truncated.previous(), through: at }) {
                     true => loss.removed_amount(table.watermark),

@@ -62,17 +62,6 @@ impl ShardStatus {
         self.histogram.rows_during(times) as f64 * share_counted
             + unknown * length(times.intersection(all)) / length(all)
     }
-
-    /// Takes off the batches of a snapshot that have been given up, even if that was later.
-    pub(crate) fn without_losses(mut self, table: &Table, at: Snapshot) -> Self {
-        for loss in table.losses_in(self.partition).filter(|loss| loss.were_all_saved_by(at)) {
-            let amount = loss.amount(table.watermark);
-            self.batches -= amount.batches;
-            self.rows -= amount.rows;
-            self.changed = self.changed.max(loss.snapshot.min(at));
-        }
-        self
-    }
 }
 
 /// Some batches of one shard.

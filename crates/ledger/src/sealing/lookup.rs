@@ -314,6 +314,11 @@ impl Node {
             let mut lacking = Vec::new();
             for status in view.head.state.shards.in_table(id) {
                 let shard = Shard { table: id, partition: status.partition };
+                let at = view.countable_for(
+                    &view.head.state.definitions.catalog.tables[&id],
+                    shard,
+                    at,
+                )?;
                 lacking.extend(view.epoch_to_recall(shard, at)?.map(|epoch| (shard, epoch)));
             }
             Ok((view.clone(), lacking))

@@ -120,10 +120,14 @@ impl View {
     pub fn shards(&self, table: TableId, at: Snapshot) -> Result<Vec<ShardStatus>> {
         let state = &self.head.state;
         let then = |now: &ShardStatus| {
-            let then = self.look_back(Shard { table, partition: now.partition }, now, at)?;
+            let (shard, described) = (
+                Shard { table, partition: now.partition },
+                &state.definitions.catalog.tables[&table],
+            );
+            let counted = self.countable_for(described, shard, at)?;
+            let then = self.look_back(shard, now, counted)?;
             let changed = then.changed.max(state.removals_changed(table, now.partition, at));
-            Ok(ShardStatus { changed, ..then }
-                .without_losses(&state.definitions.catalog.tables[&table], at))
+            self.without_losses(ShardStatus { changed, ..then }, described, counted)
         };
         let mut shards = state.statuses(table)?.map(then).collect::<Result<Vec<_>>>()?;
         shards.retain(|status| status.batches > 0);

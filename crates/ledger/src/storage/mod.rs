@@ -16,6 +16,7 @@ mod identities;
 mod index;
 pub mod keys;
 mod log;
+mod losses;
 mod lsm_index;
 #[cfg(test)]
 mod measure;

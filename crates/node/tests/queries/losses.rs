@@ -21,6 +21,8 @@ use crate::{
 pub const STORIES: &[(&str, Story)] = &[
     ("rotten_batches_are_listed_and_leave_every_summary", || rot().boxed_local()),
     ("wiped_replicas_lose_their_manifests_too", || wipe().boxed_local()),
+    ("a_loss_bars_no_look_back_at_other_times", || other_times().boxed_local()),
+    ("nor_does_the_loss_of_outlined_epochs", || outlined().boxed_local()),
     ("an_epoch_that_has_lost_only_its_manifest", || lost_manifest().boxed_local()),
     ("a_query_that_waited_names_what_was_given_up", || waiting_query().boxed_local()),
     ("retracted_batches_stay_retracted_when_they_are_given_up", || retracted().boxed_local()),
@@ -59,7 +61,11 @@ struct Scene {
 
 impl Scene {
     async fn start() -> Result<Self> {
-        let cluster = Cluster::start(&SEALING).await;
+        Self::on(&SEALING).await
+    }
+
+    async fn on(setup: &'static Setup) -> Result<Self> {
+        let cluster = Cluster::start(setup).await;
         cluster.ask("CREATE TABLE t (n INT) WITH (placement = 'scattered')", None).await?;
         cluster.ask(&format!("CREATE MATERIALIZED VIEW v AS {SUMS}"), None).await?;
         let layout = cluster.layout();
@@ -100,9 +106,13 @@ impl Scene {
     }
 
     async fn give_up_all(&self) -> Result<()> {
-        let (table, lost) = self.cluster.controller().lost("t").await?;
+        self.give_up_in("t").await
+    }
+
+    async fn give_up_in(&self, name: &str) -> Result<()> {
+        let (table, lost) = self.cluster.controller().lost(name).await?;
         let batches = lost.iter().map(|it| it.loss.counted_amount(table.watermark).batches).sum();
-        self.cluster.controller().give_up("t", batches).await?;
+        self.cluster.controller().give_up(name, batches).await?;
         catch_up().await;
         Ok(())
     }
@@ -392,5 +402,84 @@ async fn overtaken(truncates: bool) -> Result<()> {
         QueryRequest { on_unreachable: OnUnreachable::Partial, ..QueryRequest::new(SUMS) };
     let missing = scene.cluster.put(partial).await?.missing;
     ensure!(missing.len() == 1 && missing[0]["batches"] == held, "{held} are not {missing:?}");
+    Ok(())
+}
+
+/// Most of the snapshots had only some of the lost batches, which lie both in whole epochs and after those.
+async fn other_times() -> Result<()> {
+    let mut scene = Scene::start().await?;
+    let create = "CREATE TABLE u (day DATE) WITH (time_column = 'day', placement = 'scattered')";
+    scene.cluster.ask(create, None).await?;
+    let save = async |cluster: &Cluster, seq, day| {
+        cluster.save("u", "p", seq, &format!("day\n{day}")).await
+    };
+    for seq in 0..40 {
+        save(&scene.cluster, seq, "2026-03-01").await?;
+    }
+    sleep(Duration::from_secs(10)).await;
+    let disks = Vec::from_iter(
+        scene.replicas.iter().map(|it| scene.cluster.machines[it.0 as usize].image()),
+    );
+    let mut snapshots = Vec::new();
+    for seq in 40..140 {
+        snapshots.push(save(&scene.cluster, seq, "2026-01-01").await?.snapshot);
+        if seq % 3 == 0 {
+            scene.cluster.intake(0).retract("u", &BatchId { producer: "p".into(), seq }).await?;
+        }
+    }
+    sleep(Duration::from_secs(10)).await;
+    scene.replicas.iter().for_each(|&it| scene.cluster.kill(it));
+    for (&replica, mut disk) in scene.replicas.iter().zip(disks) {
+        let newer = scene.cluster.machines[replica.0 as usize].image().files;
+        disk.files.extend(newer.into_iter().filter(|(path, _)| path.starts_with("manifests/")));
+        scene.cluster.restart_from(replica, disk).await;
+    }
+    sleep(Duration::from_secs(10)).await;
+    scene.give_up_in("u").await?;
+
+    let of_march = scene.cluster.partitions_of("u").await?;
+    let of_march = of_march.values().filter(|&&it| it == scene.partition).count();
+    let march = "SELECT count(*) FROM u WHERE day >= '2026-03-01'";
+    for &then in &snapshots {
+        ensure!(scene.cluster.ask(march, Some(then)).await?.rows == [[40]]);
+    }
+    let all = scene.cluster.ask("SELECT count(*) FROM u", Some(snapshots[50])).await;
+    ensure!(all.is_err_and(|error| error.code == Code::Expired));
+
+    scene.replicas.iter().for_each(|&it| scene.cluster.kill(it));
+    let (as_of, on_unreachable) = (Some(snapshots[50]), OnUnreachable::Partial);
+    let reply = scene
+        .cluster
+        .put(QueryRequest { as_of, on_unreachable, ..QueryRequest::new(march) })
+        .await?;
+    ensure!(
+        reply.rows == [[40 - of_march]] && reply.missing[0]["batches"] == of_march,
+        "{reply:?}"
+    );
+    Ok(())
+}
+
+async fn outlined() -> Result<()> {
+    const OUTLINING: Setup = Setup {
+        tune: |it| {
+            (SEALING.tune)(it);
+            it.ledger.detailed_batches = 0;
+        },
+        ..SEALING
+    };
+    let mut scene = Scene::on(&OUTLINING).await?;
+    let create = "CREATE TABLE u (day DATE) WITH (time_column = 'day', placement = 'scattered')";
+    scene.cluster.ask(create, None).await?;
+    let mut snapshots = Vec::new();
+    for seq in 0..100 {
+        snapshots.push(scene.cluster.save("u", "p", seq, "day\n2026-01-01").await?.snapshot);
+    }
+    sleep(Duration::from_secs(20)).await;
+    scene.wipe_partition().await;
+    scene.give_up_in("u").await?;
+    for then in snapshots {
+        let march = "SELECT count(*) FROM u WHERE day >= '2026-03-01'";
+        ensure!(scene.cluster.ask(march, Some(then)).await?.rows == [[0]]);
+    }
     Ok(())
 }

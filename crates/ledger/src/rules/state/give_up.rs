@@ -93,10 +93,6 @@ impl State {
         };
         let later = table.lost_batches().filter(|it| at < it.snapshot && it.touches(span));
         let lacking = later.filter_map(|lost| {
-            // Workers count none of its batches, and nothing says how many of them had come by then.
-            if !lost.were_all_saved_by(at) {
-                return Some(ZoneMap::EVERYTHING);
-            }
             let were_removed = lost.counted_amount(table.watermark).batches == 0
                 && !self.removals.may_have_removed_since(id, at, &lost.zone_map);
             (!were_removed)
