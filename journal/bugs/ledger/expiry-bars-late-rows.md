@@ -7,6 +7,9 @@ To lower the floor without both would bring expired batches back on some replica
 
 A smaller design was weighed and not built: widen such a batch's times up to the floor, if a filter shows that its producer is new. The batch would outstay its retention by as much as it was late. Tables that expire by row would still hide its rows. And a file that is loaded again under another name would count twice in a view that has folded it.
 
+That design was then tried by hand, by adding a row above the floor to such a batch. All three flaws showed: a row of 90 days outlasted a retention of 60, a table that expires by row dropped it, and the replay of an expired batch raised a view's sum from 11 to 12. Each is worse than the refusal.
+Keyed tables at least [no longer refuse more than others](../retention/longer-retention-refuses-late-keys.md), unless their limit has cut a batch.
+
 **Showed.** A batch expired under a retention of 5 seconds, which was then set to 10 years. A new producer's row that was 47 hours late got a 410.
 
 **Cause.** The floor lies just past the newest batch that has expired, and never falls. A batch is refused if all its rows are below it.
