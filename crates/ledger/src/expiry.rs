@@ -51,6 +51,34 @@ pub struct ExpiringRows {
     pub limit: RetentionWatermark,
 }
 
+/// Some of a shard's [`ExpiringRows`], which get states of their own.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FoldedPart {
+    /// Their batches are of these snapshots.
+    pub span: Span,
+    /// The hashes of their values leave this remainder when they are divided by `divisor`.
+    pub remainder: u16,
+    /// A power of two.
+    pub divisor: u16,
+}
+
+impl FoldedPart {
+    /// A fold that is still too large has a huge value, which no halving helps.
+    const LARGEST_DIVISOR: u16 = 1024;
+
+    /// All the rows of a span's batches.
+    pub fn whole(span: Span) -> Self {
+        Self { span, remainder: 0, divisor: 1 }
+    }
+
+    /// Two parts that each have about half its distinct values, unless it has been halved too often.
+    pub fn halves_by_hash(self) -> Option<[Self; 2]> {
+        let half = |remainder| Self { remainder, divisor: 2 * self.divisor, ..self };
+        (self.divisor < Self::LARGEST_DIVISOR)
+            .then(|| [self.remainder, self.remainder + self.divisor].map(half))
+    }
+}
+
 impl Expiry {
     /// Its rows in one of its shards.
     pub fn rows_in(&self, status: &ShardStatus) -> ExpiringRows {

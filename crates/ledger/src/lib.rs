@@ -55,7 +55,7 @@ pub use advisory::{AdvisoryLock, AdvisoryLocks};
 pub use beat::{Arrival, Beat, RelativeBeat};
 pub use config::{Config, Storage};
 pub use directory::{Ceded, Claimed};
-pub use expiry::{ExpiringRows, Expiry};
+pub use expiry::{ExpiringRows, Expiry, FoldedPart};
 pub use follower::{Cursor, Follower, Progress, Update};
 pub use head::LedgerHead;
 pub use high_water_mark::Outdated;

@@ -8,4 +8,4 @@
 
 **Test.** The case, and `state_tables::a_group_beyond_the_memory_is_folded_in_parts` in the node's `queries`.
 
-**Cost.** Each halving follows a fold that has failed. The batches of one snapshot are not divided, so one transaction can still be too much. The cluster's `problems` then say so.
+**Cost.** Each halving follows a fold that has failed. The batches of one snapshot are [divided otherwise](one-commit-stops-retention.md).

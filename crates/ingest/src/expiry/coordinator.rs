@@ -5,13 +5,14 @@
 //! stream of them can keep rows from expiring.
 //!
 //! Sketches are folded from exact histograms, so that replicas agree, and one group may then outgrow the
-//! memory. A shard's batches are halved until it fits, and each half gets states of its own.
+//! memory. A shard's rows are halved until it fits, by their snapshots or else by their hashes, and each
+//! half gets states of its own.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use tallyfold_host::Host;
-use tallyfold_ledger::{Commit, Expiry, Ledger, Lock, Locker, ShardStatus};
+use tallyfold_ledger::{Commit, Expiry, FoldedPart, Ledger, Lock, Locker, ShardStatus};
 use tallyfold_model::{
     Attempt, BatchId, Code, Error, Partition, PartitionId, Result, Shard, Snapshot, Span, Table,
     TableId,
@@ -21,7 +22,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     Expire, LONGEST_FOLD,
-    replica::{Fold, FoldSpan, Folded},
+    replica::{Fold, FoldPart, Folded},
 };
 use crate::{
     ask_holder,
@@ -126,13 +127,13 @@ impl Coordinator {
         let mut staged = Vec::new();
         for table in &expiry.state_tables {
             let place = format!("view {:?}, partition {}", table.spec.name, status.partition);
-            let (mut spans, mut made) = (vec![Span::through(status.changed)], 0);
-            while let Some(span) = spans.pop() {
-                match self.stage(expiry, status, table, span, made).await {
+            let (mut parts, mut made) = (vec![FoldedPart::whole(Span::through(status.changed))], 0);
+            while let Some(part) = parts.pop() {
+                match self.stage(expiry, status, table, part, made).await {
                     Ok(batches) => made += staged.push_mut(batches).commits.len() as u64,
                     Err(error) if error.code == Code::TooLarge => {
-                        let halves = self.halves(expiry.rows_in(status).shard, span).await?;
-                        spans.extend(halves.ok_or_else(|| error.at(&place))?);
+                        let halves = self.halves(expiry.rows_in(status).shard, part).await?;
+                        parts.extend(halves.ok_or_else(|| error.at(&place))?);
                     }
                     Err(error) => return Err(error.at(place)),
                 }
@@ -141,9 +142,10 @@ impl Coordinator {
         Ok((status.partition, staged))
     }
 
-    /// Two spans that each have some of a span's batches, unless those share one snapshot.
-    async fn halves(&self, shard: Shard, mut span: Span) -> Result<Option<[Span; 2]>> {
-        let (ledger, may_divide) = (self.ledger.clone(), self.net.versions().has(FoldSpan::SINCE));
+    /// Two parts that each have some of a part's batches, or some of their values if those share one snapshot.
+    async fn halves(&self, shard: Shard, part: FoldedPart) -> Result<Option<[FoldedPart; 2]>> {
+        let mut span = part.span;
+        let (ledger, may_divide) = (self.ledger.clone(), self.net.versions().has(FoldPart::SINCE));
         let search = move || {
             while may_divide && span.after < span.through.previous() {
                 let middle = Snapshot(span.after.0.midpoint(span.through.0));
@@ -154,21 +156,21 @@ impl Coordinator {
                 } else if ledger.zone_maps(shard, later, 1)?.is_empty() {
                     span = earlier;
                 } else {
-                    return Ok(Some([later, earlier]));
+                    return Ok(Some([later, earlier].map(|span| FoldedPart { span, ..part })));
                 }
             }
-            Ok(None)
+            Ok(part.halves_by_hash().filter(|_| may_divide))
         };
         self.host.io(search).await
     }
 
-    /// Has a span of one shard folded. Its other spans have `made` so many batches of the state table.
+    /// Has a part of one shard folded. Its other parts have `made` so many batches of the state table.
     async fn stage(
         &self,
         expiry: &Expiry,
         status: &ShardStatus,
         table: &Table,
-        span: Span,
+        part: FoldedPart,
         made: u64,
     ) -> Result<Staged> {
         let layout = self.ledger.layout();
@@ -185,9 +187,9 @@ impl Coordinator {
             writer,
             serials: serial..serial + MOST_BATCHES,
         };
-        let batches = match span == Span::through(status.changed) {
+        let batches = match part == FoldedPart::whole(Span::through(status.changed)) {
             true => self.agreed(partition, &request).await?,
-            false => self.agreed(partition, &FoldSpan(request, span)).await?,
+            false => self.agreed(partition, &FoldPart(request, part)).await?,
         };
         let mut commits = Vec::new();
         for (nth, Folded { digest, rows, zone_map }) in (0..).zip(batches) {

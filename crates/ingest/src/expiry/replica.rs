@@ -6,7 +6,7 @@ use arrow::array::RecordBatch;
 use futures::{TryStreamExt, stream::BoxStream};
 use serde::{Deserialize, Serialize};
 use tallyfold_host::Host;
-use tallyfold_ledger::{ExpiringRows, Follower};
+use tallyfold_ledger::{ExpiringRows, FoldedPart, Follower};
 use tallyfold_model::{
     Attempt, Code, Digest, Error, Result, Shard, Snapshot, Span, Table, TableId, Version, WriterId,
     ZoneMap,
@@ -44,11 +44,11 @@ impl Request for Fold {
     const METHOD: Method = Method { id: 181, purpose: Purpose::Maintenance, cancellable: true };
 }
 
-/// A [`Fold`] of only the batches in a span.
+/// A [`Fold`] of only some of the rows.
 #[derive(Serialize, Deserialize)]
-pub(super) struct FoldSpan(pub Fold, pub Span);
+pub(super) struct FoldPart(pub Fold, pub FoldedPart);
 
-impl Request for FoldSpan {
+impl Request for FoldPart {
     type Reply = Vec<Folded>;
     const METHOD: Method = Method { id: 183, purpose: Purpose::Maintenance, cancellable: true };
     const SINCE: Version = Version::V11;
@@ -65,27 +65,29 @@ struct Server<F> {
 /// knowing SQL, and must give the same on every replica.
 pub fn serve_folds<F>(host: Host, net: &Net, follower: Follower, fold: F)
 where
-    F: Fn(ExpiringRows, Span, Arc<Table>) -> BoxStream<'static, Result<RecordBatch>>
+    F: Fn(ExpiringRows, FoldedPart, Arc<Table>) -> BoxStream<'static, Result<RecordBatch>>
         + Send
         + Sync
         + 'static,
 {
     let server = Arc::new(Server { host, net: net.clone(), follower, fold });
     net.serve_with(server.clone(), |server, _, request: Fold| async move {
-        server.fold(Span::through(request.rows.through), request).await
+        server.fold(FoldedPart::whole(Span::through(request.rows.through)), request).await
     });
-    net.serve_with(server, |server, _, FoldSpan(request, span)| async move {
-        server.fold(span, request).await
+    net.serve_with(server, |server, _, FoldPart(request, part)| async move {
+        server.fold(part, request).await
     });
 }
 
-impl<F: Fn(ExpiringRows, Span, Arc<Table>) -> BoxStream<'static, Result<RecordBatch>>> Server<F> {
-    async fn fold(&self, span: Span, request: Fold) -> Result<Vec<Folded>> {
+impl<F: Fn(ExpiringRows, FoldedPart, Arc<Table>) -> BoxStream<'static, Result<RecordBatch>>>
+    Server<F>
+{
+    async fn fold(&self, part: FoldedPart, request: Fold) -> Result<Vec<Folded>> {
         let Fold { rows, state_table, since, writer, mut serials } = request;
         let table = timeout(NEWS_TIMEOUT, self.table(state_table, since)).await;
         let table = table.map_err(|_| Error::unavailable("it is behind the ledger"))?;
         let shard = Shard { table: state_table, ..rows.shard };
-        let (mut batches, mut kept) = ((self.fold)(rows, span, table.clone()), Vec::new());
+        let (mut batches, mut kept) = ((self.fold)(rows, part, table.clone()), Vec::new());
         while let Some(states) = batches.try_next().await? {
             let too_many =
                 || Error::new(Code::TooLarge, "one step of the retention makes too many states");

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, RecordBatch},
+    array::{Array, ArrayRef, AsArray, BooleanArray, RecordBatch},
     compute::concat_batches,
     row::{OwnedRow, RowConverter, Rows, SortField},
 };
@@ -16,11 +16,11 @@ use futures::{
     StreamExt, TryFutureExt,
     stream::{self, BoxStream},
 };
-use tallyfold_codec::Tile;
+use tallyfold_codec::{Condition, Expression, Tile};
 use tallyfold_host::{Class, Work};
-use tallyfold_ledger::ExpiringRows;
-use tallyfold_model::{Error, Result, Snapshot, Span, Table};
-use tallyfold_sql::Shape;
+use tallyfold_ledger::{ExpiringRows, FoldedPart};
+use tallyfold_model::{Error, Result, Snapshot, Table};
+use tallyfold_sql::{Shape, row_hashes};
 use tallyfold_store::ShardReader;
 use tallyfold_summary::Statistic;
 
@@ -44,14 +44,14 @@ const BATCH_TEXT_BYTES: usize = 4 << 20;
 const GROUPS_AT_ONCE: usize = 1 << 13;
 
 impl Worker {
-    /// The batches that a state table gains when some rows expire, from those of the batches in a span.
+    /// The batches that a state table gains when some rows expire, from a part of them.
     pub fn fold_expiring(
         self: Arc<Self>,
         rows: ExpiringRows,
-        span: Span,
+        part: FoldedPart,
         states: Arc<Table>,
     ) -> BoxStream<'static, Result<RecordBatch>> {
-        let batches = Batches::begin(self, rows, span, states).map_ok(|batches| {
+        let batches = Batches::begin(self, rows, part, states).map_ok(|batches| {
             stream::try_unfold(batches, |mut batches| async move {
                 Ok(batches.next().await?.map(|it| (it, batches)))
             })
@@ -64,7 +64,7 @@ impl Worker {
 struct Job {
     worker: Arc<Worker>,
     rows: ExpiringRows,
-    span: Span,
+    part: FoldedPart,
     reader: ShardReader,
     plan: Plan,
     folder: Folder,
@@ -91,7 +91,7 @@ impl Batches {
     async fn begin(
         worker: Arc<Worker>,
         rows: ExpiringRows,
-        span: Span,
+        part: FoldedPart,
         states: Arc<Table>,
     ) -> Result<Self> {
         let ExpiringRows { shard, through, batches, generation, .. } = rows;
@@ -110,14 +110,17 @@ impl Batches {
         };
         let columns = Vec::from_iter(measures.iter().map(|it| it.statistic.clone()));
         measures.iter_mut().for_each(|it| it.statistic = it.statistic.order_independent());
-        let plan = Plan::compile(&worker.planner, table, fragment)?;
+        let mut plan = Plan::compile(&worker.planner, table, fragment)?;
+        if part.divisor > 1 {
+            plan.conditions.push(is_in_part(part, plan.selection.reads.clone()));
+        }
         let groups = plan.groups().ok_or_else(Error::met_a_bug)?;
         let folder = Folder::new(groups, vec![None; groups.types.states.len()]);
         let keys =
             RowConverter::new(groups.types.keys.iter().cloned().map(SortField::new).collect())
                 .or_model()?;
         let cells = Arc::new(folder.empty()?);
-        let job = Arc::new(Job { worker, rows, span, reader, plan, folder, columns, states, keys });
+        let job = Arc::new(Job { worker, rows, part, reader, plan, folder, columns, states, keys });
         Ok(Self { job, cells, waiting: Vec::new(), grant: None, next_pass: Some(None), rest: None })
     }
 
@@ -162,7 +165,7 @@ impl Batches {
     async fn pass(&mut self, from: Option<OwnedRow>) -> Result<()> {
         let Job { worker, rows, reader, plan, folder, .. } = &*self.job;
         (self.cells, self.grant) = (Arc::new(folder.empty()?), None);
-        let span = self.job.span;
+        let span = self.job.part.span;
         let grant = worker.tree.memory.grant();
         let mut pass = Pass {
             job: self.job.clone(),
@@ -186,6 +189,16 @@ impl Batches {
         self.next_pass = pass.until.map(Some);
         reader.check_generation()
     }
+}
+
+/// The condition that the hash of some columns puts a row in a part.
+fn is_in_part(part: FoldedPart, mut columns: Vec<usize>) -> Condition {
+    columns.sort_unstable();
+    Condition::new(Expression::new(columns, move |values, rows| {
+        let hashes = if values.is_empty() { vec![0; rows] } else { row_hashes(&values)? };
+        let is_in = |hash: u128| hash as u16 % part.divisor == part.remainder;
+        Ok(Arc::new(BooleanArray::from(Vec::from_iter(hashes.into_iter().map(is_in)))))
+    }))
 }
 
 impl Job {

@@ -142,7 +142,8 @@ pub async fn large_group() -> Result<()> {
         ..THREE
     };
     let select = "SELECT count(*) AS n, approx_quantile(volts, 0.5) AS median FROM {t}";
-    for key in ["", KEY] {
+    // An `UPDATE` of all rows puts them into one snapshot.
+    for (key, updated) in [("", "= 10"), (KEY, "= 10"), ("", ">= 10"), (KEY, ">= 10")] {
         let twins = Twins::start(&SMALL, key, select).await?;
         for first in (0..200_000).step_by(10_000) {
             let values = format!("generate_series({first}, {first} + 9999) AS n");
@@ -154,7 +155,7 @@ pub async fn large_group() -> Result<()> {
                 .await?;
         }
         twins.ask("DELETE FROM t WHERE meter < 10").await?;
-        twins.ask("UPDATE t SET volts = 0 WHERE meter = 10").await?;
+        twins.ask(&format!("UPDATE t SET volts = volts - 10 WHERE meter {updated}")).await?;
         twins.expire_to(0).await?;
         let kept = twins.ask("SELECT n, abs(median - 100000) < 4000 FROM v").await?;
         ensure!(kept == json!([[199_990, true]]), "{kept}");
