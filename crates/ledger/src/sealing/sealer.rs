@@ -27,6 +27,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 const SHARDS_AT_ONCE: usize = 8;
 /// So many epochs of one shard may be closed and wait for their seal.
 const MOST_PENDING: usize = 16;
+/// A manifest must fit a message. It has the positions of its parts' rows, so large keyed batches end an epoch early.
+const MOST_POSITIONS_BYTES: usize = 4 << 20;
 const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What a holder has said about a shard's pending epochs.
@@ -193,14 +195,18 @@ impl View {
                 break;
             };
             let open = Span { after: seals.closed, through: self.head.snapshot() };
-            let mut records = Vec::<Record>::new();
+            let (mut records, mut positions_bytes) = (Vec::<Record>::new(), 0);
             for record in self.live_records(shard, open) {
                 let record = record?;
-                let is_enough = records.len() as u64 >= epoch_batches || record.batches > last;
+                let is_enough = records.len() as u64 >= epoch_batches
+                    || record.batches > last
+                    || positions_bytes >= MOST_POSITIONS_BYTES;
                 let snapshot = record.entry.snapshot;
                 if is_enough && records.last().is_none_or(|it| it.entry.snapshot < snapshot) {
                     break;
                 }
+                positions_bytes +=
+                    record.entry.part.as_ref().map_or(0, |part| part.positions.len());
                 records.push(record);
             }
             let Some(closing) = closing(state, shard, seals.closed, &records) else { break };

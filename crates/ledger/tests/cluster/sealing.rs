@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Range};
 use futures::future::join_all;
 use tallyfold_host::{Disk, DiskImage, Machine};
 use tallyfold_ledger::{
-    AlterTable, Commit, Config, Cursor, Inventory, Outcome, Staged, Step, Tail, Transaction,
+    AlterTable, Commit, Config, Cursor, Inventory, Outcome, Route, Staged, Step, Tail, Transaction,
 };
 use tallyfold_model::*;
 use tokio::{task::JoinHandle, time::sleep};
@@ -609,4 +609,27 @@ async fn a_forgotten_table_whose_id_is_a_view_s_does_not_pass_for_a_dropped_one(
     let shard = Shard { table: TableId(id.0), ..story.shard };
     let (holder, held) = (story.holders[0], story.saved.clone());
     assert!(!is_fed_with(&mut story, holder, shard, held).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn parts_with_many_positions_end_their_epoch_early() {
+    let mut story = Story::new(None).await;
+    let key = PrimaryKey { name: "k_pkey".into(), columns: vec![0], version_column: None };
+    let keyed = Step::CreateTable(TableSpec { primary_key: Some(key), ..table("k") });
+    soon(story.writer.ledger.transact(keyed.into())).await.unwrap();
+    story.shard.table = story.writer.ledger.catalog().table("k").unwrap().id;
+    let part = Part { batch_digest: Digest([1; 16]), batch_rows: 9, positions: vec![1; 900_000] };
+    let route =
+        Route { last_cession: Snapshot::EMPTY, newest_unreserved: None, part: Some(part.into()) };
+    let mut snapshots = Vec::new();
+    for seq in 0..12 {
+        let request = Commit { route: Some(route.clone()), ..story.request(seq, 0) };
+        let Ok(Outcome::Saved(at)) = soon(story.writer.ledger.commit(request)).await else {
+            panic!()
+        };
+        snapshots.push(at);
+    }
+    let sealed = || story.cluster.ledger(0).sealed(story.shard);
+    until(|| sealed() > Snapshot::EMPTY).await;
+    assert_eq!(sealed(), snapshots[4]);
 }
