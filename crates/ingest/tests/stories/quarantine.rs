@@ -113,6 +113,21 @@ async fn manifests_are_made_again_from_what_was_quarantined() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_quarantined_part_of_an_epoch_without_a_manifest_comes_back_once_the_rest_is_given_up() {
+    let mut cluster = Cluster::with_epochs_of(8, 3).await;
+    cluster.save(0..3).await;
+    seconds(3).await;
+    let disk = cluster.machine(3).image();
+    cluster.save(3..BATCHES).await;
+    seconds(10).await;
+    let voters = back_up(&cluster);
+    go_back(&mut cluster, voters).await;
+    start_outsider(&mut cluster, disk).await;
+    cluster.controller(0).give_up("t", BATCHES - 3).await.unwrap();
+    assert_come_back(&cluster, 0..3).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn only_what_nobody_has_quarantined_is_given_up_and_only_once_every_worker_answers() {
     let (mut cluster, _) = past().await;
     let disk = cluster.machine(3).image();

@@ -21,7 +21,7 @@ use super::{
 use crate::{
     Epoch,
     node::Node,
-    storage::{Detail, Mark, Outline, View},
+    storage::{Detail, EpochTimeline, Mark, Outline, View},
 };
 
 /// A loss is one command, and a part of the catalog, so about so many are given up at a time.
@@ -107,6 +107,20 @@ impl Inventories {
         }
     }
 
+    /// Adds the batches that workers have quarantined or kept since their release, as far as an epoch's
+    /// fingerprints show that the ledger has not forgotten them. Fails if a worker has not answered.
+    pub fn include_quarantined(&mut self, workers: &Self, timeline: &EpochTimeline) -> Result<()> {
+        workers.silence.clone()?;
+        let Some(any) = self.heard.first_mut() else { return Ok(()) };
+        for entry in workers.heard.iter().flat_map(|it| &it.quarantined.entries) {
+            if timeline.has(entry) && workers.have_quarantined(entry) {
+                any.attempts.insert(entry.attempt);
+                any.entries.push(entry.clone());
+            }
+        }
+        Ok(())
+    }
+
     pub fn followed(&self) -> Snapshot {
         self.heard.iter().map(|it| it.followed).max().unwrap_or_default()
     }
@@ -115,7 +129,7 @@ impl Inventories {
         self.heard.iter().map(|it| it.manifested).max().unwrap_or_default()
     }
 
-    fn hold(&self, entry: &Entry) -> bool {
+    pub fn hold(&self, entry: &Entry) -> bool {
         let holds =
             |it: &Inventory| entry.snapshot <= it.followed || it.attempts.contains(&entry.attempt);
         self.heard.iter().any(holds)
@@ -225,7 +239,10 @@ impl Node {
                 heard.silence.clone()?;
                 let quarantined =
                     Inventories::of(&workers, |it| take_inventory(it, span, true)).await;
-                quarantined.check_none_quarantined(span)?;
+                match view.timeline(shard, &epoch)? {
+                    Some(timeline) => heard.include_quarantined(&quarantined, &timeline)?,
+                    None => quarantined.check_none_quarantined(span)?,
+                }
                 heard.include_released(&quarantined);
                 let unlisted = self.recover_unlisted(&view, shard, &epoch, &mut heard).await?;
                 lost.add_nameless(table, epoch, unlisted);

@@ -125,7 +125,10 @@ impl Node {
         let batches = timeline.fingerprints.into_iter().zip((0..).zip(timeline.marks));
         let unknown =
             batches.filter(|(print, (_, mark))| !known.contains(&(mark.snapshot, *print)));
-        let (mut unknown, mut snapshots) = (BTreeMap::from_iter(unknown), BTreeSet::new());
+        let mut unknown = BTreeMap::from_iter(unknown);
+        // An expiry that the ledger has forgotten may have left a store only some batches of a snapshot.
+        let held = listed.iter().filter(|it| all.followed() < it.snapshot && all.hold(it));
+        let mut snapshots = BTreeSet::from_iter(held.map(|entry| entry.snapshot));
         for (&holder, inventory) in all.holders.iter().zip(&mut all.heard) {
             if unknown.is_empty() || inventory.attempts.is_subset(&explained) {
                 continue;

@@ -75,6 +75,9 @@ impl Node {
                     Inventories::of(&holders, |it| take_inventory(it, span, true)).await;
                 let quarantined =
                     Inventories::of(&workers, |it| take_inventory(it, span, true)).await;
+                if let Some(timeline) = view.timeline(shard, &epoch)? {
+                    heard.include_quarantined(&quarantined, &timeline).ok();
+                }
                 // A silent holder may know the true identities.
                 if heard.silence.is_ok() && have_all_answered {
                     heard.include_released(&quarantined);
@@ -95,8 +98,8 @@ impl Node {
                         manifest::with_digest(heard.entries(was_closed), epoch.digest)
                     }
                 };
-                // What was quarantined may have forgotten batches, so only the digest can vouch for
-                // it.
+                // What was quarantined may have forgotten batches, so without fingerprints only the
+                // digest can vouch for it.
                 if entries.is_none() {
                     let mut listed = quarantined.quarantined_entries();
                     listed.retain(|entry| !epoch.watermark.is_above(entry.zone_map.times));
