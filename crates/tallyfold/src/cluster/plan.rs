@@ -16,6 +16,8 @@ use crate::{
     settings::{Role, Settings, Tuning, default_region},
 };
 
+/// So many plain workers are among the seeds.
+const WORKER_SEEDS: usize = 2;
 const FILE_NAME: &str = "cluster.json";
 /// For peers, HTTP and PostgreSQL clients.
 const PORTS_PER_NODE: u32 = 3;
@@ -244,9 +246,11 @@ impl Plan {
 
     /// What a node's `node.toml` should say.
     pub fn settings_of(&self, node: &Planned) -> Result<toml::Table> {
-        // A gateway inherits the vote of a voter that retires.
-        let keepers = self.nodes.iter().filter(|node| node.roles != [Role::Worker]);
-        let seeds: Vec<_> = keepers.map(|keeper| &keeper.advertise).collect();
+        // A gateway or a worker inherits the vote of a voter that retires, and any worker knows which.
+        let (workers, keepers): (Vec<_>, Vec<_>) =
+            self.nodes.iter().partition(|node| node.roles == [Role::Worker]);
+        let seeds = keepers.iter().chain(workers.iter().take(WORKER_SEEDS));
+        let seeds = Vec::from_iter(seeds.map(|seed| &seed.advertise));
         let mut settings = toml::Table::try_from(node)?;
         settings.retain(|name, _| name != "pid");
         settings.insert("cluster".into(), self.name.as_str().into());

@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use tallyfold_client::{Client, Failure, Format, QueryRequest};
 use tokio::time::{sleep, timeout};
 
-use crate::harness::{Cluster, eventually, signal};
+use crate::harness::{Cluster, eventually, is_listening, signal};
 
 const PAUSE: Duration = Duration::from_millis(20);
 
@@ -147,4 +147,21 @@ fn a_peer_of_another_version_is_refused_by_name() {
     peer.read_to_end(&mut Vec::new()).unwrap();
     let is_refusal = |event: &Value| event["error"].to_string().contains("speaks version 200");
     eventually("the log says why", || events(&cluster, "n0").iter().any(is_refusal));
+}
+
+#[tokio::test]
+async fn the_last_founder_of_a_local_cluster_returns_on_an_empty_folder() {
+    let cluster = Cluster::start(5);
+    cluster.ask("CREATE TABLE t AS SELECT 1 AS n").await;
+    for founder in ["n2", "n1"] {
+        eventually("it has retired", || {
+            cluster.local.command(&["retire", "--node", founder]).is_ok()
+        });
+    }
+    let last = cluster.node(0);
+    signal(last.pid, Signal::SIGKILL);
+    eventually("it has stopped", || !is_listening(last.http));
+    fs::remove_dir_all(&last.data_dir).unwrap();
+    cluster.local.up().unwrap();
+    assert_eq!(cluster.rows("SELECT n FROM t").await, json!([[1]]));
 }
