@@ -1408,8 +1408,8 @@ And a statement with a rank that differs is put to PostgreSQL again, with the ra
 | seed | failure | outcome |
 | --- | --- | --- |
 | 30420027 | Rows did not expire. | [A likely cause](bugs/ledger/lost-call-holds-an-expiry.md) is mended in `efefb4a8`. That is the only later change of code, and only the usual tests ran on it. |
-| 6420169, 6420297 | A 503 did not name the awaited nodes. | [open](bugs/ledger/refusal-does-not-name-the-awaited.md) |
-| 4420408 | "nobody leads" | **open, and not traced** |
+| 6420169, 6420297 | A 503 did not name the awaited nodes. | [mended](bugs/ledger/refusal-does-not-name-the-awaited.md) |
+| 4420408 | "nobody leads" | [a flaw of the story](leads-of-operations.md), most likely |
 
 200 seeds of an earlier build had passed.
 

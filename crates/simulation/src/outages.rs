@@ -10,7 +10,7 @@ use tallyfold_host::MemoryMachine;
 use tallyfold_model::NodeId;
 use tallyfold_net::Weather;
 use tallyfold_workload::faults::{Expect, Load};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::{
     audit::{self, eventually},
@@ -22,6 +22,7 @@ use crate::{
 /// Seeds below this tell other stories.
 pub const FIRST_SEED: u64 = 4_000_000;
 const ROUNDS: usize = 2;
+const LONGEST_HAND_OVER: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug)]
 enum Outage {
@@ -65,6 +66,17 @@ pub async fn play(world: &World, load: &Load<World>) -> Result<()> {
     Ok(())
 }
 
+/// Once slow links have mended, a leader hands over to take a shorter lease, though the cluster is healthy.
+async fn leader(world: &World) -> Result<NodeId> {
+    let handed_over = Instant::now() + LONGEST_HAND_OVER;
+    loop {
+        match world.leader() {
+            None if Instant::now() < handed_over => sleep(Duration::from_millis(10)).await,
+            leader => return leader.context("nobody leads"),
+        }
+    }
+}
+
 async fn strike(world: &World, outage: Outage) -> Result<()> {
     let up_to = |millis| sleep(Duration::from_millis(world.draw(millis)));
     let everyone = world.all(|_| true);
@@ -83,7 +95,7 @@ async fn strike(world: &World, outage: Outage) -> Result<()> {
             everyone.iter().for_each(|&node| world.crash(node, MemoryMachine::power_loss));
         }
         Outage::HungLeader => {
-            let machine = world.machine(world.leader().context("nobody leads")?);
+            let machine = world.machine(leader(world).await?);
             machine.slow_disk(Duration::from_secs(8));
             up_to(8000).await;
             machine.slow_disk(Duration::ZERO);
