@@ -259,16 +259,7 @@ impl Relayed {
     }
 
     pub async fn newest(&self) -> Result<()> {
-        let [catalog, layout] = self.relay.call(&Newest).await?;
-        let follower = &self.relay.follower;
-        loop {
-            let changed = follower.changed();
-            if follower.catalog().version >= catalog && follower.layout().version >= layout {
-                return Ok(());
-            }
-            follower.expect(catalog.max(layout));
-            timeout(REMIND_EVERY, changed).await.ok();
-        }
+        self.relay.catch_up().await
     }
 
     /// Most producers count upwards, so a batch with a higher number than any before is new.
@@ -368,5 +359,21 @@ impl Relayed {
         let has_sent =
             |&partition: &_| self.dictionaries.has_series_of(Shard { table, partition }, producer);
         self.relay.follower.layout().partitions.keys().copied().find(has_sent)
+    }
+}
+
+impl Relay {
+    /// Waits until this worker has the catalog and the layout that are the newest now.
+    pub(crate) async fn catch_up(&self) -> Result<()> {
+        let [catalog, layout] = self.call(&Newest).await?;
+        let follower = &self.follower;
+        loop {
+            let changed = follower.changed();
+            if follower.catalog().version >= catalog && follower.layout().version >= layout {
+                return Ok(());
+            }
+            follower.expect(catalog.max(layout));
+            timeout(REMIND_EVERY, changed).await.ok();
+        }
     }
 }

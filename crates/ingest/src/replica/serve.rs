@@ -14,7 +14,7 @@ use tokio::time::timeout;
 
 use super::{Replica, View, resent::FindRivals};
 use crate::{
-    budget,
+    Relay, budget,
     controller::taken::{ListRetractedKeys, ListTaken, ListTakenHulls, converted},
     controller::{
         erasure::ProbeErasure,
@@ -91,6 +91,11 @@ impl Replica {
     async fn inventory(self: Arc<Self>, take: TakeInventory) -> Result<Inventory> {
         let TakeInventory(shard, span, wants_entries) = take;
         let store = &self.store;
+        // A worker that has just started or woken may not know yet that it has been released, and would
+        // not list its copies among the quarantined ones.
+        if !span.is_empty() && store.status(shard).is_some() {
+            Relay::new(self.net.clone(), self.follower.clone()).catch_up().await?;
+        }
         let manifested = self.follower.manifested(shard);
         let followed = store.followed(shard);
         let rest = Span { after: span.after.max(followed), ..span };

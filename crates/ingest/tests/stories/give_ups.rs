@@ -102,21 +102,27 @@ async fn a_copy_whose_entry_and_manifest_are_lost_is_kept_under_a_new_identity()
     cluster.save(10..12).await;
 }
 
+/// Gives the machine of that holder, which is down.
+async fn only_a_replaced_holder_has_the_batches(epoch_batches: u64) -> (Cluster, MemoryMachine) {
+    let mut cluster = Cluster::with_epochs_of(epoch_batches, 3).await;
+    cluster.save(0..20).await;
+    seconds(10).await;
+    let former = cluster.kill(3);
+    cluster.start(6, MemoryMachine::new(6)).await;
+    seconds(LONG_ENOUGH).await;
+    assert!(cluster.ledger(0).layout().partitions.values().all(|it| !it.is_held_by(NodeId(3))));
+    (4..7).for_each(|worker| drop(cluster.kill(worker)));
+    for worker in 4..7 {
+        cluster.start(worker, MemoryMachine::new(u64::from(worker) + 10)).await;
+    }
+    seconds(10).await;
+    (cluster, former)
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_replaced_holder_counts_until_it_has_given_back_the_last_copies() {
     for epoch_batches in [8, 1000] {
-        let mut cluster = Cluster::with_epochs_of(epoch_batches, 3).await;
-        cluster.save(0..20).await;
-        seconds(10).await;
-        let former = cluster.kill(3);
-        cluster.start(6, MemoryMachine::new(6)).await;
-        seconds(LONG_ENOUGH).await;
-        assert!(cluster.ledger(0).layout().partitions.values().all(|it| !it.is_held_by(NodeId(3))));
-        (4..7).for_each(|worker| drop(cluster.kill(worker)));
-        for worker in 4..7 {
-            cluster.start(worker, MemoryMachine::new(u64::from(worker) + 10)).await;
-        }
-        seconds(10).await;
+        let (mut cluster, former) = only_a_replaced_holder_has_the_batches(epoch_batches).await;
         let refusal = cluster.controller(0).lost("t").await.unwrap_err();
         assert!(refusal.message.contains("n3 may have"), "{refusal}");
 
@@ -171,4 +177,19 @@ async fn a_replaced_holder_counts_with_a_copy_whose_entry_it_never_got() {
     seconds(60).await;
     cluster.heal().await;
     assert_eq!((cluster.total(held), cluster.count(3, uncommitted)), (3, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replaced_holder_counts_from_the_first_moment_after_its_start() {
+    for delay_ms in [0, 20, 40, 60] {
+        let (mut cluster, former) = only_a_replaced_holder_has_the_batches(1000).await;
+        let controller = cluster.controller(0).clone();
+        let starting = async {
+            sleep(Duration::from_millis(delay_ms)).await;
+            cluster.start(3, former).await;
+        };
+        let (listed, ()) = tokio::join!(biased; controller.lost("t"), starting);
+        let lost = listed.map(|(_, lost)| lost).unwrap_or_default();
+        assert!(lost.iter().all(|it| it.entries.is_empty()), "after {delay_ms} ms");
+    }
 }
