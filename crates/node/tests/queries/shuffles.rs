@@ -406,5 +406,16 @@ async fn shared_texts() -> Result<()> {
     }
     let top = "SELECT meter FROM t GROUP BY meter, status ORDER BY sum(meter % 4000) DESC LIMIT 3";
     ensure!(cluster.ask(top, None).await?.rows == [[3999], [7999], [3998]]);
+
+    // Every hundredth group has the text, and none of them is at a round place.
+    cluster.ask("CREATE TABLE rare (meter BIGINT, status TEXT)", None).await?;
+    let row =
+        |meter| format!("\n{meter},{}", "x".repeat(if meter % 100 == 77 { 50_000 } else { 1 }));
+    let rows = String::from_iter((0..6400).map(row));
+    cluster.save("rare", "p", 0, &format!("meter,status{rows}")).await?;
+    ensure!(cluster.spills() == 0);
+    let groups = QueryRequest::new("SELECT meter, status FROM rare GROUP BY 1, 2");
+    let _answer = cluster.gateway(0).ask(QueryRequest { cache: false, ..groups }).await?;
+    ensure!(cluster.spills() > 0, "a rare long text was gathered whole");
     Ok(())
 }

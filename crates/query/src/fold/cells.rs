@@ -168,6 +168,11 @@ impl Cells {
     /// About the memory that each group takes.
     pub fn sizes(&self) -> Vec<usize> {
         let mut sizes = match self.keys.even_bytes() {
+            // The mean of sorted keys counts a shared text once.
+            Some(mean) if self.keys.are_sorted() => {
+                let texts = self.keys.text_bytes(&Vec::from_iter(0..self.keys.len()));
+                texts.into_iter().map(|bytes| bytes.max(mean)).collect()
+            }
             Some(bytes) => vec![bytes; self.keys.len()],
             None => (0..self.keys.len()).map(|group| self.keys.bytes_of(group)).collect(),
         };

@@ -27,7 +27,9 @@ use crate::{
     slice::Slice,
 };
 
-const SAMPLED_GROUPS: usize = 64;
+/// So few groups are sent whole whatever their size, since slices would hardly be smaller.
+const FEW_GROUPS: usize = 64;
+const GROUPS_MEASURED_AT_ONCE: usize = 1024;
 /// A pushdown chooses among groups in pieces whose texts take about so much.
 const MOST_SPELLED_BYTES: usize = 8 << 20;
 
@@ -98,12 +100,18 @@ pub fn needed(plan: &GroupPlan, cells: &Cells, groups: &[usize]) -> Result<Vec<u
         chosen.map(|chosen| Vec::from_iter(chosen.into_iter().map(|at| positions[at])))
     };
     let positions = Vec::from_iter(0..groups.len());
-    let pieces = spelled_bytes(plan, cells, groups)?.div_ceil(MOST_SPELLED_BYTES);
-    if pieces <= 1 {
-        return choose(&positions);
+    let sizes = spelled_bytes(plan, cells, groups)?;
+    let (mut kept, mut start, mut bytes) = (Vec::new(), 0, 0);
+    let mut ends = Vec::new();
+    for (at, size) in sizes.into_iter().enumerate() {
+        if bytes >= MOST_SPELLED_BYTES {
+            ends.push(at);
+            bytes = 0;
+        }
+        bytes += size;
     }
-    let mut kept = Vec::new();
-    for piece in positions.chunks(groups.len().div_ceil(pieces)) {
+    for end in ends.into_iter().chain([groups.len()]) {
+        let piece = &positions[std::mem::replace(&mut start, end)..end];
         match pushdown.has_limit() {
             true => kept = choose(&[&kept, piece].concat())?,
             false => kept.extend(choose(piece)?),
@@ -112,24 +120,37 @@ pub fn needed(plan: &GroupPlan, cells: &Cells, groups: &[usize]) -> Result<Vec<u
     Ok(kept)
 }
 
-/// About what some groups take once each has its own copy of its texts, or 0 if there are no texts. Cells and
-/// messages hold a shared text once, so their sizes do not show that. A text that many share is in any sample.
-pub fn spelled_bytes(plan: &GroupPlan, cells: &Cells, groups: &[usize]) -> Result<usize> {
+/// What each of some groups takes once it has its own copy of its texts, or nothing if there are no texts. Cells and
+/// messages hold a shared text once, so their sizes do not show that. No sample would do: a few long texts may
+/// outweigh all the others.
+pub fn spelled_bytes(plan: &GroupPlan, cells: &Cells, groups: &[usize]) -> Result<Vec<usize>> {
     let is_text = |field: &FieldRef| *field.data_type() == DataType::Utf8;
-    if groups.len() <= SAMPLED_GROUPS || !plan.finished.fields().iter().any(is_text) {
-        return Ok(0);
+    if groups.len() <= FEW_GROUPS || !plan.finished.fields().iter().any(is_text) {
+        return Ok(Vec::new());
     }
-    let sample = Vec::from_iter(groups.iter().copied().step_by(groups.len() / SAMPLED_GROUPS));
+    let mut sizes = cells.keys().text_bytes(groups);
+    let statistics = &plan.finished.fields()[plan.types.keys.len()..];
+    if !statistics.iter().any(is_text) {
+        return Ok(sizes);
+    }
     let (small, folded): (Vec<_>, Vec<_>) =
-        sample.iter().partition(|&&group| cells.is_small(group, u32::MAX));
-    let mut columns = [cells.keys().columns(&sample)?, cells.rows_of(&small)?].concat();
-    let statistics = plan.finished.fields()[plan.types.keys.len()..].iter().enumerate();
-    for (nth, _) in statistics.filter(|(_, field)| is_text(field)) {
-        columns.push(statistic(plan, cells, &folded, nth)?);
+        (0..groups.len()).partition(|&at| cells.is_small(groups[at], u32::MAX));
+    let groups_at = |positions: &[usize]| Vec::from_iter(positions.iter().map(|&at| groups[at]));
+    let rows = cells.rows_of(&groups_at(&small))?;
+    let texts = rows.iter().filter_map(|column| column.as_string_opt::<i32>());
+    let row_bytes: usize = texts.flatten().flatten().map(str::len).sum();
+    small.iter().for_each(|&at| sizes[at] += row_bytes.div_ceil(small.len()));
+    for nth in (0..statistics.len()).filter(|&nth| is_text(&statistics[nth])) {
+        for positions in folded.chunks(GROUPS_MEASURED_AT_ONCE) {
+            let texts = statistic(plan, cells, &groups_at(positions), nth)?;
+            for (&at, text) in
+                positions.iter().zip(texts.as_string_opt::<i32>().into_iter().flatten())
+            {
+                sizes[at] += text.map_or(0, str::len);
+            }
+        }
     }
-    let texts = columns.iter().filter_map(|column| column.as_string_opt::<i32>());
-    let bytes: usize = texts.flatten().flatten().map(str::len).sum();
-    Ok(bytes.saturating_mul(groups.len()) / sample.len())
+    Ok(sizes)
 }
 
 /// Forgets what was written under a pushdown and has since been replaced.

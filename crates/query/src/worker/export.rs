@@ -252,8 +252,11 @@ impl Export {
         whole.keys().sort(&mut done);
         news.keys().sort(&mut open);
         self.check_groups(open.len() + done.len())?;
-        let open_bytes = finished::spelled_bytes(plan, news, &open)?;
-        self.allowance.check_texts(open_bytes + finished::spelled_bytes(plan, whole, &done)?)?;
+        let sizes = [
+            finished::spelled_bytes(plan, news, &open)?,
+            finished::spelled_bytes(plan, whole, &done)?,
+        ];
+        self.allowance.check_texts(sizes.iter().flatten().sum())?;
         let open_in_whole = in_whole(&open)?;
         let most_rows = match revise {
             None => self.most_rows_to_pass(news, &[&open[..], &done].concat())?,

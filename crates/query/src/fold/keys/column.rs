@@ -52,6 +52,14 @@ impl ColumnValues {
         }
     }
 
+    /// The length of one value, if it is a text.
+    pub fn text_bytes(&self, number: usize) -> usize {
+        match self {
+            Self::Texts(values) => values.length_of(number),
+            Self::Integers(_) | Self::Others(_) => 0,
+        }
+    }
+
     pub fn has_even_sizes(&self) -> bool {
         match self {
             Self::Integers(_) => true,

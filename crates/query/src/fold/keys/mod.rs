@@ -79,6 +79,18 @@ impl Keys {
         PLACE_BYTES + self.columns.iter().enumerate().map(value_bytes).sum::<usize>()
     }
 
+    /// What the texts of each of some keys take once they are written out, however many share them here.
+    pub fn text_bytes(&self, numbers: &[usize]) -> Vec<usize> {
+        if let Some(sorted) = &self.sorted {
+            return sorted.text_bytes(numbers);
+        }
+        let of_key = |&number: &usize| {
+            let columns = self.columns.iter().enumerate();
+            columns.map(|(at, column)| column.text_bytes(self.value(number, at))).sum()
+        };
+        numbers.iter().map(of_key).collect()
+    }
+
     /// [`Self::bytes_of`] any key, if that is the same for all. Of sorted keys it is the mean.
     pub fn even_bytes(&self) -> Option<usize> {
         if let Some(sorted) = &self.sorted {

@@ -5,7 +5,7 @@
 
 use std::sync::OnceLock;
 
-use arrow::array::{ArrayRef, UInt32Array};
+use arrow::array::{ArrayRef, AsArray, UInt32Array};
 use tallyfold_codec::{Evaluated, spelled_out};
 use tallyfold_model::Result;
 
@@ -29,6 +29,18 @@ impl SortedKeys {
     pub fn heap_bytes(&self) -> usize {
         let indexed = self.indexed.get().into_iter().flatten().map(Keys::heap_bytes);
         self.columns.iter().map(|column| column.get_buffer_memory_size()).chain(indexed).sum()
+    }
+
+    /// See [`Keys::text_bytes`].
+    pub fn text_bytes(&self, numbers: &[usize]) -> Vec<usize> {
+        let mut sizes = vec![0; numbers.len()];
+        for column in self.columns.iter().map(Evaluated::of_coded) {
+            let Some(texts) = column.values.as_string_opt::<i32>() else { continue };
+            for (size, &number) in sizes.iter_mut().zip(numbers) {
+                *size += texts.value_length(column.code(number) as usize) as usize;
+            }
+        }
+        sizes
     }
 
     /// The keys with these numbers, as ordinary columns.

@@ -162,6 +162,10 @@ impl Texts {
         WORD_BYTES + if word.is_long() { word.length() } else { 0 }
     }
 
+    pub fn length_of(&self, number: usize) -> usize {
+        self.texts.words[number].length()
+    }
+
     pub fn number(&mut self, column: &ArrayRef) -> Result<Vec<u32>> {
         let wanted = Wanted::of(column)?;
         let mut numbers = self.find_each(&wanted);
