@@ -53,6 +53,7 @@ mod layout;
 mod listed;
 mod lists;
 mod lookup;
+mod memory_pool;
 mod names;
 mod parameterized;
 mod parameters;

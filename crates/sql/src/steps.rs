@@ -9,7 +9,7 @@ use datafusion::{
     common::tree_node::{Transformed, TransformedResult},
     error::Result,
     execution::{SendableRecordBatchStream, SessionState},
-    logical_expr::{Aggregate, Distinct, LogicalPlan},
+    logical_expr::{Aggregate, Distinct, LogicalPlan, LogicalPlanBuilder},
     physical_optimizer::{
         PhysicalOptimizerRule, combine_partial_final_agg::CombinePartialFinalAggregate,
         join_selection::JoinSelection,
@@ -26,6 +26,8 @@ use crate::{
 };
 
 type Step = Arc<dyn ExecutionPlan>;
+
+const MOST_ROWS_IN_A_HEAP: usize = 1 << 16;
 
 /// Runs a plan from [`crate::Planner::whole_plan`], in a session that has no physical optimizer rules.
 pub async fn run_whole(
@@ -47,7 +49,20 @@ fn optimized(session: &SessionState, plan: &LogicalPlan) -> Result<LogicalPlan> 
     let plan = recursion::as_streams(plan.clone(), session)?.transform_up_with_subqueries(|step| {
         decorrelation::prepared(with_plain_keys(step)?).map(Transformed::yes)
     });
-    decorrelation::finished(session.optimize(&without_dependencies(plan.data()?)?)?)
+    let plan = decorrelation::finished(session.optimize(&without_dependencies(plan.data()?)?)?)?;
+    plan.transform_up_with_subqueries(with_spilling_sort).data()
+}
+
+/// A sort that is asked for its first rows keeps them in a heap, which cannot spill. So one for many sorts all.
+fn with_spilling_sort(step: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    match step {
+        LogicalPlan::Sort(mut sort) if sort.fetch > Some(MOST_ROWS_IN_A_HEAP) => {
+            let fetch = sort.fetch.take();
+            let limited = LogicalPlanBuilder::from(LogicalPlan::Sort(sort)).limit(0, fetch)?;
+            limited.build().map(Transformed::yes)
+        }
+        other => Ok(Transformed::no(other)),
+    }
 }
 
 /// DataFusion's rule for `DISTINCT` drops one whose rows it takes to be unique, and miscounts repeated keys.

@@ -1,4 +1,4 @@
-//! Damage to the files of a sort that does not fit its memory.
+//! Sorts that do not fit their memory, and damage to their files.
 
 use std::{fs, io::Write, path::Path};
 
@@ -42,4 +42,29 @@ async fn a_damaged_spill_is_an_error_and_not_other_rows() {
         sorted_after("cut", |bytes| bytes.truncate(bytes.len() - 8)).await,
         Err(Code::Corrupt)
     );
+}
+
+/// How many rows a query gives within a few MiB.
+async fn rows_in_little_memory(name: &str, sql: &str) -> Result<usize, String> {
+    let folder =
+        Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("{name}-{}", std::process::id()));
+    let database = Database::with(Planner::new(16 << 20, Some(folder.clone())));
+    let rows = database.query(sql).finish(Vec::new()).await.unwrap();
+    let count = rows.try_fold(0, async |count, batch| Ok(count + batch.num_rows())).await;
+    fs::remove_dir_all(folder).unwrap();
+    count.map_err(|error| error_of(error).message)
+}
+
+#[tokio::test]
+async fn a_sort_for_many_of_its_first_rows_spills() {
+    let sort =
+        format!("SELECT n FROM generate_series(1, {ROWS}) n ORDER BY -n LIMIT 7 OFFSET 900000");
+    assert_eq!(rows_in_little_memory("limited", &sort).await, Ok(7));
+}
+
+#[tokio::test]
+async fn two_sorts_both_find_the_memory_to_merge() {
+    let numbers = "row_number() OVER (ORDER BY -n), row_number() OVER (ORDER BY n % 7, n)";
+    let sorts = format!("SELECT {numbers} FROM generate_series(1, {ROWS}) n");
+    assert_eq!(rows_in_little_memory("twice", &sorts).await, Ok(ROWS));
 }
