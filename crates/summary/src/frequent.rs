@@ -91,13 +91,15 @@ impl<V: Value> Frequent<V> {
         all.select_nth_unstable_by(KEPT, |a, b| (b.1, &a.0).cmp(&(a.1, &b.0)));
         let cut = all[KEPT].1.credit;
         self.value_bytes = 0;
-        for (value, Counter { credit, seen }) in all.into_iter().take(KEPT) {
+        // A cut of no credit marks none of the first, so one spent counter stays to show that there was a cut.
+        let kept = KEPT + usize::from(cut == 0);
+        for (value, Counter { credit, seen }) in all.into_iter().take(kept) {
             self.value_bytes += V::heap_bytes(value.raw());
             self.counters.insert(value, Counter { credit: credit - cut, seen });
         }
     }
 
-    /// Whether it has every value with its true count. A cut takes credit from all that it keeps.
+    /// Whether it has every value with its true count. A cut leaves a counter with less credit than rows.
     fn is_uncut(&self) -> bool {
         self.counters.values().all(|counter| counter.credit == counter.seen)
     }
@@ -199,5 +201,24 @@ impl<V: Value> Summary for Frequent<V> {
             Arc::new(StructArray::new(fields, vec![values, counts], None)),
             Some(tops.iter().map(|top| !top.is_empty()).collect::<NullBuffer>()),
         )))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn of(values: std::ops::Range<i64>) -> Frequent<i64> {
+        let mut state = Frequent::default();
+        state.add(&Vec::from_iter(values));
+        state
+    }
+
+    #[test]
+    fn a_cut_of_no_credit_still_bars_subtraction() {
+        let mut state = of(0..2001);
+        state.merge(&of(3000..5001));
+        state.merge(&of(6000..7000));
+        assert!(matches!(state.subtract(&of(6000..7000)), Remainder::Unknown));
     }
 }
