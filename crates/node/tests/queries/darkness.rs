@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::{FutureExt, TryStreamExt};
-use tallyfold_model::NodeId;
+use tallyfold_model::{Code, NodeId};
 use tallyfold_query::{OnUnreachable, QueryRequest};
 use tokio::time::{Instant, sleep};
 
@@ -16,6 +16,7 @@ use crate::{
 pub const STORIES: &[(&str, Story)] = &[
     ("a_wider_question_holds_up_none_that_can_do_without", || held_up().boxed_local()),
     ("an_unfinished_wave_counts_against_the_budget", || unfinished().boxed_local()),
+    ("a_session_keeps_the_rows_that_were_saved_anew_elsewhere", || rewritten().boxed_local()),
     ("a_gateway_that_hears_nobody_sends_default_queries_away", || alone().boxed_local()),
 ];
 
@@ -126,5 +127,30 @@ async fn alone() -> Result<()> {
         catch_up().await;
         cluster.put_at(gateway, since(1)).await?;
     }
+    Ok(())
+}
+
+/// An `UPDATE` comes to a batch and a removal. They are made apart here, so that the batch's partition can be chosen.
+async fn rewritten() -> Result<()> {
+    const FOUR_PARTITIONS: Setup = Setup { nodes: 12, ..WIDE };
+    let dusk = Dusk::start(&FOUR_PARTITIONS).await?;
+    let (cluster, layout) = (&dusk.cluster, dusk.cluster.layout());
+    let homes = cluster.partitions_of("t").await?;
+    let [dark, lit] = [true, false].map(|is_dark| {
+        let is_wanted = |home| (layout.partitions[home].replicas == dusk.dark_nodes) == is_dark;
+        homes.iter().find(|(_, home)| is_wanted(*home)).map(|((producer, _), _)| producer)
+    });
+    let (dark, lit) = dark.zip(lit).context("all producers have one home")?;
+    cluster.ask("CREATE TABLE u (n INT)", None).await?;
+    cluster.save("u", lit, 0, "n\n1").await?;
+    let count = || QueryRequest::new("SELECT count(*) FROM u");
+    let session = cluster.gateway(0).ask(count()).await?.session;
+    cluster.save("u", dark, 0, "n\n2").await?;
+    cluster.ask("DELETE FROM u WHERE n = 1", None).await?;
+    dusk.fall();
+    let partial = || QueryRequest { on_unreachable: OnUnreachable::Partial, ..count() };
+    ensure!(cluster.put(partial()).await?.rows == [[0]]);
+    let outcome = cluster.put(QueryRequest { session: Some(session), ..partial() }).await;
+    ensure!(outcome.as_ref().is_err_and(|it| it.code == Code::WouldGoBackwards), "{outcome:?}");
     Ok(())
 }

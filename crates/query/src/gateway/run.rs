@@ -303,8 +303,19 @@ impl<'a> Run<'a> {
                             seen.through,
                         )
                     });
+                // An `UPDATE` or an `ALTER` removes rows and saves them anew, perhaps in another partition.
+                let after = Some(seen.through).filter(|&it| it > Snapshot::EMPTY);
+                let after = after.unwrap_or(session.snapshot);
+                let rewrites = Span { after, through: removals.last().min(self.snapshot) };
+                let has_batch_in = |span| {
+                    let first = ledger.zone_maps(Shard { table: *table, partition }, span, 1);
+                    first.map(|it| !it.is_empty())
+                };
                 if has_seen_folded_rows
-                    || !ledger.zone_maps(Shard { table: *table, partition }, seen, 1)?.is_empty()
+                    || has_batch_in(seen)?
+                    || Snapshot::EMPTY < after
+                        && after < rewrites.through
+                        && has_batch_in(rewrites)?
                 {
                     let message = format!(
                         "partition {partition} is out of reach, and this session has seen its \
