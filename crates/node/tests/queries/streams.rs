@@ -14,6 +14,7 @@ use tokio::time::sleep;
 use crate::{
     Story,
     cluster::{Cluster, PLAIN, Setup, catch_up},
+    state_tables::at,
 };
 
 pub const STORIES: &[(&str, Story)] = &[
@@ -21,6 +22,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_partition_that_goes_dark_breaks_the_stream", || darkness().boxed_local()),
     ("a_gateway_whose_ledger_fails_drops_no_row", || ledger_fails().boxed_local()),
     ("a_stream_outlasts_the_erasure_of_other_rows", || beside_an_erasure().boxed_local()),
+    ("a_stream_outlasts_the_expiry_of_other_rows", || beside_an_expiry().boxed_local()),
     ("a_stream_breaks_off_once_its_table_is_purged", || purged().boxed_local()),
     ("one_that_is_dark_from_the_start_is_left_out", || dark_at_first().boxed_local()),
     ("a_slow_or_absent_client_holds_the_workers_back", || abandoned().boxed_local()),
@@ -408,6 +410,35 @@ async fn beside_an_erasure() -> Result<()> {
     sleep(Duration::from_secs(5)).await;
     for export in exports {
         check(ROWS, export).await?;
+    }
+    Ok(())
+}
+
+async fn beside_an_expiry() -> Result<()> {
+    for key in ["", ", PRIMARY KEY (meter, ts)"] {
+        let cluster = Cluster::start(&PAGED).await;
+        let create = format!(
+            "CREATE TABLE t (meter BIGINT, tick BIGINT, v BIGINT, ts TIMESTAMP{key}) \
+             WITH (time_column = 'ts', retention = '20 seconds')"
+        );
+        cluster.ask(&create, None).await?;
+        cluster.save("t", "p", 99, &format!("meter,tick,v,ts\n0,0,0,{}", at(20))).await?;
+        for tick in 0..TICKS {
+            let line =
+                |meter| format!("\n{meter},{tick},{},{}", value(meter, tick), at(900 + tick));
+            let lines = String::from_iter((0..METERS).map(line));
+            cluster.save("t", "p", tick as u64, &format!("meter,tick,v,ts{lines}")).await?;
+        }
+        let newest = query(&format!("{ROWS} WHERE ts >= '{}'", at(900)));
+        let refusing = QueryRequest { on_unreachable: OnUnreachable::Refuse, ..newest.clone() };
+        let exports = [begun(&cluster, newest).await?, begun(&cluster, refusing).await?];
+        let (of_all, _) = begun(&cluster, query(ROWS)).await?;
+        sleep(Duration::from_secs(60)).await;
+        for export in exports {
+            check(ROWS, export).await?;
+        }
+        let error = of_all.rows.try_collect::<Vec<_>>().await.err();
+        ensure!(error.as_ref().is_some_and(|it| it.message.contains("expired")), "{error:?}");
     }
     Ok(())
 }

@@ -95,6 +95,7 @@ fn or_if_empty(rows: Rows, otherwise: RecordBatch) -> Rows {
 impl Run<'_> {
     /// Plans a fragment and runs it. It is planned again whenever partitions were out of reach.
     pub async fn fragment(&mut self, fragment: &Fragment) -> Result<Rows> {
+        self.follow_expiry(fragment)?;
         let (is_lookup, may_cache) = (Box::pin(self.note_keys(fragment)).await?, self.may_cache);
         self.may_cache &= !is_lookup;
         let rows = self.plan_and_run(fragment, is_lookup).await;

@@ -6,10 +6,13 @@
 //! watermark needs no telling: it counts other batches than the query does, and refuses. Batches
 //! that are given up go the same way, and so does a snapshot whose removed rows are being erased.
 //!
+//! A stream whose rows have begun to go out cannot begin again. It goes on under the new watermark if it wants
+//! none of the expired rows, and so does a query between two of its fragments.
+//!
 //! A look back cannot move on. It is answered if it wants none of the erased rows, and tells the workers
 //! of which erasures it has found that. One that has begun a later erasure refuses.
 
-use std::sync::Arc;
+use std::{mem::replace, sync::Arc};
 
 use tallyfold_ledger::{Gap, ShardStatus, Transaction};
 use tallyfold_model::{Catalog, Code, Error, Result, Snapshot, Span, Table, TableId, TimeSpan};
@@ -19,7 +22,13 @@ use tokio::time::sleep;
 use super::{
     Missing, OnUnreachable, QueryRequest, Shared, names::plan_again, run::Run, session::Session,
 };
-use crate::{plan::Plan, region::Region, stream::Rows, tuning::gateway::RETRY};
+use crate::{
+    messages::{Piece, RowWatermark, Task},
+    plan::Plan,
+    region::Region,
+    stream::Rows,
+    tuning::gateway::RETRY,
+};
 
 impl Run<'_> {
     /// Partitions may seem out of reach only because their workers heard of an expiry or an erasure sooner.
@@ -56,9 +65,7 @@ impl Run<'_> {
         }
         self.check_gaps(&fragment.filter, table)?;
         let (at, region) = (self.snapshot, Region::of(&fragment.filter, &table.spec));
-        let times = region.times.unwrap_or(TimeSpan::ALL);
-        let lost = self.gateway.ledger.lost_during(table.id, Span::through(at), times)?;
-        if self.survivors.is_searching || !lost.iter().any(|zone_map| region.meets(zone_map)) {
+        if !self.gateway.has_lost(table.id, &region, at)? || self.survivors.is_searching {
             return Ok(());
         }
         let name = &table.spec.name;
@@ -69,6 +76,23 @@ impl Run<'_> {
              times, or at a later snapshot"
         );
         Err(Error::new(Code::Expired, message))
+    }
+
+    /// Takes a later fragment's table to its newest watermark, if the fragment wants none of the rows that have
+    /// expired. Otherwise a query whose fragments together outlast a step of the retention would never end.
+    pub(super) fn follow_expiry(&mut self, fragment: &Fragment) -> Result<()> {
+        let table = &self.catalog.tables[&fragment.table];
+        if self.is_pinned
+            && self.gateway.check_generation(table).is_err()
+            && let Some(raised) = self.gateway.raised(&self.catalog)
+        {
+            let (raised, region) =
+                (&raised.tables[&table.id], Region::of(&fragment.filter, &table.spec));
+            if self.gateway.has_same_rows([table, raised], &region, self.snapshot)? {
+                Arc::make_mut(&mut self.catalog).tables.insert(raised.id, raised.clone());
+            }
+        }
+        Ok(())
     }
 
     /// Has the ledger fetch what it no longer keeps of an old snapshot.
@@ -119,10 +143,11 @@ impl Run<'_> {
                 self.later_folds = request.as_of.and_then(|_| self.find_later_folds(query));
                 Box::pin(self.recall(query)).await?;
             }
+            let at_first = self.catalog.clone();
             let outcome =
                 self.around_gaps(query).await.and_then(|it| Ok((it, self.missing(session)?)));
             let has_expired = outcome.as_ref().is_err_and(|error| error.code == Code::Expired);
-            let raised = has_expired.then(|| self.gateway.raised(&self.catalog)).flatten();
+            let raised = has_expired.then(|| self.gateway.raised(&at_first)).flatten();
             let is_erased = |table: &Arc<Table>| self.check_not_overtaken(table).is_err();
             let is_overtaken = has_expired && self.catalog.tables.values().any(is_erased);
             if raised.is_none() && !is_overtaken {
@@ -177,6 +202,11 @@ impl Shared {
         cleared: Snapshot,
     ) -> Result<Snapshot> {
         self.check_generation(&plan.table)?;
+        self.vouch_for_erasures(plan, at, cleared)
+    }
+
+    /// The part of [`Self::check_readable`] that is about erasures.
+    fn vouch_for_erasures(&self, plan: &Plan, at: Snapshot, cleared: Snapshot) -> Result<Snapshot> {
         let erasing = self.ledger.removals(plan.table.id).erasing();
         if erasing <= at {
             return Ok(Snapshot::EMPTY);
@@ -191,18 +221,55 @@ impl Shared {
         Ok(erasing)
     }
 
-    /// Precedes each retry of a query whose rows have begun to go out, so that it cannot begin again. It gives
-    /// the [`Task::erased`](crate::messages::Task::erased) for the retry, and fails if no waiting can help.
+    /// Brings a task and its pieces up to the expiries and erasures that have come since they were made, and says
+    /// whether that changed them. Fails with `Expired` if rows have gone that the plan may want.
     pub(super) fn renew_terms(
         &self,
         plan: &Plan,
         at: Snapshot,
-        cleared: Snapshot,
-    ) -> Result<Snapshot> {
+        task: &mut Task,
+        pieces: &mut [Piece],
+    ) -> Result<bool> {
         self.check_not_purged(&plan.table)?;
-        self.check_readable(plan, at, cleared).map_err(|_| {
-            Error::unavailable("rows expired or were erased before they had been sent")
-        })
+        let gone =
+            || Error::new(Code::Expired, "rows expired or were erased before they had been sent");
+        let erased = self.vouch_for_erasures(plan, at, task.erased).map_err(|_| gone())?;
+        let mut is_changed = replace(&mut task.erased, erased) != erased;
+        let catalog = self.ledger.catalog();
+        let now = catalog.tables.get(&plan.table.id);
+        if let Some(now) = now.filter(|now| now.generation() != plan.table.generation()) {
+            // They are counted first, so that the check covers every expiry that the counts reflect.
+            let shards = self.ledger.shards(now.id, at)?;
+            if !self.has_same_rows([&plan.table, now], &plan.region, at)? {
+                return Err(gone());
+            }
+            let watermark = RowWatermark::of(now);
+            is_changed |= replace(&mut task.watermark, watermark).get() != watermark.get();
+            for piece in pieces {
+                let shard = shards.iter().find(|shard| shard.partition == piece.partition);
+                let batches = shard.map_or(0, |shard| shard.batches);
+                is_changed |= replace(&mut piece.batches, batches) != batches;
+            }
+        }
+        Ok(is_changed)
+    }
+
+    /// Whether a region of a snapshot has the same rows in a table's earlier generation as in its newest.
+    fn has_same_rows(
+        &self,
+        [then, now]: [&Table; 2],
+        region: &Region,
+        at: Snapshot,
+    ) -> Result<bool> {
+        let has_same_losses = then.generation().last_loss == now.generation().last_loss;
+        Ok(has_same_losses && !self.has_lost(now.id, region, at)?)
+    }
+
+    /// Whether rows that a snapshot may have held in a region have expired or been given up.
+    fn has_lost(&self, table: TableId, region: &Region, at: Snapshot) -> Result<bool> {
+        let times = region.times.unwrap_or(TimeSpan::ALL);
+        let lost = self.ledger.lost_during(table, Span::through(at), times)?;
+        Ok(lost.iter().any(|zone_map| region.meets(zone_map)))
     }
 
     /// A worker cannot tell a purged table from one that it has yet to hear of, and only asks for a retry.
@@ -257,5 +324,13 @@ impl Shared {
             }
         }
         (raised != *catalog).then(|| Arc::new(Catalog { version: newest.version, ..raised }))
+    }
+}
+
+/// The error with which a stream breaks off. If its terms cannot be kept, the same query may be asked again.
+pub(super) fn broken_off(error: Error) -> Error {
+    match error.code {
+        Code::Conflict | Code::Expired => Error::unavailable(error.message),
+        _ => error,
     }
 }

@@ -30,6 +30,8 @@ pub struct Directories {
     /// See [`RunStore::open_names`].
     open_names: Arc<Mutex<Vec<Weak<String>>>>,
     pub(super) kept: Mutex<Kept>,
+    /// See [`Self::pin`].
+    pinned: Mutex<BTreeMap<u32, Weak<Directory>>>,
     /// For each table, the last removal whose keys have been erased. Whoever writes a checkpoint holds it.
     pub(super) erased: tokio::sync::Mutex<BTreeMap<TableId, Snapshot>>,
     /// Lookups have one directory made at a time.
@@ -96,8 +98,8 @@ fn is_claimed(table: &Table, column: usize) -> bool {
 impl Directories {
     pub fn new(host: Host, ledger: Ledger, budget_bytes: usize) -> Self {
         let memory = host.memory().child(0, budget_bytes);
-        let (open_names, kept, erased, making) = Default::default();
-        Self { host, ledger, memory, open_names, kept, erased, making }
+        let (open_names, kept, pinned, erased, making) = Default::default();
+        Self { host, ledger, memory, open_names, kept, pinned, erased, making }
     }
 
     /// The directories that could spare a query some bytes. `shards` are all of its table's.
@@ -262,9 +264,19 @@ impl Directories {
         self.kept.lock().by_column.retain(|&(table, ..), _| exists(table));
     }
 
+    /// Keeps the lists of some directories at the workers' call for as long as the result is held, even if the
+    /// directories are replaced. A stream cannot change them once its rows have begun to go out.
+    pub fn pin(&self, directories: &[Arc<Directory>]) -> Vec<Arc<Directory>> {
+        let mut pinned = self.pinned.lock();
+        pinned.retain(|_, directory| directory.strong_count() > 0);
+        pinned.extend(directories.iter().map(|it| (it.id, Arc::downgrade(it))));
+        directories.to_vec()
+    }
+
     /// A worker's request for its list.
     pub fn strays(&self, Strays { directory, partition, from, .. }: Strays) -> Result<Bytes> {
         let found = self.in_use().into_iter().find(|kept| kept.id == directory);
+        let found = found.or_else(|| self.pinned.lock().get(&directory)?.upgrade());
         let found =
             found.ok_or_else(|| Error::new(Code::Conflict, "a directory has been given up"))?;
         Ok(fingerprint::encode(

@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{
     gateway::{run::Run, validity::Footprint},
-    messages::{Edge, StoredSide},
+    messages::Edge,
     recent::Recent,
     stream::Rows,
     tuning::{
@@ -30,7 +30,7 @@ pub struct SideVersions {
     /// The calls by which workers have fetched each side, until a query takes them for its own.
     unbilled: Recent<SideVersion, Vec<Edge>>,
     /// Where the sides are that stay on the workers.
-    pub(super) stored: Recent<SideVersion, StoredSide>,
+    pub(super) stored: Recent<SideVersion, Arc<super::stored::PlannedSide>>,
 }
 
 #[derive(Clone)]

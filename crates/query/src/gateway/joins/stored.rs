@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::Schema;
-use tallyfold_model::{Error, NodeId, Result};
+use tallyfold_model::{Error, NodeId, Result, Snapshot};
 use tallyfold_sql::{
     Fragment, PlannedQuery, RowStream, Shape, SideMetadata, SideVersion, sides_of,
 };
@@ -14,6 +14,13 @@ use crate::{
     plan::Plan,
     tree::wire_bytes,
 };
+
+/// A side as it was described when its query began, and what it takes to renew its terms.
+pub struct PlannedSide {
+    side: StoredSide,
+    plan: Plan,
+    snapshot: Snapshot,
+}
 
 /// The version of a query's current stage, if that is a side which workers are to fetch from each other.
 pub fn stored_side(
@@ -63,7 +70,12 @@ pub fn stored_side(
         privacy: Privacy::Alone,
         extensions: Vec::new(),
     };
-    gateway.sides.stored.put(version, StoredSide { family, task, pieces }, 1);
+    let side = StoredSide { family, task, pieces };
+    gateway.sides.stored.put(
+        version,
+        Arc::new(PlannedSide { side, plan, snapshot: run.snapshot }),
+        1,
+    );
     run.note_reused(fragment)?;
     run.assumed_unchanged.push(Footprint::of(&table, fragment));
     Ok(Some(version))
@@ -79,6 +91,12 @@ pub async fn locate(
     let side = gateway.sides.stored.get(&version);
     let side =
         side.ok_or_else(|| Error::unavailable("the gateway no longer knows that side of a join"))?;
+    let PlannedSide { side, plan, snapshot } = &*side;
+    let mut side = side.clone();
+    if gateway.renew_terms(plan, *snapshot, &mut side.task, &mut side.pieces)? {
+        // The rows by which it differs from an earlier version may be gone, so no share is made from one.
+        side.family = version;
+    }
     let bytes = if worker == origin.gateway { 0 } else { wire_bytes(&request) + wire_bytes(&side) };
     gateway
         .sides

@@ -18,7 +18,10 @@ use parking_lot::Mutex;
 use tallyfold_model::{Code, Error, NodeId, PartitionId, Result, Shard, Snapshot};
 
 pub use self::lease::Lease;
-use super::{OnUnreachable, Shared, Stats, run::Run, scope::Scope};
+use super::{
+    OnUnreachable, Shared, Stats, directory::Directory, run::Run, scope::Scope,
+    watermarks::broken_off,
+};
 use crate::{
     messages::{
         Health, Piece, Privacy, Probe, RowWatermark, SpillGroups, SpillMetadata, Task, Wording,
@@ -37,6 +40,7 @@ struct Shuffle {
     snapshot: Snapshot,
     pieces: Vec<Piece>,
     lease: Lease,
+    _directories: Vec<Arc<Directory>>,
     on_unreachable: OnUnreachable,
     stats: Stats,
     /// Those that have not failed yet.
@@ -88,6 +92,7 @@ impl Run<'_> {
             snapshot: self.snapshot,
             pieces: scope.pieces(&BTreeMap::new()),
             lease: Lease::take(&gateway.tree, self.deadline),
+            _directories: gateway.directories.pin(&scope.directories),
             on_unreachable: self.on_unreachable,
             stats: self.stats.clone(),
             mergers: Mutex::default(),
@@ -96,7 +101,9 @@ impl Run<'_> {
         self.check_readable(plan)?;
         let (mut samples, mut lacking) = (Vec::new(), shuffle.partitions());
         while !lacking.is_empty() {
-            let unreached = shuffle.spill_groups(&shuffle.task, &lacking, &mut samples).await;
+            let unreached = shuffle
+                .spill_groups(&shuffle.task, shuffle.pieces_of(&lacking), &mut samples)
+                .await;
             let unreached = unreached.inspect_err(|it| scope.heed(gateway, plan, it))?;
             lacking = unreached.iter().map(|(partition, _)| *partition).collect();
             if !unreached.is_empty() {
@@ -117,11 +124,15 @@ impl Shuffle {
         self.pieces.iter().map(|piece| piece.partition).collect()
     }
 
+    fn pieces_of(&self, partitions: &[PartitionId]) -> Vec<Piece> {
+        self.pieces.iter().filter(|piece| partitions.contains(&piece.partition)).cloned().collect()
+    }
+
     /// Has some partitions spilled, and returns those that are out of reach.
     async fn spill_groups(
         &self,
         task: &Task,
-        partitions: &[PartitionId],
+        pieces: Vec<Piece>,
         all_samples: &mut Vec<Sample>,
     ) -> Result<Vec<(PartitionId, Error)>> {
         let (Shared { tree, ledger, .. }, mut unreached) = (&*self.gateway, Vec::new());
@@ -132,8 +143,7 @@ impl Shuffle {
             let spill_groups = SpillGroups(self.lease.ticket, task.clone(), piece);
             (partition, tree.ask_holder(layout, shard, through, &spill_groups).await)
         };
-        let pieces = self.pieces.iter().filter(|piece| partitions.contains(&piece.partition));
-        let mut asked: FuturesUnordered<_> = pieces.cloned().map(spill_groups).collect();
+        let mut asked: FuturesUnordered<_> = pieces.into_iter().map(spill_groups).collect();
         while let Some((partition, outcome)) = asked.next().await {
             match outcome {
                 Ok((SpillMetadata { samples, rows_scanned }, edge)) => {
@@ -177,15 +187,11 @@ impl Shuffle {
         let holders = self.lease.holders.lock().clone();
         let still = lost.iter().filter(|(partition, holder)| holders[partition] == *holder);
         let still: Vec<_> = still.map(|(partition, _)| *partition).collect();
-        let erased = self.gateway.renew_terms(&self.plan, self.snapshot, self.task.erased)?;
-        let task = Task { erased, ..self.task.clone() };
-        let unreached = self.spill_groups(&task, &still, &mut Vec::new()).await.map_err(|error| {
-            match error.code {
-                // The terms cannot be kept, and other terms would not fit the rows that have gone out.
-                Code::Conflict => Error::unavailable(error.message),
-                _ => error,
-            }
-        });
+        let (mut task, mut pieces) = (self.task.clone(), self.pieces_of(&still));
+        self.gateway
+            .renew_terms(&self.plan, self.snapshot, &mut task, &mut pieces)
+            .map_err(broken_off)?;
+        let unreached = self.spill_groups(&task, pieces, &mut Vec::new()).await.map_err(broken_off);
         match unreached?.first() {
             // Rows have gone out already, so it is too late to do without the partition.
             Some((partition, why)) if self.on_unreachable != OnUnreachable::Wait => {

@@ -125,6 +125,7 @@ async fn open_sources(
         most_rows,
         page_bytes,
         _grant: grant,
+        _directories: gateway.directories.pin(&scope.directories),
         on_unreachable: run.on_unreachable,
         deadline: run.deadline,
         stats: run.stats.clone(),

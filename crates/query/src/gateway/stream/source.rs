@@ -19,7 +19,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::prefetch::prefetched;
 use crate::{
-    gateway::{OnUnreachable, Shared, Stats, shuffle::Lease},
+    gateway::{
+        OnUnreachable, Shared, Stats, directory::Directory, shuffle::Lease, watermarks::broken_off,
+    },
     memory::Grant,
     messages::{Consumer, NextRows, OpenRows, Piece, Probe, RowPage, Share, Task},
     plan::Plan,
@@ -47,6 +49,7 @@ pub struct Terms {
     pub page_bytes: usize,
     /// For those pages.
     pub _grant: Grant,
+    pub _directories: Vec<Arc<Directory>>,
     pub on_unreachable: OnUnreachable,
     pub deadline: Instant,
     pub stats: Stats,
@@ -57,8 +60,8 @@ pub struct Source {
     piece: Piece,
     share: Share,
     range: SnapshotRange,
-    /// What takes the place of its task's, since a later erasure may have begun.
-    erased: Snapshot,
+    /// That of its terms, as [renewed](Shared::renew_terms) since.
+    task: Task,
     /// The last of the partition's ranges that has arrived whole.
     last_received: Arc<Mutex<Option<SnapshotRange>>>,
     cursor: Option<RemoteCursor>,
@@ -114,7 +117,7 @@ impl Source {
             piece: piece.clone(),
             share,
             range: SnapshotRange::after(Snapshot::EMPTY, table_rows as u64, terms, piece)?,
-            erased: terms.task.erased,
+            task: terms.task.clone(),
             last_received: Arc::default(),
             cursor: None,
             first_page: None,
@@ -162,6 +165,7 @@ impl Source {
         Self {
             terms: self.terms.clone(),
             piece: self.piece.clone(),
+            task: self.task.clone(),
             last_received: self.last_received.clone(),
             cursor: None,
             first_page: None,
@@ -225,14 +229,14 @@ impl Source {
     async fn wait_to_retry(&mut self, error: Error) -> Result<()> {
         let Terms { gateway, plan, snapshot, on_unreachable, .. } = &*self.terms;
         if !error.code.is_retryable() {
-            return Err(if error.code == Code::Conflict {
-                Error::unavailable(error.message)
-            } else {
-                error
-            });
+            return Err(broken_off(error));
         }
-        let erased = gateway.renew_terms(plan, *snapshot, self.erased)?;
-        if std::mem::replace(&mut self.erased, erased) != erased {
+        if *on_unreachable != OnUnreachable::Wait && plan.table.spec.retention.is_some() {
+            // It gets no further try, and its workers may only have heard of an expiry sooner.
+            timeout(LONGEST_FETCH, gateway.ledger.newest()).await.ok();
+        }
+        let pieces = std::slice::from_mut(&mut self.piece);
+        if gateway.renew_terms(plan, *snapshot, &mut self.task, pieces).map_err(broken_off)? {
             return Ok(());
         } else if *on_unreachable != OnUnreachable::Wait && error.code != Code::Overloaded {
             let partition = self.partition();
@@ -319,11 +323,11 @@ impl Source {
     }
 
     async fn open_cursor(&mut self, span: Span, offset: u64) -> Result<RowPage> {
-        let Terms { gateway, task, page_bytes, deadline, stats, .. } = &*self.terms;
+        let Terms { gateway, page_bytes, deadline, stats, .. } = &*self.terms;
         let lease = Lease::take(&gateway.tree, *deadline);
         let request = OpenRows {
             ticket: lease.ticket,
-            task: Task { erased: self.erased, ..task.clone() },
+            task: self.task.clone(),
             piece: self.piece.clone(),
             span,
             share: self.share,
