@@ -30,10 +30,12 @@ use anyhow::{Context, Result, ensure};
 use chrono::Utc;
 use datafusion::sql::sqlparser::{ast, dialect::PostgreSqlDialect, parser::Parser};
 use futures::future::LocalBoxFuture;
-use tallyfold_client::{Client, Credentials, OnUnreachable, QueryRequest};
+use tallyfold_client::{Client, Credentials, Failure, OnUnreachable, QueryRequest};
 use tallyfold_model::Catalog;
 use tallyfold_sql::{Planner, Statement, WalkMut, walk_expressions_mut};
 pub use verdict::Verdict;
+
+use crate::recompute::Uncheckable;
 
 /// Not 2, which is for a mistake on the command line.
 const EXIT_IN_PART: u8 = 3;
@@ -84,7 +86,7 @@ pub async fn verify(args: &Args) -> Result<Verdict> {
     };
     let mut before = fetch::catalog(&client, &planner).await?;
     for _ in 0..MOST_TRIES {
-        let outcome = verify_by(&before.0, args, &client, &planner).await;
+        let outcome = verify_by(&before.0, args, &client, &planner).await.or_else(unchecked);
         if outcome.as_ref().is_ok_and(Verdict::holds) {
             return outcome;
         }
@@ -94,6 +96,18 @@ pub async fn verify(args: &Args) -> Result<Verdict> {
         }
     }
     anyhow::bail!("the query's tables or views keep changing, so no answer could be checked")
+}
+
+/// The verdict on an answer that could not be recomputed. Any other error stays one.
+fn unchecked(error: anyhow::Error) -> Result<Verdict> {
+    if !error.is::<Uncheckable>() {
+        return Err(error);
+    }
+    Ok(Verdict {
+        basis: "no rows".into(),
+        unchecked: vec![format!("{error:#}")],
+        ..Verdict::default()
+    })
 }
 
 async fn verify_by(
@@ -127,7 +141,12 @@ async fn verify_by(
         answer.snapshot
     );
     let catalog = &mut catalog.clone();
-    let rows = fetch::rows(client, catalog, &recompute::tables(&plan)?, &answer).await?;
+    let rows = fetch::rows(client, catalog, &recompute::tables(&plan)?, &answer).await;
+    let rows = rows.map_err(|error| match error.downcast_ref() {
+        // The answer's rows have expired or been erased since it was given.
+        Some(Failure::Refused(refusal)) if refusal.status == 410 => error.context(Uncheckable),
+        _ => error,
+    })?;
     let judge_at = async |now_micros| {
         let plan = planner.whole_plan(&sql, catalog, now_micros)?;
         compare::judge(&answer, &plan, &rows, query.picked_by_estimate).await
@@ -146,15 +165,18 @@ async fn verify_by(
             });
         }
     }
-    if !verdict.holds()
-        && let Some(view) = fetch::lasting_view(client, planner, catalog, &sql).await?
-    {
-        let why = format!(
-            "the view {view} also counts rows that have expired, and the retained ones alone give another answer; ask about times that its table still has"
-        );
-        return Ok(Verdict { basis: verdict.basis, unchecked: vec![why], ..Verdict::default() });
+    // Without a condition on a time, even an answer that fits the retained rows may lack a view's history.
+    if verdict.holds() && recompute::tests_a_time(&plan)? {
+        return Ok(verdict);
     }
-    Ok(verdict)
+    let Some(view) = fetch::lasting_view(client, planner, catalog, &sql).await? else {
+        return Ok(verdict);
+    };
+    let which = if verdict.holds() { "the same" } else { "another" };
+    let why = format!(
+        "the view {view} also counts rows that have expired, and the retained ones alone give {which} answer; ask about times that its table still has"
+    );
+    Ok(Verdict { basis: verdict.basis, unchecked: vec![why], ..Verdict::default() })
 }
 
 /// The query with `now()` written out, so that both machines answer the same query.

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, fmt, ops::Range, sync::Arc};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use arrow::array::RecordBatch;
 use datafusion::{
     common::{
@@ -50,9 +50,9 @@ const SPARING_RULES: [&str; 2] = ["push_down_filter", "optimize_projections"];
 
 /// Marks an error that says nothing about the answer.
 #[derive(Debug)]
-struct Unplanned;
+pub struct Uncheckable;
 
-impl fmt::Display for Unplanned {
+impl fmt::Display for Uncheckable {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         out.write_str("this query cannot be verified")
     }
@@ -70,6 +70,22 @@ pub fn tables(plan: &LogicalPlan) -> Result<Vec<String>> {
     Ok(names.into_iter().collect())
 }
 
+/// Whether some condition of a plan reads a column of times or dates.
+pub fn tests_a_time(plan: &LogicalPlan) -> Result<bool> {
+    let mut is_found = false;
+    plan.apply_with_subqueries(|step| {
+        if let LogicalPlan::Filter(filter) = step {
+            is_found |= filter.predicate.exists(|node| {
+                let is_time =
+                    || node.get_type(filter.input.schema()).is_ok_and(|it| it.is_temporal());
+                Ok(matches!(node, Expr::Column(_)) && is_time())
+            })?;
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    Ok(is_found)
+}
+
 /// The plan without its last `LIMIT` and with its sort keys as further columns, and the rows of
 /// that which the `LIMIT` keeps.
 pub fn opened(plan: &LogicalPlan) -> Result<(LogicalPlan, Range<usize>)> {
@@ -79,10 +95,9 @@ pub fn opened(plan: &LogicalPlan) -> Result<(LogicalPlan, Range<usize>)> {
     {
         let rows = with_sort_keys(&limit.input)?;
         let is_sorted = rows.schema().fields().len() > limit.input.schema().fields().len();
-        anyhow::ensure!(
-            is_sorted || !rows.exists(|step| Ok(matches!(step, LogicalPlan::RecursiveQuery(_))))?,
-            "this query cannot be verified: its recursion may not end without its LIMIT"
-        );
+        if !is_sorted && rows.exists(|step| Ok(matches!(step, LogicalPlan::RecursiveQuery(_))))? {
+            return Err(anyhow!("its recursion may not end without its LIMIT").context(Uncheckable));
+        }
         return Ok((rows, skip..skip.saturating_add(fetch.unwrap_or(usize::MAX))));
     }
     Ok((with_sort_keys(plan)?, 0..usize::MAX))
@@ -115,7 +130,7 @@ fn with_sort_keys(plan: &LogicalPlan) -> Result<LogicalPlan> {
 pub async fn run(plan: &LogicalPlan, rows: &Rows, side: Side) -> Result<Vec<Vec<Cell>>> {
     match run_by(&RULES, plan, rows, side).await {
         // A subquery has not become a join, so its conditions would be pushed down as they are.
-        Err(error) if error.is::<Unplanned>() && hides_an_outer_table(plan)? => Err(error),
+        Err(error) if error.is::<Uncheckable>() && hides_an_outer_table(plan)? => Err(error),
         Err(error) => {
             run_by(&[&RULES[..], &SPARING_RULES].concat(), plan, rows, side).await.or(Err(error))
         }
@@ -150,7 +165,7 @@ async fn run_by(
     let defined = local.clone().transform_up_with_subqueries(counted);
     // Some subqueries that read the row of another query can be joined to it, but not counted.
     let batches = match async { start(&defined.data()?).await }.await {
-        Err(_) => start(&local).await.map_err(error_of).context(Unplanned)?,
+        Err(_) => start(&local).await.map_err(error_of).context(Uncheckable)?,
         Ok(batches) => batches,
     };
     let mut result = Vec::new();

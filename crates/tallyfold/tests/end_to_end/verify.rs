@@ -152,3 +152,32 @@ async fn a_view_that_has_outlived_no_row_is_no_excuse() {
         cluster.command(&["verify", "SELECT wh FROM days"]).args(["--url", &url]).output().unwrap();
     assert!(run.status.code() == Some(1) && text(&run.stdout).contains("778"), "{run:?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_cannot_be_recomputed_is_called_neither_right_nor_wrong() {
+    let cluster = Cluster::start(1);
+    let options = "time_column = 'ts', retention = '5 seconds'";
+    cluster.ask(&format!("CREATE TABLE t (ts TIMESTAMP, wh INT) WITH ({options})")).await;
+    let select = "SELECT ts::date AS day, sum(wh) AS wh FROM t GROUP BY 1";
+    cluster
+        .ask(&format!("CREATE MATERIALIZED VIEW days WITH (retention = '10 years') AS {select}"))
+        .await;
+    cluster.ask("INSERT INTO t VALUES (now(), 777)").await;
+    while !cluster.ask("SELECT * FROM t").await.rows.is_empty() {
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+    }
+    let url = forging_relay(cluster.node(0).http, |request, reply| {
+        if request.contains("FROM days") {
+            *reply = text(reply).replace("[[1]]", "[[0]]").into();
+        }
+        true
+    });
+    for (sql, code) in [
+        ("SELECT wh FROM t ORDER BY wh IN (SELECT wh FROM t)", 3),
+        ("SELECT count(*) FROM days", 3),
+        ("SELECT count(*) FROM days WHERE day > '2200-01-01'", 0),
+    ] {
+        let run = cluster.command(&["verify", sql]).args(["--url", &url]).output().unwrap();
+        assert_eq!(run.status.code(), Some(code), "{sql}: {run:?}");
+    }
+}
