@@ -117,7 +117,8 @@ impl Drop for Line {
         let outcome = failure.map_or(unfailed, |error| error.code.name());
         let (elapsed_ms, why) = (elapsed.as_micros() as f64 / 1e3, failure.map(Error::for_log));
         // The fields of a line are worked out only if it is written.
-        let sql = || sql.as_deref().map(tallyfold_sql::without_constants);
+        let sql =
+            || sql.as_deref().map(|sql| tallyfold_sql::without_constants(sql, outcome != "ok"));
         if (is_our_fault || elapsed >= SLOW) && log.has_capacity() {
             tracing::info!(%query, elapsed_ms, outcome, why, sql = sql(), "{part}");
         } else {

@@ -123,13 +123,16 @@ pub fn words(sql: &str) -> Result<Vec<String>> {
 
 /// The shape of a statement, for a log: its words and signs, with `?` for each constant, and without
 /// comments. The text may be cut off or malformed, and all from the first bad token on is one more `?`.
-pub fn without_constants(sql: &str) -> String {
+///
+/// In a statement that `has_failed`, what stands in double quotes may be a value and no name, so it is left out too.
+pub fn without_constants(sql: &str, has_failed: bool) -> String {
     let mut tokens = Vec::new();
     let read =
         Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location_into_buf(&mut tokens);
     let is_sign = |sign: char| sign.is_ascii_punctuation() && !matches!(sign, '\'' | '"' | '$');
     let mut shown = Vec::from_iter(tokens.into_iter().map(|token| match token.token {
         Token::Whitespace(_) => " ".into(),
+        Token::Word(word) if has_failed && word.quote_style.is_some() => "\"?\"".into(),
         Token::Word(word) if !matches!(word.keyword, Keyword::TRUE | Keyword::FALSE) => {
             word.to_string()
         }

@@ -84,7 +84,7 @@ impl QueryLog {
             cpu_ms: 0.0,
             bytes_moved: 0,
             rows_scanned: 0,
-            sql: without_constants(sql).into(),
+            sql: without_constants(sql, outcome != "ok").into(),
         };
         let [bytes_moved, rows_scanned] =
             [Stats::bytes_moved, Stats::rows_scanned].map(|cost| statement.total(cost));

@@ -16,7 +16,12 @@ async fn no_constant_of_a_statement_reaches_a_log() {
         .ask("SELECT count(*) FROM t /* Lovelace */ WHERE name IN (E'Lovelace', $a$Lovelace$a$)")
         .await;
     let cut_off = format!("SELECT name::int FROM t WHERE name <> '{}'", "Lovelace ".repeat(50));
-    for failing in ["SELECT 'Lovelace'::int", "SELECT sum(name::int) FROM t", &cut_off] {
+    for failing in [
+        "SELECT 'Lovelace'::int",
+        "SELECT sum(name::int) FROM t",
+        &cut_off,
+        r#"SELECT n FROM t WHERE name = "Lovelace""#,
+    ] {
         let error = refusal(cluster.client(0).ask(&QueryRequest::new(failing)).await);
         assert!(error.message.contains("Lovelace"), "the client is still told: {error:?}");
     }
