@@ -373,7 +373,7 @@ impl Cutter {
             || must_move_rows("a subquery that reads the row of another query", &rows.table);
         let mut earlier =
             |subquery: Subquery, shape: fn(LogicalPlanBuilder) -> Result<LogicalPlanBuilder>| {
-                if !subquery.outer_ref_columns.is_empty() {
+                if crate::joins::is_correlated(&subquery.subquery) {
                     return Err(correlated());
                 }
                 let stage = self.stage(shape(subquery.subquery.into())?.build()?)?;

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use pgwire::api::Type;
 use tallyfold_model::time::{SessionZone, Source, Written, offset_text};
-use tallyfold_sql::{postgres_type, token_places};
+use tallyfold_sql::{elements, postgres_type, token_places};
 
 use super::{ROW_VERBS, Session, is_query, words_of_command};
 use crate::{
@@ -16,12 +16,12 @@ use crate::{
     statements::{Statement, stale},
 };
 
-/// A quoted constant that can be read as a time without a zone.
+/// A quoted constant that can be read as a time without a zone, or as an array of them.
 struct Constant {
     place: Range<usize>,
     /// The same with an offset.
     anchored: String,
-    /// Whether the name of a type before it says that it is a `TIMESTAMPTZ`.
+    /// Whether the name of a type beside it says that it is a `TIMESTAMPTZ`, or an array of them.
     is_typed: bool,
 }
 
@@ -68,7 +68,8 @@ impl Session {
             let is_instant = |&(it, at): &(&Constant, usize)| match it.is_typed {
                 true => Some(true),
                 false => {
-                    Some(postgres_type(types.get(at)?.as_ref()?).oid == Type::TIMESTAMPTZ.oid())
+                    let oid = postgres_type(types.get(at)?.as_ref()?).oid;
+                    Some(oid == Type::TIMESTAMPTZ.oid() || oid == Type::TIMESTAMPTZ_ARRAY.oid())
                 }
             };
             if let Some(are_instants) = numbered.iter().map(is_instant).collect::<Option<Vec<_>>>()
@@ -91,14 +92,21 @@ fn constants(sql: &str, zone: SessionZone) -> Result<Vec<Constant>> {
             Some(quoted) => quoted.strip_suffix('\'')?.trim(),
             None => token.strip_prefix('$')?.split('$').nth(1)?.trim(),
         };
-        let time = Written::parse(text, Source::Sql).filter(|it| it.zone.is_none())?;
-        let instant = time.instant(&zone.rules())?;
-        let offset = offset_text(((time.wall_clock()? - instant) / 1_000_000) as i32);
-        let anchored = format!("{text} {offset}");
-        Written::parse(&anchored, Source::Sql)?;
+        let anchored = match text.starts_with('{') {
+            true => array_with_offsets(text, zone)?,
+            false => with_offset(text, zone)?,
+        };
         let before = places[nth.saturating_sub(4)..nth].iter();
         let before = Vec::from_iter(before.map(|it| sql[it.clone()].to_lowercase()));
+        let after = places[nth + 1..].iter().take(7).map(|it| sql[it.clone()].to_lowercase());
+        let after = Vec::from_iter(after);
+        let is_cast_array =
+            text.starts_with('{') && after.first().is_some_and(|it| it == "::" || it == "as");
         let is_typed = match Vec::from_iter(before.iter().map(String::as_str))[..] {
+            _ if is_cast_array => {
+                let mut words = after.iter().take_while(|it| *it != "[");
+                words.any(|it| it == "timestamptz" || it == "with").then_some(true)?
+            }
             [.., "timestamptz"] | ["timestamptz", "(", _, ")"] | [.., "with", "time", "zone"] => {
                 true
             }
@@ -108,6 +116,28 @@ fn constants(sql: &str, zone: SessionZone) -> Result<Vec<Constant>> {
         Some(Constant { place: place.clone(), anchored: format!("'{anchored}'"), is_typed })
     };
     Ok(places.iter().enumerate().filter_map(constant).collect())
+}
+
+/// `None` unless the text is a time without a zone.
+fn with_offset(text: &str, zone: SessionZone) -> Option<String> {
+    let time = Written::parse(text, Source::Sql).filter(|it| it.zone.is_none())?;
+    let instant = time.instant(&zone.rules())?;
+    let offset = offset_text(((time.wall_clock()? - instant) / 1_000_000) as i32);
+    let anchored = format!("{text} {offset}");
+    Written::parse(&anchored, Source::Sql)?;
+    Some(anchored)
+}
+
+/// `None` unless the text is an array of times, of which some have no zone.
+fn array_with_offsets(text: &str, zone: SessionZone) -> Option<String> {
+    let times = elements(text).ok()?;
+    times.iter().flatten().find_map(|time| with_offset(time.trim(), zone))?;
+    let element = |time: &Option<String>| {
+        let Some(time) = time.as_deref().map(str::trim) else { return Some("NULL".into()) };
+        Written::parse(time, Source::Sql)?;
+        Some(format!("\"{}\"", with_offset(time, zone).as_deref().unwrap_or(time)))
+    };
+    Some(format!("{{{}}}", times.iter().map(element).collect::<Option<Vec<_>>>()?.join(",")))
 }
 
 fn replaced<'a>(sql: &str, changes: impl Iterator<Item = (&'a Constant, String)>) -> String {

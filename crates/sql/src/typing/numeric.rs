@@ -31,7 +31,7 @@ use crate::{
     aggregate,
     joins::columns_of,
     scalar,
-    types::{NUMERIC, as_shown, digits, erased, holds, is_numeric},
+    types::{MOST_DIGITS, NUMERIC, as_shown, digits, erased, holds, is_numeric},
 };
 
 /// A function of packed numerics has this before the name of the function that it stands for.
@@ -60,6 +60,9 @@ impl Typer<'_> {
         from: &DataType,
         to: &DataType,
     ) -> Result<Expr> {
+        if let Some(decimal) = rounded_as(&value).filter(|_| *to == DataType::Utf8) {
+            return self.convert(self.convert(value, &decimal)?, to);
+        }
         let is_constant = value.as_literal().is_some();
         let converted = match holds(from, is_numeric) {
             true if from.is_nested() && !to.is_nested() || !is_number_or_text(to) => {
@@ -106,9 +109,14 @@ impl Typer<'_> {
         arguments: &mut [Expr],
         given: &mut [DataType],
     ) -> Result<()> {
+        let wants_texts =
+            name.starts_with("concat") || name == "||" && given.contains(&DataType::Utf8);
         for (at, (value, own)) in arguments.iter_mut().zip(given).enumerate() {
             let is_chosen = CHOOSING.contains(&name) || at == 0 && SUBSCRIPTS.contains(&name);
-            if holds(own, is_numeric) && !is_chosen {
+            if wants_texts && rounded_as(value).is_some() {
+                *own = DataType::Utf8;
+                *value = self.convert(std::mem::take(value), own)?;
+            } else if holds(own, is_numeric) && !is_chosen {
                 (*value, *own) = (self.shown(std::mem::take(value))?, as_shown(own));
             }
         }
@@ -163,6 +171,19 @@ impl Typer<'_> {
             "numeric" | "width_bucket" => Ok(Some(call)),
             _ => relabel(call, &NUMERIC).map(Some),
         }
+    }
+}
+
+/// If a numeric has just been rounded to some places, the decimal whose text shows them all. It keeps no scale itself.
+fn rounded_as(value: &Expr) -> Option<DataType> {
+    let Expr::ScalarFunction(call) = value else { return None };
+    match (call.name().strip_prefix(PREFIX), &call.args[..]) {
+        (None, [packed, _]) if call.name() == "relabel" => rounded_as(packed),
+        (
+            Some("round" | "trunc"),
+            [_, Expr::Literal(ScalarValue::Int64(Some(places @ 1..=16)), _)],
+        ) => Some(DataType::Decimal128(MOST_DIGITS, *places as i8)),
+        _ => None,
     }
 }
 

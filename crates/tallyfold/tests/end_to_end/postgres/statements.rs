@@ -141,7 +141,8 @@ fn the_instants_of_a_prepared_statement_keep_their_zone() {
     let [mut client, _] = two_clients(&cluster, setup);
     let query = "SELECT count(*) FROM t WHERE ts < '2026-01-02' AND ts = TIMESTAMPTZ '2026-01-01 20:00'
         AND ts = '2026-01-01T20:00'::TIMESTAMPTZ AND ts > DATE '2026-01-02' AND ts::DATE = '2026-01-02'
-        AND day = '2026-01-02' AND note = '2026-01-02'";
+        AND day = '2026-01-02' AND note = '2026-01-02' AND note = ANY('{2026-01-02}')
+        AND ts = ANY('{2026-01-01 20:00, NULL, 2027-01-01 00:00Z}') AND ts = ('{2026-01-01T20:00}'::TIMESTAMPTZ[])[1]";
     assert_eq!(client.ask(&format!("PREPARE p AS {query} AND ts = $1")), "C Z");
     client.say(b'P', format!("q\0{query}\0\0\0")).say(b'S', "").hear();
     let bin = "date_bin('7 days', ts, '2026-01-01')";
