@@ -73,7 +73,7 @@ impl Ledger {
     /// The [`Step::TrimExpired`] that a transaction still needs if it deletes from a table. None does before
     /// version 11.
     pub fn trimming(&self, table: TableId, transaction: Option<&Transaction>) -> Option<Step> {
-        let is_due = self.0.state(|state| state.has_cut_batches(table))
+        let is_due = self.0.state(|state| state.has_untrimmed_rows(table))
             && !transaction.is_some_and(|it| it.has_trimmed(table));
         is_due.then_some(Step::TrimExpired(table))
     }

@@ -46,6 +46,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("nor_does_a_keyed_one", || {
         beside_a_retraction(", PRIMARY KEY (district, meter, ts)").boxed_local()
     }),
+    ("a_delete_erases_the_batches_that_have_expired", || expired_whole().boxed_local()),
     ("a_reply_counts_rows_that_expire_on_the_way", || expiring_on_the_way().boxed_local()),
 ];
 
@@ -438,6 +439,31 @@ async fn beside_a_retraction(key: &str) -> Result<()> {
     ensure!(count(0).await?.rows == [[4]]);
     for district in [1, 2] {
         ensure!(count(district).await.is_err_and(|it| it.code == Code::Expired));
+    }
+    Ok(())
+}
+
+async fn expired_whole() -> Result<()> {
+    for (key, left) in [("", 2), (KEY, 1)] {
+        let cluster = Cluster::start(&SETUP).await;
+        for sql in [
+            &format!(
+                "CREATE TABLE t (meter TEXT, ts DATE{key}) WITH (time_column = 'ts', cluster_by = 'meter')"
+            ),
+            &format!("INSERT INTO t VALUES ('{EXPIRED}', current_date - 40)"),
+            &format!(
+                "INSERT INTO t SELECT 'other', current_date - 50 * n::INT FROM generate_series(0, {left} - 1) n"
+            ),
+            "ALTER TABLE t SET (retention = '30 days')",
+        ] {
+            cluster.ask(sql, None).await?;
+        }
+        sleep(Duration::from_secs(5)).await;
+        ensure!(is_stored(&cluster, EXPIRED));
+        cluster.ask(&format!("DELETE FROM t WHERE meter = '{EXPIRED}'"), None).await?;
+        erased(&cluster).await?;
+        ensure!(!is_stored(&cluster, EXPIRED), "the expired batch is still stored");
+        ensure!(cluster.ask("SELECT count(*) FROM t", None).await?.rows == [[left]]);
     }
     Ok(())
 }

@@ -9,7 +9,7 @@
 //! steps. The watermark never cuts a tally in two, so it waits in front of such a TTL bucket until
 //! the leader has counted its batches again, and has it [split](Split).
 
-use std::{cell::LazyCell, sync::Arc, time::Duration};
+use std::{cell::LazyCell, collections::BTreeSet, sync::Arc, time::Duration};
 
 use tallyfold_model::{
     Alteration, Code, Deletion, Error, KeySet, Loss, Predicate, Result, RetentionWatermark, Shard,
@@ -158,28 +158,31 @@ impl State {
         }
     }
 
-    /// Whether a table's batches may have rows on the disk that have expired by their own times.
-    pub fn has_cut_batches(&self, id: TableId) -> bool {
-        self.definitions.table(id).zip(self.expiries(id)).is_some_and(|(table, expiries)| {
-            table.spec.expires_by_row()
-                && expiries.trimmed < table.watermark
-                && expiries.are_cut_by(table.watermark)
-        })
+    /// Whether a table's files may have rows that have expired.
+    pub fn has_untrimmed_rows(&self, id: TableId) -> bool {
+        self.expiries(id).is_some_and(|it| it.trimmed < self.definitions.watermark(id))
     }
 
-    /// Has those rows erased.
-    pub(super) fn trim_cut_batches(&mut self, at: Snapshot, id: TableId) -> Result<()> {
-        if !self.has_cut_batches(id) {
+    /// Has those rows erased. Any round of erasure takes the batches that have expired whole, so for those it
+    /// is enough to record a deletion that matches nothing.
+    pub(super) fn trim_all_expired(&mut self, at: Snapshot, id: TableId) -> Result<()> {
+        let Some(table) = self.definitions.table(id).filter(|_| self.has_untrimmed_rows(id)) else {
             return Ok(());
-        }
-        let watermark = self.definitions.watermark(id);
+        };
+        let (watermark, expiries) =
+            (table.watermark, self.extension.expiries.entry(id).or_default());
         let is_old = |it: &&ShardStatus| it.zone_map.times.is_some_and(|it| it.first < watermark.0);
-        let partitions = self.shards.in_table(id).filter(is_old).map(|it| it.partition).collect();
-        // A deletion spares the batches of its own snapshot.
-        if self.shards.last_in(id) < at || self.definitions.catalog.tables[&id].is_keyed() {
-            self.extension.expiries.entry(id).or_default().trimmed = watermark;
+        let expired = if table.spec.expires_by_row() && expiries.are_cut_by(watermark) {
+            let partitions = self.shards.in_table(id).filter(is_old).map(|it| it.partition);
+            Predicate::expired(watermark, partitions.collect())
+        } else {
+            Predicate::expired(RetentionWatermark::NONE, BTreeSet::new())
+        };
+        // A deletion spares the batches of its own snapshot, and those of a keyed table have no expired rows.
+        if self.shards.last_in(id) < at || table.is_keyed() {
+            expiries.trimmed = watermark;
         }
-        self.delete(at, id, Some((Predicate::expired(watermark, partitions), at.previous())))
+        self.delete(at, id, Some((expired, at.previous())))
     }
 
     /// Gives a table, which must exist, a limit and a watermark that cut none of its TTL buckets.

@@ -149,7 +149,7 @@ impl State {
                     return Err(conflict(format!("created {name:?} in public")));
                 }
                 Step::Checked(_) | Step::StillLocked(_) | Step::KeepPurged => {}
-                Step::TrimExpired(id) => self.trim_cut_batches(at, id)?,
+                Step::TrimExpired(id) => self.trim_all_expired(at, id)?,
                 Step::NoteCriterion(id, tested) => self.note_criterion(at, id, tested),
                 Step::MoveRows { id, times } => self.note_moved_rows(at, id, times),
                 Step::ChangeView(change) => {
