@@ -115,6 +115,15 @@ pub(crate) async fn agreed_if(node: &Node, is_due: impl Fn(Time) -> bool) -> Opt
     is_due(time).then_some(time)
 }
 
+/// See [`crate::Ledger::micros_for_tokens`].
+pub(crate) async fn for_tokens(node: &Node) -> Result<i64> {
+    let (Anchor { steady_micros, wall_micros, latest_wall_micros, .. }, _) = poll(node).await?;
+    // If the voters that answer are evenly split, this machine's clock decides between them.
+    let by_walls = node.host.wall_clock_micros().min(latest_wall_micros).max(wall_micros);
+    let clock = node.state(|state| state.time.clock.clone());
+    Ok(clock.map_or(by_walls, |it| it.retention_time(steady_micros).max(by_walls)))
+}
+
 /// The time, once it is in the log. It waits until enough voters answer.
 pub(crate) async fn anchor(node: &Node) -> Time {
     loop {

@@ -16,11 +16,13 @@ use tallyfold_model::{Code, Error, Result};
 use tallyfold_query::{Answer, CachedRows, EncodedRows, QueryRequest, Stats};
 use tallyfold_sql::{
     Clock, LONG_TEXT_BYTES, OutputColumn, Planned, Statement, Subject, SystemQuery, batch_bytes,
-    with_statement_time,
 };
 use tokio::time::{Instant, timeout_at};
 
-use crate::{Facts, Front, Writes, activity::Listing, expiring::expiring, writes::RowsSoFar};
+use crate::{
+    Facts, Front, Writes, activity::Listing, expiring::expiring, signals::read_targets,
+    writes::RowsSoFar,
+};
 
 /// Queries about the system that may run at once.
 pub(crate) const MOST_OF_SYSTEM: usize = 288;
@@ -104,11 +106,15 @@ impl Front {
         caller: Caller<'_>,
     ) -> Result<(Answer, Option<Facts>)> {
         let mut request = self.within(writes, request);
-        if let Some(began_micros) = request.began_micros.as_ref().and_then(|it| it.get()) {
-            let since_micros = self.host.wall_clock_micros().saturating_sub(*began_micros);
-            request.sql = with_statement_time(request.sql, since_micros.max(0))?;
-        }
+        writes.statement_delay_micros = self.statement_delay_micros(&request);
+        request.sql = writes.with_statement_time(request.sql)?;
         self.answer(Some(writes), request, caller).await
+    }
+
+    /// How long after the start of its transaction a statement comes, unless it is the first.
+    pub(crate) fn statement_delay_micros(&self, request: &QueryRequest) -> Option<i64> {
+        let began_micros = request.began_micros.as_ref()?.get()?;
+        Some(self.host.wall_clock_micros().saturating_sub(*began_micros).max(0))
     }
 
     /// The request as part of a transaction that has made these changes.
@@ -267,12 +273,15 @@ impl Front {
     ) -> Result<Answer> {
         let full = || Error::new(Code::Overloaded, "too many queries about the system at once");
         let portion = self.system_permits.portion(request.rationed_token(), SHARE_OF_SYSTEM);
-        let permit = portion.try_enter(1).ok_or_else(full)?;
+        let mut permit = Some(portion.try_enter(1).ok_or_else(full)?);
         let holder = caller.pid.zip(writes);
         let query = self.plan_system(&request, caller, asked).await?;
         let mut rows = query.finish(Vec::new()).await?;
         if !asked.signals.is_empty() {
-            let outcomes = self.send_signals(&request, holder, &asked.signals, rows).await?;
+            let targets = read_targets(rows).await?;
+            // Those who wait for a lock must leave places for whoever would look for its holder, and end that.
+            permit.take_if(|_| targets.iter().map(batch_bytes).sum::<usize>() <= LONG_TEXT_BYTES);
+            let outcomes = self.send_signals(&request, holder, &asked.signals, targets).await?;
             rows = stream::iter(outcomes.map(Ok)).boxed();
         }
         let rows = stream::try_unfold((rows, permit), move |(mut rows, permit)| async move {

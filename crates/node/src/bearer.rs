@@ -13,7 +13,8 @@ use std::{
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tallyfold_model::{Code, Error, Result, Rights};
-use tokio::time::{Instant, sleep, sleep_until};
+use tallyfold_query::QueryRequest;
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 /// How long work goes on before its token is asked for again.
 pub const RECHECK: Duration = tallyfold_ledger::TOKEN_RECHECK;
@@ -30,6 +31,24 @@ struct Token {
     digest: u64,
     rights: Box<dyn Fn() -> BoxFuture<'static, Result<Rights>> + Send + Sync>,
     next_check: Mutex<Instant>,
+    patient_until: Mutex<Option<Instant>>,
+}
+
+impl Token {
+    async fn check(&self) -> Result<()> {
+        let Some(deadline) = self.patient_until.lock().filter(|&it| Instant::now() < it) else {
+            return (self.rights)().await.map(drop);
+        };
+        let trying = async {
+            loop {
+                match (self.rights)().await {
+                    Err(Error { code: Code::Unavailable, .. }) => sleep(RECHECK).await,
+                    outcome => return outcome.map(drop),
+                }
+            }
+        };
+        timeout_at(deadline, trying).await.map_err(|_| Error::unavailable(Error::NO_LEDGER))?
+    }
 }
 
 impl Bearer {
@@ -45,12 +64,20 @@ impl Bearer {
             digest: hasher.finish(),
             rights: Box::new(rights),
             next_check,
+            patient_until: Mutex::default(),
         })))
     }
 
     /// Tells its token from others.
     pub fn digest(&self) -> Option<u64> {
         self.0.as_ref().map(|token| token.digest)
+    }
+
+    /// If a query has asked to wait, its work only pauses while the token cannot be checked, until its timeout.
+    pub fn wait_as(&self, request: &QueryRequest) {
+        if let Some(token) = &self.0 {
+            *token.patient_until.lock() = request.insists_on_waiting.then(|| request.deadline());
+        }
     }
 
     /// Returns soon after the token has been revoked, and never because it cannot be checked.
@@ -72,7 +99,7 @@ impl Bearer {
             let asked = Instant::now();
             let mut next_check = *token.next_check.lock();
             if next_check <= asked {
-                (token.rights)().await?;
+                token.check().await?;
                 next_check = (asked + RECHECK).max(Instant::now() + SHORTEST_TURN);
                 *token.next_check.lock() = next_check;
             }

@@ -41,6 +41,7 @@ pub struct Front {
     pub(crate) net: Net,
     pub(crate) long_texts: Budget,
     pub(crate) system_permits: Queue,
+    pub(crate) serial_turns: Queue,
 }
 
 impl Front {

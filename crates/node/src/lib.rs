@@ -231,6 +231,7 @@ impl Node {
                     activity,
                     net,
                     long_texts: host.budget(long_texts_bytes),
+                    serial_turns: Queue::new(usize::MAX),
                     system_permits: Queue::new(ask::MOST_OF_SYSTEM),
                 }
             });
@@ -241,7 +242,7 @@ impl Node {
                 host.spawn(front.keep_clearing_leftovers());
             }
             node.intake = node.front.as_ref().map(|front| front.intake.clone());
-            node.tokens = Some(Tokens::in_ledger(&net, host.clone(), ledger.clone()));
+            node.tokens = Some(Tokens::in_ledger(&net, ledger.clone()));
             let _ = node.ledger.set(ledger);
         }
         if let Some(dictionaries) = dictionaries {

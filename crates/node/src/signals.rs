@@ -31,6 +31,24 @@ pub(crate) fn outcome_type(signal: &Signal) -> DataType {
     }
 }
 
+/// All the rows of a query that has signals.
+pub(crate) async fn read_targets(
+    mut rows: BoxStream<'static, Result<RecordBatch>>,
+) -> Result<Vec<RecordBatch>> {
+    let (mut batches, mut bytes) = (Vec::new(), 0);
+    while let Some(batch) = rows.try_next().await? {
+        bytes += batch_bytes(&batch);
+        if bytes > MOST_BYTES {
+            return Err(Error::new(
+                Code::TooLarge,
+                "too many rows for a query that stops statements or takes locks",
+            ));
+        }
+        batches.push(batch);
+    }
+    Ok(batches)
+}
+
 impl Front {
     /// Waits until others can take the advisory locks that a session no longer holds. If the ledger is out
     /// of reach, they are released once it is back.
@@ -44,19 +62,8 @@ impl Front {
         request: &QueryRequest,
         mut holder: Holder<'_>,
         signals: &[Signal],
-        mut rows: BoxStream<'static, Result<RecordBatch>>,
+        batches: Vec<RecordBatch>,
     ) -> Result<Option<RecordBatch>> {
-        let (mut batches, mut bytes) = (Vec::new(), 0);
-        while let Some(batch) = rows.try_next().await? {
-            bytes += batch_bytes(&batch);
-            if bytes > MOST_BYTES {
-                return Err(Error::new(
-                    Code::TooLarge,
-                    "too many rows for a query that stops statements or takes locks",
-                ));
-            }
-            batches.push(batch);
-        }
         let count =
             |outcomes: usize| unnamed_rows(vec![Arc::new(Int64Array::from(vec![outcomes as i64]))]);
         let is_counted = signals.iter().any(|signal| signal.is_counted);

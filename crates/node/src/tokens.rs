@@ -9,15 +9,18 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tallyfold_host::Host;
 use tallyfold_ingest::Relay;
 use tallyfold_ledger::Ledger;
 use tallyfold_model::{Result, Rights, TokenHash};
 use tallyfold_net::{Method, Net, Purpose, Request};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 /// How long after its revocation a token may still be honoured.
 pub const TOKEN_LEASE: Duration = Duration::from_secs(1);
+
+/// The voters' time is carried on by this machine's monotonic clock for so long.
+const TIME_LEASE: Duration = Duration::from_secs(5);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
 #[derive(Serialize, Deserialize)]
 struct CheckToken(TokenHash);
@@ -33,10 +36,10 @@ impl Request for CheckToken {
 #[derive(Clone)]
 pub(crate) enum Tokens {
     InLedger {
-        host: Host,
         ledger: Ledger,
         /// The replica has every change that was made before then.
         current_at: Arc<Mutex<Option<Instant>>>,
+        time: Arc<VotersTime>,
     },
     ByRelay {
         relay: Relay,
@@ -47,8 +50,8 @@ pub(crate) enum Tokens {
 
 impl Tokens {
     /// Looks tokens up in a replica of the ledger, for this node and for workers.
-    pub fn in_ledger(net: &Net, host: Host, ledger: Ledger) -> Self {
-        let tokens = Self::InLedger { host, ledger, current_at: Arc::default() };
+    pub fn in_ledger(net: &Net, ledger: Ledger) -> Self {
+        let tokens = Self::InLedger { ledger, current_at: Arc::default(), time: Arc::default() };
         net.serve_with(tokens.clone(), |tokens, _, CheckToken(hash)| async move {
             tokens.check(hash).await
         });
@@ -62,7 +65,7 @@ impl Tokens {
     pub async fn check(&self, hash: TokenHash) -> Result<Verdict> {
         let asked = Instant::now();
         match self {
-            Self::InLedger { host, ledger, current_at } => {
+            Self::InLedger { ledger, current_at, time } => {
                 let mut since = *current_at.lock();
                 if since.is_none_or(|since| asked > since + TOKEN_LEASE) {
                     tokio::select! {
@@ -74,10 +77,12 @@ impl Tokens {
                     let mut current_at = current_at.lock();
                     *current_at = current_at.max(since);
                 }
+                let Some(token) = ledger.tokens().get(&hash).cloned() else { return Ok(None) };
+                let rights = token.rights_at(match token.rights.limits().expires_micros {
+                    Some(_) => time.now_micros(ledger).await,
+                    None => i64::MIN,
+                });
                 let left = TOKEN_LEASE.saturating_sub(since.unwrap_or(asked).elapsed());
-                // This machine's clock may be slow.
-                let now_micros = host.wall_clock_micros().max(ledger.recorded_micros());
-                let rights = ledger.tokens().get(&hash).and_then(|it| it.rights_at(now_micros));
                 Ok(rights.map(|rights| (rights.under(&ledger.catalog()), left)))
             }
             Self::ByRelay { relay, vouched } => {
@@ -92,6 +97,27 @@ impl Tokens {
                 let lease = |(rights, left)| (hash, (rights, asked + TOKEN_LEASE.min(left)));
                 vouched.extend(verdict.clone().map(lease));
                 Ok(verdict)
+            }
+        }
+    }
+}
+
+/// The time that the voters last told, and when they were asked. This machine's wall clock may be wrong.
+#[derive(Default)]
+pub(crate) struct VotersTime(tokio::sync::Mutex<Option<(i64, Instant)>>);
+
+impl VotersTime {
+    /// It waits until enough voters answer.
+    async fn now_micros(&self, ledger: &Ledger) -> i64 {
+        let mut known = self.0.lock().await;
+        loop {
+            if let Some((micros, told)) = known.filter(|(_, told)| told.elapsed() < TIME_LEASE) {
+                return micros.saturating_add(told.elapsed().as_micros() as i64);
+            }
+            let asked = Instant::now();
+            match ledger.micros_for_tokens().await {
+                Ok(micros) => *known = Some((micros, asked)),
+                Err(_) => sleep(ASK_AGAIN_AFTER).await,
             }
         }
     }

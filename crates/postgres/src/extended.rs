@@ -19,8 +19,8 @@ use pgwire::messages::{
     response::EmptyQueryResponse,
 };
 use tallyfold_sql::{
-    LONG_TEXT_BYTES, OutputColumn, bind, mentions, parameter_count, postgres_type,
-    repeated_parameters, statements,
+    LONG_TEXT_BYTES, OutputColumn, bind, mentions, operand_parameters, parameter_count,
+    postgres_type, repeated_parameters, statements,
 };
 
 use crate::{
@@ -191,15 +191,21 @@ impl Connection {
                 && !["select", "conflict", "merge"]
                     .iter()
                     .any(|word| mentions(&statement.sql, word));
-            open.retain(|at| repeated.contains(at) && !is_stored);
+            let operands = operand_parameters(&statement.sql)?;
+            // A quoted constant in `date(…)` would lose its offset.
+            let has_date = mentions(&statement.sql, "date");
+            open.retain(|at| {
+                repeated.contains(at) && (!is_stored || operands.contains(at))
+                    || has_date && values[*at].as_deref().is_some_and(parameter::may_be_time)
+            });
         }
         if !open.is_empty() {
             let inferred = self.session.parameter_types(&mut self.link, &statement.sql).await?;
             for at in open {
                 types[at] = match inferred.get(at) {
-                    Some(Some(time @ (Date32 | Timestamp(..)))) => postgres_type(time).oid,
-                    // A mean of decimals is inferred as a double too, and a decimal loses nothing beside either.
-                    Some(Some(Decimal128(..) | Float64)) => postgres_type(&Decimal128(1, 0)).oid,
+                    Some(Some(own @ (Date32 | Timestamp(..) | Decimal128(..) | Float64))) => {
+                        postgres_type(own).oid
+                    }
                     _ => UNTYPED,
                 };
             }

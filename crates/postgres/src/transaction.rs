@@ -197,10 +197,12 @@ impl Transaction {
         Ok(())
     }
 
-    /// Forgets a savepoint and all later ones, and keeps what was done since.
-    pub fn release(&mut self, name: &str) -> Result<()> {
+    /// Forgets a savepoint and all later ones, and keeps what was done since, but for a `READ ONLY`.
+    pub fn release(&mut self, name: &str, settings: &mut Settings) -> Result<()> {
         self.require_explicit("RELEASE SAVEPOINT")?;
-        self.savepoints.truncate(self.position_of(name)?);
+        let position = self.position_of(name)?;
+        settings.keep_modes_of(&self.savepoints[position].settings);
+        self.savepoints.truncate(position);
         Ok(())
     }
 

@@ -103,7 +103,7 @@ pub use bindings::FormerColumns;
 pub use clock::Clock;
 pub use copy::{ColumnChoice, CopyDirection, CopyFormat, CopyHeader, CopyOptions, CopyStatement};
 pub use ddl::LONGEST_NAME_BYTES;
-pub use declare::columns::FIRST_FLAW;
+pub use declare::columns::{FIRST_FLAW, flaw_probes};
 pub use declare::rules::timed_defaults;
 pub use error::error_of;
 pub use fragment::{Fragment, GroupingSet, Measure, Shape, as_key};
@@ -137,9 +137,9 @@ pub use syntax::sql_of;
 pub use system::{Action, Fact, Signal, Subject, System, SystemQuery};
 pub use tallyfold_summary::{Moment, Numeric, Regression, Statistic};
 pub use text::{
-    LONG_TEXT_BYTES, bind, elements, full_name, has_returning, locate, mentions, parameter_count,
-    query_keyword, quoted, quoted_name, repeated_parameters, statements, token_places,
-    with_statement_time, without_constants, words, writing_verb,
+    LONG_TEXT_BYTES, bind, elements, full_name, has_returning, locate, mentions,
+    operand_parameters, parameter_count, query_keyword, quoted, quoted_name, repeated_parameters,
+    statements, token_places, with_statement_time, without_constants, words, writing_verb,
 };
 pub use types::{PostgresType, postgres_type, type_name};
 pub use walk::{WalkMut, walk_expressions_mut};

@@ -191,6 +191,24 @@ pub fn repeated_parameters(sql: &str) -> Result<BTreeSet<usize>> {
     Ok(again.collect())
 }
 
+/// The parameters that stand anywhere else than as a whole item of an outermost list, such as a row of `VALUES`.
+pub fn operand_parameters(sql: &str) -> Result<BTreeSet<usize>> {
+    use Token::{Comma, LParen, Placeholder, RParen};
+    let (mut operands, mut depth, mut begins_item) = (BTreeSet::new(), 0, false);
+    let mut tokens = tokens(sql)?.map(|(token, _)| token).peekable();
+    while let Some(token) = tokens.next() {
+        match &token {
+            LParen => depth += 1,
+            RParen => depth -= 1,
+            Placeholder(_) if begins_item && matches!(tokens.peek(), Some(Comma | RParen)) => {}
+            Placeholder(name) => operands.extend(parameter_at(name)),
+            _ => {}
+        }
+        begins_item = depth == 1 && matches!(token, LParen | Comma);
+    }
+    Ok(operands)
+}
+
 /// The text with the nth of these expressions in the place of each `$n`.
 pub fn bind(sql: &str, expressions: &[String]) -> Result<String> {
     if expressions.is_empty() {

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Open.** In a default and in `CREATE TABLE AS`, `statement_timestamp()` gives the start of the transaction. A default that was stored with a delay keeps it until it is set again.
+**Left.** A default that was stored with a delay keeps it until it is set again.

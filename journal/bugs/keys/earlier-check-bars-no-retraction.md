@@ -4,6 +4,8 @@
 
 **Cause.** `State::extend` (ledger/rules/state/extension.rs) leaves `retractions_barred` empty, and only an `ALTER` under version 11 fills it.
 
-**Fix.** Open.
+**Fix.** After `finalize`, its gateway searches each keyed table that has gained a constraint for superseded rows which break that, and bars retractions as an `ALTER` would today. To bar all such tables in `extend` would have refused sound retractions.
 
-**Test.** `tests/promises/cases/retention/_finalized-rules.py EARLIER_BINARY retraction`
+**Test.** `tests/promises/cases/retention/_finalized-rules.py EARLIER_BINARY retraction`, and `removals::no_retraction_revives_a_row_that_breaks_a_valid_check` in `queries`.
+
+**Cost.** A scan for each constraint, during which such a retraction still passes. If the gateway dies meanwhile, `finalize` must be run again. A `NOT VALID` check that only superseded rows break bars retractions too.

@@ -292,6 +292,12 @@ impl Ledger {
         self.0.state(|state| state.time.clock.as_ref().map_or(i64::MIN, |it| it.latest_micros()))
     }
 
+    /// The time by which tokens expire, in microseconds since 1970: that of most voters' clocks, or the
+    /// ledger's own if that is later. It asks the voters, so it is right from a node's first request on.
+    pub async fn micros_for_tokens(&self) -> Result<i64> {
+        time::for_tokens(&self.0).await
+    }
+
     /// How far most voters' wall clocks were lately ahead of the time that retention goes by.
     pub fn clock_gap_micros(&self) -> i64 {
         self.0.state(|state| state.time.clock.as_ref().map_or(0, |clock| clock.gap_micros()))

@@ -202,6 +202,15 @@ pub enum Step {
     /// Has the rows erased that have expired in batches which have not. A `DELETE` cannot see them, so it cannot
     /// tell whether it matches some. It needs version 11.
     TrimExpired(TableId),
+    /// Fails if a batch of a table has been retracted or replaced after a snapshot. It needs version 11.
+    NoRetraction {
+        /// The table.
+        id: TableId,
+        /// Its name.
+        name: String,
+        /// That snapshot.
+        since: Snapshot,
+    },
 }
 
 /// The rows that a `DELETE` has counted. No other transaction may have deleted any of them since.

@@ -32,6 +32,10 @@ use crate::Caller;
 
 /// Of a running statement's text.
 const MOST_TEXT_BYTES: usize = 1024;
+/// Lower process ids are those of statements.
+const FIRST_SESSION_PID: u32 = 1 << 30;
+/// So many bits of a session's process id count up.
+const SESSION_BITS: u32 = 19;
 /// A page that asks a few more statements at once than its token may run is slowed, and not refused.
 const LONGEST_WAIT_FOR_OWN: Duration = Duration::from_secs(1);
 /// What the tables call the root token. No other can have this name.
@@ -46,6 +50,7 @@ struct Shared {
     host: Host,
     /// It begins at random, so that the ids of different gateways are unlikely to meet.
     last_pid: AtomicU32,
+    last_session: AtomicU32,
     sessions: Mutex<BTreeMap<i32, Session>>,
     statements: Mutex<BTreeMap<i32, Arc<Statement>>>,
     /// Has no bound but each token's own.
@@ -164,9 +169,11 @@ fn token_name(rights: &Rights, has_token: bool) -> Option<Arc<str>> {
 
 impl Activity {
     pub(crate) fn new(gateway: NodeId, host: Host) -> Self {
+        let random = host.random() as u32;
         Self(Arc::new(Shared {
             gateway,
-            last_pid: AtomicU32::new(host.random() as u32),
+            last_pid: AtomicU32::new(random),
+            last_session: AtomicU32::new(random),
             host,
             sessions: Mutex::default(),
             statements: Mutex::default(),
@@ -182,7 +189,7 @@ impl Activity {
         [user_name, application_name]: [Option<&String>; 2],
         cancel: impl Fn() + Send + Sync + 'static,
     ) -> ListedSession {
-        let (pid, terminate) = (self.next_pid(), CancellationToken::new());
+        let (pid, terminate) = (self.next_session_pid(), CancellationToken::new());
         let row = SessionRow {
             pid,
             gateway: self.0.gateway.to_string(),
@@ -274,7 +281,19 @@ impl Activity {
     }
 
     fn next_pid(&self) -> i32 {
-        (self.0.last_pid.fetch_add(1, Relaxed) % i32::MAX as u32 + 1) as i32
+        (self.0.last_pid.fetch_add(1, Relaxed) % (FIRST_SESSION_PID - 1) + 1) as i32
+    }
+
+    /// Locks and signals go by it, so it has the gateway's id in it, and no living session has it.
+    fn next_session_pid(&self) -> i32 {
+        let first = self.0.gateway.0 << SESSION_BITS;
+        loop {
+            let nth = self.0.last_session.fetch_add(1, Relaxed) % (1 << SESSION_BITS);
+            let pid = (FIRST_SESSION_PID + (first + nth) % FIRST_SESSION_PID) as i32;
+            if !self.has_session(pid) {
+                return pid;
+            }
+        }
     }
 }
 
@@ -370,4 +389,21 @@ fn beginning(text: &str, most_bytes: usize) -> &str {
 
 fn milliseconds(time: Duration) -> f64 {
     time.as_micros() as f64 / 1e3
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyfold_host::MemoryMachine;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn no_gateway_gives_out_the_process_id_of_a_living_session() {
+        let gateways = [0, 1].map(|id| Activity::new(NodeId(id), Host::new(MemoryMachine::new(0))));
+        let open = |at: &Activity| at.open_session((&Rights::ALL, false), [None, None], || ());
+        let living = open(&gateways[0]);
+        for gateway in &gateways {
+            assert!((0..=1 << SESSION_BITS).all(|_| open(gateway).pid != living.pid));
+        }
+    }
 }

@@ -1,6 +1,6 @@
 //! Adding rows to a transaction, from any statement or from `COPY`.
 
-use std::{pin::pin, sync::Arc};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use arrow::array::RecordBatch;
 use futures::{
@@ -9,9 +9,10 @@ use futures::{
 };
 use tallyfold_ingest::{CheckEvaluator, conform};
 use tallyfold_ledger::{Step, Transaction};
-use tallyfold_model::{ColumnDefault, Result, Right, Snapshot, Table, TableId};
+use tallyfold_model::{Code, ColumnDefault, Error, Result, Right, Snapshot, Table, TableId};
 use tallyfold_query::QueryRequest;
 use tallyfold_sql::{batch_bytes, table_to_write};
+use tokio::time::timeout;
 
 use super::{Buffer, Lineage, PendingRows, Reads, Writes, statement::Writer};
 use crate::{Caller, Front, activity::Listing, ask::before};
@@ -31,6 +32,7 @@ pub struct CopyIn {
     pub table: Arc<Table>,
     /// The newest snapshot as it began.
     pub snapshot: Snapshot,
+    delay_micros: Option<i64>,
     listing: Listing,
 }
 
@@ -43,12 +45,13 @@ impl Front {
         caller: Caller<'_>,
     ) -> Result<CopyIn> {
         let mut listing = self.activity.list(request, &caller);
+        let delay_micros = self.statement_delay_micros(request);
         let admitting = async {
             listing.hold(self.activity.place_of_token(request).await?);
             self.table_to_write(name, request).await
         };
         let table = admitting.await.inspect_err(|error| listing.end(Some(error)))?;
-        Ok(CopyIn { table, snapshot: self.ledger.applied(), listing })
+        Ok(CopyIn { table, snapshot: self.ledger.applied(), delay_micros, listing })
     }
 
     /// Fails unless the client may add rows to it.
@@ -74,7 +77,16 @@ impl Front {
         rows: impl Stream<Item = Result<RecordBatch>> + Send,
         request: &QueryRequest,
     ) -> Result<u64> {
-        let added = Writer::new(self, writes, &copy.table, None, request).insert(rows).await;
+        writes.statement_delay_micros = copy.delay_micros;
+        let mut writer = Writer::new(self, writes, &copy.table, None, request);
+        let added = match request.rights.limits().max_time_ms {
+            None => writer.insert(rows).await,
+            Some(ms) => {
+                let late = format!("a COPY may take {ms} ms, which is the limit of this token");
+                let adding = timeout(Duration::from_millis(ms.get()), writer.insert(rows));
+                adding.await.unwrap_or(Err(Error::new(Code::Timeout, late)))
+            }
+        };
         copy.listing.end(added.as_ref().err());
         added
     }
@@ -85,6 +97,7 @@ impl Front {
         writes: &mut Writes,
         table: &Arc<Table>,
         rows: impl Stream<Item = Result<(Lineage, RecordBatch)>>,
+        checks: &CheckEvaluator,
         request: &QueryRequest,
     ) -> Result<u64> {
         let mut batches = writes.batches();
@@ -110,7 +123,7 @@ impl Front {
             let due = if let Some((lineage, slice)) = slice {
                 let (owned, catalog) = (table.clone(), catalog.clone());
                 let bytes = batch_bytes(&slice);
-                let CheckEvaluator(test) = self.checks.clone();
+                let CheckEvaluator(test) = checks.clone();
                 let check = move || {
                     conform(&owned.spec, &slice, count)
                         .and_then(|rows| test(&owned, &catalog, &rows).map(|()| rows))

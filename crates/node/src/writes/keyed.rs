@@ -13,9 +13,9 @@ use arrow::{
 };
 use futures::{StreamExt, TryStreamExt};
 use hashbrown::{HashMap, HashSet};
-use tallyfold_model::{Code, Error, PrimaryKey, Result, Snapshot};
+use tallyfold_model::{Catalog, Code, Error, PrimaryKey, Result, Snapshot};
 use tallyfold_query::Overlay;
-use tallyfold_sql::{Given, InsertSource, OnConflict, Part, RowSet, Verb, row_hashes};
+use tallyfold_sql::{Given, InsertSource, OnConflict, Part, RowSet, Verb, batch_bytes, row_hashes};
 
 use super::{
     buffer::joined,
@@ -46,6 +46,15 @@ impl Writer<'_> {
         on_conflict: &OnConflict,
     ) -> Result<RecordBatch> {
         let proposed = self.look_up(key, rows).await?;
+        // As in PostgreSQL, a proposed row must keep every `CHECK` even if it is never written. No view sees it.
+        if proposed.are_fresh.contains(&false) && !self.table.spec.declared.checks.is_empty() {
+            let (test, table) = (self.front.checks.0.clone(), self.table.clone());
+            let (bytes, rows) = (batch_bytes(&proposed.rows), proposed.rows.clone());
+            self.front
+                .host
+                .bulk_of(bytes, move || test(&table, &Catalog::default(), &rows))
+                .await?;
+        }
         let written = match on_conflict {
             OnConflict::Fail => self.add_all(key, &proposed).await?,
             OnConflict::DoNothing => self.add_fresh(key, &proposed).await?,

@@ -126,6 +126,15 @@ impl Writer<'_> {
             times[row] == new_times[row] && (goes_with_batch || times[row].is_none())
         };
         let mut unknown = Vec::from_iter((0..old.num_rows()).filter(is_kept));
+        // A row may still count though a new batch that ended with it would be too old.
+        let limit = self.table.limit.0;
+        for row in
+            (0..old.num_rows()).filter(|&row| !goes_with_batch && times[row] == new_times[row])
+        {
+            if times[row].is_some_and(|time| time < limit) {
+                lifetimes[row] = Lifetime::Until(limit);
+            }
+        }
         unknown.retain(|&row| known[row].inspect(|&it| lifetimes[row] = it).is_none());
         if !unknown.is_empty() {
             let width = self.front.gateway.committed_width(self.table);

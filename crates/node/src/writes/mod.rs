@@ -28,13 +28,13 @@ mod removal;
 mod repeated;
 mod reserved;
 mod retry;
+mod revivals;
 mod serial;
 mod statement;
 mod validation;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    future::ready,
     sync::Arc,
 };
 
@@ -43,8 +43,8 @@ use futures::TryStreamExt;
 use tallyfold_ingest::{CopiedRows, Provenance, StagedBatch};
 use tallyfold_ledger::{AdvisoryLock, AlterTable, Step, Transaction, WriteSet};
 use tallyfold_model::{Code, Error, Result, Snapshot, Span, Table, TableId, TimeSpan, Version};
-use tallyfold_query::{Answer, Overlay, QueryRequest, redefined};
-use tallyfold_sql::{FIRST_FLAW, Verb};
+use tallyfold_query::{Answer, QueryRequest, redefined};
+use tallyfold_sql::{Verb, with_statement_time};
 use tokio::time::Instant;
 
 pub(crate) use self::own_rows::RowsSoFar;
@@ -74,6 +74,8 @@ pub struct Writes {
     inserts: Vec<repeated::Kept>,
     /// Its advisory locks, by their keys.
     locks: BTreeMap<i64, Arc<AdvisoryLock>>,
+    /// See [`Front::statement_delay_micros`].
+    pub(crate) statement_delay_micros: Option<i64>,
 }
 
 /// The rows that a transaction has added to one table.
@@ -116,6 +118,14 @@ impl Writes {
         let last_keys = |it: &Self| it.reads.get(&table)?.keys.last().map(Arc::as_ptr);
         // A `TRUNCATE` forgets the keys.
         last_keys(self) != last_keys(earlier) || self.steps.has_truncated(table)
+    }
+
+    /// Gives `statement_timestamp()` its value in the statement in hand, or in any text that is run for that.
+    pub(crate) fn with_statement_time(&self, sql: String) -> Result<String> {
+        match self.statement_delay_micros {
+            Some(micros) => with_statement_time(sql, micros),
+            None => Ok(sql),
+        }
     }
 
     pub(crate) fn holds_lock(&self, key: i64) -> bool {
@@ -192,13 +202,19 @@ impl Front {
         if let Some(Step::AlterTable(alter)) =
             answer.uncommitted.as_ref().filter(|_| !answer.parts.is_empty())
             && let Some(table) = self.ledger.catalog().tables.get(&alter.id)
-            && table.spec.declared.tightenings != alter.spec.declared.tightenings
         {
-            // The statements that follow see to the rows, and would miss those that come later.
-            writes.require_unchanged(table, request.pinned.unwrap_or(answer.snapshot))?;
+            // The statements that follow see to the rows, and would miss those that come later or come back.
+            let since = request.pinned.unwrap_or(answer.snapshot);
+            if table.spec.declared.tightenings != alter.spec.declared.tightenings {
+                writes.require_unchanged(table, since)?;
+            } else if table.is_keyed() && self.net.versions().has(Version::V11) {
+                let (id, name) = (table.id, table.spec.name.clone());
+                writes.steps.push(Step::NoRetraction { id, name, since })?;
+            }
         }
         self.add_change(writes, answer, request, deadline).await?;
         for sql in std::mem::take(&mut answer.parts) {
+            let sql = writes.with_statement_time(sql)?;
             // A new declaration must hold for the rows of the present.
             let part = if alters { request.part(sql).at_present() } else { request.part(sql) };
             let part = self.within(writes, part);
@@ -215,25 +231,6 @@ impl Front {
         answer.rows_affected.take_if(|_| alters);
         request.reads.lock().describe(answer);
         Ok(())
-    }
-
-    /// Whether a query for a row that breaks a new constraint finds one among the superseded rows.
-    async fn finds_superseded_flaw(&self, part: &QueryRequest) -> Result<bool> {
-        // Without its limit it is a stream, and only those can have such rows.
-        let select = part.sql.strip_suffix(FIRST_FLAW);
-        let Some(select) = select.filter(|_| self.net.versions().has(Version::V11)) else {
-            return Ok(false);
-        };
-        let overlay = Overlay::default().with_superseded();
-        let request = QueryRequest { overlay, cache: false, ..part.part(select) };
-        let search = async {
-            self.gateway.ask(request).await?.rows.try_any(|rows| ready(rows.num_rows() > 0)).await
-        };
-        match search.await {
-            // A row on which a check cannot be computed does not keep it.
-            Err(Error { code: Code::BadValue | Code::Overflow, .. }) => Ok(true),
-            found => found,
-        }
     }
 
     /// Adds what one statement changes to a transaction.

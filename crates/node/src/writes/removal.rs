@@ -3,9 +3,10 @@
 //! Without a key, a row is named by its values. All rows with the same values meet the same conditions,
 //! so a statement has found all of them or none.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use arrow::array::{Array, ArrayRef, RecordBatch};
+use tallyfold_ingest::CheckEvaluator;
 use tallyfold_ledger::{CountedRows, Step, Transaction};
 use tallyfold_model::{PartitionId, Result, RowKeys, Snapshot};
 use tallyfold_query::predicate_among;
@@ -59,7 +60,7 @@ impl Writer<'_> {
             reads.note_write(table, times_of(table, &old), hashes.as_deref(), snapshot);
             reads.overwrites |= all.iter().any(|it| it.verb == Verb::Update);
         }
-        self.add_pieces(added).await
+        self.add_pieces(added, &self.front.checks).await
     }
 
     /// Removes the committed rows that agree with one of these in some columns, through a snapshot.
@@ -149,7 +150,8 @@ impl Writer<'_> {
         }
         if has_lost_rows {
             self.writes.forget_rows(self.table.id);
-            self.add_pieces(kept).await?;
+            // A check that has been added since as `NOT VALID` does not hold for them.
+            self.add_pieces(kept, &CheckEvaluator(Arc::new(|_, _, _| Ok(())))).await?;
         }
         Ok(())
     }

@@ -62,6 +62,9 @@ impl Front {
 
     async fn take_numbers(&self, table: TableId, column: usize, count: u64) -> Result<Range<u64>> {
         let producer = format!("serial~{column}");
+        // Only one of all who race for a counter wins, so a gateway's statements take turns.
+        let turn = self.serial_turns.portion(Some(table.0.into()), 1);
+        let _turn = turn.enter().await;
         loop {
             self.ledger.newest().await?;
             let committed = self.gateway.committed_table(table)?;

@@ -9,7 +9,7 @@ use futures::{
 };
 use hashbrown::HashMap;
 use tallyfold_host::aside;
-use tallyfold_ingest::conform;
+use tallyfold_ingest::{CheckEvaluator, conform};
 use tallyfold_ledger::{Transaction, conflict};
 use tallyfold_model::{Code, Error, Result, Snapshot, Table};
 use tallyfold_query::{Answer, Overlay, QueryRequest};
@@ -195,6 +195,7 @@ impl<'a> Writer<'a> {
                     self.writes,
                     table,
                     rows.map_ok(|it| (Lineage::INSERTED, it)).boxed(),
+                    &self.front.checks,
                     &self.request,
                 )
                 .await?;
@@ -267,20 +268,25 @@ impl<'a> Writer<'a> {
     }
 
     pub async fn add(&mut self, rows: &RecordBatch) -> Result<()> {
-        self.add_pieces(vec![(Lineage::INSERTED, rows.clone())]).await
+        self.add_pieces(vec![(Lineage::INSERTED, rows.clone())], &self.front.checks).await
     }
 
-    pub async fn add_pieces(&mut self, mut pieces: Vec<(Lineage, RecordBatch)>) -> Result<()> {
+    pub async fn add_pieces(
+        &mut self,
+        mut pieces: Vec<(Lineage, RecordBatch)>,
+        checks: &CheckEvaluator,
+    ) -> Result<()> {
         pieces.retain(|(_, rows)| rows.num_rows() > 0);
         if !pieces.is_empty() {
             let rows = stream::iter(pieces).map(Ok);
-            self.front.buffer_rows(self.writes, self.table, rows, &self.request).await?;
+            self.front.buffer_rows(self.writes, self.table, rows, checks, &self.request).await?;
         }
         Ok(())
     }
 
     /// Runs a query of rows that the statement has in hand.
     pub async fn query_given(&self, sql: &str, overlay: Overlay) -> Result<Answer> {
+        let sql = self.writes.with_statement_time(sql.into())?;
         let request = QueryRequest { overlay, cache: false, ..self.request.part(sql) };
         Box::pin(self.front.gateway.ask(request)).await
     }
@@ -307,6 +313,7 @@ impl<'a> Writer<'a> {
 
     /// Runs one of the queries that find the statement's rows. The first chooses the snapshot of all.
     async fn query(&mut self, select: &str, outcome: &mut Answer) -> Result<Rows<'static>> {
+        let select = self.writes.with_statement_time(select.into())?;
         let answer = Box::pin(self.front.gateway.ask(self.request.part(select))).await?;
         if !self.request.looks_back() {
             outcome.snapshot = answer.snapshot;

@@ -19,6 +19,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_row_that_is_given_another_time_goes_by_that", || moved().boxed_local()),
     ("a_later_retention_spares_a_row_as_long_as_its_old_batch", || spared().boxed_local()),
     ("a_later_retention_takes_a_row_as_soon_as_its_old_batch", || taken().boxed_local()),
+    ("a_row_that_counts_is_updated_however_old", || overdue().boxed_local()),
     ("a_row_without_a_date_is_updated", || dateless().boxed_local()),
     ("a_long_history_is_updated_at_once", || many_days().boxed_local()),
     ("a_long_update_finds_the_same_lifetimes", || long().boxed_local()),
@@ -195,5 +196,16 @@ async fn dateless() -> Result<()> {
     cluster.ask("INSERT INTO t VALUES (0, current_date), (0, NULL)", None).await?;
     cluster.ask("UPDATE t SET n = 1", None).await?;
     ensure!(cluster.ask("SELECT count(*) FROM t WHERE n = 1", None).await?.rows == [[2]]);
+    Ok(())
+}
+
+async fn overdue() -> Result<()> {
+    let cluster = Cluster::start(&SETUP).await;
+    let create = format!("CREATE TABLE t (k INT, ts TIMESTAMP) WITH (time_column = 'ts'{BY_ROW})");
+    cluster.ask(&create, None).await?;
+    cluster.save("t", "p", 0, "k,ts\n1,2026-12-31 23:00:00\n2,2027-01-01 00:00:00").await?;
+    ensure!(cluster.ask("UPDATE t SET k = 3 WHERE k = 1 RETURNING k", None).await?.rows == [[3]]);
+    sleep(Duration::from_secs(60)).await;
+    ensure!(cluster.ask("SELECT k FROM t", None).await?.rows == [[2]]);
     Ok(())
 }

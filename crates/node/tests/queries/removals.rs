@@ -36,6 +36,8 @@ pub const STORIES: &[(&str, Story)] = &[
     ("equal_rows_of_two_batches_are_retracted_apart", || equal_rows().boxed_local()),
     ("a_row_is_retracted_wherever_its_time_has_been_moved", || moved_times().boxed_local()),
     ("a_batch_stays_whose_rows_an_update_may_have_mixed", || untraced_rows().boxed_local()),
+    ("no_retraction_revives_a_row_that_breaks_a_valid_check", || revivals().boxed_local()),
+    ("a_commit_beside_a_new_type_fails_at_once", || retyped().boxed_local()),
     ("no_updated_row_outlasts_a_retraction_beside_it", || racing_updates().boxed_local()),
 ];
 
@@ -477,6 +479,57 @@ async fn racing_updates() -> Result<()> {
         updated?;
         let left = cluster.ask(&format!("SELECT count(*) FROM t WHERE k = {seq}"), None).await?;
         ensure!(left.rows == [[0]] && refusal.is_none(), "{seq}: {refusal:?}");
+    }
+    Ok(())
+}
+
+async fn revivals() -> Result<()> {
+    const CHECK: &str = "ALTER TABLE t ADD CONSTRAINT positive CHECK (n > 0)";
+    let with_flaw = async || -> Result<Cluster> {
+        let cluster = Cluster::start(&SMALL).await;
+        cluster.ask("CREATE TABLE t (k INT PRIMARY KEY, n INT)", None).await?;
+        cluster.save("t", "p", 0, "k,n\n1,-5").await?;
+        Ok(cluster)
+    };
+    let cluster = with_flaw().await?;
+    cluster.save("t", "p", 1, "k,n\n1,5").await?;
+    cluster.ask(&format!("{CHECK} NOT VALID"), None).await?;
+    let validating = Open::with(&cluster, &["ALTER TABLE t VALIDATE CONSTRAINT positive"]).await?;
+    ensure!(retract(&cluster, 1).await.is_none() && validating.meets_a_rival().await);
+
+    // A check from before version 11 has barred nothing, like one that is `NOT VALID`.
+    cluster.save("t", "p", 2, "k,n\n2,5").await?;
+    cluster.nth_front(0).bar_revivals_of_flaws().await?;
+    ensure!(retract(&cluster, 2).await.is_none());
+    cluster.save("t", "p", 3, "k,n\n1,5").await?;
+    cluster.nth_front(0).bar_revivals_of_flaws().await?;
+    ensure!(retract(&cluster, 3).await == Some(Code::Conflict));
+
+    let cluster = with_flaw().await?;
+    let at = Open::with(&cluster, &["UPDATE t SET n = 5", CHECK]).await?.commit().await?;
+    cluster.ledger.reached(at).await;
+    let table = cluster.ledger.catalog().table("t")?.id;
+    ensure!(cluster.ledger.head().retractions_barred(table) == Some(at));
+    Ok(())
+}
+
+async fn retyped() -> Result<()> {
+    let cluster = Cluster::start(&SMALL).await;
+    for (own, rival) in [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)] {
+        let run = |sql: &str| cluster.put_at(rival, QueryRequest::new(sql));
+        run("CREATE TABLE t AS SELECT k::INT AS k, k / 3 AS n FROM generate_series(1, 3) k")
+            .await?;
+        let (front, mut writes) = (cluster.nth_front(own), Writes::default());
+        let delete = QueryRequest::new("DELETE FROM t WHERE n = 0 AND k > 0");
+        front.ask_in(&mut writes, delete, Caller::plain("test")).await?;
+        run("UPDATE t SET n = 1 WHERE k = 1").await?;
+        run("ALTER TABLE t ALTER n TYPE DECIMAL(20, 0)").await?;
+        let outcome = front.commit(writes, &QueryRequest::new("COMMIT")).await;
+        ensure!(
+            outcome.as_ref().is_err_and(|it| it.code == Code::SerializationFailure),
+            "{outcome:?}"
+        );
+        run("DROP TABLE t PURGE").await?;
     }
     Ok(())
 }

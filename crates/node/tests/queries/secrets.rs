@@ -15,6 +15,7 @@ use crate::{
 pub const STORIES: &[(&str, Story)] = &[
     ("a_dropped_column_is_not_fetched", || dropped_column().boxed_local()),
     ("a_gateway_with_a_slow_clock_refuses_an_expired_token", || slow_clock().boxed_local()),
+    ("tokens_go_by_the_voters_clocks_from_the_first_request_on", || first_request().boxed_local()),
 ];
 
 const SETUP: Setup = Setup { name: "secrets", nodes: 3, sites: 1, tune: |_| {} };
@@ -51,6 +52,22 @@ async fn slow_clock() -> Result<()> {
     sleep(Duration::from_secs(18)).await;
     ensure!(slow.rights(hash).await?.is_some(), "it has expired early");
     sleep(Duration::from_secs(3)).await;
+    ensure!(slow.rights(hash).await?.is_none(), "it is still honoured");
+    Ok(())
+}
+
+async fn first_request() -> Result<()> {
+    const HOUR_MICROS: i64 = 3_600_000_000;
+    let cluster = Cluster::start(&SETUP).await;
+    let (hash, [fast, slow]) = ([7; 32], [1, 2].map(|id| cluster.node(NodeId(id))));
+    let expires_micros = Some(slow.host().wall_clock_micros() + HOUR_MICROS / 2);
+    let limits = Limits { expires_micros, ..Limits::default() };
+    let rights = Rights::new(&[Right::Read], None)?.within(limits);
+    cluster.ledger.add_token(hash, Token { name: "guest".into(), rights }).await?;
+    cluster.machines[1].jump_clock(HOUR_MICROS);
+    ensure!(fast.rights(hash).await?.is_some(), "one fast clock has ended it");
+    // As after an outage, the ledger has yet to record that this hour has passed.
+    cluster.machines[0].jump_clock(HOUR_MICROS);
     ensure!(slow.rights(hash).await?.is_none(), "it is still honoured");
     Ok(())
 }

@@ -26,6 +26,8 @@ pub const STORIES: &[(&str, Story)] = &[
     ("all_parts_of_a_statement_see_one_catalog", || one_catalog().boxed_local()),
     ("a_write_is_not_repeated_with_other_columns", || described().boxed_local()),
     ("no_view_shows_a_removed_row_that_has_expired", || folded().boxed_local()),
+    ("a_crowd_of_inserts_gets_its_numbers_in_turn", || numbers_in_turn().boxed_local()),
+    ("a_view_of_long_texts_makes_no_batch_too_large", || view_of_long_texts().boxed_local()),
 ];
 
 const SMALL: Setup = Setup { name: "statements", nodes: 3, sites: 3, tune: |_| {} };
@@ -275,5 +277,29 @@ async fn folded() -> Result<()> {
         ensure!(read.is_err_and(|it| it.code == Code::SerializationFailure), "{change}{key}");
         ensure!(open.meets_a_rival().await, "{change}{key}");
     }
+    Ok(())
+}
+
+async fn numbers_in_turn() -> Result<()> {
+    let cluster = Cluster::start(&Setup { name: "serial", nodes: 3, sites: 3, tune: |_| {} }).await;
+    cluster.ask("CREATE TABLE t (id SERIAL, n INT)", None).await?;
+    let insert = async |n: u64| {
+        tokio::time::sleep(std::time::Duration::from_millis(n)).await;
+        cluster.put_at(0, QueryRequest::new(format!("INSERT INTO t (n) VALUES ({n})"))).await
+    };
+    futures::future::try_join_all((1..=150).map(insert)).await?;
+    let overtaken = cluster.ask("SELECT count(*) FROM t WHERE id > n + 75", None).await?.rows;
+    ensure!(overtaken == [[0]], "{overtaken:?} were overtaken by half of the others");
+    Ok(())
+}
+
+async fn view_of_long_texts() -> Result<()> {
+    let cluster = Cluster::start(&Setup { name: "texts", nodes: 1, sites: 1, tune: |_| {} }).await;
+    let view = "CREATE MATERIALIZED VIEW v WITH (retention = 'forever')
+        AS SELECT length(repeat(s, 200)) AS k, count(*) FROM t GROUP BY 1";
+    cluster.ask("CREATE TABLE t (ts TIMESTAMP, s TEXT) WITH (time_column = 'ts')", None).await?;
+    cluster.ask(view, None).await?;
+    let rows = String::from_iter((0..900_000).map(|n| format!("\n2026-01-01,meter-{n}")));
+    ensure!(cluster.save("t", "p", 1, &format!("ts,s{rows}")).await?.rows == 900_000);
     Ok(())
 }

@@ -91,7 +91,7 @@ impl Session {
                 Ok(Rows::none("SAVEPOINT"))
             }
             Control::Release(name) => {
-                self.transaction.release(name)?;
+                self.transaction.release(name, &mut self.settings)?;
                 Ok(Rows::none("RELEASE"))
             }
             Control::RollbackTo(name) => {

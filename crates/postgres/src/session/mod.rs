@@ -182,6 +182,7 @@ impl Session {
             _ => {}
         }
         let (started, request) = (Instant::now(), self.request(link, sql).await?);
+        let request = QueryRequest { started: Some(started), ..request };
         let is_write = words.first().is_some_and(|verb| WRITING_VERBS.contains(verb));
         let alone = is_write.then(|| QueryRequest {
             transaction: None,
@@ -299,6 +300,11 @@ impl Session {
 
     async fn request(&self, link: &mut Link, sql: &str) -> Result<QueryRequest> {
         link.allowance.work_on_text(sql)?;
+        let request = self.settings.request(sql)?;
+        self.cancel.bearer.wait_as(&request);
+        if request.insists_on_waiting {
+            self.cancel.or(link, async {}).await?;
+        }
         let rights = (self.door.rights)(self.token.clone()).await.map_err(Report::of_token)?;
         let token = self.cancel.bearer.digest();
         let transaction = Some(self.transaction.writes.steps().clone());
@@ -311,7 +317,7 @@ impl Session {
             token,
             transaction,
             pinned,
-            ..self.settings.request(sql)?
+            ..request
         })
     }
 

@@ -43,6 +43,7 @@ pub fn authorize_step(rights: &Rights, step: &Step) -> Result<()> {
         Step::SameDependencies(_)
         | Step::SameSchema { .. }
         | Step::Checked(_)
+        | Step::NoRetraction { .. }
         | Step::NoLoss { .. } => rights.require(Right::Read),
         Step::StillLocked(_)
         | Step::MoveRows { .. }
@@ -167,6 +168,10 @@ fn authorize_change(
         Statement::ChangeView(view) => {
             // Such a view keeps what its table lets expire, and that expiry waits for it.
             if let ViewChange::Create { source, .. } | ViewChange::Attach { source, .. } = &**view {
+                create(name_of(&source.table))?;
+            } else if let ViewChange::Alter { states, .. } = &**view
+                && let Some(source) = catalog.tables[states].state_source()
+            {
                 create(name_of(&source.table))?;
             }
             create(view.name())

@@ -114,6 +114,10 @@ impl Overlay {
         columns: &[usize],
         keys: RowSet,
     ) -> Result<()> {
+        // A row that the transaction supersedes is wanted like any other that is.
+        if self.has_superseded {
+            return Ok(());
+        }
         let is_listed = conjunction(among(&table.spec, columns, keys.into())?);
         self.filter(table).push(!is_listed.unwrap_or(lit(false)));
         Ok(())

@@ -113,8 +113,10 @@ impl Gateway {
         at: Snapshot,
         items: &str,
     ) -> BoxFuture<'a, Result<Rows>> {
-        let name = &table.spec.name;
+        let (name, head) = (&table.spec.name, self.0.ledger.head());
         let request = QueryRequest {
+            // The overlay names columns, so the query must not run once those names have passed to others.
+            planned_at: Some(head.snapshot),
             pinned: Some(at),
             overlay,
             on_unreachable: request.on_unreachable.never_partial(),
@@ -129,11 +131,13 @@ impl Gateway {
         let is_same =
             move |it: &Arc<Table>| it.id == table.id && it.spec.columns == table.spec.columns;
         Box::pin(async move {
+            let altered = || conflict(format!("dropped or altered {name:?}"));
+            if !head.catalog().tables.get(&table.id).is_some_and(is_same) {
+                return Err(altered());
+            }
             match self.ask(request).await {
                 Ok(answer) if answer.tables.iter().all(is_same) => Ok(answer.rows),
-                Ok(_) | Err(Error { code: Code::UnknownTable, .. }) => {
-                    Err(conflict(format!("dropped or altered {name:?}")))
-                }
+                Ok(_) | Err(Error { code: Code::UnknownTable, .. }) => Err(altered()),
                 Err(Error { code: Code::Expired, .. }) => {
                     Err(conflict(format!("erased rows of {name:?}")))
                 }

@@ -294,3 +294,27 @@ fn sorted_pages(buffer: Page) -> impl Iterator<Item = Page> {
         (!page.is_empty()).then_some(page)
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{DictionaryArray, StringArray, UInt32Array};
+    use tallyfold_host::MemoryMachine;
+
+    use super::*;
+    use crate::{QueryConfig, sort::coded_batch};
+
+    #[tokio::test]
+    async fn a_long_constant_is_spelled_out_for_a_few_rows_at_a_time() {
+        const ROWS: usize = 64;
+        let text = Arc::new(StringArray::from(vec!["x".repeat(LARGE_ROW_BYTES / 4)]));
+        let one_row = RecordBatch::try_from_iter([("s", text.clone() as _)]).unwrap();
+        let format = Arc::new(RowFormat::new(one_row.schema(), &[], None).unwrap());
+        let (host, memory) =
+            (Host::new(MemoryMachine::new(0)), Memory::new(&QueryConfig::default()));
+        // It spills whatever it has spelled out at once, so each such piece is a run.
+        let mut sorter = Sorter::with_run_bytes(&host, &memory, format, 1).unwrap();
+        let constant = DictionaryArray::new(UInt32Array::from(vec![0; ROWS]), text);
+        sorter.add(&coded_batch(vec![Arc::new(constant)], ROWS).unwrap()).unwrap();
+        assert!(sorter.runs.len() >= ROWS / 8, "{} pieces", sorter.runs.len());
+    }
+}

@@ -249,23 +249,11 @@ impl Draft {
             let update = format!("UPDATE {} SET {}", full_name(&spec.name), values.join(", "));
             return (spec, vec![update]);
         }
-        let nulls = unproven_columns.into_iter().filter(|&at| !spec.takes_null(at));
-        let nulls = nulls.map(|at| {
-            (
-                format!("{} cannot be NOT NULL: a row has NULL there", name(at)),
-                format!("{} IS NULL", name(at)),
-            )
-        });
-        let checks =
-            spec.declared.checks.iter().filter(|(name, _)| unproven_checks.contains(*name));
-        let checks = checks.map(|(name, condition)| {
-            (format!("a row breaks the CHECK {name:?}"), format!("NOT ({condition})"))
-        });
-        let rows = format!("{}.{}", quoted_name(STORED), quoted_name(&spec.name));
-        let probe = |(flaw, condition): (String, String)| {
-            format!("SELECT {} FROM {rows} WHERE {condition}{FIRST_FLAW}", quoted(&flaw))
-        };
-        let probes = nulls.chain(checks).map(probe).collect();
+        let probes = flaw_probes(
+            &spec,
+            |at| unproven_columns.contains(&at),
+            |it| unproven_checks.contains(it),
+        );
         (spec, probes)
     }
 
@@ -388,6 +376,31 @@ impl Draft {
             false => Ok(name),
         }
     }
+}
+
+/// For some columns' `NOT NULL` and some `CHECK`s, a query that says what is wrong if a row breaks it.
+pub fn flaw_probes(
+    spec: &TableSpec,
+    has_column: impl Fn(usize) -> bool,
+    has_check: impl Fn(&str) -> bool,
+) -> Vec<String> {
+    let name = |at: usize| quoted_name(&spec.columns[at].name);
+    let nulls = (0..spec.columns.len()).filter(|&at| has_column(at) && !spec.takes_null(at));
+    let nulls = nulls.map(|at| {
+        (
+            format!("{} cannot be NOT NULL: a row has NULL there", name(at)),
+            format!("{} IS NULL", name(at)),
+        )
+    });
+    let checks = spec.declared.checks.iter().filter(|(name, _)| has_check(name));
+    let checks = checks.map(|(name, condition)| {
+        (format!("a row breaks the CHECK {name:?}"), format!("NOT ({condition})"))
+    });
+    let rows = format!("{}.{}", quoted_name(STORED), quoted_name(&spec.name));
+    let probe = |(flaw, condition): (String, String)| {
+        format!("SELECT {} FROM {rows} WHERE {condition}{FIRST_FLAW}", quoted(&flaw))
+    };
+    nulls.chain(checks).map(probe).collect()
 }
 
 fn unknown_constraint(name: &str) -> datafusion::error::DataFusionError {

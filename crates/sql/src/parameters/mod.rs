@@ -118,6 +118,7 @@ pub(crate) fn is_example(value: &logical_expr::Expr) -> bool {
 pub(crate) fn note_conversion(value: logical_expr::Expr, to: &DataType) -> logical_expr::Expr {
     let logical_expr::Expr::Literal(_, Some(mark)) = &value else { return value };
     let Some(name) = mark.inner().get(MARK) else { return value };
+    let to = &if types::is_numeric(to) { types::decimal(22, 16) } else { types::as_shown(to) };
     TRIAL.with_borrow_mut(|trial| {
         trial.iter_mut().for_each(|it| it.conversions.push((parameter_at(name), to.clone())));
     });

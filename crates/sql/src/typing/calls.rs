@@ -84,6 +84,11 @@ impl Typer<'_> {
             ("make_timestamptz", fields) if fields.len() == 6 => {
                 return self.convert(self.call(scalar::call("make_timestamp", args))?, &TIMESTAMP);
             }
+            // Of the types that this function takes, PostgreSQL prefers an instant for a parameter.
+            ("date", [value]) if crate::parameters::is_example(value) => {
+                let instant = self.convert(args.swap_remove(0), &crate::types::TIMESTAMP)?;
+                return self.convert(instant, &DataType::Date32);
+            }
             ("date", _) => return self.convert(args.swap_remove(0), &DataType::Date32),
             ("numeric", [text]) if let Some(decimal) = quoted_decimal(text) => return Ok(decimal),
             ("coalesce", [firsts @ .., last]) if !firsts.is_empty() => {

@@ -9,7 +9,7 @@
 use arrow::datatypes::DataType;
 use datafusion::{
     common::NullEquality,
-    logical_expr::{Distinct, Expr, LogicalPlan, utils::grouping_set_to_exprlist},
+    logical_expr::{Distinct, Expr, JoinConstraint, LogicalPlan, utils::grouping_set_to_exprlist},
 };
 
 use crate::{expand::call_of, syntax::LABEL};
@@ -45,6 +45,17 @@ pub(crate) fn declared_type(step: &LogicalPlan, at: usize) -> Option<DataType> {
         // `INTERSECT` and `EXCEPT` are such joins.
         LogicalPlan::Join(join) if join.null_equality == NullEquality::NullEqualsNull => {
             shared([&join.left, &join.right].into_iter().map(|side| declared_type(side, at)))
+        }
+        // A column of `USING` is both sides' at once.
+        LogicalPlan::Join(join)
+            if join.join_constraint == JoinConstraint::Using
+                && let column = Expr::from(step.schema().qualified_field(at))
+                && let Some((left, right)) =
+                    join.on.iter().find(|it| it.0 == column || it.1 == column) =>
+        {
+            shared(
+                [of_value(left, Some(&join.left)), of_value(right, Some(&join.right))].into_iter(),
+            )
         }
         LogicalPlan::Union(union) => shared(union.inputs.iter().map(|it| declared_type(it, at))),
         _ => {

@@ -31,7 +31,7 @@ use crate::{
     size::{constant_bytes, total_bytes},
     syntax::{LABEL, LISTED_ROWS},
     template::condition_name,
-    types::{MOST_DIGITS, as_shown, canonical, common, holds, is_numeric, type_name},
+    types::{MOST_DIGITS, canonical, common, holds, is_numeric, type_name},
 };
 
 /// A constant that outgrows its operands by more is not put in the plan, but made when the query runs,
@@ -182,7 +182,7 @@ impl<'a> Typer<'a> {
     }
 
     pub(crate) fn convert(&self, expr: Expr, to: &DataType) -> Result<Expr> {
-        let expr = parameters::note_conversion(expr, &as_shown(to));
+        let expr = parameters::note_conversion(expr, to);
         let from = self.type_of(&expr)?;
         match expr {
             _ if from == *to => Ok(expr),

@@ -53,7 +53,16 @@ impl<'a> Target<'a> {
         Ok(if with.is_some() || is_only_for_targets || !layout::is_as_stored(&target.table.spec) {
             target
         } else {
-            Self { relation: sql_of(relation), ..target }
+            // Its queries are planned anew, when a rival's table may stand earlier on the path.
+            let mut relation = relation.clone();
+            if let TableFactor::Table { name, .. } = &mut relation
+                && name.0.len() == 1
+                && catalog.search_path.is_some()
+            {
+                let schema = Ident::with_quote('"', catalog.split(&target.table.spec.name).0);
+                name.0.insert(0, ast::ObjectNamePart::Identifier(schema));
+            }
+            Self { relation: sql_of(&relation), ..target }
         })
     }
 

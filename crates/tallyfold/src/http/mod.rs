@@ -123,7 +123,7 @@ pub fn router(
         .route("/healthz", get(cluster::health))
         .route("/readyz", get(cluster::readiness))
         .route("/metrics", get(metrics::page))
-        .route("/v1/query", post(query::ask))
+        .route(query::ROUTE, post(query::ask))
         .route("/v1/tables", get(query::tables))
         .route("/v1/tables/{table}/batches", get(batches::list))
         .route(
@@ -179,6 +179,15 @@ async fn attend(State(app): Shared, mut request: Request, next: Next) -> Respons
                 return body::decline(request, why).await.into_response();
             }
             Ok(rights) => rights,
+            // Only its body says whether a query will wait until its token can be checked.
+            Err(why)
+                if why.code == Code::Unavailable
+                    && route == query::ROUTE
+                    && app.guard.remembers(access::token(request.headers())) =>
+            {
+                request.extensions_mut().insert(query::Unadmitted(why));
+                tallyfold_model::Rights::none()
+            }
             Err(why) => return Failure::from(body::decline(request, why).await).into_response(),
         };
         let is_admin = rights.require(Right::Admin).is_ok();

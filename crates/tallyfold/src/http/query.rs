@@ -14,16 +14,24 @@ use futures::{
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tallyfold_model::{Catalog, Code, Column, Error, Right, Rights, Snapshot, Table};
+use tallyfold_model::{Catalog, Code, Column, Error, Rights, Snapshot, Table};
 use tallyfold_node::{Bearer, Caller};
 use tallyfold_query::{OnUnreachable, QueryRequest};
 use tallyfold_sql::batch_bytes;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::{
-    App, Reply, Shared, TIMEOUT, body, forms::Form, replies::OnlyRead, server::SharedCadence,
-    within,
+    App, Reply, Shared, TIMEOUT, access, body, forms::Form, replies::OnlyRead,
+    server::SharedCadence, within,
 };
+
+pub const ROUTE: &str = "/v1/query";
+/// A client that may have lost its rights holds memory for no longer than this.
+const UNADMITTED_UPLOAD: Duration = Duration::from_secs(2);
+
+/// Why the token of a query could not be checked. It has no rights until that has been done.
+#[derive(Clone)]
+pub struct Unadmitted(pub Error);
 
 /// An unknown field is refused: a misspelt `as_of` would otherwise answer another query.
 #[derive(Deserialize)]
@@ -52,12 +60,22 @@ pub async fn ask(
     request: Request,
 ) -> Reply {
     let form = Form::wanted_by(&request);
-    let asked: Asked = bearer.while_honoured(app.uploads.json(request)).await??;
+    let unadmitted = request
+        .extensions()
+        .get()
+        .map(|Unadmitted(why)| (why.clone(), request.method().clone(), request.headers().clone()));
+    let reading = app.uploads.json::<Asked>(request);
+    let asked = match &unadmitted {
+        None => bearer.while_honoured(reading).await??,
+        Some((why, ..)) => match timeout(UNADMITTED_UPLOAD, reading).await {
+            Ok(Ok(asked)) if asked.on_unreachable == Some(OnUnreachable::Wait) => asked,
+            _ => return Err(why.clone().into()),
+        },
+    };
     let arrived = Instant::now();
     if let Some(id) = &asked.request_id {
         app.request_ids.require_new(bearer.digest(), id)?;
     }
-    let token = bearer.digest().filter(|_| rights.require(Right::Admin).is_err());
     let as_of = asked.as_of.as_ref().and_then(Value::as_u64).map(Snapshot);
     let time = asked.as_of.as_ref().and_then(Value::as_str);
     let as_of_micros =
@@ -66,7 +84,8 @@ pub async fn ask(
         let rule = "as_of is the number of a snapshot, or a time like \"2027-01-31T23:00:00Z\"";
         return Err(Error::new(Code::BadRequest, rule).into());
     }
-    let request = QueryRequest {
+    let mut request = QueryRequest {
+        started: Some(arrived),
         session: asked.session.filter(|session| !session.is_empty()),
         as_of,
         as_of_micros,
@@ -79,6 +98,12 @@ pub async fn ask(
         token: bearer.digest(),
         ..QueryRequest::new(asked.sql)
     };
+    bearer.wait_as(&request);
+    if let Some((_, method, headers)) = unadmitted {
+        request.rights =
+            bearer.while_honoured(access::admit(&app, &method, ROUTE, None, &headers)).await??;
+    }
+    let token = request.rationed_token();
     let commit_sent = request.commit_sent.clone();
     let answering = async {
         let (mut answer, _) = app.node.front()?.ask(request, Caller::plain("http")).await?;

@@ -76,6 +76,12 @@ impl Guard {
         }
     }
 
+    /// Whether this node's replica of the ledger has a token, however stale that replica is.
+    pub fn remembers(&self, token: Option<&str>) -> bool {
+        let both = self.revocable(token).zip(self.node.ledger().ok());
+        both.is_some_and(|(hash, ledger)| ledger.tokens().contains_key(&hash))
+    }
+
     /// What the ledger knows this token by, unless it is one that cannot be revoked.
     pub fn revocable(&self, token: Option<&str>) -> Option<TokenHash> {
         let keys = self.keys.as_ref()?;

@@ -9,6 +9,7 @@ mod operator;
 mod rivals;
 mod sessions;
 mod statements;
+mod stored_values;
 mod transactions;
 mod zones;
 

@@ -277,3 +277,22 @@ async fn views_stay_out_of_the_reach_of_other_tokens() {
         assert_eq!(refusal(client.ask(&QueryRequest::new(sql)).await).code, "forbidden", "{sql}");
     }
 }
+
+#[tokio::test]
+async fn the_owner_of_a_schema_cannot_keep_the_history_of_anothers_table_longer() {
+    let cluster = Cluster::secure(1);
+    cluster.ask("CREATE SCHEMA s").await;
+    let owner = cluster.bearer(0, Some(&cluster.token("create dbt --rights read --schemas s")));
+    for (table, view, is_allowed) in [("s.t", "s.own", true), ("t", "s.other", false)] {
+        let days = format!("SELECT date_trunc('day', ts) AS day, count(*) FROM {table} GROUP BY 1");
+        cluster
+            .ask(&format!("CREATE TABLE {table} (ts TIMESTAMP) WITH (time_column = 'ts')"))
+            .await;
+        cluster
+            .ask(&format!("CREATE MATERIALIZED VIEW {view} WITH (retention = '10 days') AS {days}"))
+            .await;
+        let longer = format!("ALTER MATERIALIZED VIEW {view} SET (retention = '1000 days')");
+        let outcome = owner.ask(&tallyfold_client::QueryRequest::new(longer)).await;
+        assert_eq!(outcome.is_ok(), is_allowed, "{view}");
+    }
+}

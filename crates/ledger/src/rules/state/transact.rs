@@ -166,6 +166,11 @@ impl State {
                     self.definitions.require_visible(id, &name)?;
                     self.extension.retractions_barred.insert(id, at);
                 }
+                Step::NoRetraction { id, name, since } => {
+                    if self.retracted.in_table(id).any(|it| since < it.changed) {
+                        return Err(conflict(format!("retracted or replaced a batch of {name:?}")));
+                    }
+                }
                 Step::NoLoss { id, name, since } => {
                     if since < self.last_loss(id) {
                         return Err(conflict(format!("given up or corrected rows of {name:?}")));

@@ -120,7 +120,7 @@ fn a_parameter_is_told_a_type_that_holds_what_it_meets() {
         ("SELECT n FROM t WHERE n = ANY($1::bigint[])", 1016),
         ("SELECT n FROM t WHERE ts >= $1 AND d >= $1::date", 1184),
         ("SELECT n FROM t WHERE ts::timestamp >= $1", 1114),
-        ("SELECT d FROM t GROUP BY 1 HAVING avg(n) > $1", 701),
+        ("SELECT d FROM t GROUP BY 1 HAVING avg(n) > $1", 1700),
         ("SELECT date_trunc($2, ts) FROM t GROUP BY 1 HAVING count(*) BETWEEN 1 AND $1", 20),
         ("DELETE FROM t WHERE greatest(n, kwh) > $1", 701),
         ("SELECT $1", 25),

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use nix::sys::signal::Signal;
 use serde_json::json;
 use tallyfold_client::QueryRequest;
 
 use super::{Client, ENDLESS};
-use crate::harness::{Cluster, eventually, refusal, text};
+use crate::harness::{Cluster, eventually, refusal, signal, text};
 
 fn endless() -> QueryRequest {
     QueryRequest { timeout_ms: Some(600_000), ..QueryRequest::new(ENDLESS) }
@@ -74,6 +75,9 @@ async fn a_token_is_held_to_its_limits() {
     let hasty = cluster.bearer(0, Some(&token("hasty --max-time-ms 300 --priority low")));
     assert!(refusal(hasty.ask(&endless()).await).message.ends_with("the limit of this token"));
 
+    let loader = cluster.token("create loader --rights write --max-time-ms 300");
+    assert!(Client::secure(&cluster, &loader).0.ask("COPY t FROM STDIN").ends_with("57014 Z"));
+
     let single = token("single --max-concurrent 1");
     let [mut first, mut second] = [(); 2].map(|()| Client::secure(&cluster, &single).0);
     first.ask("SET statement_timeout = 0; BEGIN; DECLARE c CURSOR FOR SELECT 1");
@@ -114,4 +118,48 @@ async fn the_log_has_costs_and_no_constants_and_outlasts_a_restart() {
     assert!(
         saved.contains("DELETE FROM t") && !saved.contains("secret") && !saved.contains("7100")
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_that_asks_to_wait_waits_until_its_token_can_be_checked() {
+    let cluster = Cluster::secure(3);
+    cluster.ask("CREATE TABLE t (n INT)").await;
+    let token = cluster.token("create ann --rights read");
+    let (mut session, client) =
+        (Client::secure(&cluster, &token).0, cluster.bearer(0, Some(&token)));
+    session.ask("SET on_unreachable = wait; SET statement_timeout = 0");
+    let others = [1, 2].map(|node| cluster.node(node).pid);
+    others.iter().for_each(|&pid| signal(pid, Signal::SIGSTOP));
+    std::thread::sleep(2 * tallyfold_node::TOKEN_LEASE);
+    // The outage outlasts any single check of a token.
+    let outage = std::thread::spawn(move || {
+        std::thread::sleep(Duration::from_secs(6));
+        others.iter().for_each(|&pid| signal(pid, Signal::SIGCONT));
+    });
+    session.say(b'Q', "SELECT count(*) FROM t\0");
+    let query = QueryRequest {
+        on_unreachable: Some(tallyfold_client::OnUnreachable::Wait),
+        timeout_ms: Some(120_000),
+        ..QueryRequest::new("SELECT count(*) FROM t")
+    };
+    let answer = client.ask(&query).await;
+    outage.join().unwrap();
+    assert_eq!(json!(answer.unwrap().rows), json!([[0]]));
+    assert_eq!(session.hear(), "T N 0 C Z");
+}
+
+#[test]
+fn the_holder_of_a_lock_can_be_ended_however_many_wait_for_it() {
+    const WAITERS: usize = 290;
+    let cluster = Cluster::start(1);
+    let [mut holder, mut admin] = [(); 2].map(|()| Client::ready(&cluster));
+    let pid = holder.ask("SELECT pg_backend_pid()").split(' ').nth(1).unwrap().to_owned();
+    holder.ask("BEGIN; SELECT pg_advisory_xact_lock(1)");
+    let _waiters = [(); WAITERS].map(|()| {
+        let mut waiter = Client::ready(&cluster);
+        waiter.say(b'Q', "SET statement_timeout = 0; SELECT pg_advisory_xact_lock(1)\0");
+        assert_eq!(admin.ask("SELECT count(*) FROM system.nodes"), "T 1 C Z");
+        waiter
+    });
+    assert_eq!(admin.ask(&format!("SELECT pg_terminate_backend({pid})")), "T t C Z");
 }

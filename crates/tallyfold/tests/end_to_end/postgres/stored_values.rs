@@ -1,0 +1,96 @@
+//! A write stores what PostgreSQL would, whatever its parameters, defaults and checks.
+
+use std::net::TcpStream;
+
+use super::{Client, transactions::expect};
+use crate::harness::Cluster;
+
+/// Runs a statement whose only parameter is sent as a text without a type.
+fn with_untyped(client: &mut Client<TcpStream>, sql: &str, value: &str) -> String {
+    let length = (value.len() as u32).to_be_bytes();
+    client.say(b'P', format!("\0{sql}\0\0\0"));
+    client.say(b'B', [&[0, 0, 0, 0, 0, 1], &length[..], value.as_bytes(), &[0, 0]].concat());
+    client.say(b'E', [0; 5]).say(b'S', "").hear()
+}
+
+#[test]
+fn an_untyped_parameter_has_one_type_that_keeps_its_value() {
+    let cluster = Cluster::start(1);
+    let mut client = Client::ready(&cluster);
+    client.ask("CREATE TABLE t (k INT PRIMARY KEY, f FLOAT8, wh NUMERIC, kwh DECIMAL(9,3))");
+    for (sql, value, due) in [
+        ("INSERT INTO t VALUES (1, 1, $1::numeric, $1 / 1000) RETURNING kwh", "1500", "1.500"),
+        (
+            "INSERT INTO t (k, f) VALUES (1, $1) ON CONFLICT (k) DO UPDATE SET f = $1 RETURNING f > 0",
+            "6.123233995736766e-27",
+            "t",
+        ),
+        ("SELECT date($1)", "2026-02-01T00:30:00+01:00", "2026-01-31"),
+        ("SELECT $1::date", "2026-02-01T00:30:00+01:00", "2026-02-01"),
+    ] {
+        assert_eq!(with_untyped(&mut client, sql, value), format!("1 2 N {due} C Z"), "{sql}");
+    }
+    let described = "PREPARE p AS SELECT round(avg(k) * $1) = 3 FROM t; EXECUTE p ('2.5')";
+    assert_eq!(client.ask(described), "C T N t C Z");
+}
+
+#[test]
+fn a_check_holds_for_proposed_rows_and_not_for_earlier_ones() {
+    let cluster = Cluster::start(1);
+    expect(
+        &mut Client::ready(&cluster),
+        &[
+            ("CREATE TABLE t (k INT PRIMARY KEY, n INT)", "C Z"),
+            ("BEGIN; INSERT INTO t VALUES (1, 5), (2, -1), (3, 1)", "C C ZT"),
+            ("ALTER TABLE t ADD CHECK (n > 0) NOT VALID", "C ZT"),
+            ("DELETE FROM t WHERE k = 3; COMMIT", "C C Z"),
+            ("INSERT INTO t VALUES (1, -1) ON CONFLICT DO NOTHING", "23514 Z"),
+            ("INSERT INTO t VALUES (1, -1) ON CONFLICT (k) DO UPDATE SET n = 4", "23514 Z"),
+            ("SELECT n FROM t ORDER BY k", "T N 5 -1 C Z"),
+            ("BEGIN; SAVEPOINT s; SET TRANSACTION READ ONLY; RELEASE s", "C C C C ZT"),
+            ("INSERT INTO t VALUES (2, 1) ON CONFLICT (k) DO UPDATE SET n = 4; COMMIT", "C C Z"),
+        ],
+    );
+}
+
+#[test]
+fn defaults_and_new_tables_get_the_time_of_their_statement() {
+    let cluster = Cluster::start(1);
+    let mut client = Client::ready(&cluster);
+    client.ask("CREATE TABLE t (n INT, a TIMESTAMPTZ DEFAULT statement_timestamp())");
+    client.ask("BEGIN; INSERT INTO t VALUES (0, now())");
+    client.say(b'Q', "COPY t (n) FROM STDIN\0").say(b'd', "3\n").say(b'c', "").hear();
+    expect(
+        &mut client,
+        &[
+            ("UPDATE t SET a = DEFAULT WHERE n = 0", "C ZT"),
+            ("INSERT INTO t (n) VALUES (1); INSERT INTO t VALUES (2, DEFAULT)", "C C ZT"),
+            ("INSERT INTO t VALUES (4, DEFAULT), (5, now())", "C ZT"),
+            ("SELECT n FROM t WHERE a > now() ORDER BY n", "T N 0 1 2 3 4 C ZT"),
+            ("ALTER TABLE t ADD b TIMESTAMPTZ DEFAULT statement_timestamp()", "C ZT"),
+            ("CREATE TABLE u AS SELECT a, b, statement_timestamp() FROM t", "C ZT"),
+            ("SELECT count(*) FROM u WHERE a < b AND b < statement_timestamp", "T N 6 C ZT"),
+        ],
+    );
+}
+
+#[test]
+fn an_update_reads_no_table_that_has_come_to_hide_its_own() {
+    let cluster = Cluster::start(1);
+    let [mut client, mut rival] = [(); 2].map(|()| Client::ready(&cluster));
+    client.ask("CREATE SCHEMA a; CREATE SCHEMA b; CREATE TABLE b.t AS SELECT 1 AS k, 0 AS n");
+    client.ask("SET search_path = a, b");
+    let hiding = std::thread::spawn(move || {
+        for _ in 0..60 {
+            rival.ask("CREATE TABLE a.t AS SELECT 2 AS k, 0 AS n");
+            rival.ask("DROP TABLE a.t");
+        }
+    });
+    while !hiding.is_finished() {
+        client.ask("UPDATE t SET n = n + 1");
+    }
+    hiding.join().unwrap();
+    assert_eq!(client.ask("SELECT k FROM b.t"), "T N 1 C Z");
+    client.ask("CREATE TEMP TABLE t AS SELECT 7 AS n");
+    assert_eq!(client.ask("UPDATE t SET n = t.n + 1 RETURNING t.n"), "T N 8 C Z");
+}
