@@ -400,8 +400,11 @@ impl Inquiry {
         // After a founding or a migration, all voters but one begin with nothing.
         let is_beginning =
             node.config.may_open.is_some() || timeline_ids.is_in(TimelineId::default());
-        let emptied =
-            if is_beginning { Vec::new() } else { self.emptied_quorum(me, reports, report) };
+        let emptied = if is_beginning {
+            Vec::new()
+        } else {
+            self.emptied_quorum(me, reports, report, timeline_ids.newest())
+        };
         let is_loss_presumed = may_go_on && !emptied.is_empty();
         let missing = missing.or(is_loss_presumed.then_some((me, newest_seen.beyond_all())));
         let lacks = missing.is_some();
@@ -436,22 +439,26 @@ impl Inquiry {
         Some(Clearance { target: last, leap_past_losses: may_fork.then_some(losses) })
     }
 
-    /// The voters that have lost both their logs and their high-water marks, if this is one of them and
+    /// The voters that have lost their logs and cannot vouch for the best one, if this is one of them and
     /// they are a quorum with the silent ones. No leader can then be elected without one of them.
+    ///
+    /// A high-water mark that is behind that log may only be the [lineage] of some rows. It is doubted once any
+    /// of them has no mark at all, since an operator who only moves logs away leaves all marks.
     fn emptied_quorum(
         &self,
         me: NodeId,
         reports: &BTreeMap<NodeId, Report>,
         best: &Report,
+        newest: LogPosition,
     ) -> Vec<NodeId> {
-        let has_seen = |id: &NodeId| self.seen.get(id) > Some(&LogPosition::default());
-        let emptied = reports.iter().filter(|(id, it)| it.last.is_none() && !has_seen(id));
+        let seen = |id: &NodeId| self.seen.get(id).copied().unwrap_or_default();
+        let emptied = reports
+            .iter()
+            .filter(|(id, it)| it.last.is_none() && best.names(**id) && seen(id) < newest);
         let emptied = Vec::from_iter(emptied.map(|(&id, _)| id));
         let is_quorum = best.is_quorum(|it| emptied.contains(&it) || !reports.contains_key(&it));
-        match is_quorum && emptied.contains(&me) {
-            true => emptied,
-            false => Vec::new(),
-        }
+        let has_lost_a_mark = emptied.iter().any(|id| seen(id) == LogPosition::default());
+        if is_quorum && has_lost_a_mark && emptied.contains(&me) { emptied } else { Vec::new() }
     }
 
     fn lacking_in(&self, timeline_ids: &TimelineHistory) -> Option<Testimony> {

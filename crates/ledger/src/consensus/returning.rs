@@ -47,7 +47,7 @@ pub(super) struct Report {
 
 impl Report {
     /// Whether its log names this node as a voter.
-    fn names(&self, node: NodeId) -> bool {
+    pub fn names(&self, node: NodeId) -> bool {
         self.voters.iter().any(|voters| voters.contains(&node))
     }
 

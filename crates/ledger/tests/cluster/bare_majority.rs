@@ -135,12 +135,16 @@ fn a_quorum_that_has_lost_its_disks_waits_and_then_names_a_loss() {
 #[tokio::test(start_paused = true)]
 async fn voters_that_were_started_without_their_disks_lose_nothing_once_those_are_back() {
     let mut cluster = Cluster::new(5, 3, 3, |_| {}).await;
+    cluster.enrol_workers().await;
     cluster.save(2, 0..5).await;
     cluster.kill(2);
     cluster.save(0, 5..10).await;
     let disks = [0, 1].map(|node| cluster.nodes[&node].machine.image());
-    for node in 0..2 {
-        cluster.restart_from(node, DiskImage::default()).await;
+    let mut only_rows = disks[1].clone();
+    only_rows.files.retain(|path, _| path.starts_with("shards/"));
+    assert!(!only_rows.files.is_empty());
+    for (node, disk) in (0..).zip([DiskImage::default(), only_rows]) {
+        cluster.restart_from(node, disk).await;
     }
     cluster.restart(2).await;
     expect_wait(&cluster, "waits for n0, n1").await;
