@@ -1,6 +1,6 @@
 //! A gateway's share of a backup: it describes a snapshot, and lists each part's batches for a worker.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tallyfold_ingest::{Original, ask_holder};
@@ -39,9 +39,10 @@ pub struct Inventory {
     /// How often an operator has accepted that the ledger had forgotten entries.
     #[serde(default)]
     accepted_losses: usize,
-    /// For each table, the snapshots that held batches which have been given up since, and would still count.
+    /// When batches that counted were last given up. Any earlier backup may have their rows, since an update
+    /// or a fold moves rows into later batches.
     #[serde(default)]
-    given_up: BTreeMap<TableId, Vec<Range<Snapshot>>>,
+    last_give_up: Option<Snapshot>,
 }
 
 impl Inventory {
@@ -51,16 +52,19 @@ impl Inventory {
             return self.timelines.get(&id) < Some(&end);
         }
         // A manifest without a timeline shows only whether a loss has been accepted since.
-        let named = earlier.tables.iter().map(unknown_losses).max();
-        named.is_some_and(|named| named < self.accepted_losses)
-            || self.has_unknown_loss_since(earlier)
+        self.has_unknown_loss_since(earlier)
     }
 
     /// Whether an earlier backup may have the last sound copy of batches, which the cluster has since given
     /// up, or readmitted with their removed rows.
     pub fn may_have_lost(&self, earlier: &Manifest) -> bool {
-        let mut held_during = self.given_up.values().flatten();
-        held_during.any(|it| it.contains(&earlier.snapshot)) || self.has_unknown_loss_since(earlier)
+        // Without a timeline, tables that name no loss are either younger than it, or forgotten.
+        let named = earlier.tables.iter().map(unknown_losses).max();
+        let is_in_doubt =
+            earlier.timeline.is_none() && named.is_some_and(|it| it < self.accepted_losses);
+        is_in_doubt
+            || Some(earlier.snapshot) < self.last_give_up
+            || self.has_unknown_loss_since(earlier)
     }
 
     fn has_unknown_loss_since(&self, earlier: &Manifest) -> bool {
@@ -229,9 +233,11 @@ impl Backups {
             schemas: catalog.schemas.keys().cloned().collect(),
             notes: declarations::notes_by_name(&catalog),
         };
-        let given_up = catalog.tables.values().map(|it| (it.id, given_up_during(it))).collect();
+        let lost = catalog.tables.values().flat_map(|table| table.lost_batches());
+        let counted = lost.filter(|it| it.counted_amount(RetentionWatermark::NONE).batches > 0);
+        let last_give_up = counted.map(|lost| lost.snapshot).max();
         let accepted_losses = head.accepted_losses() as usize;
-        Ok(Inventory { manifest, shards, timelines, accepted_losses, given_up })
+        Ok(Inventory { manifest, shards, timelines, accepted_losses, last_give_up })
     }
 
     /// Keeps the batches that had expired out of a table that is being restored. It is safe to repeat.
@@ -312,6 +318,8 @@ impl Backups {
             return Err(Error::new(Code::BadRequest, format!("there is no snapshot {snapshot}")));
         }
         let mut entries = self.entries_of(&request).await?;
+        // So many batches may have come during the backup that its snapshot's epochs are outlined.
+        self.ledger.recall(shard.table, snapshot).await?;
         let statuses = self.ledger.shards(shard.table, snapshot)?;
         // Neither listing has what has expired, so this check must come after both.
         let table = self.table_at(shard.table, snapshot)?;
@@ -415,17 +423,30 @@ fn end_at_column_change(table: &Table, entries: &mut Vec<Entry>, existing: &mut 
     }
 }
 
-/// For each of a table's losses that answers still name, the snapshots that held any of its batches.
-fn given_up_during(table: &Table) -> Vec<Range<Snapshot>> {
-    let named = table.lost_batches().filter(|it| it.counted_amount(table.watermark).batches > 0);
-    let held_during = named.filter_map(|lost| {
-        let spans = lost.spans.iter().map(|span| Snapshot(span.after.0 + 1));
-        Some(spans.chain(lost.singles.keys().map(|&(at, _)| at)).min()?..lost.snapshot)
-    });
-    held_during.collect()
-}
-
 fn overtaken(table: &Table, cause: &str) -> Error {
     let name = &table.spec.name;
     Error::new(Code::Expired, format!("{cause} has changed the table {name:?} since the snapshot"))
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+    use tallyfold_model::TableSpec;
+
+    use super::*;
+
+    #[test]
+    fn a_backup_without_a_timeline_is_kept_and_replaced_if_it_names_too_few_losses() {
+        let table = json!({
+            "id": 1, "spec": TableSpec::plain("t", Vec::new()), "former_columns": [],
+            "floor": RetentionWatermark::NONE, "offsets": {}, "parts": [],
+        });
+        let manifest = json!({"cluster": 1, "snapshot": 9, "tables": [table], "materialized_views": [], "plain_views": []});
+        for losses in [0, 1] {
+            let inventory = json!({"manifest": manifest, "shards": [], "accepted_losses": losses});
+            let inventory: Inventory = serde_json::from_value(inventory).unwrap();
+            assert!(!inventory.may_have_forgotten(&inventory.manifest));
+            assert_eq!(inventory.may_have_lost(&inventory.manifest), losses == 1);
+        }
+    }
 }

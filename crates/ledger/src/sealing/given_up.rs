@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use tallyfold_model::{
     Attempt, BatchId, Code, Digest, Entry, Error, LostBatches, Result, Shard, Snapshot, Span,
-    TableId, TimeSpan, WriterId, ZoneMap,
+    Table, TableId, TimeSpan, WriterId, ZoneMap,
 };
 
 use super::lookup::Sought;
@@ -171,10 +171,43 @@ impl View {
         let state = &self.head.state;
         let mut kept =
             state.kept_taken.get(&id).map(|it| IdentitySet::clone(it)).unwrap_or_default();
-        let table = state.definitions.table(id);
-        let Some(table) = table.filter(|it| it.lost_batches().next().is_some()) else {
-            return Ok(kept);
-        };
+        let Some(table) = state.definitions.table(id) else { return Ok(kept) };
+        // What was lost before this table was restored is older than any of its removals.
+        if self.may_be_removed(id, Snapshot(1), &ZoneMap::EVERYTHING) {
+            kept.insert_lost();
+        }
+        if table.lost_batches().next().is_some() {
+            self.add_given_up(table, &mut kept)?;
+        }
+        if table.is_keyed() && table.real_losses().next().is_some() {
+            self.remove_resent(id, &mut kept)?;
+        }
+        Ok(kept)
+    }
+
+    /// No longer notes those batches as lost that have all their parts again, unless these are sealed.
+    fn remove_resent(&self, table: TableId, kept: &mut IdentitySet) -> Result<()> {
+        let counts = |partition, it: &Entry| self.counts(Shard { table, partition }, it);
+        for status in self.head.state.shards.in_table(table) {
+            let shard = Shard { table, partition: status.partition };
+            for record in self.live_records(shard, Span::through(self.head.snapshot())) {
+                let batch = record?.entry.batch;
+                if kept.has_as_lost(&batch) {
+                    let parts: Vec<_> =
+                        self.find_all(table, &batch, counts).collect::<Result<_>>()?;
+                    let mut parts = parts.iter().map(|(_, entry)| entry);
+                    if Entry::are_whole(parts.clone()) || parts.any(|it| it.part.is_none()) {
+                        kept.remove_as_lost(&batch);
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Notes a table's given-up batches as lost, and adds those whose identities stay taken.
+    fn add_given_up(&self, table: &Table, kept: &mut IdentitySet) -> Result<()> {
+        let (state, id) = (&self.head.state, table.id);
         let mut lost = IdentitySet::default();
         // A restored table cannot tell which batches came after one of which it has no part.
         let last_batch = state.shards.in_table(id).map(|status| status.changed).max();
@@ -212,13 +245,13 @@ impl View {
                 }
             }
         }
-        self.identities(id).copy_to(&mut kept, |it| {
+        self.identities(id).copy_to(kept, |it| {
             self.may_hide_a_removal(id, it)
                 || may_be_corrected(Snapshot(it.span.after.0 + 1)) && self.may_be_lost(id, it)
         })?;
         self.identities(id).copy_to(&mut lost, |it| self.may_be_lost(id, it))?;
         kept.include_as_lost(&lost);
-        Ok(kept)
+        Ok(())
     }
 
     /// Whether a batch may have had a part that was given up, though no record of that is left.

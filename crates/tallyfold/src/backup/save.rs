@@ -295,7 +295,7 @@ impl Backup {
         }
         for place in kept {
             println!(
-                "an earlier backup is kept in {place}, since it has batches that the cluster has lost; delete it once they are recovered"
+                "an earlier backup is kept in {place}, since it may have batches that the cluster has lost; delete it once they are recovered"
             );
         }
         for Hold { file } in holds {

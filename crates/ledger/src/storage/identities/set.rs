@@ -70,6 +70,24 @@ impl IdentitySet {
         other.0.iter().for_each(|(&fingerprint, runs)| self.insert_runs(fingerprint | LOST, runs));
     }
 
+    /// Takes that note back for a batch that has been saved again.
+    pub(crate) fn remove_as_lost(&mut self, batch: &BatchId) {
+        let (fingerprint, offset) = place_of(batch);
+        if let Some(runs) = self.0.get_mut(&(fingerprint | LOST)) {
+            let around = |&(start, end): &(u32, u32)| {
+                [(start, end.min(offset)), (start.max(offset + 1), end)]
+            };
+            *runs = runs.iter().flat_map(around).filter(|(start, end)| start < end).collect();
+        }
+    }
+
+    /// Adds every identity that is noted as lost.
+    pub(crate) fn insert_lost(&mut self) {
+        for (fingerprint, runs) in self.0.clone().split_off(&LOST) {
+            self.insert_runs(fingerprint & !LOST, &runs);
+        }
+    }
+
     pub(super) fn insert_runs(&mut self, fingerprint: u64, more: &[(u32, u32)]) {
         let runs = self.0.entry(fingerprint).or_default();
         runs.extend_from_slice(more);

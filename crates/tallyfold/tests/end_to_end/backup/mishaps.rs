@@ -478,7 +478,10 @@ async fn an_earlier_backup_is_kept_if_it_has_the_last_copy_of_a_given_up_batch()
     let give_up = ["cluster", "give-up", "--table", "t", "--confirm", "1"];
     eventually("the batch is given up", || cluster.run(&give_up, b"").status.success());
 
-    assert!(!back_up(&cluster, earlier.path()).contains("is kept"));
+    // The lost batch might have been an update of the rows of this one.
+    for _ in 0..2 {
+        assert_eq!(back_up(&cluster, earlier.path()).matches("is kept").count(), 1);
+    }
     // Whoever restores the table must drop it first, and the scheduled backup may come in between.
     cluster.ask("DROP TABLE t").await;
     back_up(&cluster, later.path());
@@ -501,4 +504,28 @@ async fn a_restore_changes_nothing_through_a_gateway_of_an_earlier_release() {
     let refusal = text(&command.arg(folder.path()).output().unwrap().stderr);
     assert!(refusal.contains("runs an earlier release"), "{refusal}");
     assert_eq!(cluster.rows("SELECT viewname FROM pg_views").await, json!([]));
+}
+
+#[tokio::test]
+async fn a_backup_finishes_though_its_snapshot_is_outlined_meanwhile() {
+    let (cluster, folder) = small(1, &["epoch_batches=4", "detailed_batches=4"]).await;
+    let (gateway, mut inventories) = (cluster.node(0).http, 0);
+    let url = relay(gateway, move |request| {
+        let is_inventory = request.starts_with("GET /v1/backup ");
+        inventories += u32::from(is_inventory);
+        if is_inventory && inventories == 2 {
+            for seq in 2..30 {
+                let head = "host: localhost\r\ncontent-type: text/csv\r\ncontent-length: 4";
+                let put =
+                    format!("PUT /v1/tables/t/batches/p/{seq} HTTP/1.1\r\n{head}\r\n\r\nn\n9\n");
+                assert_eq!(raw(gateway, &put, false).0, 200);
+            }
+            // Nothing shows from outside when the ledger has sealed them and swept its index.
+            std::thread::sleep(std::time::Duration::from_secs(6));
+        }
+        true
+    });
+    succeeds(cluster.command(&["backup", "--url", &url, "--to"]).arg(folder.path()));
+    drop_and_restore(&cluster, folder.path()).await;
+    assert_eq!(cluster.rows("SELECT count(*) FROM t WHERE n < 9").await, json!([[3]]));
 }

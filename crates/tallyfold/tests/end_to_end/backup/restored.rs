@@ -36,8 +36,25 @@ async fn a_given_up_batch_undoes_nothing_that_was_done_after_the_restore() {
         cluster.put(0, 2, "n\n0\n").await.unwrap();
         cluster.ask(change).await;
         assert_eq!(refusal(cluster.put(0, 1, "n\n1\n").await).status, 409);
+        back_up(&cluster, folder.path());
+        drop_and_restore(&cluster, folder.path()).await;
+        assert_eq!(refusal(cluster.put(0, 1, "n\n1\n").await).status, 409);
         cluster.put(0, 3, "n\n1\n").await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn a_batch_that_was_sent_again_and_trimmed_is_a_duplicate_after_a_restore() {
+    let (cluster, folder) = (Cluster::start(1), TempDir::new().unwrap());
+    cluster.ask("CREATE TABLE t (n INT PRIMARY KEY)").await;
+    let is_duplicate = async || cluster.put(0, 1, "n\n1\n2\n").await.unwrap().duplicate;
+    assert!(!is_duplicate().await);
+    give_up(&cluster, "1");
+    assert!(!is_duplicate().await);
+    cluster.ask("DELETE FROM t WHERE n = 1").await;
+    back_up(&cluster, folder.path());
+    drop_and_restore(&cluster, folder.path()).await;
+    assert!(is_duplicate().await);
 }
 
 #[tokio::test]
