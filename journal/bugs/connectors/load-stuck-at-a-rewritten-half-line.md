@@ -6,6 +6,8 @@
 
 **Fix.** No such line stops its file. If the half has the whole line's key, the line supersedes it.
 
-**Open** for all other halves: the load leaves the row, and fails once with the line's number. The rewrite has moved that row to another batch, where nothing tells it from equal ones.
+Without a key, a replacement now [takes the rewritten row](../../retracting-updated-batches.md), and `load` follows the half through the batches that name it.
 
-**Test.** The case, and `load::altered::half_a_line_that_was_written_anew_yields_only_to_its_own_key_and_never_stops_its_file` in `end_to_end`. The case is expected to fail.
+**Left.** If the key itself was cut, or a restore came after the rewrite, the load leaves the row, and fails once with the line's number.
+
+**Test.** The case, and `load::altered::half_a_line_that_was_written_anew_yields_only_to_its_own_key_and_never_stops_its_file` in `end_to_end`.

@@ -1,7 +1,7 @@
 //! What has become of a row that was saved as half a line.
 //!
-//! The whole line replaces the half's batch, so the row must still be there. After an `UPDATE` the table
-//! would otherwise have both, and after a `DELETE` the row would come back.
+//! The whole line replaces the half's batch, so the row must still be there. An `UPDATE`
+//! would otherwise be undone, and after a `DELETE` the row would come back.
 
 use anyhow::Result;
 use arrow::{array::RecordBatch, util::display::array_value_to_string};
@@ -14,12 +14,20 @@ use crate::connect::is_refusal;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Half {
-    /// Its batch has it, unless it has expired.
+    /// Its batch has it, unless it has expired or an `ALTER TABLE` has moved it. A replacement takes it.
     InBatch,
     /// The same, and it has the whole line's primary key. So that line supersedes it anyway.
     WithWholeKey,
     /// A statement has deleted it, or written it anew.
     Taken,
+}
+
+/// How a half has left its batch.
+pub enum Moved {
+    ByAlter,
+    /// It has become this row.
+    Updated(RecordBatch),
+    Deleted,
 }
 
 impl Loader {
@@ -36,7 +44,12 @@ impl Loader {
             }
             fetched => fetched?.0,
         };
-        let Some(row) = row else { return Ok(Half::Taken) };
+        let Some(row) = row else {
+            return Ok(match self.follow_half(&half.batch, None).await? {
+                Moved::ByAlter => Half::InBatch,
+                Moved::Updated(_) | Moved::Deleted => Half::Taken,
+            });
+        };
         Ok(match &self.table.key {
             Some(key) if key.iter().all(|it| row.column_by_name(it) == line.column_by_name(it)) => {
                 Half::WithWholeKey
@@ -66,8 +79,31 @@ impl Loader {
         Ok(!self.gateways.request(ask).await.outcome?.rows.is_empty())
     }
 
+    /// What had become of the half in an emptied batch at a snapshot, or else now.
+    pub(super) async fn follow_half(&self, half: &BatchId, snapshot: Option<u64>) -> Result<Moved> {
+        let rewrites = self.list().await?.rewrites_of(half);
+        let Some((_, holder)) = rewrites.last() else { return Ok(Moved::Deleted) };
+        let alterations = &self.table.stored.history.alterations;
+        let is_by_alter = |(at, _): &(u64, _)| alterations.iter().any(|it| it.snapshot.0 == *at);
+        Ok(match self.rows_left(holder, snapshot).await?.map(|mut parts| parts.pop()) {
+            Some(None) => Moved::Deleted,
+            Some(Some(row)) if !rewrites.iter().all(is_by_alter) => Moved::Updated(row),
+            // If the row is out of reach, the whole line at least loses nothing.
+            _ => Moved::ByAlter,
+        })
+    }
+
     /// Whether a batch is known to have no row left at a snapshot, or else now.
     pub(super) async fn is_empty(&self, batch: &BatchId, snapshot: Option<u64>) -> Result<bool> {
+        Ok(self.rows_left(batch, snapshot).await?.is_some_and(|parts| parts.is_empty()))
+    }
+
+    /// Those of a batch's parts that have rows then, unless it cannot be fetched any more.
+    async fn rows_left(
+        &self,
+        batch: &BatchId,
+        snapshot: Option<u64>,
+    ) -> Result<Option<Vec<RecordBatch>>> {
         let batch =
             &Listed { producer: batch.producer.clone(), seq: batch.seq, ..Listed::default() };
         let table = &self.table.spec.name;
@@ -81,8 +117,10 @@ impl Loader {
             }
         };
         match self.gateways.request(fetch).await.outcome {
-            Err(failure) if !failure.is_retryable() => Ok(false),
-            body => Ok(parts_of(&body?)?.iter().all(|part| part.num_rows() == 0)),
+            Err(failure) if !failure.is_retryable() => Ok(None),
+            body => {
+                Ok(Some(parts_of(&body?)?.into_iter().filter(|it| it.num_rows() > 0).collect()))
+            }
         }
     }
 }

@@ -191,6 +191,8 @@ pub struct Saved {
     claims: BTreeMap<Source, u64>,
     /// See [`Record::last_statement`].
     last_statement: u64,
+    /// The batches that statements have written rows anew to, each with its snapshot.
+    rewritten: BTreeSet<(u64, BatchId)>,
 }
 
 impl Saved {
@@ -210,6 +212,9 @@ impl Saved {
             let Listed { producer, seq, snapshot, .. } = listed;
             if producer.starts_with("sql-") {
                 saved.last_statement = saved.last_statement.max(snapshot);
+                let batch = BatchId { producer, seq };
+                saved.rewritten.extend(batch.origin().map(|_| (snapshot, batch)));
+                continue;
             }
             let ["load", label, hash, part] = producer.split('~').collect::<Vec<_>>()[..] else {
                 continue;
@@ -334,6 +339,12 @@ impl Saved {
     pub fn record(&self, source: &Source) -> Record {
         let record = self.files.get(source).cloned().unwrap_or_default();
         Record { last_statement: self.last_statement, ..record }
+    }
+
+    /// Those to which a batch's rows have been moved, oldest first.
+    pub fn rewrites_of(&self, batch: &BatchId) -> Vec<(u64, BatchId)> {
+        let origin = Some(batch.origin_of_its_rows());
+        self.rewritten.iter().filter(|(_, it)| it.origin() == origin).cloned().collect()
     }
 
     pub fn record_mut(&mut self, source: &Source) -> &mut Record {

@@ -18,7 +18,7 @@ use tokio::{sync::oneshot, task::spawn_blocking};
 use super::{
     Loader, MOST_JOBS,
     cutter::{Cutter, widest_alike},
-    half_line::Half,
+    half_line::{Half, Moved},
     identity::{LISTING_TIMEOUT, Record, Saved, Source, Span, changed, in_doubt},
     piece::{Batch, Rows},
     ready::{Ready, Standing},
@@ -218,7 +218,7 @@ impl<'a> Load<'a> {
             && tried.outcome.as_ref().is_err_and(|it| is_refusal(it, Code::Conflict))
             && !self.has_rival_replaced(half).await?
         {
-            // The cluster replaces no batch from before some alterations, nor one that an update has emptied.
+            // The cluster replaces no batch from before some alterations, nor one that an untraced update has emptied.
             let is_altered = self.is_altered_since(half);
             if self.loader.is_empty(&half.batch, None).await? || is_altered && !supersedes {
                 return Ok(self.leave(&ready.batch, half.clone()));
@@ -235,8 +235,8 @@ impl<'a> Load<'a> {
                 // The ledger sees no rows, so it cannot refuse a replacement whose half has just been taken.
                 if let Some(half) = &replaced
                     && self.loader.is_empty(half, Some(snapshot - 1)).await?
+                    && self.undo_replacement(&batch, half, snapshot).await?
                 {
-                    self.retract(&batch).await?;
                     let span = Span { batch, end: rows.end, digest, snapshot, is_removed };
                     return Ok(Span { is_removed: true, ..self.leave(&ready.batch, span) });
                 }
@@ -281,6 +281,24 @@ impl<'a> Load<'a> {
         // An earlier run has seen the line's end. Unless that had to leave the half, the line was whole.
         ensure!(found == Half::Taken || self.is_altered_since(half), changed_in(&line.place));
         Ok(Half::Taken)
+    }
+
+    /// Restores what a statement had made of a half just before its replacement. Says whether it had to.
+    async fn undo_replacement(
+        &self,
+        line: &BatchId,
+        half: &BatchId,
+        snapshot: u64,
+    ) -> Result<bool> {
+        match self.loader.follow_half(half, Some(snapshot - 1)).await? {
+            Moved::ByAlter => return Ok(false),
+            Moved::Deleted => self.retract(line).await?,
+            Moved::Updated(row) => {
+                let again = half.origin_of_its_rows().identity("sql-load", snapshot);
+                self.loader.put(&again, Some(line), &row, true).await?.outcome?;
+            }
+        }
+        Ok(true)
     }
 
     async fn has_rival_replaced(&self, half: &Span) -> Result<bool> {

@@ -136,13 +136,18 @@ async fn half_a_line_that_was_written_anew_yields_only_to_its_own_key_and_never_
         assert_eq!(found, json!([[3, 44 + n]]), "{at}");
     }
 
-    cluster.ask("DROP TABLE t").await;
-    cluster.ask("CREATE TABLE t (n INT PRIMARY KEY, wh INT)").await;
-    load(&cluster, "a", b"n,wh\n1,100\n2,2", &[]).unwrap();
-    cluster.ask(rewrite).await;
-    for _ in 0..2 {
-        load(&cluster, "a", b"n,wh\n1,100\n2,200\n3,300\n", &[]).unwrap();
-        assert_eq!(cluster.rows("SELECT wh FROM t ORDER BY n").await, json!([[100], [200], [300]]));
+    for key in [keyed, ""] {
+        cluster.ask("DROP TABLE t PURGE").await;
+        cluster.ask(&format!("CREATE TABLE t (n INT {key}, wh INT)")).await;
+        load(&cluster, "a", b"n,wh\n1,100\n2,2", &[]).unwrap();
+        cluster.ask(rewrite).await;
+        for _ in 0..2 {
+            load(&cluster, "a", b"n,wh\n1,100\n2,200\n3,300\n", &[]).unwrap();
+            assert_eq!(
+                cluster.rows("SELECT wh FROM t ORDER BY n").await,
+                json!([[100], [200], [300]])
+            );
+        }
     }
 }
 
