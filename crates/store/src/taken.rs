@@ -54,10 +54,13 @@ impl LocalShard {
     /// The `cluster_by` values of the batches that one snapshot has saved and another has retracted. It blocks.
     pub fn retracted_keys(&self, saved: Snapshot, removed: Snapshot) -> Result<KeySet> {
         let state = self.folder.shard_state.lock();
-        if state.removals.complete_through() < removed {
+        if !state.is_fed || state.removals.complete_through() < removed {
             return Err(Error::unavailable(format!("{} has not caught up", self.folder.shard)));
         }
         let retracted = state.removals.retracted_at(saved, removed);
+        if retracted.is_empty() {
+            return Ok(KeySet::Any);
+        }
         let (logged, segment) = (state.logged(Span::only(saved)), state.segment_at(saved).cloned());
         drop(state);
         let mut keys = KeySet::default();

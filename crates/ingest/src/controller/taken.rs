@@ -126,10 +126,12 @@ pub async fn narrow_retractions(
         let replicas = layout.partitions.get(&partition).into_iter().flat_map(|it| &it.replicas);
         let calls = replicas.map(|&replica| net.probe(replica, &list, ledger.stretched(TIMEOUT)));
         let replies = join_all(Vec::from_iter(calls)).await;
-        // A replica that lacks a batch says that it may have any value.
+        // A replica that lacks a batch lists nothing. A value that is left out by mistake would make
+        // looks back wrong, so it stays if any replica lists it.
         let listed = |nth: usize| {
-            let mut each = replies.iter().flatten().filter_map(|reply| reply.get(nth));
-            each.find(|keys| keys.values().is_some()).cloned().unwrap_or(KeySet::Any)
+            let each = replies.iter().flatten().filter_map(|reply| reply.get(nth)?.values());
+            let all = BTreeSet::from_iter(each.flatten().cloned());
+            if all.is_empty() { KeySet::Any } else { KeySet::Only(all) }
         };
         Vec::from_iter(list.1.iter().enumerate().map(|(nth, &life)| (life, listed(nth))))
     });

@@ -768,3 +768,12 @@ async fn an_unopened_log_file_whose_batches_are_held_again_holds_up_no_erasure()
     go_on_alone(&world).await;
     assert!(delete.is_erased(&world) && !is_on_disk(&world, VICTIM));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_does_not_know_of_a_retraction_rules_out_no_value() {
+    let mut world = World::new(0).await;
+    world.save(4).await;
+    let life = (world.newest.previous(), world.newest);
+    let keys = world.store.retracted_keys(SHARD, vec![life]).await;
+    assert_eq!(keys, Ok(vec![tallyfold_model::KeySet::Any]));
+}
