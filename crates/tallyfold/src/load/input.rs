@@ -85,6 +85,15 @@ impl Input {
         Ok(Self { shown, name, path: own_path, content, dialect: Arc::default(), progress })
     }
 
+    /// The same file with what has been added since it was opened.
+    pub fn reopened_if_grown(self, args: &dialect::Args) -> Result<Self> {
+        let length_now = self.path.as_ref().and_then(|it| it.metadata().ok()).map(|it| it.len());
+        match (&self.path, self.progress.length()) {
+            (Some(path), Some(length)) if length_now > Some(length) => Self::open(path, args),
+            _ => Ok(self),
+        }
+    }
+
     #[cfg(test)]
     pub fn of_bytes(bytes: &[u8]) -> Result<Self> {
         let (file, args) = (tempfile::NamedTempFile::new()?, dialect::Args::default());

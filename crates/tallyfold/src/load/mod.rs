@@ -103,8 +103,10 @@ pub async fn run(mut args: Args) -> Result<()> {
         fetched: RefCell::default(),
         taken_without_folders: RefCell::default(),
     };
+    // Each file must be read after the listing, or a rival's rows would look like rows that it has lost.
+    let first = first.reopened_if_grown(&args.dialect);
     let others = others.iter().map(|path| Input::open(path, &args.dialect));
-    for input in [Ok(first)].into_iter().chain(others) {
+    for input in [first].into_iter().chain(others) {
         let mut input = input?;
         input.find_dialect(&args.dialect, Some(&loader.table.spec))?;
         input.read_first_batch(&loader.table.spec)?;

@@ -259,7 +259,10 @@ impl<'a> Load<'a> {
                 }
                 self.tally(&self.expired_rows, count);
             }
-            Err(failure) if is_refusal(&failure, Code::Conflict) => return Err(changed_in(place)),
+            Err(failure) if is_refusal(&failure, Code::Conflict) => {
+                ensure!(known.is_some(), "another load has just saved rows in place of {place}");
+                return Err(changed_in(place));
+            }
             Err(failure) => return Err(failure).with_context(in_doubt),
         }
         Ok(Span { batch, end: rows.end, digest, snapshot: self.snapshot(), is_removed })

@@ -622,6 +622,23 @@ async fn expired_rows_stay_out_of_a_restored_table(noted: Option<u64>) {
 }
 
 #[tokio::test]
+async fn a_run_that_a_rival_overtakes_does_not_call_its_file_shrunk() {
+    let cluster = Cluster::start(1);
+    load(&cluster, "a.csv", csv(0..2).as_bytes(), &[]).unwrap();
+    let file = cluster.local.dir().join("a.csv");
+    let mut rival = Some(cluster.command(&["load", "t", "a.csv"]));
+    let url = forging_relay(cluster.node(0).http, move |_, _| {
+        if let Some(mut rival) = rival.take() {
+            std::fs::write(&file, csv(0..4)).unwrap();
+            assert!(rival.status().unwrap().success());
+        }
+        true
+    });
+    load(&cluster, "a.csv", csv(0..3).as_bytes(), &["--url", &url]).unwrap();
+    holds_once_each(&cluster, 4).await;
+}
+
+#[tokio::test]
 async fn a_run_saves_nothing_beyond_a_rivals_half_line() {
     let cluster = Cluster::start(1);
     let whole = csv(0..3 * BATCH);
@@ -636,7 +653,7 @@ async fn a_run_saves_nothing_beyond_a_rivals_half_line() {
         }
         !reply.starts_with(b"HTTP/1.1 409") || losses.next().is_none()
     });
-    load(&cluster, "a.csv", whole.as_bytes(), &["--url", &url]).unwrap_err();
+    says(load(&cluster, "a.csv", whole.as_bytes(), &["--url", &url]).unwrap_err(), "another load");
     raw(url.parse().unwrap(), "GET /healthz HTTP/1.1\r\nhost: localhost\r\n\r\n", false);
     holds_once_each(&cluster, 3).await;
     load(&cluster, "a.csv", whole.as_bytes(), &[]).unwrap();
