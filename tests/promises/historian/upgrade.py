@@ -5,6 +5,8 @@ No disk is lost, and every node returns, so the migration must finish without an
 import re
 import time
 
+from .nemesis import SERVICE_S
+
 CRASH_ROUNDS = 12
 MOST_SYNCS = 300
 STEP = re.compile(r'"the migration ([^"]*)')
@@ -26,6 +28,8 @@ def upgrade(nemesis):
         nemesis.recover()
         stage.note_panics()
     nemesis.read_every_site("to read every table after the upgrade")
+    with nemesis.record.timed("command", promises=[65], what="to finalize an upgrade", state="") as event:
+        event["ok"] = nemesis.within(SERVICE_S, lambda: stage.call("POST", "/v1/cluster/finalize", node=nemesis.gateway())[0] == 200)
 
 
 def leave_some_behind(nemesis):

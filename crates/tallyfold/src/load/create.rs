@@ -2,10 +2,10 @@
 
 use anyhow::{Context, Result, ensure};
 use tallyfold_client::QueryRequest;
-use tallyfold_model::{Column, TableSpec};
+use tallyfold_model::{Column, ColumnType, TableSpec};
 
 use super::{
-    dialect::{self, column_named},
+    dialect,
     guess::{self, Guesses},
     input::Input,
 };
@@ -56,21 +56,15 @@ pub async fn table(
     find().await?.context("the table was dropped as soon as it was made")
 }
 
-/// The columns of numbers that have the type which `--create` guesses from this file. They may be
-/// those of an earlier run, which was interrupted.
-pub fn guessed_numbers(table: &TableSpec, args: &Args, input: &Input) -> Result<Vec<Column>> {
-    if !args.create {
-        return Ok(Vec::new());
-    }
-    let is_given = |name: &str| {
+/// The columns that `--create` may have guessed to hold numbers, in this run or an earlier one.
+pub fn guessed_numbers(table: &TableSpec, args: &Args) -> Vec<Column> {
+    let is_guessed = |column: &&Column| {
         let mut given = args.types.iter().filter_map(|it| it.rsplit_once('='));
-        given.any(|(it, _)| it.trim().eq_ignore_ascii_case(name))
+        args.create
+            && matches!(column.column_type, ColumnType::BigInt | ColumnType::Double)
+            && !given.any(|(name, _)| name.trim().eq_ignore_ascii_case(&column.name))
     };
-    let guesses = guess::columns(&input.content, &input.dialect)?.into_iter();
-    let guessed = guesses.filter(|(name, _)| !is_given(name)).filter_map(|(name, guess)| {
-        column_named(table, &name).filter(|it| Some(it.column_type) == guess.ok())
-    });
-    Ok(guessed.filter(|it| it.column_type.arrow().is_numeric()).cloned().collect())
+    table.columns.iter().filter(is_guessed).cloned().collect()
 }
 
 /// Names are in lower case, so that queries need not quote them.

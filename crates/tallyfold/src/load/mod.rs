@@ -90,8 +90,7 @@ pub async fn run(mut args: Args) -> Result<()> {
     let mut first = Input::open(first, &args.dialect)?;
     let table = create::table(&connection, &args.table, &args.create, &args.dialect, &mut first);
     let table = Arc::new(table.await?);
-    first.find_dialect(&args.dialect, Some(&table.spec))?;
-    args.dialect.guessed_numbers = create::guessed_numbers(&table.spec, &args.create, &first)?;
+    args.dialect.guessed_numbers = create::guessed_numbers(&table.spec, &args.create);
     let mut saved = Saved::list(&connection, &table.spec.name).await?;
     let loader = Loader {
         forgotten: Forgotten::of(&connection, &table).await?.filter(|_| !args.never_loaded),

@@ -53,6 +53,9 @@ impl Ready {
             let is_half = |half: Piece| as_saved(&half, span, table).is_some();
             let batch = piece.check(spec)?;
             let has_grown = halves.iter().filter_map(|&bytes| piece.half_line(bytes)).any(is_half);
+            if has_grown {
+                guess::require_numbers(piece)?;
+            }
             return Ok(vec![match has_grown {
                 true => checked(batch, has_regular_end, Standing::Grown(piece.body.len()))?,
                 false => Self { batch, has_regular_end, standing: Standing::New },

@@ -126,8 +126,12 @@ fn converted(
         return with_scale(values, scale);
     }
     match shape.and_then(|it| it.logical) {
-        Some(Logical::Decimal) if values.data_type().is_binary() => {
-            return spelled(&values, |_| None);
+        logical
+            if values.data_type().is_binary()
+                && (logical == Some(Logical::Decimal) || to.arrow().is_numeric()) =>
+        {
+            let why = "bytes are a number only if their type is a decimal with a scale";
+            return Err(ArrowError::CastError(why.into()));
         }
         Some(Logical::VariableScaleDecimal) => {
             return spelled(&values, |at| variable_decimal(&values, at));
@@ -224,6 +228,8 @@ mod tests {
             (format!(r#"{avros}, "scale": -1"#), Some("123450.00")),
             (format!(r#"{connects}, "connect.parameters": {{"scale": "2"}}"#), Some("123.45")),
             (avros.into(), Some("12345.00")),
+            (format!(r#"{avros}, "scale": 2.5"#), None),
+            (r#""doc": "no decimal""#.into(), None),
             (connects.into(), None),
         ] {
             assert_eq!(read(&annotations).as_deref(), expected, "{annotations}");

@@ -90,8 +90,9 @@ impl Shape {
         };
         let logical = schema["connect.name"].as_str().or(name.as_deref()).and_then(Logical::named);
         let is_decimal = schema["logicalType"] == "decimal" || logical == Some(Logical::Decimal);
-        let scale = schema.get("scale").unwrap_or(&schema["connect.parameters"]["scale"]);
-        let scale = scale.to_string().trim_matches('"').parse().ok().filter(|_| is_decimal);
+        let scales = [&schema["scale"], &schema["connect.parameters"]["scale"]];
+        let scale = scales.into_iter().find(|it| is_decimal && !it.is_null());
+        let scale = scale.map(|it| it.to_string().trim_matches('"').parse()).transpose().ok()?;
         let is_uuid = schema["logicalType"] == "uuid";
         let shape = Arc::new(Self { kind, logical, is_uuid, scale });
         named.extend(name.map(|name| (name, shape.clone())));

@@ -46,6 +46,10 @@ impl Numbers {
         let is_any_in_doubt = columns.iter().flat_map(|it| it.words()).any(has_two_readings);
         let evidence = |column| evidence(column, is_any_in_doubt);
         let mark = DecimalMark::of(columns.iter().flat_map(|it| evidence(it)), delimiter);
+        let with_last = DecimalMark::of(columns.iter().flat_map(|it| it.words()), delimiter);
+        // An unknown mark is read as a point.
+        let is_contested = (mark, with_last) == (DecimalMark::Unknown, DecimalMark::Comma);
+        let mark = if is_contested { DecimalMark::InDoubt } else { mark };
         let showing = columns.iter().filter(|it| DecimalMark::of(evidence(it), delimiter) == mark);
         // No version or code is written like 1,234.5.
         let mut words = showing.clone().flat_map(|column| column.words());

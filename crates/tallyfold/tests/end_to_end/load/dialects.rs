@@ -164,6 +164,7 @@ async fn a_number_that_may_be_unfinished_settles_no_other() {
     let cluster = Cluster::start(1);
     let rows = async |text| rows_of(&cluster, "meter INT, wh FLOAT8", "a", text, &[]).await;
     says(rows("meter;wh\n1;1.234\n2;1.25").await.unwrap_err(), "--decimal-comma");
+    says(rows("meter\twh\n1\t1.234\n2\t12,5").await.unwrap_err(), r#""1.234" can be read"#);
     assert_eq!(rows("meter;wh\n1;1.234\n2;1.25\n").await.unwrap(), json!([[1, 1.234], [2, 1.25]]));
     assert_eq!(rows("meter;wh\n1;7\n2;1,25").await.unwrap(), json!([[1, 7.0], [2, 1.25]]));
 }
@@ -184,6 +185,14 @@ async fn a_guessed_type_changes_no_later_value() {
         }
         load(&cluster, "a", text.as_bytes(), &["--type", "id=FLOAT8"]).unwrap();
         assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[9001]]));
+    }
+    for begun in ["n,id\n1,10115\n", "n,id\n1,10115\n2,0"] {
+        cluster.ask("DROP TABLE t PURGE").await;
+        load(&cluster, "a", begun.as_bytes(), &[]).unwrap();
+        says(
+            load(&cluster, "a", b"n,id\n1,10115\n2,01067\n", &[]).unwrap_err(),
+            "--type 'id=TEXT'",
+        );
     }
 }
 
