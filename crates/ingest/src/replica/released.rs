@@ -67,5 +67,6 @@ impl Replica {
     fn delete_shard(&self, shard: Shard) {
         self.store.remove(shard);
         self.dictionaries.remove(shard);
+        self.backpressure.forget(shard);
     }
 }

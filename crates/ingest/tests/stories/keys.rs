@@ -393,6 +393,11 @@ async fn a_lagging_resolver_has_a_flood_refused_and_lets_a_statement_wait() {
     let refusals = Vec::from_iter(flood.into_iter().filter_map(|it| Some(it.err()?.code)));
     assert!((5..8).contains(&refusals.len()), "{refusals:?}");
     assert!(refusals.iter().all(|&code| code == Code::Overloaded), "{refusals:?}");
+    for (seq, meters) in (0..).zip([10, 2000, 2000, 2000]) {
+        let began = tokio::time::Instant::now();
+        story.save(0, id("live", seq), &readings(0..meters, 1 + seq as i64)).await.unwrap();
+        assert!(began.elapsed() < Duration::from_secs(1), "live readings wait for the flood");
+    }
     let (table, intake) = (story.table(), story.cluster.intake(0));
     let staged = join_all((0..4).map(|_| intake.stage(&table, story.arrow(&rows)))).await;
     assert!(staged.iter().all(Result::is_ok));
