@@ -148,7 +148,11 @@ impl TableRemovals {
         loop {
             match (self.fate(batch, replacement).await?, requester) {
                 (Fate::Counts(first, parts), Requester::Client) => {
-                    self.submit_with_moved_rows(&first, parts, Command::Retract).await??;
+                    let done =
+                        self.submit_with_moved_rows(&first, parts, Command::Retract).await??;
+                    if let Done::Changed(snapshot) = done {
+                        return Ok(snapshot);
+                    }
                 }
                 (Fate::Counts(_, parts), Requester::Restore { .. }) => {
                     let now = Ledger(self.node.clone()).applied();

@@ -30,7 +30,7 @@ const MOST_GREETING_BYTES: usize = 10_000;
 /// For a message that has begun to arrive.
 const ARRIVAL: Duration = Duration::from_secs(30);
 /// A client that stops reading would otherwise keep its query's place and memory for ever.
-const DEPARTURE: Duration = Duration::from_secs(120);
+const DEPARTURE: Duration = Duration::from_secs(300);
 const FLUSH_BYTES: usize = 64 << 10;
 
 pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -280,5 +280,13 @@ mod tests {
         let long = Report { detail: Some("x".repeat(1 << 20)), ..Report::warning("") };
         link.send(long.into()).await.unwrap();
         assert!(!link.outgoing.try_reclaim(1 << 20));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_client_may_stop_reading_for_five_minutes() {
+        let (socket, _client) = tokio::io::duplex(16);
+        let (mut link, began) = (Link::new(socket), tokio::time::Instant::now());
+        assert!(link.send_encoded(&vec![0; 2 * FLUSH_BYTES]).await.is_err());
+        assert_eq!(began.elapsed().as_secs(), 300);
     }
 }

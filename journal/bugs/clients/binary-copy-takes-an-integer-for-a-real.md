@@ -6,7 +6,7 @@
 
 **Cause.** Four bytes are read as a `REAL`, since a column does not remember which of the two it was declared as.
 
-**Fix.** Four bytes that would be a subnormal or a NaN with a payload are refused, which covers every integer within eight million of zero but 0 and -4194304. A `COPY` of only larger integers is still misread, as PostgreSQL misreads it for a `REAL`. To end that, the catalog must keep the declared type.
+**Fix.** Four bytes that would be a subnormal or a NaN with a payload are refused, which covers every integer within eight million of zero but 0 and -4194304. A `COPY` of only larger integers is still misread, as PostgreSQL misreads it for a `REAL`. To end that, the catalog must keep the declared type, which changes the layout of every stored declaration and leaves older columns unknown. To refuse more values would bar true `REAL`s. **That is open:** clients/binary-copy-takes-a-large-integer-for-a-real.
 
 **Test.** `postgres::statements::a_binary_copy_takes_no_small_integer_for_a_real` in `end_to_end`.
 

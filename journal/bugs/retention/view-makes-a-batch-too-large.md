@@ -6,4 +6,4 @@
 
 **Fix.** They are evaluated on 8,192 rows at a time.
 
-**Test.** The case.
+**Test.** The case, and `statements::a_view_of_long_texts_makes_no_batch_too_large` in `queries`.

@@ -8,6 +8,6 @@
 
 **Fix.** The sorter takes such rows 1 MiB at a time. That came back with the fixes in [unreleased-work.md](../../unreleased-work.md). A release build then peaked at 148 MiB, where 02dc40cf passed 1,280.
 
-**Test.** Its case.
+**Test.** Its case, and `a_long_constant_is_spelled_out_for_a_few_rows_at_a_time` in `tallyfold-query`.
 
 **Cost.** None.

@@ -40,12 +40,17 @@ impl Definitions {
         at: Snapshot,
         alter: AlterTable,
         now_micros: Option<i64>,
+        is_extended: bool,
     ) -> Result<()> {
         let AlterTable { id, alterations, spec, mut views, only_renames } = alter;
         let mut table = self.require_unaltered(id, alterations, &spec.name)?.clone();
         let former_views = Vec::from_iter(self.catalog.views_of(id).cloned());
         let former = former_views.iter().map(|view| (&view.name, view.select.clone()));
         let plain = self.catalog.plain_views_naming(&table.spec.name).filter(|_| !only_renames);
+        // A new view of another schema's table with the same name needs no new text.
+        let plain = plain.filter(|(name, view)| {
+            !is_extended || view.may_read(&table.spec.name) || views.iter().any(|it| it.0 == **name)
+        });
         let former = former.chain(plain.map(|(name, view)| (name, view.stamp())));
         if !former.eq(views.iter().map(|(name, select, _)| (name, select.clone()))) {
             return Err(conflict(format!("changed the views of {:?}", table.spec.name)));

@@ -38,6 +38,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_batch_stays_whose_rows_an_update_may_have_mixed", || untraced_rows().boxed_local()),
     ("no_retraction_revives_a_row_that_breaks_a_valid_check", || revivals().boxed_local()),
     ("a_commit_beside_a_new_type_fails_at_once", || retyped().boxed_local()),
+    ("a_view_of_another_schemas_table_fails_no_migration", || other_schema().boxed_local()),
     ("no_updated_row_outlasts_a_retraction_beside_it", || racing_updates().boxed_local()),
 ];
 
@@ -530,6 +531,22 @@ async fn retyped() -> Result<()> {
             "{outcome:?}"
         );
         run("DROP TABLE t PURGE").await?;
+    }
+    Ok(())
+}
+
+async fn other_schema() -> Result<()> {
+    let cluster = Cluster::start(&SMALL).await;
+    for schema in ["prod", "dev"] {
+        cluster.ask(&format!("CREATE SCHEMA {schema}"), None).await?;
+        cluster.ask(&format!("CREATE TABLE {schema}.t (a INT, b INT)"), None).await?;
+    }
+    for (schema, column, conflicts) in [("dev", "a", false), ("prod", "b", true)] {
+        let rename = format!("ALTER TABLE prod.t RENAME {column} TO new_{column}");
+        let open = Open::with(&cluster, &[&rename]).await?;
+        let view = format!("CREATE VIEW dev.{column} AS SELECT {column} FROM {schema}.t");
+        cluster.ask(&view, None).await?;
+        ensure!(open.meets_a_rival().await == conflicts, "{view}");
     }
     Ok(())
 }

@@ -28,7 +28,7 @@ impl State {
         })
     }
 
-    /// The sender learns the outcome by looking the batch up again.
+    /// Before version 11, the sender learns the outcome by looking the batch up again, which may have expired by then.
     pub(super) fn retract(
         &mut self,
         at: Snapshot,
@@ -37,6 +37,9 @@ impl State {
     ) -> Result<Done> {
         if self.may_retract(&retractions, records)? {
             retractions.into_iter().for_each(|it| self.add_tombstone(at, it, records));
+            if self.is_extended() {
+                return Ok(Done::Changed(at));
+            }
         }
         Ok(Done::CheckAgain)
     }

@@ -119,7 +119,10 @@ impl State {
                     if self.is_extended() && !alter.spec.is_being_restored() {
                         self.definitions.end_restore(at, id);
                     }
-                    self.definitions.alter_table(at, AlterTable { id, ..alter }, now_micros)?;
+                    // A transaction's own draft of the catalog knows no version, and decides nothing.
+                    let is_extended = self.is_extended() || first_id == FIRST_PENDING_ID;
+                    let alter = AlterTable { id, ..alter };
+                    self.definitions.alter_table(at, alter, now_micros, is_extended)?;
                     if self.is_extended() && !had_retention {
                         self.find_future_rows(id);
                     }

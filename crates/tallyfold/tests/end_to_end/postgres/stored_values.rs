@@ -75,6 +75,15 @@ fn defaults_and_new_tables_get_the_time_of_their_statement() {
 }
 
 #[test]
+fn a_column_of_using_has_the_digits_of_neither_side() {
+    let cluster = Cluster::start(1);
+    let mut client = Client::ready(&cluster);
+    client.ask("CREATE TABLE a (p DECIMAL(5,1)); CREATE TABLE b (p DECIMAL(9,4))");
+    client.ask("CREATE TABLE t AS SELECT p FROM a JOIN b USING (p)");
+    assert_eq!(client.ask("INSERT INTO t VALUES (1.2345) RETURNING p = 1.2345"), "T N t C Z");
+}
+
+#[test]
 fn an_update_reads_no_table_that_has_come_to_hide_its_own() {
     let cluster = Cluster::start(1);
     let [mut client, mut rival] = [(); 2].map(|()| Client::ready(&cluster));
