@@ -429,8 +429,10 @@ async fn updated_batches() -> Result<()> {
     sleep(Duration::from_secs(400)).await;
     ensure!(retract(&cluster, 1).await.is_none());
     expect(&cluster, json!([22, 32, 200, 321, 331])).await?;
+    cluster.save("t", "p", 4, "k,n\n4,4").await?;
+    cluster.ask("DELETE FROM t WHERE k = 4", None).await?;
     cluster.ask("ALTER TABLE t ALTER n TYPE BIGINT", None).await?;
-    ensure!(retract(&cluster, 2).await.is_none());
+    ensure!(retract(&cluster, 2).await.is_none() && retract(&cluster, 4).await.is_none());
     expect(&cluster, json!([32, 200, 331])).await
 }
 

@@ -297,7 +297,7 @@ fn sorted_pages(buffer: Page) -> impl Iterator<Item = Page> {
 
 #[cfg(test)]
 mod tests {
-    use arrow::array::{DictionaryArray, StringArray, UInt32Array};
+    use arrow::array::{DictionaryArray, Int32Array, StringArray};
     use tallyfold_host::MemoryMachine;
 
     use super::*;
@@ -313,7 +313,7 @@ mod tests {
             (Host::new(MemoryMachine::new(0)), Memory::new(&QueryConfig::default()));
         // It spills whatever it has spelled out at once, so each such piece is a run.
         let mut sorter = Sorter::with_run_bytes(&host, &memory, format, 1).unwrap();
-        let constant = DictionaryArray::new(UInt32Array::from(vec![0; ROWS]), text);
+        let constant = DictionaryArray::new(Int32Array::from(vec![0; ROWS]), text);
         sorter.add(&coded_batch(vec![Arc::new(constant)], ROWS).unwrap()).unwrap();
         assert!(sorter.runs.len() >= ROWS / 8, "{} pieces", sorter.runs.len());
     }

@@ -93,9 +93,15 @@ impl State {
     /// forbidden rows that a tombstone might bring back.
     pub(crate) fn is_fixed_by_alter(&self, id: TableId, parts: &[Retraction]) -> bool {
         let Some(table) = self.definitions.table(id) else { return false };
-        let has_moved_rows = !table.is_keyed() && parts.len() > 1;
+        // Only a rewrite from before version 11, and so before the first note of a move, leaves no trace.
+        let first_moves = self.next_moves(id, Snapshot::EMPTY, None);
+        let is_traced = |saved_at| {
+            let mut later = table.history.alterations.iter().filter(|it| saved_at <= it.snapshot);
+            parts.len() > 1
+                || first_moves.is_some_and(|moves| later.all(|it| moves.after < it.snapshot))
+        };
         parts.iter().map(|it| it.tombstone.saved_at).any(|saved_at| {
-            !has_moved_rows && table.was_rewritten_since(saved_at)
+            (table.is_keyed() || !is_traced(saved_at)) && table.was_rewritten_since(saved_at)
                 || Some(saved_at) <= self.retractions_barred(id)
         })
     }
