@@ -9,3 +9,4 @@
 **Test.** The case, and `years::an_erased_meter_bars_no_other` with the two stories after it, in the node's `queries`.
 
 **Cost.** Up to 600 bytes more for each of a table's 512 gaps. A look back that names meters makes one more query. Removals from before `finalize` bar as much as they did.
+A query is still refused if it names its meters only in pairs with another column, or beside a NULL.

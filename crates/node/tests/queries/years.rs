@@ -23,7 +23,8 @@ pub const STORIES: &[(&str, Story)] = &[
     ("nor_does_one_of_a_keyed_table", || {
         beside_an_erased_meter("DATE, PRIMARY KEY (meter, ts)").boxed_local()
     }),
-    ("a_row_that_a_delete_has_not_tested_clears_no_meter", || spared().boxed_local()),
+    ("a_row_that_a_delete_has_not_tested_clears_no_meter", || spared(1).boxed_local()),
+    ("a_survivor_is_found_in_an_outlined_epoch", || spared(14).boxed_local()),
     ("a_look_back_reads_a_column_in_its_former_type", || retyped().boxed_local()),
     ("a_time_names_a_snapshot_of_the_minute_before", || by_time().boxed_local()),
     ("outlined_epochs_are_counted_at_every_snapshot", || outlined().boxed_local()),
@@ -190,19 +191,26 @@ async fn beside_an_erased_meter(time: &str) -> Result<()> {
 }
 
 /// A row of the meter comes between the count of its `DELETE` and the commit, and so stays.
-async fn spared() -> Result<()> {
+async fn spared(batches: u64) -> Result<()> {
     let cluster = Cluster::start(&SETUP).await;
     cluster.ask("CREATE TABLE t (meter INT)", None).await?;
-    cluster.save("t", "p", 0, "meter\n7\n8").await?;
+    let save = async |nth: u64| {
+        let mut last = None;
+        for seq in nth * batches..(nth + 1) * batches {
+            last = Some(cluster.save("t", "p", seq, "meter\n7\n8").await?.snapshot);
+        }
+        anyhow::Ok(last)
+    };
+    save(0).await?;
     let mut writes = tallyfold_node::Writes::default();
     cluster.put_in(0, &mut writes, QueryRequest::new("DELETE FROM t WHERE meter = 7")).await?;
-    let then = Some(cluster.save("t", "p", 1, "meter\n7\n8").await?.snapshot);
+    let then = save(1).await?;
     cluster.nth_front(0).commit(writes, &QueryRequest::new("COMMIT")).await?;
     erased(&cluster).await?;
     let count = async |meter| {
         cluster.ask(&format!("SELECT count(*) FROM t WHERE meter = {meter}"), then).await
     };
-    ensure!(count(8).await?.rows == [[2]]);
+    ensure!(count(8).await?.rows == [[2 * batches]]);
     ensure!(count(7).await.is_err_and(|it| it.code == Code::Expired));
     Ok(())
 }

@@ -109,6 +109,7 @@ impl Run<'_> {
     }
 
     async fn count_survivors(&mut self, search: &Search) -> Result<usize> {
+        self.recall_table(search.fragment.table, search.snapshot).await?;
         let own_snapshot = std::mem::replace(&mut self.snapshot, search.snapshot);
         self.survivors.is_searching = true;
         let groups = self.fragment(&search.fragment).await;

@@ -100,13 +100,18 @@ impl Run<'_> {
         for &table in &query.names.tables {
             let folds = self.later_folds.filter(|it| it.states == table);
             let at = folds.map_or(self.snapshot, |it| it.last);
-            while let Err(error) = self.gateway.ledger.recall(table, at).await {
-                if self.on_unreachable != OnUnreachable::Wait || !error.code.is_retryable() {
-                    return Err(error);
-                }
-                self.waiting_for = Some(error);
-                sleep(RETRY).await;
+            self.recall_table(table, at).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn recall_table(&mut self, table: TableId, at: Snapshot) -> Result<()> {
+        while let Err(error) = self.gateway.ledger.recall(table, at).await {
+            if self.on_unreachable != OnUnreachable::Wait || !error.code.is_retryable() {
+                return Err(error);
             }
+            self.waiting_for = Some(error);
+            sleep(RETRY).await;
         }
         Ok(())
     }
