@@ -14,6 +14,6 @@ Each was run on processes. `bugs/connectors/` and `bugs/intake/` have the entrie
 | a Parquet time's zone is ignored for a `DATE` | repeats. An instant fits a `DATE` only at midnight in UTC, so Berlin's midnight is refused, and 19:00 in New York is the next day. |
 | UUIDs in Parquet over HTTP | a missing feature, clearly refused |
 | Debezium's times in Avro, equal fields under a mapping, `"20260105"` under `--epoch` | mended |
-| a tombstone is no dead letter | mended for keyed tables |
+| a tombstone is no dead letter | as documented. [A change was undone](bugs/connectors/kafka-hides-a-tombstone.md). |
 | an empty or blank value, or `[]`, is neither a row nor a dead letter | repeats. Such a record has no rows, and nothing is lost. |
 | a browser's resend acts twice at another gateway | as documented: an `INSERT` has no identity |

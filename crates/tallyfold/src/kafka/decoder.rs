@@ -134,7 +134,7 @@ impl Decoder {
         Ok(self)
     }
 
-    /// Decodes some of these records. Gives nothing if their rows together would
+    /// Decodes some of these records, each of which must have a value. Gives nothing if their rows together would
     /// take too much memory.
     pub async fn decode(
         self: Arc<Self>,
@@ -185,9 +185,6 @@ impl Decoder {
 
     /// The rows of all these records, or why they cannot be read together.
     fn read(&self, schemas: &Schemas, records: &[ConsumerRecord]) -> Result<RecordBatch, String> {
-        if records.iter().any(|record| record.value.is_none()) {
-            return Err("it is a tombstone, which deletes nothing".into());
-        }
         let read = || match self.format {
             RecordFormat::Avro => self.read_avro(schemas, records),
             RecordFormat::Json | RecordFormat::Csv if self.mapping == Mapping::default() => {

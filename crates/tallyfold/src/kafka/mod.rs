@@ -101,7 +101,7 @@ pub async fn run(args: Args) -> Result<()> {
     }
 }
 
-async fn consume(mut args: Args) -> Result<()> {
+async fn consume(args: Args) -> Result<()> {
     let progress = Arc::new(Progress::default());
     let _metrics = match args.metrics {
         Some(address) => Some(progress.serve(address).await?),
@@ -115,7 +115,6 @@ async fn consume(mut args: Args) -> Result<()> {
     if let Some(table) = &args.dead_letter_table {
         ensure!(*table != args.table, "the dead letters need a table of their own");
         dead_letters::create(&cluster, table).await?;
-        args.reading.keeps_tombstones = decoder.table.key.is_some();
     }
 
     let name = args.name.unwrap_or_else(|| format!("kafka:{}", args.topic));

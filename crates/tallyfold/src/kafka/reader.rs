@@ -67,12 +67,9 @@ pub struct Args {
     /// Exit once all that the topic held at the start is saved
     #[arg(long)]
     pub stop_at_end: bool,
-    /// Whether tombstones go on to the writer, which makes dead letters of them.
-    #[arg(skip)]
-    pub keeps_tombstones: bool,
 }
 
-/// A range of one partition's log, with those of its records that are not passed over.
+/// A range of one partition's log, with those of its records that have a value.
 #[derive(Default)]
 pub struct Chunk {
     pub partition: Partition,
@@ -261,7 +258,7 @@ impl Reader {
         chunk.extend_to(record.offset as u64, &self.topic)?;
         chunk.offsets.end += 1;
         chunk.epoch = record.leader_epoch.and_then(|epoch| epoch.try_into().ok());
-        match has_value(&record) || self.args.keeps_tombstones && record.value.is_none() {
+        match has_value(&record) {
             true => chunk.records.push(record),
             false => self.progress.count(Fate::Empty, 1),
         }

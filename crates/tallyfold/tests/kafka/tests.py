@@ -318,14 +318,6 @@ def a_running_consumer_follows_new_columns_and_defaults():
     same(it.rows("SELECT tariff, volts FROM following ORDER BY n"), [["winter", None], ["winter", 230], ["summer", 230], [None, 230]])
 
 
-def a_tombstone_for_a_keyed_table_is_a_dead_letter():
-    it = pipe("buried", 1, "(n INT PRIMARY KEY)")
-    it.send([1, None, 2], key=lambda _: "1")
-    same(it.drain("--dead-letter-table=buried_letters"), None)
-    same(it.numbers(), [1, 2])
-    same(it.rows("SELECT kafka_offset, key, error FROM buried_letters"), [[1, "1", "it is a tombstone, which deletes nothing"]])
-
-
 def a_record_that_a_view_refuses_is_a_dead_letter():
     it = pipe("viewed", 1, "(n INT, ts TIMESTAMP DEFAULT '2026-01-01') WITH (time_column = 'ts')")
     cluster.ask("CREATE MATERIALIZED VIEW shares WITH (retention = 'forever') AS SELECT ts::date AS day, sum(6 / n) AS share FROM viewed GROUP BY 1")
@@ -583,7 +575,6 @@ SIDE_BY_SIDE = [
     an_idle_partition_keeps_its_offset_when_its_batches_expire,
     the_table_may_change_under_a_consumer,
     a_running_consumer_follows_new_columns_and_defaults,
-    a_tombstone_for_a_keyed_table_is_a_dead_letter,
     a_record_that_a_view_refuses_is_a_dead_letter,
     an_old_record_takes_no_other_with_it,
     a_producers_time_is_not_taken_for_the_brokers,
