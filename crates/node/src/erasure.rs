@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tallyfold_ingest::ProbeKeyErasure;
-use tallyfold_model::{Code, Error, Result, Snapshot, TableId};
+use tallyfold_model::{Error, Result, Snapshot, TableId};
 use tokio::time::Instant;
 
 use crate::Front;
@@ -53,7 +53,8 @@ impl Front {
             if !holders.is_empty() {
                 if since.elapsed() >= grace {
                     let message = "rows of this result have been erased before it was read";
-                    holders.iter().for_each(|it| it.stop(Error::new(Code::Expired, message)));
+                    // It may only have been held up by a fault, and a new snapshot will answer it.
+                    holders.iter().for_each(|it| it.stop(Error::unavailable(message)));
                 }
                 return Ok(erased.min(*cleared));
             }
