@@ -61,6 +61,11 @@ impl Queue {
         Self { places: self.places.portion(client, most_places), ..self.clone() }
     }
 
+    /// See [`Budget::ration`].
+    pub fn ration(&self, client: Option<u64>, most_places: usize) -> Self {
+        Self { places: self.places.ration(client, most_places), ..self.clone() }
+    }
+
     /// How many places it has.
     pub fn width(&self) -> usize {
         self.places.total_bytes()

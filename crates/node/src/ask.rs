@@ -200,7 +200,7 @@ impl Front {
             return Ok(None);
         }
         let most_bytes = self.long_texts.total_bytes() / 4 * 3;
-        let portion = self.long_texts.portion(request.rationed_token(), most_bytes);
+        let portion = self.long_texts.ration(request.rationed_token(), most_bytes);
         portion.try_reserve(bytes).ok_or_else(full).map(Some)
     }
 
@@ -272,7 +272,7 @@ impl Front {
         deadline: Instant,
     ) -> Result<Answer> {
         let full = || Error::new(Code::Overloaded, "too many queries about the system at once");
-        let portion = self.system_permits.portion(request.rationed_token(), SHARE_OF_SYSTEM);
+        let portion = self.system_permits.ration(request.rationed_token(), SHARE_OF_SYSTEM);
         let mut permit = Some(portion.try_enter(1).ok_or_else(full)?);
         let holder = caller.pid.zip(writes);
         let query = self.plan_system(&request, caller, asked).await?;

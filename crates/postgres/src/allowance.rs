@@ -39,7 +39,7 @@ impl SessionPool {
     /// For a new session. `token` is `None` for an admin's.
     pub fn allowance(&self, token: Option<u64>) -> Allowance {
         let charge = |budget: &Budget| {
-            Charge(Some(budget.portion(token, budget.total_bytes() / 4 * 3).empty_reservation()))
+            Charge(Some(budget.ration(token, budget.total_bytes() / 4 * 3).empty_reservation()))
         };
         let (whole, without_rows) = (charge(&self.whole), charge(&self.without_rows));
         Allowance { whole, without_rows, ..Allowance::default() }

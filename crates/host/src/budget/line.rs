@@ -18,6 +18,8 @@ const OLDEST_GOES_EVERY: u64 = 8;
 pub struct Client {
     pub id: Option<u64>,
     pub most: usize,
+    /// The most that they may add up to with those of all other clients.
+    pub most_of_all: usize,
 }
 
 /// Where a waiter stands.
@@ -122,7 +124,7 @@ mod tests {
     use crate::Class;
 
     fn join(line: &mut Line, class: Class, id: u64, cost: u64) -> Position {
-        let client = Client { id: Some(id), most: usize::MAX };
+        let client = Client { id: Some(id), most: usize::MAX, most_of_all: usize::MAX };
         line.join(
             class.into(),
             Waiter { client, amount: 1, cost, _until_served: oneshot::channel().0 },

@@ -65,7 +65,10 @@ impl Budget {
     /// All of it is free.
     pub fn new(total_bytes: usize) -> Self {
         let books = Books { total_bytes: total_bytes.max(1), ..Books::default() };
-        Self { books: Arc::new(books.into()), client: Client { id: None, most: usize::MAX } }
+        Self {
+            books: Arc::new(books.into()),
+            client: Client { id: None, most: usize::MAX, most_of_all: usize::MAX },
+        }
     }
 
     /// A budget within this one. It can count on `guaranteed_bytes`, and has the rest of its size for as
@@ -91,7 +94,20 @@ impl Budget {
     /// Without a client there is no such limit.
     pub fn portion(&self, client: Option<u64>, most_bytes: usize) -> Self {
         let most = if client.is_some() { most_bytes.max(1) } else { usize::MAX };
-        Self { books: self.books.clone(), client: Client { id: client, most } }
+        Self {
+            books: self.books.clone(),
+            client: Client { id: client, most, most_of_all: usize::MAX },
+        }
+    }
+
+    /// A [portion](Self::portion) for one of many clients, which together get only half of what one leaves.
+    /// The rest stays for those who reserve as no client.
+    pub fn ration(&self, client: Option<u64>, most_bytes: usize) -> Self {
+        let mut portion = self.portion(client, most_bytes);
+        if client.is_some() {
+            portion.client.most_of_all = most_bytes.midpoint(self.total_bytes());
+        }
+        portion
     }
 
     /// Its size, or that of its client's portion.
@@ -171,7 +187,9 @@ impl Books {
     }
 
     fn fits_portion(&self, client: Client, bytes: usize) -> bool {
+        let left_to_all = || client.most_of_all.saturating_sub(self.of_clients.values().sum());
         bytes <= client.most.saturating_sub(self.held_by(client))
+            && (client.most_of_all == usize::MAX || bytes <= left_to_all())
     }
 
     fn held_by(&self, client: Client) -> usize {

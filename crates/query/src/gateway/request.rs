@@ -149,7 +149,7 @@ impl QueryRequest {
 
     /// Those of some places that its caller may take.
     pub(crate) fn half_of(&self, places: &Queue) -> Queue {
-        places.portion(self.rationed_token(), places.width().div_ceil(2))
+        places.ration(self.rationed_token(), places.width().div_ceil(2))
     }
 
     /// Fails if it is part of a read-only transaction.

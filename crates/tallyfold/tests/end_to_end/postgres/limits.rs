@@ -124,6 +124,25 @@ async fn one_token_cannot_take_all_places_for_queries_about_the_system() {
     assert_eq!(cluster.rows("SELECT count(*) FROM system.nodes").await, json!([[1]]));
 }
 
+#[tokio::test]
+async fn several_tokens_leave_places_for_an_admin() {
+    for query in ["SELECT 1", "SELECT oid FROM pg_namespace"] {
+        let (cluster, mut sessions) = (Cluster::secure(1), Vec::new());
+        let cursors =
+            String::from_iter((0..16).map(|n| format!("DECLARE c{n} CURSOR FOR {query};")));
+        let script = format!("SET statement_timeout = 0; BEGIN; {cursors}");
+        for name in ["one", "two", "three"] {
+            let token = cluster.token(&format!("create {name} --rights write --tables t"));
+            while !sessions
+                .push_mut(Client::secure(&cluster, &token).0)
+                .ask(&script)
+                .contains("53000")
+            {}
+        }
+        cluster.ask(query).await;
+    }
+}
+
 /// Sessions that leave under 1 MB of the 8 MiB that statements have on a node of 256 MiB.
 fn nearly_all_space(cluster: &Cluster) -> [Client<TcpStream>; 3] {
     [&[1_000_000; 3], &[1_000_000; 3], &[1_000_000, 500_000, 250_000]].map(|lengths| {
