@@ -4,6 +4,6 @@
 
 **Cause.** `shards/lineage` stood in for a high-water mark, though it is only as new as the last table.
 
-**Fix.** Beside a voter that has no mark at all, one without a log counts as a witness only if it has seen the end of the best log. If all of them have kept their shards and lost their marks, nothing shows that.
+**Fix.** Beside a voter that has no mark at all, one without a log counts as a witness only if it has seen the end of the best log.
 
 **Test.** The case, and `voters_that_were_started_without_their_disks_lose_nothing_once_those_are_back`.

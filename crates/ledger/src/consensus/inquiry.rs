@@ -26,18 +26,18 @@ use futures::future::join_all;
 use openraft::ReadPolicy;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Code, Error, Layout, Member, NodeId, Result, Snapshot};
+use tallyfold_model::{Code, Error, Layout, Member, NodeId, Result, Snapshot, Version};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     Ballot, Commands, Incarnation, LogId,
     attendance::{are_enough, why_held},
-    prospect::{Foresee, Prospect},
+    prospect::{Foresee, Prospect, foresee},
     returning::{Report, awaited_by_majority},
     unavailable,
 };
 use crate::{
-    cluster::message,
+    cluster::{AskVersions, message},
     high_water_mark::{AskReplica, AskWorker, LossAccepted, given_up, read_slots},
     lineage,
     node::Node,
@@ -282,7 +282,25 @@ impl Node {
         let no_majority = "there is no leader, and none can be elected while half of the voters are \
                            away: start them, on empty folders if theirs are lost";
         let leader = self.known_leader().map_err(|_| unavailable(no_majority))?;
+        if self.has_forgotten() && !self.cluster.net.versions().has(Version::V11) {
+            self.require_revocations_by(leader).await?;
+        }
         self.cluster.call(leader, AcceptLoss(missing), APPEAL_TIMEOUT).await
+    }
+
+    /// A leader of the release before would accept a loss and leave all tokens valid.
+    async fn require_revocations_by(&self, leader: NodeId) -> Result<()> {
+        let versions = self.cluster.net.call(leader, &AskVersions, APPEAL_TIMEOUT).await?;
+        if versions.supported.newest >= Version::V11
+            || foresee(self).await?.state.tokens.by_hash.is_empty()
+        {
+            return Ok(());
+        }
+        let message = format!(
+            "the leader {leader} runs an earlier release, under which revoked tokens may come back: \
+             upgrade the voters first, or run this at a gateway of that release and revoke them again"
+        );
+        Err(Error::new(Code::Conflict, message))
     }
 
     async fn await_a_leader(&self) -> Result<()> {
@@ -403,7 +421,7 @@ impl Inquiry {
         let emptied = if is_beginning {
             Vec::new()
         } else {
-            self.emptied_quorum(me, reports, report, timeline_ids.newest())
+            self.emptied_quorum(node, reports, report, timeline_ids.newest())
         };
         let is_loss_presumed = may_go_on && !emptied.is_empty();
         let missing = missing.or(is_loss_presumed.then_some((me, newest_seen.beyond_all())));
@@ -446,18 +464,20 @@ impl Inquiry {
     /// of them has no mark at all, since an operator who only moves logs away leaves all marks.
     fn emptied_quorum(
         &self,
-        me: NodeId,
+        node: &Node,
         reports: &BTreeMap<NodeId, Report>,
         best: &Report,
         newest: LogPosition,
     ) -> Vec<NodeId> {
+        let (me, own_mark) = (node.config.me.id, node.cluster.high_water_mark.seen());
         let seen = |id: &NodeId| self.seen.get(id).copied().unwrap_or_default();
         let emptied = reports
             .iter()
             .filter(|(id, it)| it.last.is_none() && best.names(**id) && seen(id) < newest);
         let emptied = Vec::from_iter(emptied.map(|(&id, _)| id));
         let is_quorum = best.is_quorum(|it| emptied.contains(&it) || !reports.contains_key(&it));
-        let has_lost_a_mark = emptied.iter().any(|id| seen(id) == LogPosition::default());
+        let has_lost_a_mark =
+            emptied.iter().map(seen).chain([own_mark]).any(|it| it == LogPosition::default());
         if is_quorum && has_lost_a_mark && emptied.contains(&me) { emptied } else { Vec::new() }
     }
 

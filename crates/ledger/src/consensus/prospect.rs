@@ -45,7 +45,7 @@ pub(super) fn serve(node: &Arc<Node>) {
     node.serve(|node, _, ForeseeToken(hash)| async move { foresee_token(&node, hash).await });
 }
 
-async fn foresee(node: &Node) -> Result<Head> {
+pub(super) async fn foresee(node: &Node) -> Result<Head> {
     let incarnation = node.incarnation()?;
     let mut known = incarnation.prospect.lock().await;
     if let Some(head) = known.as_ref().filter(|head| head.applied == incarnation.log.last()) {

@@ -1,7 +1,8 @@
 //! Voters that restart and are only just a majority wait for another, until an operator ends that.
 
 use tallyfold_host::DiskImage;
-use tallyfold_model::{Code, NodeId, Rights, Token};
+use tallyfold_ledger::Step;
+use tallyfold_model::{Code, NodeId, Rights, Token, Version, VersionRange};
 use tokio::time::{sleep, timeout};
 
 use crate::harness::*;
@@ -140,14 +141,15 @@ async fn voters_that_were_started_without_their_disks_lose_nothing_once_those_ar
     cluster.kill(2);
     cluster.save(0, 5..10).await;
     let disks = [0, 1].map(|node| cluster.nodes[&node].machine.image());
-    let mut only_rows = disks[1].clone();
-    only_rows.files.retain(|path, _| path.starts_with("shards/"));
-    assert!(!only_rows.files.is_empty());
-    for (node, disk) in (0..).zip([DiskImage::default(), only_rows]) {
-        cluster.restart_from(node, disk).await;
+    for keeping_rows in 0..=2 {
+        for (node, mut disk) in (0..).zip(disks.clone()) {
+            disk.files.retain(|path, _| node < keeping_rows && path.starts_with("shards/"));
+            assert_eq!(disk.files.is_empty(), keeping_rows <= node);
+            cluster.restart_from(node, disk).await;
+        }
+        cluster.restart(2).await;
+        expect_wait(&cluster, "waits for n0, n1").await;
     }
-    cluster.restart(2).await;
-    expect_wait(&cluster, "waits for n0, n1").await;
     for (node, disk) in (0..).zip(disks) {
         cluster.restart_from(node, disk).await;
     }
@@ -158,17 +160,7 @@ async fn voters_that_were_started_without_their_disks_lose_nothing_once_those_ar
 #[tokio::test(start_paused = true)]
 async fn no_token_outlasts_entries_that_may_have_revoked_it() {
     let mut cluster = Cluster::new(6, 4, 3, |_| {}).await;
-    soon(cluster.ledger(0).add_token([1; 32], admin("stolen"))).await.unwrap();
-    sleep(ms(2000)).await;
-    let disks = [0, 1, 2].map(|node| cluster.nodes[&node].machine.image());
-    soon(cluster.ledger(0).revoke_token("stolen".into())).await.unwrap();
-    cluster.save(0, 0..5).await;
-    cluster.enrol_workers().await;
-    (0..3).for_each(|node| cluster.kill(node));
-    for (node, disk) in (0..).zip(disks) {
-        cluster.restart_from(node, disk).await;
-    }
-    expect_wait(&cluster, "has forgotten").await;
+    forget_a_revocation(&mut cluster).await;
     let refusal = cluster.ledger(0).token_in_best_log([1; 32]).await.unwrap_err();
     assert_eq!(refusal.code, Code::Forbidden);
     soon(cluster.ledger(0).accept_loss()).await.unwrap();
@@ -213,4 +205,34 @@ async fn requests_hear_who_is_awaited_though_a_replica_without_a_vote_has_kept_r
     for why in [refusal, cluster.ledger(0).unanswered()] {
         assert!(why.message.contains("waits for n2"), "{why}");
     }
+}
+
+async fn forget_a_revocation(cluster: &mut Cluster) {
+    soon(cluster.ledger(0).add_token([1; 32], admin("stolen"))).await.unwrap();
+    sleep(ms(2000)).await;
+    let disks = [0, 1, 2].map(|node| cluster.nodes[&node].machine.image());
+    soon(cluster.ledger(0).revoke_token("stolen".into())).await.unwrap();
+    cluster.save(0, 0..5).await;
+    cluster.enrol_workers().await;
+    (0..3).for_each(|node| cluster.kill(node));
+    for (node, disk) in (0..).zip(disks) {
+        cluster.restart_from(node, disk).await;
+    }
+    expect_wait(cluster, "has forgotten").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_leader_is_asked_to_accept_a_loss_that_would_leave_the_tokens_valid() {
+    let members = Vec::from_iter((0..4).map(|i| member(i, 3)));
+    let mut cluster = Cluster::unfounded(9, members.clone(), |_| {}).await;
+    for node in 0..4 {
+        cluster
+            .releases
+            .insert(node, VersionRange { oldest: Version::FIRST, newest: Version::FIRST });
+        cluster.restart(node).await;
+    }
+    soon(cluster.ledger(0).init(members)).await.unwrap();
+    soon(cluster.ledger(0).transact(Step::CreateTable(table("t")).into())).await.unwrap();
+    forget_a_revocation(&mut cluster).await;
+    assert_eq!(soon(cluster.ledger(0).accept_loss()).await.unwrap_err().code, Code::Conflict);
 }
