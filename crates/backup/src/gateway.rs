@@ -7,7 +7,7 @@ use tallyfold_ingest::{Original, ask_holder};
 use tallyfold_ledger::{IdentitySet, Ledger, Step};
 use tallyfold_model::{
     Code, Entry, Error, Loss, NodeId, PartitionId, Result, RetentionWatermark, Shard, Snapshot,
-    Span, StateSource, Table, TableId, ViewChange,
+    Span, StateSource, Table, TableId, Version, ViewChange,
 };
 use tallyfold_net::Net;
 
@@ -36,6 +36,9 @@ pub struct Inventory {
     /// How far each timeline of the ledger's history has come.
     #[serde(default)]
     pub timelines: BTreeMap<u32, Snapshot>,
+    /// The version that the cluster uses. A gateway of the release before does not say.
+    #[serde(default)]
+    pub active_version: Option<Version>,
     /// How often an operator has accepted that the ledger had forgotten entries.
     #[serde(default)]
     accepted_losses: usize,
@@ -237,7 +240,8 @@ impl Backups {
         let counted = lost.filter(|it| it.counted_amount(RetentionWatermark::NONE).batches > 0);
         let last_give_up = counted.map(|lost| lost.snapshot).max();
         let accepted_losses = head.accepted_losses() as usize;
-        Ok(Inventory { manifest, shards, timelines, accepted_losses, last_give_up })
+        let active_version = self.ledger.version().active;
+        Ok(Inventory { manifest, shards, timelines, active_version, accepted_losses, last_give_up })
     }
 
     /// Keeps the batches that had expired out of a table that is being restored. It is safe to repeat.

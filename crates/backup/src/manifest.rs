@@ -219,11 +219,16 @@ impl Manifest {
         self.series.clone().unwrap_or_else(|| self.checksum())
     }
 
-    pub(crate) fn encode(&self) -> Vec<u8> {
-        let needs_version_11 = |table: &TableManifest| {
-            table.spec.since() >= Version::V11 || table.retractions_barred.is_some()
+    /// The version that a cluster must use to take it.
+    pub fn since(&self) -> Version {
+        let since = |table: &TableManifest| {
+            table.retractions_barred.map_or(table.spec.since(), |_| Version::V11)
         };
-        let format = if self.tables.iter().any(needs_version_11) { FORMAT } else { 4 };
+        self.tables.iter().map(since).fold(Version::FIRST, Version::max)
+    }
+
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        let format = if self.since() >= Version::V11 { FORMAT } else { 4 };
         let envelope = Envelope { format, checksum: self.checksum(), backup: self };
         serde_json::to_vec_pretty(&envelope).expect("a manifest is plain data")
     }

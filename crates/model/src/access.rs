@@ -331,9 +331,11 @@ impl crate::TableSpec {
 /// Such a name goes on with the backup's checksum and the table's id.
 fn is_being_restored(name: &str) -> bool {
     let parts = name.strip_prefix(RESTORING).and_then(|rest| rest.split_once('_'));
-    parts.is_some_and(|(checksum, _)| {
-        checksum.len() >= 8 && checksum.bytes().all(|digit| digit.is_ascii_hexdigit())
-    })
+    parts.is_some_and(|(checksum, _)| is_checksum(checksum))
+}
+
+pub(crate) fn is_checksum(text: &str) -> bool {
+    text.len() >= 8 && text.bytes().all(|digit| digit.is_ascii_hexdigit())
 }
 
 /// The hash of a token's secret.

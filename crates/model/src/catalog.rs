@@ -310,10 +310,11 @@ impl Catalog {
     /// How the name of the view begins that marks an unfinished restore.
     pub const RESTORE_MARKER: &str = "restored_";
 
-    /// Whether a restore may be under way, which must not fail at a limit that its backup just kept.
-    pub fn is_being_restored(&self) -> bool {
-        self.tables.values().any(|table| table.spec.name.starts_with(crate::RESTORING))
-            || self.plain_views.keys().any(|name| name.starts_with(Self::RESTORE_MARKER))
+    /// Whether it has such a view.
+    pub fn has_restore_marker(&self) -> bool {
+        let mut ids =
+            self.plain_views.keys().filter_map(|it| it.strip_prefix(Self::RESTORE_MARKER));
+        ids.any(crate::access::is_checksum)
     }
 
     /// Whether some table is older than an accepted loss of the ledger.

@@ -4,6 +4,6 @@
 
 **Cause.** A backup passed inherited marks on unchanged, though it drops the removals.
 
-**Fix.** After any removal, they stay taken.
+**Fix.** After any removal, they stay taken. A table without a batch records no removal, so from version 11 on the ledger sees to that at once.
 
 **Test.** The case, and `a_given_up_batch_undoes_nothing_that_was_done_after_the_restore`.

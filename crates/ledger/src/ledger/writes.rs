@@ -1,7 +1,8 @@
 //! Commits and transactions, and the homes, offsets and writers that they go by.
 
 use tallyfold_model::{
-    Attempt, Code, Error, PartitionId, Result, Snapshot, TableId, TableSpec, WriterId,
+    Attempt, Catalog, Code, Error, PartitionId, RESTORING, Result, Snapshot, TableId, TableSpec,
+    WriterId,
 };
 
 use super::Ledger;
@@ -171,7 +172,9 @@ impl Ledger {
     /// A restore needs more space than its tables had, for a view and for renaming each.
     fn catalog_bytes(&self) -> Option<u64> {
         let (bytes, catalog) = (self.0.config.catalog_bytes?, self.catalog());
-        Some(if catalog.is_being_restored() { bytes + bytes / 8 } else { bytes })
+        let is_restoring = catalog.tables.values().any(|it| it.spec.name.starts_with(RESTORING))
+            || catalog.plain_views.keys().any(|name| name.starts_with(Catalog::RESTORE_MARKER));
+        Some(if is_restoring { bytes + bytes / 8 } else { bytes })
     }
 
     /// Makes a hidden table, to which an open transaction can send the rows of one that it creates.

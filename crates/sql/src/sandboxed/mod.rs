@@ -152,7 +152,7 @@ impl Sandboxed {
                 };
                 // A table's conditions are planned several times over, and so are its views.
                 let times = match statement {
-                    Statement::CreateView { .. } if catalog.catalog.is_being_restored() => {
+                    Statement::CreateView { .. } if catalog.catalog.has_restore_marker() => {
                         VIEW_GROWTH * RESTORE_SLACK
                     }
                     Statement::CreateView { .. } => 1,

@@ -5,13 +5,13 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use serde::Serialize;
-use serde_json::Value;
 use tallyfold_backup::Inventory;
 use tallyfold_client::{Client, Failure, Gateways, QueryRequest};
+use tallyfold_model::Version;
 use tokio::time::sleep;
 
 use crate::connect::{self, Connection};
@@ -36,15 +36,21 @@ impl Admin {
         Ok(serde_json::from_slice(&self.connection.request(get).await?)?)
     }
 
-    /// Fails if a gateway that answers is of a release that cannot take a restore's declarations.
-    pub async fn require_upgraded_gateways(&self) -> Result<()> {
+    /// Fails if a gateway that answers is of a release that cannot take a restore's declarations, or
+    /// does not use some version yet.
+    pub async fn require_upgraded_gateways(&self, needed: Version) -> Result<()> {
         let check = async |to: &Client| {
             let Ok(reply) = watched(to, to.get("/v1/backup")).await else { return Ok(()) };
+            let Some(active) = serde_json::from_slice::<Inventory>(&reply)?.active_version else {
+                bail!(
+                    "{} runs an earlier release: upgrade it, name another gateway, or use the \
+                     `restore` of that release; nothing was restored",
+                    to.url()
+                )
+            };
             ensure!(
-                serde_json::from_slice::<Value>(&reply)?.get("timelines").is_some(),
-                "{} runs an earlier release: upgrade it, name another gateway, or use the `restore` \
-                 of that release; nothing was restored",
-                to.url()
+                needed <= active,
+                "this backup needs `tallyfold cluster finalize` first; nothing was restored"
             );
             Ok(())
         };

@@ -407,6 +407,11 @@ impl State {
     ) -> Result<()> {
         if self.shards.0.contains_key(&table) {
             self.removals.delete(at, table, rows);
+        } else if self.is_extended()
+            && let Some(kept) = self.kept_taken.get_mut(&table)
+        {
+            // No record is left of this removal, which covers the batches that were lost before a restore.
+            Arc::make_mut(kept).insert_lost();
         }
         let message = "too many deletions from this table await their erasure; try again soon";
         self.has_capacity_for(table, 1)

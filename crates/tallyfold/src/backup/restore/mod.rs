@@ -74,7 +74,7 @@ pub async fn run(args: Args) -> Result<()> {
     }
     let admin = Admin::new(&args.connect);
     let present = admin.inventory().await?.manifest;
-    admin.require_upgraded_gateways().await?;
+    admin.require_upgraded_gateways(backup.since()).await?;
     let cluster = present.cluster;
     let backup = hold::take(&source, &present, backup, newest).await?;
     let restore = Restore::new(admin, source, backup.clone(), jobs);

@@ -493,17 +493,23 @@ async fn an_earlier_backup_is_kept_if_it_has_the_last_copy_of_a_given_up_batch()
 
 #[tokio::test]
 async fn a_restore_changes_nothing_through_a_gateway_of_an_earlier_release() {
-    let (cluster, folder) = small(1, &[]).await;
+    let (cluster, folder) = (Cluster::start(1), TempDir::new().unwrap());
+    cluster.ask("CREATE TABLE t (ts TIMESTAMP) WITH (time_column = 'ts')").await;
+    cluster.ask("CREATE MATERIALIZED VIEW v WITH (retention = '1 year') AS SELECT approx_count_distinct(ts) FROM t").await;
     back_up(&cluster, folder.path());
-    cluster.ask("DROP TABLE t").await;
-    let url = forging_relay(cluster.node(0).http, |_, reply| {
-        *reply = text(reply).replace("\"timelines\"", "\"something\"").into();
-        true
-    });
-    let mut command = cluster.command(&["restore", "--url", &url, "--from"]);
-    let refusal = text(&command.arg(folder.path()).output().unwrap().stderr);
-    assert!(refusal.contains("runs an earlier release"), "{refusal}");
-    assert_eq!(cluster.rows("SELECT viewname FROM pg_views").await, json!([]));
+    cluster.ask("DROP TABLE t CASCADE").await;
+    for (forged, reason) in
+        [("something_else\":11", "runs an earlier release"), ("active_version\":10", "finalize")]
+    {
+        let url = forging_relay(cluster.node(0).http, move |_, reply| {
+            *reply = text(reply).replace("active_version\":11", forged).into();
+            true
+        });
+        let mut command = cluster.command(&["restore", "--url", &url, "--from"]);
+        let refusal = text(&command.arg(folder.path()).output().unwrap().stderr);
+        assert!(refusal.contains(reason), "{refusal}");
+        assert_eq!(cluster.rows("SELECT viewname FROM pg_views").await, json!([]));
+    }
 }
 
 #[tokio::test]

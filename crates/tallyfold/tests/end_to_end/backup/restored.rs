@@ -33,6 +33,10 @@ async fn a_given_up_batch_undoes_nothing_that_was_done_after_the_restore() {
         assert!(!cluster.put(0, 1, "n\n1\n").await.unwrap().duplicate);
 
         drop_and_restore(&cluster, folder.path()).await;
+        cluster.ask("TRUNCATE t").await;
+        assert_eq!(refusal(cluster.put(0, 1, "n\n1\n").await).status, 409);
+
+        drop_and_restore(&cluster, folder.path()).await;
         cluster.put(0, 2, "n\n0\n").await.unwrap();
         cluster.ask(change).await;
         assert_eq!(refusal(cluster.put(0, 1, "n\n1\n").await).status, 409);
@@ -104,14 +108,15 @@ async fn views_that_could_not_be_declared_anew_are_restored() {
         let list = String::from_iter((0..sums).map(sum));
         format!("CREATE MATERIALIZED VIEW v{sums} AS SELECT count(*){list} FROM t")
     };
+    old.ask("CREATE VIEW restored_meters AS SELECT 1").await;
     let mut sums = 16;
     while old.client(0).ask(&QueryRequest::new(view(sums))).await.is_ok() {
         sums += sums / 2;
     }
     // Beside a restore's marker, this machine stands in for a faster one.
-    old.ask("CREATE VIEW restored_ AS SELECT 1").await;
+    old.ask("CREATE VIEW restored_0123456789abcdef AS SELECT 1").await;
     old.ask(&view(sums)).await;
-    old.ask("DROP VIEW restored_").await;
+    old.ask("DROP VIEW restored_0123456789abcdef").await;
     back_up(&old, folder.path());
     restore(&new, folder.path()).unwrap();
     assert_eq!(new.rows(&format!("SELECT count(*) FROM {schema}.total")).await, json!([[1]]));
