@@ -98,14 +98,15 @@ fn constants(sql: &str, zone: SessionZone) -> Result<Vec<Constant>> {
         };
         let before = places[nth.saturating_sub(4)..nth].iter();
         let before = Vec::from_iter(before.map(|it| sql[it.clone()].to_lowercase()));
-        let after = places[nth + 1..].iter().take(7).map(|it| sql[it.clone()].to_lowercase());
-        let after = Vec::from_iter(after);
-        let is_cast_array =
-            text.starts_with('{') && after.first().is_some_and(|it| it == "::" || it == "as");
+        let is_bracketed = matches!(&before[..], [.., sign, bracket]
+            if bracket == "(" && !sign.contains(char::is_alphabetic));
+        let after = places[nth + 1..].iter().map(|it| sql[it.clone()].to_lowercase());
+        let after = after.skip_while(|it| is_bracketed && it == ")");
         let is_typed = match Vec::from_iter(before.iter().map(String::as_str))[..] {
-            _ if is_cast_array => {
-                let mut words = after.iter().take_while(|it| *it != "[");
-                words.any(|it| it == "timestamptz" || it == "with").then_some(true)?
+            _ if text.starts_with('{')
+                && let Some(is_of_instants) = casts_to_instants(after) =>
+            {
+                is_of_instants.then_some(true)?
             }
             [.., "timestamptz"] | ["timestamptz", "(", _, ")"] | [.., "with", "time", "zone"] => {
                 true
@@ -116,6 +117,19 @@ fn constants(sql: &str, zone: SessionZone) -> Result<Vec<Constant>> {
         Some(Constant { place: place.clone(), anchored: format!("'{anchored}'"), is_typed })
     };
     Ok(places.iter().enumerate().filter_map(constant).collect())
+}
+
+/// If the tokens after a constant give it a type or a name, whether that is `TIMESTAMPTZ[]`.
+fn casts_to_instants(after: impl Iterator<Item = String>) -> Option<bool> {
+    let after = Vec::from_iter(after.filter(|it| it != "pg_catalog" && it != ".").take(9));
+    let ["::" | "as", name @ ..] = &Vec::from_iter(after.iter().map(String::as_str))[..] else {
+        return None;
+    };
+    let ([first, "(", _, ")", rest @ ..] | [first, rest @ ..]) = name else { return None };
+    Some(matches!(
+        (*first, rest),
+        ("timestamptz", ["[", ..]) | ("timestamp", ["with", "time", "zone", "[", ..])
+    ))
 }
 
 /// `None` unless the text is a time without a zone.

@@ -17,7 +17,9 @@ use datafusion::{
         tree_node::{Transformed, TransformedResult, TreeNode},
     },
     error::Result,
-    logical_expr::{Aggregate, Distinct, DistinctOn, Expr, LogicalPlan, Projection, Window, lit},
+    logical_expr::{
+        Aggregate, Case, Distinct, DistinctOn, Expr, LogicalPlan, Projection, Window, lit,
+    },
 };
 use tallyfold_summary::Statistic;
 
@@ -60,8 +62,8 @@ impl Typer<'_> {
         from: &DataType,
         to: &DataType,
     ) -> Result<Expr> {
-        if let Some(decimal) = rounded_as(&value).filter(|_| *to == DataType::Utf8) {
-            return self.convert(self.convert(value, &decimal)?, to);
+        if let Some(places) = rounded_places(&value).filter(|_| *to == DataType::Utf8) {
+            return self.text_with_places(value, places);
         }
         let is_constant = value.as_literal().is_some();
         let converted = match holds(from, is_numeric) {
@@ -82,6 +84,17 @@ impl Typer<'_> {
         // As with any other type, a constant that cannot be converted fails at once.
         let converted = if is_constant { evaluate(&converted)? } else { converted };
         if holds(to, is_numeric) { relabel(converted, to) } else { Ok(converted) }
+    }
+
+    /// The text of a numeric with its trailing zeros, unless it is too large for a decimal with so many places.
+    fn text_with_places(&self, value: Expr, places: i8) -> Result<Expr> {
+        let packed = self.packed(value.clone())?;
+        let limit = self.packed(lit(format!("1e{}", MOST_DIGITS as i8 - places)))?;
+        let fits = packed_call("abs", vec![packed.clone()]).lt(limit);
+        let decimal = self.convert(value, &DataType::Decimal128(MOST_DIGITS, places))?;
+        let padded = self.convert(decimal, &DataType::Utf8)?;
+        let plain = packed_call("unpack", vec![packed, lit(ScalarValue::Utf8(None))]);
+        self.case(Case::new(None, vec![(fits.into(), padded.into())], Some(plain.into())))
     }
 
     /// The value as a client is given it.
@@ -113,7 +126,7 @@ impl Typer<'_> {
             name.starts_with("concat") || name == "||" && given.contains(&DataType::Utf8);
         for (at, (value, own)) in arguments.iter_mut().zip(given).enumerate() {
             let is_chosen = CHOOSING.contains(&name) || at == 0 && SUBSCRIPTS.contains(&name);
-            if wants_texts && rounded_as(value).is_some() {
+            if wants_texts && rounded_places(value).is_some() {
                 *own = DataType::Utf8;
                 *value = self.convert(std::mem::take(value), own)?;
             } else if holds(own, is_numeric) && !is_chosen {
@@ -174,15 +187,15 @@ impl Typer<'_> {
     }
 }
 
-/// If a numeric has just been rounded to some places, the decimal whose text shows them all. It keeps no scale itself.
-fn rounded_as(value: &Expr) -> Option<DataType> {
+/// The places to which a numeric has just been rounded, if it has. It keeps no scale itself.
+fn rounded_places(value: &Expr) -> Option<i8> {
     let Expr::ScalarFunction(call) = value else { return None };
     match (call.name().strip_prefix(PREFIX), &call.args[..]) {
-        (None, [packed, _]) if call.name() == "relabel" => rounded_as(packed),
+        (None, [packed, _]) if call.name() == "relabel" => rounded_places(packed),
         (
             Some("round" | "trunc"),
             [_, Expr::Literal(ScalarValue::Int64(Some(places @ 1..=16)), _)],
-        ) => Some(DataType::Decimal128(MOST_DIGITS, *places as i8)),
+        ) => Some(*places as i8),
         _ => None,
     }
 }

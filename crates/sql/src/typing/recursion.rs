@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use datafusion::{
-    common::{DFSchemaRef, tree_node::TreeNode},
+    common::DFSchemaRef,
     error::Result,
     logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, RecursiveQuery},
 };
@@ -19,9 +19,7 @@ use crate::{
     error::{bad_sql, unsupported},
     joins::{columns_of, is_correlated},
     recursion::{WorkTable, at_gateway, with_work_table},
-    types::{
-        MOST_DIGITS, NUMERIC, UNDECLARED_DIGITS, canonical, common, decimal, digits, type_name,
-    },
+    types::{MOST_DIGITS, NUMERIC, canonical, common, decimal, digits, type_name},
 };
 
 /// `typed` types one term.
@@ -64,12 +62,6 @@ pub(super) fn typed_recursion(
                 let (one, other) = (type_name(known), type_name(&own));
                 bad_sql(format!("\"{name}\" cannot put {one} and {other} in one column"))
             })?;
-            let shared =
-                if digits(&shared).is_some() && loses_places(&next, at, schema.field(at).name()) {
-                    NUMERIC
-                } else {
-                    shared
-                };
             if shared != *known {
                 times_widened[at] += 1;
                 let keeps_growing =
@@ -101,29 +93,6 @@ pub(super) fn typed_recursion(
         is_distinct,
         schema,
     }))
-}
-
-/// Whether a typed term divides or multiplies the last round's value of a decimal column, and rounds the result to a
-/// fixed scale. A value that shrinks in each round would soon have no digit left.
-fn loses_places(term: &LogicalPlan, at: usize, name: &str) -> bool {
-    let LogicalPlan::Projection(term) = term else { return false };
-    let scale = |value: &Expr| match Typer::of(term.input.schema()).type_of(value) {
-        Ok(DataType::Decimal128(_, scale)) => Some(scale),
-        _ => None,
-    };
-    let rounds = |node: &Expr| {
-        let Expr::ScalarFunction(call) = node else { return false };
-        let is_rounded = match call.name() {
-            "/" => scale(node).is_some(),
-            "*" => scale(node).is_some_and(|it| it < call.args.iter().filter_map(scale).sum()),
-            _ => false,
-        };
-        is_rounded && node.column_refs().iter().any(|column| column.name == name)
-    };
-    // A value that the query rounds to fewer places has just the digits that it asked for.
-    let value = &term.expr[at];
-    scale(value).is_some_and(|it| i32::from(it) >= UNDECLARED_DIGITS.1)
-        && value.exists(|node| Ok(rounds(node))).unwrap_or(false)
 }
 
 /// The scan of a work table, with these columns.

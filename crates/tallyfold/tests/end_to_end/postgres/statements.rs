@@ -150,7 +150,12 @@ fn the_instants_of_a_prepared_statement_keep_their_zone() {
     let grouped =
         format!("PREPARE g AS SELECT count(*), {bin} FROM t WHERE {bounds} GROUP BY {bin}");
     assert_eq!(client.ask(&grouped), "C Z");
+    let of_no_instants =
+        "SELECT count(*) FROM (SELECT '{2026-01-02}'::text a, ts::timestamptz FROM t) s
+        WHERE length(a) = 12 AND ts = ANY(('{2026-01-02 05:00}')::timestamp[])";
+    assert_eq!(client.ask(&format!("PREPARE n AS {of_no_instants}")), "C Z");
     client.ask("SET TIME ZONE 'Asia/Tokyo'");
+    assert_eq!(client.ask("EXECUTE n"), "T N 1 C Z");
     assert!(client.ask("EXECUTE g").starts_with("T N 1"));
     assert_eq!(client.ask("EXECUTE p ('2026-01-02 05:00')"), "T N 1 C Z");
     client.say(b'B', "\0q\0\0\0\0\0\0\0").say(b'E', [0; 5]);
