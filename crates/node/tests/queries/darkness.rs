@@ -11,12 +11,14 @@ use tokio::time::{Instant, sleep};
 use crate::{
     Story,
     cluster::{Cluster, Setup, catch_up},
+    state_tables::at,
 };
 
 pub const STORIES: &[(&str, Story)] = &[
     ("a_wider_question_holds_up_none_that_can_do_without", || held_up().boxed_local()),
     ("an_unfinished_wave_counts_against_the_budget", || unfinished().boxed_local()),
-    ("a_session_keeps_the_rows_that_were_saved_anew_elsewhere", || rewritten().boxed_local()),
+    ("a_session_keeps_the_rows_that_were_saved_anew_elsewhere", || rewritten("u").boxed_local()),
+    ("a_session_keeps_rows_that_were_saved_anew_and_folded", || rewritten("v").boxed_local()),
     ("a_gateway_that_hears_nobody_sends_default_queries_away", || alone().boxed_local()),
 ];
 
@@ -131,7 +133,7 @@ async fn alone() -> Result<()> {
 }
 
 /// An `UPDATE` comes to a batch and a removal. They are made apart here, so that the batch's partition can be chosen.
-async fn rewritten() -> Result<()> {
+async fn rewritten(relation: &str) -> Result<()> {
     const FOUR_PARTITIONS: Setup = Setup { nodes: 12, ..WIDE };
     let dusk = Dusk::start(&FOUR_PARTITIONS).await?;
     let (cluster, layout) = (&dusk.cluster, dusk.cluster.layout());
@@ -141,12 +143,20 @@ async fn rewritten() -> Result<()> {
         homes.iter().find(|(_, home)| is_wanted(*home)).map(|((producer, _), _)| producer)
     });
     let (dark, lit) = dark.zip(lit).context("all producers have one home")?;
-    cluster.ask("CREATE TABLE u (n INT)", None).await?;
-    cluster.save("u", lit, 0, "n\n1").await?;
-    let count = || QueryRequest::new("SELECT count(*) FROM u");
+    let options = "time_column = 'ts', retention = '60 seconds'";
+    cluster.ask(&format!("CREATE TABLE u (ts TIMESTAMP, n INT) WITH ({options})"), None).await?;
+    let days = "SELECT ts::date AS day, count(*) FROM u GROUP BY 1";
+    cluster
+        .ask(&format!("CREATE MATERIALIZED VIEW v WITH (retention = '1 year') AS {days}"), None)
+        .await?;
+    cluster.save("u", lit, 0, &format!("ts,n\n{},1", at(30))).await?;
+    let count = || QueryRequest::new(format!("SELECT count(*) FROM {relation}"));
     let session = cluster.gateway(0).ask(count()).await?.session;
-    cluster.save("u", dark, 0, "n\n2").await?;
+    cluster.save("u", dark, 0, &format!("ts,n\n{},2", at(30))).await?;
     cluster.ask("DELETE FROM u WHERE n = 1", None).await?;
+    while relation == "v" && !cluster.ask("SELECT n FROM u", None).await?.rows.is_empty() {
+        sleep(Duration::from_secs(10)).await;
+    }
     dusk.fall();
     let partial = || QueryRequest { on_unreachable: OnUnreachable::Partial, ..count() };
     ensure!(cluster.put(partial()).await?.rows == [[0]]);

@@ -279,6 +279,32 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
+    /// Whether a session may have been shown rows that now lie in a shard.
+    fn may_have_seen(&self, session: &Session, shard: Shard) -> Result<bool> {
+        let (ledger, covered) = (&self.gateway.ledger, session.covered(shard.partition));
+        let has_batch_in = |span| ledger.zone_maps(shard, span, 1).map(|it| !it.is_empty());
+        // An `UPDATE` or an `ALTER` removes rows and saves them anew, perhaps in another partition.
+        let after = if covered > Snapshot::EMPTY { covered } else { session.snapshot };
+        let rewrites_of = |table| {
+            let through = ledger.removals(table).last().min(self.snapshot);
+            (Snapshot::EMPTY < after && after < through).then_some(Span { after, through })
+        };
+        if has_batch_in(Span::through(covered))?
+            || rewrites_of(shard.table).map_or(Ok(false), has_batch_in)?
+        {
+            return Ok(true);
+        }
+        // States have later snapshots than the rows that they stand for.
+        let Some(source) = self.catalog.tables[&shard.table].state_source() else {
+            return Ok(false);
+        };
+        let has_folded =
+            |saved_by| ledger.has_expired_batch(Shard { table: source.table, ..shard }, saved_by);
+        Ok(has_folded(covered)
+            || rewrites_of(source.table).is_some_and(|it| has_folded(it.through))
+                && has_batch_in(Span { after, through: self.snapshot })?)
+    }
+
     /// What the answer lacks, unless the session has already been shown some of it.
     pub fn missing(&self, session: &Session) -> Result<Vec<Missing>> {
         let ledger = &self.gateway.ledger;
@@ -294,29 +320,7 @@ impl<'a> Run<'a> {
                 if shard.batches <= removed.batches {
                     continue;
                 }
-                let seen = Span::through(session.covered(partition));
-                // States have later snapshots than the rows that they stand for.
-                let has_seen_folded_rows =
-                    self.catalog.tables[table].state_source().is_some_and(|source| {
-                        ledger.has_expired_batch(
-                            Shard { table: source.table, partition },
-                            seen.through,
-                        )
-                    });
-                // An `UPDATE` or an `ALTER` removes rows and saves them anew, perhaps in another partition.
-                let after = Some(seen.through).filter(|&it| it > Snapshot::EMPTY);
-                let after = after.unwrap_or(session.snapshot);
-                let rewrites = Span { after, through: removals.last().min(self.snapshot) };
-                let has_batch_in = |span| {
-                    let first = ledger.zone_maps(Shard { table: *table, partition }, span, 1);
-                    first.map(|it| !it.is_empty())
-                };
-                if has_seen_folded_rows
-                    || has_batch_in(seen)?
-                    || Snapshot::EMPTY < after
-                        && after < rewrites.through
-                        && has_batch_in(rewrites)?
-                {
+                if self.may_have_seen(session, Shard { table: *table, partition })? {
                     let message = format!(
                         "partition {partition} is out of reach, and this session has seen its \
                          batches; ask without a session to accept an answer that lacks them"
