@@ -1,6 +1,9 @@
 # query/partial-look-back-differs
 
-**Open, though probably mended.** It has no case, and has never been reproduced. [A fetch dropped expired rows](../history/fetch-drops-rows-expired-since.md), which spoils just such a recomputation.
+**Mended.** [A fetch dropped expired rows](../history/fetch-drops-rows-expired-since.md), which spoils just such a recomputation.
+The case record/partial-look-back-differs shows that without a race. On `02dc40cf` the look back rightly counts 8 rows, and its parts give 4 after the next expiry; now their fetch is a 410, and the fuzzer does not judge.
+That fits the report below, where the answers have values that the recomputations lack and a repeat gets no answer. The failing run itself cannot be replayed.
+`expiry::a_partial_look_back_has_the_rows_of_its_fetched_parts` in the node's `queries` holds both to each other.
 The same test later failed in 1 of 20 runs with a `version_column`. By reading, its model of a keyed `DELETE` was out of date, which `d17483dc` mends.
 
 **Showed.** `faults::nearly_identical_queries_each_get_their_own_answer` failed in one of three runs of all tests, on `f506ed5c`, whose code is that of `efefb4a8`. The test is unchanged.

@@ -7,7 +7,7 @@ use futures::FutureExt;
 use serde_json::{Value, json};
 use tallyfold_model::{BatchId, Code, NodeId, Snapshot};
 use tallyfold_node::Writes;
-use tallyfold_query::QueryRequest;
+use tallyfold_query::{OnUnreachable, QueryRequest};
 use tokio::time::sleep;
 
 use crate::{
@@ -21,6 +21,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("outlined_batches_follow_a_shorter_retention", || outlined().boxed_local()),
     ("an_update_of_expired_rows_is_a_serialization_failure", || overtaken().boxed_local()),
     ("a_fetch_lacks_no_row_that_has_expired_since", || fetched().boxed_local()),
+    ("a_partial_look_back_has_the_rows_of_its_fetched_parts", || in_part().boxed_local()),
     ("late_rows_expire_before_the_next_step", || late_rows().boxed_local()),
     ("a_new_table_refuses_its_transactions_old_rows", || born_old().boxed_local()),
     ("an_expiry_bars_a_look_back_only_at_its_own_times", || looked_back().boxed_local()),
@@ -172,5 +173,43 @@ async fn idle_steps() -> Result<()> {
         save(&cluster, 2, &[0]).await?;
         ensure!(count(&cluster, "true", None).await == Ok(json!(1)));
     }
+    Ok(())
+}
+
+async fn in_part() -> Result<()> {
+    const WIDE: Setup = Setup { nodes: 12, ..SETUP };
+    let cluster = Cluster::start(&WIDE).await;
+    cluster.ask(&create(KEYED, "60 seconds"), None).await?;
+    // Each meter's first producer decides its partition.
+    for meter in 0..12 {
+        let row = format!("meter,ts,n\n{meter},{},0", at(900));
+        cluster.save("t", &format!("p{meter}"), 0, &row).await?;
+    }
+    let (homes, layout) = (cluster.partitions_of("t").await?, cluster.layout());
+    let mut lit = std::collections::BTreeSet::from_iter(homes.into_values());
+    let is_apart = |id: &_| layout.partitions[id].holders().all(|node| node.0 > 2);
+    let dark = lit.extract_if(.., is_apart).next().expect("some partition is on no gateway");
+    let rows =
+        String::from_iter((0..12).map(|it| format!("\n{it},{},1\n{it},{},1", at(0), at(901))));
+    let then = Some(cluster.save("t", "all", 0, &format!("meter,ts,n{rows}")).await?.snapshot);
+    layout.partitions[&dark].holders().for_each(|node| cluster.kill(node));
+
+    let answered_and_fetched = async || {
+        let query = QueryRequest::new("SELECT meter FROM t WHERE n = 1");
+        let query = QueryRequest { as_of: then, on_unreachable: OnUnreachable::Partial, ..query };
+        let answered = cluster.put(query).await.map(|it| it.rows.len());
+        let (batch, mut parts) = (BatchId { producer: "all".into(), seq: 0 }, Vec::new());
+        for &partition in &lit {
+            let (fetcher, permit) = (&cluster.nth_front(0).fetcher, &mut Default::default());
+            let part = fetcher.fetch_part("t", &batch, Some(partition), then, permit).await;
+            parts.push(part.map(|it| it.num_rows()));
+        }
+        [answered, parts.into_iter().sum()].map(|it| it.map_err(|error| error.code))
+    };
+    let [answered, fetched] = answered_and_fetched().await;
+    ensure!(matches!(answered, Ok(1..24)) && answered == fetched, "{answered:?}, {fetched:?}");
+    sleep(Duration::from_secs(90)).await;
+    let later = answered_and_fetched().await;
+    ensure!(later == [Err(Code::Expired); 2], "{later:?}");
     Ok(())
 }

@@ -22,6 +22,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_large_side_goes_from_worker_to_worker", || worker_to_worker().boxed_local()),
     ("few_readings_fetch_their_keys_of_many_customers", || a_larger_side().boxed_local()),
     ("a_worker_fetches_its_share_though_replicas_die", || a_share_and_deaths().boxed_local()),
+    ("a_streamed_join_ends_once_its_side_is_erased", || erased_side().boxed_local()),
     ("conditions_are_carried_across_and_out_of_an_or", || implied_conditions().boxed_local()),
     ("two_large_tables_are_refused_with_their_sizes", || two_large_tables().boxed_local()),
     ("a_large_table_is_aggregated_before_it_moves", || aggregated_first().boxed_local()),
@@ -476,5 +477,28 @@ async fn a_long_text() -> Result<()> {
     let sql = "SELECT sum(length(terms)) FROM orders JOIN plans ON plans.plan = id % 2";
     let rows = cluster.ask(sql, None).await?.rows;
     ensure!(text(&rows[0][0]) == "150025000", "{sql} gave {rows:?}");
+    Ok(())
+}
+
+async fn erased_side() -> Result<()> {
+    const ERASING: Setup = Setup {
+        tune: |it| {
+            (PARTITIONED.tune)(it);
+            it.ingest.erase_within = Duration::from_secs(3);
+        },
+        ..PARTITIONED
+    };
+    let Utility(mut cluster) = Utility::start(&ERASING).await?;
+    let join = QueryRequest::new("SELECT wh, segment FROM readings JOIN customers USING (meter)");
+    let join = QueryRequest { cache: false, timeout: Duration::from_secs(100), ..join };
+    let export = cluster.gateway(0).ask(join).await?;
+    cluster.ask("DELETE FROM customers WHERE segment = 1", None).await?;
+    sleep(Duration::from_secs(8)).await;
+    // Restarted workers must fetch their shares again.
+    for node in 3..8 {
+        cluster.restart(NodeId(node)).await;
+    }
+    let error = export.rows.try_collect::<Vec<_>>().await.err();
+    ensure!(error.as_ref().is_some_and(|it| it.message.contains("were erased")), "{error:?}");
     Ok(())
 }

@@ -2,18 +2,12 @@
 
 A cursor exports the newest rows, while an older batch that it does not ask for expires. CONTROL=1 saves no such batch.
 """
-import datetime
-
 import psycopg
 
-from _common import CONTROL
+from _common import CONTROL, at
 from lab import Broken, Cluster, case, demand, until
 
 BATCHES, ROWS = 40, 20_000
-
-
-def at(seconds):
-    return f"{datetime.datetime.now(datetime.UTC) + datetime.timedelta(seconds=seconds):%F %T}"
 
 
 @case
