@@ -31,3 +31,4 @@ A replica asks before it writes, so the usual outcome is that the first to flush
 - Segments from before `cluster finalize` whose common span would be larger than a merge may be. Making those equal would rewrite nearly all that is stored.
 - Segments of over a block on workers with different `memory_bytes` below 4 GiB, whose blocks have different sizes.
 - A segment that replicas have written on either side of an expiry, until it is next rewritten.
+- A segment of several blocks, on a replica that [has fetched some of its batches after their erasure](bugs/replicas/erasure-leaves-segments-unequal.md).

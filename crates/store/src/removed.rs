@@ -330,7 +330,7 @@ fn surviving(
     Ok(Survivors { rows, last_deletion })
 }
 
-fn encode(rows: &RecordBatch) -> Result<Bytes> {
+pub fn encode(rows: &RecordBatch) -> Result<Bytes> {
     let mut out = Writer::new();
     out.rows(rows)?;
     Ok(out.into_bytes().into())

@@ -6,7 +6,10 @@ use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 use tallyfold_host::{Disk, MemoryMachine};
 use tallyfold_model::{Column, ColumnType, NodeId, TableSpec};
 
-use crate::cluster::*;
+use crate::{
+    cluster::*,
+    quarantine::{delete_negatives, erase},
+};
 
 /// A worker's segments, by the names of their files.
 fn segments(cluster: &Cluster, worker: u32) -> BTreeMap<String, Vec<u8>> {
@@ -107,4 +110,20 @@ async fn a_segment_has_the_same_bytes_whatever_it_was_merged_from() {
         println!("shape {shape}");
         assert_equal_segments(&cluster);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_is_fetched_trimmed_is_stored_like_one_that_is_trimmed_in_place() {
+    let mut cluster = Cluster::of(3).await;
+    let csv = |seq| (-300..700).fold("v".to_owned(), |csv, v| format!("{csv}\n{v}{seq}"));
+    for seq in 0..7 {
+        cluster.save_csv(0, seq, &csv(seq)).await.unwrap();
+    }
+    seconds(2).await;
+    let machine = cluster.kill(4);
+    cluster.save_csv(0, 7, &csv(7)).await.unwrap();
+    erase(&cluster, delete_negatives(&cluster).await).await;
+    cluster.start(4, machine).await;
+    seconds(60).await;
+    assert_equal_segments(&cluster);
 }

@@ -81,7 +81,7 @@ async fn assert_come_back(cluster: &Cluster, seqs: std::ops::Range<u64>) {
 }
 
 /// Has the workers erase the removals so far.
-async fn erase(cluster: &Cluster, through: Snapshot) {
+pub async fn erase(cluster: &Cluster, through: Snapshot) {
     let removals = cluster.ledger(0).removals(cluster.store(3).shards()[0].table);
     removals.erase(ErasureStep::Schedule(0)).await.unwrap();
     removals.erase(ErasureStep::Begin(through)).await.unwrap();
@@ -189,7 +189,7 @@ async fn past_with_negative_row() -> Cluster {
     cluster
 }
 
-async fn delete_negatives(cluster: &Cluster) -> Snapshot {
+pub async fn delete_negatives(cluster: &Cluster) -> Snapshot {
     let id = cluster.store(3).shards()[0].table;
     let predicate = Some(Predicate::new(Vec::new(), ZoneMap::EVERYTHING));
     let delete = Step::Delete { id, name: "t".into(), predicate };

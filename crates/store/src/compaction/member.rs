@@ -35,6 +35,8 @@ pub enum Origin {
 pub struct Member {
     pub batch: Batch,
     pub weight: u32,
+    /// The weight of what must be read for it, which is more if it has yet to be trimmed.
+    pub input_weight: u32,
     pub trimmed: Option<TrimmedDigest>,
     pub origin: Origin,
 }
@@ -51,8 +53,11 @@ impl Member {
         }
         let batch = batch.with_zone_map(found?);
         let columns = Reader::new(&bytes).column_count().unwrap_or(0);
-        let weight = weight_of(&batch, &bytes, columns);
-        Ok((Self { batch, weight, trimmed, origin: Origin::Log(place) }, columns))
+        let weight = weight_of(batch.rows, &bytes, columns);
+        Ok((
+            Self { batch, weight, input_weight: weight, trimmed, origin: Origin::Log(place) },
+            columns,
+        ))
     }
 
     /// Makes it what a plan says. If it must be trimmed for that, it gives the batch as it was.
@@ -67,21 +72,25 @@ impl Member {
         let remainder = plan.remainders.get(&position).ok_or_else(outdated)?;
         let before = self.batch.clone();
         (self.batch.rows, self.batch.keys) = (remainder.rows, remainder.keys.clone().into());
+        self.weight = remainder.weight;
         if remainder.rows == 0 {
-            (self.weight, self.origin) = (0, Origin::Emptied(plan.removed.empty_copy()?));
+            (self.input_weight, self.origin) = (0, Origin::Emptied(plan.removed.empty_copy()?));
         }
         Ok((remainder.rows > 0).then_some(before))
     }
 }
 
-pub fn by_columns(batch: &Batch, columns: usize) -> u32 {
-    batch.rows.saturating_mul(columns.div_ceil(NARROW_COLUMNS).max(1) as u32)
+pub fn by_columns(rows: u32, columns: usize) -> u32 {
+    rows.saturating_mul(columns.div_ceil(NARROW_COLUMNS).max(1) as u32)
 }
 
 /// The [weight](Contents::weights) of a batch in the log. Its texts must be decoded to be measured, since
 /// they may compress to almost nothing.
-fn weight_of(batch: &Batch, copy: &[u8], columns: usize) -> u32 {
+pub fn weight_of(rows: u32, copy: &[u8], columns: usize) -> u32 {
+    if rows == 0 {
+        return 0;
+    }
     let by_text = Reader::new(copy).text_bytes().unwrap_or(0) / NARROW_TEXT_BYTES;
     let by_bytes = copy.len() / NARROW_BYTES as usize;
-    by_columns(batch, columns).max(by_text.max(by_bytes).try_into().unwrap_or(u32::MAX))
+    by_columns(rows, columns).max(by_text.max(by_bytes).try_into().unwrap_or(u32::MAX))
 }

@@ -11,7 +11,7 @@ mod member;
 
 pub use self::{
     input::{Input, decode},
-    member::NARROW_BYTES,
+    member::{NARROW_BYTES, weight_of},
 };
 
 use std::{
@@ -124,6 +124,7 @@ impl Compaction {
                 members.extend(taken.map(|(place, (batch, weight))| Member {
                     batch: batch.clone(),
                     weight,
+                    input_weight: weight,
                     trimmed: contents.trimmed_digest(batch),
                     origin: Origin::Segment { source, unit, place },
                 }));
@@ -150,10 +151,12 @@ impl Compaction {
         let partial = members.iter().filter(|member| member.batch.is_partial());
         let digests =
             partial.filter_map(|it| Some((it.batch.id.position(), it.trimmed.clone()?))).collect();
+        let input_weights = Vec::from_iter(members.iter().map(|it| it.input_weight));
         let (batches, weights, origins): (Vec<_>, Vec<_>, Vec<_>) =
             members.into_iter().map(|it| (it.batch, it.weight, it.origin)).collect();
         // In a block, every row has the columns of the widest batch.
-        let padded = batches.iter().zip(&weights).map(|(it, &own)| by_columns(it, widest).max(own));
+        let padded =
+            batches.iter().zip(input_weights).map(|(it, own)| by_columns(it.rows, widest).max(own));
         let units =
             segment::units(&batches, &Vec::from_iter(padded), folder.context.config.block_rows);
         let listing = Listing { span, batches };

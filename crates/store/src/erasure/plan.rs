@@ -16,8 +16,9 @@ use xxhash_rust::xxh3::xxh3_128;
 use crate::{
     batch::{Batch, Position},
     batch_copy::{BatchCopy, TrimmedDigest},
+    compaction::weight_of,
     log::Place,
-    removed::{Locations, Removed, Survivors},
+    removed::{Locations, Removed, Survivors, encode},
     removed_search::{may_match, uncached_filters_by_unit},
     runs,
     segment_handle::Segment,
@@ -60,6 +61,7 @@ pub struct TrimPlan {
 pub struct Remainder {
     pub rows: u32,
     pub keys: KeySet,
+    pub weight: u32,
 }
 
 impl TrimPlan {
@@ -94,7 +96,9 @@ impl TrimPlan {
             let last_deletion = last_deletion.max(copy.last_deletion()).filter(|_| is_dated);
             let digest = digest.with_last_deletion(last_deletion);
             let keys = ZoneMap::of(table, &survivors).keys;
-            self.note(batch, Remainder { rows: survivors.num_rows() as u32, keys }, digest);
+            let rows = survivors.num_rows() as u32;
+            let weight = weight_of(rows, &encode(&survivors)?, survivors.num_columns());
+            self.note(batch, Remainder { rows, keys, weight }, digest);
         }
         Ok(())
     }
