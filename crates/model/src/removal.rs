@@ -156,7 +156,8 @@ pub struct Removals {
     pub erasing_since: Snapshot,
     /// Every worker has erased the rows of all removals through this snapshot.
     pub erased: Snapshot,
-    /// The snapshot at which a predicate was last forgotten.
+    /// The snapshot at which a predicate was last forgotten. From version 11 on it is the end of that round,
+    /// and the trims of expired rows do not count.
     pub forgotten_at: Option<Snapshot>,
     /// The same of a predicate or a `cluster_by` value. Every replica of the ledger erases its log
     /// and checkpoint through there, since they have those too.

@@ -73,6 +73,8 @@ pub struct WaitingDeletions {
     pub criteria: BTreeMap<(Snapshot, usize), TestedBy>,
     /// See [`ErasureStep::FinishAtReachable`].
     pub erased_by_reachable: Snapshot,
+    /// If the newest deletions have only trimmed expired rows off, the last removal before those.
+    pub before_trims: Option<Snapshot>,
 }
 
 /// How a `DELETE` has picked its rows.

@@ -11,6 +11,8 @@ use tallyfold_host::DiskImage;
 use tallyfold_ingest::{Format, Receipt};
 use tallyfold_ledger::Clause;
 use tallyfold_model::{BatchId, Code, Error, Loss, NodeId, Snapshot};
+use tallyfold_node::Writes;
+use tallyfold_query::QueryRequest;
 use tokio::time::sleep;
 
 use crate::{
@@ -44,6 +46,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("no_cohort_of_an_older_backup_ends_early", || ttl_buckets(true, [2, 2]).boxed_local()),
     ("each_cohort_of_a_backup_ends_in_time", || ttl_buckets(false, [2, 1]).boxed_local()),
     ("a_replacement_outlives_the_batch_that_it_replaced", || outlived().boxed_local()),
+    ("a_delete_that_only_trims_is_in_nobodys_way", || trimmed().boxed_local()),
     ("a_retraction_names_the_first_truncation", || truncations().boxed_local()),
     ("a_keyed_delete_bars_the_retry_of_a_batch_that_it_could_not_see", || unseen().boxed_local()),
 ];
@@ -622,5 +625,23 @@ async fn unseen() -> Result<()> {
         let again = scene.0.save("t", "p", 0, "meter,day\n7,1").await;
         ensure!(again.is_err_and(|it| it.code == tallyfold_model::Code::Conflict), "{later}");
     }
+    Ok(())
+}
+
+async fn trimmed() -> Result<()> {
+    let mut scene = Scene::with(&OPEN, 0..1).await?;
+    scene.run("INSERT INTO t VALUES (9, now() - interval '50 days')").await?;
+    scene.run("ALTER TABLE t SET (retention = '30 days')").await?;
+    settle().await;
+    let (ledger, mut writes) = (&scene.0.ledger, Writes::default());
+    let table = ledger.catalog().table("t")?.clone();
+    writes.require_unchanged(&table, ledger.newest().await?)?;
+    scene.run("DELETE FROM t WHERE n = 777").await?;
+    settle().await;
+    ensure!(ledger.removals(table.id).erasing() > Snapshot::EMPTY);
+    scene.0.nth_front(0).commit(writes, &QueryRequest::new("COMMIT")).await?;
+    scene.destroy_rows().await;
+    scene.give_up(1).await?;
+    ensure!(!scene.save(0).await?.duplicate);
     Ok(())
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tallyfold_model::{
-    ClusterKey, KeySet, Loss, PartitionId, Shard, Snapshot, Span, Table, TableId, Taken,
+    ClusterKey, KeySet, Loss, PartitionId, Predicate, Shard, Snapshot, Span, Table, TableId, Taken,
 };
 
 use super::State;
@@ -19,6 +19,29 @@ impl State {
         let Some(removals) = self.removals.of(table) else { return Snapshot::EMPTY };
         let deleted = removals.deletions.last().map_or(removals.erased, |last| last.snapshot);
         deleted.max(self.retracted.last_in(table))
+    }
+
+    /// The same, leaving aside the trims of expired rows, which change no answer.
+    pub(super) fn last_counted_removal(&self, table: TableId) -> Snapshot {
+        match self.extension.waiting_deletions.get(&table).and_then(|it| it.before_trims) {
+            Some(deleted) => deleted.max(self.retracted.last_in(table)),
+            None => self.last_removal(table),
+        }
+    }
+
+    /// Records a deletion.
+    pub(super) fn add_deletion(
+        &mut self,
+        at: Snapshot,
+        table: TableId,
+        rows: Option<(Predicate, Snapshot)>,
+    ) {
+        if self.is_extended() {
+            let is_trim = rows.as_ref().is_some_and(|(predicate, _)| predicate.is_expiry);
+            self.waiting_deletions_mut(table).before_trims =
+                is_trim.then(|| self.last_counted_removal(table));
+        }
+        self.removals.delete(at, table, rows);
     }
 
     /// A snapshot through `at` after which nothing was removed from a shard, and its workers heard
@@ -121,12 +144,21 @@ impl State {
                 self.call_key_searches(at, table, through);
                 let has_claims = self.ownership.holds_up_erasure(table);
                 let has_later_tombstones = through < self.retracted.last_in(table);
+                let is_extended = self.is_extended();
                 let removals = self.removals.of_mut(at, table);
-                if removals.deletions_in(Span::through(through)).any(|it| it.predicate.is_some()) {
+                let predicates = || {
+                    removals
+                        .deletions_in(Span::through(through))
+                        .filter_map(|it| it.predicate.as_ref())
+                };
+                let forgets = predicates().next().is_some();
+                if forgets && !is_extended {
                     removals.forgotten_at = Some(at);
+                } else if predicates().any(|it| !it.is_expiry) {
+                    removals.forgotten_at = Some(through);
                 }
                 let left_some_out = matches!(step, ErasureStep::FinishAtHolders { .. });
-                if erases_keys || has_claims || left_some_out || removals.forgotten_at == Some(at) {
+                if erases_keys || has_claims || left_some_out || forgets {
                     removals.lingering_after.get_or_insert(removals.erased);
                     removals.log_erasing = Some(at);
                 }

@@ -154,7 +154,7 @@ impl State {
             && let Some(rows) = self.future_rows.get_mut(&id).filter(|_| !must_wait)
             && let Some(expired) = Arc::make_mut(rows).take_due(table.watermark, retention)
         {
-            self.removals.delete(at, id, Some((expired, at.previous())));
+            self.add_deletion(at, id, Some((expired, at.previous())));
         }
     }
 

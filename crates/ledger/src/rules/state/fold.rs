@@ -128,7 +128,7 @@ impl State {
             && let Some(oldest) =
                 expiries.since(at).filter(|it| it.overlaps(times)).map(|it| it.first).min()
         {
-            let is_intact = |id| self.last_removal(id).max(self.last_loss(id)) <= at;
+            let is_intact = |id| self.last_counted_removal(id).max(self.last_loss(id)) <= at;
             hidden.since <= at
                 && is_intact(source.table)
                 && is_intact(states.id)

@@ -72,7 +72,7 @@ impl State {
             }
             let is_changed = match self.is_keyed(*table) {
                 true => self.was_written_since(*table, *through),
-                false => self.last_removal(*table) > *through,
+                false => self.last_counted_removal(*table) > *through,
             };
             if is_changed && !lock.is_some_and(|id| self.locks.is_held_since(id, *through)) {
                 return Err(CheckedWrites::overtaken());
@@ -83,7 +83,9 @@ impl State {
             if let Step::DeleteCounted(rows) = step
                 && checks(steps).all(|it| it.writes.table != rows.id)
             {
-                if self.removals.may_have_deleted(rows) {
+                if rows.through < self.last_counted_removal(rows.id)
+                    && self.removals.may_have_deleted(rows)
+                {
                     return Err(conflict(format!("deleted rows from {:?}", rows.name)));
                 }
                 if self.locks.last_overwrites.get(&rows.id).is_some_and(|&at| rows.through < at) {

@@ -324,7 +324,7 @@ impl State {
             .get(&id)
             .and_then(|table| table.history.hidden.as_ref());
         hidden.is_some_and(|hidden| hidden.since > since)
-            || self.last_removal(id) > since
+            || self.last_counted_removal(id) > since
             || self.statuses(id).map_or(true, |mut all| all.any(|it| it.changed > since))
     }
 
@@ -406,7 +406,7 @@ impl State {
         rows: Option<(Predicate, Snapshot)>,
     ) -> Result<()> {
         if self.shards.0.contains_key(&table) {
-            self.removals.delete(at, table, rows);
+            self.add_deletion(at, table, rows);
         } else if self.is_extended()
             && let Some(kept) = self.kept_taken.get_mut(&table)
         {
