@@ -115,13 +115,20 @@ async fn a_segment_has_the_same_bytes_whatever_it_was_merged_from() {
 #[tokio::test(start_paused = true)]
 async fn a_batch_that_is_fetched_trimmed_is_stored_like_one_that_is_trimmed_in_place() {
     let mut cluster = Cluster::of(3).await;
+    // One lacking batch must be too small a part of its segment for the file to be shipped.
+    cluster.store_config.segment_batches = 100;
+    for worker in 3..6 {
+        let machine = cluster.kill(worker);
+        cluster.start(worker, machine).await;
+    }
+    cluster.heal().await;
     let csv = |seq| (-300..700).fold("v".to_owned(), |csv, v| format!("{csv}\n{v}{seq}"));
-    for seq in 0..7 {
+    for seq in 0..39 {
         cluster.save_csv(0, seq, &csv(seq)).await.unwrap();
     }
     seconds(2).await;
     let machine = cluster.kill(4);
-    cluster.save_csv(0, 7, &csv(7)).await.unwrap();
+    cluster.save_csv(0, 39, &csv(39)).await.unwrap();
     erase(&cluster, delete_negatives(&cluster).await).await;
     cluster.start(4, machine).await;
     seconds(60).await;
