@@ -194,15 +194,23 @@ impl Connection {
             let operands = operand_parameters(&statement.sql)?;
             // A quoted constant in `date(…)` would lose its offset.
             let has_date = mentions(&statement.sql, "date");
+            let may_be_time =
+                |at: &usize| values[*at].as_deref().is_some_and(parameter::may_be_time);
             open.retain(|at| {
-                repeated.contains(at) && (!is_stored || operands.contains(at))
-                    || has_date && values[*at].as_deref().is_some_and(parameter::may_be_time)
+                (!is_stored || operands.contains(at))
+                    && (repeated.contains(at) || has_date && may_be_time(at))
             });
         }
         if !open.is_empty() {
             let inferred = self.session.parameter_types(&mut self.link, &statement.sql).await?;
             for at in open {
                 types[at] = match inferred.get(at) {
+                    // It may also go into an exact column, and a decimal loses nothing in either.
+                    Some(Some(Float64))
+                        if values[at].as_deref().is_some_and(parameter::fits_a_decimal) =>
+                    {
+                        postgres_type(&Decimal128(1, 0)).oid
+                    }
                     Some(Some(own @ (Date32 | Timestamp(..) | Decimal128(..) | Float64))) => {
                         postgres_type(own).oid
                     }

@@ -50,6 +50,15 @@ pub fn is_number(text: &[u8]) -> bool {
     str::from_utf8(text).is_ok_and(|text| text.parse().is_ok_and(f64::is_finite))
 }
 
+/// Whether a number is sure to have no more digits than a decimal, once it is written without an exponent.
+pub fn fits_a_decimal(number: &[u8]) -> bool {
+    let number = String::from_utf8_lossy(number);
+    let (mantissa, exponent) = number.split_once(['e', 'E']).unwrap_or((&number, "0"));
+    let digits = mantissa.bytes().filter(u8::is_ascii_digit).count();
+    let most = usize::from(arrow::datatypes::DECIMAL128_MAX_PRECISION);
+    exponent.parse::<i8>().is_ok_and(|it| digits + usize::from(it.unsigned_abs()) <= most)
+}
+
 /// Whether PostgreSQL would read a text otherwise in this type than as `TEXT`: cut, or without its padding.
 fn is_changed_by(oid: u32, text: &str) -> bool {
     match Type::from_oid(oid) {

@@ -465,7 +465,11 @@ async fn untraced_rows() -> Result<()> {
     cluster.save("t", "p", 1, "k,n\n2,2").await?;
     cluster.ask("UPDATE t SET n = 3 WHERE k = 2", None).await?;
     cluster.ask("UPDATE t SET n = 5 WHERE k = 1", None).await?;
-    ensure!(retract(&cluster, 0).await == Some(Code::Conflict));
+    // First while the old rows are only hidden, and then once they have been erased.
+    for seconds in [0, 400] {
+        sleep(Duration::from_secs(seconds)).await;
+        ensure!(retract(&cluster, 0).await == Some(Code::Conflict));
+    }
     ensure!(retract(&cluster, 1).await.is_none());
     ensure!(cluster.ask("SELECT min(n) FROM t", None).await?.rows == [[5]]);
     Ok(())

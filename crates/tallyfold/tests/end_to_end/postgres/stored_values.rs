@@ -18,7 +18,23 @@ fn an_untyped_parameter_has_one_type_that_keeps_its_value() {
     let cluster = Cluster::start(1);
     let mut client = Client::ready(&cluster);
     client.ask("CREATE TABLE t (k INT PRIMARY KEY, f FLOAT8, wh NUMERIC, kwh DECIMAL(9,3))");
+    client.ask("CREATE TABLE u (date DATE, ts TIMESTAMPTZ, b BIGINT, f FLOAT8)");
     for (sql, value, due) in [
+        (
+            "INSERT INTO u (date, ts) VALUES ($1, $1) RETURNING date",
+            "2027-01-02T00:00:00+01:00",
+            "2027-01-02",
+        ),
+        (
+            "UPDATE u SET b = $1::bigint, f = $1 RETURNING b",
+            "1234567890123456789",
+            "1234567890123456789",
+        ),
+        (
+            "UPDATE u SET f = $1 WHERE f <> $1 RETURNING f",
+            "1.2345678901234566e-20",
+            "1.2345678901234566e-20",
+        ),
         ("INSERT INTO t VALUES (1, 1, $1::numeric, $1 / 1000) RETURNING kwh", "1500", "1.500"),
         (
             "INSERT INTO t (k, f) VALUES (1, $1) ON CONFLICT (k) DO UPDATE SET f = $1 RETURNING f > 0",
