@@ -31,7 +31,8 @@ def arguments():
     parser.add_argument("--secure", action="store_true", help="a secure cluster, with the clients of tokens and the fault `revoke`")
     parser.add_argument("--upgrade-from", type=os.path.realpath, metavar="BINARY", help="the cluster begins on this binary, and has the fault `upgrade`")
     parser.add_argument("--upgrade-after", type=int, default=45, metavar="SECONDS", help="of load and faults on that binary")
-    parser.add_argument("--upgrade-to", type=os.path.realpath, metavar="BINARY", help="a later release, or a build of this tree as upgrades/_next_release.py changes it")
+    parser.add_argument("--upgrade-to", type=os.path.realpath, metavar="BINARY", help="a build of this tree as upgrades/_next_release.py changes it")
+    parser.add_argument("--real-release", action="store_true", help="that binary is a real later release instead")
     parser.add_argument("--throng", action="store_true", help="40,000 more producers; give it --set epoch_batches=256 or more")
     parser.add_argument("--faults", default=",".join(USUAL_FAULTS), help=f"none, or some of {', '.join(FAULTS)}; `kill:leader` picks the victims too")
     parser.add_argument("--without", type=lambda names: names.split(","), default=[],

@@ -3,7 +3,6 @@
 After each fault one node changes its release, mostly forwards. So elections, repairs and old disks all meet a cluster of both.
 Every step is an event, and judge/service.py tells whether it should have been possible.
 """
-import pathlib
 import subprocess
 
 from lab import BINARY
@@ -14,12 +13,12 @@ NOVELTIES = "received the new message", "applied the new command"  # Only a buil
 
 
 class Rollout:
-    def __init__(self, nemesis, next_release):
+    def __init__(self, nemesis, next_release, is_made_up):
         self.nemesis, self.stage, self.record, self.chance = nemesis, nemesis.stage, nemesis.record, nemesis.chance
         self.next_release = next_release
         self.is_final = False
         self.first_version = self.stage.insist("GET", "/v1/cluster")["version"]["active"]
-        self.novelties = [words for words in NOVELTIES if words.encode() in pathlib.Path(next_release).read_bytes()]
+        self.novelties = NOVELTIES if is_made_up else ()
 
     def old_nodes(self):
         return [node for node in self.stage.members() if self.stage.binary_of(node) != self.next_release]

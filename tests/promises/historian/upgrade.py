@@ -28,8 +28,11 @@ def upgrade(nemesis):
         nemesis.recover()
         stage.note_panics()
     nemesis.read_every_site("to read every table after the upgrade")
+
+
+def finalize(nemesis):
     with nemesis.record.timed("command", promises=[65], what="to finalize an upgrade", state="") as event:
-        event["ok"] = nemesis.within(SERVICE_S, lambda: stage.call("POST", "/v1/cluster/finalize", node=nemesis.gateway())[0] == 200)
+        event["ok"] = nemesis.within(SERVICE_S, lambda: nemesis.stage.call("POST", "/v1/cluster/finalize", node=nemesis.gateway())[0] == 200)
 
 
 def leave_some_behind(nemesis):
