@@ -122,14 +122,16 @@ async fn a_batch_that_is_fetched_trimmed_is_stored_like_one_that_is_trimmed_in_p
         cluster.start(worker, machine).await;
     }
     cluster.heal().await;
-    let csv = |seq| (-300..700).fold("v".to_owned(), |csv, v| format!("{csv}\n{v}{seq}"));
     for seq in 0..39 {
-        cluster.save_csv(0, seq, &csv(seq)).await.unwrap();
+        cluster.save_noise(seq, 1000).await.unwrap();
     }
     seconds(2).await;
     let machine = cluster.kill(4);
-    cluster.save_csv(0, 39, &csv(39)).await.unwrap();
+    cluster.save_noise(39, 1000).await.unwrap();
     erase(&cluster, delete_negatives(&cluster).await).await;
+    seconds(60).await;
+    let erasure = |id| cluster.store(id).erasure(cluster.store(id).shards()[0]);
+    assert!([3, 5].map(erasure).iter().all(|it| it.clean.0 > 0), "{:?}", erasure(3));
     cluster.start(4, machine).await;
     seconds(60).await;
     assert_equal_segments(&cluster);
