@@ -59,9 +59,9 @@ pub fn require_numbers(piece: &Piece) -> Result<()> {
             || !is_json && of_spelling(word) == ColumnType::Text && word.parse::<f64>().is_ok();
         ensure!(
             !is_changed || piece.dialect.is_given_as_null(word),
-            "line {line}: column {name:?} was guessed to hold numbers, and {word:?} would not stay as \
-             it is. To keep it, drop the table and add --type '{name}=TEXT'. If it is a number, add \
-             --type '{name}={column_type}'"
+            "line {line}: column {name:?} holds numbers, which --create may have guessed, and \
+             {word:?} would not stay as it is. If it is a number, leave out --create or add \
+             --type '{name}={column_type}'. If it is a code, make a table with --type '{name}=TEXT'"
         );
         Ok(())
     };

@@ -83,8 +83,11 @@ impl Loader {
     pub(super) async fn follow_half(&self, half: &BatchId, snapshot: Option<u64>) -> Result<Moved> {
         let rewrites = self.list().await?.rewrites_of(half);
         let Some((_, holder)) = rewrites.last() else { return Ok(Moved::Deleted) };
-        let alterations = &self.table.stored.history.alterations;
-        let is_by_alter = |(at, _): &(u64, _)| alterations.iter().any(|it| it.snapshot.0 == *at);
+        let table = &self.table.stored;
+        let is_by_alter = |&(at, _): &(u64, _)| {
+            let mut altered = table.history.alterations.iter().map(|it| it.snapshot);
+            altered.any(|it| it.0 == at && table.was_rewritten_since(it))
+        };
         Ok(match self.rows_left(holder, snapshot).await?.map(|mut parts| parts.pop()) {
             Some(None) => Moved::Deleted,
             Some(Some(row)) if !rewrites.iter().all(is_by_alter) => Moved::Updated(row),

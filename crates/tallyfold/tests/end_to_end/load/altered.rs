@@ -152,6 +152,16 @@ async fn half_a_line_that_was_written_anew_yields_only_to_its_own_key_and_never_
 }
 
 #[tokio::test]
+async fn an_update_of_half_a_line_stays_though_its_transaction_has_added_a_column() {
+    let cluster = Cluster::start(1);
+    load(&cluster, "a", b"n,wh\n1,100\n2,2", &[]).unwrap();
+    crate::postgres::Client::ready(&cluster)
+        .ask("BEGIN; ALTER TABLE t ADD note TEXT; UPDATE t SET wh = 99 WHERE n = 2; COMMIT");
+    says(load(&cluster, "a", b"n,wh\n1,100\n2,200\n", &[]).unwrap_err(), "half a line");
+    assert_eq!(cluster.rows("SELECT wh FROM t ORDER BY n").await, json!([[100], [99]]));
+}
+
+#[tokio::test]
 async fn a_copy_that_is_read_otherwise_is_not_taken_for_a_new_file() {
     let cluster = Cluster::start(1);
     let file = "n,ts\n1,2026-01-05 10:00\n2,2026-01-05 11:00\n";
