@@ -126,6 +126,10 @@ pub fn words(sql: &str) -> Result<Vec<String>> {
 ///
 /// In a statement that `has_failed`, what stands in double quotes may be a value and no name, so it is left out too.
 pub fn without_constants(sql: &str, has_failed: bool) -> String {
+    // These are no quotes in SQL, so a value within them would pass for words.
+    let before_quotes =
+        sql.split_once(['`', '‘', '’', '‚', '“', '”', '„', '«', '»']).filter(|_| has_failed);
+    let sql = before_quotes.map_or(sql, |(before, _)| before);
     let mut tokens = Vec::new();
     let read =
         Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location_into_buf(&mut tokens);
@@ -140,7 +144,7 @@ pub fn without_constants(sql: &str, has_failed: bool) -> String {
         _ => "?".into(),
     }));
     shown.dedup_by(|next, last| next == " " && last == " ");
-    shown.concat() + if read.is_ok() { "" } else { "?" }
+    shown.concat() + if read.is_ok() && before_quotes.is_none() { "" } else { "?" }
 }
 
 /// A text as a constant. It has no type until it meets one.

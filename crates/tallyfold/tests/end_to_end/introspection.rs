@@ -25,6 +25,9 @@ async fn no_constant_of_a_statement_reaches_a_log() {
         let error = refusal(cluster.client(0).ask(&QueryRequest::new(failing)).await);
         assert!(error.message.contains("Lovelace"), "the client is still told: {error:?}");
     }
+    refusal(
+        cluster.client(0).ask(&QueryRequest::new("SELECT n FROM t WHERE name = “Lovelace”")).await,
+    );
     cluster.ask("DELETE FROM t WHERE n = 47114711 AND name = 'Lovelace'").await;
 
     let log = |id| fs::read_to_string(cluster.local.dir().join(id).join("node.log")).unwrap();
