@@ -21,7 +21,7 @@ A name with a slash is a case, and has a file in `bugs/`.
 | A complete answer covers partitions that it did not ask. | One healthy district, and then a partial total, which was refused. | a safe refusal, now documented |
 | `times` in `missing` are too wide. | After an expiry, and in a look back. | open: record/missing-times-are-too-wide |
 | A partial `PartitionedJoin` blames all partitions. | 3.3 million customers, and one partition dead. | open: record/partial-join-blames-healthy-partitions |
-| A retraction takes effect and gets a 404. | See [the leads of expiry](leads-of-expiry.md) and [of writes](leads-of-writes.md). | did not repeat |
+| A retraction takes effect and gets a 404. | See [the leads of expiry](leads-of-expiry.md). | did not repeat |
 | `given_up` says `rows` for a keyed table. | Only read. It counts the rows of the lost batches, superseded or not. | unchanged |
 | Any rise of a watermark breaks an export off. | A cursor over the newest rows. | mended: record/export-ends-at-an-unrelated-expiry |
 | Each rise restarts running queries. | 16 queries of 4 to 12 s under a retention of 5 s. Nine never ended; with the fix and fewer rows, three did not, all over expiring rows. | open for those: record/long-query-over-expiring-rows-never-ends |

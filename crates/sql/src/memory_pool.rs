@@ -1,65 +1,62 @@
 //! The memory that the steps of a plan share.
 //!
-//! A sort spills only once the pool is full, and then needs more memory to merge its runs, which cannot spill.
-//! So a merge may overdraw the pool. The sandbox's allocator still charges that to the node.
+//! A sort spills only once its pool is full, and then needs more memory to merge its runs, which cannot spill.
+//! So merges have a pool of their own. The sandbox's allocator charges both to the node.
 
 use std::fmt;
 
 use datafusion::{
     error::Result,
-    execution::memory_pool::{GreedyMemoryPool, MemoryLimit, MemoryPool, MemoryReservation},
+    execution::memory_pool::{GreedyMemoryPool, MemoryPool, MemoryReservation},
 };
 
 /// How DataFusion's names for the merges of sorts begin.
 const MERGE: &str = "ExternalSorterMerge";
 
 #[derive(Debug)]
-pub(crate) struct PoolWithOverdraft {
-    pool: GreedyMemoryPool,
-    /// The most that may be reserved, with the overdraft.
-    most_bytes: usize,
+pub(crate) struct SplitPool {
+    merges: GreedyMemoryPool,
+    others: GreedyMemoryPool,
 }
 
-impl PoolWithOverdraft {
+impl SplitPool {
+    /// A merge takes over the rows of its sort, which may fill `memory_bytes`, and needs as much again for their keys.
     pub(crate) fn new(memory_bytes: usize) -> Self {
-        let most_bytes = memory_bytes.saturating_mul(2);
-        Self { pool: GreedyMemoryPool::new(memory_bytes), most_bytes }
+        Self {
+            merges: GreedyMemoryPool::new(memory_bytes.saturating_mul(2)),
+            others: GreedyMemoryPool::new(memory_bytes),
+        }
+    }
+
+    fn pool_of(&self, reservation: &MemoryReservation) -> &GreedyMemoryPool {
+        if reservation.consumer().name().starts_with(MERGE) { &self.merges } else { &self.others }
     }
 }
 
-impl fmt::Display for PoolWithOverdraft {
+impl fmt::Display for SplitPool {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        self.pool.fmt(out)
+        write!(out, "{}, and for merges {}", self.others, self.merges)
     }
 }
 
-impl MemoryPool for PoolWithOverdraft {
-    fn name(&self) -> &str {
-        self.pool.name()
+impl MemoryPool for SplitPool {
+    fn name(&self) -> &'static str {
+        "split"
     }
 
     fn grow(&self, reservation: &MemoryReservation, bytes: usize) {
-        self.pool.grow(reservation, bytes);
+        self.pool_of(reservation).grow(reservation, bytes);
     }
 
     fn shrink(&self, reservation: &MemoryReservation, bytes: usize) {
-        self.pool.shrink(reservation, bytes);
+        self.pool_of(reservation).shrink(reservation, bytes);
     }
 
     fn try_grow(&self, reservation: &MemoryReservation, bytes: usize) -> Result<()> {
-        let is_merge = reservation.consumer().name().starts_with(MERGE);
-        if is_merge && self.reserved().saturating_add(bytes) <= self.most_bytes {
-            self.grow(reservation, bytes);
-            return Ok(());
-        }
-        self.pool.try_grow(reservation, bytes)
+        self.pool_of(reservation).try_grow(reservation, bytes)
     }
 
     fn reserved(&self) -> usize {
-        self.pool.reserved()
-    }
-
-    fn memory_limit(&self) -> MemoryLimit {
-        self.pool.memory_limit()
+        self.merges.reserved() + self.others.reserved()
     }
 }

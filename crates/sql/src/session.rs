@@ -30,7 +30,7 @@ use parking_lot::Mutex;
 
 use crate::{
     error::{bad_sql, unsupported},
-    memory_pool::PoolWithOverdraft,
+    memory_pool::SplitPool,
     spills, steps,
 };
 
@@ -45,7 +45,7 @@ pub(crate) struct Session {
 pub(crate) fn start(memory_bytes: usize, spill_dir: Option<PathBuf>) -> Result<Session> {
     let spills = spill_dir.map_or(Ok(DiskManagerMode::Disabled), spills::within)?;
     let runtime = RuntimeEnvBuilder::new()
-        .with_memory_pool(Arc::new(PoolWithOverdraft::new(memory_bytes)))
+        .with_memory_pool(Arc::new(SplitPool::new(memory_bytes)))
         .with_disk_manager_builder(DiskManagerBuilder::default().with_mode(spills))
         // Each file that is being merged takes memory that the pool does not see.
         .with_max_spill_merge_fan_in(16);

@@ -6,7 +6,7 @@
 
 **Cause.** DataFusion keeps a sort's first rows in a heap, which cannot spill. A full sort spills only once the pool is full, and then needs more to merge.
 
-**Fix.** A sort for over 65,536 rows sorts all, and a merge may overdraw the pool by its size. An overdraft of a half was too little for rows of one `INT`. The sandbox's allocator still bounds the node.
+**Fix.** A sort for over 65,536 rows sorts all, and merges have [a second pool](../sql/overdrawn-pool-refuses-other-steps.md) of twice the size, since they take over a sort's rows. One and a half times was too little for rows of one `INT`. The sandbox's allocator still bounds the node.
 
 **Test.** `spills::a_sort_for_many_of_its_first_rows_spills` and `two_sorts_both_find_the_memory_to_merge` in `sql`.
 

@@ -68,3 +68,10 @@ async fn two_sorts_both_find_the_memory_to_merge() {
     let sorts = format!("SELECT {numbers} FROM generate_series(1, {ROWS}) n");
     assert_eq!(rows_in_little_memory("twice", &sorts).await, Ok(ROWS));
 }
+
+#[tokio::test]
+async fn a_merge_leaves_memory_for_the_step_above_it() {
+    let rows = format!("SELECT -n AS n, md5(n::text) AS s FROM generate_series(1, {ROWS}) n");
+    let total = format!("SELECT max(n), max(s) FROM ({rows} ORDER BY 1, 2 LIMIT 70000) first");
+    assert_eq!(rows_in_little_memory("above", &total).await, Ok(1));
+}
