@@ -244,7 +244,16 @@ impl Replica {
         if self.head_paths_of(view).all(is_sound) && view.index.check().is_ok() {
             return Ok(());
         }
-        tracing::warn!("the ledger's checkpoint is damaged, and is written again");
+        // The last checkpoint may be from before version 11, and so never have had a copy.
+        let [head, _] = self.head_paths();
+        if !is_sound(head)
+            || self
+                .host
+                .list(&self.folder)
+                .is_ok_and(|names| names.iter().any(|it| it == HEAD_COPY))
+        {
+            tracing::warn!("the ledger's checkpoint is damaged, and is written again");
+        }
         self.checkpoint(view)?;
         view.index.check()
     }

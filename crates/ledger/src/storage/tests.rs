@@ -175,3 +175,15 @@ fn either_copy_of_a_checkpoint_is_enough() {
         replica().scrub(&view).unwrap();
     }
 }
+
+#[test]
+fn a_copy_that_was_never_made_is_written_without_a_warning() {
+    let host = Host::new(MemoryMachine::new(0));
+    let replica = Replica::new(host.clone(), Storage::Plain, "l".into());
+    let mut view = replica.empty_view().unwrap();
+    replica.checkpoint(&view).unwrap();
+    view.head.state.membership.version.active = Some(tallyfold_model::Version::V11);
+    let log = tracing_subscriber::fmt().with_writer(|| -> std::io::Sink { panic!("it warns") });
+    tracing::subscriber::with_default(log.finish(), || replica.scrub(&view)).unwrap();
+    host.read("l/spare-head").unwrap();
+}
