@@ -37,8 +37,8 @@ takes longer. It all needs version 11.
 
 ## What is left
 
-- Rows beyond 4,096 batches of a transaction, or beyond 8 searches of a statement (2 million rows or 64 MiB at most),
-  stay *untraced* and share batches, since with 32 searches an `UPDATE` of 1.9 million rows took 8 to 10 s on a
+- Rows beyond 4,096 batches of a transaction, or beyond 2 million rows or 64 MiB of a statement,
+  stay *untraced* and share batches, since with all traced an `UPDATE` of 1.9 million rows took 8 to 10 s on a
   debug build, against 3.6 s with none, and one of 5.8 million came near its timeout. A batch whose times such a statement has met
   is refused with a 409 if it has lost rows.
 - Updates from before version 11 have left no note, so their rows stay. After an `ALTER` from then, the 409 stays.

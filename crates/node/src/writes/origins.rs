@@ -29,7 +29,9 @@ const MOST_HOLDERS: usize = 4096;
 /// One search is for so many rows, which bounds the size of its message.
 const ROWS_A_SEARCH: usize = 1 << 18;
 /// Searches make a large update take about twice as long, so more than this could cost it its timeout.
-const MOST_SEARCHES: usize = 8;
+const MOST_ROWS: usize = 1 << 21;
+/// The same for wide rows, in chunks of 8 MiB.
+const MOST_CHUNKS: usize = 8;
 /// The lists of values by which it skips rows take no more than this.
 const LISTS_BYTES: usize = 4 << 20;
 /// Chunks come in the order of their values, so the first columns tell them apart best.
@@ -72,10 +74,16 @@ pub(super) struct Trace {
     holders: BTreeSet<(Snapshot, Attempt)>,
     /// How many batches the transaction had made for the table before the statement's first search.
     earlier_batches: Option<usize>,
-    searches: usize,
+    rows: usize,
+    chunks: usize,
+    has_too_many_holders: bool,
 }
 
 impl Trace {
+    fn may_go_on(&self) -> bool {
+        self.rows < MOST_ROWS && self.chunks < MOST_CHUNKS && !self.has_too_many_holders
+    }
+
     fn take_copy(&mut self, hash: u128) -> Option<Arc<Lineage>> {
         let copies = self.copies.get_mut(&hash)?;
         let taken = copies.pop();
@@ -122,7 +130,7 @@ impl Writer<'_> {
             let is_new = |row: &usize| !self.trace.copies.contains_key(&hashes[*row]);
             let sought = Vec::from_iter(rows.iter().copied().filter(is_new));
             if !sought.is_empty()
-                && self.trace.searches < MOST_SEARCHES
+                && self.trace.may_go_on()
                 && self.front.net.versions().has(Version::V11)
             {
                 let distinct = BTreeSet::from_iter(sought.iter().map(|&row| hashes[row]));
@@ -132,6 +140,7 @@ impl Writer<'_> {
             }
             rows.iter().for_each(|&row| lineages[row] = self.trace.take_copy(hashes[row]));
         }
+        self.trace.chunks += usize::from(!are_all_copies);
         Ok(lineages)
     }
 
@@ -162,7 +171,7 @@ impl Writer<'_> {
         let pending = self.writes.rows.get(&table.id);
         let batches = pending.map_or(0, |it| it.staged.len() + it.buffers.len());
         let most = MOST_HOLDERS.saturating_sub(*self.trace.earlier_batches.get_or_insert(batches));
-        self.trace.searches += 1;
+        self.trace.rows += rows.num_rows();
         let mut holders = loop {
             match self.holders((&predicate, &hashes), most, enough).await {
                 Err(error) if error.code == Code::TooLarge => break None,
@@ -177,7 +186,7 @@ impl Writer<'_> {
         // An origin gets a batch each time that the buffers are full.
         holders.take_if(|_| most < trace.holders.len() || 4 * MOST_HOLDERS < batches);
         let Some(holders) = holders else {
-            trace.searches = MOST_SEARCHES;
+            trace.has_too_many_holders = true;
             return Ok(());
         };
         for (batch, numbers) in holders {
