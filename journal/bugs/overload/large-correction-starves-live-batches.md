@@ -6,7 +6,7 @@
 
 **Cause.** All batches shared one rate, of which a large one booked 80 s. And the backlog was bounded only by two seconds of intake, which is some thirty times faster than the resolver.
 
-**Fix.** Three sizes of batch have an account each, and each account limits its unresolved rows. Those are the rows that it has admitted within the resolver's lag.
+**Fix.** Four sizes of batch have an account each, and each account limits its unresolved rows. Those are the rows that it has admitted within the resolver's lag.
 
 **Test.** The case, `a_lagging_resolver_has_a_flood_refused_and_lets_a_statement_wait` and `a_flood_is_stopped_by_its_rows_before_the_lag_shows_it`.
 

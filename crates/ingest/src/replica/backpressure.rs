@@ -23,7 +23,8 @@ const TOLERATED_LAG: Duration = Duration::from_secs(2);
 /// are resolved, so the lag alone would show a flood too late.
 const MOST_UNRESOLVED_ROWS: u64 = 2_000_000;
 /// For each account: the most rows of one of its batches, and its unresolved rows beyond the tolerated lag.
-const ACCOUNTS: [(u32, u64); 3] = [(256, 50_000), (8192, 250_000), (u32::MAX, 0)];
+const ACCOUNTS: [(u32, u64); 4] =
+    [(256, 50_000), (8192, 250_000), (65_536, 250_000), (u32::MAX, 0)];
 const TIME_PER_ROW: Duration = Duration::from_micros(200);
 /// About how long a copy waits for its commit, before which the lag does not show it.
 const COMMIT_DELAY: Duration = Duration::from_millis(250);

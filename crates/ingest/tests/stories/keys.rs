@@ -388,7 +388,14 @@ async fn a_lagging_resolver_has_a_flood_refused_and_lets_a_statement_wait() {
     seconds(5).await;
     story.save(0, id("a", 2), &readings(0..10, 0)).await.unwrap();
 
+    // A larger batch takes none of the room of these, which they then use up.
+    story.save(0, id("a", 3), &readings(0..70_000, 0)).await.unwrap();
     let rows = readings(0..20_000, 0);
+    for seq in 0..13 {
+        let began = tokio::time::Instant::now();
+        story.save(0, id("c", seq), &rows).await.unwrap();
+        assert!(began.elapsed() < Duration::from_secs(2));
+    }
     let flood = join_all((0..8).map(|seq| story.save(0, id("b", seq), &rows))).await;
     let refusals = Vec::from_iter(flood.into_iter().filter_map(|it| Some(it.err()?.code)));
     assert!((5..8).contains(&refusals.len()), "{refusals:?}");
