@@ -1427,3 +1427,15 @@ Seed 540001 went from `02dc40cf` to `b3dd9329` with `--upgrade-to`. A first run,
 | P65 | The new version was not seen in use | The check looks for two lines that only a build of `_next_release.py` logs. |
 
 Two runs of all Rust tests at once in one network failed for want of ports. `free_ports` has 550 blocks, and a process keeps each until it ends, so `end_to_end` alone will outgrow them.
+
+## Histories after the first fixes
+
+All ran beside builds and other clusters.
+
+| build | seed | faults | outcome |
+| --- | --- | --- | --- |
+| `80438098` | 810005 | 39 | **P6**, by that guard, which is gone. **P20**: two looks back at a table that was still empty got a 410, which is not explained. **P32**: at a load of about 150, erasures went on steadily but had not ended after 18 s. |
+| before `a784ca54` | 630107, six nodes | 11 | **P53**: a backup was refused after a give-up, and another [stood still](bugs/backups/slow-backup-stalls-on-outlined-batches.md). **P33**, by that one's hold. Both are mended. |
+| `ffade0d4` | 820001, `--secure` | 41 | Nothing broke, over 10,564 writes and 24,224 answers, under [the stricter rules](checking-migrations.md). |
+
+`--upgrade-to` now takes `--real-release`, and a stopped cluster frees its ports.
