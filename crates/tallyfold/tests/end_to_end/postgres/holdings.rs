@@ -68,7 +68,9 @@ fn an_erasure_ends_only_the_cursors_that_may_have_its_rows() {
         assert_eq!(open.ask(&format!("DECLARE c CURSOR FOR {query}")), "N C ZT");
     }
     erase(&mut client, "id = 1");
-    assert_eq!(early.ask("FETCH ALL FROM c"), "T 58000 ZE");
+    let error = early.say(b'Q', "FETCH ALL FROM c\0").next_tag();
+    assert!(error.contains("\0C58000") && error.contains("erased"), "{error}");
+    assert_eq!(early.hear(), "ZE");
     assert_eq!(late.ask("FETCH ALL FROM c"), "T 2 9 C ZT");
 }
 
