@@ -6,6 +6,7 @@ Each file tells one decision, with its numbers and the wrong guesses.
 [tests/promises/cases/](../tests/promises/cases), if it has one. A file whose first words call it **open**, in whole or in part, is among the README's [known issues](../README.md#known-issues).
 [bugs-found.md](bugs-found.md) has the earlier ones.
 
+- [accepting-a-loss.md](accepting-a-loss.md): What `accept-loss` may assume
 - [adaptive-folding.md](adaptive-folding.md): States or rows
 - [backup.md](backup.md): Backup and restore
 - [baseline.md](baseline.md): The baseline
@@ -16,6 +17,7 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [build-times.md](build-times.md): Where the build and CI spent their time
 - [busy-replicas.md](busy-replicas.md): A scan goes where there is room
 - [caches.md](caches.md): What can change each cache
+- [checking-migrations.md](checking-migrations.md): A history check for migrations, and its excuses
 - [checking.md](checking.md): Reading what clients send
 - [claims.md](claims.md): All versions of a key meet in one partition
 - [compaction.md](compaction.md): Compaction in tiers, and a store whose memory does not grow
@@ -32,9 +34,11 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [deleting-files.md](deleting-files.md): Every place that deletes
 - [dialect.md](dialect.md): PostgreSQL's value, or an error
 - [differential-fuzzer.md](differential-fuzzer.md): A fuzzer for caches
+- [equal-segments.md](equal-segments.md): Equal segments on all replicas
 - [erasure.md](erasure.md): Erasing removed rows
 - [everyday-statements.md](everyday-statements.md): What a new user writes next
 - [exact-states.md](exact-states.md): Exact states: sums that no tree can change
+- [exceptions-settled.md](exceptions-settled.md): The exceptions of 02dc40cf
 - [exceptions.md](exceptions.md): What became of the exceptions to the promises
 - [expired-times.md](expired-times.md): Which times an expiry has taken
 - [fault-tests.md](fault-tests.md): Testing the promises
@@ -68,6 +72,12 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [key-pages.md](key-pages.md): Which partition has a key, in four bytes
 - [last-copies.md](last-copies.md): Judging a loss
 - [leader-loss.md](leader-loss.md): Losing the leader
+- [leads-of-connectors.md](leads-of-connectors.md): Leads of the connectors
+- [leads-of-expiry.md](leads-of-expiry.md): The leads about expiry and erasure
+- [leads-of-operations.md](leads-of-operations.md): Leads of backups, membership and the operator's commands
+- [leads-of-queries.md](leads-of-queries.md): Leads of queries, caches, SQL and `verify`
+- [leads-of-replicas.md](leads-of-replicas.md): The leads about storage, replicas and overload
+- [leads-of-writes.md](leads-of-writes.md): The leads about writes, transactions and tokens
 - [ledger.md](ledger.md): The ledger
 - [levels.md](levels.md): Questions about every meter: levels and stretches
 - [libraries.md](libraries.md): What we borrow, and what we wrote
@@ -117,6 +127,15 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [runs-of-0.2.md](runs-of-0.2.md): The timings of 0.2
 - [scheduler.md](scheduler.md): One scheduler
 - [sealing.md](sealing.md): Sealing: a ledger that forgets old batches
+- [second-check-of-changed-tests.md](second-check-of-changed-tests.md): A second check of changed tests, and of late fixes
+- [second-check-of-clients.md](second-check-of-clients.md): A second independent check of clients
+- [second-check-of-erasure-fixes.md](second-check-of-erasure-fixes.md): A second check of the fixes to erasure
+- [second-check-of-operations.md](second-check-of-operations.md): A second check of operations
+- [second-check-of-query-fixes.md](second-check-of-query-fixes.md): A second check of the fixes to queries
+- [second-check-of-recovery-fixes.md](second-check-of-recovery-fixes.md): A second check of the fixes to recovery and backups
+- [second-check-of-replica-fixes.md](second-check-of-replica-fixes.md): A second check of the replicas' fixes
+- [second-check-of-the-core.md](second-check-of-the-core.md): A second check of the core
+- [second-check-of-write-fixes.md](second-check-of-write-fixes.md): A second check of the fixes to writes
 - [security.md](security.md): Doors and keys
 - [segments.md](segments.md): Dense segments, and the scan over them
 - [series-dictionary.md](series-dictionary.md): One dictionary of series

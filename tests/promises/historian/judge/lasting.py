@@ -119,11 +119,16 @@ class Table:
         """Whether rows that a look back needs may be gone. A view still has those that expired, but cannot tell them from later ones."""
         snapshot, times = answer["as_of"], [condition for condition in answer["where"] if condition[0] == "ts"]
         removals = [event for kind in ("retraction", "deletion", *["update"] * (self.name != "by_key"), *["erasure"] * (answer["source"] == "fine")) for event in self.events[kind]
-                    if event["start"] < answer["end"] and (event.get("snapshot", 0) > snapshot or has_unknown_outcome(event))]
+                    if event["start"] < answer["end"] and self.latest_snapshot_of(event) > snapshot]
         expired = [version for lot in self.lots.values() if lot.due_s() <= answer["end"] and lot.ends[-1] >= lot.last_change(snapshot) for version in lot.versions]
         if answer["source"] != "table":
             return bool(removals) or reaches([version.row for version in expired], times) and any(version.born > snapshot for version in expired)
         return reaches([version.row for version in expired], times) or any(self.may_reach(removal, times, answer) for removal in removals)
+
+    def latest_snapshot_of(self, removal):
+        if not has_unknown_outcome(removal):
+            return removal.get("snapshot", 0)
+        return self.retracted[self.rows[removal["seq"]][0][AT["i"]]] if "seq" in removal else NEVER
 
     def may_reach(self, removal, times, answer):
         """Under faults, nobody may be there to tell which rows a DELETE took."""
