@@ -25,4 +25,6 @@ The bugs of retentions and of an old snapshot's default did not show in that run
 | A retraction excused refusals in every district. | Only in those of its batch. |
 | `by_row` and `by_key` never had to be `done`. | They must be, once their retention is set to `forever`. |
 
+The first rule is weak in a long run under faults. In seed 820001 some removal would have excused all but 6 of 357 looks back at the tables with lasting views, and all but 42 of 229 without faults.
+
 To demand `done` with no such step failed after 100 s without load, and no fix of the erasure can change that. The ledger knows only a batch's first and last time. So after a row from the future it trims that batch at each step for a day, here every 5 s, and an erasure takes about as long. `done` could leave trims out, but it would then no longer tell that they are erased. The earlier demand, that removals are erased in time beside the trims, stays too.

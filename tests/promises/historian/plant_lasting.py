@@ -4,6 +4,7 @@ from .judge.lasting import Table
 from .judge.retracing import looks_back, may_bar, removals_of
 from .judge.world import NEVER
 from .keyed import METERS_OF_A_COHORT
+from .lasting import LASTING_TABLES
 from .plant_keys import first
 from .rows import SECOND
 
@@ -105,8 +106,8 @@ def any_erasure_bars_a_keyed_look_back(world):
 
 
 def any_expiry_bars_a_look_back(world):
-    table = Table(world, "by_row")
-    return refused(first(answer for answer in table.succeeded("answer") if answer["source"] == "table" and "as_of" in answer and not table.may_bar(answer)))
+    tables = [Table(world, name) for name in LASTING_TABLES]
+    return refused(first(answer for table in tables for answer in table.succeeded("answer") if answer["source"] == "table" and "as_of" in answer and not table.may_bar(answer)))
 
 
 def any_expired_batch_bars_a_look_back(world):

@@ -39,8 +39,9 @@ def removals_of(world, table):
     return removals
 
 
-def doubts_of(world, table):
-    return [Removal(0, NEVER, event["where"] or []) for event in world.events["deletion"] if event["table"] == table and event.get("code") in ("no_reply", "in_doubt")]
+def doubts_of(world, table, before=NEVER):
+    return [Removal(0, NEVER, event["where"] or []) for event in world.events["deletion"]
+            if event["table"] == table and event["start"] < before and event.get("code") in ("no_reply", "in_doubt")]
 
 
 def looks_back(world, table):
@@ -56,12 +57,13 @@ def expiries(world, verdict):
     censuses = sorted((answer["snapshot"], {row[0] for row in answer["rows"]}) for answer in world.succeeded("answer") if answer["complete"] and is_whole_census(answer["query"], "fleeting"))
     ends = [(life.batch, next((snapshot for snapshot, tags in censuses if snapshot >= life.born and life.batch["tag"] not in tags), NEVER)) for life in world.lives_of_table["fleeting"]]
     ends += [(world.batches[tag], NEVER) for tag in world.loose]
-    removals = removals_of(world, "fleeting") + doubts_of(world, "fleeting")
+    removals = removals_of(world, "fleeting")
     for event in looks_back(world, "fleeting"):
         if event.get("status") == 410:
             gone = [batch for batch, end in ends if end > event["as_of"] and world.may_have_expired(batch["tag"], event["end"])]
             expiry = [Removal(0, NEVER, hull_of([batch["newest"] - span for batch in gone for span in (0, batch["span"])]))] if gone else []
-            verdict.check([20, 33], may_bar(removals + expiry, event["as_of"], event["query"]["where"]), event, "a look back was refused though no expiry or removal reaches its times")
+            made = [removal for removal in removals if removal.died <= world.seen.before(event["end"] + SURELY_ERASED_S)] + doubts_of(world, "fleeting", event["end"])
+            verdict.check([20, 33], may_bar(made + expiry, event["as_of"], event["query"]["where"]), event, "a look back was refused though no expiry or removal reaches its times")
 
 
 def refusals(world, verdict):
