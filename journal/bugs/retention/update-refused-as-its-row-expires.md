@@ -9,3 +9,5 @@
 **Test.** The case, and `expiry::an_update_of_expired_rows_is_a_serialization_failure` in the node's `queries`.
 
 **Cost.** Only times are compared, so in a table that expires by batch another batch's expiry may have an update read again.
+
+**Open.** An `UPDATE` in a transaction whose rows expire while it reads them gets 58000, and not 40001. The case failed so in 1 of 9 runs. Twelve sessions met it 2 times in 3,000 transactions on `80438098`, and in none of as many on `9384d51c`. The likely cause is `broken_off`, which hides the expiry from the write.
