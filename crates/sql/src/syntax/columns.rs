@@ -12,8 +12,7 @@ use datafusion::{
 
 use super::{
     ambiguity::ambiguous,
-    dialect::number,
-    name_of, parts_of,
+    name_of, number, parts_of,
     scope::{Column, Scope},
 };
 use crate::walk::WalkMut;

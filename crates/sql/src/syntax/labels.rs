@@ -16,7 +16,7 @@ use datafusion::sql::sqlparser::ast::{
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{
-    dialect::{call, is_text, number},
+    expressions::{call, is_text, number},
     parts_of,
 };
 use crate::walk::{WalkMut, walk_expressions_mut};

@@ -4,9 +4,12 @@ mod aliases;
 mod ambiguity;
 mod brackets;
 mod calls;
+mod casts;
 mod clauses;
 mod columns;
 mod dialect;
+mod expressions;
+mod functions;
 mod grouping_sets;
 mod hiding;
 mod intervals;
@@ -15,9 +18,11 @@ mod keys;
 mod labels;
 mod limits;
 mod lookalikes;
+mod numerals;
 mod outer_using;
 mod precedence;
 mod print;
+mod quantifiers;
 mod recursion;
 mod rows;
 mod schemas;
@@ -31,6 +36,7 @@ use std::{collections::BTreeMap, ops::ControlFlow};
 
 pub(crate) use calls::OF_MANY_ROWS;
 pub(crate) use calls::plain_arguments;
+pub(crate) use casts::is_any_numeric;
 pub(crate) use clauses::analyzes;
 pub(crate) use columns::{name_columns, shown_name};
 use datafusion::{
@@ -43,7 +49,8 @@ use datafusion::{
         tokenizer::{Location, Token, TokenWithSpan, Tokenizer},
     },
 };
-pub(crate) use dialect::{call, is_any_numeric, number, spell_out};
+pub(crate) use dialect::spell_out;
+pub(crate) use expressions::{call, number};
 pub(crate) use intervals::check_units;
 pub(crate) use labels::LABEL;
 pub(crate) use limits::{check_text, check_tree};

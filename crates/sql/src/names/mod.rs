@@ -1,142 +1,50 @@
 //! What the names in a query stand for: tables, views and functions.
-//!
-//! Only the functions listed here exist. None reads a file, a clock or a random number, so an
-//! answer depends on nothing but its query, its time of asking and its snapshot.
+
+mod functions;
+mod sources;
 
 use std::{
-    borrow::Cow,
     cell::{Cell, RefCell},
     collections::{BTreeMap, BTreeSet},
-    sync::{Arc, LazyLock},
+    sync::Arc,
 };
 
-use arrow::{
-    array::RecordBatch,
-    datatypes::{DataType, Field, FieldRef, Schema, SchemaRef},
-};
+use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::{
     common::{DFSchema, TableReference, config::ConfigOptions},
-    datasource::{MemTable, provider_as_source},
     error::Result,
-    execution::SessionStateDefaults,
-    functions_aggregate::{array_agg, grouping, string_agg},
     logical_expr::{
-        AggregateUDF, Expr, GetFieldAccess, HigherOrderUDF, LogicalPlan, ScalarUDF, SubqueryAlias,
-        TableScan, TableSource, WindowUDF,
-        planner::{
-            ContextProvider, ExprPlanner, PlannerResult, RawBinaryExpr, RawFieldAccessExpr,
-            RelationPlanner, TypePlanner,
-        },
+        AggregateUDF, Expr, HigherOrderUDF, LogicalPlan, ScalarUDF, SubqueryAlias, WindowUDF,
+        planner::{ContextProvider, ExprPlanner, RelationPlanner, TypePlanner},
     },
     sql::{
         planner::{ParserOptions, SqlToRel, object_name_to_table_reference},
         sqlparser::ast,
     },
 };
-use tallyfold_model::{Catalog, Code, Error, PUBLIC, Table, time::SessionZone};
+use tallyfold_model::{Catalog, Code, Error, PUBLIC, time::SessionZone};
 
+pub use self::sources::table_of;
+pub(crate) use self::{
+    functions::FUNCTIONS,
+    sources::{in_memory, rows_of, scanned_size, with_size},
+};
+use self::{
+    functions::Postgres,
+    sources::{Expanded, Source},
+};
 use crate::{
-    Clock, Given, InputSize, aggregate,
+    Clock, Given,
     error::{bad_sql, carry, suggestion, unsupported},
-    insert::with_uncommitted,
     layout, present_text,
     recursion::WorkTable,
     relations::OpaqueRelations,
     scalar,
-    seal::in_batches,
     series::series,
     state_tables, syntax,
     system::{self, System},
-    types,
     typing::{Typer, VIEW_MARKS},
 };
-
-/// DataFusion's functions whose meaning is PostgreSQL's, or harmless beside it.
-const BORROWED: &str = "array_element array_slice ascii atan atan2 bit_length btrim cbrt \
-    character_length concat concat_ws contains cosh ends_with gcd get_field greatest \
-    isnan lcm least left lpad ltrim make_array md5 nullif overlay pi radians repeat \
-    replace reverse right rpad rtrim sha224 sha256 sha384 sha512 sinh split_part starts_with \
-    string_to_array strpos struct substr tanh translate";
-
-const SYNONYMS: [(&str, &str); 8] = [
-    ("ceiling", "ceil"),
-    ("pow", "power"),
-    ("mod", "%"),
-    ("current_timestamp", "now"),
-    ("statement_timestamp", "now"),
-    ("transaction_timestamp", "now"),
-    ("ifnull", "coalesce"),
-    ("row", "struct"),
-];
-
-/// Every function, by each of its names.
-pub(crate) struct Functions {
-    pub(crate) scalars: BTreeMap<String, Arc<ScalarUDF>>,
-    pub(crate) aggregates: BTreeMap<String, Arc<AggregateUDF>>,
-    pub(crate) windows: BTreeMap<String, Arc<WindowUDF>>,
-    planners: Vec<Arc<dyn ExprPlanner>>,
-    options: ConfigOptions,
-}
-
-pub(crate) static FUNCTIONS: LazyLock<Functions> = LazyLock::new(|| {
-    let mut scalars = BTreeMap::new();
-    let mut borrowed = SessionStateDefaults::default_scalar_functions();
-    borrowed.retain(|function| BORROWED.split(' ').any(|name| name == function.name()));
-    for function in borrowed.iter().chain(scalar::builtins()).chain([&scalar::untyped("coalesce")])
-    {
-        for name in function.aliases().iter().map(String::as_str).chain([function.name()]) {
-            scalars.insert(name.to_owned(), function.clone());
-        }
-    }
-    for (synonym, name) in SYNONYMS {
-        scalars.insert(synonym.to_owned(), scalars[name].clone());
-    }
-    let theirs =
-        [array_agg::array_agg_udaf(), string_agg::string_agg_udaf(), grouping::grouping_udaf()];
-    let aggregates = aggregate::functions()
-        .chain(theirs)
-        .chain([state_tables::merged()])
-        .map(|f| (f.name().to_owned(), f));
-    let windows = SessionStateDefaults::default_window_functions().into_iter();
-    let mut planners: Vec<Arc<dyn ExprPlanner>> = vec![Arc::new(Postgres)];
-    planners.extend(SessionStateDefaults::default_expr_planners());
-    let mut options = ConfigOptions::new();
-    options.sql_parser.enable_subquery_sort_elimination = false;
-    Functions {
-        scalars,
-        aggregates: aggregates.collect(),
-        windows: windows.map(|function| (function.name().to_owned(), function)).collect(),
-        planners,
-        options,
-    }
-});
-
-impl Functions {
-    pub(crate) fn names(&self) -> impl Iterator<Item = &str> {
-        let names = self.scalars.keys().chain(self.aggregates.keys()).chain(self.windows.keys());
-        names.map(String::as_str)
-    }
-}
-
-/// The table that a scan in a planned query reads.
-pub fn table_of(scan: &TableScan) -> Option<&Arc<Table>> {
-    Some(&scan.source.downcast_ref::<Stored>()?.table)
-}
-
-/// The same scan of a table, with the size of what it reads.
-pub(crate) fn with_size(mut scan: TableScan, size: InputSize) -> TableScan {
-    if let Some(stored) = scan.source.downcast_ref::<Stored>() {
-        scan.source = Arc::new(Stored { size, ..stored.clone() });
-    }
-    scan
-}
-
-/// The size that [`with_size`] has given a scan.
-pub(crate) fn scanned_size(scan: &TableScan) -> InputSize {
-    scan.source.downcast_ref::<Stored>().map(|stored| stored.size).unwrap_or_default()
-}
-
-type Source = Arc<dyn TableSource>;
 
 /// What a query's names may stand for.
 pub(crate) struct Names<'a> {
@@ -282,31 +190,6 @@ impl<'a> Names<'a> {
     }
 }
 
-/// What a scan of a table reads.
-fn stored(table: &Arc<Table>) -> Source {
-    // Every column may hold NULL, so that a plan never rests on there being none.
-    let nullable = |c: &tallyfold_model::Column| Field::new(&c.name, c.column_type.arrow(), true);
-    let schema = Schema::new(table.spec.columns.iter().map(nullable).collect::<Vec<_>>());
-    Arc::new(Stored { table: table.clone(), schema: Arc::new(schema), size: InputSize::default() })
-}
-
-/// Rows that the gateway has at hand.
-pub(crate) fn in_memory(rows: RecordBatch) -> Result<Source> {
-    let schema = rows.schema();
-    let batches = in_batches(rows).collect::<Result<_>>()?;
-    Ok(provider_as_source(Arc::new(MemTable::try_new(schema, vec![batches])?)))
-}
-
-/// A table's rows as they are stored, with what the transaction has added or truncated.
-pub(crate) fn rows_of(table: &Arc<Table>, catalog: &Catalog) -> Result<Source> {
-    Ok(match catalog.uncommitted.get(&table.id) {
-        Some(uncommitted) => {
-            Arc::new(Expanded(with_uncommitted(table.id, stored(table), uncommitted)?))
-        }
-        None => stored(table),
-    })
-}
-
 impl ContextProvider for Names<'_> {
     fn get_table_source(&self, name: TableReference) -> Result<Source> {
         if let Some(system) = self.system
@@ -425,77 +308,5 @@ impl ContextProvider for Names<'_> {
 
     fn udwf_names(&self) -> Vec<String> {
         FUNCTIONS.windows.keys().cloned().collect()
-    }
-}
-
-#[derive(Clone)]
-struct Stored {
-    table: Arc<Table>,
-    schema: SchemaRef,
-    /// What this scan reads, in a query that has joins.
-    size: InputSize,
-}
-
-impl TableSource for Stored {
-    fn schema(&self) -> SchemaRef {
-        self.schema.clone()
-    }
-}
-
-/// A view or a series, which DataFusion replaces by its plan.
-struct Expanded(LogicalPlan);
-
-impl TableSource for Expanded {
-    fn schema(&self) -> SchemaRef {
-        self.0.schema().inner().clone()
-    }
-
-    fn get_logical_plan(&self) -> Option<Cow<'_, LogicalPlan>> {
-        Some(Cow::Borrowed(&self.0))
-    }
-}
-
-/// Plans operators and type names as ours.
-#[derive(Debug)]
-struct Postgres;
-
-impl ExprPlanner for Postgres {
-    fn plan_binary_op(
-        &self,
-        raw: RawBinaryExpr,
-        _: &DFSchema,
-    ) -> Result<PlannerResult<RawBinaryExpr>> {
-        use ast::BinaryOperator::{Divide, Minus, Modulo, Multiply, Plus, StringConcat};
-        Ok(match raw.op {
-            Plus | Minus | Multiply | Divide | Modulo | StringConcat => {
-                PlannerResult::Planned(scalar::call(&raw.op.to_string(), vec![raw.left, raw.right]))
-            }
-            _ => PlannerResult::Original(raw),
-        })
-    }
-
-    /// DataFusion would make another aggregate of a subscript of `array_agg`, with another meaning.
-    fn plan_field_access(
-        &self,
-        raw: RawFieldAccessExpr,
-        _: &DFSchema,
-    ) -> Result<PlannerResult<RawFieldAccessExpr>> {
-        Ok(match raw.field_access {
-            GetFieldAccess::ListIndex { key } => PlannerResult::Planned(
-                FUNCTIONS.scalars["array_element"].call(vec![raw.expr, *key]),
-            ),
-            _ => PlannerResult::Original(raw),
-        })
-    }
-
-    fn plan_extract(&self, mut arguments: Vec<Expr>) -> Result<PlannerResult<Vec<Expr>>> {
-        arguments.reverse();
-        Ok(PlannerResult::Planned(scalar::call("extract", arguments)))
-    }
-}
-
-impl TypePlanner for Postgres {
-    fn plan_type_field(&self, name: &ast::DataType) -> Result<Option<FieldRef>> {
-        Ok(Some(Arc::new(Field::new("", types::named(name)?, true))))
     }
 }

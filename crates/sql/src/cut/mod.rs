@@ -5,20 +5,22 @@
 //! its result takes its place. Window functions on the way are gathered too. Where nothing makes
 //! the rows few, they are [streamed](crate::stream). Above an aggregate, a filter on its keys still moves into the fragment.
 
+mod expressions;
+mod groups;
+mod rows;
+
 use std::sync::Arc;
 
-use arrow::{compute::SortOptions, datatypes::Field};
+use arrow::datatypes::Field;
 use datafusion::{
     common::{
-        DFSchema, ScalarValue,
+        DFSchema,
         tree_node::{Transformed, TransformedResult, TreeNode},
     },
     error::{DataFusionError, Result},
     logical_expr::{
-        Aggregate, Distinct, Expr, ExprSchemable, FetchType, Filter, Limit, LogicalPlan,
-        LogicalPlanBuilder, SkipType, SortExpr, Subquery,
+        Distinct, Expr, Filter, LogicalPlan, LogicalPlanBuilder, SortExpr, Subquery,
         expr::{Placeholder, WindowFunction},
-        expr_rewriter::normalize_cols,
         lit,
         utils::{conjunction, split_conjunction, split_conjunction_owned},
     },
@@ -26,30 +28,21 @@ use datafusion::{
 };
 use tallyfold_model::{Error, Table};
 
+pub(crate) use self::expressions::{inline, position};
+use self::groups::Groups;
 use crate::{
-    Fragment, Measure, RankFunction, Shape, Statistic, Top,
+    Fragment, Measure, RankFunction, Shape, Top,
     error::{carry, unsupported},
     expand::call_of,
-    joins::combine,
     lookup::{SideRole, stages::Unstaged},
-    pushdown::Trail,
     session,
     shared_scans::share_scans,
     statistic_of,
-    stream::{
-        cut::{can_rank_at_gateway, stream_of},
-        windows::{Ranked, Windows},
-    },
+    stream::{cut::can_rank_at_gateway, windows::Windows},
     table_of, ties,
-    typing::{Typer, fold, renamed},
-    weight::Weight,
 };
 
 const MOST_FRAGMENTS: usize = 64;
-/// The rows of a larger `LIMIT` are streamed, and not gathered in memory.
-const MOST_GATHERED_ROWS: usize = 1 << 16;
-/// A `LIMIT` that no table reaches.
-const NO_LIMIT: usize = i64::MAX as usize;
 
 /// A plan whose leaves are slots, and the fragment that fills each.
 #[derive(Clone, Debug)]
@@ -101,55 +94,11 @@ impl Rows {
     }
 }
 
-struct Groups {
-    fragment: usize,
-    /// Each column that follows from the keys alone, in terms of the table's columns.
-    columns: Vec<Option<Expr>>,
-    trail: Option<Trail>,
-}
-
 fn must_move_rows(what: &str, table: &Table) -> DataFusionError {
     unsupported(format!(
         "{what} would have to move all the rows of \"{}\"; aggregate them first, or give them a LIMIT",
         table.spec.name
     ))
-}
-
-/// `expr` with each column replaced by what it stands for, if all are known.
-pub(crate) fn inline(
-    expr: &Expr,
-    schema: &DFSchema,
-    known: impl Fn(usize) -> Option<Expr>,
-) -> Result<Option<Expr>> {
-    let mut complete = true;
-    let inlined = expr.clone().transform_up(|node| {
-        Ok(Transformed::yes(match node {
-            Expr::Alias(alias) => *alias.expr,
-            Expr::Column(ref column) => {
-                known(schema.index_of_column(column)?).unwrap_or_else(|| {
-                    complete = false;
-                    node
-                })
-            }
-            _ => fold(node),
-        }))
-    });
-    let inlined = inlined.data()?;
-    Weight::of_expressions([&inlined]).check().map_err(carry)?;
-    Ok(complete.then_some(inlined))
-}
-
-impl Groups {
-    fn on_keys(&self, expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
-        let reads_more = expr.exists(|node| {
-            use Expr::{Exists, InSubquery, OuterReferenceColumn, ScalarSubquery};
-            Ok(matches!(
-                node,
-                ScalarSubquery(_) | InSubquery(_) | Exists(_) | OuterReferenceColumn(..)
-            ))
-        });
-        if reads_more? { Ok(None) } else { inline(expr, schema, |at| self.columns[at].clone()) }
-    }
 }
 
 impl Cutter {
@@ -317,55 +266,6 @@ impl Cutter {
         Ok(Part::Rows(rows))
     }
 
-    /// A slot for all the rows, or for those that `top` keeps. See [`stream_of`] for `rank`.
-    fn streamed(
-        &mut self,
-        mut rows: Rows,
-        names: &DFSchema,
-        top: Option<Top>,
-        rank: Option<&Expr>,
-    ) -> Result<LogicalPlan> {
-        let (stream, columns) = stream_of(&mut rows, top, rank)?;
-        let slot = self.slot(Shape::Stream(stream.into()), rows)?;
-        let columns = normalize_cols(columns, &slot)?;
-        renamed(columns, Arc::new(slot), names)
-    }
-
-    /// Has the gateway run a step on the streamed rows of its input.
-    fn over_stream(&mut self, step: &LogicalPlan, rows: Rows, top: Option<Top>) -> Result<Part> {
-        let input = self.streamed(rows, step.inputs()[0].schema(), top, None)?;
-        self.over_results(step.clone(), input, None)
-    }
-
-    /// As [`Self::streamed`]. The rows of a key are like a group, in that a later filter on the key
-    /// can move into the fragment.
-    fn first_of_each_key(
-        &mut self,
-        rows: Rows,
-        names: &DFSchema,
-        top: Top,
-        rank: Option<&Expr>,
-    ) -> Result<(LogicalPlan, Option<Groups>)> {
-        let is_key = |column: &Expr| rows.order[..top.keys].iter().any(|key| key.expr == *column);
-        let groups = rows.windows.is_empty().then(|| Groups {
-            fragment: self.fragments.len(),
-            columns: rows.columns.iter().map(|it| is_key(it).then(|| it.clone())).collect(),
-            trail: None,
-        });
-        Ok((self.streamed(rows, names, Some(top), rank)?, groups))
-    }
-
-    /// A filter that bounds a rank, as in `WHERE row_number <= 3`.
-    fn filter_on_rank(&mut self, filter: &LogicalPlan, ranked: Ranked, rows: Rows) -> Result<Part> {
-        let Ranked { earlier, order, top, rank, is_whole_filter } = ranked;
-        let rows = Rows { windows: earlier, order, ..rows };
-        let (first, groups) = self.first_of_each_key(rows, filter.schema(), top, Some(&rank))?;
-        match is_whole_filter {
-            true => Ok(Part::Results(first, groups)),
-            false => self.over_results(filter.clone(), first, groups),
-        }
-    }
-
     /// An expression of a step, in terms of the table's columns and of earlier stages' results.
     fn on_rows(&mut self, expr: &Expr, schema: &DFSchema, rows: &Rows) -> Result<Expr> {
         let inlined = inline(expr, schema, |at| Some(rows.columns[at].clone()))?;
@@ -398,108 +298,6 @@ impl Cutter {
         waiting.data()
     }
 
-    fn groups(
-        &mut self,
-        keys: Vec<Expr>,
-        measures: Vec<Measure>,
-        rows: Rows,
-        names: &DFSchema,
-    ) -> Result<Part> {
-        let stored = rows.schema()?;
-        let (mut own_keys, mut own_measures, mut positions) = (Vec::new(), Vec::new(), Vec::new());
-        let keys = keys.into_iter().map(|key| Typer::of(&stored).comparable(key));
-        let keys = keys.collect::<Result<Vec<_>>>()?;
-        for key in &keys {
-            positions.push(position(&mut own_keys, key.clone()));
-        }
-        for measure in measures {
-            positions.push(own_keys.len() + position(&mut own_measures, measure));
-        }
-        if !rows.windows.is_empty() {
-            let groups = self.groups_of_windows(own_keys, own_measures, rows)?;
-            return Ok(Part::Results(picked(groups, &positions, names)?, None));
-        }
-        let fragment = self.fragments.len();
-        let slot = self.slot(Shape::Groups { keys: own_keys, measures: own_measures }, rows)?;
-        let output = DFSchema::try_from(slot.schema().inner().clone())?;
-        // With no keys there is a group even of no rows, so no filter can move below it.
-        let groups = (!keys.is_empty()).then(|| {
-            let mut columns: Vec<_> = keys.into_iter().map(Some).collect();
-            columns.resize(positions.len(), None);
-            Groups { fragment, columns, trail: Some(Trail::new(output, &positions)) }
-        });
-        Ok(Part::Results(picked(slot, &positions, names)?, groups))
-    }
-
-    /// The keys and measures of each group. A group that lies within one partition of the windows is
-    /// finished there. Of any other, each node sends states, which the gateway merges.
-    fn groups_of_windows(
-        &mut self,
-        keys: Vec<Expr>,
-        measures: Vec<Measure>,
-        mut rows: Rows,
-    ) -> Result<LogicalPlan> {
-        let schema = rows.schema()?;
-        let windows = std::mem::take(&mut rows.windows);
-        if windows.keeps_together(&keys) {
-            let stream = windows.into_stream(keys, Some(measures))?;
-            return self.slot(Shape::Stream(stream.into()), rows);
-        }
-        let key_count = keys.len();
-        let state_of = |measure: &Measure| Measure {
-            statistic: Statistic::State(measure.statistic.kind()),
-            argument: measure.argument.clone(),
-        };
-        let stream = windows.into_stream(keys, Some(measures.iter().map(state_of).collect()))?;
-        let slot = self.slot(Shape::Stream(stream.into()), rows)?;
-        let mut keys = Vec::from_iter(slot.schema().columns().into_iter().map(Expr::Column));
-        let merged = keys.split_off(key_count).into_iter().zip(measures).map(|(state, measure)| {
-            let no_value = lit(ScalarValue::try_from(measure.argument.get_type(&schema)?)?);
-            Ok(combine(&measure.statistic, state, no_value, lit(1i64)))
-        });
-        let merged = merged.collect::<Result<_>>()?;
-        Aggregate::try_new(Arc::new(slot), keys, merged).map(LogicalPlan::Aggregate)
-    }
-
-    fn first_rows(&mut self, step: &LogicalPlan, limit: &Limit, mut rows: Rows) -> Result<Part> {
-        let (SkipType::Literal(skip), FetchType::Literal(Some(fetch))) =
-            (limit.get_skip_type()?, limit.get_fetch_type()?)
-        else {
-            return self.over_stream(step, rows, None);
-        };
-        let needed = skip.saturating_add(fetch);
-        if skip == 0 && fetch >= NO_LIMIT {
-            return Ok(Part::Results(self.streamed(rows, step.schema(), None, None)?, None));
-        } else if needed > MOST_GATHERED_ROWS || !rows.windows.is_empty() {
-            let top = Top { keys: 0, limit: needed, ranking: RankFunction::RowNumber };
-            let top = (!rows.order.is_empty() || !rows.windows.is_empty()).then_some(top);
-            return self.over_stream(step, rows, top);
-        }
-        let stored = DFSchema::try_from(rows.table.spec.arrow_schema())?;
-        let mut columns = Vec::new();
-        let positions: Vec<_> =
-            rows.columns.drain(..).map(|column| position(&mut columns, column)).collect();
-        let mut order = Vec::new();
-        for key in rows.order.drain(..) {
-            let at = position(&mut columns, Typer::of(&stored).comparable(key.expr)?);
-            order.push((at, SortOptions::new(!key.asc, key.nulls_first)));
-        }
-        if columns.is_empty() {
-            columns.push(lit(true));
-        }
-        let shape = Shape::Rows { columns, order: order.clone(), limit: needed };
-        let mut first = LogicalPlanBuilder::from(self.slot(shape, rows)?);
-        if !order.is_empty() {
-            let slot = first.schema().columns();
-            let key = |(at, by): (usize, SortOptions)| {
-                Expr::Column(slot[at].clone()).sort(!by.descending, by.nulls_first)
-            };
-            first = first.sort(order.into_iter().map(key).collect::<Vec<_>>())?;
-        }
-        let first = first.limit(skip, Some(fetch))?.build()?;
-        Ok(Part::Results(picked(first, &positions, limit.input.schema())?, None))
-    }
-
     fn slot(&mut self, shape: Shape, rows: Rows) -> Result<LogicalPlan> {
         self.fragments_made += 1;
         if self.fragments_made > MOST_FRAGMENTS {
@@ -527,18 +325,4 @@ fn call_on_rows(
         Expr::WindowFunction(call) => Ok(*call),
         _ => Err(carry(Error::met_a_bug())),
     }
-}
-
-/// Where `item` is in `list`, to which it is added if it is new.
-pub(crate) fn position<T: PartialEq>(list: &mut Vec<T>, item: T) -> usize {
-    list.iter().position(|listed| *listed == item).unwrap_or_else(|| {
-        list.push(item);
-        list.len() - 1
-    })
-}
-
-fn picked(input: LogicalPlan, positions: &[usize], names: &DFSchema) -> Result<LogicalPlan> {
-    let columns =
-        positions.iter().map(|&at| Expr::from(input.schema().qualified_field(at))).collect();
-    renamed(columns, Arc::new(input), names)
 }
