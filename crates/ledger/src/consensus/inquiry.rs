@@ -23,86 +23,28 @@ use std::{
 };
 
 use futures::future::join_all;
-use openraft::ReadPolicy;
-use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
-use tallyfold_model::{Code, Error, Layout, Member, NodeId, Result, Snapshot, Version};
-use tokio::time::{Instant, sleep, timeout};
+use tallyfold_model::{Error, Layout, Member, NodeId};
+use tokio::time::Instant;
 
 use super::{
-    Ballot, Commands, Incarnation, LogId,
+    Ballot, Incarnation, LogId,
     attendance::{are_enough, why_held},
-    prospect::{Foresee, Prospect, foresee},
+    leap::leap,
+    peer_reports::{Awaited, News, Testimony},
+    prospect::{Foresee, Prospect},
     returning::{Report, awaited_by_majority},
-    unavailable,
 };
 use crate::{
-    cluster::{AskVersions, message},
-    high_water_mark::{AskReplica, AskWorker, LossAccepted, given_up, read_slots},
+    high_water_mark::{AskReplica, AskWorker, read_slots},
     lineage,
     node::Node,
-    rules::{
-        Appeal, Change, Command, Finding, LogPosition, TimelineHistory, TimelineId, TokenChange,
-    },
-    ticks::Lane,
+    rules::{Finding, LogPosition, TimelineHistory, TimelineId},
 };
 
 const WAIT_FOR_ALL: Duration = Duration::from_secs(3);
 /// Requests wait this long for members that may be starting too, and are then told who is awaited.
 const PATIENCE: Duration = Duration::from_secs(10);
-/// The news that members are awaited is repeated for as long as it is true, and lapses after this long.
-const NEWS_LASTS: Duration = Duration::from_secs(5);
-const APPEAL_TIMEOUT: Duration = Duration::from_secs(8);
-const PAUSE: Duration = Duration::from_millis(50);
-/// The bits of a term that count elections. Those above them are zero until a [`leap`].
-pub(crate) const ELECTION_BITS: u32 = 24;
-
-/// A node, and a log position that it has seen.
-type Testimony = (NodeId, LogPosition);
-
-/// What one replica tells all others, while there may be no leader.
-#[derive(Clone, Serialize, Deserialize)]
-enum News {
-    /// What a member has seen that cannot be asked, since the ledger has yet to record its new address.
-    Heard(Testimony),
-    /// The best log lacks this, and these members have not answered.
-    Held(Option<Testimony>, Awaited),
-    /// An operator has ended the wait.
-    GoOn,
-}
-message!(News => (), 18, Maintenance);
-
-/// The members that an inquiry waits for.
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct Awaited {
-    members: Vec<NodeId>,
-    /// Requests are refused if the voters have restarted together. Where some have kept running, a restart
-    /// has only met a brief absence, and requests wait as they do for any majority.
-    refuses_requests: bool,
-}
-
-/// Tells the leader of a log position that the ledger lacks.
-#[derive(Serialize, Deserialize)]
-struct Testify(NodeId, LogPosition);
-message!(Testify => (), 29, Maintenance);
-
-/// Tells the leader to go on without what the ledger has forgotten, of which it may not know yet.
-#[derive(Serialize, Deserialize)]
-struct AcceptLoss(Option<Testimony>);
-message!(AcceptLoss => (), 30, Maintenance);
-
-/// What a replica has been told of its own inquiry and of those of others.
-#[derive(Default)]
-pub(crate) struct PeerReports(Mutex<Told>);
-
-#[derive(Default)]
-struct Told {
-    moved: BTreeMap<NodeId, LogPosition>,
-    /// What nodes have shown with their own calls, while this replica had yet to catch up.
-    callers: BTreeMap<NodeId, LogPosition>,
-    missing: Option<Testimony>,
-    awaited: Option<(Instant, Awaited)>,
-}
+const FORESEE_TIMEOUT: Duration = Duration::from_secs(8);
 
 pub(super) fn serve(node: &Arc<Node>) {
     node.serve(|node, _, AskReplica| async move {
@@ -111,223 +53,6 @@ pub(super) fn serve(node: &Arc<Node>) {
         let of_worker = one.max(other).max(lineage::read(&node.cluster).await.ok());
         Ok(node.cluster.high_water_mark.seen().max(of_worker.unwrap_or_default()))
     });
-    node.serve(|node, _, news: News| async move {
-        let mut told = node.peer_reports.0.lock();
-        match news {
-            News::Heard((member, seen)) => {
-                let newest = told.moved.entry(member).or_default();
-                *newest = seen.max(*newest);
-            }
-            News::Held(missing, awaited) => {
-                told.missing = missing.or(told.missing);
-                told.awaited = Some((Instant::now(), awaited));
-            }
-            News::GoOn => {
-                told.awaited = None;
-                node.incarnation()?.may_go_on.store(true, Relaxed);
-            }
-        }
-        Ok(())
-    });
-    node.serve(|node, _, Testify(observer, seen)| async move {
-        testify(&*node.incarnation()?, observer, seen).await
-    });
-    node.serve(|node, _, AcceptLoss(missing)| async move {
-        let incarnation = node.incarnation()?;
-        // Nobody is answered while workers that know the forgotten entries may still speak for them.
-        let _closed = incarnation.service.write().await;
-        let accepted = timeout(APPEAL_TIMEOUT, accept(&node, &incarnation, missing)).await;
-        let state = node.state(Clone::clone);
-        if state.timeline_ids.has_accepted_a_loss() {
-            let workers =
-                state.membership.layout.members.values().filter(|member| member.roles.worker);
-            let tell =
-                |id| node.cluster.call(id, LossAccepted(state.timeline_ids.clone()), WAIT_FOR_ALL);
-            join_all(workers.map(|worker| tell(worker.id))).await;
-        }
-        accepted.map_err(unavailable)?
-    });
-}
-
-async fn accept(node: &Node, incarnation: &Incarnation, missing: Option<Testimony>) -> Result<()> {
-    incarnation.get_in_touch().await;
-    incarnation.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(unavailable)?;
-    if let Some((observer, seen)) = missing {
-        write(incarnation, &[Command::Appeal(Appeal::Testify { observer, seen })]).await?;
-    }
-    let state = node.view()?.head.state.clone();
-    let timeline_ids = &state.timeline_ids;
-    if timeline_ids.check().is_ok() {
-        // The reply to an earlier try may have been lost.
-        let nothing =
-            Error::new(Code::BadRequest, "the ledger is not known to have forgotten anything");
-        let is_repeated = timeline_ids.has_accepted_a_loss() || incarnation.may_go_on.load(Relaxed);
-        return is_repeated.then_some(()).ok_or(nothing);
-    }
-    tracing::warn!("going on without what the ledger has forgotten");
-    let next = TimelineId::drawn(node.host.random());
-    let acceptance = Command::Appeal(Appeal::AcceptLoss { at: timeline_ids.newest(), next });
-    // Any token may have been revoked in the forgotten entries. In one entry, none is honoured in between.
-    let revocations = state.tokens.by_hash.values().map(|token| Command::Once {
-        nonce: node.host.random(),
-        // These are never sent again, so no answer need be remembered.
-        basis: Snapshot(u64::MAX),
-        change: Change::Token(TokenChange::Revoke(token.name.clone())),
-    });
-    let commands = Vec::from_iter([acceptance].into_iter().chain(revocations));
-    write(incarnation, &commands).await
-}
-
-async fn testify(incarnation: &Incarnation, observer: NodeId, seen: LogPosition) -> Result<()> {
-    tracing::error!(%observer, ?seen, "the ledger has forgotten entries, and stops");
-    write(incarnation, &[Command::Appeal(Appeal::Testify { observer, seen })]).await
-}
-
-async fn write(incarnation: &Incarnation, commands: &[Command]) -> Result<()> {
-    let written = incarnation.raft.client_write(Commands::of(commands)).await;
-    written.map(drop).map_err(unavailable)
-}
-
-impl Node {
-    /// Fails unless the ledger holds what a node has seen, and stops the ledger if it should.
-    pub async fn hear_observer(&self, observer: NodeId, seen: LogPosition) -> Result<()> {
-        self.linearizable_read(Lane::Regular).await?;
-        match self.state(|state| state.timeline_ids.find(seen)) {
-            Finding::Held => Ok(()),
-            Finding::GivenUp => Err(given_up(observer)),
-            Finding::Lacking => {
-                self.cluster
-                    .call(self.known_leader()?, Testify(observer, seen), APPEAL_TIMEOUT)
-                    .await?;
-                Err(unavailable(format!("it has forgotten what {observer} saw")))
-            }
-        }
-    }
-
-    /// Keeps for the inquiry what a caller has seen, since old disks may not know that it is a member.
-    pub fn note_observer(&self, observer: NodeId, seen: LogPosition) {
-        if !self.incarnation().is_ok_and(|incarnation| incarnation.remembers()) {
-            let callers = &mut self.peer_reports.0.lock().callers;
-            callers.entry(observer).and_modify(|it| *it = seen.max(*it)).or_insert(seen);
-        }
-    }
-
-    /// Passes on what a member has seen that is at a new address, where no voter would ask it.
-    pub fn hear_moved_observer(&self, observer: NodeId, seen: LogPosition) {
-        self.host.spawn(self.tell_replicas(News::Heard((observer, seen))));
-    }
-
-    /// Fails, with the reason, while an inquiry holds the ledger up.
-    pub fn check_inquiries(&self) -> Result<()> {
-        let (missing, awaited) = (self.missing(), self.awaited());
-        match missing.is_some() || awaited.refuses_requests && !self.has_a_leader() {
-            true => Err(why_held(missing, &awaited.members)),
-            false => Ok(()),
-        }
-    }
-
-    /// See [`crate::Ledger::why_waiting`].
-    pub fn why_waiting(&self) -> Option<Error> {
-        let awaited = self.awaited().members;
-        (!awaited.is_empty())
-            .then(|| why_held(None, &awaited))
-            .or_else(|| self.why_partner_is_needed())
-    }
-
-    /// Whether this replica knows that entries are missing from the ledger.
-    pub(super) fn has_forgotten(&self) -> bool {
-        self.missing().is_some() || self.state(|state| state.timeline_ids.check().is_err())
-    }
-
-    /// What an inquiry has missed, until this replica has it after all or its loss is accepted.
-    fn missing(&self) -> Option<Testimony> {
-        let missing = self.peer_reports.0.lock().missing;
-        missing.filter(|&(_, seen)| {
-            self.state(|state| state.timeline_ids.find(seen)) == Finding::Lacking
-        })
-    }
-
-    fn awaited(&self) -> Awaited {
-        let news = self.peer_reports.0.lock().awaited.clone();
-        let fresh = news.filter(|(at, _)| at.elapsed() < NEWS_LASTS);
-        fresh.map(|(_, awaited)| awaited).unwrap_or_default()
-    }
-
-    /// See [`crate::Ledger::accept_loss`].
-    pub async fn accept_loss(&self) -> Result<()> {
-        if let Some(log) = self.damaged_log.lock().clone() {
-            if !log.has_a_beginning() {
-                return Err(Error::new(
-                    Code::BadRequest,
-                    "this replica has nothing left to go on from",
-                ));
-            }
-            self.is_damage_accepted.store(true, Relaxed);
-            return Ok(());
-        }
-        let mut missing = self.missing();
-        let is_awaiting_members = !self.awaited().members.is_empty() && !self.has_a_leader();
-        if !self.has_a_leader() && self.replace_partner().await? {
-            return self.await_a_leader().await;
-        }
-        if missing.is_some() || is_awaiting_members {
-            self.tell_replicas(News::GoOn).await;
-            self.await_a_leader().await?;
-            // Whatever an observer may have shown since then, the operator has yet to hear of it.
-            missing = missing.or(self.missing().filter(|(_, seen)| seen.is_beyond_all()));
-            if missing.is_none() {
-                return Ok(());
-            }
-        }
-        let no_majority = "there is no leader, and none can be elected while half of the voters are \
-                           away: start them, on empty folders if theirs are lost";
-        let leader = self.known_leader().map_err(|_| unavailable(no_majority))?;
-        if self.has_forgotten() && !self.cluster.net.versions().has(Version::V11) {
-            self.require_revocations_by(leader).await?;
-        }
-        self.cluster.call(leader, AcceptLoss(missing), APPEAL_TIMEOUT).await
-    }
-
-    /// A leader of the release before would accept a loss and leave all tokens valid.
-    async fn require_revocations_by(&self, leader: NodeId) -> Result<()> {
-        let versions = self.cluster.net.call(leader, &AskVersions, APPEAL_TIMEOUT).await?;
-        if versions.supported.newest >= Version::V11
-            || foresee(self).await?.state.tokens.by_hash.is_empty()
-        {
-            return Ok(());
-        }
-        let message = format!(
-            "the leader {leader} runs an earlier release, under which revoked tokens may come back: \
-             upgrade the voters first, or run this at a gateway of that release and revoke them again"
-        );
-        Err(Error::new(Code::Conflict, message))
-    }
-
-    async fn await_a_leader(&self) -> Result<()> {
-        let elected = async {
-            while !self.has_a_leader() {
-                sleep(PAUSE).await;
-            }
-        };
-        timeout(PATIENCE, elected).await.map_err(|_| unavailable("there is no leader"))
-    }
-
-    fn tell_replicas(&self, news: News) -> impl Future<Output = ()> + use<> {
-        let (cluster, limit) = (self.cluster.clone(), 2 * *self.lease.lock());
-        async move {
-            let tell = |replica: Member| cluster.call(replica.id, news.clone(), limit);
-            join_all(cluster.replicas().into_iter().map(tell)).await;
-        }
-    }
-
-    fn has_a_leader(&self) -> bool {
-        self.known_leader().is_ok()
-            && self.incarnation().is_ok_and(|incarnation| incarnation.is_in_touch())
-    }
-
-    fn known_leader(&self) -> Result<NodeId> {
-        self.leader.borrow().ok_or_else(|| unavailable("there is no leader"))
-    }
 }
 
 /// One incarnation's questions to the members.
@@ -396,7 +121,7 @@ impl Inquiry {
         let began = *self.began.get_or_insert_with(Instant::now);
         let holders = reports.iter().filter(|(_, report)| report.last == target);
         let (&holder, report) = holders.max_by_key(|&(&holder, _)| holder == me)?;
-        let prospect = node.cluster.call(holder, Foresee, APPEAL_TIMEOUT).await.ok();
+        let prospect = node.cluster.call(holder, Foresee, FORESEE_TIMEOUT).await.ok();
         let Prospect { last, layout, timeline_ids } = prospect.filter(|it| it.last >= target)?;
         node.cluster.learn(&layout);
 
@@ -499,22 +224,8 @@ impl Inquiry {
         let open = layout.members.values().filter(|member| !self.seen.contains_key(&member.id));
         let answers = join_all(Vec::from_iter(open.map(ask))).await;
         self.seen.extend(answers.into_iter().flatten());
-        let told = node.peer_reports.0.lock();
-        let strangers = told.callers.iter().filter(|(id, _)| !layout.members.contains_key(id));
-        for (&observer, &seen) in strangers.chain(&told.moved) {
+        for (observer, seen) in node.peer_reports.volunteered(layout) {
             self.seen.entry(observer).or_insert(seen);
         }
     }
-}
-
-/// A term beyond any that a replica which was left out is likely to hold. If its log is another one,
-/// it then wins no election when it returns, leads nobody, and has no entry with the id of a new one.
-///
-/// The voters may have forgotten earlier leaps. It passes those by the number of losses, which the observers
-/// know and the one in hand raises. The wall clock only orders leaps between which no loss was accepted.
-pub(super) fn leap(term: u64, losses: u32, wall_micros: i64) -> u64 {
-    let seconds = (wall_micros / 1_000_000).clamp(0, u32::MAX.into()) as u64;
-    let rank = u64::from(losses.min(127)) << u32::BITS | seconds;
-    let elections = term % (1 << ELECTION_BITS);
-    (rank.max((term >> ELECTION_BITS) + 1) << ELECTION_BITS) + elections
 }

@@ -6,19 +6,23 @@
 //! replaces a leader that is lost, and `lease` says how soon; `damage` finds and mends rot;
 //! `incarnation_number` tells a replica from its twin; `inquiry` has voters that restart together
 //! ask whether the ledger has forgotten anything, and `attendance` says whose answers they need;
-//! `prospect` reads a log while there is no leader;
+//! `peer_reports` spreads their findings, `appeal` stops the ledger and accepts a loss, and `leap`
+//! shuts out other histories; `prospect` reads a log while there is no leader;
 //! and `sole_voter` guards a node whose disk may be from before there were others.
 //! With `partner`, an operator has one of two voters go on without the other.
 
+mod appeal;
 mod attendance;
 mod damage;
 mod failover;
 mod incarnation;
 mod incarnation_number;
 mod inquiry;
+mod leap;
 pub(crate) mod lease;
 mod machine;
 mod partner;
+mod peer_reports;
 mod peers;
 mod prospect;
 mod returning;
@@ -37,7 +41,8 @@ use serde::{Deserialize, Serialize};
 use tallyfold_model::{Error, Member, NodeId, Result};
 
 pub(crate) use incarnation::{Incarnation, found, live};
-pub(crate) use inquiry::{ELECTION_BITS, PeerReports};
+pub(crate) use leap::ELECTION_BITS;
+pub(crate) use peer_reports::PeerReports;
 pub(crate) use sole_voter::check_seeds_for_growth;
 pub(crate) use standing::reaches_quorum;
 pub(crate) use succession::{Rivals, stay_within_reach};
@@ -89,9 +94,11 @@ impl fmt::Display for Commands {
 
 /// Answers the other replicas from now on.
 pub(crate) fn serve(node: &Arc<Node>) {
+    appeal::serve(node);
     damage::serve(node);
     failover::serve(node);
     inquiry::serve(node);
+    peer_reports::serve(node);
     peers::serve(node);
     prospect::serve(node);
     sole_voter::serve(node);

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use openraft::{EntryPayload, LogIdOptionExt, async_runtime::WatchReceiver};
 use tallyfold_model::{Error, NodeId, Result};
 
-use super::{Ballot, LogEntry, LogId, inquiry::leap, standing::reports_of_others, unavailable};
+use super::{Ballot, LogEntry, LogId, leap::leap, standing::reports_of_others, unavailable};
 use crate::node::Node;
 
 impl Node {
