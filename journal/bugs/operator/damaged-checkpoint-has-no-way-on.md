@@ -5,6 +5,6 @@
 **Cause.** The checkpoint is neither mended nor kept twice, and the log before it is gone. So `has_a_beginning` is false, and crates/ledger/src/consensus/inquiry.rs:272 refuses.
 
 **Fix.** From version 11 on, the checkpoint is written to `head` and then to `spare-head`, and a start takes the newer one that is sound. The scrubber mends either. Two copies in one file would share a bad sector, and to fetch it from the others does nothing for a single node.
-It costs two more syncs a checkpoint. The index is still kept once on each replica, so damage to every replica's index while all are stopped takes a restore.
+It costs two more syncs a checkpoint. The index [has its own copy](damaged-index-takes-a-restore.md).
 
 **Test.** The case, and `either_copy_of_a_checkpoint_is_enough`.

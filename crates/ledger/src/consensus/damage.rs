@@ -52,11 +52,18 @@ pub(super) async fn read_disk(
     replica: Arc<Replica>,
 ) -> Result<(Option<View>, Salvage)> {
     // If nobody has a better index, the next try makes do with this one.
-    let skip_index = node.take_index_damage();
+    let is_index_damaged = node.take_index_damage();
     let read = || {
         let (host, path, replica) = (node.host.clone(), folder.to_owned(), replica.clone());
         node.host.io(move || -> Result<_> {
-            let view = if skip_index { None } else { replica.load()? };
+            let view = match if is_index_damaged { Ok(None) } else { replica.load() } {
+                Ok(None) | Err(Error { code: Code::Disk, .. })
+                    if replica.mend_index() == Ok(true) =>
+                {
+                    replica.load()?
+                }
+                view => view?,
+            };
             let applied = view.as_ref().and_then(|view| view.head.applied);
             Ok((view, Salvage::read(&host, &path, applied)?))
         })

@@ -37,3 +37,11 @@ pub fn open(storage: &Storage, host: &Host, path: String) -> Result<Arc<dyn Inde
         Storage::Plain => Arc::new(PlainIndex::open(host.clone(), path)?),
     })
 }
+
+/// Mends the files of an index that is not open, and says whether there was any that it could mend.
+pub fn mend(storage: &Storage, path: &str) -> Result<bool> {
+    match storage {
+        Storage::Lsm(root) => LsmIndex::mend(&root.join(path)),
+        Storage::Plain => Ok(false),
+    }
+}

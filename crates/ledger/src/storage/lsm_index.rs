@@ -20,9 +20,12 @@ use lsm_tree::{
 };
 use parking_lot::{Mutex, RwLock};
 use tallyfold_model::{Code, Error, Result};
-use xxhash_rust::xxh3::Xxh3;
+use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
-use super::{Index, Pairs, Writes};
+use super::{
+    Index, Pairs, Writes,
+    spare_files::{Original, SpareFiles},
+};
 
 const CACHE_BYTES: u64 = 16 << 20;
 /// Only the transfer of a whole state writes this much between two checkpoints.
@@ -30,6 +33,8 @@ const MEMTABLE_BYTES: u64 = 16 << 20;
 /// Most records are deleted within minutes. Small tables let their tombstones catch up with them.
 const TABLE_BYTES: u64 = 4 << 20;
 const FLUSHES_TO_A_COMPACTION: u8 = 2;
+/// The only file that changes. It names the present list of tables.
+const CURRENT: &str = "current";
 
 pub(super) struct LsmIndex {
     tree: AnyTree,
@@ -46,6 +51,25 @@ pub(super) struct LsmIndex {
 
 impl LsmIndex {
     pub fn open(folder: &Path) -> Result<Self> {
+        if !folder.try_exists()? {
+            Self::mend(folder)?;
+        }
+        let index = Self::open_tree(folder)?;
+        // The tree may give the name of a table that it has just deleted to another.
+        index.update_spare_files().map(|()| index)
+    }
+
+    /// Mends what its [second copy](SpareFiles) can, and says whether there was any such file. No flush may
+    /// run meanwhile.
+    pub fn mend(folder: &Path) -> Result<bool> {
+        let spare_files = SpareFiles::of(folder);
+        let has_mended = spare_files.mend(|name| name != CURRENT)?;
+        // After a crash the copy may name an earlier list, to which a sound index must not go back.
+        let lacks_list = check_list_of_tables(folder).is_err();
+        Ok(lacks_list && spare_files.mend(|name| name == CURRENT)? || has_mended)
+    }
+
+    fn open_tree(folder: &Path) -> Result<Self> {
         // The tree deletes whatever its list does not name, so the list must be right and durable.
         if folder.try_exists()? {
             check_list_of_tables(folder)?;
@@ -85,9 +109,29 @@ impl LsmIndex {
 
     fn flush(&self, failure: &mut Option<Error>) -> Result<()> {
         if failure.is_none() {
-            *failure = self.flush_and_compact().map_err(blame).err();
+            let flushed = self.flush_and_compact().map_err(blame);
+            *failure = flushed.and_then(|()| self.update_spare_files()).err();
         }
         failure.clone().map_or(Ok(()), Err)
+    }
+
+    /// No flush may run meanwhile.
+    fn update_spare_files(&self) -> Result<()> {
+        let mut files = Vec::from(check_list_of_tables(&self.folder)?);
+        files.extend(self.tree.current_version().iter_tables().map(|table| Original {
+            name: format!("tables/{}", table.id()),
+            checksum: table.checksum().into_u128(),
+        }));
+        Ok(SpareFiles::of(&self.folder).keep_only(&files)?)
+    }
+
+    fn check_files(&self) -> Result<()> {
+        let flushing = self.flushing.lock();
+        check_list_of_tables(&self.folder)?;
+        // A version keeps its tables from being deleted.
+        let version = self.tree.current_version();
+        drop(flushing);
+        version.iter_tables().try_for_each(|it| check_file(&it.path, it.checksum().into_u128()))
     }
 
     fn flush_and_compact(&self) -> lsm_tree::Result<()> {
@@ -113,14 +157,18 @@ impl LsmIndex {
 }
 
 /// The file `current` has the list's number and its checksum, which the tree writes and never reads.
-fn check_list_of_tables(folder: &Path) -> Result<()> {
-    let current = fs::read(folder.join("current")).map_err(blame)?;
+/// Gives these two files.
+fn check_list_of_tables(folder: &Path) -> Result<[Original; 2]> {
+    let current = fs::read(folder.join(CURRENT)).map_err(blame)?;
     let parts = current.split_first_chunk().and_then(|(id, rest)| Some((id, rest.first_chunk()?)));
     let (id, checksum) = parts.ok_or_else(|| Error::corrupt("the ledger's index is cut short"))?;
-    check_file(
-        &folder.join(format!("v{}", u64::from_le_bytes(*id))),
-        u128::from_le_bytes(*checksum),
-    )
+    let (name, checksum) =
+        (format!("v{}", u64::from_le_bytes(*id)), u128::from_le_bytes(*checksum));
+    check_file(&folder.join(&name), checksum)?;
+    Ok([
+        Original { name, checksum },
+        Original { name: CURRENT.into(), checksum: xxh3_128(&current) },
+    ])
 }
 
 fn check_file(path: &Path, checksum: u128) -> Result<()> {
@@ -199,11 +247,17 @@ impl Index for LsmIndex {
     }
 
     fn check(&self) -> Result<()> {
+        let are_spares_sound = SpareFiles::of(&self.folder).remove_damaged()?;
+        if self.check_files().is_ok() && are_spares_sound {
+            return Ok(());
+        }
         let flushing = self.flushing.lock();
-        check_list_of_tables(&self.folder)?;
-        // A version keeps its tables from being deleted.
-        let version = self.tree.current_version();
+        Self::mend(&self.folder)?;
+        // After a flush that has failed, the tree's memory may lag its files.
+        if flushing.is_none() {
+            self.update_spare_files()?;
+        }
         drop(flushing);
-        version.iter_tables().try_for_each(|it| check_file(&it.path, it.checksum().into_u128()))
+        self.check_files()
     }
 }

@@ -25,6 +25,7 @@ use super::{
     index,
     outlines::Recalled,
     records::Additions,
+    spare_files,
     sweep::Sweeper,
 };
 use crate::{
@@ -175,6 +176,17 @@ impl Replica {
         failure.map_or(Ok(None), Err)
     }
 
+    /// Mends the index from its second copy before it is loaded, and says whether that has changed it.
+    pub fn mend_index(&self) -> Result<bool> {
+        let mut has_mended = false;
+        for name in self.host.list(&self.folder)? {
+            if let Some(index) = name.strip_suffix(spare_files::SUFFIX) {
+                has_mended |= index::mend(&self.storage, &format!("{}/{index}", self.folder))?;
+            }
+        }
+        Ok(has_mended)
+    }
+
     fn open_view(&self, (generation, head): (u64, Head)) -> Result<View> {
         Ok(View {
             head,
@@ -279,7 +291,9 @@ impl Replica {
             let path = format!("{}/{name}", self.folder);
             let is_stale_copy = name == HEAD_COPY && !view.head.state.is_extended();
             if is_stale_copy
-                || name.starts_with("index-") && path != self.index_path(view.generation)
+                || name.starts_with("index-")
+                    && path.trim_end_matches(spare_files::SUFFIX)
+                        != self.index_path(view.generation)
             {
                 self.host.remove(&path)?;
             }

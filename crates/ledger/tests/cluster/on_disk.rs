@@ -68,3 +68,29 @@ fn batches_survive_a_restart_and_a_spoilt_index_is_fetched_again() {
         }
     });
 }
+
+#[test]
+fn either_copy_of_an_index_is_enough_when_all_replicas_are_damaged() {
+    let (folder, mut acknowledged) =
+        (tempfile::tempdir().unwrap(), std::collections::BTreeMap::new());
+    run(folder.path(), async |ledgers| {
+        ledgers[0].init((0..3).map(|i| member(i, 3)).collect()).await.unwrap();
+        ledgers[0].transact(Step::CreateTable(table("t")).into()).await.unwrap();
+        let writer = Writer::open(ledgers[1].clone()).await;
+        for seq in 0..40 {
+            acknowledged.insert(seq, writer.save(seq).await.unwrap());
+        }
+    });
+    let list = |path: &Path| fs::read_dir(path).into_iter().flatten().map(|it| it.unwrap().path());
+    for spoils_spares in [false, true] {
+        let replicas = list(folder.path()).flat_map(|node| list(&node.join("ledger")));
+        let mut copies = Vec::from_iter(replicas.flat_map(|replica| list(&replica)));
+        copies.retain(|it| it.to_string_lossy().ends_with("-spare") == spoils_spares);
+        assert!(copies.iter().map(|it| spoil(it)).sum::<usize>() >= 9);
+        run(folder.path(), async |ledgers| {
+            for ledger in ledgers {
+                check(&ledger, &acknowledged).await;
+            }
+        });
+    }
+}
