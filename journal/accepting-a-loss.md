@@ -16,7 +16,7 @@ They testify to a log position that no ledger has, which needs no new command or
 
 A first version excused a cluster in which no member had a high-water mark, as newly founded. One seed of the test cut the survivor's power before its first mark was synced, and the loss went unnamed. It now asks whether the log has a timeline.
 
-The testimony is in memory from the election until its entry is committed, which is a few round trips. If all voters crash just then, the loss is not named. A gateway of the release before needs the command twice, and the window lasts until the second.
+The testimony was at first only in memory, [where a crash lost it](bugs/operator/crash-hides-an-accepted-loss.md). It is now a file of its own. In the high-water mark it would have made the voter stop and set its data aside once the loss was accepted. A gateway of the release before needs the command twice.
 If one disk is empty and one voter is gone, a loss is named even where the survivor had everything. Nobody can tell.
 
 ## Tokens

@@ -124,14 +124,20 @@ impl HighWaterMark {
         *self.seen.borrow()
     }
 
-    /// Moves on to the log position of a ledger that holds the present one.
-    pub fn see(&self, log_position: LogPosition) {
+    /// Counts a log position as seen, but leaves it out of the file. This node may have seen far more
+    /// before it lost that file, and must not pass for a witness of the rest.
+    pub fn assume(&self, log_position: LogPosition) {
         self.seen.send_if_modified(|seen| {
             if seen.losses < log_position.losses {
                 self.net.note_losses(self.name, log_position.losses);
             }
             std::mem::replace(seen, log_position.max(*seen)) < log_position
         });
+    }
+
+    /// Moves on to the log position of a ledger that holds the present one.
+    pub fn see(&self, log_position: LogPosition) {
+        self.assume(log_position);
         self.due.send_if_modified(|Due { newest, .. }| {
             std::mem::replace(newest, log_position.max(*newest)) < log_position
         });

@@ -56,7 +56,7 @@ impl Lineage {
             }
             saved => saved.unwrap_or_default(),
         };
-        cluster.high_water_mark.see(saved);
+        cluster.high_water_mark.assume(saved);
         Ok(Self { saved: Arc::new(saved.into()), failed_at: Mutex::default() })
     }
 

@@ -51,7 +51,7 @@ impl Ledger {
         };
         // A node whose two parts know of different numbers of accepted losses serves nothing.
         if cluster.high_water_mark.seen() == Default::default() {
-            cluster.high_water_mark.see(worker.high_water_mark.seen());
+            cluster.high_water_mark.assume(worker.high_water_mark.seen());
         }
         // The seeds may all have retired.
         cluster.hear_of(&worker.replicas());

@@ -34,7 +34,7 @@ enum Trouble {
     /// The replicas of two sites go back, and the third site may be out of reach for a while.
     Relapse,
     /// The power fails everywhere, and a site or a worker stays down. The others must serve without a
-    /// worker, and without a site only at an operator's word.
+    /// worker, but without a site or the only member that never voted only at an operator's word.
     Blackout,
     RestartsInPairs,
     /// Most voters cannot sync, while all replicas of a partition are down.
@@ -149,7 +149,9 @@ async fn blackout(world: &World) -> Result<()> {
         world.start(node);
     }
     let gateways = [1, 2].map(|step| (site + step) % SITES);
-    if is_site_absent {
+    let is_only_witness_absent =
+        !absent.is_empty() && absent == world.all(|it| !voters.contains(&it.id));
+    if is_site_absent || is_only_witness_absent {
         wait_for_the_operator(world, gateways, &absent).await?;
         eventually(|| accept_loss(world, gateways[0])).await.context("the wait cannot be ended")?;
     }
@@ -162,12 +164,15 @@ async fn wait_for_the_operator(world: &World, gateways: [u32; 2], absent: &[Node
     let operator_comes = Instant::now() + OPERATOR_TAKES;
     while Instant::now() < operator_comes {
         for gateway in gateways {
-            ensure!(answers(world, gateway).await.is_err(), "n{gateway} answers without a site");
+            ensure!(
+                answers(world, gateway).await.is_err(),
+                "n{gateway} answers without {absent:?}"
+            );
         }
         sleep(Duration::from_millis(250)).await;
     }
     for gateway in gateways {
-        let refusal = answers(world, gateway).await.err().context("it answers without a site")?;
+        let refusal = answers(world, gateway).await.err().context("it answers without them")?;
         let refusal = refusal.to_string();
         let names_all = absent.iter().all(|node| refusal.contains(&format!("{node},")));
         ensure!(names_all && refusal.contains("accept-loss"), "n{gateway} says only: {refusal}");

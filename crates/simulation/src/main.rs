@@ -67,6 +67,12 @@ struct Args {
     /// How many seeds
     #[arg(long, default_value_t = 1)]
     count: u64,
+    /// The first order in which tasks wake; `cargo test` cannot fix that, and meets another each time
+    #[arg(long, default_value_t = 0)]
+    schedule: u64,
+    /// Under how many such orders each seed runs
+    #[arg(long, default_value_t = 1)]
+    schedules: u64,
     /// How many run at once [default: one a core]
     #[arg(long)]
     threads: Option<usize>,
@@ -85,10 +91,11 @@ fn main() -> ExitCode {
     let threads = args.threads.or(std::thread::available_parallelism().ok().map(usize::from));
     let [taken, failed, batches, answers, partial_answers] = [0; 5].map(AtomicU64::new);
     let add = |total: &AtomicU64, more: usize| total.fetch_add(more as u64, Ordering::Relaxed);
+    let runs = args.count * args.schedules;
     let work = || {
-        while let Some(nth) = Some(add(&taken, 1)).filter(|&nth| nth < args.count) {
-            let seed = args.seed + nth;
-            match judge(seed, args.history.as_ref()) {
+        while let Some(nth) = Some(add(&taken, 1)).filter(|&nth| nth < runs) {
+            let (seed, schedule) = (args.seed + nth % args.count, args.schedule + nth / args.count);
+            match judge(seed, schedule, args.history.as_ref()) {
                 Ok(verdict) => {
                     add(&batches, verdict.batches);
                     add(&answers, verdict.answers);
@@ -96,7 +103,9 @@ fn main() -> ExitCode {
                 }
                 Err(error) => {
                     add(&failed, 1);
-                    println!("FAILED; to repeat: cargo simulate {seed} --log info\n{error:#}\n");
+                    println!(
+                        "FAILED; to repeat: cargo simulate {seed} --schedule {schedule} --log info\n{error:#}\n"
+                    );
                 }
             }
         }
@@ -104,16 +113,15 @@ fn main() -> ExitCode {
     let began = Instant::now();
     std::thread::scope(|scope| (0..threads.unwrap_or(1)).for_each(|_| drop(scope.spawn(work))));
     println!(
-        "{failed:?} of {} seeds failed in {:.0?}; the rest saved {batches:?} batches and gave \
+        "{failed:?} of {runs} runs failed in {:.0?}; the rest saved {batches:?} batches and gave \
          {answers:?} answers, {partial_answers:?} of them partial",
-        args.count,
         began.elapsed()
     );
     if failed.into_inner() == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn judge(seed: u64, save_to: Option<&PathBuf>) -> Result<Verdict> {
-    let (history, ending) = simulate(seed)?;
+fn judge(seed: u64, schedule: u64, save_to: Option<&PathBuf>) -> Result<Verdict> {
+    let (history, ending) = simulate(seed, schedule)?;
     save_to.map(|path| history.save(path)).transpose()?;
     let verdict = check(&history);
     if let Err(error) = ending {
@@ -132,19 +140,20 @@ thread_local! {
 const STACK_BYTES: usize = 16 << 20;
 
 /// Runs one seed: what the clients saw, and whether the cluster came out of it whole.
-fn simulate(seed: u64) -> Result<(History, Result<()>)> {
+fn simulate(seed: u64, schedule: u64) -> Result<(History, Result<()>)> {
     // A statement's whole way, down to a worker's scan, may be on this one stack.
     let thread = std::thread::Builder::new().stack_size(STACK_BYTES);
-    let outcome = thread.spawn(move || simulate_here(seed))?.join();
+    let outcome = thread.spawn(move || simulate_here(seed, schedule))?.join();
     outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
-fn simulate_here(seed: u64) -> Result<(History, Result<()>)> {
+#[cfg_attr(not(tokio_unstable), expect(unused_variables))]
+fn simulate_here(seed: u64, schedule: u64) -> Result<(History, Result<()>)> {
     notice_panics();
     let mut builder = tokio::runtime::Builder::new_current_thread();
     // Tokio shuffles the order in which the watchers of a channel wake.
     #[cfg(tokio_unstable)]
-    builder.rng_seed(tokio::runtime::RngSeed::from_bytes(&seed.to_le_bytes()));
+    builder.rng_seed(tokio::runtime::RngSeed::from_bytes(&(seed ^ schedule << 32).to_le_bytes()));
     let runtime = builder.enable_time().start_paused(true).build()?;
     let outcome = runtime.block_on(async {
         DAWN.set(Some(tokio::time::Instant::now()));
@@ -181,7 +190,7 @@ mod tests {
     use super::*;
 
     fn all_pass(seeds: impl Iterator<Item = u64>) {
-        let passes = |seed| judge(seed, None).unwrap_or_else(|it| panic!("seed {seed}: {it:#}"));
+        let passes = |seed| judge(seed, 0, None).unwrap_or_else(|it| panic!("seed {seed}: {it:#}"));
         std::thread::scope(|scope| seeds.for_each(|it| drop(scope.spawn(move || passes(it)))));
     }
 
@@ -209,7 +218,7 @@ mod tests {
     #[test]
     #[cfg(tokio_unstable)]
     fn a_seed_gives_the_same_history_again() {
-        let history = |seed| serde_json::to_string(&simulate(seed).unwrap().0).unwrap();
+        let history = |seed| serde_json::to_string(&simulate(seed, 0).unwrap().0).unwrap();
         assert!(history(7) == history(7));
     }
 }

@@ -42,7 +42,11 @@ message!(AcceptLoss => (), 30, Maintenance);
 
 pub(super) fn serve(node: &Arc<Node>) {
     node.serve(|node, _, Testify(observer, seen)| async move {
-        testify(&*node.incarnation()?, observer, seen).await
+        let incarnation = node.incarnation()?;
+        if node.state(|state| state.timeline_ids.find(seen)) == Finding::Lacking {
+            tracing::error!(%observer, ?seen, "the ledger has forgotten entries, and stops");
+        }
+        write(&incarnation, &[Command::Appeal(Appeal::Testify { observer, seen })]).await
     });
     node.serve(|node, _, AcceptLoss(missing)| async move {
         let incarnation = node.incarnation()?;
@@ -91,11 +95,6 @@ async fn accept(node: &Node, incarnation: &Incarnation, missing: Option<Testimon
     write(incarnation, &commands).await
 }
 
-async fn testify(incarnation: &Incarnation, observer: NodeId, seen: LogPosition) -> Result<()> {
-    tracing::error!(%observer, ?seen, "the ledger has forgotten entries, and stops");
-    write(incarnation, &[Command::Appeal(Appeal::Testify { observer, seen })]).await
-}
-
 async fn write(incarnation: &Incarnation, commands: &[Command]) -> Result<()> {
     let written = incarnation.raft.client_write(Commands::of(commands)).await;
     written.map(drop).map_err(unavailable)
@@ -109,12 +108,15 @@ impl Node {
             Finding::Held => Ok(()),
             Finding::GivenUp => Err(given_up(observer)),
             Finding::Lacking => {
-                self.cluster
-                    .call(self.known_leader()?, Testify(observer, seen), APPEAL_TIMEOUT)
-                    .await?;
+                self.testify(observer, seen).await?;
                 Err(unavailable(format!("it has forgotten what {observer} saw")))
             }
         }
+    }
+
+    /// Has the leader stop the ledger, if that lacks what a node has seen.
+    pub(super) async fn testify(&self, observer: NodeId, seen: LogPosition) -> Result<()> {
+        self.cluster.call(self.known_leader()?, Testify(observer, seen), APPEAL_TIMEOUT).await
     }
 
     /// See [`crate::Ledger::accept_loss`].

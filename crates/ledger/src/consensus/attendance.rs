@@ -14,7 +14,8 @@ use crate::rules::{LogPosition, forgotten};
 /// 1. Most replicas of each partition have answered, since a confirmed batch is on most of them.
 /// 2. Those may be the voters themselves, whose disks are in doubt, so most other members have answered
 ///    too. One absent node is excused, or a small cluster would wait for any dead worker, unless it is the only
-///    member that does not vote, and so the only witness. A voter that the log shows as replaced is not awaited.
+///    member that does not vote, and so the only witness. Even that is not awaited once the log shows
+///    that its vote or all its partitions have gone to others, since it may have been dead for long.
 /// 3. Some member of every site has answered. Whole sites are put back from snapshots of their volumes,
 ///    and the one that is absent may be the only one that was not.
 pub(super) fn are_enough(layout: &Layout, voters: &BTreeSet<NodeId>, silent: &[NodeId]) -> bool {
@@ -24,7 +25,13 @@ pub(super) fn are_enough(layout: &Layout, voters: &BTreeSet<NodeId>, silent: &[N
     let others = Vec::from_iter(layout.members.keys().copied().filter(|it| !voters.contains(it)));
     let heard = layout.members.values().filter(|member| !silent.contains(&member.id));
     let heard_sites = BTreeSet::from_iter(heard.map(|member| &member.site));
-    let was_replaced = |node| layout.members.get(node).is_some_and(|it| it.roles.ledger);
+    let holds_any = |node| layout.partitions.values().any(|it| it.holders().any(|id| id == node));
+    let was_replaced = |node| {
+        layout
+            .members
+            .get(node)
+            .is_some_and(|it| it.roles.ledger || it.roles.worker && !holds_any(it.id))
+    };
     let is_excused = match silent {
         [] => true,
         [absent] => silent != others || was_replaced(absent),

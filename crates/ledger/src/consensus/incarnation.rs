@@ -31,6 +31,7 @@ use super::{
     lease::{Promises, outgrown},
     machine::Machine,
     peers::Peers,
+    presumed_loss::testify_until_accepted,
     runtime::OnHost,
     sole_voter::greet_the_silent,
     standing::{Standing, come_back, give_way_to_twin},
@@ -286,7 +287,12 @@ async fn one_incarnation(
             come_back(node, &incarnation).await?;
         }
         incarnation.raft.runtime_config().elect(true);
-        tokio::join!(biased; voters::tend(node, &incarnation), watch_over_leaders(node, &incarnation));
+        tokio::join!(
+            biased;
+            voters::tend(node, &incarnation),
+            watch_over_leaders(node, &incarnation),
+            testify_until_accepted(node),
+        );
         Ok(())
     };
     let mut is_outgrown = false;

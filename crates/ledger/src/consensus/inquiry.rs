@@ -10,8 +10,7 @@
 //! A bare majority of the voters has no target yet, and waits for another voter. That wait is announced
 //! and ended in the same way.
 //!
-//! Voters with empty disks are no witnesses. If they and the silent ones are a quorum, that may have
-//! confirmed anything. They wait too, and an operator who ends that wait accepts a loss of unknown size.
+//! Voters with empty disks are no witnesses, and may have to [presume a loss](presumed_loss).
 //!
 //! An observer that comes later is heard when it comes, and stops the ledger by an entry of the
 //! log.
@@ -31,6 +30,7 @@ use super::{
     attendance::{are_enough, why_held},
     leap::leap,
     peer_reports::{Awaited, News, Testimony},
+    presumed_loss::{self, emptied_quorum},
     prospect::{Foresee, Prospect},
     returning::{Report, awaited_by_majority},
 };
@@ -38,7 +38,7 @@ use crate::{
     high_water_mark::{AskReplica, AskWorker, read_slots},
     lineage,
     node::Node,
-    rules::{Finding, LogPosition, TimelineHistory, TimelineId},
+    rules::{Finding, LogPosition, TimelineHistory},
 };
 
 const WAIT_FOR_ALL: Duration = Duration::from_secs(3);
@@ -51,7 +51,8 @@ pub(super) fn serve(node: &Arc<Node>) {
         // The worker may have seen more, and may take long to open its store.
         let [one, other] = read_slots(&node.host, "worker").await?;
         let of_worker = one.max(other).max(lineage::read(&node.cluster).await.ok());
-        Ok(node.cluster.high_water_mark.seen().max(of_worker.unwrap_or_default()))
+        let noted = of_worker.max(presumed_loss::read(&node.host).await?);
+        Ok(node.cluster.high_water_mark.seen().max(noted.unwrap_or_default()))
     });
 }
 
@@ -126,7 +127,7 @@ impl Inquiry {
         node.cluster.learn(&layout);
 
         // Only what was seen before the poll must be in the target. The ledger may be in service.
-        let missing = self.lacking_in(&timeline_ids);
+        let mut missing = self.lacking_in(&timeline_ids);
         self.ask(node, incarnation, &layout).await;
         let lacks = self.lacking_in(&timeline_ids).is_some();
         if lacks != missing.is_some() {
@@ -140,16 +141,12 @@ impl Inquiry {
         let voters = report.voters.iter().flatten().copied().collect();
         let may_go_on = incarnation.may_go_on.load(Relaxed);
         let newest_seen = self.seen.values().copied().max().unwrap_or_default();
-        // After a founding or a migration, all voters but one begin with nothing.
-        let is_beginning =
-            node.config.may_open.is_some() || timeline_ids.is_in(TimelineId::default());
-        let emptied = if is_beginning {
-            Vec::new()
-        } else {
-            self.emptied_quorum(node, reports, report, timeline_ids.newest())
-        };
-        let is_loss_presumed = may_go_on && !emptied.is_empty();
-        let missing = missing.or(is_loss_presumed.then_some((me, newest_seen.beyond_all())));
+        let emptied = emptied_quorum(node, reports, report, &timeline_ids).await.ok()?;
+        if may_go_on && !emptied.is_empty() {
+            let presumed = newest_seen.max(timeline_ids.newest()).beyond_all();
+            presumed_loss::note(&node.host, presumed).await.ok()?;
+            missing.get_or_insert((me, presumed));
+        }
         let lacks = missing.is_some();
         let lacks_voters = !unheard_voters.is_empty() || !emptied.is_empty();
         if lacks || lacks_voters || !are_enough(&layout, &voters, &silent) {
@@ -180,30 +177,6 @@ impl Inquiry {
         let may_fork = lacks || silent.iter().any(|id| layout.members[id].roles.keeps_ledger());
         let losses = newest_seen.losses.saturating_add(lacks.into());
         Some(Clearance { target: last, leap_past_losses: may_fork.then_some(losses) })
-    }
-
-    /// The voters that have lost their logs and cannot vouch for the best one, if this is one of them and
-    /// they are a quorum with the silent ones. No leader can then be elected without one of them.
-    ///
-    /// A high-water mark that is behind that log may only be the [lineage] of some rows. It is doubted once any
-    /// of them has no mark at all, since an operator who only moves logs away leaves all marks.
-    fn emptied_quorum(
-        &self,
-        node: &Node,
-        reports: &BTreeMap<NodeId, Report>,
-        best: &Report,
-        newest: LogPosition,
-    ) -> Vec<NodeId> {
-        let (me, own_mark) = (node.config.me.id, node.cluster.high_water_mark.seen());
-        let seen = |id: &NodeId| self.seen.get(id).copied().unwrap_or_default();
-        let emptied = reports
-            .iter()
-            .filter(|(id, it)| it.last.is_none() && best.names(**id) && seen(id) < newest);
-        let emptied = Vec::from_iter(emptied.map(|(&id, _)| id));
-        let is_quorum = best.is_quorum(|it| emptied.contains(&it) || !reports.contains_key(&it));
-        let has_lost_a_mark =
-            emptied.iter().map(seen).chain([own_mark]).any(|it| it == LogPosition::default());
-        if is_quorum && has_lost_a_mark && emptied.contains(&me) { emptied } else { Vec::new() }
     }
 
     fn lacking_in(&self, timeline_ids: &TimelineHistory) -> Option<Testimony> {

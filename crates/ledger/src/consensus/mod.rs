@@ -7,7 +7,8 @@
 //! `incarnation_number` tells a replica from its twin; `inquiry` has voters that restart together
 //! ask whether the ledger has forgotten anything, and `attendance` says whose answers they need;
 //! `peer_reports` spreads their findings, `appeal` stops the ledger and accepts a loss, and `leap`
-//! shuts out other histories; `prospect` reads a log while there is no leader;
+//! shuts out other histories; `presumed_loss` is for a quorum of empty disks;
+//! `prospect` reads a log while there is no leader;
 //! and `sole_voter` guards a node whose disk may be from before there were others.
 //! With `partner`, an operator has one of two voters go on without the other.
 
@@ -24,6 +25,7 @@ mod machine;
 mod partner;
 mod peer_reports;
 mod peers;
+mod presumed_loss;
 mod prospect;
 mod returning;
 mod runtime;

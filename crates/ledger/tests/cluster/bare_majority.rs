@@ -134,6 +134,67 @@ fn a_quorum_that_has_lost_its_disks_waits_and_then_names_a_loss() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_presumed_loss_is_named_wherever_its_acceptance_is_interrupted() {
+    for (after_ms, all_crash) in (20..1500).step_by(70).flat_map(|it| [(it, true), (it, false)]) {
+        let mut cluster = Cluster::new(after_ms, 3, 3, |_| {}).await;
+        cluster.save(2, 0..5).await;
+        cluster.kill(2);
+        cluster.save(0, 5..10).await;
+        for node in 0..2 {
+            cluster.restart_from(node, DiskImage::default()).await;
+        }
+        cluster.restart(2).await;
+        sleep(ms(15_000)).await;
+        let _ = timeout(ms(after_ms), cluster.ledger(2).accept_loss()).await;
+        for node in 0..3 {
+            sleep(ms(if all_crash { 0 } else { 5000 })).await;
+            cluster.restart(node).await;
+        }
+        let ledger = cluster.ledger(2);
+        if soon(ledger.newest()).await.is_err() {
+            sleep(ms(1000)).await;
+            soon(ledger.accept_loss()).await.unwrap();
+            sleep(ms(5000)).await;
+        }
+        soon(ledger.newest()).await.unwrap();
+        assert!(ledger.catalog().has_accepted_loss(), "after {after_ms} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lagging_voter_whose_log_was_moved_away_is_a_witness_beside_an_empty_one() {
+    let mut cluster = Cluster::new(10, 3, 3, |_| {}).await;
+    cluster.save(1, 0..5).await;
+    sleep(ms(2000)).await;
+    cluster.kill(1);
+    cluster.save(0, 5..10).await;
+    let mut disk = cluster.nodes[&1].machine.image();
+    disk.files.retain(|path, _| !path.starts_with("ledger/"));
+    cluster.restart_from(0, DiskImage::default()).await;
+    cluster.restart_from(1, disk).await;
+    cluster.restart(2).await;
+    cluster.check(0..3).await;
+    assert!(!cluster.ledger(0).catalog().has_accepted_loss());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lineage_is_no_witness_even_if_the_best_log_ends_with_its_table() {
+    let mut cluster = Cluster::new(11, 3, 3, |_| {}).await;
+    cluster.kill(2);
+    for node in 0..2 {
+        soon(cluster.nodes[&node].follower.next(&Default::default())).await.unwrap();
+    }
+    cluster.save(0, 0..5).await;
+    for node in 0..2 {
+        let mut disk = cluster.nodes[&node].machine.image();
+        disk.files.retain(|path, _| path.starts_with("shards/"));
+        cluster.restart_from(node, disk).await;
+    }
+    cluster.restart(2).await;
+    expect_wait(&cluster, "accept-loss").await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn voters_that_were_started_without_their_disks_lose_nothing_once_those_are_back() {
     let mut cluster = Cluster::new(5, 3, 3, |_| {}).await;
     cluster.enrol_workers().await;
@@ -235,4 +296,23 @@ async fn no_leader_is_asked_to_accept_a_loss_that_would_leave_the_tokens_valid()
     soon(cluster.ledger(0).transact(Step::CreateTable(table("t")).into())).await.unwrap();
     forget_a_revocation(&mut cluster).await;
     assert_eq!(soon(cluster.ledger(0).accept_loss()).await.unwrap_err().code, Code::Conflict);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_worker_whose_partitions_have_gone_to_others_is_not_awaited() {
+    let mut cluster = Cluster::new(12, 4, 3, |_| {}).await;
+    cluster.save(0, 0..5).await;
+    cluster.kill(3);
+    let (ledger, [dead, heir]) = (cluster.ledger(0), [3, 0].map(NodeId));
+    for (&id, before) in
+        ledger.layout().partitions.iter().filter(|it| it.1.replicas.contains(&dead))
+    {
+        let epoch = ledger.replace_replica(id, before.epoch, Some(dead), Some(heir)).await.unwrap();
+        ledger.release(id, epoch, dead).await.unwrap();
+    }
+    (0..3).for_each(|node| cluster.kill(node));
+    for node in 0..3 {
+        cluster.restart(node).await;
+    }
+    cluster.check(0..3).await;
 }
