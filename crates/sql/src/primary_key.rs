@@ -1,10 +1,12 @@
 //! The `PRIMARY KEY` of a `CREATE TABLE`, and the options that go with it.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use datafusion::{
     error::Result,
     sql::sqlparser::ast::{self, ColumnOption, PrimaryKeyConstraint, TableConstraint},
 };
-use tallyfold_model::{ColumnType, Placement, PrimaryKey, TableSpec};
+use tallyfold_model::{Catalog, ColumnType, Placement, PrimaryKey, TableId, TableSpec, name_in};
 
 use crate::{
     ddl::{checked_name, column_position, free_name},
@@ -64,6 +66,24 @@ pub(crate) fn declare(create: &ast::CreateTable, spec: &mut TableSpec) -> Result
     )?;
     spec.primary_key = Some(PrimaryKey { name, columns, version_column: None });
     Ok(())
+}
+
+/// The name by which the catalog lists each table's key. A table keeps its key's name when it is renamed,
+/// so a new or restored one may declare the same. The later one then gets a number, as in PostgreSQL.
+pub(crate) fn listed_names(catalog: &Catalog) -> BTreeMap<TableId, String> {
+    let mut taken = BTreeSet::from_iter(catalog.indexes().into_keys());
+    let keys = catalog.visible_tables().filter_map(|table| {
+        Some((table.id, catalog.split(&table.spec.name).0, &table.spec.primary_key.as_ref()?.name))
+    });
+    let (firsts, twins): (Vec<_>, Vec<_>) =
+        keys.partition(|(_, schema, name)| taken.insert(name_in(schema, name)));
+    let mut names = BTreeMap::from_iter(firsts.into_iter().map(|(id, _, name)| (id, name.clone())));
+    for (id, schema, name) in twins {
+        let free = free_name(name, "", |it| taken.contains(&name_in(schema, it)));
+        taken.insert(name_in(schema, &free));
+        names.insert(id, free);
+    }
+    names
 }
 
 fn key_column(spec: &TableSpec, column: &ast::IndexColumn) -> Result<usize> {

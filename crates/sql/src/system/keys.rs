@@ -14,7 +14,7 @@ use super::{
     relations::{columns_of, oid},
     tables::{numbers, texts},
 };
-use crate::{declare::rules::columns_in, scalar::catalog::quote_ident};
+use crate::{declare::rules::columns_in, primary_key::listed_names, scalar::catalog::quote_ident};
 
 /// Checks and plain indexes are numbered from here, anew for each query.
 const FIRST_OID: i32 = 1_500_000_000;
@@ -32,7 +32,7 @@ pub(super) enum Kind {
 pub(super) struct Key<'a> {
     pub oid: i32,
     pub kind: Kind,
-    pub name: &'a str,
+    pub name: String,
     pub relation: i32,
     pub schema: &'a str,
     table: &'a str,
@@ -43,7 +43,7 @@ pub(super) struct Key<'a> {
 }
 
 pub(super) fn keys(catalog: &Catalog) -> Vec<Key<'_>> {
-    let mut all = Vec::new();
+    let (mut all, key_names) = (Vec::new(), listed_names(catalog));
     for (relation, id) in
         catalog.relation_ids().into_iter().filter(|(it, _)| !catalog.is_of_other_session(it))
     {
@@ -52,7 +52,8 @@ pub(super) fn keys(catalog: &Catalog) -> Vec<Key<'_>> {
             declared.extend(
                 spec.primary_key
                     .iter()
-                    .map(|key| (Kind::Primary, &key.name, key.columns.clone(), "")),
+                    .zip(key_names.get(&TableId(id)))
+                    .map(|(key, name)| (Kind::Primary, name, key.columns.clone(), "")),
             );
             for (name, condition) in &spec.declared.checks {
                 let read = columns_in(condition).unwrap_or_default();
@@ -87,7 +88,7 @@ pub(super) fn keys(catalog: &Catalog) -> Vec<Key<'_>> {
             all.push(Key {
                 oid: own,
                 kind,
-                name,
+                name: name.clone(),
                 relation: oid(id),
                 schema,
                 table,
@@ -113,7 +114,7 @@ impl Key<'_> {
 
     /// Tools take the text apart, and know only PostgreSQL's kinds of index.
     pub fn as_index(&self) -> String {
-        let [name, schema, table] = [self.name, self.schema, self.table].map(quote_ident);
+        let [name, schema, table] = [&self.name, self.schema, self.table].map(quote_ident);
         let unique = if self.kind == Kind::Plain { "" } else { "UNIQUE " };
         format!(
             "CREATE {unique}INDEX {name} ON {schema}.{table} USING btree ({})",
@@ -144,7 +145,7 @@ pub(super) fn key_rows(catalog: &Catalog) -> Result<RecordBatch> {
     Ok(RecordBatch::try_from_iter([
         ("id", numbers(all.iter().map(|it| it.oid))),
         ("relation", numbers(all.iter().map(|it| it.relation))),
-        ("name", texts(all.iter().map(|it| it.name))),
+        ("name", texts(all.iter().map(|it| &it.name))),
         ("table_name", texts(all.iter().map(|it| it.table))),
         ("kind", numbers(all.iter().map(|it| it.kind as i32))),
         ("schema_name", texts(all.iter().map(|it| it.schema))),
@@ -163,7 +164,7 @@ pub(super) fn column_rows(catalog: &Catalog) -> Result<RecordBatch> {
         primary.flat_map(|it| (1..).zip(&it.columns).map(move |(nth, (_, name))| (it, nth, name)))
     };
     Ok(RecordBatch::try_from_iter([
-        ("name", texts(columns().map(|(it, ..)| it.name))),
+        ("name", texts(columns().map(|(it, ..)| &it.name))),
         ("table_name", texts(columns().map(|(it, ..)| it.table))),
         ("column_name", texts(columns().map(|(.., name)| name))),
         ("schema_name", texts(columns().map(|(it, ..)| it.schema))),

@@ -1,5 +1,7 @@
 //! The schemas, tables, views and columns that a session can see, with the numbers that PostgreSQL's catalog gives them.
 
+use std::borrow::Cow;
+
 use arrow::datatypes::Field;
 use datafusion::error::Result;
 use tallyfold_model::{Catalog, ColumnDefault, PUBLIC, TableSpec, TemporarySchema};
@@ -24,7 +26,7 @@ const TEMPORARY: i32 = 8999;
 pub(super) struct Relation<'a> {
     pub oid: i32,
     pub schema: &'a str,
-    pub name: &'a str,
+    pub name: Cow<'a, str>,
     pub kind: &'static str,
     /// A view's query.
     pub definition: String,
@@ -61,7 +63,7 @@ pub(super) fn relations<'a>(catalog: &'a Catalog, system: &'a System) -> Vec<Rel
         (!catalog.is_of_other_session(name)).then(|| Relation {
             oid: oid(id),
             schema,
-            name: own_name,
+            name: own_name.into(),
             kind,
             definition,
         })
@@ -75,16 +77,16 @@ pub(super) fn relations<'a>(catalog: &'a Catalog, system: &'a System) -> Vec<Rel
         |oid, schema, name, kind| Relation { oid, schema, name, kind, definition: String::new() };
     let ours = (SYSTEM + 1..)
         .zip(&system.tables)
-        .map(|(oid, (name, _))| bare(oid, "system", name.as_str(), "v"));
+        .map(|(oid, (name, _))| bare(oid, "system", name.into(), "v"));
     let indexes = keys::keys(catalog).into_iter().filter(|it| it.kind != keys::Kind::Check);
-    let indexes = indexes.map(|it| bare(it.oid, it.schema, it.name, "i"));
+    let indexes = indexes.map(|it| bare(it.oid, it.schema, it.name.into(), "i"));
     indexes.chain(tables.chain(views).chain(plain_views).filter_map(of_user)).chain(ours).collect()
 }
 
 impl Relation<'_> {
     /// Its name in the catalog.
     pub fn key(&self) -> String {
-        tallyfold_model::name_in(self.schema, self.name)
+        tallyfold_model::name_in(self.schema, &self.name)
     }
 
     pub fn is_temporary(&self) -> bool {

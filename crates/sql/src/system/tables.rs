@@ -57,9 +57,9 @@ pub(super) fn named_oids(
     let all = relations::relations(catalog, system);
     let keys = BTreeSet::from_iter(all.iter().map(Relation::key));
     for relation in all {
-        let [schema, name] = [relation.schema, relation.name].map(quote_ident);
+        let [schema, name] = [relation.schema, &relation.name].map(quote_ident);
         named.push((format!("{schema}.{name}"), relation.oid));
-        let found = catalog.resolve_among(&[relation.name.into()], |it| keys.contains(it));
+        let found = catalog.resolve_among(&[relation.name.to_string()], |it| keys.contains(it));
         named.extend((found == Ok(relation.key())).then_some((name, relation.oid)));
     }
     named.into_iter()
@@ -137,7 +137,7 @@ fn relation_rows(catalog: &Catalog, system: &System) -> Result<RecordBatch> {
         ("id", numbers(all.iter().map(|it| it.oid))),
         ("namespace", numbers(all.iter().map(|it| schemas[it.schema]))),
         ("schema_name", texts(all.iter().map(|it| it.schema))),
-        ("name", texts(all.iter().map(|it| it.name))),
+        ("name", texts(all.iter().map(|it| &it.name))),
         ("kind", texts(all.iter().map(|it| it.kind))),
         ("definition", texts(all.iter().map(|it| &it.definition))),
         ("persistence", texts(all.iter().map(|it| if it.is_temporary() { "t" } else { "p" }))),
@@ -169,7 +169,7 @@ fn attributes(names: &Names, system: &System) -> Result<RecordBatch> {
         let of_system = system
             .tables
             .iter()
-            .find(|(name, _)| (relation.schema, relation.name) == ("system", name));
+            .find(|(name, _)| (relation.schema, &*relation.name) == ("system", name));
         let shown = |it: &Arc<Field>| Field::new(it.name(), types::canonical(it.data_type()), true);
         let columns = match of_system {
             Some((_, rows)) => numbered(rows.schema().fields().iter().map(shown)),

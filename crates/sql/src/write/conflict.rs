@@ -7,7 +7,7 @@ use datafusion::{
     sql::sqlparser::ast::{self, ConflictTarget, OnConflictAction, OnInsert, TableObject},
 };
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Catalog, TableSpec};
+use tallyfold_model::Catalog;
 
 use super::{
     Draft, Given, Part, Verb,
@@ -19,6 +19,7 @@ use crate::{
     Clock, Planner,
     ddl::column_position,
     error::{bad_sql, unsupported},
+    primary_key::listed_names,
     quoted_name,
     syntax::{self, name_of, parts_of, sql_of},
 };
@@ -103,7 +104,7 @@ pub(super) fn draft_insert(
 
 fn on_conflict(clause: ast::OnConflict, target: &Target) -> Result<OnConflict<PartDraft>> {
     if let Some(named) = &clause.conflict_target
-        && !is_primary_key(named, &target.table.spec)?
+        && !is_primary_key(named, target)?
     {
         let name = &target.table.spec.name;
         return Err(bad_sql(format!("ON \"CONFLICT\" does not name the PRIMARY KEY of {name:?}")));
@@ -127,10 +128,15 @@ fn on_conflict(clause: ast::OnConflict, target: &Target) -> Result<OnConflict<Pa
     Ok(OnConflict::DoUpdate(PartDraft { verb: Verb::Update, assignments, from }))
 }
 
-fn is_primary_key(named: &ConflictTarget, table: &TableSpec) -> Result<bool> {
+fn is_primary_key(named: &ConflictTarget, target: &Target) -> Result<bool> {
+    let table = &target.table.spec;
     let key = table.primary_key.as_ref();
     Ok(match named {
-        ConflictTarget::OnConstraint(name) => key.is_some_and(|key| parts_of(name) == [&*key.name]),
+        ConflictTarget::OnConstraint(name) => {
+            let listed = || listed_names(target.catalog).remove(&target.table.id);
+            key.is_some_and(|key| parts_of(name) == [&*key.name])
+                || listed().is_some_and(|it| parts_of(name) == [it])
+        }
         ConflictTarget::Columns(names) => {
             let columns = names.iter().map(|name| column_position(table, &name_of(name)));
             let columns = columns.collect::<Result<BTreeSet<_>>>()?;

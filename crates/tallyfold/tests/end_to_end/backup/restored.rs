@@ -141,3 +141,19 @@ async fn a_backup_has_the_format_of_the_last_release_only_if_that_can_restore_it
         );
     }
 }
+
+#[tokio::test]
+async fn a_key_that_is_restored_beside_its_renamed_table_is_listed_with_a_number() {
+    let (cluster, folder) = (Cluster::start(1), TempDir::new().unwrap());
+    cluster.ask("CREATE TABLE t (n INT PRIMARY KEY)").await;
+    back_up(&cluster, folder.path());
+    cluster.ask("ALTER TABLE t RENAME TO u").await;
+    restore(&cluster, folder.path()).unwrap();
+    let listed = cluster.rows("SELECT tablename, indexname FROM pg_indexes ORDER BY 1").await;
+    assert_eq!(listed, json!([["t", "t_pkey1"], ["u", "t_pkey"]]));
+    for name in ["t_pkey", "t_pkey1"] {
+        cluster
+            .ask(&format!("INSERT INTO t VALUES (1) ON CONFLICT ON CONSTRAINT {name} DO NOTHING"))
+            .await;
+    }
+}
