@@ -14,7 +14,7 @@ use tokio::time::sleep;
 
 use crate::{
     Destination, ETags, Hold, Manifest, Part, PartFile, PartName, StoredManifest,
-    destination::{SUPERSEDED_FOLDER, TABLES_FOLDER, entries},
+    destination::{SUPERSEDED_FOLDER, TABLES_FOLDER, entries, sync_deletions},
     location::refused,
 };
 
@@ -123,13 +123,14 @@ impl Destination {
         }
         let unneeded = Vec::from_iter(unlisted);
         self.delete(&unneeded).await?;
-        for file in leftovers {
-            if let Err(why) = std::fs::remove_file(&file)
+        for file in &leftovers {
+            if let Err(why) = std::fs::remove_file(file)
                 && why.kind() != NotFound
             {
                 return Err(refused(format!("{}: {why}", file.display())));
             }
         }
+        sync_deletions(leftovers)?;
         Ok(Completed { deleted: unneeded.len(), holds, kept })
     }
 

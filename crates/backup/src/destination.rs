@@ -1,8 +1,8 @@
 //! Where a backup is kept: a folder that all workers share, or a prefix in an S3 bucket.
 
 use std::{
-    collections::BTreeMap,
-    fs::DirEntry,
+    collections::{BTreeMap, BTreeSet},
+    fs::{DirEntry, File},
     io::{
         self,
         ErrorKind::{NotADirectory, NotFound},
@@ -254,7 +254,8 @@ impl Destination {
             };
             self.repeating(&self.prefix, deletion).await?;
         }
-        Ok(())
+        let Some(folder) = self.folder() else { return Ok(()) };
+        sync_deletions(paths.iter().map(|path| folder.join(path.as_ref())))
     }
 
     pub(crate) async fn read(&self, path: &Path) -> Result<Option<(Bytes, UpdateVersion)>> {
@@ -305,6 +306,24 @@ impl Destination {
     }
 }
 
+/// Keeps a power loss from bringing deleted files back, which the library does not.
+pub(crate) fn sync_deletions(files: impl IntoIterator<Item = PathBuf>) -> Result<()> {
+    changed_folders(files).into_iter().try_for_each(|folder| {
+        match File::open(&folder).and_then(|it| it.sync_all()) {
+            Err(why) if why.kind() != NotFound => {
+                Err(refused(format!("{}: {why}", folder.display())))
+            }
+            _ => Ok(()),
+        }
+    })
+}
+
+/// The folders that have lost a name. The library deletes a folder together with its last file.
+fn changed_folders(deleted: impl IntoIterator<Item = PathBuf>) -> BTreeSet<PathBuf> {
+    let nearest = |file: PathBuf| Some(file.ancestors().find(|it| it.is_dir())?.to_owned());
+    deleted.into_iter().filter_map(nearest).collect()
+}
+
 /// What a folder has, if there is such a folder.
 pub(crate) fn entries(folder: &std::path::Path) -> io::Result<Vec<DirEntry>> {
     match std::fs::read_dir(folder) {
@@ -324,4 +343,18 @@ fn unless_missing<T>(outcome: object_store::Result<T>) -> object_store::Result<O
 fn transport_error(why: &object_store::Error) -> Option<HttpErrorKind> {
     let mut causes = std::iter::successors(std::error::Error::source(why), |it| it.source());
     causes.find_map(|cause| Some(cause.downcast_ref::<HttpError>()?.kind()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_deletion_is_synced_in_the_nearest_folder_that_is_left() {
+        let tables = tempfile::tempdir().unwrap();
+        let kept = tables.path().join("kept");
+        std::fs::create_dir(&kept).unwrap();
+        let deleted = ["kept/a", "kept/b", "purged/superseded/c"].map(|it| tables.path().join(it));
+        assert_eq!(changed_folders(deleted), [tables.path().into(), kept].into());
+    }
 }
