@@ -3,7 +3,7 @@
 //! A batch may have rows in every shard, and in both files of a part. Each shard's files are in that
 //! order already, so they are merged like sorted runs, with one file of each run open at a time.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, num::NonZeroUsize};
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
@@ -99,11 +99,13 @@ impl<Read: FnMut(PartFile) -> Result<Bytes>> MergedBatches<Read> {
         // The parts of an epoch whose manifest was made again each take themselves for the whole.
         let is_partial = all.len() < part.batch_rows as usize && all.is_sorted_by(|a, b| a < b);
         let part = model::Part { positions: positions::encode(&all), ..part.clone() };
+        let removed_rows = pieces.iter().filter_map(|it| it.record.removed_rows).map(usize::from);
         let record = BatchRecord {
             batch: record.batch.clone(),
             rows: all.len(),
             original: original.map(|original| Original { last_time, ..original }),
             within: is_partial.then_some((*position, part)),
+            removed_rows: NonZeroUsize::new(removed_rows.sum()),
         };
         Ok(Some((record, Placed::merged(&self.table.arrow_schema(), placed)?)))
     }

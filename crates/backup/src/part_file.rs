@@ -2,7 +2,7 @@
 //!
 //! Each batch's rows follow those of the one before, in the order in which they were sent.
 
-use std::vec;
+use std::{num::NonZeroUsize, vec};
 
 use arrow::{
     array::{AsArray, RecordBatch},
@@ -47,6 +47,10 @@ pub struct BatchRecord {
     /// In a keyed table, its place in the ledger's order, and which of the rows that were sent these are.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub within: Option<(Position, Part)>,
+    /// In a keyed table, how many more rows its part had when it was saved. That tells a batch which has
+    /// been trimmed from one which has lost a part.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub removed_rows: Option<NonZeroUsize>,
 }
 
 /// Makes a part's file in memory.
@@ -226,7 +230,13 @@ mod tests {
         let mut writer = PartWriter::new(batches[0].schema()).unwrap();
         for (seq, rows) in (0..).zip(batches) {
             let batch = BatchId { producer: "p".into(), seq };
-            let record = BatchRecord { batch, rows: rows.num_rows(), original: None, within: None };
+            let record = BatchRecord {
+                removed_rows: None,
+                batch,
+                rows: rows.num_rows(),
+                original: None,
+                within: None,
+            };
             writer.add(record, rows).unwrap();
         }
         writer.finish(0, None).unwrap()

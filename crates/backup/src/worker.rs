@@ -5,7 +5,7 @@
 //! snapshots and counts would not do: a cluster that was put back to an older copy of its disks uses
 //! them again, and another table may have taken this one's name.
 
-use std::{sync::Arc, time::Duration};
+use std::{num::NonZeroUsize, sync::Arc, time::Duration};
 
 use arrow::{array::RecordBatch, datatypes::SchemaRef};
 use bytes::Bytes;
@@ -289,7 +289,7 @@ impl Files {
             && rows.count() == entry.rows as usize
             && ends_with_its_rows
             && (task.table.is_keyed() || !entry.digest.is_of_remains());
-        let record = |Placed { rows, positions }: &Placed| {
+        let record = |Placed { rows, positions }: &Placed, removed_rows| {
             let part = || model::Part {
                 batch_digest: entry.batch_digest(),
                 batch_rows: entry.part.as_ref().map_or(entry.rows, |part| part.batch_rows),
@@ -300,12 +300,15 @@ impl Files {
                 rows: rows.num_rows(),
                 original: (!is_intact).then_some(*original),
                 within: task.table.is_keyed().then(|| (Position::of(entry), part())),
+                removed_rows,
             }
         };
         if let Some(superseded) = rows.superseded.as_ref().filter(|it| !it.positions.is_empty()) {
-            self.superseded.add(record(superseded), &superseded.rows)?;
+            self.superseded.add(record(superseded, None), &superseded.rows)?;
         }
-        self.counting.add(record(&rows.counting), &rows.counting.rows)
+        let removed_rows = NonZeroUsize::new((entry.rows as usize).saturating_sub(rows.count()));
+        let removed_rows = removed_rows.filter(|_| task.table.is_keyed());
+        self.counting.add(record(&rows.counting, removed_rows), &rows.counting.rows)
     }
 
     /// The part, and the contents of each of its files.

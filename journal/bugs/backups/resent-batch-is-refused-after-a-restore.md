@@ -4,6 +4,6 @@
 
 **Cause.** The backup marked it as lost, though it was whole again.
 
-**Fix.** The mark is taken back if all its parts count. That can be told only until they are sealed; later such a replay still gets the 409, and changes nothing.
+**Fix.** The mark is taken back if all its parts count. [The restore now does that](trimmed-batch-beside-a-loss-is-refused.md), also for sealed ones.
 
 **Test.** The case, and `a_batch_that_was_sent_again_and_trimmed_is_a_duplicate_after_a_restore`.

@@ -77,9 +77,7 @@ impl Restore {
                 Restored::Expired => self.note_expired(table, batch),
                 Restored::Saved(expired) => self.expired_rows.update(|it| it + u64::from(expired)),
             }
-            if batch.record.original.is_some_and(|original| !original.is_removed()) {
-                self.trimmed.borrow_mut().entry(table.id).or_default().insert(&batch.record.batch);
-            }
+            self.kept_taken.borrow_mut().entry(table.id).and_modify(|it| it.note(&batch.record));
         }
         Ok(())
     }

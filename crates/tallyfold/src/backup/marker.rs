@@ -68,10 +68,19 @@ impl Marker {
         id.is_some_and(|id| self.temporary_name(TableId(id)) == table.spec.name)
     }
 
+    /// It fails if a rival run has left the marker, whose list of tables must stay.
     pub fn statement_to_create(&self) -> String {
+        format!("CREATE {}", self.view())
+    }
+
+    pub fn statement_to_replace(&self) -> String {
+        format!("CREATE OR REPLACE {}", self.view())
+    }
+
+    fn view(&self) -> String {
         let ids = String::from_iter(self.filled.iter().map(|id| format!(" {id}")));
         let (name, series) = (self.name(), &self.series);
-        format!("CREATE OR REPLACE VIEW {name} AS SELECT '{ids}' AS ids, '{series}' AS series")
+        format!("VIEW {name} AS SELECT '{ids}' AS ids, '{series}' AS series")
     }
 
     pub fn statement_to_drop(&self) -> String {

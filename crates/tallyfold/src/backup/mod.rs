@@ -4,6 +4,7 @@ mod admin;
 mod batch;
 mod check;
 mod declarations;
+mod kept_taken;
 mod keyed;
 mod marker;
 mod progress;

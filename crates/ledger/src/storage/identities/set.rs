@@ -37,8 +37,8 @@ impl IdentitySet {
         self.has_at(place_of(batch))
     }
 
-    /// Whether an identity has been [included as lost](Self::include_as_lost).
-    pub(crate) fn has_as_lost(&self, batch: &BatchId) -> bool {
+    /// Whether an identity has been noted as given up, wholly or in part.
+    pub fn has_as_lost(&self, batch: &BatchId) -> bool {
         let (fingerprint, offset) = place_of(batch);
         self.has_at((fingerprint | LOST, offset))
     }
@@ -65,13 +65,13 @@ impl IdentitySet {
         other.0.iter().for_each(|(&fingerprint, runs)| self.insert_runs(fingerprint, runs));
     }
 
-    /// Notes that some batches may have been given up, wholly or in part. It does not [have](Self::has) them for that.
-    pub(crate) fn include_as_lost(&mut self, other: &Self) {
+    /// Notes that some batches may have been given up, wholly or in part. It does not have them for that.
+    pub fn include_as_lost(&mut self, other: &Self) {
         other.0.iter().for_each(|(&fingerprint, runs)| self.insert_runs(fingerprint | LOST, runs));
     }
 
     /// Takes that note back for a batch that has been saved again.
-    pub(crate) fn remove_as_lost(&mut self, batch: &BatchId) {
+    pub fn remove_as_lost(&mut self, batch: &BatchId) {
         let (fingerprint, offset) = place_of(batch);
         if let Some(runs) = self.0.get_mut(&(fingerprint | LOST)) {
             let around = |&(start, end): &(u32, u32)| {

@@ -81,9 +81,9 @@ impl Restore {
         for table in tables {
             self.bar_retractions(table).await?;
             // These go last, since some batches that count may be among them.
-            let trimmed = self.trimmed.borrow_mut().remove(&table.id).unwrap_or_default();
-            let sets = [&table.kept_taken, &trimmed].map(|set| set.split(IDENTITY_BLOCKS_AT_ONCE));
-            for kept_taken in sets.concat() {
+            let sets =
+                self.kept_taken.borrow()[&table.id].identities.split(IDENTITY_BLOCKS_AT_ONCE);
+            for kept_taken in sets {
                 let state = RestoredTable {
                     table: self.temporary_name(table),
                     watermark: RetentionWatermark::NONE,

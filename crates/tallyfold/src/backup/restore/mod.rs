@@ -23,14 +23,14 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use tallyfold_backup::{Destination, Location, Manifest, RestoredDeclaration, TableManifest};
-use tallyfold_client::{Client, QueryRequest};
-use tallyfold_ledger::IdentitySet;
-use tallyfold_model::TableId;
+use tallyfold_client::{Client, Failure, QueryRequest};
+use tallyfold_model::{Code, TableId};
 
 use super::{
     admin::Admin,
     check::{Twins, check_files},
     declarations,
+    kept_taken::KeptTaken,
     marker::Marker,
     states::defer_retentions,
 };
@@ -79,7 +79,7 @@ pub async fn run(args: Args) -> Result<()> {
     let backup = hold::take(&source, &present, backup, newest).await?;
     let restore = Restore::new(admin, source, backup.clone(), jobs);
     let outcome = tokio::select! {
-        outcome = restore.run(&present) => outcome,
+        outcome = restore.run(present) => outcome,
         never = hold::keep_renewing(&restore.source, cluster, &backup) => never,
     };
     if !restore.is_unfinished.get() {
@@ -115,8 +115,7 @@ pub(super) struct Restore {
     twins: OnceCell<Twins>,
     jobs: usize,
     pub expired_rows: Cell<u64>,
-    /// For each keyed table, the batches that have lost rows, which no retry may bring back.
-    pub trimmed: RefCell<BTreeMap<TableId, IdentitySet>>,
+    pub kept_taken: RefCell<BTreeMap<TableId, KeptTaken>>,
     /// For each table, the newest time in the batches that have passed its retention since the backup.
     expired_through: RefCell<BTreeMap<TableId, i64>>,
 }
@@ -158,24 +157,31 @@ impl Restore {
             is_unfinished: Cell::new(false),
             twins: OnceCell::new(),
             deferred_retentions: defer_retentions(&mut manifest),
+            kept_taken: RefCell::new(
+                manifest.tables.iter().map(|it| (it.id, KeptTaken::of(it))).collect(),
+            ),
             manifest,
             jobs,
             expired_rows: Cell::new(0),
-            trimmed: RefCell::default(),
             expired_through: RefCell::default(),
         }
     }
 
-    async fn run(&self, present: &Manifest) -> Result<()> {
-        let is_resumed = self.marker.found_in(present).is_some();
-        let mut superseded = Marker::of_series(present, &self.marker.series);
+    async fn run(&self, mut present: Manifest) -> Result<()> {
+        let is_resumed = self.marker.found_in(&present).is_some();
+        let mut superseded = Marker::of_series(&present, &self.marker.series);
         superseded.retain(|marker| marker.id != self.marker.id);
         self.is_unfinished.set(is_resumed);
-        self.require_free_names(present, &superseded)?;
+        self.require_free_names(&present, &superseded)?;
         if !is_resumed {
             self.is_unfinished.set(true);
-            self.execute(&self.marker.statement_to_create()).await?;
+            present = self.mark().await?;
+            // A rival run may have finished since the names were found free.
+            if let Err(taken) = self.require_free_names(&present, &superseded) {
+                return self.unmark().await.and(Err(taken));
+            }
         }
+        let present = &present;
         // Whoever may only read the backup has no hold.
         self.source.set_pending(present.cluster, false).await.ok();
         match check_files(&self.source, &self.manifest, self.jobs).await {
@@ -193,18 +199,54 @@ impl Restore {
                 self.execute(&statement).await?;
             }
             self.create_tables(&waiting, present).await?;
-            let present = self.admin.inventory().await?.manifest;
+            let present = self.marked_inventory().await?;
             let begun = begun_in(&present, &waiting, |table| self.temporary_name(table))?;
             self.fill_tables(&waiting).await?;
             self.publish(&waiting, &Vec::from_iter(begun.iter().map(|it| it.id))).await?;
             self.unmark().await
         };
-        match finishing.await {
-            Err(error) => {
-                bail!("{error:#}\nRun this again to finish. It never counts a row twice.")
-            }
-            done => done,
+        let Err(error) = finishing.await else { return Ok(()) };
+        if self.give_way_to_rival(&error).await.unwrap_or(false) {
+            bail!(
+                "{error:#}\nAnother run has finished this restore meanwhile, or it was abandoned."
+            );
         }
+        bail!("{error:#}\nRun this again to finish. It never counts a row twice.")
+    }
+
+    /// Leaves the marker, unless a rival run has, and gives what the cluster then holds.
+    async fn mark(&self) -> Result<Manifest> {
+        match self.execute(&self.marker.statement_to_create()).await {
+            Err(error) if !is_name_taken(&error) => Err(error),
+            _ => Ok(self.admin.inventory().await?.manifest),
+        }
+    }
+
+    /// What the cluster holds, unless the marker is gone, as when a rival run has finished.
+    async fn marked_inventory(&self) -> Result<Manifest> {
+        let present = self.admin.inventory().await?.manifest;
+        self.marker.found_in(&present).context(DISTURBED).map(|_| present)
+    }
+
+    /// Whether this run has failed because a rival was faster. If so, it clears away what it has made since.
+    async fn give_way_to_rival(&self, failure: &anyhow::Error) -> Result<bool> {
+        if !is_refusal(failure) {
+            return Ok(false);
+        }
+        let present = self.admin.inventory().await?.manifest;
+        if self.marker.found_in(&present).is_some() {
+            let published = self.published(&present);
+            if !self.manifest.tables.iter().all(|table| published.contains(&table.spec.name)) {
+                return Ok(false);
+            }
+            // The rival may have been interrupted before it made the views.
+            self.publish(&[], &[]).await?;
+        }
+        for statement in self.marker.statements_to_abandon(&present) {
+            self.execute(&statement).await?;
+        }
+        self.is_unfinished.set(false);
+        Ok(true)
     }
 
     /// No later run could tell that this one has finished, so a lost reply must not pass for a failure.
@@ -231,4 +273,15 @@ impl Restore {
     async fn execute(&self, sql: &str) -> Result<()> {
         self.admin.execute(sql).await.with_context(|| sql.to_owned())
     }
+}
+
+/// Whether the cluster was reached, and is not as this run expected.
+fn is_refusal(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<&str>() == Some(&DISTURBED)
+        || error.downcast_ref::<Failure>().is_some_and(|failure| !failure.is_retryable())
+}
+
+fn is_name_taken(error: &anyhow::Error) -> bool {
+    let codes = [Code::AlreadyExists, Code::Conflict].map(Code::name);
+    matches!(error.downcast_ref(), Some(Failure::Refused(it)) if codes.contains(&&*it.code))
 }

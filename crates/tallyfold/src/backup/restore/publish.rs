@@ -36,7 +36,7 @@ impl Restore {
     }
 
     /// The names that an earlier run has given, and that still stand for what it gave them to.
-    fn published(&self, present: &Manifest) -> BTreeSet<String> {
+    pub(super) fn published(&self, present: &Manifest) -> BTreeSet<String> {
         let Some(marker) = self.marker.found_in(present) else { return BTreeSet::new() };
         let tables = present.tables.iter().filter(|table| marker.filled.contains(&table.id));
         let views = |of: &Manifest| {
@@ -54,13 +54,13 @@ impl Restore {
         tables: &[&TableManifest],
         filled: &[TableId],
     ) -> Result<()> {
-        let present = self.admin.inventory().await?.manifest;
+        let present = self.marked_inventory().await?;
         ensure!(ids_in(&present, tables, |it| self.temporary_name(it))? == filled, DISTURBED);
         let mut own = self.published(&present);
         own.extend(tables.iter().map(|table| self.temporary_name(table)));
         let ids = present.tables.iter().filter(|table| own.contains(&table.spec.name));
         let marker = Marker { filled: ids.map(|table| table.id).collect(), ..self.marker.clone() };
-        self.execute(&marker.statement_to_create()).await?;
+        self.execute(&marker.statement_to_replace()).await?;
 
         for schema in &self.manifest.schemas {
             self.declare(RestoredDeclaration::Schema(schema.clone())).await?;

@@ -27,7 +27,7 @@ async fn a_backup_leaves_alone_the_one_that_its_cluster_is_restored_from() {
     back_up(&cluster, folder);
     back_up(&cluster, elsewhere.path());
     cluster.ask("DROP TABLE t PURGE").await;
-    interrupt(&cluster, folder, "CREATE OR REPLACE VIEW");
+    interrupt(&cluster, folder, "CREATE VIEW");
     assert!(run(&cluster, ["backup", "--to"], folder).unwrap_err().contains("is unfinished"));
     back_up(&cluster, elsewhere.path());
     let other = fs::read_to_string(elsewhere.path().join("manifest.json")).unwrap();
@@ -127,7 +127,7 @@ async fn a_hold_is_aged_by_the_clock_of_the_destination() {
 
 #[tokio::test]
 async fn a_hold_without_a_marker_counts_unless_its_restore_was_abandoned() {
-    for (interrupted_at, rows) in [("CREATE OR REPLACE VIEW", 3), ("RENAME TO", 0)] {
+    for (interrupted_at, rows) in [("CREATE VIEW", 3), ("RENAME TO", 0)] {
         let ((source, folder), target) = (small(1, &[]).await, Cluster::start(1));
         back_up(&source, folder.path());
         interrupt(&target, folder.path(), interrupted_at);
@@ -163,4 +163,24 @@ async fn a_second_run_leaves_a_retention_as_it_has_been_set_since_the_first() {
     let lengthened = retention().await;
     restore(&target, folder.path()).unwrap();
     assert_eq!(retention().await, lengthened);
+}
+
+#[tokio::test]
+async fn a_restore_that_another_has_overtaken_leaves_nothing_behind() {
+    let (cluster, folder) = small(1, &[]).await;
+    back_up(&cluster, folder.path());
+    for overtaken_at in 1..=6 {
+        cluster.ask("DROP TABLE t PURGE").await;
+        let (mut rival, mut inventories) = (cluster.command(&["restore", "--from"]), 0);
+        rival.arg(folder.path());
+        let url = relay(cluster.node(0).http, move |request| {
+            let is_inventory = request.starts_with("GET /v1/backup");
+            inventories += u32::from(is_inventory);
+            !is_inventory || inventories != overtaken_at || rival.output().unwrap().status.success()
+        });
+        cluster.command(&["restore", "--url", &url, "--from"]).arg(folder.path()).output().unwrap();
+        assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[3]]));
+        assert_eq!(cluster.client(0).tables().await.unwrap().len(), 1);
+        back_up(&cluster, folder.path());
+    }
 }
