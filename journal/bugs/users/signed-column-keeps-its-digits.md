@@ -1,9 +1,9 @@
 # users/signed-column-keeps-its-digits
 
-**Open.**
+**Showed.** `CREATE TABLE u AS SELECT +p` gave the column the digits of `p`, so later rows were rounded. PostgreSQL gives it a plain `NUMERIC`.
 
-**Showed.** `CREATE TABLE u AS SELECT +p` gives the column the digits of `p`, so later rows are rounded. PostgreSQL gives it a plain `NUMERIC`.
+**Cause.** The planner drops the sign before `declared_type` sees it, so the column passed for an uncomputed one.
 
-**Cause.** The planner drops the sign before `declared_type` sees it, so the column passes for an uncomputed one. A column of `USING` between two decimal types did the same, and is mended.
+**Fix.** The call that already keeps `+p` from being taken for a bare name now says that it stands for a sign.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case, and `scripts/writes.slt` in the node's `queries`.

@@ -9,7 +9,7 @@ use datafusion::{
 };
 
 use super::{
-    LABEL,
+    LABEL, PLUS_SIGN,
     casts::{cast, narrowing_cast},
     functions::{checked, with_typed_count},
     name_of,
@@ -104,7 +104,7 @@ pub(super) fn respell(expr: Expr) -> Result<Expr> {
         Expr::UnaryOp { op: UnaryOperator::Plus, expr: ref value }
             if !matches!(**value, Expr::Value(_)) =>
         {
-            call(LABEL, vec![expr])
+            call(LABEL, vec![expr, Expr::value(Value::SingleQuotedString(PLUS_SIGN.into()))])
         }
         Expr::Collate { .. } => return Err(unsupported("\"COLLATE\" can only be \"C\"")),
         // DataFusion takes its pattern for a regular expression.

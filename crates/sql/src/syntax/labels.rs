@@ -23,6 +23,8 @@ use crate::walk::{WalkMut, walk_expressions_mut};
 
 /// The name of that call, whose value is its first argument. A query that writes it has been refused before.
 pub(crate) const LABEL: &str = "labelled";
+/// The label of `+x`. DataFusion drops the sign, and the value would pass for one that is not computed.
+pub(crate) const PLUS_SIGN: &str = "+";
 
 pub(super) fn add(query: &mut Query) {
     let mut numbers = BTreeMap::new();

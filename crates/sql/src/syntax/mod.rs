@@ -52,7 +52,7 @@ use datafusion::{
 pub(crate) use dialect::spell_out;
 pub(crate) use expressions::{call, number};
 pub(crate) use intervals::check_units;
-pub(crate) use labels::LABEL;
+pub(crate) use labels::{LABEL, PLUS_SIGN};
 pub(crate) use limits::{check_text, check_tree};
 pub(crate) use outer_using::joined_columns;
 pub use print::sql_of;

@@ -9,10 +9,15 @@
 use arrow::datatypes::DataType;
 use datafusion::{
     common::NullEquality,
-    logical_expr::{Distinct, Expr, JoinConstraint, LogicalPlan, utils::grouping_set_to_exprlist},
+    logical_expr::{
+        Distinct, Expr, JoinConstraint, LogicalPlan, lit, utils::grouping_set_to_exprlist,
+    },
 };
 
-use crate::{expand::call_of, syntax::LABEL};
+use crate::{
+    expand::call_of,
+    syntax::{LABEL, PLUS_SIGN},
+};
 
 /// The declared type of the column at a position of a plan that is not yet typed, if it has one.
 #[recursive::recursive]
@@ -84,6 +89,9 @@ fn of_value(value: &Expr, input: Option<&LogicalPlan>) -> Option<DataType> {
         }
         Expr::ScalarFunction(call) => match call.name() {
             "cast" => of_part(call.args.last()?),
+            LABEL if call.args.get(1) == Some(&lit(PLUS_SIGN)) => {
+                of_part(&call.args[0]).filter(DataType::is_integer)
+            }
             "nullif" | LABEL => of_part(call.args.first()?),
             "coalesce" | "greatest" | "least" => shared(call.args.iter().map(of_part)),
             "extract" => Some(DataType::Int64),
