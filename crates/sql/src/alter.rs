@@ -28,6 +28,7 @@ use crate::{
     quoted_name, state_tables,
     syntax::{self, name_of, visit_sources},
     text::source_name,
+    view_zone::IN_UTC,
 };
 
 const WHAT_CAN_BE_DONE: &str = "ALTER TABLE can ADD, DROP, ALTER and RENAME a column, ADD and DROP a CHECK, RENAME TO, and SET (retention = '...')";
@@ -317,7 +318,8 @@ pub(crate) fn reading_from(select: &str, sources: &BTreeMap<String, String>) -> 
             **subquery = merged;
         }
     });
-    Ok(syntax::sql_of(&query))
+    let mark = if select.starts_with(IN_UTC) { IN_UTC } else { "" };
+    Ok(format!("{mark}{}", syntax::sql_of(&query)))
 }
 
 /// One query for two that do nothing but pick and name columns, if one reads the other.

@@ -91,8 +91,10 @@ mod text;
 mod ties;
 mod types;
 mod typing;
+mod view_zone;
 mod walk;
 mod weight;
+mod wide_sorts;
 mod wire;
 mod write;
 

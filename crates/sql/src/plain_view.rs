@@ -24,11 +24,12 @@ use crate::{
     ddl::name_to_create,
     error::{bad_sql, carry, unsupported},
     names::Names,
-    planner::{check_view_in_zone, guarded, typed},
+    planner::{guarded, typed},
     syntax::{self, name_of, shown_name, visit_sources},
     text::{STATEMENT_TIME, source_name},
     types::canonical,
     typing,
+    view_zone::{IN_UTC, check_view_in_zone},
 };
 
 /// Whether a view is kept as a plain one. So is a materialized view of a join, of views or of plain rows: it gives the
@@ -117,6 +118,9 @@ pub(crate) fn create(
         let types = fields.iter().map(|field| canonical(field.data_type()));
         let columns = Vec::from_iter(columns.into_iter().zip(types));
         check_replacement(&name, &select, &columns, catalog, clock)?;
+    }
+    if create.materialized {
+        select.insert_str(0, IN_UTC);
     }
     Ok(Statement::CreatePlainView {
         name,

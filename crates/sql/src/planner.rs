@@ -10,7 +10,7 @@ use datafusion::{
     logical_expr::{Expr, LogicalPlan},
     sql::sqlparser::ast,
 };
-use tallyfold_model::{Catalog, Result, Table, TemporarySchema, View, time::SessionZone};
+use tallyfold_model::{Catalog, Result, Table, TemporarySchema, View};
 use tallyfold_sandbox::Pool;
 
 use crate::{
@@ -27,7 +27,9 @@ use crate::{
     session::{self, Session},
     state_tables, syntax, ties,
     types::{holds, is_wall_clock},
-    typing, wire, write,
+    typing,
+    view_zone::check_view_in_zone,
+    wire, write,
 };
 
 /// Plans SQL on the calling thread, whatever that may cost. A node sends its clients' statements
@@ -280,6 +282,7 @@ impl Planner {
             }
         }
         query.relations = names.relations.take();
+        query.has_only_lasting_views = !names.has_bare_table.get();
         Ok(query)
     }
 
@@ -362,29 +365,6 @@ pub(crate) fn typed(
     clock: Option<Clock>,
 ) -> datafusion::error::Result<LogicalPlan> {
     typing::typed(Names::of_view(catalog, clock).plan(query)?, clock)
-}
-
-/// Refuses a view that would mean something else once it is stored, since its zone is not stored with it.
-pub(crate) fn check_view_in_zone(
-    select: &str,
-    catalog: &Catalog,
-    clock: Clock,
-    is_materialized: bool,
-) -> datafusion::error::Result<()> {
-    // Without a search path, a statement's names mean what a view's do.
-    let catalog = &Catalog { search_path: None, ..catalog.clone() };
-    let plan = |clock| {
-        let plan = Names::new(catalog, None, Some(clock)).plan(syntax::parse_query(select)?)?;
-        typing::typed(plan, Some(clock))
-    };
-    if clock.zone == SessionZone::UTC || plan(clock)? == plan(clock.within_view(is_materialized))? {
-        return Ok(());
-    }
-    let advice = match is_materialized {
-        true => format!("write AT TIME ZONE '{}'", clock.zone.in_expressions()),
-        false => "give each constant instant its offset or zone".into(),
-    };
-    Err(unsupported(format!("a view does not keep the session's time zone; {advice}")))
 }
 
 /// Runs `plan` on a stack that is deep enough for any statement within the limits, and says where

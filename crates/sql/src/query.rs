@@ -102,6 +102,8 @@ pub struct Query {
     pub(crate) absence: Absence,
     /// The tables and views that it names, also through views.
     pub(crate) relations: BTreeSet<String>,
+    /// Whether all its tables are read through views that outlive their rows.
+    pub(crate) has_only_lasting_views: bool,
     /// How it depends on the time of asking.
     pub(crate) readings: Readings,
     /// What was decided of its joins, and from which inputs.
@@ -187,6 +189,7 @@ impl Query {
             caveats: Vec::new(),
             absence: Absence::default(),
             relations: BTreeSet::new(),
+            has_only_lasting_views: false,
             readings: Readings::default(),
             joins: JoinPlan::default(),
             unplaced: None,

@@ -29,7 +29,7 @@ use futures::{
     stream::{self, BoxStream},
 };
 
-use crate::{peers, session::BATCH_ROWS};
+use crate::{peers, session::BATCH_ROWS, wide_sorts};
 
 type Batches = BoxStream<'static, Result<RecordBatch>>;
 
@@ -92,11 +92,19 @@ fn poll_deeply(batches: &mut Batches, task: &mut Context) -> Poll<Option<Result<
 impl ExecutionPlan for Seal {
     fn execute(&self, _: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
         let step = self.step.clone();
+        let is_for_wide_sort = context.session_config().batch_size() < BATCH_ROWS;
+        let context = wide_sorts::context_for(&step, context);
         // Only a `UNION` has several.
         let parts = stream::iter(0..step.output_partitioning().partition_count());
         let batches = parts.map(move |part| step.execute(part, context.clone())).try_flatten();
         let batches = batches.map_ok(|batch| stream::iter(in_batches(batch))).try_flatten();
-        let mut batches = peers::kept_together(batches.boxed(), self.peer_keys.clone());
+        let small =
+            |rows| Result::<_>::Ok(stream::iter(wide_sorts::in_small_batches(rows)?).map(Ok));
+        let batches = match is_for_wide_sort {
+            true => batches.map(move |rows| small(rows?)).try_flatten().boxed(),
+            false => batches.boxed(),
+        };
+        let mut batches = peers::kept_together(batches, self.peer_keys.clone());
         let batches = stream::poll_fn(move |task| poll_deeply(&mut batches, task));
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
     }

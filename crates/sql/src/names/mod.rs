@@ -44,6 +44,7 @@ use crate::{
     state_tables, syntax,
     system::{self, System},
     typing::{Typer, VIEW_MARKS},
+    view_zone::check_zone_is_known,
 };
 
 /// What a query's names may stand for.
@@ -56,6 +57,8 @@ pub(crate) struct Names<'a> {
     pub(crate) evaluated: RefCell<Vec<Expr>>,
     /// The names of the tables and views that have been looked up.
     pub(crate) relations: RefCell<BTreeSet<String>>,
+    /// Whether a table has been looked up other than by a view that outlives its rows.
+    pub(crate) has_bare_table: Cell<bool>,
     /// If the catalog has former names of columns: the present one, whose names the views' texts use.
     pub(crate) catalog_of_views: Option<&'a Catalog>,
     /// The plain views that have been named, and in which text. One that is still being planned has no source yet.
@@ -86,6 +89,7 @@ impl<'a> Names<'a> {
             clock,
             evaluated: RefCell::default(),
             relations: RefCell::default(),
+            has_bare_table: Cell::default(),
             catalog_of_views: None,
             plain_views: RefCell::default(),
             text: Cell::new(Text::Statement),
@@ -202,6 +206,7 @@ impl ContextProvider for Names<'_> {
         }
         if let Some(states) = state_tables::named(name.table(), self.catalog) {
             self.relations.borrow_mut().insert(states.spec.name.clone());
+            self.has_bare_table.set(true);
             return rows_of(states, self.catalog);
         }
         let parts = name.to_vec();
@@ -212,6 +217,7 @@ impl ContextProvider for Names<'_> {
         let states =
             self.catalog.states_named(&relation).filter(|_| name.schema() == Some(layout::RAW));
         if let Some(table) = states.or(self.catalog.table(&relation).ok()) {
+            self.has_bare_table.set(true);
             let rows = rows_of(table, self.catalog)?;
             if name.schema() == Some(layout::RAW) || layout::is_as_stored(&table.spec) {
                 return Ok(rows);
@@ -220,10 +226,12 @@ impl ContextProvider for Names<'_> {
             return Ok(Arc::new(Expanded(layout::projected(rows, &table.spec, shows_all)?)));
         }
         if let Some(view) = self.catalog.view(&relation) {
+            let had_bare_table = self.has_bare_table.get();
             let mut source = self.view(&view.select)?;
             if let Some((states, plan)) =
                 self.catalog.states_of(view).zip(source.get_logical_plan())
             {
+                self.has_bare_table.set(had_bare_table);
                 source = Arc::new(Expanded(state_tables::marked(plan.into_owned(), states)?));
             }
             return self.marked_as_view(source, true);
@@ -232,6 +240,9 @@ impl ContextProvider for Names<'_> {
             let text = if view.is_materialized { Text::MaterializedView } else { Text::View };
             let select = present_text(view, self.catalog);
             let source = self.within(text, || self.plain_view(&relation, &select))?;
+            if let Some(clock) = self.own_clock().filter(|_| view.is_materialized) {
+                check_zone_is_known(&relation, &select, self.catalog, clock)?;
+            }
             if self.is_in_zone() {
                 // The view's readings of the time would be typed by the wrong clock, so the time itself is one.
                 self.evaluated.borrow_mut().push(scalar::call("now", Vec::new()));

@@ -193,6 +193,8 @@ pub struct NamesRead {
     pub columns: BTreeSet<(TableId, String)>,
     /// The tables among the relations, even those of which the plan reads nothing.
     pub tables: BTreeSet<TableId>,
+    /// Whether all those are read through views that outlive their rows.
+    pub has_only_lasting_views: bool,
 }
 
 /// What `EXPLAIN` says of a plan.

@@ -323,7 +323,12 @@ impl Plan {
         });
         let relations = self.query.relations.clone();
         let tables = relations.iter().filter_map(|name| Some(self.catalog.table(name).ok()?.id));
-        NamesRead { tables: tables.collect(), relations, columns: columns.collect() }
+        NamesRead {
+            tables: tables.collect(),
+            relations,
+            columns: columns.collect(),
+            has_only_lasting_views: self.query.has_only_lasting_views,
+        }
     }
 
     fn encoded(&self, fragments: &[Fragment]) -> Result<Vec<Bytes>> {

@@ -15,6 +15,7 @@ use crate::{
     present_text,
     syntax::{self, shown_name},
     types, typing,
+    view_zone::IN_UTC,
 };
 
 /// PostgreSQL numbers users' objects from here.
@@ -71,7 +72,8 @@ pub(super) fn relations<'a>(catalog: &'a Catalog, system: &'a System) -> Vec<Rel
     let tables = catalog.visible_tables().map(|it| (it.id.0, &*it.spec.name, "r", String::new()));
     let views = catalog.views.values().map(|it| (it.id.0, &*it.name, "m", it.select.clone()));
     let plain_views = catalog.plain_views.iter().map(|(name, it)| {
-        (it.id.0, &**name, if it.is_materialized { "m" } else { "v" }, present_text(it, catalog))
+        let text = present_text(it, catalog).trim_start_matches(IN_UTC).to_owned();
+        (it.id.0, &**name, if it.is_materialized { "m" } else { "v" }, text)
     });
     let bare =
         |oid, schema, name, kind| Relation { oid, schema, name, kind, definition: String::new() };

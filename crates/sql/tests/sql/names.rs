@@ -1,5 +1,8 @@
 //! A name means the column that it means in PostgreSQL, or is refused.
 
+use tallyfold_model::{Catalog, PlainView, ViewId, time::SessionZone};
+use tallyfold_sql::{Clock, Statement};
+
 use crate::harness::Database;
 
 /// Asserts that the query is refused with `name` in the place of its `#`, and only then.
@@ -68,4 +71,24 @@ async fn a_subquery_without_a_name_keeps_the_headings_that_repeat() {
     let headings = database.query(sql).columns.into_iter().map(|column| column.name);
     assert_eq!(Vec::from_iter(headings), ["a", "b", "a"]);
     assert_eq!(database.ask(sql).await, "1 2 3");
+}
+
+#[test]
+fn an_older_materialized_view_is_refused_where_its_unknown_zone_matters() {
+    let Database { planner, catalog, .. } = Database::new();
+    let is_read = |select: &str, zone: &str| {
+        let mut catalog = Catalog::clone(&catalog);
+        let view = PlainView { is_materialized: true, ..PlainView::new(ViewId(9), select) };
+        catalog.plain_views.insert("v".into(), view.into());
+        planner
+            .plan("SELECT * FROM v", &catalog, Clock::new(0, SessionZone::parse(zone).unwrap()))
+            .is_ok()
+    };
+    let days = "SELECT ts::date AS day FROM r";
+    assert!(!is_read(days, "Asia/Tokyo") && is_read(days, "UTC"));
+    assert!(is_read("SELECT ts FROM r WHERE ts > '2026-01-01'", "Asia/Tokyo"));
+
+    let made = planner.plan(&format!("CREATE MATERIALIZED VIEW v AS {days}"), &catalog, 0);
+    let Ok(Statement::CreatePlainView { select, .. }) = made else { panic!("{made:?}") };
+    assert!(is_read(&select, "Asia/Tokyo"));
 }

@@ -75,3 +75,11 @@ async fn a_merge_leaves_memory_for_the_step_above_it() {
     let total = format!("SELECT max(n), max(s) FROM ({rows} ORDER BY 1, 2 LIMIT 70000) first");
     assert_eq!(rows_in_little_memory("above", &total).await, Ok(1));
 }
+
+#[tokio::test]
+async fn a_sort_spills_rows_of_which_one_usual_batch_would_fill_its_memory() {
+    let text = "repeat('x', CASE WHEN n <= 70000 THEN 1 ELSE 2000 END)";
+    let sort =
+        format!("SELECT n, {text} FROM generate_series(1, 120000) n ORDER BY 1, 2 LIMIT 66000");
+    assert_eq!(rows_in_little_memory("wide", &sort).await, Ok(66_000));
+}

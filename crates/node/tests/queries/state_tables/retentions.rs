@@ -209,8 +209,12 @@ pub async fn looked_back() -> Result<()> {
             let reply = twins.cluster.ask(sql, Some(then.snapshot)).await;
             reply.map(|it| (it.snapshot, it.rows)).map_err(|error| error.code)
         };
+        let twice =
+            "SELECT sum(n) FROM v WHERE n <= (SELECT max(n) FROM v) GROUP BY ROLLUP (n) ORDER BY 1";
+        let of_twice = again(twice).await;
         twins.save("p", 0, &format!("district-0,1,{},1,1,1", at(1000))).await?;
         twins.expire_to(200).await?;
+        ensure!(of_twice.is_ok() && again(twice).await == of_twice);
         ensure!(again(&both(ALL)[0]).await == Ok((then.snapshot, then.rows.clone())));
         let with_table = "SELECT sum(n)::BIGINT FROM v UNION ALL SELECT count(*) FROM t";
         ensure!(again(with_table).await == Err(Code::Expired));
