@@ -79,7 +79,7 @@ impl Client {
         format: Format,
         body: Bytes,
     ) -> Result<Saved, Failure> {
-        self.save(&batch_path(table, producer, seq), format, body).await
+        self.save(&batch_path(table, producer, seq, ""), format, body).await
     }
 
     /// Saves the rows of a range of offsets, if the producer's offset is at the start of that range.
@@ -91,8 +91,9 @@ impl Client {
         format: Format,
         body: Bytes,
     ) -> Result<Saved, Failure> {
-        let path = batch_path(table, producer, offsets.end);
-        self.save(&format!("{path}?from_offset={}", offsets.start), format, body).await
+        let path =
+            batch_path(table, producer, offsets.end, &format!("?from_offset={}", offsets.start));
+        self.save(&path, format, body).await
     }
 
     /// Saves a batch in the place of another of the same producer.
@@ -116,8 +117,9 @@ impl Client {
         format: Format,
         body: Bytes,
     ) -> Result<Saved, Failure> {
-        let path = batch_path(table, producer, seq);
-        self.save(&format!("{path}?replaces={}/{replaced}", escaped(other)), format, body).await
+        let path =
+            batch_path(table, producer, seq, &format!("?replaces={}/{replaced}", escaped(other)));
+        self.save(&path, format, body).await
     }
 
     /// Retracts a batch, and gives the first snapshot that does without it.
@@ -126,7 +128,8 @@ impl Client {
         struct Retracted {
             snapshot: u64,
         }
-        let request = self.http.delete(format!("{}{}", self.url, batch_path(table, producer, seq)));
+        let request =
+            self.http.delete(format!("{}{}", self.url, batch_path(table, producer, seq, "")));
         parse(&self.send(request).await?).map(|reply: Retracted| reply.snapshot)
     }
 
@@ -148,7 +151,7 @@ impl Client {
         producer: &str,
         offsets: Range<u64>,
     ) -> Result<(), Failure> {
-        let path = format!("/v1/tables/{}/offsets/{}", escaped(table), escaped(producer));
+        let path = table_path(table, &format!("offsets/{}", escaped(producer)));
         let request = serde_json::json!({"from": offsets.start, "to": offsets.end});
         self.post(&path, &request).await.map(drop)
     }
@@ -163,14 +166,17 @@ impl Client {
         rows: &[u8],
         (rejects_table, rejects): (&str, &[u8]),
     ) -> Result<u64, Failure> {
-        let path = format!(
-            "/v1/tables/{}/offsets/{}?from={start}&to={end}&rows_bytes={}&rejects_table={}",
-            escaped(table),
+        let resource = format!(
+            "offsets/{}?from={start}&to={end}&rows_bytes={}&rejects_table={}",
             escaped(producer),
             rows.len(),
             escaped(rejects_table),
         );
-        let request = self.putting(&path, Format::Arrow, [rows, rejects].concat().into());
+        let request = self.putting(
+            &table_path(table, &resource),
+            Format::Arrow,
+            [rows, rejects].concat().into(),
+        );
         expired_rows_in(&self.send(request).await?)
     }
 
@@ -185,7 +191,7 @@ impl Client {
             offsets: Vec<ListedOffset>,
         }
         let filter = producer.map(|name| format!("?producer={}", escaped(name)));
-        let path = format!("/v1/tables/{}/offsets{}", escaped(table), filter.unwrap_or_default());
+        let path = table_path(table, &format!("offsets{}", filter.unwrap_or_default()));
         parse(&self.get(&path).await?).map(|listing: Listing| listing.offsets)
     }
 
@@ -225,7 +231,7 @@ impl Client {
 
     /// A saved batch's rows, as an Arrow stream.
     pub async fn fetch(&self, table: &str, producer: &str, seq: u64) -> Result<Bytes, Failure> {
-        self.get(&batch_path(table, producer, seq)).await
+        self.get(&batch_path(table, producer, seq, "")).await
     }
 
     /// The same, less only the rows that had been deleted by a snapshot. With a `part`, it is just those
@@ -238,10 +244,9 @@ impl Client {
         snapshot: u64,
     ) -> Result<Bytes, Failure> {
         // A URL would fold the producers `.` and `..` away, if they stood in its path.
-        let path = batch_path(table, "-", batch.seq);
         let part = part.map(|partition| format!("&part={partition}")).unwrap_or_default();
-        self.get(&format!("{path}?snapshot={snapshot}&producer={}{part}", escaped(&batch.producer)))
-            .await
+        let query = format!("?snapshot={snapshot}&producer={}{part}", escaped(&batch.producer));
+        self.get(&batch_path(table, "-", batch.seq, &query)).await
     }
 
     /// The tables, with their columns and views.
@@ -281,7 +286,7 @@ impl Client {
     }
 
     async fn list<T: DeserializeOwned>(&self, table: &str, query: &str) -> Result<Vec<T>, Failure> {
-        let lines = self.get(&format!("/v1/tables/{}/batches{query}", escaped(table))).await?;
+        let lines = self.get(&table_path(table, &format!("batches{query}"))).await?;
         lines.split(|&byte| byte == b'\n').filter(|line| !line.is_empty()).map(parse).collect()
     }
 
@@ -325,8 +330,18 @@ fn expired_rows_in(reply: &[u8]) -> Result<u64, Failure> {
     parse(reply).map(|reply: Counted| reply.expired_rows)
 }
 
-fn batch_path(table: &str, producer: &str, seq: u64) -> String {
-    format!("/v1/tables/{}/batches/{}/{seq}", escaped(table), escaped(producer))
+/// The path of one of a table's resources, which may end with parameters.
+pub fn table_path(table: &str, resource: &str) -> String {
+    let separator = if resource.contains('?') { '&' } else { '?' };
+    match table {
+        // A URL would fold these away, if they stood in its path.
+        "." | ".." => format!("/v1/tables/-/{resource}{separator}table={table}"),
+        _ => format!("/v1/tables/{}/{resource}", escaped(table)),
+    }
+}
+
+fn batch_path(table: &str, producer: &str, seq: u64, query: &str) -> String {
+    table_path(table, &format!("batches/{}/{seq}{query}", escaped(producer)))
 }
 
 /// A name as one step of a path.

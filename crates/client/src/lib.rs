@@ -13,7 +13,7 @@ mod gateways;
 mod messages;
 mod metrics;
 
-pub use client::{Client, escaped};
+pub use client::{Client, escaped, table_path};
 pub use credentials::{Credentials, builder};
 pub use failure::{Failure, Refusal};
 pub use gateways::{Gateways, Tried};

@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Result, bail};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tallyfold_client::{Client, escaped};
+use tallyfold_client::{Client, table_path};
 
 use crate::connect::{self, Connection};
 
@@ -61,7 +61,7 @@ struct Epoch {
 
 pub async fn run(Args { connect, table, confirm }: Args) -> Result<()> {
     let connection = Connection::new(&connect);
-    let path = format!("/v1/tables/{}/lost", escaped(&table));
+    let path = table_path(&table, "lost");
     let listing = connection.request(async |it| it.with_timeout(TIMEOUT).get(&path).await).await?;
     let Listing { lost } = serde_json::from_slice(&listing)?;
     if lost.is_empty() {
@@ -80,7 +80,7 @@ pub async fn run(Args { connect, table, confirm }: Args) -> Result<()> {
     if confirmed != Some(batches) {
         bail!("nothing was given up; to give up these batches, add --confirm {batches}");
     }
-    let path = format!("{path}/give-up");
+    let path = table_path(&table, "lost/give-up");
     let consent = json!({"batches": batches});
     let post = async |it: &Client| it.with_timeout(TIMEOUT).post(&path, &consent).await;
     let reply: Value = serde_json::from_slice(&connection.request(post).await?)?;

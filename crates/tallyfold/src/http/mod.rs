@@ -17,6 +17,7 @@ mod query;
 mod repeats;
 mod replies;
 mod server;
+mod table_parameter;
 
 use std::{panic::AssertUnwindSafe, sync::Arc, time::Duration};
 
@@ -24,7 +25,7 @@ use axum::{
     RequestExt, Router,
     extract::{MatchedPath, RawPathParams, Request, State},
     http::Method,
-    middleware::{Next, from_fn_with_state},
+    middleware::{Next, from_fn_with_state, map_request},
     response::{IntoResponse, Response},
     routing::{get, post, put},
 };
@@ -156,7 +157,10 @@ pub fn router(
         .route("/v1/tokens/{name}/revoke", post(access::revoke))
         .layer(from_fn_with_state(app.clone(), attend))
         .with_state(app.clone());
-    Router::new().fallback_service(routes).layer(from_fn_with_state(app, home::check))
+    Router::new()
+        .fallback_service(routes)
+        .layer(map_request(table_parameter::move_into_path))
+        .layer(from_fn_with_state(app, home::check))
 }
 
 /// Surrounds every request: lets it in or not, gives each error the one form, and counts the outcome.

@@ -181,3 +181,17 @@ async fn what_cannot_be_recomputed_is_called_neither_right_nor_wrong() {
         assert_eq!(run.status.code(), Some(code), "{sql}: {run:?}");
     }
 }
+
+#[tokio::test]
+async fn a_table_whose_name_a_url_would_fold_away_is_verified() {
+    let cluster = Cluster::start(1);
+    for name in [".", "..", "-"] {
+        cluster.ask(&format!("CREATE TABLE \"{name}\" AS SELECT '{name}' AS n")).await;
+        let sql = format!("SELECT n FROM \"{name}\"");
+        let output = Command::new(BINARY)
+            .args(["verify", "--url", cluster.client(0).url(), &sql])
+            .output()
+            .unwrap();
+        assert!(output.status.success(), "{name}: {}", text(&output.stderr));
+    }
+}
