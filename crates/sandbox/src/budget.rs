@@ -3,16 +3,19 @@
 //! The sandboxes may have what the node itself is not using. Each has an account, which lasts until
 //! its process has exited, so memory is never promised twice.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tallyfold_model::{Code, Error, Result};
-use tokio::sync::Notify;
+use tokio::{sync::Notify, time::sleep};
 use tokio_util::sync::CancellationToken;
 
 /// A sandbox up to this size is not killed while it holds a slot of the pool. Slots are few, so
 /// that costs little, and ordinary queries go on beside any number of greedy ones.
 pub(crate) const MODEST_BYTES: usize = 16 << 20;
+
+/// A node grows by some 40 MiB at most in this time.
+const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 /// How the node's own memory is measured.
 pub(crate) struct NodeMemory {
@@ -63,6 +66,7 @@ pub(crate) struct Account {
     pub(crate) number: u64,
     /// Cancelled when the process is to be killed.
     pub(crate) kill: CancellationToken,
+    detached: Arc<Notify>,
 }
 
 /// Memory that is set aside for something that the node does for a query, until this is dropped.
@@ -92,7 +96,7 @@ impl Budget {
             number,
             Entry { bytes: 0, state: State::InSlot, pid: None, kill: kill.clone() },
         );
-        Account { budget: self.clone(), number, kill }
+        Account { budget: self.clone(), number, kill, detached: Arc::default() }
     }
 
     /// Sets memory aside for no sandbox. It fails if that would be more than any of them has.
@@ -190,6 +194,24 @@ impl Account {
         }
     }
 
+    /// Keeps the limit while the sandbox is detached, and never returns. One that waits for its client or for
+    /// rows asks for nothing, so nobody would notice that the node has grown into the memory which it was given.
+    pub(crate) async fn yield_to_the_node(&self) {
+        let budget = &self.budget;
+        let state = || budget.books.lock().accounts.get(&self.number).map(|entry| entry.state);
+        loop {
+            self.detached.notified().await;
+            while state() == Some(State::Detached) {
+                // A little excess is not worth the life of a query that is not growing.
+                let tolerated_bytes = budget.available_bytes() + budget.limit_bytes / 16;
+                if budget.books.lock().total_bytes() > tolerated_bytes {
+                    self.grow_to(0).await.ok();
+                }
+                sleep(LOOK_EVERY).await;
+            }
+        }
+    }
+
     /// The error for the work of a sandbox that the budget has killed.
     pub(crate) fn out_of_memory(&self) -> Error {
         let limit = self.budget.limit_bytes >> 20;
@@ -213,6 +235,9 @@ impl Account {
     pub(crate) fn enter(&self, state: State) -> bool {
         let mut books = self.budget.books.lock();
         books.accounts.entry(self.number).and_modify(|entry| entry.state = state);
+        if state == State::Detached {
+            self.detached.notify_one();
+        }
         !self.kill.is_cancelled()
     }
 
@@ -240,7 +265,10 @@ impl Drop for Reservation {
 
 #[cfg(test)]
 mod tests {
-    use std::pin::pin;
+    use std::{
+        pin::pin,
+        sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    };
 
     use futures::poll;
 
@@ -289,6 +317,23 @@ mod tests {
         }
         assert!(streaming.kill.is_cancelled());
         assert!(quick.iter().all(|account| !account.kill.is_cancelled()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_sandbox_that_asks_for_nothing_is_killed_once_the_node_has_grown() {
+        static NODE_BYTES: AtomicUsize = AtomicUsize::new(100 * MIB);
+        let node = NodeMemory {
+            resident_bytes: Box::new(|| NODE_BYTES.load(Relaxed)),
+            trim: Box::new(|| ()),
+        };
+        let waiting = Budget::new(400 * MIB, node).open();
+        waiting.grow_to(290 * MIB).await.unwrap();
+        for (node_bytes, is_killed) in [(120 * MIB, false), (200 * MIB, true)] {
+            waiting.enter(State::Detached);
+            NODE_BYTES.store(node_bytes, Relaxed);
+            tokio::time::timeout(3 * LOOK_EVERY, waiting.yield_to_the_node()).await.unwrap_err();
+            assert_eq!(waiting.kill.is_cancelled(), is_killed);
+        }
     }
 
     #[tokio::test]

@@ -362,6 +362,7 @@ async fn supervise(
                     () = account.kill.cancelled() => drop(child.kill().await),
                     status = child.wait() => drop(shared.failure.set(failure(status))),
                     () = serve_grants(account, grants) => {}
+                    () = account.yield_to_the_node() => {}
                     () = end_when_idle(account, leases) => {}
                 }
             }
