@@ -127,8 +127,8 @@ pub fn words(sql: &str) -> Result<Vec<String>> {
 /// In a statement that `has_failed`, what stands in double quotes may be a value and no name, so it is left out too.
 pub fn without_constants(sql: &str, has_failed: bool) -> String {
     // These are no quotes in SQL, so a value within them would pass for words.
-    let before_quotes =
-        sql.split_once(['`', '‘', '’', '‚', '“', '”', '„', '«', '»']).filter(|_| has_failed);
+    let may_quote = |it: char| matches!(it, '`' | '[') || !(it.is_ascii() || it.is_alphanumeric());
+    let before_quotes = sql.split_once(may_quote).filter(|_| has_failed);
     let sql = before_quotes.map_or(sql, |(before, _)| before);
     let mut tokens = Vec::new();
     let read =

@@ -7,6 +7,6 @@ An error's text is logged only if its code is about the cluster, such as `unavai
 
 **Considered.** Blanking what stands in quotes within an error's text. Numbers stand there without quotes, and the libraries' messages follow no rule.
 
-**Later.** A value in double quotes passed for a name. Such a statement fails, so a failed one is now logged without its quoted names, and only up to any typographic quote or backtick. A value without any quotes still passes for a name.
+**Later.** A value in double quotes passed for a name. Such a statement fails, so a failed one is now logged without its quoted names, and only up to any backtick, square bracket, or sign outside ASCII. A list of typographic quotes had missed `´`, `‹` and `「`. A value without any quotes still passes for a name.
 
 **Test.** `introspection::no_constant_of_a_statement_reaches_a_log`, at the level `debug`.

@@ -25,9 +25,10 @@ async fn no_constant_of_a_statement_reaches_a_log() {
         let error = refusal(cluster.client(0).ask(&QueryRequest::new(failing)).await);
         assert!(error.message.contains("Lovelace"), "the client is still told: {error:?}");
     }
-    refusal(
-        cluster.client(0).ask(&QueryRequest::new("SELECT n FROM t WHERE name = “Lovelace”")).await,
-    );
+    for value in ["“Lovelace”", "´Lovelace´", "「Lovelace」", "[Lovelace]"] {
+        let misquoted = QueryRequest::new(format!("SELECT n FROM t WHERE name = {value}"));
+        refusal(cluster.client(0).ask(&misquoted).await);
+    }
     cluster.ask("DELETE FROM t WHERE n = 47114711 AND name = 'Lovelace'").await;
 
     let log = |id| fs::read_to_string(cluster.local.dir().join(id).join("node.log")).unwrap();
