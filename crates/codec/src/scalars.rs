@@ -188,10 +188,14 @@ impl<'a> Reader<'a> {
     /// Refuses to go on if so many things of this size would pass the limit.
     pub fn afford(&self, count: usize, bytes_each: usize) -> Result<()> {
         if count.saturating_mul(bytes_each) > self.limit_bytes {
-            let limit = self.limit_bytes;
-            return Err(Error::corrupt(format!("a column claims to be over {limit} bytes")));
+            return Err(Self::over_limit(self.limit_bytes));
         }
         Ok(())
+    }
+
+    /// That refusal.
+    pub fn over_limit(limit_bytes: usize) -> Error {
+        Error::corrupt(format!("a column claims to be over {limit_bytes} bytes"))
     }
 
     fn long_varint(&mut self) -> Result<u64> {

@@ -96,7 +96,11 @@ impl Memory {
 
     /// A slice is far smaller than this unless a single group is huge, and that cannot be cut.
     pub(crate) fn check_slice(&self, heap_bytes: usize) -> Result<()> {
-        require(heap_bytes, self.whole_bytes, "one group needs")
+        require(
+            heap_bytes,
+            self.whole_bytes,
+            "one group, or a run of groups whose long keys begin alike, needs",
+        )
     }
 
     /// The rows that a merge has in hand are far smaller than this, unless single ones are huge.

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::Result;
 
-use crate::{error::OrModelError, tuning::shuffle::LONGEST_CUT_BYTES};
+use crate::{error::OrModelError, tuning::shuffle::CUT_BYTES};
 
 /// Keys as bytes that compare as the keys do.
 pub fn sort_keys(keys: &[ArrayRef]) -> Result<Rows> {
@@ -22,9 +22,19 @@ pub fn sort_keys(keys: &[ArrayRef]) -> Result<Rows> {
     RowConverter::new(fields).and_then(|it| it.convert_columns(keys)).or_model()
 }
 
-/// The start of a sort key. No cut is longer, so it compares with each as the whole key does.
-pub fn shortened(key: &[u8]) -> Bytes {
-    Bytes::copy_from_slice(&key[..key.len().min(LONGEST_CUT_BYTES)])
+/// Enough of a sort key's start to tell it from its neighbours, and from the keys between it and them.
+/// It takes at most `extra_bytes` more than [`CUT_BYTES`].
+pub fn shortened(key: &[u8], neighbours: &[&[u8]], extra_bytes: usize) -> Bytes {
+    let shared = |other: &&[u8]| {
+        iter::zip(key, *other).take(extra_bytes).take_while(|(a, b)| a == b).count()
+    };
+    let length = neighbours.iter().map(shared).max().unwrap_or(0) + CUT_BYTES;
+    Bytes::copy_from_slice(&key[..key.len().min(length)])
+}
+
+/// What a key that was [`shortened`] takes beyond [`CUT_BYTES`].
+pub fn extra_bytes(key: &Bytes) -> usize {
+    key.len().saturating_sub(CUT_BYTES)
 }
 
 /// The first of so many positions that fails a test, which all before it pass and none after it does.
@@ -70,10 +80,12 @@ impl Slice {
         cuts.iter().cloned().zip(ends).map(|(from, until)| Self { from, until }).collect()
     }
 
+    /// Whether it is sure to start after the key of which this is the [`shortened`] form.
     pub fn starts_after(&self, key: &[u8]) -> bool {
-        *key < *self.from
+        *key < *self.from && (key.len() < CUT_BYTES || !self.from.starts_with(key))
     }
 
+    /// Whether it is sure to end before that key.
     pub fn ends_before(&self, key: &[u8]) -> bool {
         self.until.as_ref().is_some_and(|until| **until <= *key)
     }
@@ -109,6 +121,7 @@ impl Sample {
         sizes: &[usize],
         count: usize,
         salt: u64,
+        extra_bytes: usize,
         keys_at: impl FnOnce(&[usize]) -> Result<Vec<ArrayRef>>,
     ) -> Result<Self> {
         let step = sizes.iter().sum::<usize>().div_ceil(count).max(1);
@@ -123,10 +136,25 @@ impl Sample {
         // A huge key is drawn many times, and must be spelled out only once.
         let repeats = Vec::from_iter(drawn.chunk_by(|one, other| one == other));
         let keys = sort_keys(&keys_at(&Vec::from_iter(repeats.iter().map(|it| it[0])))?)?;
-        let keys = keys.iter().zip(repeats);
-        let keys =
-            keys.flat_map(|(key, it)| iter::repeat_n(shortened(key.data()), it.len())).collect();
-        Ok(Self { key_bytes: step.try_into().unwrap_or(u32::MAX), keys })
+        let whole = Vec::from_iter(keys.iter().map(|key| key.data()));
+        let keys = repeats.iter().enumerate().flat_map(|(at, repeats)| {
+            let neighbours =
+                [at.wrapping_sub(1), at + 1].map(|it| whole.get(it).copied().unwrap_or_default());
+            iter::repeat_n(shortened(whole[at], &neighbours, extra_bytes), repeats.len())
+        });
+        Ok(Self { key_bytes: step.try_into().unwrap_or(u32::MAX), keys: keys.collect() })
+    }
+
+    /// See [`extra_bytes`].
+    pub fn extra_bytes(&self) -> usize {
+        self.keys.iter().map(extra_bytes).sum()
+    }
+
+    /// Cuts those bytes off. Keys that share more than the rest then fall into one slice.
+    pub fn drop_extra_bytes(&mut self) {
+        for key in self.keys.iter_mut().filter(|key| extra_bytes(key) > 0) {
+            *key = shortened(key, &[], 0);
+        }
     }
 
     pub fn total_bytes<'a>(samples: impl IntoIterator<Item = &'a Self>) -> u64 {
@@ -151,7 +179,7 @@ mod tests {
             Ok(vec![Arc::new(Int64Array::from_iter_values(places.iter().map(|&at| keys[at])))])
         };
         let samples =
-            [3, 500, 777, 1200].map(|salt| Sample::draw(&sizes, 64, salt, column).unwrap());
+            [3, 500, 777, 1200].map(|salt| Sample::draw(&sizes, 64, salt, 0, column).unwrap());
         let all: Vec<usize> = (0..keys.len()).collect();
         let pick =
             |slice: &Slice| Vec::from_iter(slice.among(keys.len(), |at| column(&[at])).unwrap());

@@ -271,8 +271,10 @@ pub mod shuffle {
     pub const LONGEST_UNCLAIMED: Duration = Duration::from_secs(1);
     /// With this many keys sampled from each run, slices differ in size by about a tenth.
     pub const KEYS_PER_SAMPLE: usize = 64;
-    /// Any bytes will do as a cut, so a long key is sampled by its beginning.
-    pub const LONGEST_CUT_BYTES: usize = 1024;
+    /// Any bytes will do as a cut, so a long key is sampled by so many bytes after those that its neighbours share.
+    pub const CUT_BYTES: usize = 1024;
+    /// The shared bytes in one query's samples and pages may take the memory of so many slices, on each node.
+    pub const SLICES_FOR_LONG_CUTS: usize = 3;
 }
 
 pub mod sort {

@@ -1,11 +1,13 @@
 # queries/long-common-prefix-gets-a-413
 
-**Open.** It is a quick refusal, though its message blames one group.
-
 **Showed.** In 256 MiB, `count(DISTINCT …)` of 400,000 texts that share their first 1,100 bytes got a 413.
 
-**Cause.** The bounds of slices are cut to 1,024 bytes, so that samples stay small. All such keys fall into one slice.
+**Cause.** The bounds of slices were cut to 1,024 bytes, so that samples stay small. All such keys fell into one slice.
 
-**Way out.** Group by the `md5` of the text.
+**Fix.** A sampled key, and the end of a page, keeps 1,024 bytes after those that it shares with its neighbours. The shared bytes of one query may take three slices of memory on each node. A page is passed over only if its shortened end proves that. Older workers do not check so, and the longer samples therefore wait for version 11.
 
-**Test.** The case.
+**Considered.** To cut by a hash of the key has no limit, but runs are in the order of their keys, so every slice would read every page.
+
+**What is left.** A prefix of over a fiftieth of a slice, which is 56 KB in 256 MiB, or more of them than that memory holds. It is a limit in sql.md, and the 413 names it.
+
+**Test.** The case, and `shuffles::keys_that_share_a_long_prefix_are_cut_into_slices` in the node's `queries`.

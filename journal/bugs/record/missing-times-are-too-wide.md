@@ -1,9 +1,11 @@
 # record/missing-times-are-too-wide
 
-**Open.** The bound is never too narrow, and the counts are right.
+**Showed.** A partial look back that lacked one row of January named times through June. A partial answer also named times that had expired, or been truncated or retracted.
 
-**Showed.** A partial look back that lacks one row of January names times through June. A partial answer also names times that have expired.
+**Cause.** They were those of the shard's zone map, which only grows.
 
-**Cause.** They are those of the shard's zone map, which only grows. Exact ones would take a reading of every epoch of the shard for each partial answer, and a sealed epoch's manifest is on the very partition that is missing.
+**Fix.** `Ledger::counted_times` reads the shard's epochs and records at the snapshot. The gateway remembers the result by the shard's version, since a partition that is out of reach seldom changes.
 
-**Test.** The case.
+**What no fix can cover.** A sealed epoch that counts in part gives all its times, and a batch keeps those of its deleted rows. Only the missing partition knows better.
+
+**Test.** The case, and `darkness::a_partial_answer_lacks_only_the_times_that_its_snapshot_counts` in the node's `queries`.

@@ -10,4 +10,4 @@
 
 **Cost.** Only times are compared, so in a table that expires by batch another batch's expiry may have an update read again.
 
-**Open.** An `UPDATE` in a transaction whose rows expire while it reads them gets 58000, and not 40001. The case failed so in 1 of 9 runs. Twelve sessions met it 2 times in 3,000 transactions on `80438098`, and in none of as many on `9384d51c`. The likely cause is `broken_off`, which hides the expiry from the write.
+**Later.** An `UPDATE` in a transaction whose rows expired while it read them still got 58000, in 1 of 9 runs of the case. [A broken stream hid the expiry](../record/expiry-fails-a-query-before-its-first-row.md).

@@ -150,6 +150,12 @@ impl Ledger {
         })
     }
 
+    /// The times of a shard's batches that counted at a snapshot and have not expired since. A sealed epoch
+    /// with any such batch gives all its times, since only its partition knows those of each.
+    pub async fn counted_times(&self, shard: Shard, at: Snapshot) -> Result<Option<TimeSpan>> {
+        self.0.read_at_length(at, move |view| view.counted_times(shard, at)).await
+    }
+
     /// The first snapshot of a span by which a shard has gained about so many rows, or the span's end.
     pub fn end_of_first_rows(&self, shard: Shard, span: Span, rows: u64) -> Result<Snapshot> {
         let at = span.through.max(self.catalog().version);

@@ -1,8 +1,10 @@
 //! Reading a shard's past, of which one part is in records and the other in sealed epochs.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
-use tallyfold_model::{Amount, Error, KeySet, Result, Shard, Snapshot, Span, TableId, ZoneMap};
+use tallyfold_model::{
+    Amount, Error, KeySet, Result, Shard, Snapshot, Span, TableId, TimeSpan, ZoneMap,
+};
 
 use super::{Detail, EpochTimeline, View, decode, keys};
 use crate::{
@@ -115,6 +117,34 @@ impl View {
             zone_maps.push(record?.entry.zone_map);
         }
         Ok(zone_maps)
+    }
+
+    /// See [`crate::Ledger::counted_times`].
+    pub fn counted_times(&self, shard: Shard, at: Snapshot) -> Result<Option<TimeSpan>> {
+        let state = &self.head.state;
+        let truncated = state.removals.of(shard.table).map(|it| it.last_truncation(at));
+        let after = truncated.filter(|&it| it <= at).unwrap_or_default().previous();
+        let (span, mut times) = (Span { after, through: at }, Vec::new());
+        for epoch in self.with_manifests(shard, self.sealed_epochs(shard, span)) {
+            let epoch = epoch?;
+            if self.may_have_batches(shard, &epoch, span)? {
+                times.extend(epoch.times);
+            }
+        }
+        let unsealed = Span { after: after.max(state.seals.of(shard).sealed), ..span };
+        let retracted = self.tombstones(shard, unsealed).map(|it| Ok(it?.attempt));
+        let retracted = retracted.collect::<Result<BTreeSet<_>>>()?;
+        let table = state.definitions.table(shard.table);
+        for record in self.live_records(shard, span) {
+            let entry = record?.entry;
+            let mut losses = table.iter().flat_map(|it| it.losses_in(shard.partition));
+            if !retracted.contains(&entry.attempt)
+                && !losses.any(|it| it.has(entry.snapshot, entry.attempt))
+            {
+                times.extend(entry.zone_map.times);
+            }
+        }
+        Ok(times.into_iter().reduce(TimeSpan::hull))
     }
 
     pub fn shards(&self, table: TableId, at: Snapshot) -> Result<Vec<ShardStatus>> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tallyfold_ledger::{Lock, WriteSet};
 use tallyfold_model::{Code, Error, Result};
-use tallyfold_query::{Answer, QueryRequest, redefined};
+use tallyfold_query::{Answer, QueryRequest, overtaken_write, redefined};
 use tallyfold_sql::{Verb, Write};
 use tokio::time::{Instant, sleep};
 
@@ -52,7 +52,7 @@ impl Front {
                 Err(ref error @ Error { code: Code::SerializationFailure, .. })
                     if request.pinned.is_none()
                         && Instant::now() < deadline
-                        && (*error == redefined()
+                        && ([redefined(), overtaken_write()].contains(error)
                             || is_compound
                                 && writes.steps.applied_to(self.ledger.catalog()).is_err()) =>
                 {
@@ -89,7 +89,7 @@ impl Front {
             }
             match outcome {
                 Err(ref error @ Error { code: Code::SerializationFailure, .. })
-                    if (may_repeat || *error == redefined())
+                    if (may_repeat || [redefined(), overtaken_write()].contains(error))
                         && request.pinned.is_none()
                         && Instant::now() < deadline => {}
                 outcome => return outcome.map(|()| answer),

@@ -20,6 +20,9 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_session_keeps_the_rows_that_were_saved_anew_elsewhere", || rewritten("u").boxed_local()),
     ("a_session_keeps_rows_that_were_saved_anew_and_folded", || rewritten("v").boxed_local()),
     ("a_gateway_that_hears_nobody_sends_default_queries_away", || alone().boxed_local()),
+    ("a_partial_answer_lacks_only_the_times_that_its_snapshot_counts", || {
+        missing_times().boxed_local()
+    }),
 ];
 
 /// Enough partitions that a query about all but one would rather wait than go its own way.
@@ -162,5 +165,41 @@ async fn rewritten(relation: &str) -> Result<()> {
     ensure!(cluster.put(partial()).await?.rows == [[0]]);
     let outcome = cluster.put(QueryRequest { session: Some(session), ..partial() }).await;
     ensure!(outcome.as_ref().is_err_and(|it| it.code == Code::WouldGoBackwards), "{outcome:?}");
+    Ok(())
+}
+
+async fn missing_times() -> Result<()> {
+    const TWELVE: Setup = Setup { name: "twelve", nodes: 12, ..WIDE };
+    let cluster = Cluster::start(&TWELVE).await;
+    let create = "CREATE TABLE t (ts TIMESTAMP) WITH (time_column = 'ts', retention = '1 minute')";
+    cluster.ask(create, None).await?;
+    for producer in 0..PRODUCERS {
+        cluster.save("t", &format!("p{producer}"), 0, &format!("ts\n{}", at(100))).await?;
+    }
+    let (homes, layout) = (cluster.partitions_of("t").await?, cluster.layout());
+    let replicas = |partition| &layout.partitions[partition].replicas;
+    let dark = homes.iter().find(|&(_, home)| replicas(home).iter().all(|node| node.0 > 2));
+    let ((producer, _), dark) = dark.context("every partition is on a gateway")?;
+    cluster.ask("TRUNCATE t", None).await?;
+    let save =
+        async |seq, time| cluster.save("t", producer, seq, &format!("ts\n{}", at(time))).await;
+    save(1, -40).await?;
+    sleep(Duration::from_secs(30)).await;
+    let then = save(2, 200).await?.snapshot;
+    save(3, 300).await?;
+    replicas(dark).iter().for_each(|&node| cluster.wires.detach(node));
+
+    for (as_of, last) in [(Some(then), 200), (None, 300)] {
+        let on_unreachable = OnUnreachable::Partial;
+        let count =
+            QueryRequest { as_of, on_unreachable, ..QueryRequest::new("SELECT count(*) FROM t") };
+        let times = &cluster.put_at(0, count).await?.missing[0]["times"];
+        let sql = format!("SELECT TIMESTAMPTZ '{}', TIMESTAMPTZ '{}'", at(200), at(last));
+        let expected = &cluster.put_at(0, QueryRequest::new(sql)).await?.rows[0];
+        ensure!(
+            times["first"] == expected[0] && times["last"] == expected[1],
+            "{times}, and not {expected:?}"
+        );
+    }
     Ok(())
 }

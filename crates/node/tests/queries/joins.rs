@@ -26,7 +26,10 @@ pub const STORIES: &[(&str, Story)] = &[
     ("conditions_are_carried_across_and_out_of_an_or", || implied_conditions().boxed_local()),
     ("two_large_tables_are_refused_with_their_sizes", || two_large_tables().boxed_local()),
     ("a_large_table_is_aggregated_before_it_moves", || aggregated_first().boxed_local()),
-    ("a_partial_answer_says_what_both_sides_lack", || a_partial_answer().boxed_local()),
+    ("a_partial_answer_says_what_both_sides_lack", || a_partial_answer(&WHOLE).boxed_local()),
+    ("a_partial_join_of_large_tables_lacks_no_healthy_partition", || {
+        a_partial_answer(&PARTITIONED).boxed_local()
+    }),
     ("a_large_side_lacks_the_rows_that_its_transaction_deleted", || own_delete().boxed_local()),
     ("restarted_workers_fetch_the_side_again", || restarts().boxed_local()),
     ("a_long_joined_text_is_computed_with", || a_long_text().boxed_local()),
@@ -395,8 +398,8 @@ async fn aggregated_first() -> Result<()> {
     Ok(())
 }
 
-async fn a_partial_answer() -> Result<()> {
-    let utility = Utility::start(&WHOLE).await?;
+async fn a_partial_answer(setup: &'static Setup) -> Result<()> {
+    let utility = Utility::start(setup).await?;
     let cluster = &utility.0;
     utility.compare().await?;
     let readings = cluster.partitions_of("readings").await?;
@@ -420,6 +423,9 @@ async fn a_partial_answer() -> Result<()> {
         "{:?}",
         reply.missing
     );
+    let is_dark = |partition| replicas(partition).iter().all(|it| replicas(dark).contains(it));
+    let mut healthy = layout.partitions.keys().filter(|&it| !is_dark(it));
+    ensure!(!healthy.any(|it| lacks("readings", it.0.into())), "{:?}", reply.missing);
     let mut expected = 0;
     for collector in 0..COLLECTORS {
         let office = customers[&(format!("office{}", collector * METERS_EACH), 0)];

@@ -31,6 +31,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("keys_that_recur_in_every_run_make_no_more_slices", || recurring_keys().boxed_local()),
     ("private_groups_stay_home_with_little_memory", || private_groups().boxed_local()),
     ("bytes_follow_the_better_of_states_and_rows", || the_better().boxed_local()),
+    ("keys_that_share_a_long_prefix_are_cut_into_slices", || long_prefixes().boxed_local()),
 ];
 
 const SLICED: Setup = Setup {
@@ -417,5 +418,29 @@ async fn shared_texts() -> Result<()> {
     let groups = QueryRequest::new("SELECT meter, status FROM rare GROUP BY 1, 2");
     let _answer = cluster.gateway(0).ask(QueryRequest { cache: false, ..groups }).await?;
     ensure!(cluster.spills() > 0, "a rare long text was gathered whole");
+    Ok(())
+}
+
+async fn long_prefixes() -> Result<()> {
+    const SMALL: Setup = Setup {
+        name: "small",
+        nodes: 6,
+        sites: 3,
+        tune: |it| {
+            it.query.groups_budget_bytes = 6 << 20;
+            (it.query.gather_bytes, it.query.slice_bytes) = (2 << 20, 500_000);
+        },
+    };
+    let cluster = Cluster::start(&SMALL).await;
+    cluster.ask("CREATE TABLE t (name TEXT)", None).await?;
+    for seq in 0..20 {
+        let row = |n: u64| format!("\n{}{}", (n % 2).to_string().repeat(1500), n % 15_000);
+        let rows = String::from_iter((seq * 1000..(seq + 1) * 1000).map(row));
+        cluster.save("t", &format!("p{}", seq % 4), seq, &format!("name{rows}")).await?;
+    }
+    ensure!(cluster.ask("SELECT count(DISTINCT name) FROM t", None).await?.rows == [[15_000]]);
+    let groups =
+        "SELECT count(*), sum(n)::int FROM (SELECT name, count(*) AS n FROM t GROUP BY 1) g";
+    ensure!(cluster.ask(groups, None).await?.rows == [[15_000, 20_000]]);
     Ok(())
 }

@@ -3,11 +3,12 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use arrow::{array::AsArray, datatypes::Int64Type};
 use futures::{FutureExt, TryStreamExt};
 use tallyfold_model::{Code, NodeId};
 use tallyfold_net::Purpose;
+use tallyfold_node::Writes;
 use tallyfold_query::{Answer, OnUnreachable, QueryRequest};
 use tokio::time::sleep;
 
@@ -31,6 +32,9 @@ pub const STORIES: &[(&str, Story)] = &[
     ("last_rows_are_found_wherever_they_were_stored", || last_rows().boxed_local()),
     ("a_huge_window_partition_gives_the_same", || huge_partition().boxed_local()),
     ("two_partitions_may_each_send_a_large_row", || large_rows().boxed_local()),
+    ("a_query_that_has_sent_no_row_begins_again_after_an_expiry", || {
+        overtaken_unsent().boxed_local()
+    }),
 ];
 
 /// Sorts spill, and a partition's rows take many pages.
@@ -450,5 +454,39 @@ async fn purged() -> Result<()> {
     catch_up().await;
     let error = answer.rows.try_collect::<Vec<_>>().await.err();
     ensure!(error.as_ref().is_some_and(|it| it.code == Code::UnknownTable), "{error:?}");
+    Ok(())
+}
+
+/// Asks again and again while a batch expires each second, so that some tries are overtaken between two ranges.
+async fn overtaken_unsent() -> Result<()> {
+    let at_gateway = format!("SELECT count(*), sum(v) FROM ({ROWS} UNION ALL {ROWS}) twice");
+    let copy = format!("INSERT INTO copies {ROWS}");
+    for (sql, is_alone) in [(&*at_gateway, true), (&copy, true), ("UPDATE t SET v = 0", false)] {
+        let cluster = Cluster::start(&PAGED).await;
+        let columns = "meter BIGINT, tick BIGINT, v BIGINT";
+        let options = "time_column = 'ts', retention = '20 seconds'";
+        cluster
+            .ask(&format!("CREATE TABLE t ({columns}, ts TIMESTAMP) WITH ({options})"), None)
+            .await?;
+        cluster.ask(&format!("CREATE TABLE copies ({columns})"), None).await?;
+        for tick in 0..12 {
+            let line = |meter| format!("\n{meter},{tick},{},{}", value(meter, tick), at(tick));
+            let lines = String::from_iter((0..METERS).map(line));
+            cluster.save("t", "p", tick as u64, &format!("meter,tick,v,ts{lines}")).await?;
+        }
+        (0..12)
+            .for_each(|node| cluster.wires.set_distance(NodeId(node), Duration::from_millis(20)));
+        while let Some(rows @ 1..) =
+            cluster.ask("SELECT count(*) FROM t", None).await?.rows[0][0].as_i64()
+        {
+            if rows == 12 * METERS {
+                sleep(Duration::from_millis(500)).await;
+            } else if is_alone {
+                cluster.put_at(0, query(sql)).await.context(sql.to_owned())?;
+            } else if let Err(error) = cluster.put_in(0, &mut Writes::default(), query(sql)).await {
+                ensure!(error.code == Code::SerializationFailure, "{sql}: {error:?}");
+            }
+        }
+    }
     Ok(())
 }

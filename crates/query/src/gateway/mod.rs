@@ -14,8 +14,10 @@ mod holders;
 mod joins;
 mod later_folds;
 mod lookups;
+mod missing;
 mod names;
 mod overlay;
+mod overtaken;
 mod own_writes;
 mod planner;
 mod progress;
@@ -47,6 +49,7 @@ pub use self::access::{authorize_step, check_renames};
 pub use self::cache::RefreshSharing;
 pub use self::names::redefined;
 pub use self::overlay::Overlay;
+pub use self::overtaken::overtaken_write;
 pub use self::own_writes::OwnRows;
 pub use self::progress::{CommitSent, ReadSet};
 pub use self::request::{Answer, Missing, OnUnreachable, QueryRequest, Stats};
@@ -58,6 +61,7 @@ use self::{
     directory::Directories,
     joins::SideVersions,
     lookups::Lookups,
+    missing::MissingTimes,
     results::ResultCache,
     scans::Scans,
 };
@@ -87,6 +91,7 @@ struct Shared {
     hub: Hub,
     sides: SideVersions,
     lookups: Lookups,
+    missing_times: MissingTimes,
     results: Arc<ResultCache>,
     clock: SharedClock,
     log: Log,
@@ -117,6 +122,7 @@ impl Gateway {
             results: ResultCache::new(results_bytes),
             sides: SideVersions::default(),
             lookups: Lookups::default(),
+            missing_times: MissingTimes::default(),
             clock: SharedClock::default(),
             log: Log::new(),
             // So that ids differ from those of its last incarnation.

@@ -4,9 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use tallyfold_host::aside;
 use tallyfold_ledger::{ShardStatus, Transaction};
-use tallyfold_model::{
-    Catalog, Code, Error, PartitionId, Result, Shard, Snapshot, Span, Table, TableId,
-};
+use tallyfold_model::{Catalog, Code, Error, PartitionId, Result, Snapshot, Table, TableId};
 use tallyfold_sql::{
     Accuracy, Caveat, Fragment, JoinSite, JoinStatistics, OutputColumn, PlannedQuery, Shape,
     Weight, is_several_matches, may_match_several,
@@ -16,8 +14,9 @@ use tokio::time::{Instant, timeout_at};
 use super::{
     Answer, Missing, OnUnreachable, Overlay, QueryRequest, Shared, Stats,
     admitter::Admitter,
-    joins::{holding, join_statistics, small_side, stored_side},
+    joins::{PlannedSide, holding, join_statistics, sides_are_outdated, small_side, stored_side},
     later_folds::LaterFolds,
+    overtaken::for_reader,
     session::Session,
     stream::PageReservation,
     survivors::Survivors,
@@ -61,6 +60,8 @@ pub struct Run<'a> {
     pub is_pinned: bool,
     /// The rows that small sides were made of. The snapshot may move on only while these stay the same.
     pub assumed_unchanged: Vec<Footprint>,
+    /// The sides of its joins that workers fetch from each other.
+    pub stored_sides: Vec<Arc<PlannedSide>>,
     /// Why the query is waiting, for the error if it times out.
     pub waiting_for: Option<Error>,
 }
@@ -101,6 +102,7 @@ impl<'a> Run<'a> {
             regions: Vec::new(),
             is_pinned: false,
             assumed_unchanged: Vec::new(),
+            stored_sides: Vec::new(),
             waiting_for: None,
         })
     }
@@ -126,7 +128,7 @@ impl<'a> Run<'a> {
         Ok(Answer {
             columns,
             caveats,
-            rows: self.with_sources(query, rows),
+            rows: for_reader(rows, request),
             cached: None,
             snapshot: self.snapshot,
             missing,
@@ -177,27 +179,34 @@ impl<'a> Run<'a> {
             profile.extend(query.join_steps().iter().cloned());
         }
         loop {
-            self.counted.clear();
-            let mut query = query.clone();
-            let (mut sides, mut stored) = (Vec::new(), Vec::new());
-            while !query.is_at_last_stage() {
-                if let Some((metadata, schema)) = query.small_side()
-                    && let Some(version) = stored_side(self, &query, metadata, schema)?
-                {
-                    query.supply_stored_side(*stored.push_mut(version)).await?;
-                } else if let Some(stage) = query.small_side() {
-                    let side = Box::pin(small_side(self, &query, stage)).await?;
-                    query.supply_side(sides.push_mut(side)).await?;
-                } else {
-                    let rows = self.finish(&query).await?;
-                    query.supply(rows).await?;
-                }
-            }
-            let rows = self.finish(&query).await?;
-            if self.left_out.is_disjoint(&self.counted) {
-                return Ok(holding(self, sides, stored, rows));
+            match self.each_stage(query).await {
+                Ok(_) if !self.left_out.is_disjoint(&self.counted) => {}
+                Err(error) if error == sides_are_outdated() => {}
+                outcome => return outcome,
             }
         }
+    }
+
+    async fn each_stage(&mut self, query: &PlannedQuery) -> Result<Rows> {
+        self.counted.clear();
+        self.stored_sides.clear();
+        let mut query = query.clone();
+        let (mut sides, mut stored) = (Vec::new(), Vec::new());
+        while !query.is_at_last_stage() {
+            if let Some((metadata, schema)) = query.small_side()
+                && let Some(version) = stored_side(self, &query, metadata, schema)?
+            {
+                query.supply_stored_side(*stored.push_mut(version)).await?;
+            } else if let Some(stage) = query.small_side() {
+                let side = Box::pin(small_side(self, &query, stage)).await?;
+                query.supply_side(sides.push_mut(side)).await?;
+            } else {
+                let rows = self.finish(&query).await?;
+                query.supply(rows).await?;
+            }
+        }
+        let rows = self.finish(&query).await?;
+        Ok(holding(self, sides, stored, rows))
     }
 
     /// Notes that the query rests on a fragment's rows as an earlier query read them.
@@ -269,7 +278,10 @@ impl<'a> Run<'a> {
         let error = Error::unavailable(format!("partition {partition} is out of reach ({why})"));
         match self.on_unreachable {
             OnUnreachable::Refuse => return Err(error),
-            OnUnreachable::Partial => self.left_out.extend(unreached.iter().map(|(at, _)| *at)),
+            OnUnreachable::Partial => {
+                Box::pin(self.rule_out_sides()).await?;
+                self.left_out.extend(unreached.iter().map(|(at, _)| *at));
+            }
             OnUnreachable::Wait => {
                 self.waiting_for = Some(error);
                 self.admitter.stand_aside();
@@ -277,69 +289,6 @@ impl<'a> Run<'a> {
             }
         }
         Ok(())
-    }
-
-    /// Whether a session may have been shown rows that now lie in a shard.
-    fn may_have_seen(&self, session: &Session, shard: Shard) -> Result<bool> {
-        let (ledger, covered) = (&self.gateway.ledger, session.covered(shard.partition));
-        let has_batch_in = |span| ledger.zone_maps(shard, span, 1).map(|it| !it.is_empty());
-        // An `UPDATE` or an `ALTER` removes rows and saves them anew, perhaps in another partition.
-        let after = if covered > Snapshot::EMPTY { covered } else { session.snapshot };
-        let rewrites_of = |table| {
-            let through = ledger.removals(table).last().min(self.snapshot);
-            (Snapshot::EMPTY < after && after < through).then_some(Span { after, through })
-        };
-        if has_batch_in(Span::through(covered))?
-            || rewrites_of(shard.table).map_or(Ok(false), has_batch_in)?
-        {
-            return Ok(true);
-        }
-        // States have later snapshots than the rows that they stand for.
-        let Some(source) = self.catalog.tables[&shard.table].state_source() else {
-            return Ok(false);
-        };
-        let has_folded =
-            |saved_by| ledger.has_expired_batch(Shard { table: source.table, ..shard }, saved_by);
-        Ok(has_folded(covered)
-            || rewrites_of(source.table).is_some_and(|it| has_folded(it.through))
-                && has_batch_in(Span { after, through: self.snapshot })?)
-    }
-
-    /// What the answer lacks, unless the session has already been shown some of it.
-    pub fn missing(&self, session: &Session) -> Result<Vec<Missing>> {
-        let ledger = &self.gateway.ledger;
-        let mut missing = Vec::new();
-        for table in self.tables.iter().filter(|_| !self.left_out.is_empty()) {
-            let shards =
-                self.gateway.shards(&self.catalog.tables[table], self.snapshot)?.into_iter();
-            let removals = ledger.removals(*table);
-            let has_deleted = removals.state().is_some_and(|it| it.may_have_trimmed(self.snapshot));
-            for shard in shards.filter(|shard| self.left_out.contains(&shard.partition)) {
-                let partition = shard.partition;
-                let removed = removals.amount(partition, self.snapshot)?;
-                if shard.batches <= removed.batches {
-                    continue;
-                }
-                if self.may_have_seen(session, Shard { table: *table, partition })? {
-                    let message = format!(
-                        "partition {partition} is out of reach, and this session has seen its \
-                         batches; ask without a session to accept an answer that lacks them"
-                    );
-                    return Err(Error::new(Code::WouldGoBackwards, message));
-                }
-                missing.push(Missing {
-                    table: self.catalog.tables[table].clone(),
-                    partition,
-                    after: Snapshot::EMPTY,
-                    batches: shard.batches - removed.batches,
-                    rows: shard.rows.saturating_sub(removed.rows),
-                    may_have_fewer_rows: has_deleted
-                        || self.catalog.tables[table].spec.expires_by_row(),
-                    zone_map: shard.zone_map,
-                });
-            }
-        }
-        Ok(missing)
     }
 }
 

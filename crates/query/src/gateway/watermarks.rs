@@ -20,7 +20,11 @@ use tallyfold_sql::{Fragment, PlannedQuery};
 use tokio::time::sleep;
 
 use super::{
-    Missing, OnUnreachable, QueryRequest, Shared, names::plan_again, run::Run, session::Session,
+    Missing, OnUnreachable, QueryRequest, Shared,
+    names::plan_again,
+    overtaken::{rows_gone, with_first_row},
+    run::Run,
+    session::Session,
 };
 use crate::{
     messages::{Piece, RowWatermark, Task},
@@ -134,6 +138,18 @@ impl Run<'_> {
         self.gateway.check_readable(plan, self.snapshot, self.survivors.cleared(&plan.table))
     }
 
+    /// Takes a query as far as its first row, after which it cannot begin again.
+    async fn attempt(
+        &mut self,
+        query: &PlannedQuery,
+        session: &Session,
+    ) -> Result<(Rows, Vec<Missing>)> {
+        let rows = self.around_gaps(query).await?;
+        self.waiting_for = None;
+        let missing = Box::pin(self.missing(session)).await?;
+        Ok((with_first_row(self.with_sources(query, rows)).await?, missing))
+    }
+
     /// A query's rows and what they lack, however often it must begin again.
     pub async fn under_one_watermark(
         &mut self,
@@ -149,8 +165,7 @@ impl Run<'_> {
                 Box::pin(self.recall(query)).await?;
             }
             let at_first = self.catalog.clone();
-            let outcome =
-                self.around_gaps(query).await.and_then(|it| Ok((it, self.missing(session)?)));
+            let outcome = self.attempt(query, session).await;
             let has_expired = outcome.as_ref().is_err_and(|error| error.code == Code::Expired);
             let raised = has_expired.then(|| self.gateway.raised(&at_first)).flatten();
             let is_erased = |table: &Arc<Table>| self.check_not_overtaken(table).is_err();
@@ -236,9 +251,7 @@ impl Shared {
         pieces: &mut [Piece],
     ) -> Result<bool> {
         self.check_not_purged(&plan.table)?;
-        let gone =
-            || Error::new(Code::Expired, "rows expired or were erased before they had been sent");
-        let erased = self.vouch_for_erasures(plan, at, task.erased).map_err(|_| gone())?;
+        let erased = self.vouch_for_erasures(plan, at, task.erased).map_err(|_| rows_gone())?;
         let mut is_changed = replace(&mut task.erased, erased) != erased;
         let catalog = self.ledger.catalog();
         let now = catalog.tables.get(&plan.table.id);
@@ -246,7 +259,7 @@ impl Shared {
             // They are counted first, so that the check covers every expiry that the counts reflect.
             let shards = self.ledger.shards(now.id, at)?;
             if !self.has_same_rows([&plan.table, now], &plan.region, at)? {
-                return Err(gone());
+                return Err(rows_gone());
             }
             let watermark = RowWatermark::of(now);
             is_changed |= replace(&mut task.watermark, watermark).get() != watermark.get();
@@ -329,13 +342,5 @@ impl Shared {
             }
         }
         (raised != *catalog).then(|| Arc::new(Catalog { version: newest.version, ..raised }))
-    }
-}
-
-/// The error with which a stream breaks off. If its terms cannot be kept, the same query may be asked again.
-pub(super) fn broken_off(error: Error) -> Error {
-    match error.code {
-        Code::Conflict | Code::Expired => Error::unavailable(error.message),
-        _ => error,
     }
 }

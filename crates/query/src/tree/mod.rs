@@ -13,6 +13,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use bytes::Bytes;
 use futures::FutureExt;
 use serde::Serialize;
+use tallyfold_codec::Reader;
 use tallyfold_host::Host;
 use tallyfold_model::{Code, Error, Layout, NodeId, PartitionId, Result, Shard, Snapshot};
 use tallyfold_net::Net;
@@ -23,6 +24,7 @@ pub use self::shares::levels;
 use crate::{
     Memory, QueryConfig,
     hedge::{Hedger, Ranking},
+    memory::too_many_groups,
     messages::{Edge, Fold, Folded, Merge, Piece, Probe, Task, Wording},
     partial::Partial,
     plan::Plan,
@@ -100,7 +102,11 @@ impl Tree {
                     partial.charge(&grant).map(|()| partial)
                 })
             };
-            partial = replies.during(self.host.compute_unless(is_brief, merge)).await?;
+            let merged = replies.during(self.host.compute_unless(is_brief, merge)).await;
+            // Texts that compress well may pass a worker's allowance, and still be too much to decode.
+            let is_large =
+                |error: &Error| *error == Reader::over_limit(self.config.groups_budget_bytes);
+            partial = merged.map_err(|it| if is_large(&it) { too_many_groups() } else { it })?;
         }
         Ok(replies.finish(partial))
     }

@@ -3,16 +3,20 @@
 use std::sync::Arc;
 
 use arrow::datatypes::Schema;
-use tallyfold_model::{Error, NodeId, Result, Snapshot};
+use futures::future::join_all;
+use tallyfold_model::{Error, NodeId, PartitionId, Result, Shard, Snapshot, Span};
 use tallyfold_sql::{
     Fragment, PlannedQuery, RowStream, Shape, SideMetadata, SideVersion, sides_of,
 };
 
 use crate::{
     gateway::{Shared, run::Run, scope::Scope, validity::Footprint},
-    messages::{Edge, FetchedSide, LocateSide, Privacy, RowWatermark, StoredSide, Task, Wording},
+    messages::{
+        Consumer, Edge, FetchedSide, LocateSide, OpenRows, Piece, Privacy, RowWatermark, Share,
+        StoredSide, Task, Wording,
+    },
     plan::Plan,
-    tree::wire_bytes,
+    tree::{is_out_of_reach, wire_bytes},
 };
 
 /// A side as it was described when its query began, and what it takes to renew its terms.
@@ -20,6 +24,54 @@ pub struct PlannedSide {
     side: StoredSide,
     plan: Plan,
     snapshot: Snapshot,
+}
+
+impl PlannedSide {
+    /// Those of its partitions that cannot serve their rows just now. Each is asked for none of them.
+    async fn out_of_reach(&self, gateway: &Shared) -> Result<Vec<PartitionId>> {
+        let StoredSide { mut task, mut pieces, .. } = self.side.clone();
+        gateway.renew_terms(&self.plan, self.snapshot, &mut task, &mut pieces)?;
+        let (tree, layout, task) = (&gateway.tree, &gateway.ledger.layout(), &task);
+        let probe = |piece: Piece| async move {
+            let (partition, through) = (piece.partition, piece.span.through);
+            let request = OpenRows {
+                ticket: tree.host.random().to_le_bytes(),
+                task: task.clone(),
+                piece,
+                span: Span { after: through, through },
+                share: Share::Private,
+                offset: 0,
+                page_bytes: 0,
+                consumer: Consumer::Join(None),
+            };
+            let shard = Shard { table: task.table, partition };
+            let outcome = tree.ask_holder(layout, shard, through, &request).await;
+            outcome.is_err_and(|error| is_out_of_reach(&error)).then_some(partition)
+        };
+        Ok(join_all(pieces.into_iter().map(probe)).await.into_iter().flatten().collect())
+    }
+}
+
+/// Has a query's stages run again, since its stored sides name partitions that it now does without.
+pub fn sides_are_outdated() -> Error {
+    Error::unavailable("a partition with rows of a join's side is out of reach")
+}
+
+impl Run<'_> {
+    /// A worker that cannot fetch its share fails like one that is out of reach. So before a partial answer
+    /// does without that worker's partition, it leaves out those of the sides that are to blame, if any are.
+    pub(in crate::gateway) async fn rule_out_sides(&mut self) -> Result<()> {
+        let mut unreached = Vec::new();
+        for side in &self.stored_sides {
+            unreached.extend(side.out_of_reach(self.gateway).await?);
+        }
+        if unreached.is_empty() {
+            return Ok(());
+        }
+        self.rule_out_expiry().await?;
+        self.left_out.extend(unreached);
+        Err(sides_are_outdated())
+    }
 }
 
 /// The version of a query's current stage, if that is a side which workers are to fetch from each other.
@@ -71,11 +123,9 @@ pub fn stored_side(
         extensions: Vec::new(),
     };
     let side = StoredSide { family, task, pieces };
-    gateway.sides.stored.put(
-        version,
-        Arc::new(PlannedSide { side, plan, snapshot: run.snapshot }),
-        1,
-    );
+    let side =
+        run.stored_sides.push_mut(Arc::new(PlannedSide { side, plan, snapshot: run.snapshot }));
+    gateway.sides.stored.put(version, side.clone(), 1);
     run.note_reused(fragment)?;
     run.assumed_unchanged.push(Footprint::of(&table, fragment));
     Ok(Some(version))

@@ -9,14 +9,18 @@ use std::sync::Arc;
 use arrow::{
     array::{ArrayRef, AsArray, Int64Array, RecordBatch},
     compute::max,
-    datatypes::Int64Type,
+    datatypes::{DataType, Int64Type},
 };
-use datafusion::logical_expr::Expr;
+use datafusion::{
+    common::DFSchema,
+    logical_expr::{Expr, ExprSchemable},
+};
 use futures::TryStreamExt;
 use tallyfold_model::Result;
 use tallyfold_sql::{Fragment, GroupPushdown, Measure, Shape, Statistic};
 
 use crate::{
+    error::OrModelError,
     fold::{Keys, batch_of},
     gateway::{
         execute::{Attempt, Stop},
@@ -41,8 +45,14 @@ impl Run<'_> {
         };
         // Those counts may take a scan where a rollup has the sets, so a small table is spared them.
         let config = &self.gateway.tree.config;
+        // Nothing says how long texts are, so any set of those may be huge.
+        let stored = DFSchema::try_from(plan.table.spec.arrow_schema()).or_model()?;
+        let is_text =
+            |it: &Measure| it.argument.get_type(&stored).is_ok_and(|it| it == DataType::Utf8);
+        let has_texts = measures.iter().any(|it| is_set(it) && is_text(it));
         let is_huge = |values: usize| {
-            values.saturating_mul(VALUE_BYTES) > config.slice_bytes
+            has_texts
+                || values.saturating_mul(VALUE_BYTES) > config.slice_bytes
                 || config.rounds.splits_every_set
         };
         let shards = self.gateway.shards(&plan.table, self.snapshot)?;

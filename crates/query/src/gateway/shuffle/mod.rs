@@ -19,8 +19,8 @@ use tallyfold_model::{Code, Error, NodeId, PartitionId, Result, Shard, Snapshot}
 
 pub use self::lease::Lease;
 use super::{
-    OnUnreachable, Shared, Stats, directory::Directory, run::Run, scope::Scope,
-    watermarks::broken_off,
+    OnUnreachable, Shared, Stats, directory::Directory, overtaken::without_conflict, run::Run,
+    scope::Scope,
 };
 use crate::{
     messages::{
@@ -30,7 +30,7 @@ use crate::{
     slice::{Sample, Slice},
     stream::Rows,
     tree::is_out_of_reach,
-    tuning::shuffle::{FEWEST_SLICES, MOST_MERGERS},
+    tuning::shuffle::{FEWEST_SLICES, MOST_MERGERS, SLICES_FOR_LONG_CUTS},
 };
 
 struct Shuffle {
@@ -146,9 +146,13 @@ impl Shuffle {
         let mut asked: FuturesUnordered<_> = pieces.into_iter().map(spill_groups).collect();
         while let Some((partition, outcome)) = asked.next().await {
             match outcome {
-                Ok((SpillMetadata { samples, rows_scanned }, edge)) => {
+                Ok((SpillMetadata { mut samples, rows_scanned }, edge)) => {
                     self.lease.holders.lock().insert(partition, edge.child);
                     self.stats.costs().note_round(vec![edge], rows_scanned, 0);
+                    let extra_bytes = all_samples.iter().chain(&samples).map(Sample::extra_bytes);
+                    if extra_bytes.sum::<usize>() > SLICES_FOR_LONG_CUTS * tree.config.slice_bytes {
+                        samples.iter_mut().for_each(Sample::drop_extra_bytes);
+                    }
                     all_samples.extend(samples);
                 }
                 Err(error) if is_out_of_reach(&error) => unreached.push((partition, error)),
@@ -188,10 +192,9 @@ impl Shuffle {
         let still = lost.iter().filter(|(partition, holder)| holders[partition] == *holder);
         let still: Vec<_> = still.map(|(partition, _)| *partition).collect();
         let (mut task, mut pieces) = (self.task.clone(), self.pieces_of(&still));
-        self.gateway
-            .renew_terms(&self.plan, self.snapshot, &mut task, &mut pieces)
-            .map_err(broken_off)?;
-        let unreached = self.spill_groups(&task, pieces, &mut Vec::new()).await.map_err(broken_off);
+        self.gateway.renew_terms(&self.plan, self.snapshot, &mut task, &mut pieces)?;
+        let unreached =
+            self.spill_groups(&task, pieces, &mut Vec::new()).await.map_err(without_conflict);
         match unreached?.first() {
             // Rows have gone out already, so it is too late to do without the partition.
             Some((partition, why)) if self.on_unreachable != OnUnreachable::Wait => {

@@ -20,7 +20,8 @@ use tokio::time::{Instant, sleep, timeout};
 use super::prefetch::prefetched;
 use crate::{
     gateway::{
-        OnUnreachable, Shared, Stats, directory::Directory, shuffle::Lease, watermarks::broken_off,
+        OnUnreachable, Shared, Stats, directory::Directory, overtaken::without_conflict,
+        shuffle::Lease,
     },
     memory::Grant,
     messages::{Consumer, NextRows, OpenRows, Piece, Probe, RowPage, Share, Task},
@@ -229,14 +230,14 @@ impl Source {
     async fn wait_to_retry(&mut self, error: Error) -> Result<()> {
         let Terms { gateway, plan, snapshot, on_unreachable, .. } = &*self.terms;
         if !error.code.is_retryable() {
-            return Err(broken_off(error));
+            return Err(without_conflict(error));
         }
         if *on_unreachable != OnUnreachable::Wait && plan.table.spec.retention.is_some() {
             // It gets no further try, and its workers may only have heard of an expiry sooner.
             timeout(LONGEST_FETCH, gateway.ledger.newest()).await.ok();
         }
         let pieces = std::slice::from_mut(&mut self.piece);
-        if gateway.renew_terms(plan, *snapshot, &mut self.task, pieces).map_err(broken_off)? {
+        if gateway.renew_terms(plan, *snapshot, &mut self.task, pieces)? {
             return Ok(());
         } else if *on_unreachable != OnUnreachable::Wait && error.code != Code::Overloaded {
             let partition = self.partition();

@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{
     fold::{Cells, Merge, pick},
     plan::GroupPlan,
-    slice::{Sample, Slice, shortened, sort_keys},
+    slice::{self, Sample, Slice, shortened, sort_keys},
     tuning::shuffle::{KEYS_PER_SAMPLE, SLICES_PER_RUN},
 };
 
@@ -26,6 +26,8 @@ pub struct Run {
     /// How many columns of the plan's layout its rows have. `None` if it has groups.
     row_width: Option<usize>,
     pub sample: Sample,
+    /// The [`slice::extra_bytes`] of its sample and its pages.
+    pub extra_bytes: usize,
 }
 
 pub struct Page {
@@ -45,6 +47,8 @@ pub struct RunTerms {
     pub earlier_ranges: usize,
     pub slice_bytes: usize,
     pub salt: u64,
+    /// For each key that is [`shortened`].
+    pub extra_bytes: usize,
 }
 
 impl Run {
@@ -82,7 +86,7 @@ impl Run {
     fn of(
         sizes: &[usize],
         row_width: Option<usize>,
-        RunTerms { earlier_runs, earlier_ranges, slice_bytes, salt }: RunTerms,
+        RunTerms { earlier_runs, earlier_ranges, slice_bytes, salt, extra_bytes }: RunTerms,
         keys_at: impl Fn(&[usize]) -> Result<Vec<ArrayRef>>,
         write: impl Fn(Range<usize>, &mut Writer) -> Result<()>,
     ) -> Result<(Self, Vec<u8>)> {
@@ -90,7 +94,7 @@ impl Run {
         let sampled =
             KEYS_PER_SAMPLE * sizes.iter().sum::<usize>() / (SLICES_PER_RUN * slice_bytes);
         let sampled = sampled.clamp(KEYS_PER_SAMPLE >> earlier_runs.min(3), KEYS_PER_SAMPLE);
-        let sample = Sample::draw(sizes, sampled, salt, &keys_at)?;
+        let sample = Sample::draw(sizes, sampled, salt, extra_bytes, &keys_at)?;
         let most_entries = (sizes.len() / (2 * earlier_ranges + 16))
             .clamp(*PAGE_ENTRIES.start(), *PAGE_ENTRIES.end());
         let (mut pages, mut bytes, mut start) = (Vec::new(), Vec::new(), 0);
@@ -105,13 +109,16 @@ impl Run {
             let mut out = Writer::unsent();
             write(start..end, &mut out)?;
             let (page, ends) = (out.into_bytes(), sort_keys(&keys_at(&[start, end - 1])?)?);
-            let [first, last] = [0, 1].map(|at| shortened(ends.row(at).data()));
+            let [first, last] = [0, 1]
+                .map(|at| shortened(ends.row(at).data(), &[ends.row(1 - at).data()], extra_bytes));
             let place = bytes.len()..bytes.len() + page.len();
             pages.push(Page { first, last, place, checksum: xxh3_64(&page) });
             bytes.extend(page);
             start = end;
         }
-        Ok((Self { pages, row_width, sample }, bytes))
+        let ends = pages.iter().flat_map(|page| [&page.first, &page.last]);
+        let extra_bytes = sample.extra_bytes() + ends.map(slice::extra_bytes).sum::<usize>();
+        Ok((Self { pages, row_width, sample, extra_bytes }, bytes))
     }
 
     /// Those of its pages that may have keys of a range.

@@ -18,7 +18,9 @@ use crate::{
     slice::{Sample, Slice},
     spill,
     tree::Tree,
-    tuning::shuffle::{LARGEST_SORTED_GROUP_BYTES, SLICES_PER_RUN},
+    tuning::shuffle::{
+        KEYS_PER_SAMPLE, LARGEST_SORTED_GROUP_BYTES, SLICES_FOR_LONG_CUTS, SLICES_PER_RUN,
+    },
     worker::{export::Export, folder::Folder},
 };
 
@@ -90,7 +92,11 @@ impl Runs {
 
     fn terms(&self) -> RunTerms {
         let earlier_ranges = self.bytes() / self.tree.config.slice_bytes;
+        let taken = self.stored.read().runs.iter().map(|(run, _)| run.extra_bytes).sum();
+        let left = (SLICES_FOR_LONG_CUTS * self.tree.config.slice_bytes).saturating_sub(taken);
         RunTerms {
+            // A run of long keys has fewer ends of pages than keys in a full sample.
+            extra_bytes: left / (2 * KEYS_PER_SAMPLE),
             earlier_ranges,
             earlier_runs: self.stored.read().runs.len(),
             slice_bytes: self.tree.config.slice_bytes,
