@@ -17,6 +17,7 @@ mod reserve;
 mod rest;
 mod space;
 mod starvation;
+mod watchdog;
 mod work;
 
 use std::{
@@ -36,6 +37,7 @@ pub use memory::{DiskImage, MemoryMachine};
 pub use queue::{Demand, Place, Queue};
 pub use reserve::Reserve;
 pub use rest::{REST_STEP, begin_rests, end_of_rest, rest};
+pub use watchdog::{Stall, Watchdog};
 pub use work::{Class, Turn, Work};
 
 /// The most bytes of rows that a job in [`Lane::Brief`] handles.
@@ -96,6 +98,7 @@ pub struct Host {
     pub spilled_bytes: Arc<AtomicU64>,
     machine: Arc<dyn Machine>,
     memory: Budget,
+    setbacks: watchdog::Setbacks,
     stop: CancellationToken,
 }
 
@@ -106,6 +109,7 @@ impl Host {
             spilled_bytes: Arc::default(),
             machine: Arc::new(machine),
             memory: Budget::new(usize::MAX),
+            setbacks: watchdog::Setbacks::default(),
             stop: CancellationToken::new(),
         }
     }

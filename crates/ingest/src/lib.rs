@@ -21,6 +21,7 @@ mod dictionaries;
 mod expiry;
 mod fetcher;
 mod intake;
+mod long_calls;
 mod permits;
 pub mod positions;
 mod relay;
@@ -38,7 +39,7 @@ pub use check::{
 };
 pub use controller::{
     ClusterStatus, ErasureStatus, NodeStatus, PartitionStatus, PlacementController,
-    erasure::ProbeKeyErasure,
+    erasure::ProbeKeyErasure, stalls::serve_stalls,
 };
 pub use copies::ask_holder;
 pub use dictionaries::Dictionaries;

@@ -1,11 +1,14 @@
 //! What a gateway asks of the ledger when it has expiring rows folded into views.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Generation, KeySet, PartitionId, Result, RetentionWatermark, Shard, ShardChange, Snapshot,
-    Span, Table, TableId, TimeSpan,
+    Catalog, Generation, KeySet, PartitionId, Result, RetentionWatermark, Shard, ShardChange,
+    Snapshot, Span, Table, TableId, TimeSpan,
 };
 
 use crate::{
@@ -103,6 +106,14 @@ impl Expiry {
         step(self) == step(earlier)
     }
 
+    /// Whether a catalog shows that it can no longer be committed.
+    pub fn is_overtaken_in(&self, catalog: &Catalog) -> bool {
+        let terms = |it: &Arc<Table>| (it.generation(), it.spec.retention);
+        let state_tables = catalog.state_tables(self.table.id).map(|it| it.id);
+        catalog.tables.get(&self.table.id).map(terms) != Some(terms(&self.table))
+            || !state_tables.eq(self.state_table_ids())
+    }
+
     fn state_table_ids(&self) -> Vec<TableId> {
         self.state_tables.iter().map(|it| it.id).collect()
     }
@@ -110,7 +121,7 @@ impl Expiry {
 
 impl Ledger {
     /// The tables whose expiry waits for a fold, each with the time that has come. Only the leader has any.
-    pub async fn due_for_folding(&self) -> Vec<(TableId, i64)> {
+    pub async fn due_for_folding(&self) -> BTreeMap<TableId, i64> {
         let due = |Time { retention_micros: now, .. }| {
             self.0.state(|state| {
                 let tables = state.definitions.catalog.tables.values();
@@ -118,11 +129,11 @@ impl Ledger {
                     BTreeSet::from_iter(tables.filter_map(|it| Some(it.state_source()?.table)));
                 let tables = sources.into_iter().filter_map(|id| state.definitions.table(id));
                 let due = tables.filter(|it| state.must_fold(it.id, now) && is_due(state, it, now));
-                Vec::from_iter(due.map(|table| (table.id, now)))
+                BTreeMap::from_iter(due.map(|table| (table.id, now)))
             })
         };
         if self.leader() != Some(self.0.config.me.id) || self.is_held_for_backup() {
-            return Vec::new();
+            return BTreeMap::new();
         }
         time::agreed_if(&self.0, |time| !due(time).is_empty()).await.map(due).unwrap_or_default()
     }

@@ -3,7 +3,7 @@
 //!
 //! Both go by the ledger's own [time](crate::time), so no wall clock can hurry them.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use tallyfold_host::rest;
 use tallyfold_model::{Result, RetentionWatermark, Snapshot, Table, TableId};
@@ -47,6 +47,7 @@ pub(crate) fn start(node: &Arc<Node>) {
     node.host.spawn(expire_and_purge(node.clone()));
     node.host.spawn(split_ttl_buckets(node.clone()));
     node.host.spawn(detail_epochs(node.clone()));
+    node.host.spawn(watch_expiries(node.clone()));
     node.host.spawn(sweep(node.clone()));
 }
 
@@ -60,6 +61,48 @@ async fn expire_and_purge(node: Arc<Node>) {
             // If it fails, the next look finds it still to do.
             let _ = node.submit(due(time)).await;
         }
+    }
+}
+
+/// Has the leader name each table whose retention or purge is due and does not get on. A fold tells its own cause.
+async fn watch_expiries(node: Arc<Node>) {
+    let mut watchdogs = BTreeMap::new();
+    loop {
+        rest(SWEEP_PAUSE).await;
+        let is_leader = *node.leader.borrow() == Some(node.config.me.id);
+        let mut former = std::mem::take(&mut watchdogs);
+        let Some(time) = time::own_time(&node).filter(|_| is_leader) else { continue };
+        let is_held = is_held_for_backup(&node);
+        node.state(|state| {
+            for table in state.definitions.catalog.tables.values() {
+                let Some(cause) = why_late(state, table, time, is_held) else { continue };
+                // A new limit is progress, and so gets a new watchdog.
+                let stage = (table.id, table.limit);
+                let new =
+                    || node.host.watchdog("{table} is kept beyond its time", Some(table.id.0));
+                watchdogs
+                    .entry(stage)
+                    .or_insert(former.remove(&stage).unwrap_or_else(new))
+                    .note(Some(cause));
+            }
+        });
+    }
+}
+
+fn why_late(state: &State, table: &Table, time: Time, is_held: bool) -> Option<&'static str> {
+    let now = time.retention_micros;
+    let has_step = table.is_due_for_purge(time.steady_micros) || is_due(state, table, now);
+    if !has_step && !is_held_back(state, table, now) {
+        None
+    } else if is_held {
+        Some("a backup is under way")
+    } else if !has_step {
+        Some(
+            "its batches have yet to be counted under a shorter retention, which may need their manifests",
+        )
+    } else {
+        (!state.must_fold(table.id, now))
+            .then_some("too few voters tell the time, or take commands")
     }
 }
 
@@ -132,14 +175,13 @@ async fn detail_epochs(node: Arc<Node>) {
 
 /// The tables whose limits wait in front of a TTL bucket that is only partly due.
 fn held_back(state: &State, now: i64) -> Vec<TableId> {
-    let held = state.definitions.catalog.tables.values().filter(|table| {
-        let due = table
-            .spec
-            .retention
-            .map_or(RetentionWatermark::NONE, |kept| RetentionWatermark::at(now, kept));
-        state.raised_limit(table, now).unwrap_or(table.limit) < due
-    });
-    held.map(|table| table.id).collect()
+    let tables = state.definitions.catalog.tables.values();
+    tables.filter(|table| is_held_back(state, table, now)).map(|table| table.id).collect()
+}
+
+fn is_held_back(state: &State, table: &Table, now: i64) -> bool {
+    let due = table.spec.retention.map(|kept| RetentionWatermark::at(now, kept));
+    Some(state.raised_limit(table, now).unwrap_or(table.limit)) < due
 }
 
 async fn split(node: &Arc<Node>, table: TableId, now: i64) -> Result<()> {

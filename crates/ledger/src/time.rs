@@ -101,7 +101,7 @@ fn has_a_token_expired(node: &Node, clock: &Clock, age_micros: i64) -> bool {
 }
 
 /// The time by this machine alone, if it has an offset. It only tells when to ask the voters.
-fn own_time(node: &Node) -> Option<Time> {
+pub(crate) fn own_time(node: &Node) -> Option<Time> {
     let clock = node.state(|state| state.time.clock.clone())?;
     let steady_micros = clock.read(node.config.me.id, &node.host.uptime())?;
     let retention_micros = clock.retention_time(steady_micros);

@@ -35,7 +35,7 @@ use tallyfold_backup::{Backups, PartWorker};
 use tallyfold_host::{Host, Queue};
 use tallyfold_ingest::{
     CheckEvaluator, Dictionaries, Fetcher, Intake, PlacementController, PredicateCompiler, Relay,
-    Replica, serve_folds,
+    Replica, serve_folds, serve_stalls,
 };
 use tallyfold_ledger::{Follower, Ledger, Outdated, Storage};
 use tallyfold_model::{Code, Error, Member, Result, Rights, TokenHash};
@@ -245,6 +245,7 @@ impl Node {
             node.tokens = Some(Tokens::in_ledger(&net, ledger.clone()));
             let _ = node.ledger.set(ledger);
         }
+        serve_stalls(host.clone(), &net);
         if let Some(dictionaries) = dictionaries {
             let follower =
                 Follower::start(ledger_config.clone(), host.clone(), net.clone()).await?;
@@ -305,8 +306,8 @@ impl Node {
                     query,
                     memory,
                 );
-                serve_folds(host, &net, follower, move |rows, span, table| {
-                    worker.clone().fold_expiring(rows, span, table)
+                serve_folds(host, &net, follower, move |rows, part, table, progress| {
+                    worker.clone().fold_expiring(rows, part, table, progress)
                 });
                 Ok(store)
             };

@@ -8,7 +8,7 @@ use std::{
 
 use parking_lot::Mutex;
 use tallyfold_codec::{BatchRows, Reader};
-use tallyfold_host::Host;
+use tallyfold_host::{Host, Watchdog};
 use tallyfold_model::{Code, Error, Result, Shard, Snapshot, Table};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
@@ -66,6 +66,11 @@ impl Folder {
             may_need_maintenance: Notify::new(),
             removed,
         }
+    }
+
+    /// A watchdog for one of the shard's tasks.
+    pub fn watchdog(&self, effect: &'static str) -> Watchdog {
+        self.context.host.watchdog(effect, Some(self.shard.table.0))
     }
 
     pub fn paths(&self) -> impl Iterator<Item = &String> {

@@ -10,7 +10,7 @@ use std::{
 };
 
 use tallyfold_host::{File, Reservation, rest};
-use tallyfold_model::{Result, Snapshot};
+use tallyfold_model::{Error, Result, Snapshot};
 use tokio::{
     sync::{mpsc, oneshot},
     time::Instant,
@@ -70,7 +70,9 @@ pub async fn serve(shard: Arc<LocalShard>, peers: SharedPeers, puts: mpsc::Unbou
         })
     };
     let mut was_failing = false;
+    let watchdog = folder.watchdog("files of {table} cannot be deleted");
     while let Err(error) = delete().await {
+        watchdog.note(Some(error.for_log()));
         if !std::mem::replace(&mut was_failing, true) {
             tracing::warn!(%error, "a removed shard cannot be deleted, which will be tried again");
         }
@@ -112,6 +114,7 @@ async fn keep_up(shard: &Arc<LocalShard>, peers: &SharedPeers, saved_bytes: &Ato
     let mut config = staggered(folder);
     let mut quarantine = Quarantine::new(shard.clone());
     let mut eraser = Eraser::new(shard.clone(), peers.clone());
+    let watchdog = folder.watchdog("{table} is not flushed, compacted or erased");
     while folder.removed.run_until_cancelled(due()).await.is_some() {
         let commit = folder.shard_state.lock().changed(Snapshot(u64::MAX));
         let is_quiet = lull.step(commit, || folder.context.host.random());
@@ -151,6 +154,7 @@ async fn keep_up(shard: &Arc<LocalShard>, peers: &SharedPeers, saved_bytes: &Ato
             }
             folder.may_need_maintenance.notify_one();
         }
+        watchdog.note(outcome.as_ref().err().map(Error::for_log));
         was_failing = outcome.is_err();
     }
 }

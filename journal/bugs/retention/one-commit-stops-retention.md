@@ -10,4 +10,4 @@
 
 **Cost.** Each part scans the whole snapshot, and has states of its own for every group.
 
-**Open.** Such a fold can be minutes late, and `problems` does not say so. The leader gives a try 15 s and then twice as long each time, and each new try repeats all the halvings. In an independent check, 5 million rows in 256 MiB had not expired after 200 s under one view of eight measures, nor after 420 s under three. Answers stayed right. It should end once the patience suffices, but that was not seen. There is no case.
+Such a fold can take minutes, and [was then begun again and again](long-fold-is-begun-again.md).

@@ -15,17 +15,14 @@
 //! A round ends the backup of every earlier snapshot. So that a backup can finish even if it takes longer
 //! than the time between rounds, it may put the next one on [hold](HoldErasure).
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use futures::future::{join, join_all};
 use serde::{Deserialize, Serialize};
-use tallyfold_host::{Host, rest};
+use tallyfold_host::{Host, Watchdog, rest};
 use tallyfold_ledger::{ErasureStep, Ledger};
 use tallyfold_model::{
-    Layout, NodeId, Removals, Result, Roles, Snapshot, Span, Table, TableId, Version,
+    Error, Layout, NodeId, Removals, Result, Roles, Snapshot, Span, Table, TableId, Version,
 };
 use tallyfold_net::{Method, Net, Purpose, Request};
 use tokio::time::timeout;
@@ -109,42 +106,70 @@ pub async fn keep_erasing(
     within: Duration,
 ) {
     let wait_micros = i64::try_from((within / 3).as_micros()).unwrap_or(i64::MAX);
-    let (rounds, confirmations) = (TableTasks::on(host.clone()), TableTasks::on(host));
+    let mut rounds = TableTasks::on(host.clone(), "the removed rows of {table} are not erased");
+    let mut confirmations = TableTasks::on(host, "the erasure of {table} is not confirmed");
     loop {
         rest(LOOK_EVERY).await;
-        if ledger.leader() != Some(net.me()) {
-            continue;
-        }
-        for &table in ledger.catalog().tables.keys() {
-            let removals = ledger.removals(table);
-            let Some(state) = removals.state() else { continue };
-            if state.erased < removals.last().max(state.erasing) || state.scheduled.is_some() {
-                let (net, ledger) = (net.clone(), ledger.clone());
-                rounds.start_unless_running(table, async move {
-                    let step = tend(&net, &ledger, table, wait_micros);
-                    // Whatever fails or is late is found still to do at the next look.
-                    drop(timeout(ledger.stretched(STEP_TIMEOUT), step).await);
-                });
+        let (catalog, is_leader) = (ledger.catalog(), ledger.leader() == Some(net.me()));
+        let tables = catalog.tables.keys().filter(|_| is_leader);
+        let states =
+            Vec::from_iter(tables.filter_map(|&it| Some((it, ledger.removals(it).state()?))));
+        let unfinished = states.iter().filter(|(table, state)| {
+            state.erased < ledger.removals(*table).last().max(state.erasing)
+                || state.scheduled.is_some()
+        });
+        rounds.start(unfinished.map(|it| it.0), |table, watchdog| {
+            let (net, ledger) = (net.clone(), ledger.clone());
+            async move {
+                let step = tend(&net, &ledger, table, wait_micros);
+                // Whatever fails or is late is found still to do at the next look.
+                let outcome = timeout(ledger.stretched(STEP_TIMEOUT), step).await;
+                match outcome.unwrap_or_else(|_| Err(Error::unavailable("a step takes too long"))) {
+                    Ok(awaited) => note_awaited(&watchdog, &awaited, within),
+                    Err(error) => watchdog.note(Some(error.for_log())),
+                }
             }
-            if state.lingering_after.is_some() {
-                let (net, ledger, searched) = (net.clone(), ledger.clone(), searched.clone());
-                confirmations.start_unless_running(table, async move {
-                    confirm(&net, &ledger, table, &searched).await;
-                });
+        });
+        let lingering = states.iter().filter(|(_, state)| state.lingering_after.is_some());
+        confirmations.start(lingering.map(|it| it.0), |table, watchdog| {
+            let (net, ledger, searched) = (net.clone(), ledger.clone(), searched.clone());
+            async move {
+                let done = confirm(&net, &ledger, table, &searched, &watchdog, within).await;
+                watchdog.note(done.is_none().then_some("the ledger does not answer"));
             }
-        }
+        });
     }
 }
 
-async fn tend(net: &Net, ledger: &Ledger, table: TableId, wait_micros: i64) -> Result<()> {
+/// Tells a watchdog which nodes an erasure waits for. Those that answer may take their third of the deadline.
+fn note_awaited(watchdog: &Watchdog, awaited: &Replies, within: Duration) {
+    let silent = awaited.iter().filter(|(_, reply)| reply.is_none()).map(|(&node, _)| node);
+    match (NodeId::list(silent), NodeId::list(awaited.keys().copied())) {
+        (Some(silent), _) => watchdog.note(Some(&format!("it awaits an answer from {silent}"))),
+        (None, Some(slow)) => {
+            note_slow(watchdog, &format!("it is still under way at {slow}"), within)
+        }
+        (None, None) => watchdog.note(None),
+    }
+}
+
+fn note_slow(watchdog: &Watchdog, cause: &str, within: Duration) {
+    watchdog.note_setback(cause, Watchdog::PATIENCE.max(within / 3));
+}
+
+/// Takes a table's erasure a step further, and gives the nodes that its oldest round waits for.
+async fn tend(net: &Net, ledger: &Ledger, table: TableId, wait_micros: i64) -> Result<Replies> {
     let removals = ledger.removals(table);
-    let Some(state) = removals.state() else { return Ok(()) };
+    let Some(state) = removals.state() else { return Ok(Replies::new()) };
+    let mut is_held = false;
     let is_crowded = !removals.has_capacity_for(CROWDED_AT_ONE_IN);
     match state.scheduled {
         None if state.erasing < removals.last() => {
             removals.erase(ErasureStep::Schedule(ledger.steady_micros().await)).await?
         }
-        Some(_) if ledger.is_held_for_backup() => {}
+        Some((_, since)) if ledger.is_held_for_backup() => {
+            is_held = ledger.has_time_come(since.saturating_add(wait_micros)).await;
+        }
         Some((through, since))
             if is_crowded || ledger.has_time_come(since.saturating_add(wait_micros)).await =>
         {
@@ -166,14 +191,24 @@ async fn tend(net: &Net, ledger: &Ledger, table: TableId, wait_micros: i64) -> R
         _ => {}
     }
     if state.erased < state.erasing {
-        finish(net, ledger, table, &state).await?;
+        finish(net, ledger, table, &state).await
+    } else if is_held {
+        Err(Error::unavailable("it waits for a backup to end"))
+    } else {
+        Ok(Replies::new())
     }
-    Ok(())
 }
 
 /// Confirms the rounds that are finished by now, once no member has their values. Later rounds wait their
 /// turn, since a goal that followed them might never be reached. `None` if it was not seen to be recorded.
-async fn confirm(net: &Net, ledger: &Ledger, table: TableId, searched: &Searched) -> Option<()> {
+async fn confirm(
+    net: &Net,
+    ledger: &Ledger,
+    table: TableId,
+    searched: &Searched,
+    watchdog: &Watchdog,
+    within: Duration,
+) -> Option<()> {
     let removals = ledger.removals(table);
     let rest_as_leader = || async {
         rest(LOOK_EVERY).await;
@@ -186,13 +221,17 @@ async fn confirm(net: &Net, ledger: &Ledger, table: TableId, searched: &Searched
     let through = removals.state()?.erased;
     for (shard, called_at) in searches() {
         while searches().contains_key(&shard) && !searched.covers(shard, called_at) {
+            note_slow(watchdog, "the claims of its keys have yet to be released", within);
             rest_as_leader().await?;
         }
     }
     // The searches have put the fingerprints of the erased keys into the log, so its goal is fixed only now.
     ledger.newest().await.ok()?;
     let log_through = removals.state()?.log_erasing?;
-    while !unconfirmed(net, ledger, table, through, log_through).await.is_empty() {
+    while let awaited = unconfirmed(net, ledger, table, through, log_through).await
+        && !awaited.is_empty()
+    {
+        note_awaited(watchdog, &awaited, within);
         rest_as_leader().await?;
     }
     let step = match net.versions().has(Version::V11) {
@@ -202,15 +241,16 @@ async fn confirm(net: &Net, ledger: &Ledger, table: TableId, searched: &Searched
     timeout(ledger.stretched(STEP_TIMEOUT), removals.erase(step)).await.ok()?.ok()
 }
 
-/// Records how far the holders of partitions, and all others that answer, have come.
-async fn finish(net: &Net, ledger: &Ledger, table: TableId, state: &Removals) -> Result<()> {
+/// Records how far the holders of partitions, and all others that answer, have come. If that finishes no
+/// round, it gives those that are behind.
+async fn finish(net: &Net, ledger: &Ledger, table: TableId, state: &Removals) -> Result<Replies> {
     let layout = ledger.layout();
     let mut replies = survey_workers(net, ledger, &layout, table).await;
     let have_all_answered = replies.values().all(Option::is_some);
     let is_holder = |node| layout.partitions.values().any(|it| it.is_held_by(node));
     replies.retain(|&node, reply| reply.is_some() || is_holder(node));
     let by_reachable = replies.values().flatten().min().copied().unwrap_or_default();
-    let through = replies.into_values().min().flatten().unwrap_or_default();
+    let through = replies.values().copied().min().flatten().unwrap_or_default();
     let removals = ledger.removals(table);
     if through <= state.erased {
         if state.erased.max(removals.erased_by_reachable()) < by_reachable
@@ -218,14 +258,14 @@ async fn finish(net: &Net, ledger: &Ledger, table: TableId, state: &Removals) ->
         {
             removals.erase(ErasureStep::FinishAtReachable(by_reachable)).await?;
         }
-        return Ok(());
+        return Ok(behind(replies, Snapshot(state.erased.0 + 1)).collect());
     }
     super::keys::narrow(net, ledger, table, through).await?;
     let step = match have_all_answered {
         true => ErasureStep::Finish { through, layout: layout.version },
         false => ErasureStep::FinishAtHolders { through, layout: layout.version },
     };
-    removals.erase(step).await
+    removals.erase(step).await.map(|()| Replies::new())
 }
 
 /// The members that may still have rows or values of the removals through a snapshot, or an entry of the
@@ -236,7 +276,7 @@ async fn unconfirmed(
     table: TableId,
     through: Snapshot,
     log_through: Snapshot,
-) -> BTreeSet<NodeId> {
+) -> Replies {
     let (layout, of_logs) = (ledger.layout(), ProbeLogErasure(table));
     let logs = survey(net, ledger, &layout, Roles::keeps_ledger, &of_logs);
     let (logs, rows) = join(logs, survey_workers(net, ledger, &layout, table)).await;
@@ -244,8 +284,8 @@ async fn unconfirmed(
 }
 
 /// The nodes that have not shown that they have erased through a snapshot.
-fn behind(replies: Replies, goal: Snapshot) -> impl Iterator<Item = NodeId> {
-    replies.into_iter().filter(move |&(_, reply)| reply < Some(goal)).map(|(node, _)| node)
+fn behind(replies: Replies, goal: Snapshot) -> impl Iterator<Item = (NodeId, Option<Snapshot>)> {
+    replies.into_iter().filter(move |&(_, reply)| reply < Some(goal))
 }
 
 pub async fn statuses(net: &Net, ledger: &Ledger) -> Vec<ErasureStatus> {
@@ -258,7 +298,7 @@ async fn status(net: &Net, ledger: &Ledger, table: &Table) -> Option<ErasureStat
     let removals = ledger.removals(table.id);
     let state = removals.state()?;
     let last_removal = removals.last();
-    let mut awaited = BTreeSet::new();
+    let mut awaited = Replies::new();
     if state.erased < state.erasing {
         let replies = survey_workers(net, ledger, &ledger.layout(), table.id).await;
         awaited.extend(behind(replies, state.erasing));
@@ -273,7 +313,7 @@ async fn status(net: &Net, ledger: &Ledger, table: &Table) -> Option<ErasureStat
         erasing_through: state.erasing,
         erased_through: state.erased_everywhere(),
         done: last_removal <= state.erased_everywhere(),
-        waiting_for: awaited.iter().map(NodeId::to_string).collect(),
+        waiting_for: awaited.keys().map(NodeId::to_string).collect(),
     })
 }
 

@@ -14,6 +14,7 @@ pub(crate) mod release;
 mod report;
 pub(crate) mod restart;
 pub(crate) mod sizes;
+pub(crate) mod stalls;
 mod status;
 pub(crate) mod survey;
 pub(crate) mod taken;
@@ -27,7 +28,7 @@ use std::{
 use futures::future::join_all;
 use tallyfold_host::{Host, rest};
 use tallyfold_ledger::Ledger;
-use tallyfold_model::{Catalog, Layout, NodeId, Result, Shard, Snapshot, TableId};
+use tallyfold_model::{Catalog, Error, Layout, NodeId, Result, Shard, Snapshot, TableId};
 use tallyfold_net::Net;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
@@ -55,6 +56,7 @@ const LEDGER_TIMEOUT: Duration = Duration::from_secs(2);
 /// stands. Cheap to clone.
 #[derive(Clone)]
 pub struct PlacementController {
+    host: Host,
     net: Net,
     ledger: Ledger,
     has_quarantined: bool,
@@ -84,6 +86,7 @@ impl PlacementController {
         host.spawn(crate::expiry::keep_dispatching(host.clone(), net.clone(), ledger.clone()));
         let Config { has_quarantined, has_undeleted_spills, .. } = *config;
         let controller = Self {
+            host: host.clone(),
             net,
             ledger,
             has_quarantined,
@@ -175,9 +178,7 @@ impl PlacementController {
                  `tallyfold cluster set-time`"
             ));
         }
-        if leader.is_some() {
-            status.problems.extend(crate::expiry::problems(&self.net, &self.ledger).await);
-        }
+        status.problems.extend(self.stalls_at(survey.answers.keys().copied().collect()).await);
         for table in self.ledger.catalog().visible_tables() {
             let (name, producers) = (&table.spec.name, self.ledger.producers_ahead(table.id));
             status.clocks_ahead.extend((!producers.is_empty()).then(|| (name.clone(), producers)));
@@ -199,6 +200,7 @@ impl PlacementController {
         let idle_pause = (replace_after / SURVEYS_TO_DIE).clamp(BUSY_PAUSE, LONGEST_PAUSE);
         let me = Some(self.net.me());
         let mut streaks = Streaks { replace_after, idle_pause, of: BTreeMap::new() };
+        let watchdog = self.host.watchdog("the layout of partitions cannot be changed", None);
         let (mut surveyed, mut version) = (Instant::now(), None);
         loop {
             rest(BUSY_PAUSE).await;
@@ -206,6 +208,7 @@ impl PlacementController {
             let is_busy = version != Some(layout.version) || is_on_the_move(&layout);
             if self.ledger.leader() != me {
                 streaks.of.clear();
+                watchdog.note(None);
                 is_amiss.send_replace(false);
             } else if is_busy || surveyed.elapsed() >= idle_pause {
                 let survey = Survey::take(&self.net, &self.ledger).await;
@@ -220,7 +223,9 @@ impl PlacementController {
                 is_amiss.send_replace(!status.problems.is_empty());
                 if leader == me {
                     incomplete.send_replace(survey.incomplete_everywhere());
-                    self.act(&survey, streaks.update(&survey, surveyed.elapsed())).await;
+                    let acted =
+                        self.act(&survey, streaks.update(&survey, surveyed.elapsed())).await;
+                    watchdog.note(acted.as_ref().err().map(|error| error.message.as_str()));
                 } else {
                     streaks.of.clear();
                 }
@@ -229,7 +234,7 @@ impl PlacementController {
         }
     }
 
-    async fn act(&self, survey: &Survey, standings: BTreeMap<NodeId, Standing>) {
+    async fn act(&self, survey: &Survey, standings: BTreeMap<NodeId, Standing>) -> Result<()> {
         let layout = &survey.layout;
         let fences = self.ledger.fences();
         let is_gone = |node| {
@@ -246,7 +251,9 @@ impl PlacementController {
         let adrift = Vec::from_iter(adrift.map(|(&worker, _)| self.ledger.introduce_to(worker)));
         let all = futures::future::join3(join_all(orphans), join_all(changes), join_all(adrift));
         // Whatever fails or is late is planned again after the next survey.
-        drop(timeout(self.ledger.stretched(LEDGER_TIMEOUT), all).await);
+        let done = timeout(self.ledger.stretched(LEDGER_TIMEOUT), all).await;
+        let (_, made, _) = done.map_err(|_| Error::unavailable("the ledger does not answer"))?;
+        made.into_iter().collect()
     }
 
     fn facts(&self, survey: &Survey, standings: BTreeMap<NodeId, Standing>) -> Facts {
@@ -265,7 +272,7 @@ impl PlacementController {
         }
     }
 
-    async fn make(&self, change: Change) {
+    async fn make(&self, change: Change) -> Result<()> {
         let ledger = &self.ledger;
         let made = match change.clone() {
             Change::Add { partition, replicas } => ledger.add_partition(partition, replicas).await,
@@ -277,10 +284,11 @@ impl PlacementController {
             }
             Change::Remove(node) => ledger.remove(node).await,
         };
-        match made {
+        match &made {
             Ok(_) => tracing::info!(?change, "changed the layout"),
             Err(error) => tracing::warn!(?change, %error, "the ledger refused a change of layout"),
         }
+        made.map(drop)
     }
 }
 

@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tallyfold_host::{Host, rest};
+use tallyfold_host::{Host, Watchdog, rest};
 use tallyfold_ledger::{KeyChange, KeySearch, Ledger};
 use tallyfold_model::{Error, KeyFingerprint, PartitionId, Result, Shard, Snapshot, Span, TableId};
 use tallyfold_net::{Method, Net, Purpose, Request};
@@ -57,36 +57,40 @@ impl Searched {
 /// Runs on every node that keeps the ledger, and acts only on its leader. Each table has its own task,
 /// so that a long search in one delays no erasure of another.
 pub async fn keep_releasing(host: Host, net: Net, ledger: Ledger, searched: Searched) {
-    let tasks = TableTasks::on(host);
+    let mut tasks =
+        TableTasks::on(host, "the claims of keys that have left {table} are not released");
     loop {
         rest(LOOK_EVERY).await;
         let is_leader = ledger.leader() == Some(net.me());
         let due = if is_leader { ledger.key_searches() } else { Vec::new() };
         searched.0.lock().retain(|&shard, _| due.iter().any(|search| search.shard == shard));
-        for table in due.iter().map(|search| search.shard.table) {
-            let search = search_table(net.clone(), ledger.clone(), table, searched.clone());
-            tasks.start_unless_running(table, search);
-        }
+        tasks.start(due.iter().map(|search| search.shard.table), |table, watchdog| {
+            search_table(net.clone(), ledger.clone(), table, searched.clone(), watchdog)
+        });
     }
 }
 
 /// Makes the searches that are due in a table, and then rests. Both give way to one that an erasure awaits.
-async fn search_table(net: Net, ledger: Ledger, table: TableId, searched: Searched) {
+async fn search_table(
+    net: Net,
+    ledger: Ledger,
+    table: TableId,
+    searched: Searched,
+    watchdog: Watchdog,
+) {
     let due = || ledger.key_searches().into_iter().filter(|search| search.shard.table == table);
     let is_awaited = || due().any(|search| search.erasure.is_some());
-    let began = Instant::now();
+    let (began, mut failure) = (Instant::now(), None);
     for search @ KeySearch { shard, due, erasure } in due() {
         if ledger.leader() != Some(net.me()) || erasure.is_none() && is_awaited() {
             continue;
         }
         match release(&net, &ledger, search).await {
             Ok(()) => _ = searched.0.lock().insert(shard, due),
-            Err(error) => {
-                let error = error.for_log();
-                tracing::debug!(%shard, error, "claims were not released, and will be tried again");
-            }
+            Err(error) => failure = Some(error.at(format!("partition {}", shard.partition))),
         }
     }
+    watchdog.note(failure.as_ref().map(Error::for_log));
     let rested = began + began.elapsed() * SEARCHING_ONE_PART_IN;
     while Instant::now() < rested && !is_awaited() {
         rest(LOOK_EVERY).await;

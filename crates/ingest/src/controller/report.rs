@@ -12,12 +12,13 @@ const LOOK_EVERY: Duration = Duration::from_secs(10);
 const REPEAT_EVERY: u32 = 6;
 
 impl PlacementController {
-    /// The leader reports what its surveys find `amiss`, and so does any node that is out of touch with it.
+    /// The leader reports what its surveys find `amiss`, and so does any node that is out of touch with it
+    /// or whose own work is held up.
     pub(super) async fn keep_reporting(self, is_amiss: watch::Receiver<bool>) {
         let (mut looks, mut reported) = (0u32, Vec::new());
         loop {
             sleep(LOOK_EVERY).await;
-            if !*is_amiss.borrow() && self.ledger.is_caught_up() {
+            if !*is_amiss.borrow() && self.ledger.is_caught_up() && self.host.stalls().is_empty() {
                 if !std::mem::take(&mut reported).is_empty() {
                     tracing::info!("this node no longer finds the cluster unhealthy");
                 }

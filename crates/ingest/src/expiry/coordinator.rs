@@ -11,8 +11,10 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
-use tallyfold_host::Host;
-use tallyfold_ledger::{Commit, Expiry, FoldedPart, Ledger, Lock, Locker, ShardStatus};
+use tallyfold_host::{Host, Watchdog, rest};
+use tallyfold_ledger::{
+    Commit, ExpiringRows, Expiry, FoldedPart, Ledger, Lock, Locker, ShardStatus,
+};
 use tallyfold_model::{
     Attempt, BatchId, Code, Error, Partition, PartitionId, Result, Shard, Snapshot, Span, Table,
     TableId,
@@ -21,12 +23,12 @@ use tallyfold_net::{Net, Request};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
-    Expire, LONGEST_FOLD,
+    Expire, LOOK_EVERY, may_pass,
     replica::{Fold, FoldPart, Folded},
 };
 use crate::{
-    ask_holder,
     intake::writer::{OpenAttempt, Writer},
+    long_calls::{Jobs, call_until_answered},
 };
 
 /// Only the replicas know how many batches they will make, so each fold is given this many names.
@@ -37,6 +39,14 @@ const LEAST_WAIT_FOR_THE_LAST: Duration = Duration::from_secs(1);
 /// The time that the leader has named is hardly ever older than this when its request arrives.
 const LONGEST_DISPATCH: Duration = Duration::from_secs(2);
 const LOCK_RETRY: Duration = Duration::from_millis(10);
+/// How long an expiry waits for each thing that it asks of the ledger.
+const LEDGER_TIMEOUT: Duration = Duration::from_secs(15);
+/// An expiry goes on for this long without a caller, so that the next leader finds it under way.
+const LONGEST_ELECTION: Duration = Duration::from_secs(10);
+/// A part that fails is tried again this often, for as long as the fold had taken until then and at most
+/// for the second time.
+const PART_RETRY: Duration = Duration::from_secs(1);
+const LONGEST_RETRYING: Duration = Duration::from_secs(30);
 
 /// Carries out expiries on a gateway.
 pub(crate) struct Coordinator {
@@ -53,24 +63,30 @@ struct Staged {
     commits: Vec<Commit>,
 }
 
+/// One try at an expiry.
+struct Try {
+    began: Instant,
+    watchdog: Watchdog,
+}
+
 impl Coordinator {
     pub fn serve(self) {
-        let net = self.net.clone();
-        net.serve_with(Arc::new(self), |this, _, Expire(table, now)| async move {
-            this.expire(table, now).await
+        let (net, jobs) = (self.net.clone(), Jobs::new(self.host.clone(), LONGEST_ELECTION));
+        let state = (Arc::new(self), Arc::new(jobs));
+        net.serve_with(state, |(this, jobs), _, Expire(table, now)| async move {
+            jobs.join(table, async move { this.expire(table, now).await }).await
         });
     }
 
-    /// It also succeeds if it was overtaken, since the leader then finds the step still to be taken.
     async fn expire(&self, table: TableId, now: i64) -> Result<()> {
-        let began = Instant::now();
-        self.ledger.newest().await?;
+        let watchdog = self.host.watchdog("the rows of {table} expire late", Some(table.0));
+        let this_try = &Try { began: Instant::now(), watchdog };
+        promptly(self.ledger.newest()).await?;
         let Some(first) = self.look(table, now).await? else { return Ok(()) };
         let mut staged =
-            BTreeMap::from_iter(self.fold(&first, Vec::from_iter(&first.shards)).await?);
-        let mut lock = self.lock(&first).await?;
-        let expiry = self.look(table, first.now).await?;
-        let Some(expiry) = expiry.filter(|it| it.is_same_step_as(&first)) else { return Ok(()) };
+            BTreeMap::from_iter(self.fold(this_try, &first, Vec::from_iter(&first.shards)).await?);
+        let mut lock = promptly(self.lock(&first)).await?;
+        let expiry = self.look_again(&first).await?;
         for partition in Vec::from_iter(staged.keys().copied()) {
             let (ledger, first, expiry) = (self.ledger.clone(), first.clone(), expiry.clone());
             if self.host.io(move || ledger.has_changed_between(&first, &expiry, partition)).await? {
@@ -79,17 +95,22 @@ impl Coordinator {
         }
         let changed =
             Vec::from_iter(expiry.shards.iter().filter(|it| !staged.contains_key(&it.partition)));
-        let Some(again) = lock.held_during(self.fold(&expiry, changed)).await else {
-            return Ok(());
-        };
-        staged.extend(again?);
+        let again = lock.held_during(self.fold(this_try, &expiry, changed)).await;
+        staged.extend(again.ok_or_else(|| Error::unavailable("their lock was broken"))??);
         let commits = Vec::from_iter(staged.values().flatten().flat_map(|it| it.commits.clone()));
-        let passed = began.elapsed() + LONGEST_DISPATCH;
+        let passed = this_try.began.elapsed() + LONGEST_DISPATCH;
         require_keepable(&expiry, &commits, now.saturating_add(passed.as_micros() as i64))?;
-        if self.ledger.expire_folded(&expiry, lock, commits).await? {
-            staged.values().flatten().for_each(|it| it.attempts.committed());
+        if !promptly(self.ledger.expire_folded(&expiry, lock, commits)).await? {
+            return Err(overtaken());
         }
+        staged.values().flatten().for_each(|it| it.attempts.committed());
         Ok(())
+    }
+
+    /// The same step, as of the newest snapshot.
+    async fn look_again(&self, earlier: &Expiry) -> Result<Arc<Expiry>> {
+        let expiry = self.look(earlier.table.id, earlier.now).await?;
+        expiry.filter(|it| it.is_same_step_as(earlier)).ok_or_else(overtaken)
     }
 
     async fn look(&self, table: TableId, now: i64) -> Result<Option<Arc<Expiry>>> {
@@ -110,26 +131,41 @@ impl Coordinator {
     /// Has some shards folded side by side, each for one state table after another.
     async fn fold(
         &self,
+        this_try: &Try,
         expiry: &Expiry,
         shards: Vec<&ShardStatus>,
     ) -> Result<Vec<(PartitionId, Vec<Staged>)>> {
-        try_join_all(Vec::from_iter(
-            shards.into_iter().map(|status| self.fold_shard(expiry, status)),
-        ))
-        .await
+        let folds = shards.into_iter().map(|status| self.fold_shard(this_try, expiry, status));
+        let folds = try_join_all(Vec::from_iter(folds));
+        let in_vain = async {
+            while !expiry.is_overtaken_in(&self.ledger.catalog()) {
+                rest(LOOK_EVERY).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            staged = folds => staged,
+            () = in_vain => Err(overtaken()),
+        }
     }
 
     async fn fold_shard(
         &self,
+        this_try: &Try,
         expiry: &Expiry,
         status: &ShardStatus,
     ) -> Result<(PartitionId, Vec<Staged>)> {
         let mut staged = Vec::new();
         for table in &expiry.state_tables {
             let place = format!("view {:?}, partition {}", table.spec.name, status.partition);
-            let (mut parts, mut made) = (vec![FoldedPart::whole(Span::through(status.changed))], 0);
+            let whole = FoldedPart::whole(Span::through(status.changed));
+            let (mut parts, mut made) = (vec![whole], 0);
             while let Some(part) = parts.pop() {
-                match self.stage(expiry, status, table, part, made).await {
+                let done = staged.len();
+                let progress = format!("a long fold is under way ({place}: {done} parts are done)");
+                this_try.watchdog.note_setback(&progress, Watchdog::PATIENCE);
+                let some = Some(part).filter(|&part| part != whole);
+                match self.stage_patiently(this_try, expiry, status, table, some, made).await {
                     Ok(batches) => made += staged.push_mut(batches).commits.len() as u64,
                     Err(error) if error.code == Code::TooLarge => {
                         let halves = self.halves(expiry.rows_in(status).shard, part).await?;
@@ -164,22 +200,51 @@ impl Coordinator {
         self.host.io(search).await
     }
 
-    /// Has a part of one shard folded. Its other parts have `made` so many batches of the state table.
-    async fn stage(
+    /// Stages a part, and outlasts a brief fault or an erasure, which would otherwise cost all other parts.
+    ///
+    /// A further try reads a newer snapshot. If the expiring rows have changed by then, the lock was not yet
+    /// held, and the whole shard is folded again once it is.
+    async fn stage_patiently(
         &self,
+        this_try: &Try,
         expiry: &Expiry,
         status: &ShardStatus,
         table: &Table,
-        part: FoldedPart,
+        part: Option<FoldedPart>,
         made: u64,
     ) -> Result<Staged> {
-        let layout = self.ledger.layout();
-        let partition = layout.partitions.get(&status.partition);
+        let (mut rows, mut deadline) = (expiry.rows_in(status), None);
+        loop {
+            let error = match self.stage(rows, table, part, made).await {
+                Err(error) if may_pass(&error) => error,
+                outcome => return outcome,
+            };
+            let worth = this_try.began.elapsed().min(LONGEST_RETRYING);
+            if *deadline.get_or_insert(Instant::now() + worth) < Instant::now() + PART_RETRY {
+                return Err(error);
+            }
+            sleep(PART_RETRY).await;
+            let newer = self.look_again(expiry).await?;
+            let same = newer.shards.iter().find(|it| it.partition == status.partition);
+            rows = newer.rows_in(same.ok_or_else(overtaken)?);
+        }
+    }
+
+    /// Has one shard folded, or a part of it. Its other parts have `made` so many batches of the state table.
+    async fn stage(
+        &self,
+        rows: ExpiringRows,
+        table: &Table,
+        part: Option<FoldedPart>,
+        made: u64,
+    ) -> Result<Staged> {
+        let (layout, ExpiringRows { shard, limit, .. }) = (self.ledger.layout(), rows);
+        let partition = layout.partitions.get(&shard.partition);
         let partition = partition.ok_or_else(|| Error::unavailable("it has no replicas"))?;
-        let attempts = self.writer.begin_run(MOST_BATCHES).await?;
+        let attempts = promptly(self.writer.begin_run(MOST_BATCHES)).await?;
         let Attempt { writer, serial } = attempts.name;
         let request = Fold {
-            rows: expiry.rows_in(status),
+            rows,
             state_table: table.id,
             since: partition
                 .epoch
@@ -187,19 +252,19 @@ impl Coordinator {
             writer,
             serials: serial..serial + MOST_BATCHES,
         };
-        let batches = match part == FoldedPart::whole(Span::through(status.changed)) {
-            true => self.agreed(partition, &request).await?,
-            false => self.agreed(partition, &FoldPart(request, part)).await?,
+        let batches = match part {
+            None => self.agreed(partition, &request).await?,
+            Some(part) => self.agreed(partition, &FoldPart(request, part)).await?,
         };
         let mut commits = Vec::new();
         for (nth, Folded { digest, rows, zone_map }) in (0..).zip(batches) {
             // The store keeps a producer's batches together, and each step's nth has about the same keys.
             let wanted = BatchId {
-                producer: format!("p{}-{}", status.partition, made + nth),
-                seq: expiry.limit.0 as u64 / 1_000_000,
+                producer: format!("p{}-{}", shard.partition, made + nth),
+                seq: limit.0 as u64 / 1_000_000,
             };
             commits.push(Commit {
-                shard: Shard { table: table.id, partition: status.partition },
+                shard: Shard { table: table.id, ..shard },
                 epoch: partition.epoch,
                 batch: self.first_free(table.id, wanted).await?,
                 attempt: Attempt { writer, serial: serial + nth },
@@ -215,7 +280,7 @@ impl Coordinator {
     /// A limit is reached again after a longer retention has lowered it, or when late rows lie below it.
     /// No rival can take the identity meanwhile, since the ledger accepts only one fold of a step.
     async fn first_free(&self, table: TableId, mut batch: BatchId) -> Result<BatchId> {
-        while self.ledger.find(table, &batch).await?.is_some() {
+        while promptly(self.ledger.find(table, &batch)).await?.is_some() {
             batch.seq += 1;
         }
         Ok(batch)
@@ -228,7 +293,7 @@ impl Coordinator {
         request: &(impl Request<Reply = Vec<Folded>> + Sync),
     ) -> Result<Vec<Folded>> {
         let began = Instant::now();
-        let ask = |&replica| ask_holder(&self.net, replica, request, LONGEST_FOLD);
+        let ask = |&replica| call_until_answered(&self.net, replica, request);
         let mut replies = FuturesUnordered::from_iter(partition.replicas.iter().map(ask));
         let mut failure = None;
         let mut made = Vec::new();
@@ -252,6 +317,15 @@ impl Coordinator {
         let differ = || Error::new(Code::Internal, "its replicas have made different states");
         Err(failure.unwrap_or_else(differ))
     }
+}
+
+async fn promptly<T>(asked: impl Future<Output = Result<T>>) -> Result<T> {
+    let late = |_| Error::unavailable("the ledger does not answer, or keeps their times locked");
+    timeout(LEDGER_TIMEOUT, asked).await.map_err(late)?
+}
+
+fn overtaken() -> Error {
+    Error::unavailable("the table, its views or its replicas changed meanwhile")
 }
 
 /// Fails if a view would lose some of its new states. Such rows are refused when they are written, but those

@@ -12,12 +12,17 @@ use tallyfold_model::{
     ZoneMap,
 };
 use tallyfold_net::{Method, Net, Purpose, Request};
-use tokio::time::timeout;
+use tokio::{sync::Notify, time::timeout};
 
-use crate::copies::{self, Form, Keep};
+use crate::{
+    copies::{self, Form, Keep},
+    long_calls::Jobs,
+};
 
 const NEWS_TIMEOUT: Duration = Duration::from_secs(3);
 const KEEP_TIMEOUT: Duration = Duration::from_secs(60);
+/// A fold is given up once it has neither read a tile nor made a batch for this long.
+const LONGEST_STANDSTILL: Duration = Duration::from_secs(300);
 
 /// Asks a replica to fold some rows into batches of a state table, and to keep those.
 #[derive(Serialize, Deserialize)]
@@ -32,7 +37,7 @@ pub(super) struct Fold {
 }
 
 /// What a commit must know of a batch of states.
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct Folded {
     pub digest: Digest,
     pub rows: u32,
@@ -59,35 +64,57 @@ struct Server<F> {
     net: Net,
     follower: Follower,
     fold: F,
+    /// By the first attempt of each, which no other fold is given.
+    jobs: Jobs<Attempt, Vec<Folded>>,
 }
+
+type States = BoxStream<'static, Result<RecordBatch>>;
 
 /// Has a worker take part in expiries. `fold` gives a state table's batches for some rows, which takes
-/// knowing SQL, and must give the same on every replica.
+/// knowing SQL, and must give the same on every replica. It notifies its last argument of any progress.
 pub fn serve_folds<F>(host: Host, net: &Net, follower: Follower, fold: F)
 where
-    F: Fn(ExpiringRows, FoldedPart, Arc<Table>) -> BoxStream<'static, Result<RecordBatch>>
-        + Send
-        + Sync
-        + 'static,
+    F: Fn(ExpiringRows, FoldedPart, Arc<Table>, Arc<Notify>) -> States + Send + Sync + 'static,
 {
-    let server = Arc::new(Server { host, net: net.clone(), follower, fold });
-    net.serve_with(server.clone(), |server, _, request: Fold| async move {
-        server.fold(FoldedPart::whole(Span::through(request.rows.through)), request).await
+    let jobs = Jobs::new(host.clone(), Duration::ZERO);
+    let server = Arc::new(Server { host, net: net.clone(), follower, fold, jobs });
+    net.serve_with(server.clone(), |server, _, request: Fold| {
+        server.join(FoldedPart::whole(Span::through(request.rows.through)), request)
     });
-    net.serve_with(server, |server, _, FoldPart(request, part)| async move {
-        server.fold(part, request).await
-    });
+    net.serve_with(server, |server, _, FoldPart(request, part)| server.join(part, request));
 }
 
-impl<F: Fn(ExpiringRows, FoldedPart, Arc<Table>) -> BoxStream<'static, Result<RecordBatch>>>
-    Server<F>
+impl<F> Server<F>
+where
+    F: Fn(ExpiringRows, FoldedPart, Arc<Table>, Arc<Notify>) -> States + Send + Sync + 'static,
 {
-    async fn fold(&self, part: FoldedPart, request: Fold) -> Result<Vec<Folded>> {
+    async fn join(self: Arc<Self>, part: FoldedPart, request: Fold) -> Result<Vec<Folded>> {
+        let first = Attempt { writer: request.writer, serial: request.serials.start };
+        let (this, progress) = (self.clone(), Arc::new(Notify::new()));
+        let work = async move {
+            let standstill =
+                async { while timeout(LONGEST_STANDSTILL, progress.notified()).await.is_ok() {} };
+            tokio::select! {
+                biased;
+                folded = this.fold(part, request, &progress) => folded,
+                () = standstill => Err(Error::unavailable("a replica makes no progress")),
+            }
+        };
+        self.jobs.join(first, work).await
+    }
+
+    async fn fold(
+        &self,
+        part: FoldedPart,
+        request: Fold,
+        progress: &Arc<Notify>,
+    ) -> Result<Vec<Folded>> {
         let Fold { rows, state_table, since, writer, mut serials } = request;
         let table = timeout(NEWS_TIMEOUT, self.table(state_table, since)).await;
         let table = table.map_err(|_| Error::unavailable("it is behind the ledger"))?;
         let shard = Shard { table: state_table, ..rows.shard };
-        let (mut batches, mut kept) = ((self.fold)(rows, part, table.clone()), Vec::new());
+        let (mut batches, mut kept) =
+            ((self.fold)(rows, part, table.clone(), progress.clone()), Vec::new());
         while let Some(states) = batches.try_next().await? {
             let too_many =
                 || Error::new(Code::TooLarge, "one step of the retention makes too many states");
@@ -97,6 +124,7 @@ impl<F: Fn(ExpiringRows, FoldedPart, Arc<Table>) -> BoxStream<'static, Result<Re
             let keep = Keep { shard, attempt, since, form, is_spare: false, leaves: None };
             self.net.call(self.net.me(), &keep, KEEP_TIMEOUT).await?;
             kept.push(folded);
+            progress.notify_one();
         }
         Ok(kept)
     }

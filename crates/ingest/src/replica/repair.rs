@@ -56,12 +56,15 @@ impl Replica {
 
     async fn repair(self: Arc<Self>, shard: Shard) {
         let (mut pause, mut slowness) = (GRACE, 0);
+        let watchdog =
+            self.host.watchdog("copies of {table} are not repaired", Some(shard.table.0));
         while let Some(table) = self.needs_repair(shard) {
             let through = self.store.cursor(shard);
             sleep(pause).await;
             let timeout = Fetch::TIMEOUTS[slowness.min(Fetch::TIMEOUTS.len() - 1)];
             let sweep = Sweep { replica: &self, table, shard, timeout };
             let outcome = sweep.run(through, pause == LONGEST_PAUSE).await;
+            watchdog.note(outcome.as_ref().err().map(Error::for_log));
             pause = if outcome.is_ok() { GRACE } else { LONGEST_PAUSE.min(pause * 2) };
             slowness = match outcome {
                 Err(error) if error.code == Code::Timeout => slowness + 1,

@@ -8,8 +8,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream};
 use parking_lot::Mutex;
-use tallyfold_host::rest;
-use tallyfold_model::{NodeId, Partition, Result, Shard, Snapshot, Span, ZoneMap};
+use tallyfold_host::{Watchdog, rest};
+use tallyfold_model::{Error, NodeId, Partition, Result, Shard, Snapshot, Span, ZoneMap};
 use tokio::time::{Instant, timeout};
 
 use super::{
@@ -80,26 +80,32 @@ struct Sealer {
 
 impl Sealer {
     async fn run(self) {
-        let node = &self.node;
+        let (node, mut watchdogs) = (&self.node, BTreeMap::new());
         loop {
             rest(LOOK_EVERY).await;
             if *node.leader.borrow() != Some(node.config.me.id) {
                 self.silent_since.lock().clear();
+                watchdogs.clear();
                 continue;
             }
             let shards = node.state(|state| shards_with_work(state, node.config.epoch_batches));
-            let work = Vec::from_iter(shards.into_iter().map(|shard| self.tend(shard)));
+            watchdogs = BTreeMap::from_iter(shards.into_iter().map(|shard| {
+                let new =
+                    || node.host.watchdog("batches of {table} are not sealed", Some(shard.table.0));
+                (shard, watchdogs.remove(&shard).unwrap_or_else(new))
+            }));
+            let work = Vec::from_iter(watchdogs.iter().map(|(&shard, it)| self.tend(shard, it)));
             stream::iter(work).buffer_unordered(SHARDS_AT_ONCE).count().await;
         }
     }
 
     /// Whatever fails is found still to do at the next look.
-    async fn tend(&self, shard: Shard) {
+    async fn tend(&self, shard: Shard, watchdog: &Watchdog) {
         let outcome =
             timeout(2 * TIMEOUT, async { self.seal(shard).await.and(self.close(shard).await) });
-        if let Ok(Err(error)) = outcome.await {
-            tracing::debug!(%shard, %error, "sealing has failed, and will be tried again");
-        }
+        let outcome =
+            outcome.await.unwrap_or_else(|_| Err(Error::unavailable("it takes too long")));
+        watchdog.note(outcome.as_ref().err().map(Error::for_log));
     }
 
     async fn close(&self, shard: Shard) -> Result<()> {
@@ -126,6 +132,13 @@ impl Sealer {
             let verifications = BTreeMap::from_iter(join_all(partition.holders().map(ask)).await);
             let first_left = pending.get(sealable(partition, |holder| verifications[&holder]));
             through = first_left.map_or(through, |epoch| epoch.span.after);
+            let lacking =
+                verifications.iter().filter(|it| !matches!(it.1, Verification::Holds(1..)));
+            if through <= seals.sealed
+                && let Some(nodes) = NodeId::list(lacking.map(|it| *it.0))
+            {
+                return Err(Error::unavailable(format!("their manifest has not reached {nodes}")));
+            }
         }
         if through > seals.sealed {
             node.submit(vec![Command::Seal(shard, through)]).await?;

@@ -23,6 +23,7 @@ use tallyfold_model::{Error, Result, Snapshot, Table};
 use tallyfold_sql::{Shape, row_hashes};
 use tallyfold_store::ShardReader;
 use tallyfold_summary::Statistic;
+use tokio::sync::Notify;
 
 use super::{
     Worker,
@@ -44,14 +45,16 @@ const BATCH_TEXT_BYTES: usize = 4 << 20;
 const GROUPS_AT_ONCE: usize = 1 << 13;
 
 impl Worker {
-    /// The batches that a state table gains when some rows expire, from a part of them.
+    /// The batches that a state table gains when some rows expire, from a part of them. `progress` is
+    /// notified of each tile that is read.
     pub fn fold_expiring(
         self: Arc<Self>,
         rows: ExpiringRows,
         part: FoldedPart,
         states: Arc<Table>,
+        progress: Arc<Notify>,
     ) -> BoxStream<'static, Result<RecordBatch>> {
-        let batches = Batches::begin(self, rows, part, states).map_ok(|batches| {
+        let batches = Batches::begin(self, rows, part, states, progress).map_ok(|batches| {
             stream::try_unfold(batches, |mut batches| async move {
                 Ok(batches.next().await?.map(|it| (it, batches)))
             })
@@ -72,6 +75,7 @@ struct Job {
     columns: Vec<Statistic>,
     states: Arc<Table>,
     keys: RowConverter,
+    progress: Arc<Notify>,
 }
 
 struct Batches {
@@ -93,6 +97,7 @@ impl Batches {
         rows: ExpiringRows,
         part: FoldedPart,
         states: Arc<Table>,
+        progress: Arc<Notify>,
     ) -> Result<Self> {
         let ExpiringRows { shard, through, batches, generation, .. } = rows;
         worker.follower.expect(through.max(generation.last_loss.unwrap_or_default()));
@@ -120,7 +125,18 @@ impl Batches {
             RowConverter::new(groups.types.keys.iter().cloned().map(SortField::new).collect())
                 .or_model()?;
         let cells = Arc::new(folder.empty()?);
-        let job = Arc::new(Job { worker, rows, part, reader, plan, folder, columns, states, keys });
+        let job = Arc::new(Job {
+            worker,
+            rows,
+            part,
+            reader,
+            plan,
+            folder,
+            columns,
+            states,
+            keys,
+            progress,
+        });
         Ok(Self { job, cells, waiting: Vec::new(), grant: None, next_pass: Some(None), rest: None })
     }
 
@@ -260,6 +276,7 @@ impl Pass {
 impl Fold for Pass {
     fn add(&mut self, tile: &mut Tile, most_rows: usize) -> Result<Appetite> {
         self.job.folder.add(&mut self.cells, tile, most_rows)?;
+        self.job.progress.notify_one();
         let bytes = self.cells.heap_bytes();
         // However busy the pool is, a pass may take one slice, or the passes would be countless.
         let least_bytes = self.job.worker.tree.config.slice_bytes.max(self.trimmed_bytes / 2 * 3);

@@ -76,10 +76,12 @@ pub async fn keep_resolved(shard: &Arc<LocalShard>) {
     };
     let mut resolver = Resolver::new(shard.clone(), columns);
     let mut failures = 0u64;
+    let watchdog = folder.watchdog("corrections of {table} are not worked in");
     while !folder.removed.is_cancelled() {
         let (advanced, wanted) = (folder.advanced.notified(), folder.superseded.wanted.notified());
         resolver.note_lag();
         let Some(chore) = resolver.next_chore() else {
+            watchdog.note(None);
             let news = async {
                 tokio::pin!(wanted);
                 tokio::select! {
@@ -97,6 +99,7 @@ pub async fn keep_resolved(shard: &Arc<LocalShard>) {
             (Error::instead_of_panic(|| resolver.carry_out(chore)), resolver)
         };
         (outcome, resolver) = shard.io(work).await;
+        watchdog.note(outcome.as_ref().err().map(Error::for_log));
         failures = if outcome.is_ok() { 0 } else { failures + 1 };
         // An expiry or an erasure may overtake a chore, which is then simply done again.
         let (Err(error), 2..) = (outcome, failures) else { continue };

@@ -31,12 +31,12 @@ const SCRUB_BYTES_PER_SECOND: f64 = 256.0 * 1024.0;
 impl Archive {
     pub(super) async fn keep_complete(self: Arc<Self>) {
         let mut pause = FIRST_PAUSE;
+        let watchdog = self.cluster.host.watchdog("old manifests cannot be deleted", None);
         loop {
-            if std::mem::take(&mut self.known.lock().is_untidy)
-                && let Err(error) = self.on_disk(Self::tidy).await
-            {
-                tracing::debug!(%error, "old manifests stay on the disk for now");
-                self.known.lock().is_untidy = true;
+            if std::mem::take(&mut self.known.lock().is_untidy) {
+                let failure = self.on_disk(Self::tidy).await.err().map(|error| error.to_string());
+                watchdog.note(failure.as_deref());
+                self.known.lock().is_untidy |= failure.is_some();
             }
             let shards = Vec::from_iter(self.known.lock().shard_archives.keys().copied());
             let gained = join_all(shards.into_iter().map(|shard| self.complete(shard))).await;

@@ -16,7 +16,7 @@ use crate::cluster::{Setup, catch_up};
 const TOTAL: &str = "SELECT sum(n)::INT FROM v";
 
 /// The replicas of a partition that has rows and is on no gateway.
-fn plain_workers(twins: &Twins) -> Result<Vec<NodeId>> {
+pub fn plain_workers(twins: &Twins) -> Result<Vec<NodeId>> {
     let (ledger, layout) = (&twins.cluster.ledger, twins.cluster.layout());
     let shards = ledger.shards(ledger.catalog().table("t")?.id, ledger.applied())?;
     let mut replicas = shards.iter().map(|it| layout.partitions[&it.partition].replicas.clone());

@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use tallyfold_host::end_of_rest;
+use tallyfold_host::{Watchdog, end_of_rest};
 use tallyfold_model::{Catalog, Code, Error, Shard, Table};
 use tallyfold_store::ShardReader;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -60,6 +60,7 @@ struct Activity {
     at: Instant,
     rows: u64,
     has_failed: bool,
+    watchdog: Watchdog,
 }
 
 pub struct Maintenance<'a> {
@@ -252,12 +253,17 @@ impl<'a> Maintenance<'a> {
         if let Some(error) = saved.as_ref().err().filter(|_| !last.has_failed) {
             tracing::warn!(%shard, %error, "summaries cannot be saved, and will be tried again");
         }
-        *last = Activity { at: Instant::now(), rows: 0, has_failed: saved.is_err() };
+        last.watchdog.note(saved.as_ref().err().map(Error::for_log));
+        (last.at, last.rows, last.has_failed) = (Instant::now(), 0, saved.is_err());
         saved.is_ok()
     }
 
     fn activity_of(&mut self, shard: Shard) -> &mut Activity {
-        let new = || Activity { at: Instant::now(), rows: 0, has_failed: false };
+        let host = &self.summaries.context.host;
+        let new = || {
+            let watchdog = host.watchdog("summaries of {table} are not saved", Some(shard.table.0));
+            Activity { at: Instant::now(), rows: 0, has_failed: false, watchdog }
+        };
         self.activity.entry(shard).or_insert_with(new)
     }
 }
