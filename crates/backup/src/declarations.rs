@@ -7,8 +7,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use serde::{Deserialize, Serialize};
 use tallyfold_ledger::{AlterTable, Ledger, Step, Transaction};
 use tallyfold_model::{
-    Catalog, Code, Column, ColumnType, Declaration, Declared, Error, Note, Notes, Result, Table,
-    TableSpec, TemporarySchema, name_in,
+    Catalog, Code, Column, ColumnType, Declaration, Declared, Error, Note, Notes, Result,
+    RetentionWatermark, Table, TableSpec, TemporarySchema, name_in,
 };
 
 use crate::{location::refused, manifest::column_changes};
@@ -25,6 +25,8 @@ pub enum RestoredDeclaration {
     Columns(String, usize, Vec<Column>),
     /// That the batches which a table has been given so far cannot be retracted.
     NoRetractions(String),
+    /// A table's [former floor](crate::TableManifest::former_floor). It has all its batches by now.
+    Floor(String, RetentionWatermark),
     /// A table's rules. It has all its columns by now.
     Rules(String, Arc<Declared>),
     /// A comment or an index, and the [name](Catalog::noted_id) of what it is on.
@@ -76,6 +78,9 @@ pub(crate) async fn restore(ledger: &Ledger, restored: RestoredDeclaration) -> R
             let id = catalog.table(&name)?.id;
             let is_new = ledger.head().retractions_barred(id).is_none();
             is_new.then_some(Step::BarRetractions { id, name })
+        }
+        RestoredDeclaration::Floor(name, floor) => {
+            Some(Step::InheritFloor(catalog.table(&name)?.id, floor))
         }
         RestoredDeclaration::Rules(name, declared) => {
             let table = catalog.table(&name)?;

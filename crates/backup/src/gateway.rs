@@ -190,6 +190,7 @@ impl Backups {
                 former_columns,
                 columns_changed_at,
                 watermark: table.watermark,
+                former_floor: head.floor(table.id),
                 losses: table.real_losses().map(lost).collect(),
                 kept_taken,
                 retractions_barred: head.retractions_barred(table.id),
@@ -366,8 +367,8 @@ impl Backups {
         if table.real_losses().any(|loss| snapshot < loss.snapshot()) {
             return Err(overtaken(table, "a loss"));
         }
-        if table.losses.iter().any(|correction| snapshot < correction.snapshot()) {
-            return Err(overtaken(table, "the correction of a replica"));
+        if table.losses.iter().any(|other| snapshot < other.snapshot()) {
+            return Err(overtaken(table, "the correction of a replica, or a longer retention"));
         }
         if snapshot < self.ledger.removals(id).erasing()
             || !self.ledger.lost(id, Span::through(snapshot))?.is_empty()

@@ -73,6 +73,9 @@ pub struct TableManifest {
     /// How far its retention had come when its last part was listed.
     #[serde(rename = "floor")]
     pub watermark: RetentionWatermark,
+    /// Batches below this had expired under a shorter retention. Those that it has there came later.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub former_floor: Option<RetentionWatermark>,
     /// The batches that had been given up.
     #[serde(default)]
     pub losses: Vec<LostRows>,
@@ -222,7 +225,8 @@ impl Manifest {
     /// The version that a cluster must use to take it.
     pub fn since(&self) -> Version {
         let since = |table: &TableManifest| {
-            table.retractions_barred.map_or(table.spec.since(), |_| Version::V11)
+            let is_new = table.retractions_barred.is_some() || table.former_floor.is_some();
+            if is_new { Version::V11 } else { table.spec.since() }
         };
         self.tables.iter().map(since).fold(Version::FIRST, Version::max)
     }

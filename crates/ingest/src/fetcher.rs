@@ -71,7 +71,7 @@ impl Fetcher {
     ) -> Result<RecordBatch> {
         let discarded = || {
             let table = self.ledger.catalog().table(table).ok()?.clone();
-            Some((table.watermark, self.ledger.removals(table.id).erasing()))
+            Some((table.watermarks(), self.ledger.removals(table.id).erasing()))
         };
         loop {
             let before = discarded();
@@ -222,7 +222,7 @@ impl CopyDecoder {
         let fields = [&rows.schema_ref().fields()[..], &[position]].concat();
         let columns = [rows.columns(), &[Arc::new(UInt32Array::from(positions))]].concat();
         let mut rows = RecordBatch::try_new(Schema::new(fields).into(), columns).map_err(bug)?;
-        let watermark = self.table.watermark;
+        let watermark = self.table.watermark_of(batch.snapshot);
         if let Some(column) = self.table.spec.row_expiry_column()
             && batch.zone_map.times.is_some_and(|it| it.first < watermark.0)
         {

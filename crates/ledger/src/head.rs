@@ -41,13 +41,18 @@ impl LedgerHead {
         self.state.offsets.0.get(&table).cloned().unwrap_or_default()
     }
 
+    /// The time below which batches have expired from a table, if its watermark is lower.
+    pub fn floor(&self, table: TableId) -> Option<RetentionWatermark> {
+        self.state.floor(table)
+    }
+
     /// What a table that is restored from this snapshot inherits of a loss, if its size is known. No
     /// watermark will wait for its TTL buckets there, so each goes by its end.
     pub fn inherited(&self, table: TableId, loss: &Loss) -> Option<InheritedLoss> {
         let loss = match loss {
             Loss::Batches(lost) => lost,
             Loss::Inherited { rows, .. } => return rows.clone(),
-            Loss::Forgotten { .. } | Loss::Correction { .. } => return None,
+            Loss::Forgotten { .. } | Loss::Correction { .. } | Loss::Floor(_) => return None,
         };
         let status = self.state.shards.of(Shard { table, partition: loss.partition });
         let last = loss

@@ -350,7 +350,7 @@ impl TableRemovals {
     fn may_have_forgotten(&self) -> bool {
         let table = self.node.state(|state| state.definitions.table(self.table).cloned());
         table.is_some_and(|table| {
-            table.watermark != RetentionWatermark::NONE
+            table.highest_watermark() != RetentionWatermark::NONE
                 || table.real_losses().any(|it| !it.is_of_unknown_size())
         })
     }

@@ -131,7 +131,7 @@ fn lacks_any(tail: &Tail, table: &Table, timeline: &EpochTimeline) -> bool {
     timeline.marks.iter().zip(&timeline.fingerprints).any(|(mark, &fingerprint)| {
         tail.span.contains(mark.snapshot)
             && !listed.contains(&(mark.snapshot, fingerprint))
-            && table.watermark <= mark.outlasts
+            && table.watermark_of(mark.snapshot) <= mark.outlasts
             && !singles.contains(&mark.snapshot)
             && !losses().any(|loss| loss.has_all_of(mark.snapshot))
     })

@@ -21,13 +21,13 @@ pub struct Table {
     pub created: Snapshot,
     /// What was declared.
     pub spec: TableSpec,
-    /// The batches below this have expired. It lies just past the last that did.
+    /// The batches below this have expired. It lies just past the last that did, unless it has
+    /// been lowered since and left a [floor](crate::Floor).
     pub watermark: RetentionWatermark,
     /// The snapshot at which retention last raised that.
     pub last_rise: Snapshot,
     /// How far its retention has come: it has no batch below this, and takes none. A longer
-    /// retention lowers it, but never below the watermark, since the identities of expired batches
-    /// are forgotten.
+    /// retention lowers it, but never below the watermark.
     pub limit: RetentionWatermark,
     /// Its losses, oldest first. The list only grows.
     pub losses: Vec<Loss>,
@@ -199,9 +199,9 @@ impl Table {
         self.losses.iter().rfind(|loss| loss.is_correction()).map(Loss::snapshot)
     }
 
-    /// Its losses apart from corrections.
+    /// Its losses apart from corrections and floors.
     pub fn real_losses(&self) -> impl Iterator<Item = &Loss> {
-        self.losses.iter().filter(|loss| !loss.is_correction())
+        self.losses.iter().filter(|loss| !matches!(loss, Loss::Correction { .. } | Loss::Floor(_)))
     }
 
     /// The batches that have been given up, oldest loss first.
@@ -221,7 +221,7 @@ impl Table {
 
     /// Whether a committed batch has neither expired nor been given up.
     pub fn counts(&self, partition: PartitionId, entry: &Entry) -> bool {
-        !self.watermark.is_above(entry.zone_map.times)
+        !self.watermark_of(entry.snapshot).is_above(entry.zone_map.times)
             && !self.has_lost(partition, (entry.snapshot, entry.attempt))
     }
 

@@ -8,7 +8,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, PartitionId, RetentionWatermark, Snapshot, Span, WriterId, ZoneMap};
+use crate::{Attempt, Floor, PartitionId, RetentionWatermark, Snapshot, Span, WriterId, ZoneMap};
 
 /// A number of batches, and of their rows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,6 +79,9 @@ pub enum Loss {
         /// The replica's partition.
         partition: PartitionId,
     },
+    /// A longer retention has lowered the watermark. No batch is lost, but whatever has followed the
+    /// watermark upwards is void. Only the ledger makes one, from version 11 on.
+    Floor(Floor),
 }
 
 impl Loss {
@@ -86,6 +89,7 @@ impl Loss {
     pub fn snapshot(&self) -> Snapshot {
         match self {
             Self::Batches(lost) => lost.snapshot,
+            Self::Floor(floor) => floor.through,
             Self::Inherited { snapshot, .. }
             | Self::Forgotten { snapshot }
             | Self::Correction { snapshot, .. } => *snapshot,
@@ -96,6 +100,7 @@ impl Loss {
     pub fn recorded_at(mut self, at: Snapshot) -> Self {
         match &mut self {
             Self::Batches(lost) => Arc::make_mut(lost).snapshot = at,
+            Self::Floor(floor) => floor.through = at,
             Self::Inherited { snapshot, .. }
             | Self::Forgotten { snapshot }
             | Self::Correction { snapshot, .. } => *snapshot = at,
@@ -108,13 +113,29 @@ impl Loss {
         match self {
             Self::Batches(lost) => Some(lost.partition),
             Self::Correction { partition, .. } => Some(*partition),
-            Self::Inherited { .. } | Self::Forgotten { .. } => None,
+            Self::Inherited { .. } | Self::Forgotten { .. } | Self::Floor(_) => None,
         }
     }
 
     /// The batches that it takes from a shard, if any.
     pub fn batches(&self) -> Option<&Arc<LostBatches>> {
         if let Self::Batches(lost) = self { Some(lost) } else { None }
+    }
+
+    /// Stops counting those of its batches that would have expired under a watermark. Their TTL buckets stay,
+    /// since a backup takes a loss without any for one of unknown size.
+    pub(crate) fn write_off(&mut self, watermark: RetentionWatermark) {
+        let empty = |amounts: &mut BTreeMap<RetentionWatermark, Amount>| {
+            amounts.range_mut(..watermark).for_each(|(_, amount)| *amount = Amount::default());
+        };
+        match self {
+            Self::Batches(lost) => {
+                let LostBatches { ttl_buckets, removed, .. } = Arc::make_mut(lost);
+                [ttl_buckets, removed].into_iter().for_each(empty);
+            }
+            Self::Inherited { rows: Some(lost), .. } => empty(&mut lost.until),
+            _ => {}
+        }
     }
 
     /// Whether it is a [`Self::Correction`], which no answer or backup names.

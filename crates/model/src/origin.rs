@@ -48,6 +48,11 @@ impl BatchId {
         self.origin().unwrap_or_else(|| RowOrigin::Batch(self.clone().into()))
     }
 
+    /// Whether a statement has made it.
+    pub fn is_of_statement(&self) -> bool {
+        self.producer.starts_with(STATEMENT_PREFIX)
+    }
+
     /// Its producer without any note of an origin.
     pub fn writer(&self) -> &str {
         let numbered = self.writer_and_note().map(|(writer, _)| writer);
@@ -55,7 +60,7 @@ impl BatchId {
     }
 
     fn writer_and_note(&self) -> Option<(&str, &str)> {
-        self.producer.starts_with(STATEMENT_PREFIX).then(|| self.producer.split_once(SEPARATOR))?
+        self.is_of_statement().then(|| self.producer.split_once(SEPARATOR))?
     }
 }
 

@@ -1,9 +1,10 @@
 //! How far retention has come.
 //!
-//! A table's watermark is a time that only rises, and only by a record in the ledger. A batch whose
+//! A table's watermark is a time that rises, and only by a record in the ledger. A batch whose
 //! newest time lies below it has expired, with all its rows; any other counts, with all its rows.
 //! So the batches under a higher watermark are a subset of those under a lower one, and two nodes
-//! that count equally many at one snapshot mean the same batches.
+//! that count equally many at one snapshot mean the same batches. That stays so if a longer retention
+//! lowers it, since it then leaves a [floor](crate::Floor).
 
 use std::time::Duration;
 

@@ -9,8 +9,8 @@ use std::{
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::{
-    Attempt, BatchId, Digest, Entry, Error, KeySet, Result, Snapshot, Span, TimeSpan, WriterId,
-    ZoneMap,
+    Attempt, BatchId, Digest, Entry, Error, KeySet, Result, Snapshot, Span, TimeSpan, Watermarks,
+    WriterId, ZoneMap,
 };
 
 /// Names a committed batch to a store that may hold it.
@@ -93,6 +93,10 @@ pub struct Batch {
 }
 
 impl Batch {
+    pub fn has_expired(&self, watermarks: &Watermarks) -> bool {
+        watermarks.of(self.id.snapshot).is_above(self.times)
+    }
+
     pub fn from_entries<'a>(entries: impl Iterator<Item = &'a Entry>) -> Vec<Self> {
         let (mut producers, unknown_keys) = (BTreeMap::new(), Arc::new(KeySet::Any));
         let batches = entries.map(|entry| {

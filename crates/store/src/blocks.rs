@@ -241,8 +241,9 @@ impl Request {
 
     /// Whether no mask is needed for the batches that it takes of a span.
     pub fn reads_every_row(&self, span: Span, filters: &[Arc<Filter>]) -> bool {
-        let Selection { delta, key, .. } = &self.selection;
+        let Selection { delta, key, expiry_column, watermarks, .. } = &self.selection;
         !self.names_batches
+            && (expiry_column.is_none() || watermarks.of(span.after) == watermarks.newest)
             && filters.is_empty()
             && delta.as_ref().is_none_or(|delta| delta.not_at <= span.after)
             && (key.is_none()

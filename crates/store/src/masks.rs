@@ -3,7 +3,7 @@
 //! A deletion's predicate is tried on a tile once, and its rows are cached. Superseded rows are looked up
 //! by their keys. Either way the tile is given a mask, and its reader sees only the rows that count.
 
-use std::{cell::OnceCell, ops::Range, sync::Arc};
+use std::{cell::OnceCell, collections::BTreeSet, ops::Range, sync::Arc};
 
 use arrow::{array::ArrayRef, datatypes::Field};
 use hashbrown::HashSet;
@@ -44,21 +44,28 @@ impl UnmaskedTile {
     /// The tiles of a block that may have rows for a request.
     pub fn all_of(request: &Arc<Request>, block: OpenBlock) -> Result<Vec<Self>> {
         let Request { selection, schema, shard, .. } = &**request;
-        let has_expired_rows = block.times.is_some_and(|it| it.first < selection.watermark.0);
-        let time = selection.expiry_column.filter(|_| has_expired_rows);
-        let retained =
-            time.map(|column| retained(schema.field(column), column, selection.watermark));
-        let conditions =
-            Vec::from_iter(retained.into_iter().chain(request.conditions.iter().cloned()));
+        // The column and the watermark by which a snapshot's batches have lost rows of this block.
+        let cut = |saved| {
+            let watermark = selection.watermarks.of(saved);
+            let has_expired_rows = block.times.is_some_and(|it| it.first < watermark.0);
+            selection.expiry_column.filter(|_| has_expired_rows).map(|column| (column, watermark))
+        };
+        let conditions = |cut: Option<(usize, _)>| {
+            let retained = cut.map(|(column, at)| retained(schema.field(column), column, at));
+            Vec::from_iter(retained.into_iter().chain(request.conditions.iter().cloned()))
+        };
         let Some(batches) = &block.batches else {
-            let tiles = Tile::all_of(&block.reader, None, &conditions)?;
+            let tiles = Tile::all_of(&block.reader, None, &conditions(cut(Snapshot(u64::MAX))))?;
             return Ok(tiles.into_iter().map(|tile| Self { tile, masks: None }).collect());
         };
-        let mut tiles = Vec::new();
-        for role in [Role::All, Role::Changed] {
-            let is_wanted = Vec::from_iter(batches.iter().map(|batch| batch.1 == role));
+        let (mut tiles, mut cuts) = (Vec::new(), BTreeSet::new());
+        cuts.extend(batches.iter().map(|(batch, _)| cut(batch.snapshot)));
+        for (shared, role) in cuts.into_iter().flat_map(|it| [(it, Role::All), (it, Role::Changed)])
+        {
+            let is_wanted = batches.iter().map(|it| it.1 == role && cut(it.0.snapshot) == shared);
+            let is_wanted = Vec::from_iter(is_wanted);
             if is_wanted.contains(&true) {
-                let own = Tile::all_of(&block.reader, Some(&is_wanted), &conditions)?;
+                let own = Tile::all_of(&block.reader, Some(&is_wanted), &conditions(shared))?;
                 tiles.extend(own.into_iter().map(|tile| (tile, role)));
             }
         }

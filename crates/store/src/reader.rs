@@ -369,10 +369,12 @@ impl ShardReader {
             return Err(Error::new(Code::Internal, message));
         }
         selection.key = folder.key_columns()?.filter(|_| !self.gives_losers).cloned();
-        if !self.gives_losers && selection.watermark != RetentionWatermark::NONE {
+        let selected = shard.select(&mut selection)?;
+        if !self.gives_losers
+            && selection.watermarks.of(Snapshot::EMPTY) != RetentionWatermark::NONE
+        {
             selection.expiry_column = folder.table()?.spec.row_expiry_column();
         }
-        let selected = shard.select(&mut selection)?;
         if selection.last_loss != self.generation.last_loss {
             return Err(folder.overtaken());
         }

@@ -7,7 +7,7 @@ use std::{
 
 use parking_lot::Mutex;
 use tallyfold_host::{File, Host};
-use tallyfold_model::{Result, RetentionWatermark, Snapshot, Span};
+use tallyfold_model::{Result, Snapshot, Span, Watermarks};
 
 use crate::{
     allowance::Allowance,
@@ -21,7 +21,7 @@ pub struct Segment {
     pub path: String,
     pub metadata: SegmentMetadata,
     /// The last count of its batches for which its list had to be read.
-    counted: Mutex<Option<(Snapshot, RetentionWatermark, u64)>>,
+    counted: Mutex<Option<(Snapshot, Watermarks, u64)>>,
     /// Its file, once it is about to be replaced, for the scans that began before.
     kept_open: OnceLock<Arc<dyn File>>,
     pub open_for_lookups: Mutex<Option<KeptOpen>>,
@@ -77,28 +77,30 @@ impl Segment {
 
     /// How many of its batches are committed by a snapshot and have not expired, if that is known
     /// without reading its list.
-    pub fn known_count(&self, through: Snapshot, watermark: RetentionWatermark) -> Option<u64> {
-        let SegmentMetadata { last_snapshot, first_expiry, batches, .. } = self.metadata;
-        if last_snapshot <= through && watermark <= first_expiry {
+    pub fn known_count(&self, through: Snapshot, watermarks: &Watermarks) -> Option<u64> {
+        let SegmentMetadata { span, last_snapshot, first_expiry, batches, .. } = self.metadata;
+        let first = Snapshot(span.after.0.saturating_add(1));
+        if last_snapshot <= through && watermarks.of(first) <= first_expiry {
             return Some(batches);
         }
-        let (counted_through, counted_watermark, count) = (*self.counted.lock())?;
-        (counted_through == through.min(last_snapshot) && counted_watermark == watermark)
-            .then_some(count)
+        let counted = self.counted.lock();
+        let (counted_through, counted_under, count) = counted.as_ref()?;
+        (*counted_through == through.min(last_snapshot) && counted_under == watermarks)
+            .then_some(*count)
+    }
+
+    /// Whether none of its batches has expired, as far as is known without reading its list.
+    pub fn is_unexpired(&self, watermarks: &Watermarks) -> bool {
+        self.known_count(Snapshot(u64::MAX), watermarks) == Some(self.metadata.batches)
     }
 
     /// Counts those batches in its list, and remembers the result.
-    pub fn count(
-        &self,
-        contents: &Contents,
-        through: Snapshot,
-        watermark: RetentionWatermark,
-    ) -> u64 {
+    pub fn count(&self, contents: &Contents, through: Snapshot, watermarks: &Watermarks) -> u64 {
         let batches = contents.listing.batches.iter();
-        let counted =
-            batches.filter(|it| it.id.snapshot <= through && !watermark.is_above(it.times));
+        let counted = batches.filter(|it| it.id.snapshot <= through && !it.has_expired(watermarks));
         let count = counted.count() as u64;
-        *self.counted.lock() = Some((through.min(self.metadata.last_snapshot), watermark, count));
+        *self.counted.lock() =
+            Some((through.min(self.metadata.last_snapshot), watermarks.clone(), count));
         count
     }
 

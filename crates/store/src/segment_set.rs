@@ -12,7 +12,7 @@ use std::{
 
 use parking_lot::Mutex;
 use tallyfold_host::{File, is_out_of_descriptors};
-use tallyfold_model::{Attempt, Result, RetentionWatermark, Snapshot, Span};
+use tallyfold_model::{Attempt, Result, RetentionWatermark, Snapshot, Span, Watermarks};
 
 use crate::{
     config::StoreConfig,
@@ -67,11 +67,11 @@ impl SegmentSet {
     ) -> Result<Option<(Span, RetentionWatermark)>> {
         self.vet_doubtful()?;
         self.folder.shard_state.lock().end_erasure_pass();
-        let (uncounted, watermark) = {
+        let (uncounted, watermarks) = {
             let mut shard_state = self.folder.shard_state.lock();
-            (shard_state.mark_thin_segments(), shard_state.watermark())
+            (shard_state.mark_thin_segments(), shard_state.watermarks().clone())
         };
-        self.count_in(&uncounted, Snapshot(u64::MAX), watermark)?;
+        self.count_in(&uncounted, Snapshot(u64::MAX), &watermarks)?;
         let chosen = {
             let mut shard_state = self.folder.shard_state.lock();
             shard_state.mark_thin_segments();
@@ -186,10 +186,10 @@ impl SegmentSet {
         &self,
         segments: &[Arc<Segment>],
         through: Snapshot,
-        watermark: RetentionWatermark,
+        watermarks: &Watermarks,
     ) -> Result<u64> {
         let count = |it: &Arc<Segment>| {
-            Ok(it.count(Source::open(&self.folder, it)?.contents()?, through, watermark))
+            Ok(it.count(Source::open(&self.folder, it)?.contents()?, through, watermarks))
         };
         segments.iter().map(count).sum()
     }

@@ -3,7 +3,8 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use tallyfold_model::{
-    Generation, KeySet, LostBatches, RetentionWatermark, Snapshot, Span, TimeSpan, ZoneMap,
+    Generation, KeySet, LostBatches, RetentionWatermark, Snapshot, Span, TimeSpan, Watermarks,
+    ZoneMap,
 };
 
 use crate::{
@@ -20,6 +21,8 @@ pub struct Selection {
     pub span: Span,
     /// The account's watermark when the read was planned. If that has risen since, the read fails.
     pub watermark: RetentionWatermark,
+    /// The same with its floors, once the batches have been found.
+    pub watermarks: Watermarks,
     /// Batches with none of these times, or with none of these keys, may be left out.
     pub times: Option<TimeSpan>,
     pub keys: KeySet,
@@ -36,7 +39,7 @@ pub struct Selection {
     /// So do the later ones through this snapshot, whose rows may be gone. The asker wants none of those.
     pub erased: Snapshot,
     pub removed: Removed,
-    /// If given, the rows are left out whose time in this column is below `watermark`.
+    /// If given, the rows are left out whose time in this column is below their watermark.
     pub expiry_column: Option<usize>,
     /// If given, the rows that are superseded at `as_of` are left out.
     pub key: Option<Arc<KeyColumns>>,
@@ -83,6 +86,7 @@ impl Selection {
         Self {
             span,
             watermark,
+            watermarks: watermark.into(),
             times: None,
             keys: KeySet::Any,
             instants: None,
@@ -185,7 +189,7 @@ impl Selection {
     pub fn counts(&self, batch: &Batch) -> bool {
         self.span.contains(batch.id.snapshot)
             && self.listed.as_ref().is_none_or(|listed| listed.leaves(batch.id.position()))
-            && !self.watermark.is_above(batch.times)
+            && !batch.has_expired(&self.watermarks)
             && self.expiring.is_none_or(|(next, expire)| next.is_above(batch.times) == expire)
             && !is_given_up(&self.losses, batch)
             && !self.removed.has_whole(batch)
@@ -223,7 +227,10 @@ impl Selection {
         let span = unit.span();
         self.span.contains(unit.snapshots.0)
             && self.span.contains(unit.snapshots.1)
-            && unit.zone_map.times.is_none_or(|times| self.watermark.0 <= times.first)
+            && unit
+                .zone_map
+                .times
+                .is_none_or(|times| self.watermarks.of(unit.snapshots.0).0 <= times.first)
             && self.repaired.is_empty()
             && self.expiring.is_none()
             && self.listed.as_ref().is_none_or(|listed| !listed.span.overlaps(span))

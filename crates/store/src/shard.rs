@@ -71,6 +71,7 @@ impl LocalShard {
         {
             return Err(self.folder.overtaken());
         }
+        selection.watermarks = shard_state.watermarks().clone();
         selection.losses = shard_state.losses().to_vec();
         selection.last_loss = shard_state.generation().last_loss;
         if let Some(as_of) = selection.as_of {

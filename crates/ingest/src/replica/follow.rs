@@ -95,7 +95,7 @@ impl Replica {
 
     /// Tells the store which of a shard's batches and rows no longer count, apart from its tombstones.
     pub(super) fn discard_in(&self, shard: Shard, table: &Arc<Table>) {
-        self.store.expire(shard, table.watermark);
+        self.store.expire(shard, table.watermarks());
         self.dictionaries.expire(shard, table.limit);
         self.store.give_up(shard, &table.losses);
         let Some(removals) = self.follower.removals(table.id) else { return };

@@ -28,7 +28,7 @@ impl Ledger {
         self.0.state(|state| {
             let newest = state.shards.newest_time(table.id);
             if is_noted {
-                return newest.or(Some(table.watermark.0));
+                return newest.or(Some(table.highest_watermark().0));
             }
             newest.filter(|_| state.timeline_ids.is_before_all(table.created))
         })

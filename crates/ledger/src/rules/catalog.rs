@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
     Catalog, Code, Error, History, PlainView, Result, RetentionWatermark, Snapshot, Table, TableId,
-    TableSpec, View, ViewId,
+    TableSpec, View, ViewId, Watermarks,
 };
 
 use super::{
@@ -70,6 +70,11 @@ impl Definitions {
     /// The watermark of a table; none if it has been dropped.
     pub fn watermark(&self, table: TableId) -> RetentionWatermark {
         self.table(table).map_or(RetentionWatermark::NONE, |table| table.watermark)
+    }
+
+    /// The same with its floors.
+    pub fn watermarks(&self, table: TableId) -> Watermarks {
+        self.table(table).map(|table| table.watermarks()).unwrap_or_default()
     }
 
     pub(super) fn create_table(

@@ -15,7 +15,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Digest, PartitionId, RetentionWatermark, Shard, Snapshot, Span, Table, TableId, TimeSpan,
+    Digest, Entry, PartitionId, RetentionWatermark, Shard, Snapshot, Span, Table, TableId, TimeSpan,
 };
 
 use super::catalog::Definitions;
@@ -25,7 +25,8 @@ use super::catalog::Definitions;
 pub struct Epoch {
     /// The snapshots whose batches it has. The epochs of a shard leave no gaps.
     pub span: Span,
-    /// The table's watermark when it was closed. Batches below that are not part of it.
+    /// Its batches' watermark when it was closed. Those below that are not part of it. They all have
+    /// the same, since an epoch ends where a [floor](tallyfold_model::Floor) does.
     pub watermark: RetentionWatermark,
     /// How many batches it has.
     pub batches: u64,
@@ -52,11 +53,18 @@ impl Epoch {
         self.last_expiry < watermark && watermark.is_above(self.times)
     }
 
+    /// Whether a batch of its span is one of its own. The span may begin with the last, expired batches under a
+    /// floor that it has passed.
+    pub fn takes(&self, table: &Table, entry: &Entry) -> bool {
+        !self.watermark.is_above(entry.zone_map.times)
+            && !table.has_floor_between(entry.snapshot, self.span.through)
+    }
+
     /// Whether it has neither expired nor been given up as a whole.
     pub fn needs_manifest(&self, table: &Table, shard: Shard) -> bool {
         let mut losses = table.losses_in(shard.partition);
         let is_given_up = losses.any(|loss| loss.span_with(self.span.through) == Some(self.span));
-        !self.is_below(table.watermark) && !is_given_up
+        !self.is_below(table.watermark_of(self.span.through)) && !is_given_up
     }
 }
 
@@ -140,7 +148,9 @@ impl Sealing {
         let Closing { shard, epoch, .. } = *closing;
         let table = definitions.table(shard.table);
         let is_next = epoch.span.after == self.of(shard).closed && !epoch.span.is_empty();
-        if !is_next || table.is_none_or(|table| table.watermark != epoch.watermark) {
+        if !is_next
+            || table.is_none_or(|table| table.watermark_of(epoch.span.through) != epoch.watermark)
+        {
             return false;
         }
         let table = Arc::make_mut(self.0.entry(shard.table).or_default());
@@ -154,8 +164,9 @@ impl Sealing {
 
     pub(super) fn may_reseal(&self, resealing: &Resealing, definitions: &Definitions) -> bool {
         let Resealing { shard, epoch, .. } = *resealing;
-        let is_live =
-            definitions.table(shard.table).is_some_and(|table| !epoch.is_below(table.watermark));
+        let is_live = definitions
+            .table(shard.table)
+            .is_some_and(|table| !epoch.is_below(table.watermark_of(epoch.span.through)));
         is_live && epoch.span.through <= self.of(shard).sealed
     }
 

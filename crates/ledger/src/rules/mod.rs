@@ -61,6 +61,7 @@ mod tests;
 mod timeline_ids;
 mod tokens;
 mod transaction;
+mod used_identities;
 mod versions;
 mod voter_set;
 

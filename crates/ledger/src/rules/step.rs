@@ -211,6 +211,9 @@ pub enum Step {
         /// That snapshot.
         since: Snapshot,
     },
+    /// Keeps the batches out of a restored table that had expired below a [floor](tallyfold_model::Floor) before
+    /// its backup. It needs version 11.
+    InheritFloor(TableId, RetentionWatermark),
 }
 
 /// The rows that a `DELETE` has counted. No other transaction may have deleted any of them since.

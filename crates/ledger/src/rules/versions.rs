@@ -185,7 +185,7 @@ impl Step {
     fn since(&self) -> Version {
         match self {
             Self::MoveRows { .. } | Self::NoteCriterion(..) | Self::TrimExpired(..) => Version::V11,
-            Self::NoRetraction { .. } => Version::V11,
+            Self::NoRetraction { .. } | Self::InheritFloor(..) => Version::V11,
             Self::CreateTable(spec) => spec.since(),
             Self::AlterTable(alter) => alter.spec.since(),
             Self::SameSchema { .. } | Self::KeepPurged | Self::BarRetractions { .. } => {

@@ -218,8 +218,8 @@ impl View {
                 (Shard { table: id, partition }, Span::through(self.head.snapshot()));
             for record in self.records(shard, all) {
                 let entry = record?.entry;
-                let is_lost =
-                    !table.watermark.is_above(entry.zone_map.times) && !state.counts(shard, &entry);
+                let is_lost = !table.watermark_of(entry.snapshot).is_above(entry.zone_map.times)
+                    && !state.counts(shard, &entry);
                 let may_be_removed = || {
                     self.may_be_removed(id, entry.snapshot, &entry.zone_map)
                         || entry.part.is_some()
@@ -275,7 +275,8 @@ impl View {
         let keyed = state.definitions.table(id).filter(|table| table.is_keyed());
         keyed.zip(state.removals.gaps.get(&id)).is_some_and(|(table, gaps)| {
             let oldest = |times: TimeSpan| TimeSpan { last: times.first, ..times };
-            gaps.of_batch_in(saved).any(|gap| table.watermark.is_above(gap.rows.times.map(oldest)))
+            gaps.of_batch_in(saved)
+                .any(|gap| table.highest_watermark().is_above(gap.rows.times.map(oldest)))
         })
     }
 

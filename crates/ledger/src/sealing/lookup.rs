@@ -56,7 +56,7 @@ impl View {
 
     fn is_sought(&self, sought: Sought, shard: Shard, entry: &Entry) -> bool {
         let Some(table) = self.head.state.definitions.table(shard.table) else { return false };
-        let is_retained = !table.watermark.is_above(entry.zone_map.times);
+        let is_retained = !table.watermark_of(entry.snapshot).is_above(entry.zone_map.times);
         match sought {
             Sought::Taken => self.counts(shard, entry),
             Sought::GivenUpAfter(after) => {
@@ -122,9 +122,9 @@ impl Node {
     /// The tombstone with this identity. It keeps that taken even if its batch is given up.
     pub async fn find_tombstone(&self, table: TableId, batch: &BatchId) -> Option<Tombstone> {
         let find = |view: &Arc<View>| {
-            let retained = view.head.state.definitions.table(table).map(|table| table.watermark);
+            let retained = view.head.state.definitions.table(table);
             view.find(table, batch, |_, it: &Tombstone| {
-                retained.is_some_and(|at| !at.is_above(it.times))
+                retained.is_some_and(|table| !table.watermark_of(it.saved_at).is_above(it.times))
             })
         };
         self.read_patiently(find).await.map(|(_, tombstone)| tombstone)

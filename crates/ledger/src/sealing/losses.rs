@@ -427,7 +427,7 @@ impl Lost {
     fn add_nameless(&mut self, table: &Table, epoch: Epoch, marks: Vec<(u64, Mark)>) {
         for (serial, mark) in marks {
             let span = Span::only(mark.snapshot);
-            if table.watermark <= mark.outlasts
+            if table.watermark_of(mark.snapshot) <= mark.outlasts
                 && !table.losses_in(self.loss.partition).any(|earlier| earlier.touches(span))
             {
                 let position = (mark.snapshot, Attempt { writer: WriterId(0), serial });
@@ -484,7 +484,7 @@ impl Lost {
         let partition = self.loss.partition;
         let earlier = || table.losses_in(partition);
         let counts = |mark: &Mark| {
-            table.watermark <= mark.outlasts
+            table.watermark_of(mark.snapshot) <= mark.outlasts
                 && !earlier().any(|loss| loss.has_all_of(mark.snapshot))
         };
         let mut marks = Vec::from_iter(marks.iter().copied().filter(counts));
@@ -495,7 +495,7 @@ impl Lost {
             // Format 3 has rounded the watermark of one or the other.
             let alike =
                 (0..).zip(&marks).filter(|(_, it)| (it.snapshot, it.rows) == (snapshot, rows));
-            let alike = alike.filter(|_| table.watermark <= outlasts);
+            let alike = alike.filter(|_| table.watermark_of(snapshot) <= outlasts);
             if let Some((at, _)) = alike.min_by_key(|(_, it)| it.outlasts.0.abs_diff(outlasts.0)) {
                 marks.swap_remove(at);
             }

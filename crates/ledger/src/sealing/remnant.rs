@@ -54,9 +54,11 @@ impl<'a> Remnant<'a> {
         let singles =
             singles.map(|(&(snapshot, _), &(rows, outlasts))| Mark { snapshot, rows, outlasts });
         let known = singles.chain(self.listed.iter().map(|entry| Mark::of(table, entry)));
-        let known =
-            known.filter(|it| epoch.contains(it.snapshot) && table.watermark <= it.outlasts);
-        let unlisted = Vec::from_iter(outline.without(known)?.under(table.watermark));
+        let known = known.filter(|it| {
+            epoch.contains(it.snapshot) && table.watermark_of(it.snapshot) <= it.outlasts
+        });
+        let unlisted =
+            Vec::from_iter(outline.without(known)?.under(table.watermark_of(epoch.through)));
         (unlisted.is_empty() || !self.gaps.is_empty()).then_some(unlisted)
     }
 }

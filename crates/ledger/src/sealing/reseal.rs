@@ -91,10 +91,8 @@ impl Node {
                             .then_some(listed)
                     }
                     None => {
-                        let was_closed = |it: &Entry| {
-                            span.contains(it.snapshot)
-                                && !epoch.watermark.is_above(it.zone_map.times)
-                        };
+                        let was_closed =
+                            |it: &Entry| span.contains(it.snapshot) && epoch.takes(table, it);
                         manifest::with_digest(heard.entries(was_closed), epoch.digest)
                     }
                 };
@@ -102,7 +100,7 @@ impl Node {
                 // digest can vouch for it.
                 if entries.is_none() {
                     let mut listed = quarantined.quarantined_entries();
-                    listed.retain(|entry| !epoch.watermark.is_above(entry.zone_map.times));
+                    listed.retain(|entry| epoch.takes(table, entry));
                     entries = manifest::with_digest(listed, epoch.digest);
                 }
                 let is_last_resort = entries.is_none() && found.is_ok() && have_all_answered;
@@ -155,7 +153,9 @@ fn are_all(
     let losses = || table.losses_in(partition);
     let mut surplus = BTreeMap::<(Snapshot, u32), i64>::new();
     let mut add = |Mark { snapshot, rows, outlasts }, count| {
-        if table.watermark <= outlasts && !losses().any(|loss| loss.has_all_of(snapshot)) {
+        if table.watermark_of(snapshot) <= outlasts
+            && !losses().any(|loss| loss.has_all_of(snapshot))
+        {
             *surplus.entry((snapshot, rows)).or_default() += count;
         }
     };

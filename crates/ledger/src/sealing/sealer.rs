@@ -202,6 +202,7 @@ impl View {
         let state = &self.head.state;
         let mut seals = state.seals.of(shard);
         let mut closings = Vec::new();
+        let Some(table) = state.definitions.table(shard.table) else { return Ok(closings) };
         for _ in self.pending_epochs(shard)?.len()..MOST_PENDING {
             let Some(last) = closable_through(state, shard, seals.closed_batches, epoch_batches)
             else {
@@ -215,7 +216,10 @@ impl View {
                     || record.batches > last
                     || positions_bytes >= MOST_POSITIONS_BYTES;
                 let snapshot = record.entry.snapshot;
-                if is_enough && records.last().is_none_or(|it| it.entry.snapshot < snapshot) {
+                let previous = records.last().map(|it| it.entry.snapshot);
+                if is_enough && previous < Some(snapshot)
+                    || previous.is_some_and(|it| table.has_floor_between(it, snapshot))
+                {
                     break;
                 }
                 positions_bytes +=
@@ -234,7 +238,8 @@ impl View {
     pub(crate) fn manifest(&self, shard: Shard, epoch: &Epoch) -> Result<Option<Bytes>> {
         let records = self.records(shard, epoch.span).map(|record| Ok(record?.entry));
         let mut entries: Vec<_> = records.collect::<Result<_>>()?;
-        entries.retain(|entry| !epoch.watermark.is_above(entry.zone_map.times));
+        let table = self.head.state.definitions.table(shard.table);
+        entries.retain(|entry| table.is_some_and(|table| epoch.takes(table, entry)));
         Ok(manifest::with_digest(entries, epoch.digest).map(|entries| manifest::write(&entries)))
     }
 }
@@ -256,7 +261,7 @@ pub(crate) fn closing(
     });
     let epoch = Epoch {
         span: Span { after, through: last.entry.snapshot },
-        watermark: table.watermark,
+        watermark: table.watermark_of(last.entry.snapshot),
         batches: records.len() as u64,
         rows: entries().map(|entry| u64::from(entry.rows)).sum(),
         digest: manifest::digest(entries()),

@@ -22,15 +22,15 @@ struct Totals {
 impl View {
     /// The closed epochs that overlap a span, oldest first, unless all their batches have expired.
     pub fn epochs(&self, shard: Shard, span: Span) -> impl Iterator<Item = Result<Epoch>> + use<> {
-        let watermark = self.head.state.definitions.watermark(shard.table);
+        let watermarks = self.head.state.definitions.watermarks(shard.table);
         let span =
             Span { through: span.through.min(self.head.state.seals.of(shard).closed), ..span };
-        let has_expired = move |epoch: &Epoch| epoch.is_below(watermark);
+        let has_expired = move |epoch: &Epoch| epoch.is_below(watermarks.of(epoch.span.through));
         self.all_epochs(shard, span.after)
             .take_while(move |epoch| {
                 !span.is_empty() && !epoch.as_ref().is_ok_and(|it| span.through <= it.span.after)
             })
-            .filter(move |epoch| !epoch.as_ref().is_ok_and(has_expired))
+            .filter(move |epoch| !epoch.as_ref().is_ok_and(&has_expired))
     }
 
     /// Those of [`Self::epochs`] that are sealed.
@@ -82,7 +82,7 @@ impl View {
 
     /// The batches of an epoch that lie in a span and have not expired, unless it takes the manifest to tell.
     fn count_in(&self, shard: Shard, epoch: &Epoch, span: Span) -> Result<Option<Amount>> {
-        let watermark = self.head.state.definitions.watermark(shard.table);
+        let watermark = self.head.state.definitions.watermarks(shard.table).of(epoch.span.through);
         let is_within = span.after <= epoch.span.after && epoch.span.through <= span.through;
         if is_within && watermark <= epoch.first_expiry {
             return Ok(Some(Amount { batches: epoch.batches, rows: epoch.rows }));
@@ -241,14 +241,14 @@ impl View {
             let snapshot = record.entry.snapshot;
             return Ok(Some(Totals { snapshot, batches: record.batches, rows: record.rows }));
         }
-        let watermark = self.head.state.definitions.watermark(shard.table);
+        let watermarks = self.head.state.definitions.watermarks(shard.table);
         let through = at.min(self.head.state.seals.of(shard).sealed);
         let just_there = Span { after: Snapshot(through.0.saturating_sub(1)), through };
         let earlier = keys::epoch(shard, Snapshot::EMPTY)..keys::epoch(shard, through);
         let earlier = self.index.range(earlier).rev().map(|pair| decode::<Epoch>(&pair?.1));
         for epoch in self.sealed_epochs(shard, just_there).chain(earlier) {
             let epoch = epoch?;
-            if epoch.is_below(watermark) {
+            if epoch.is_below(watermarks.of(epoch.span.through)) {
                 continue;
             }
             let mut batches = epoch.total_batches;
@@ -261,7 +261,7 @@ impl View {
                 }
             };
             for mark in marks.into_iter().rev() {
-                if mark.snapshot <= at && watermark <= mark.outlasts {
+                if mark.snapshot <= at && watermarks.of(mark.snapshot) <= mark.outlasts {
                     return Ok(Some(Totals { snapshot: mark.snapshot, batches, rows }));
                 }
                 batches -= 1;

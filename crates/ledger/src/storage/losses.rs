@@ -53,7 +53,7 @@ impl View {
         }
         for (&(saved, _), &(rows, outlasts)) in losses().flat_map(|loss| &loss.singles) {
             if saved <= at
-                && table.watermark <= outlasts
+                && table.watermark_of(saved) <= outlasts
                 && !losses().any(|it| it.has_all_of(saved))
             {
                 amount += Amount::of_batch(rows);

@@ -152,7 +152,8 @@ impl View {
             table.history.alterations.iter().filter(|it| epoch.span.after < it.snapshot);
         table.has_shorter_steps()
             && later.any(|it| it.former_retention.is_none_or(|former| kept < former))
-            && RetentionWatermark::under(due, Duration::MAX).max(table.watermark)
+            && RetentionWatermark::under(due, Duration::MAX)
+                .max(table.watermark_of(epoch.span.through))
                 <= epoch.last_expiry
             && epoch.first_expiry < RetentionWatermark::over(due, Duration::MAX)
     }
@@ -211,8 +212,10 @@ impl View {
                 || self.resealing(shard, end)?.is_some();
             if !must_stay {
                 let marks = EpochTimeline::decode_marks(&epoch, &timeline)?.into_iter();
-                let outline =
-                    Outline::of(marks.filter(|it| table.watermark <= it.outlasts), status);
+                let outline = Outline::of(
+                    marks.filter(|it| table.watermark_of(it.snapshot) <= it.outlasts),
+                    status,
+                );
                 writes.insert(keys::outline(shard, end), Some(encode(&outline).into()));
                 writes.insert(key, None);
                 *budget = budget.saturating_sub(epoch.batches as usize / MARKS_FOR_A_RECORD + 1);

@@ -156,10 +156,10 @@ impl View {
         shard: Shard,
         span: Span,
     ) -> impl DoubleEndedIterator<Item = Result<Record>> + use<> {
-        let watermark = self.head.state.definitions.watermark(shard.table);
+        let watermarks = self.head.state.definitions.watermarks(shard.table);
         let span = Span { after: span.after.max(self.head.state.seals.of(shard).sealed), ..span };
-        let has_expired = move |record: &Record| watermark.is_above(record.entry.zone_map.times);
-        self.records(shard, span).filter(move |record| !record.as_ref().is_ok_and(has_expired))
+        let has_expired = move |record: &Record| watermarks.have_passed(&record.entry);
+        self.records(shard, span).filter(move |record| !record.as_ref().is_ok_and(&has_expired))
     }
 
     /// The records of a span that have not been swept.

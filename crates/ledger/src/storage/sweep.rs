@@ -122,10 +122,10 @@ impl ShardSweep<'_> {
         if self.progress.expiry >= status.ages.last_expiry || *self.budget == 0 {
             return Ok(0);
         }
-        let watermark = view.head.state.definitions.watermark(shard.table);
+        let watermarks = view.head.state.definitions.watermarks(shard.table);
         let closed = view.head.state.seals.of(shard).closed;
         let open = view.records(shard, Span { after: closed, through: status.ages.expired.last });
-        let is_live = |record: &Record| !watermark.is_above(record.entry.zone_map.times);
+        let is_live = |record: &Record| !watermarks.have_passed(&record.entry);
         let mut expired = open.filter(|record| !record.as_ref().is_ok_and(is_live)).fuse();
         while let page @ [_, ..] = &self.next_page(&mut expired)?[..] {
             view.index.write(self.deletions(page))?;
@@ -137,7 +137,7 @@ impl ShardSweep<'_> {
             let epoch = epoch?;
             if status.ages.expired.last <= epoch.span.after {
                 break;
-            } else if epoch.is_below(watermark) {
+            } else if epoch.is_below(watermarks.of(epoch.span.through)) {
                 writes.insert(keys::outline(shard, epoch.span.through), None);
                 writes.insert(keys::epoch(shard, epoch.span.through), None);
                 writes.insert(keys::timeline(shard, epoch.span.through), None);
@@ -161,8 +161,10 @@ impl ShardSweep<'_> {
         if self.progress.tombstone_expiry >= ages.last_expiry {
             return Ok(());
         }
-        let watermark = view.head.state.definitions.watermark(shard.table);
-        let is_live = |record: &Record<Tombstone>| !watermark.is_above(record.entry.times);
+        let watermarks = view.head.state.definitions.watermarks(shard.table);
+        let is_live = |record: &Record<Tombstone>| {
+            !watermarks.of(record.entry.saved_at).is_above(record.entry.times)
+        };
         let all = view.sequence(shard, Span::through(ages.expired.last));
         let mut expired = all.filter(|record| !record.as_ref().is_ok_and(is_live)).fuse();
         while let page @ [_, ..] = &self.next_page(&mut expired)?[..] {
@@ -181,14 +183,13 @@ impl ShardSweep<'_> {
         if self.progress.sealed >= sealed {
             return Ok(0);
         }
-        let watermark = view.head.state.definitions.watermark(shard.table);
+        let watermarks = view.head.state.definitions.watermarks(shard.table);
         let span = Span { after: self.progress.sealed, through: sealed };
         let mut records = view.records(shard, span).fuse();
         let mut blocks = 0;
         while let page @ [_, ..] = &self.next_page(&mut records)?[..] {
             let mut writes = self.deletions(page);
-            let live =
-                page.iter().filter(|record| !watermark.is_above(record.entry.zone_map.times));
+            let live = page.iter().filter(|record| !watermarks.have_passed(&record.entry));
             blocks += view.identities(shard.table).add(shard, live, &mut writes)?;
             view.index.write(writes)?;
         }

@@ -23,9 +23,11 @@ impl View {
         shard: Shard,
         span: Span,
     ) -> impl DoubleEndedIterator<Item = Result<Record<Tombstone>>> + use<> {
-        let watermark = self.head.state.definitions.watermark(shard.table);
-        let has_expired = move |record: &Record<Tombstone>| watermark.is_above(record.entry.times);
-        self.sequence(shard, span).filter(move |record| !record.as_ref().is_ok_and(has_expired))
+        let watermarks = self.head.state.definitions.watermarks(shard.table);
+        let has_expired = move |record: &Record<Tombstone>| {
+            watermarks.of(record.entry.saved_at).is_above(record.entry.times)
+        };
+        self.sequence(shard, span).filter(move |record| !record.as_ref().is_ok_and(&has_expired))
     }
 
     /// How many batches of a shard had been retracted by a snapshot and have not expired since.

@@ -67,7 +67,7 @@ impl View {
         for status in state.retracted.in_table(table.id) {
             let Some((watermarks, wide)) = status.cut_by(limit) else { continue };
             let mut narrow = TtlBuckets::new();
-            for record in self.sequence::<Tombstone>(shard_of(status), Span::through(basis)) {
+            for record in self.live_tombstones(shard_of(status), Span::through(basis)) {
                 let mark = Mark::of(table, &record?.entry);
                 if watermarks.contains(&mark.outlasts) {
                     add(&mut narrow, *watermarks.start(), mark);
@@ -115,7 +115,10 @@ impl View {
         watermarks: &RangeInclusive<RetentionWatermark>,
         mut visit: impl FnMut(Mark),
     ) -> Result<()> {
-        let is_within = |mark: &Mark| watermarks.contains(&mark.outlasts);
+        let is_within = |mark: &Mark| {
+            watermarks.contains(&mark.outlasts)
+                && table.watermark_of(mark.snapshot) <= mark.outlasts
+        };
         let all = Span::through(self.head.snapshot());
         for epoch in self.epochs(shard, all) {
             let epoch = epoch?;

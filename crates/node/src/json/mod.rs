@@ -218,7 +218,7 @@ fn describe_loss(table: &Table, loss: &Loss, snapshot: Snapshot) -> Option<Value
             rows.as_ref().map(|lost| (lost.amount(table.watermark), &lost.zone_map))
         }
         Loss::Forgotten { .. } => None,
-        Loss::Correction { .. } => return None,
+        Loss::Correction { .. } | Loss::Floor(_) => return None,
     };
     // A loss of unknown size is named at earlier snapshots too, since the ledger may have served for
     // a while before it learnt that it had forgotten something.

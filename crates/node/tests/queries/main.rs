@@ -18,6 +18,7 @@
 //! - `caveats::*` has estimates and missing rows decide which rows an answer has.
 //! - `erasure::*` looks for erased values in summaries and key directories.
 //! - `expiry::*` lets rows expire under those who have read them.
+//! - `floors::*` sends late batches and replays while a retention shrinks and grows.
 //! - `subtraction::*` holds caches and views to a recomputation while rows are removed and corrected,
 //!   and holds that to budgets of rows and bytes.
 //! - `state_tables::*` holds views that outlive their rows to the same views of a table that keeps them.
@@ -48,6 +49,7 @@ mod dialect;
 mod erased_keys;
 mod erasure;
 mod expiry;
+mod floors;
 mod frozen;
 mod given_up;
 mod hidden_bugs;
@@ -128,6 +130,7 @@ fn main() {
         ("caveats", caveats::STORIES),
         ("erasure", erasure::STORIES),
         ("expiry", expiry::STORIES),
+        ("floors", floors::STORIES),
         ("years", years::STORIES),
         ("darkness", darkness::STORIES),
         ("dead_nodes", dead_nodes::STORIES),

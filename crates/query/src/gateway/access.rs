@@ -66,9 +66,10 @@ pub fn authorize_step(rights: &Rights, step: &Step) -> Result<()> {
         | Step::DropViewIfExists { name, .. }
         | Step::CreatePlainView { name, .. }
         | Step::DropPlainView(name) => rights.require_on(Right::Admin, name),
-        Step::InheritWatermark { .. } | Step::CatalogWithin(_) | Step::KeepPurged => {
-            rights.require(Right::Admin)
-        }
+        Step::InheritWatermark { .. }
+        | Step::InheritFloor(..)
+        | Step::CatalogWithin(_)
+        | Step::KeepPurged => rights.require(Right::Admin),
         Step::Delete { name, .. }
         | Step::DeleteCounted(CountedRows { name, .. })
         | Step::Truncate { name, .. } => rights.require_on(Right::Remove, name),

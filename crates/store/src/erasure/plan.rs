@@ -130,6 +130,7 @@ impl TrimPlanner {
             return Err(Error::unavailable(message));
         }
         let selection = Selection {
+            watermarks: state.watermarks().clone(),
             losses: state.losses().to_vec(),
             repaired: state.loose(span).map(|(batch, _)| batch.id.position()).collect(),
             ..Selection::everything(span, state.watermark())

@@ -240,7 +240,7 @@ impl ShardState {
     /// Whether a plan has taken in every batch of a segment. It passes over damaged ones, which may be
     /// mended later, and expired ones, of which the ledger no longer tells whether they were retracted.
     pub fn counts_all_of(&self, segment: &Arc<Segment>) -> bool {
-        self.is_sound(segment) && self.watermark <= segment.metadata.first_expiry
+        self.is_sound(segment) && segment.is_unexpired(&self.watermarks)
     }
 
     /// Notes that a segment has none of the rows that the running pass takes.

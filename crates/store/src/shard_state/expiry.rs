@@ -5,23 +5,27 @@
 
 use std::sync::Arc;
 
-use tallyfold_model::{RetentionWatermark, Snapshot};
+use tallyfold_model::{RetentionWatermark, Snapshot, Watermarks};
 
 use super::ShardState;
 use crate::segment_handle::Segment;
 
 impl ShardState {
     pub fn watermark(&self) -> RetentionWatermark {
-        self.watermark
+        self.watermarks.newest
     }
 
-    /// Says whether the watermark has risen.
-    pub fn expire(&mut self, watermark: RetentionWatermark) -> bool {
-        if watermark <= self.watermark {
+    pub fn watermarks(&self) -> &Watermarks {
+        &self.watermarks
+    }
+
+    /// Says whether they are new.
+    pub fn expire(&mut self, watermarks: Watermarks) -> bool {
+        if !watermarks.are_later_than(&self.watermarks) {
             return false;
         }
-        self.watermark = watermark;
-        let expired = self.loose.extract_if(.., |_, batch| watermark.is_above(batch.times));
+        self.watermarks = watermarks;
+        let expired = self.loose.extract_if(.., |_, batch| batch.has_expired(&self.watermarks));
         for batch in expired.map(|(_, batch)| batch.id).collect::<Vec<_>>() {
             self.forget(batch);
         }
@@ -32,7 +36,7 @@ impl ShardState {
     /// The segments whose metadata say that all their batches have expired or been given up.
     fn spent_segments(&self) -> Vec<Arc<Segment>> {
         let is_spent = |it: &&Arc<Segment>| {
-            it.metadata.last_expiry < self.watermark
+            it.metadata.last_expiry < self.watermarks.of(it.metadata.last_snapshot)
                 || it.metadata.batches == 0 && it.metadata.weight == 0
         };
         self.segments.values().filter(is_spent).cloned().collect()
@@ -53,7 +57,7 @@ impl ShardState {
     pub fn mark_thin_segments(&mut self) -> Vec<Arc<Segment>> {
         let mut uncounted = Vec::new();
         for (&end, segment) in &self.segments {
-            match segment.known_count(Snapshot(u64::MAX), self.watermark) {
+            match segment.known_count(Snapshot(u64::MAX), &self.watermarks) {
                 Some(left) if left <= segment.metadata.batches / 2 => {
                     self.rewrite_candidates.insert(end);
                 }

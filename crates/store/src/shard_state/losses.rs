@@ -23,7 +23,8 @@ impl ShardState {
     }
 
     pub fn generation(&self) -> Generation {
-        Generation { watermark: self.watermark(), last_loss: self.last_loss }
+        let last_loss = self.last_loss.max(self.watermarks.last_lowered());
+        Generation { watermark: self.watermark(), last_loss }
     }
 
     /// Takes in all the losses that the shard has ever had, and says whether any is new.

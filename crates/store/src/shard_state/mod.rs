@@ -25,7 +25,7 @@ use std::{
     sync::Arc,
 };
 
-use tallyfold_model::{Attempt, KeySet, LostBatches, RetentionWatermark, Snapshot, Span};
+use tallyfold_model::{Attempt, KeySet, LostBatches, Snapshot, Span, Watermarks};
 
 use self::{alignment::Alignment, quarantine::QuarantinedFiles, removals::KnownRemovals};
 pub use self::{
@@ -79,8 +79,8 @@ pub struct ShardState {
     /// The copies that no loose batch needs.
     unclaimed: BTreeSet<CopyName>,
     cursor: Snapshot,
-    /// Batches below it have expired, and are in none of the fields above.
-    watermark: RetentionWatermark,
+    /// Batches below them have expired, and are in none of the fields above.
+    watermarks: Watermarks,
     /// Batches that have been given up are not loose, and no segment has them unless it is doubtful.
     losses: Vec<Arc<LostBatches>>,
     /// See [`tallyfold_model::Generation::last_loss`]. It may be that of a correction.
@@ -126,7 +126,7 @@ impl ShardState {
         let mut count = loose.sum::<usize>() as u64;
         let mut uncounted = Vec::new();
         for segment in self.segments(span) {
-            match segment.known_count(through, self.watermark) {
+            match segment.known_count(through, &self.watermarks) {
                 Some(batches) => count = count.saturating_add(batches),
                 None => uncounted.push(segment.clone()),
             }
@@ -263,7 +263,7 @@ impl ShardState {
     }
 
     fn loosen(&mut self, mut batch: Batch) {
-        if self.watermark.is_above(batch.times) || is_given_up(&self.losses, &batch) {
+        if batch.has_expired(&self.watermarks) || is_given_up(&self.losses, &batch) {
             return;
         }
         // Its next copy may have more rows than its segment had, or fewer.

@@ -204,7 +204,7 @@ impl Checked {
         {
             return Ok(false);
         }
-        let watermark = shard_state.watermark();
+        let watermarks = shard_state.watermarks().clone();
         let losses = shard_state.losses().to_vec();
         let segments = Vec::from_iter(shard_state.segments(span).cloned());
         let mut known = Vec::from_iter(shard_state.loose(span).map(|(batch, _)| batch.clone()));
@@ -218,7 +218,7 @@ impl Checked {
         known.dedup_by_key(|batch| batch.id);
         let shipped = self.open.contents().into_iter().flat_map(|it| &it.listing.batches);
         let counts =
-            |batch: &&Batch| !watermark.is_above(batch.times) && !is_given_up(&losses, batch);
+            |batch: &&Batch| !batch.has_expired(&watermarks) && !is_given_up(&losses, batch);
         // Erasure leaves a batch fewer rows and keys, and replicas do not erase in step.
         let comparable = Batch::entry;
         Ok(shipped.filter(counts).map(comparable).eq(known.iter().filter(counts).map(comparable)))

@@ -1,7 +1,7 @@
 //! What the ledger tells a store: which batches count, and which no longer do.
 
 use tallyfold_model::{
-    Attempt, Entry, Error, Loss, Result, RetentionWatermark, Shard, Snapshot, Span, Tombstone,
+    Attempt, Entry, Error, Loss, Result, Shard, Snapshot, Span, Tombstone, Watermarks,
 };
 
 use super::Store;
@@ -36,11 +36,11 @@ impl Store {
         Ok(())
     }
 
-    /// Forgets the batches below a watermark, and soon frees the disk of them.
-    pub fn expire(&self, shard: Shard, watermark: RetentionWatermark) {
+    /// Forgets the batches below their watermarks, and soon frees the disk of them.
+    pub fn expire(&self, shard: Shard, watermarks: impl Into<Watermarks>) {
         let folder = self.make(shard).local.folder.clone();
         let mut shard_state = folder.shard_state.lock();
-        if shard_state.expire(watermark) {
+        if shard_state.expire(watermarks.into()) {
             folder.may_need_maintenance.notify_one();
             folder.advanced.notify_waiters();
         }

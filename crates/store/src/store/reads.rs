@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use tallyfold_model::{Attempt, Entry, Error, Result, RetentionWatermark, Shard, Snapshot, Span};
+use tallyfold_model::{
+    Attempt, Entry, Error, Result, RetentionWatermark, Shard, Snapshot, Span, Watermarks,
+};
 
 use super::{Store, not_held};
 use crate::{
@@ -52,14 +54,18 @@ impl Store {
             };
             let reader =
                 Some(folder.shard_state.lock()).filter(|it| is_ready(it)).map(|shard_state| {
-                    (ShardReader::new(&local, &shard_state, through), shard_state.count(through))
+                    let watermarks = shard_state.watermarks().clone();
+                    (
+                        ShardReader::new(&local, &shard_state, through),
+                        shard_state.count(through),
+                        watermarks,
+                    )
                 });
-            if let Some((reader, (counted, uncounted))) = reader {
+            if let Some((reader, (counted, uncounted), watermarks)) = reader {
                 let reader = reader.past_erasure(erased).ok_or_else(|| {
                     Error::unavailable(format!("{shard} has erased rows of {through}"))
                 })?;
-                let held =
-                    count_rest(&local, counted, uncounted, through, reader.watermark()).await?;
+                let held = count_rest(&local, counted, uncounted, through, &watermarks).await?;
                 if held == batches {
                     return Ok(reader);
                 }
@@ -103,11 +109,11 @@ impl Store {
     pub async fn count(&self, shard: Shard, through: Snapshot) -> Result<u64> {
         let local = self.local(shard)?;
         let folder = &local.folder;
-        let ((counted, uncounted), watermark) = {
+        let ((counted, uncounted), watermarks) = {
             let shard_state = folder.shard_state.lock();
-            (shard_state.count(through), shard_state.watermark())
+            (shard_state.count(through), shard_state.watermarks().clone())
         };
-        count_rest(&local, counted, uncounted, through, watermark).await
+        count_rest(&local, counted, uncounted, through, &watermarks).await
     }
 
     /// Reads a shard as far as it is [followed](Self::followed) now, and knows which rows count.
@@ -212,11 +218,12 @@ async fn count_rest(
     counted: u64,
     uncounted: Vec<Arc<Segment>>,
     through: Snapshot,
-    watermark: RetentionWatermark,
+    watermarks: &Watermarks,
 ) -> Result<u64> {
     if uncounted.is_empty() {
         return Ok(counted);
     }
-    let rest = local.io(move |local| local.segments.count_in(&uncounted, through, watermark));
+    let watermarks = watermarks.clone();
+    let rest = local.io(move |local| local.segments.count_in(&uncounted, through, &watermarks));
     Ok(counted.saturating_add(rest.await?))
 }

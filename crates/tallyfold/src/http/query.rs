@@ -174,7 +174,7 @@ pub async fn tables(
             }
             if let Some(newest) = front.newest_time_if_old(&table) {
                 described["old_times"] =
-                    json!({"floor": table.watermark, "limit": table.limit, "newest": newest});
+                    json!({"floor": table.highest_watermark(), "limit": table.limit, "newest": newest});
             }
         }
         described

@@ -267,6 +267,7 @@ impl State {
         self.extension.expiries.remove(&table);
         self.extension.retractions_barred.remove(&table);
         self.extension.moves.remove(&table);
+        self.extension.used_identities.remove(&table);
         self.extension.waiting_deletions.remove(&table);
         Arc::make_mut(&mut self.locks).forget(table);
         self.last_discard = at;

@@ -43,6 +43,9 @@ impl State {
         if table.limit.is_above(zone_map.times) {
             return Ok(Err(too_old(&table)));
         }
+        if let Err(refusal) = self.require_unexpired(&table, parts.batch(), zone_map.times) {
+            return Ok(Err(refusal));
+        }
         if let Some(refusal) = parts.iter().find_map(|commit| self.refusal_of(at, &table, commit)) {
             return Ok(Ok(Done::Commit(refusal)));
         }
@@ -137,6 +140,7 @@ impl State {
             known.note(&batch.producer, shard.partition, times, now);
         }
         self.note_times(at, table, zone_map.times);
+        self.note_identity(table, &batch, zone_map.times);
         let status = self.shards.of_mut(shard);
         Arc::make_mut(&mut status.zone_map).include(&zone_map);
         status.key_spans.add(Span { after: at.previous(), through: at }, &zone_map.keys);

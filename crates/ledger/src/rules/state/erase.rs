@@ -250,7 +250,10 @@ impl State {
             let zone_map = match loss {
                 Loss::Batches(lost) => &mut Arc::make_mut(lost).zone_map,
                 Loss::Inherited { rows: Some(lost), .. } => &mut lost.zone_map,
-                Loss::Inherited { .. } | Loss::Forgotten { .. } | Loss::Correction { .. } => {
+                Loss::Inherited { .. }
+                | Loss::Forgotten { .. }
+                | Loss::Correction { .. }
+                | Loss::Floor(_) => {
                     continue;
                 }
             };

@@ -90,7 +90,7 @@ impl State {
     ) -> impl Iterator<Item = ZoneMap> {
         let batches = self.shards.in_table(table).filter_map(move |status| status.lost(span));
         let rows = (span.through < self.ownership.rows_expired_at(table)).then(|| ZoneMap {
-            times: Some(self.definitions.watermark(table).times_below()),
+            times: self.definitions.table(table).map(|it| it.highest_watermark().times_below()),
             keys: KeySet::Any,
         });
         let taken = LazyCell::new(move || match self.expiries(table) {
@@ -308,6 +308,9 @@ impl State {
             let unchanged = Alteration::between(&table.spec, &table.spec, at, watermark);
             let alteration = Alteration { former_retention: Some(Duration::ZERO), ..unchanged };
             table.history.alterations.push(Arc::new(alteration));
+        }
+        if self.is_extended() {
+            self.used_identities(table.id).note_unknown(watermark);
         }
         table.watermark = watermark;
         table.limit = table.limit.max(watermark);

@@ -20,6 +20,7 @@ use crate::rules::{
     gaps::{GapDetail, Gaps},
     moments::Idleness,
     removals::WaitingDeletions,
+    used_identities::UsedIdentities,
 };
 
 /// What the ledger keeps only once version 11 is active. A rule must not change it before then.
@@ -34,6 +35,7 @@ pub struct Extension {
     pub(super) cascaded_views: CascadedViews,
     pub(super) waiting_deletions: BTreeMap<TableId, Arc<WaitingDeletions>>,
     pub(super) idleness: Idleness,
+    pub(super) used_identities: BTreeMap<TableId, UsedIdentities>,
 }
 
 impl State {
@@ -59,6 +61,7 @@ impl State {
             let expiries = Expiries::of_older_table(at, table, self.shards.in_table(table.id));
             self.extension.expiries.insert(table.id, expiries);
             self.find_future_rows(table.id);
+            self.note_unknown_identities(table);
         }
     }
 }

@@ -5,6 +5,7 @@ mod commit;
 mod erase;
 mod expire;
 mod extension;
+mod floor;
 mod fold;
 mod give_up;
 mod lock;

@@ -23,7 +23,7 @@ impl State {
     /// Whether the batch of a tombstone has neither expired nor been given up.
     pub fn tombstone_counts(&self, shard: Shard, tombstone: &Tombstone) -> bool {
         self.definitions.table(shard.table).is_some_and(|table| {
-            !table.watermark.is_above(tombstone.times)
+            !table.watermark_of(tombstone.saved_at).is_above(tombstone.times)
                 && !table.has_lost(shard.partition, tombstone.position())
         })
     }

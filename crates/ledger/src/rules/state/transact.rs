@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tallyfold_model::{
-    Code, Declaration, Error, Predicate, Result, RetentionWatermark, Shard, Snapshot, TableId,
-    ViewId,
+    Code, Declaration, Error, Predicate, Result, RetentionWatermark, Shard, Snapshot, Table,
+    TableId, ViewId,
 };
 
 use super::State;
@@ -44,6 +44,7 @@ impl State {
             let (before, after) = (&self.definitions.catalog, draft.definitions.catalog_mut(at));
             draft.extension.cascaded_views.follow(at, before, after);
             pass_names_to_remade_views(steps, before, after);
+            draft.lower_watermarks(at, before, now_micros)?;
         }
         draft.definitions.note_ddl(at, &self.definitions.catalog);
         for (shard, record) in draft.count_staged(at, staged.commits)? {
@@ -262,6 +263,11 @@ impl State {
                     let table = self.definitions.require_visible(id, &name)?.clone();
                     self.inherit_watermark(at, table, watermark)?;
                 }
+                Step::InheritFloor(id, floor) => {
+                    if self.definitions.table(id).is_some() {
+                        self.inherit_floor(id, floor);
+                    }
+                }
                 Step::DropPlainView(name) => {
                     if self.definitions.catalog_mut(at).plain_views.remove(&name).is_none() {
                         return Err(conflict(format!("dropped the view {name:?}")));
@@ -362,12 +368,13 @@ impl State {
             else {
                 continue;
             };
+            let watermark = table.watermark_of(at);
             // A row that never counts would be missing from the views that outlive their rows.
             let has_expired_rows = table.spec.expires_by_row()
                 && commit
                     .zone_map
                     .times
-                    .is_some_and(|it| it.first < table.watermark.0 || it.last < table.limit.0);
+                    .is_some_and(|it| it.first < watermark.0 || it.last < table.limit.0);
             // Rows are staged before a retention that their own transaction declares has a limit.
             let has_rows_below_new_limit = self.is_extended()
                 && table.is_keyed()
@@ -375,12 +382,15 @@ impl State {
                 && commit.zone_map.times.is_some_and(|it| it.first < table.limit.0);
             if has_rows_below_new_limit || has_expired_rows && self.has_state_tables(table.id) {
                 return Err(too_old(&table));
-            } else if table.limit.is_above(commit.zone_map.times) {
+            } else if table.limit.max(watermark).is_above(commit.zone_map.times) {
                 // The rows of a keyed table expire one by one, and so spoil no others.
                 if table.is_keyed() {
                     continue;
                 }
-                return Err(too_old(&table));
+                return Err(too_old(&Table {
+                    limit: table.limit.max(watermark),
+                    ..Table::clone(&table)
+                }));
             }
             if !self.fences.admits(commit.attempt) {
                 return Err(unusable("its gateway was taken for dead"));

@@ -80,6 +80,9 @@ impl Restore {
         self.save_batches(tables).await?;
         for table in tables {
             self.bar_retractions(table).await?;
+            if let Some(floor) = table.former_floor {
+                self.declare(RestoredDeclaration::Floor(self.temporary_name(table), floor)).await?;
+            }
             // These go last, since some batches that count may be among them.
             let sets =
                 self.kept_taken.borrow()[&table.id].identities.split(IDENTITY_BLOCKS_AT_ONCE);

@@ -1,0 +1,120 @@
+//! Tells a late batch from the replay of one that has expired.
+//!
+//! The ledger forgets an expired batch's record, and the watermark then keeps its replay out. Once a longer
+//! retention has lowered the watermark, only the identity can. So the ledger notes which seqs each producer
+//! has used, as a few ranges. Those may cover too much, which costs a refusal, and never too little.
+
+use std::ops::RangeInclusive;
+
+use rpds::RedBlackTreeMapSync;
+use serde::{Deserialize, Serialize};
+use tallyfold_model::{BatchId, RetentionWatermark, TimeSpan};
+use xxhash_rust::xxh3::xxh3_64;
+
+const MOST_PRODUCERS: usize = 1 << 16;
+const MOST_RANGES: usize = 8;
+
+/// The identities under which one table has had batches with times. Cheap to clone.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct UsedIdentities {
+    all: Seqs,
+    /// The same, when the watermark was last lowered.
+    earlier: Seqs,
+    /// The highest floor, which may be one of the table that this one was restored from.
+    floor: RetentionWatermark,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Seqs {
+    /// By the hash of the producer. The ranges are in order, and do not touch.
+    by_producer: RedBlackTreeMapSync<u64, Vec<RangeInclusive<u64>>>,
+    /// Batches below this may have had any identity.
+    unlisted_below: RetentionWatermark,
+}
+
+impl UsedIdentities {
+    /// Notes a batch that counts from now on.
+    pub fn note(&mut self, batch: &BatchId, times: TimeSpan) {
+        // Each `UPDATE` has producers of its own, and no transaction is ever sent again.
+        if batch.is_of_statement() {
+            return;
+        }
+        let (producer, listed) = (xxh3_64(batch.producer.as_bytes()), &mut self.all.by_producer);
+        if let Some(ranges) = listed.get_mut(&producer) {
+            include(ranges, batch.seq);
+        } else if listed.size() < MOST_PRODUCERS {
+            listed.insert_mut(producer, vec![RangeInclusive::new(batch.seq, batch.seq)]);
+        } else {
+            self.note_unknown(RetentionWatermark(times.last.saturating_add(1)));
+        }
+    }
+
+    /// Notes that the table had unknown batches below a watermark, as before an upgrade or a restore.
+    pub fn note_unknown(&mut self, below: RetentionWatermark) {
+        self.all.unlisted_below = self.all.unlisted_below.max(below);
+    }
+
+    /// Notes that the batches so far have expired if they lie below a watermark, which no longer keeps them out.
+    pub fn note_floor(&mut self, floor: RetentionWatermark) {
+        (self.earlier, self.floor) = (self.all.clone(), self.floor.max(floor));
+    }
+
+    /// The highest of those watermarks.
+    pub fn floor(&self) -> RetentionWatermark {
+        self.floor
+    }
+
+    /// Whether a batch may have been saved before, and have lost a row of this time below the highest floor.
+    pub fn may_have_expired(&self, batch: &BatchId, time: i64) -> bool {
+        let Seqs { by_producer, unlisted_below } = &self.earlier;
+        let is_listed = || {
+            let ranges = by_producer.get(&xxh3_64(batch.producer.as_bytes()));
+            ranges.into_iter().flatten().any(|range| range.contains(&batch.seq))
+        };
+        time < self.floor.0 && (time < unlisted_below.0 || batch.is_of_statement() || is_listed())
+    }
+}
+
+/// Adds a seq to some ranges. If that makes too many, the two nearest become one.
+fn include(ranges: &mut Vec<RangeInclusive<u64>>, seq: u64) {
+    let at = ranges.partition_point(|range| *range.end() < seq);
+    if ranges.get(at).is_some_and(|range| range.contains(&seq)) {
+        return;
+    }
+    ranges.insert(at, seq..=seq);
+    while let Some((distance, next)) =
+        (1..ranges.len()).map(|next| (ranges[next].start() - ranges[next - 1].end(), next)).min()
+        && (distance == 1 || ranges.len() > MOST_RANGES)
+    {
+        let end = *ranges.remove(next).end();
+        ranges[next - 1] = *ranges[next - 1].start()..=end;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FLOOR: RetentionWatermark = RetentionWatermark(100);
+
+    fn batch(producer: usize, seq: u64) -> BatchId {
+        BatchId { producer: producer.to_string(), seq }
+    }
+
+    #[test]
+    fn no_used_identity_is_missed_and_few_gaps_are_kept_exactly() {
+        let (mut used, times) = (UsedIdentities::default(), TimeSpan { first: 0, last: 9 });
+        let scattered = (0..500).map(|nth| batch(1, nth * 7919 % 10_007));
+        let crowd = (2..MOST_PRODUCERS + 9).map(|producer| batch(producer, 0));
+        let gapped = [5, 1, u64::MAX, 3, 2, 2].map(|seq| batch(0, seq));
+        let all = Vec::from_iter(gapped.into_iter().chain(scattered).chain(crowd));
+        all.iter().for_each(|it| used.note(it, times));
+        used.note_floor(FLOOR);
+        used.note(&batch(0, 4), times);
+        assert!(all.iter().all(|it| used.may_have_expired(it, 9)));
+        assert!(!all.iter().any(|it| used.may_have_expired(it, 100)));
+        let is_free = |&seq: &u64| !used.may_have_expired(&batch(0, seq), 10);
+        assert_eq!(Vec::from_iter((0..7).filter(is_free)), [0, 4, 6]);
+        assert!(used.all.by_producer.values().all(|ranges| ranges.len() <= MOST_RANGES));
+    }
+}

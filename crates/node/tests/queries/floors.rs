@@ -1,0 +1,186 @@
+//! Late batches below what has expired, once a retention has grown.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::FutureExt;
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Chance};
+use serde_json::json;
+use tallyfold_host::DiskImage;
+use tallyfold_model::{BatchId, Code, NodeId, Snapshot};
+use tokio::time::sleep;
+
+use crate::{
+    Story,
+    cluster::{Cluster, Setup},
+    state_tables::at,
+};
+
+pub const STORIES: &[(&str, Story)] = &[
+    ("late_batches_count_once_under_changing_retentions", || seeds("batch").boxed_local()),
+    ("late_rows_count_once_under_changing_retentions", || seeds("row").boxed_local()),
+];
+
+const SETUP: Setup = Setup {
+    name: "floors",
+    nodes: 3,
+    sites: 3,
+    tune: |it| {
+        (it.ledger.epoch_batches, it.ledger.detailed_batches) = (4, 16);
+        it.store.segment_batches = 4;
+        it.ingest.erase_within = Duration::from_secs(90);
+    },
+};
+const HOUR: i64 = 3600;
+
+struct Batch {
+    /// The age of each row as it was sent, in hours. Each is half an hour younger, so that no run reaches it.
+    ages: Vec<i64>,
+    /// Those that the table still has, and those that its view has folded.
+    kept: Vec<i64>,
+    folded: Vec<i64>,
+    has_expired: bool,
+}
+
+struct World {
+    cluster: Cluster,
+    chance: Chance,
+    is_by_row: bool,
+    batches: Vec<Batch>,
+    /// How many rows some snapshots had.
+    counts: Vec<(Snapshot, usize)>,
+}
+
+async fn seeds(expiry: &str) -> Result<()> {
+    for seed in 0..4 {
+        let cluster = Cluster::start(&SETUP).await;
+        let options = format!("time_column = 'ts', retention = '1 day', expiry = '{expiry}'");
+        for sql in [
+            &format!("CREATE TABLE t (nth INT, ts TIMESTAMP) WITH ({options})"),
+            "CREATE MATERIALIZED VIEW v WITH (retention = 'forever') AS SELECT nth, count(*) FROM t GROUP BY 1",
+        ] {
+            cluster.ask(sql, None).await?;
+        }
+        let (chance, is_by_row) = (Chance::seed_from_u64(seed), expiry == "row");
+        let mut world =
+            World { cluster, chance, is_by_row, batches: Vec::new(), counts: Vec::new() };
+        for step in 0..100 {
+            world.step().await.with_context(|| format!("seed {seed}, step {step}"))?;
+        }
+    }
+    Ok(())
+}
+
+fn identity(nth: usize) -> BatchId {
+    BatchId { producer: format!("p{}", nth % 3), seq: nth as u64 / 3 }
+}
+
+impl World {
+    async fn step(&mut self) -> Result<()> {
+        let earlier = self.chance.random_range(0..self.batches.len().max(1));
+        match self.chance.random_range(0..20) {
+            _ if self.batches.is_empty() => self.save().await?,
+            0..2 => self.shorten_for_a_while().await?,
+            2..5 => self.replay(earlier).await?,
+            5..7 => self.retract(earlier).await?,
+            7 => self.cluster.lose_power(NodeId(1)).await,
+            8 => {
+                sleep(Duration::from_secs(10)).await;
+                self.cluster.restart_from(NodeId(2), DiskImage::default()).await;
+                sleep(Duration::from_secs(10)).await;
+            }
+            _ => self.save().await?,
+        }
+        self.check().await
+    }
+
+    /// Says whether it was a duplicate.
+    async fn send(&self, nth: usize) -> Result<bool, Code> {
+        let row = |age| format!("{nth},{}\n", at(HOUR / 2 - age * HOUR));
+        let csv = format!("nth,ts\n{}", String::from_iter(self.batches[nth].ages.iter().map(row)));
+        let BatchId { producer, seq } = identity(nth);
+        let receipt = self.cluster.save("t", &producer, seq, &csv).await;
+        receipt.map(|it| it.duplicate).map_err(|error| error.code)
+    }
+
+    async fn save(&mut self) -> Result<()> {
+        let rows = self.chance.random_range(1..4);
+        let ages = Vec::from_iter((0..rows).map(|_| self.chance.random_range(1..12)));
+        let (kept, folded) = (ages.clone(), Vec::new());
+        self.batches.push(Batch { ages, kept, folded, has_expired: false });
+        let outcome = self.send(self.batches.len() - 1).await;
+        ensure!(outcome == Ok(false), "a new batch gets {outcome:?}");
+        Ok(())
+    }
+
+    async fn replay(&self, nth: usize) -> Result<()> {
+        let outcome = self.send(nth).await;
+        let due = if self.batches[nth].has_expired { Err(Code::Expired) } else { Ok(true) };
+        ensure!(outcome == due, "batch {nth} gets {outcome:?}, and not {due:?}");
+        Ok(())
+    }
+
+    async fn retract(&mut self, nth: usize) -> Result<()> {
+        let (outcome, batch) =
+            (self.cluster.intake(0).retract("t", &identity(nth)).await, &mut self.batches[nth]);
+        ensure!(outcome.is_err() == batch.has_expired, "the retraction of {nth} gets {outcome:?}");
+        batch.kept.clear();
+        Ok(())
+    }
+
+    async fn shorten_for_a_while(&mut self) -> Result<()> {
+        let hours = self.chance.random_range(1..11);
+        let longer = ["1 day", "10 years", "forever"][self.chance.random_range(0..3)];
+        self.cluster.ask(&format!("ALTER TABLE t SET (retention = '{hours} hours')"), None).await?;
+        sleep(Duration::from_secs(20)).await;
+        for batch in &mut self.batches {
+            batch.has_expired |= batch.ages.iter().all(|&age| hours < age);
+            let goes = |age: &mut i64| batch.has_expired || self.is_by_row && hours < *age;
+            batch.folded.extend(batch.kept.extract_if(.., goes));
+        }
+        self.check().await.context("under the shorter retention")?;
+        let last = self.counts.len() - 1;
+        self.cluster.ask(&format!("ALTER TABLE t SET (retention = '{longer}')"), None).await?;
+        ensure!(self.look_back(last).await?, "a longer retention bars a look back");
+        Ok(())
+    }
+
+    async fn check(&mut self) -> Result<()> {
+        let due = |count: fn(&Batch) -> usize| {
+            let counts = self.batches.iter().map(count).enumerate();
+            json!(Vec::from_iter(counts.filter(|&(_, count)| count > 0)))
+        };
+        let (of_table, of_view) =
+            (due(|it| it.kept.len()), due(|it| it.kept.len() + it.folded.len()));
+        let distinct = self.batches.iter().filter(|it| !it.kept.is_empty()).count();
+        let rows = self.batches.iter().map(|it| it.kept.len()).sum();
+        for (sql, due) in [
+            ("SELECT nth, count(*) FROM t GROUP BY 1 ORDER BY 1", &of_table),
+            ("SELECT nth, count(ts) FROM t WHERE nth + 1 > 0 GROUP BY 1 ORDER BY 1", &of_table),
+            ("SELECT count(DISTINCT nth) FROM t", &json!([[distinct]])),
+            ("SELECT * FROM v ORDER BY 1", &of_view),
+        ] {
+            let reply = self.cluster.ask(sql, None).await.context(sql)?;
+            ensure!(json!(reply.rows) == *due, "{sql} gives {}, and not {due}", json!(reply.rows));
+            self.counts.push((reply.snapshot, rows));
+        }
+        let earlier = self.chance.random_range(0..self.counts.len());
+        self.look_back(earlier).await.map(drop)
+    }
+
+    /// Says whether it was answered.
+    async fn look_back(&self, nth: usize) -> Result<bool> {
+        let (snapshot, rows) = self.counts[nth];
+        match self.cluster.ask("SELECT count(*) FROM t", Some(snapshot)).await {
+            Err(error) if error.code == Code::Expired => Ok(false),
+            reply => {
+                let counted = json!(reply?.rows);
+                ensure!(
+                    counted == json!([[rows]]),
+                    "{snapshot} had {rows} rows, and has {counted}"
+                );
+                Ok(true)
+            }
+        }
+    }
+}
