@@ -35,6 +35,11 @@ impl RemovedBatches {
         batch.snapshot < self.truncated || self.retracted.contains_key(&batch.attempt)
     }
 
+    /// The attempts of those that have been retracted.
+    pub fn retracted(&self) -> impl Iterator<Item = Attempt> {
+        self.retracted.keys().copied()
+    }
+
     /// The [`Tombstone::replacement`] of one of them as a backup spells it, with 0 for none.
     pub fn replacement_of(&self, batch: &Entry) -> Option<u64> {
         let replacement = self.retracted.get(&batch.attempt).copied().flatten();

@@ -32,7 +32,7 @@ use crate::{
 };
 
 /// An operator makes a file of this name in a shard's folder to have its old files count again,
-/// removed rows and all.
+/// with any rows that a `DELETE` had taken.
 const READMIT: &str = "readmit";
 
 const SHORTEST_PAUSE: Duration = Duration::from_secs(2);
@@ -274,8 +274,9 @@ impl Review<'_> {
         let shard_state = self.folder.shard_state.lock();
         let is_unfit = shard_state.is_straddled(segment.span())
             || shard_state.quarantine.segments.get(path).is_some_and(|it| it.has_wrong_index);
+        let has_retracted_rows = is_ordered && shard_state.lacks_retracted_in(segment.span());
         drop(shard_state);
-        if !is_damaged && !is_unfit {
+        if !is_damaged && !is_unfit && !has_retracted_rows {
             if is_ordered {
                 self.segments.mark.vouch_for(&segment.metadata)?;
             }
@@ -291,7 +292,7 @@ impl Review<'_> {
             let named = copies
                 .into_iter()
                 .map(|(it, copy)| LogCopy { name: (it.attempt, erasure.digest_of(&it).0), copy });
-            self.wal.append(&Vec::from_iter(named))?;
+            self.take_back(named)?;
         }
         Ok(())
     }
@@ -305,9 +306,23 @@ impl Review<'_> {
             // An erasure changes only the first half of the digest that a copy is kept under.
             let name = awaited.filter(|name| name.1[8..] == digest[8..]);
             let renamed = name.zip(place.read()).map(|(name, copy)| LogCopy { name, copy });
-            self.wal.append(renamed.as_slice())?;
+            self.take_back(renamed)?;
         }
         Ok(())
+    }
+
+    /// Logs copies of lacking batches, but no row of one whose retraction has been erased.
+    fn take_back(&self, copies: impl IntoIterator<Item = LogCopy>) -> Result<()> {
+        let (shard_state, mut kept) = (self.folder.shard_state.lock(), Vec::new());
+        for LogCopy { name, copy } in copies {
+            let copy = match shard_state.quarantine.retracted.contains(&name.0) {
+                true => shard_state.emptied_copy(name)?,
+                false => Some(copy),
+            };
+            kept.extend(copy.map(|copy| LogCopy { name, copy }));
+        }
+        drop(shard_state);
+        self.wal.append(&kept)
     }
 
     /// Takes in what can be read of a file of the log now, and lets it go if the rest is not needed.

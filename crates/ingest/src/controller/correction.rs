@@ -4,9 +4,11 @@
 //! finds wrong rows has the ledger record a [correction](Loss::Correction), which voids them. It
 //! mends the rows only afterwards, so that it finds them again should it crash before.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use tallyfold_ledger::Ledger;
-use tallyfold_model::{Loss, Result, Shard, Snapshot, TableId, Version};
+use tallyfold_model::{Attempt, Loss, Result, Shard, Snapshot, Span, TableId, Version};
 use tallyfold_net::{Method, Purpose, Request};
 
 /// Tells a node that keeps the ledger that answers from a shard may have been wrong.
@@ -23,7 +25,8 @@ impl Request for Correct {
 pub struct Readmit(pub Shard);
 
 impl Request for Readmit {
-    type Reply = ();
+    /// The shard's batches whose retractions have been erased, which only the ledger still knows.
+    type Reply = BTreeSet<Attempt>;
     const METHOD: Method = Method { id: 213, purpose: Purpose::Maintenance, cancellable: true };
     const SINCE: Version = Version::V11;
 }
@@ -32,9 +35,12 @@ pub async fn record(ledger: Ledger, Shard { table, partition }: Shard) -> Result
     record_loss(&ledger, table, |snapshot| Loss::Correction { snapshot, partition }).await
 }
 
-/// Nobody can tell which removals are undone, so every answer over the table names a loss of unknown size.
-pub async fn record_readmission(ledger: Ledger, shard: Shard) -> Result<()> {
-    record_loss(&ledger, shard.table, |snapshot| Loss::Inherited { snapshot, rows: None }).await
+/// Nobody can tell which deletions are undone, so every answer over the table names a loss of unknown size.
+pub async fn record_readmission(ledger: Ledger, shard: Shard) -> Result<BTreeSet<Attempt>> {
+    record_loss(&ledger, shard.table, |snapshot| Loss::Inherited { snapshot, rows: None }).await?;
+    let removals = ledger.removals(shard.table);
+    let erased = Span::through(removals.state().map_or(Snapshot::EMPTY, |it| it.erased));
+    Ok(removals.batches(shard.partition, erased).await?.retracted().collect())
 }
 
 async fn record_loss(

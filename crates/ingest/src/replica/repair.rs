@@ -128,8 +128,9 @@ impl Sweep<'_> {
     async fn readmit(&self) -> Result<()> {
         let Replica { net, store, .. } = self.replica;
         if store.awaits_readmission(self.shard) && store.lacking_count(self.shard) > 0 {
-            net.call(self.ledger()?, &Readmit(self.shard), CORRECTION_TIMEOUT).await?;
-            store.readmit(self.shard);
+            let retracted =
+                net.call(self.ledger()?, &Readmit(self.shard), CORRECTION_TIMEOUT).await?;
+            store.readmit(self.shard, retracted);
         }
         Ok(())
     }

@@ -668,6 +668,7 @@ async fn a_worker_that_has_died_with_the_last_copies_retires_from_an_empty_disk(
 async fn old_files_are_readmitted_only_with_a_loss_that_answers_name() {
     let mut cluster = past_with_negative_row().await;
     let mut disks = REPLICAS.map(|worker| cluster.machine(worker).image());
+    retract(&cluster, 3).await;
     erase_and_forget(&cluster, delete_negatives(&cluster).await).await;
     let segment = disks[0].files.keys().find(|path| path.ends_with(".segment")).unwrap();
     let order = format!("{}/readmit", segment.rsplit_once('/').unwrap().0);
@@ -679,6 +680,14 @@ async fn old_files_are_readmitted_only_with_a_loss_that_answers_name() {
     assert_eq!(rows_taken_back(&cluster).await, Some(2));
     let table = cluster.ledger(0).catalog().table("t").unwrap().clone();
     assert_eq!(Vec::from_iter(table.real_losses().map(|it| it.is_of_unknown_size())), [true]);
+
+    for (seq, store) in
+        [3, 4].into_iter().flat_map(|seq| REPLICAS.map(|it| (seq, cluster.store(it))))
+    {
+        let (_, entry) = cluster.ledger(0).find(table.id, &batch(seq)).await.unwrap().unwrap();
+        let copies = store.read(store.shards()[0], vec![(&entry).into()], usize::MAX).await;
+        assert_eq!(copies[0].as_ref().unwrap().is_emptied(), seq == 3, "only 3 was retracted");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -10,12 +10,14 @@ use std::{
     sync::Arc,
 };
 
-use tallyfold_model::{Attempt, Snapshot, Span};
+use tallyfold_model::{Attempt, Result, Snapshot, Span};
 
 use super::{ShardState, positions};
 use crate::{
     batch::{Batch, CopyName},
+    batch_copy::{BatchCopy, TrimmedDigest},
     log::Place,
+    removed::Locations,
     segment_handle::Segment,
 };
 
@@ -34,6 +36,8 @@ pub struct QuarantinedFiles {
     /// have it read at every try.
     pub verified: Snapshot,
     pub readmission: Readmission,
+    /// The retracted batches whose erasure the files have missed, once that order is recorded.
+    pub retracted: BTreeSet<Attempt>,
 }
 
 /// How far an operator's order has come that files which have missed an erasure shall count again.
@@ -224,6 +228,20 @@ impl ShardState {
         let mut claims = self.claims.range((attempt, [0; 16])..=(attempt, [u8::MAX; 16]));
         let (&name, &snapshot) = claims.next()?;
         self.lacking.contains(&(snapshot, attempt)).then_some(name)
+    }
+
+    /// Whether a span lacks one of the [retracted](QuarantinedFiles::retracted) batches.
+    pub fn lacks_retracted_in(&self, span: Span) -> bool {
+        self.lacking.range(positions(span)).any(|(_, it)| self.quarantine.retracted.contains(it))
+    }
+
+    /// What an erasure leaves of the retracted batch that claims a copy with this name, if any does.
+    pub fn emptied_copy(&self, name: CopyName) -> Result<Option<BatchCopy>> {
+        let claimant = self.claims.get(&name).and_then(|&at| self.loose.get(&(at, name.0)));
+        let Some(batch) = claimant else { return Ok(None) };
+        let removed = self.removed_from(Span::default(), Span::default(), Locations::Ignored);
+        let trimmed = Some(TrimmedDigest::of_emptied(batch.id.digest));
+        Ok(Some(BatchCopy { bytes: removed.empty_copy()?, trimmed }))
     }
 
     /// The copies of lacking batches that do not count, since they have missed an erasure.

@@ -57,10 +57,12 @@ impl Store {
         self.inspect(shard, |it| it.quarantine.readmission) == Some(Readmission::Ordered)
     }
 
-    /// Says that the ledger has heard of that order, so that it is carried out.
-    pub fn readmit(&self, shard: Shard) {
+    /// Says that the ledger has heard of that order, so that it is carried out. The `retracted` batches come
+    /// back without their rows.
+    pub fn readmit(&self, shard: Shard, retracted: BTreeSet<Attempt>) {
         if let Ok(folder) = self.folder(shard) {
-            folder.shard_state.lock().quarantine.readmission = Readmission::Recorded;
+            let quarantine = &mut folder.shard_state.lock().quarantine;
+            (quarantine.readmission, quarantine.retracted) = (Readmission::Recorded, retracted);
         }
     }
 

@@ -275,7 +275,7 @@ async fn an_operator_may_readmit_an_old_folder_with_its_removed_rows() {
     world.machine.replace("shards/3-7-1/readmit", &[]).unwrap();
     go_on_alone(&world).await;
     assert_eq!((answer(&world), world.store.awaits_readmission(SHARD)), (None, true));
-    world.store.readmit(SHARD);
+    world.store.readmit(SHARD, Default::default());
     for _incarnation in 0..2 {
         go_on_alone(&world).await;
         assert_eq!(answer(&world), Some(ids(0..11)));
