@@ -36,6 +36,8 @@ pub async fn commit(
     clause: Option<Clause>,
 ) -> Result<Outcome> {
     let table = ledger.catalog().tables.get(&parts.table()).cloned();
+    // The order of a backup is final, and its parts passed this test when they were sent again.
+    let table = table.filter(|it| !it.spec.is_being_restored());
     if table.is_some_and(|it| it.is_keyed() && it.real_losses().next().is_some()) {
         Box::pin(require_uncorrected(net, ledger, &parts)).await?;
     }

@@ -6,8 +6,8 @@ use serde_json::{Value, json};
 use tallyfold_backup::PartReader;
 use tempfile::TempDir;
 
-use super::{back_up, restore, send};
-use crate::harness::{Cluster, raw_text};
+use super::{back_up, mishaps::drop_and_restore, restore, send};
+use crate::harness::{Cluster, eventually, raw_text, text};
 
 const TABLE: &str = "CREATE TABLE t (meter INT, ts TIMESTAMP, v INT, PRIMARY KEY (meter, ts)) \
     WITH (time_column = 'ts', cluster_by = 'v')";
@@ -119,4 +119,35 @@ async fn a_restore_bars_just_the_retractions_that_were_barred() {
         }
         assert_eq!(cluster.rows("SELECT wh FROM t").await, json!([[5]]));
     }
+}
+
+#[tokio::test]
+async fn parts_that_were_given_up_and_sent_again_are_restored() {
+    let (cluster, folder) = (Cluster::start(6), TempDir::new().unwrap());
+    cluster.ask(TABLE).await;
+    for seq in 0..12 {
+        cluster.put(0, seq, &batch(seq)).await.unwrap();
+    }
+    cluster.local.command(&["down"]).unwrap();
+    let nodes = (0..6).map(|node| cluster.local.dir().join(format!("n{node}/data/shards")));
+    for shard in nodes.flat_map(fs::read_dir).flatten().map(Result::unwrap) {
+        if shard.file_name().to_string_lossy().contains("-1-") {
+            fs::remove_dir_all(shard.path()).unwrap();
+        }
+    }
+    cluster.local.up().unwrap();
+    eventually("they are given up", || {
+        let give_up = ["cluster", "give-up", "--table", "t"];
+        let asked = text(&cluster.run(&give_up, b"").stderr);
+        let confirm = ["--confirm", asked.split_whitespace().last().unwrap_or_default()];
+        asked.contains("--confirm")
+            && cluster.command(&give_up).args(confirm).output().unwrap().status.success()
+    });
+    for seq in 0..12 {
+        eventually("it is saved", || send(&cluster, "PUT", &seq.to_string(), &batch(seq)).0 == 200);
+    }
+    let rows = cluster.rows("SELECT * FROM t ORDER BY 1, 2").await;
+    back_up(&cluster, folder.path());
+    drop_and_restore(&cluster, folder.path()).await;
+    assert_eq!(cluster.rows("SELECT * FROM t ORDER BY 1, 2").await, rows);
 }
