@@ -280,6 +280,12 @@ impl Cluster {
         Card { id, replicas: self.replicas(), speaker: self.me.clone() }
     }
 
+    /// Tells another replica that this node keeps one too.
+    pub async fn introduce_self_to(&self, other: NodeId) {
+        let card = Card { replicas: vec![self.me.clone()], ..self.card(*self.id.wait().await) };
+        let _ = self.net.call(other, &Hello(Some(card)), JOIN_TIMEOUT).await;
+    }
+
     /// Becomes part of a cluster, durably. Fails if this node belongs to another.
     pub async fn adopt(&self, card: &Card) -> Result<()> {
         let _alone = self.adopting.lock().await;

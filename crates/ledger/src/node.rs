@@ -19,7 +19,8 @@ use crate::{
     cluster::{Cluster, Message},
     consensus::{Incarnation, LogEntry, LogId, PeerReports, Rivals, lease},
     feed::Bells,
-    rules::{Finding, State},
+    high_water_mark::given_up,
+    rules::{Change, Command, Finding, State},
     storage::{Salvage, View},
     ticks::{Revocations, Ticks},
 };
@@ -250,8 +251,16 @@ impl Node {
     /// Fails if this replica knows that the ledger must not answer.
     pub fn check_memory(&self) -> Result<()> {
         self.dissent.get().cloned().map_or(Ok(()), Err)?;
+        if self.cluster.high_water_mark.outdated.initialized() {
+            return Err(Error::unavailable(given_up(self.config.me.id).message));
+        }
         self.state(|state| state.timeline_ids.check())?;
         self.check_inquiries()
+    }
+
+    /// A change that is never sent again, so that no answer to it need be remembered.
+    pub fn unrepeated(&self, change: Change) -> Command {
+        Command::Once { nonce: self.host.random(), basis: Snapshot(u64::MAX), change }
     }
 
     /// Keeps space on the disk for the ledger, without which nothing could free any.

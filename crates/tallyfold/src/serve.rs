@@ -40,6 +40,8 @@ pub const STACK_BYTES: usize = Planner::STACK_BYTES + (2 << 20);
 const GRACE: Duration = Duration::from_secs(5);
 /// How long a retired gateway stays, since it may be the only one that `cluster retire` asks.
 const RETIRED_LINGER: Duration = Duration::from_secs(3);
+/// How long a replica stays that an accepted loss has outdated, so that the operator and the others hear of it.
+const OUTDATED_LINGER: Duration = Duration::from_millis(250);
 const UNDELETED_SORTS: &str = "sorts-undeleted";
 
 pub fn run(args: Args) -> Result<()> {
@@ -157,6 +159,8 @@ async fn serve(settings: &Settings) -> Result<()> {
             if why == tallyfold_ledger::retired(me.id) && node.front().is_ok() {
                 draining.cancel();
                 sleep(RETIRED_LINGER).await;
+            } else if node.outdated().is_some() && node.ledger().is_ok() {
+                sleep(OUTDATED_LINGER).await;
             }
             return Err(anyhow!(why).context("this node cannot go on"));
         }

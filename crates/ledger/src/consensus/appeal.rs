@@ -8,7 +8,7 @@ use std::{
 use futures::future::join_all;
 use openraft::ReadPolicy;
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Code, Error, NodeId, Result, Snapshot, Version};
+use tallyfold_model::{Code, Error, NodeId, Result, Version};
 use tokio::time::{sleep, timeout};
 
 use super::{
@@ -85,13 +85,11 @@ async fn accept(node: &Node, incarnation: &Incarnation, missing: Option<Testimon
     let next = TimelineId::drawn(node.host.random());
     let acceptance = Command::Appeal(Appeal::AcceptLoss { at: timeline_ids.newest(), next });
     // Any token may have been revoked in the forgotten entries. In one entry, none is honoured in between.
-    let revocations = state.tokens.by_hash.values().map(|token| Command::Once {
-        nonce: node.host.random(),
-        // These are never sent again, so no answer need be remembered.
-        basis: Snapshot(u64::MAX),
-        change: Change::Token(TokenChange::Revoke(token.name.clone())),
-    });
-    let commands = Vec::from_iter([acceptance].into_iter().chain(revocations));
+    let revocation =
+        |name: &String| node.unrepeated(Change::Token(TokenChange::Revoke(name.clone())));
+    let revocations = state.tokens.by_hash.values().map(|token| revocation(&token.name));
+    let commands =
+        Vec::from_iter([acceptance].into_iter().chain(node.finalize_again(&[])).chain(revocations));
     write(incarnation, &commands).await
 }
 
@@ -151,7 +149,11 @@ impl Node {
         if self.has_forgotten() && !self.cluster.net.versions().has(Version::V11) {
             self.require_revocations_by(leader).await?;
         }
-        self.cluster.call(leader, AcceptLoss(missing), APPEAL_TIMEOUT).await
+        let losses = || self.state(|state| state.timeline_ids.newest().losses);
+        let before = losses();
+        let reply = self.cluster.call(leader, AcceptLoss(missing), APPEAL_TIMEOUT).await;
+        // A leader that had seen the lost entries may stop before it replies.
+        if before < losses() { Ok(()) } else { reply }
     }
 
     /// A leader of the release before would accept a loss and leave all tokens valid.

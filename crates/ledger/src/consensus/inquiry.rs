@@ -151,7 +151,10 @@ impl Inquiry {
         let lacks_voters = !unheard_voters.is_empty() || !emptied.is_empty();
         if lacks || lacks_voters || !are_enough(&layout, &voters, &silent) {
             if lacks || began.elapsed() >= PATIENCE {
-                let members = if silent.is_empty() && !lacks { emptied } else { silent.clone() };
+                // A dead worker must not hide from the operator that voters have lost their disks.
+                let blames_silence =
+                    lacks || emptied.is_empty() || silent.iter().any(|it| voters.contains(it));
+                let members = if blames_silence { silent.clone() } else { emptied };
                 let why = why_held(missing, &members);
                 if self.logged.replace(why.clone()).as_ref() != Some(&why) {
                     tracing::error!("{}", why.message);

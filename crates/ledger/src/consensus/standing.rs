@@ -329,6 +329,11 @@ async fn poll(
             continue;
         };
         node.cluster.hear_of(&replicas);
+        // A replica without a log knows only those that its seeds do, which may have none either.
+        if report.last.is_none() && incarnation.log.last().is_some() {
+            let cluster = node.cluster.clone();
+            node.host.spawn(async move { cluster.introduce_self_to(from).await });
+        }
         // To whoever knows this id at another address, we are not that node, unless we have moved.
         // A log that ends before `moved_by` may only have yet to hear of that.
         if let Some(known) = replicas.iter().find(|known| known.id == me.id && from != me.id)

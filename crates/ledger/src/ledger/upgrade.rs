@@ -10,7 +10,8 @@ use tokio::time::{sleep, timeout};
 use super::Ledger;
 use crate::{
     cluster::AskVersions,
-    rules::{Change, ClusterVersion, MembershipChange},
+    node::Node,
+    rules::{Change, ClusterVersion, Command, MembershipChange},
 };
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -69,5 +70,21 @@ impl Ledger {
             return Err(Error::new(Code::Conflict, message));
         }
         answers.into_iter().map(|(node, answer)| Ok((node, answer?))).collect()
+    }
+}
+
+impl Node {
+    /// What a leader puts before some commands if the ledger has forgotten a `finalize`. The nodes cannot go
+    /// back, and under the earlier version a replica that restarts would lose the effects of newer commands.
+    pub fn finalize_again(&self, commands: &[Command]) -> Vec<Command> {
+        let Versions { supported, active } = self.cluster.net.versions();
+        let used = commands.iter().map(Command::since).chain(active).fold(Version::FIRST, Ord::max);
+        let changes = self.state(|state| {
+            state
+                .membership
+                .version
+                .changes_up_to(used.min(supported.newest), &state.membership.layout)
+        });
+        changes.into_iter().map(|change| self.unrepeated(change)).collect()
     }
 }

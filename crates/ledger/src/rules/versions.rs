@@ -44,6 +44,15 @@ impl ClusterVersion {
         self.ahead.get(&node).copied().or(self.active)
     }
 
+    /// What activates a version that some node already uses, if this ledger has forgotten that step.
+    pub(crate) fn changes_up_to(&self, used: Version, layout: &Layout) -> Vec<Change> {
+        if self.active.is_none_or(|active| used <= active) {
+            return Vec::new();
+        }
+        let declarations = layout.members.keys().map(|&it| MembershipChange::Declare(it, used));
+        declarations.chain([MembershipChange::Finalize(used)]).map(Change::Membership).collect()
+    }
+
     pub(super) fn declare(&mut self, node: NodeId, newest: Version) {
         self.forget(node);
         if Some(newest) > self.active {

@@ -180,10 +180,8 @@ async fn a_lagging_voter_whose_log_was_moved_away_is_a_witness_beside_an_empty_o
 #[tokio::test(start_paused = true)]
 async fn a_lineage_is_no_witness_even_if_the_best_log_ends_with_its_table() {
     let mut cluster = Cluster::new(11, 3, 3, |_| {}).await;
+    cluster.enrol_workers().await;
     cluster.kill(2);
-    for node in 0..2 {
-        soon(cluster.nodes[&node].follower.next(&Default::default())).await.unwrap();
-    }
     cluster.save(0, 0..5).await;
     for node in 0..2 {
         let mut disk = cluster.nodes[&node].machine.image();
@@ -191,7 +189,7 @@ async fn a_lineage_is_no_witness_even_if_the_best_log_ends_with_its_table() {
         cluster.restart_from(node, disk).await;
     }
     cluster.restart(2).await;
-    expect_wait(&cluster, "accept-loss").await;
+    expect_wait(&cluster, "waits for n0, n1").await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -315,4 +313,18 @@ async fn a_dead_worker_whose_partitions_have_gone_to_others_is_not_awaited() {
         cluster.restart(node).await;
     }
     cluster.check(0..3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn voters_without_a_log_hear_of_the_only_one_that_has_it_though_that_is_no_seed() {
+    let mut cluster = Cluster::new(13, 5, 5, |_| {}).await;
+    cluster.save(3, 0..5).await;
+    sleep(ms(2000)).await;
+    (0..5).for_each(|node| cluster.kill(node));
+    for node in 0..5 {
+        let mut disk = cluster.nodes[&node].machine.image();
+        disk.files.retain(|path, _| node == 3 || !path.starts_with("ledger/"));
+        cluster.restart_from(node, disk).await;
+    }
+    cluster.check(0..5).await;
 }

@@ -92,5 +92,7 @@ fn either_copy_of_an_index_is_enough_when_all_replicas_are_damaged() {
                 check(&ledger, &acknowledged).await;
             }
         });
+        // This short log could also have been replayed into a new index, which has another name.
+        assert!(copies.iter().any(|it| it.to_string_lossy().contains("index-") && it.exists()));
     }
 }

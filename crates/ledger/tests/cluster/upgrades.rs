@@ -126,3 +126,22 @@ async fn a_release_cannot_be_skipped() {
     cluster.restart_from(3, Default::default()).await;
     assert_eq!(soon(cluster.nodes[&3].follower.next(&Cursor::new())).await.unwrap_err(), expected);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_ledger_that_has_forgotten_a_finalize_takes_the_version_of_its_nodes() {
+    let mut cluster = four_nodes(1).await;
+    restart_as(&mut cluster, 0..4, NEW).await;
+    let before = [0, 1, 2].map(|i| cluster.nodes[&i].machine.image());
+    assert_eq!(soon(cluster.ledger(0).finalize()).await, Ok(NEXT));
+    cluster.save(0, 0..5).await;
+    cluster.enrol_workers().await;
+    for (i, mut disk) in (0..).zip(before) {
+        disk.files.insert(format!("witness/{}.version", NEXT.0), Vec::new());
+        cluster.restart_from(i, disk).await;
+    }
+    crate::forgetting::has_stopped(cluster.ledger(0)).await;
+    soon(cluster.ledger(0).accept_loss()).await.unwrap();
+    cluster.settle().await;
+    soon(cluster.ledger(1).newest()).await.unwrap();
+    assert_eq!(cluster.ledger(1).version().active, Some(NEXT));
+}

@@ -119,7 +119,12 @@ pub async fn finalize(State(app): Shared) -> Reply<Json<Value>> {
 
 pub async fn accept_loss(State(app): Shared) -> Reply<Json<Value>> {
     if !app.migration.go_on().await {
-        within(TIMEOUT, Error::NO_LEDGER, app.node.ledger()?.accept_loss()).await?;
+        tokio::select! {
+            biased;
+            // An accepted loss has outdated this node, which has just a moment left to say so.
+            true = async { app.node.refused().await; app.node.outdated().is_some() } => {}
+            accepted = within(TIMEOUT, Error::NO_LEDGER, app.node.ledger()?.accept_loss()) => accepted?,
+        }
     }
     Ok(Json(json!({"accepted": true})))
 }

@@ -188,8 +188,7 @@ async fn a_ledger_that_was_abandoned_under_format_3_trusts_no_store_with_its_era
     put_back("golden-3/parted/abandoned-ledger", &data.join("ledger"));
     start(&cluster, &["n0"]);
     await_readiness(&cluster, 0, 503, "has forgotten");
-    // The node may stop before it has answered.
-    cluster.client(0).post("/v1/cluster/accept-loss", &()).await.ok();
+    cluster.client(0).post("/v1/cluster/accept-loss", &()).await.unwrap();
     eventually("it stops", || !is_listening(cluster.node(0).http));
 
     cluster.local.up().unwrap();
