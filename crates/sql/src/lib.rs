@@ -79,6 +79,7 @@ mod shared_scans;
 mod size;
 pub mod spelling;
 mod spills;
+mod stand_ins;
 mod state_tables;
 mod statement;
 mod steps;
@@ -131,6 +132,7 @@ pub use sandboxed::{
 };
 pub use scalar::{as_text, client_text, date_bin};
 pub use size::{batch_bytes, widest_bytes};
+pub use stand_ins::SHORT_TEXT_BYTES;
 pub use statement::Statement;
 pub use steps::run_whole;
 pub use stream::{RankFunction, RowStream, SortKey, Top, WindowFunctions, WindowPass};

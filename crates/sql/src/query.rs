@@ -283,6 +283,10 @@ impl Query {
         Pipeline::of(&self.plan, &self.fragments)
     }
 
+    pub(crate) fn takes_stand_ins(&self) -> bool {
+        crate::stand_ins::are_taken_by(&self.plan)
+    }
+
     /// The prerequisites in their order, and then the query itself.
     pub(crate) fn stages(mut self) -> Vec<Self> {
         let mut stages = Vec::from_iter(std::iter::from_fn(|| self.take_prerequisite()));

@@ -9,7 +9,7 @@
 use std::{collections::BTreeSet, fmt, sync::Arc};
 
 use arrow::{
-    array::{AsArray, RecordBatch},
+    array::{ArrayRef, AsArray, RecordBatch},
     datatypes::Int64Type,
 };
 use futures::{
@@ -21,7 +21,9 @@ use tallyfold_ledger::{CountedRows, Step, Transaction, conflict};
 use tallyfold_model::{
     Catalog, Code, Error, Result, Snapshot, Span, Table, TableId, TimeSpan, Uncommitted,
 };
-use tallyfold_sql::{PlannedQuery, RowSet, encode_rows, stored_rows};
+use tallyfold_sql::{
+    PlannedQuery, RowSet, SHORT_TEXT_BYTES, encode_rows, stored_rows, widest_bytes,
+};
 
 use super::{
     Answer, Gateway, Overlay, QueryRequest, Shared, statement::Statement, validity::Footprint,
@@ -243,7 +245,9 @@ impl Statement<'_> {
                             );
                             self.overlay.hide_keys(table, &key.columns, RowSet::new(&keys)?)?;
                         }
-                        Some(rows)
+                        // Only a stream's long texts can be kept out of the sandbox.
+                        let is_short = |it: &ArrayRef| widest_bytes(it) <= SHORT_TEXT_BYTES;
+                        rows.columns().iter().all(is_short).then_some(rows)
                     }
                 };
                 let rows = rows.as_ref().map(encode_rows).transpose()?;

@@ -18,7 +18,7 @@ use super::{
     later_folds::LaterFolds,
     overtaken::for_reader,
     session::Session,
-    stream::PageReservation,
+    stream::{LongTexts, PageReservation},
     survivors::Survivors,
     validity::Footprint,
 };
@@ -254,7 +254,13 @@ impl<'a> Run<'a> {
             self.snapshot = own.unwrap_or(self.snapshot);
             inputs.push(rows?);
         }
-        query.finish(inputs).await
+        inputs.extend(query.own_inputs()?);
+        if !query.takes_stand_ins(&inputs) {
+            return query.finish(inputs).await;
+        }
+        let texts = LongTexts::new(&self.gateway.tree.host);
+        let rows = query.finish(inputs.into_iter().map(|it| texts.set_aside(it)).collect()).await?;
+        Ok(texts.put_back(rows, query.schema(), &self.page_reservation))
     }
 
     pub fn note_covered(&self, plan: &Plan, shards: &[ShardStatus]) {

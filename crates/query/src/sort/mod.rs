@@ -36,7 +36,12 @@ use tallyfold_model::Result;
 use tallyfold_sql::{SortKey, Top};
 
 pub use self::{
-    coded::coded_batch, merger::Merger, page::Page, ranker::Ranker, sorted::SortedRows,
+    coded::coded_batch,
+    merger::Merger,
+    page::Page,
+    ranker::Ranker,
+    run::{RunWriter, SpilledRow},
+    sorted::SortedRows,
     sorter::Sorter,
 };
 use crate::{error::OrModelError, fold::batch_of};

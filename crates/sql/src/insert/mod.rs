@@ -18,7 +18,7 @@ use datafusion::{
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Catalog, Code, Column, ColumnDefault, Error, Table, time::SessionZone};
 
-pub(crate) use self::uncommitted::{with_slots_for_own_rows, with_uncommitted};
+pub(crate) use self::uncommitted::{is_own_rows, with_slots_for_own_rows, with_uncommitted};
 pub use self::{
     repeated::{InsertTokens, RepeatedInsert},
     uncommitted::encode_rows,

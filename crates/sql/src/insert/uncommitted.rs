@@ -6,7 +6,7 @@ use arrow::{array::RecordBatch, datatypes::SchemaRef};
 use datafusion::{
     common::{ScalarValue, tree_node::Transformed},
     error::Result,
-    logical_expr::{LogicalPlan, TableSource, ident, lit},
+    logical_expr::{LogicalPlan, TableScan, TableSource, ident, lit},
 };
 use tallyfold_model::{TableId, Uncommitted};
 
@@ -17,6 +17,13 @@ use crate::{
     sandboxed::{read_batch, write_batch},
     session::slot_source,
 };
+
+const OWN_ROWS: &str = "uncommitted";
+
+/// Whether a scan is of the rows that a transaction has added.
+pub(crate) fn is_own_rows(scan: &TableScan) -> bool {
+    scan.table_name.table().split(' ').next() == Some(OWN_ROWS)
+}
 
 /// Some rows in the form of [`Uncommitted::rows`].
 pub fn encode_rows(rows: &RecordBatch) -> tallyfold_model::Result<Vec<u8>> {
@@ -72,7 +79,7 @@ pub(crate) fn with_uncommitted(
         }
         None => (Arc::new(Streamed { table, schema: schema.clone() }) as _, true),
     };
-    let own = unnamed_scan("uncommitted", table, rows)?.build()?;
+    let own = unnamed_scan(OWN_ROWS, table, rows)?.build()?;
     let Some(committed_width) = uncommitted.committed_width else { return Ok(own) };
 
     let columns = schema.fields().iter().enumerate().map(|(at, field)| {

@@ -77,6 +77,7 @@ pub struct PlannedQuery {
     validity: Arc<Validity>,
     /// What follows the last stage's fragment, if that needs no sandbox.
     pipeline: Option<Arc<Pipeline>>,
+    takes_stand_ins: bool,
     parameters: Arc<[Parameter]>,
     schema: SchemaRef,
     /// The results of the stages so far.
@@ -154,6 +155,7 @@ impl PlannedQuery {
             own_inputs: metadata.own_inputs,
             own_rows: None,
             validity: Arc::new(validity),
+            takes_stand_ins: metadata.takes_stand_ins,
             pipeline: metadata.pipeline.map(Arc::new),
             parameters: metadata.parameters.into(),
             schema,
@@ -332,14 +334,31 @@ impl PlannedQuery {
         self.own_rows = Some(source);
     }
 
-    /// The rows of this stage, from the result of each of its fragments.
+    /// The inputs of this stage that follow those of its fragments: a transaction's streamed rows.
+    pub fn own_inputs(&self) -> Result<Vec<Rows>> {
+        let tables = self.own_inputs.get(self.supplied.len()).into_iter().flatten();
+        let source = || self.own_rows.as_ref().ok_or_else(Error::met_a_bug);
+        tables.map(|table| Ok(source()?(&self.catalog.catalog.tables[table]))).collect()
+    }
+
+    /// Whether streams among these inputs would go through a sandbox that only passes on and compares texts.
+    /// One that is longer than [`crate::SHORT_TEXT_BYTES`] may then be replaced by any that compares alike.
+    pub fn takes_stand_ins(&self, inputs: &[Rows]) -> bool {
+        self.takes_stand_ins
+            && self.is_at_last_stage()
+            && self.picks_from(inputs).is_none()
+            && !inputs.iter().all(is_in_memory)
+    }
+
+    fn picks_from(&self, inputs: &[Rows]) -> Option<Picks> {
+        let is_one_stream = matches!(inputs, [input] if !is_in_memory(input));
+        self.pipeline.as_ref().filter(|_| is_one_stream && self.is_at_last_stage())?.picks.clone()
+    }
+
+    /// The rows of this stage, from the result of each of its fragments and then its [`Self::own_inputs`].
     pub async fn finish(&self, mut inputs: Vec<Rows>) -> Result<Rows> {
         let pipeline = self.pipeline.as_ref().filter(|_| self.is_at_last_stage());
-        if let Some(Picks { columns: picks, rows: wanted }) =
-            pipeline.and_then(|it| it.picks.clone())
-            && let [input] = &inputs[..]
-            && !is_in_memory(input)
-        {
+        if let Some(Picks { columns: picks, rows: wanted }) = self.picks_from(&inputs) {
             let schema = self.schema.clone();
             let pick = move |rows: RecordBatch| {
                 let columns = picks.iter().map(|&at| rows.column(at).clone()).collect();
@@ -363,7 +382,7 @@ impl PlannedQuery {
     async fn finish_in_sandbox(&self, inputs: Vec<Rows>) -> Result<Rows> {
         let mut inputs = Vec::from_iter(inputs.into_iter().map(Input::new));
         let mut at_hand = Vec::new();
-        for input in &mut inputs {
+        for input in inputs.iter_mut().take(self.fragments.len()) {
             // Reading from a shuffle sets work going, which must wait until its rows are wanted.
             at_hand.push(if is_in_memory(&input.rows) {
                 input.next().await?
@@ -372,10 +391,6 @@ impl PlannedQuery {
             });
         }
         let stage = self.supplied.len();
-        for table in self.own_inputs.get(stage).into_iter().flatten() {
-            let source = self.own_rows.as_ref().ok_or_else(Error::met_a_bug)?;
-            inputs.push(Input::new(source(&self.catalog.catalog.tables[table])));
-        }
         let request = Request::Finish { plan: self.plan.clone(), stage, inputs: at_hand };
         let mut sandbox = self.lease().await?;
         let reply = call_with(&mut sandbox, &request, &self.catalog).await?;

@@ -13,6 +13,7 @@
 //! The terms are fixed before the first row: the snapshot, the partitions that are left out, and the
 //! version of each list of strays.
 
+mod long_texts;
 mod merge;
 mod prefetch;
 mod reservation;
@@ -26,7 +27,7 @@ use tallyfold_sql::{
     Fragment, RankFunction, RowStream, Shape, Top, may_match_several, rows_within,
 };
 
-pub use self::reservation::PageReservation;
+pub use self::{long_texts::LongTexts, reservation::PageReservation};
 use self::{
     merge::{merged, ranked_rows},
     prefetch::prefetched,

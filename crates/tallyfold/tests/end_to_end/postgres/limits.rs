@@ -405,14 +405,12 @@ async fn reads_large_rows(first: &str, query: &str) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the rows are refused")]
 async fn large_rows_are_sorted_twice() {
     let query = "SELECT * FROM (SELECT * FROM t ORDER BY id LIMIT 5) f ORDER BY s";
     reads_large_rows("", query).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "the rows are refused")]
 async fn large_rows_are_read_in_a_transaction_that_has_written_to_their_table() {
     reads_large_rows("INSERT INTO t VALUES (9, 'a')", "SELECT * FROM t ORDER BY id").await;
 }
