@@ -10,8 +10,8 @@ use arrow::{
 use tallyfold_host::Host;
 use tallyfold_ledger::{CountRows, Ledger};
 use tallyfold_model::{
-    BatchId, Code, Entry, Error, PartitionId, Removals, Result, Shard, Snapshot, Span, Table,
-    TableSpec, TimeSpan,
+    BatchId, Code, Deletion, Entry, Error, PartitionId, Removals, Result, Shard, Snapshot, Span,
+    Table, TableSpec, TimeSpan,
 };
 use tallyfold_net::Net;
 use tallyfold_store::{BatchCopy, CompilePredicate, Erasure, undeleted};
@@ -39,17 +39,23 @@ impl Fetcher {
     /// Has it count a batch's rows for its own gateway, which may need that before a retraction.
     pub fn serve_counts(&self) {
         self.net.serve_with(self.clone(), |fetcher, _, CountRows(table, batch)| async move {
+            fetcher.ledger.newest().await?;
             let catalog = fetcher.ledger.catalog();
             let Some(table) = catalog.tables.get(&table) else { return Ok(None) };
-            match fetcher.fetch(&table.spec.name, &batch, None, &mut Permit::default()).await {
-                Err(Error { code: Code::UnknownBatch | Code::Expired, .. }) => Ok(None),
-                rows => Ok(Some(rows?.num_rows() as u32)),
+            let parts = fetcher.ledger.find_parts(table.id, &batch).await?;
+            let removals = fetcher.ledger.removals(table.id);
+            match parts.first() {
+                Some((_, first)) if removals.removal_of(first).await?.is_none() => {}
+                _ => return Ok(None),
             }
+            let (at, permit) = (fetcher.ledger.applied(), &mut Permit::default());
+            let rows = fetcher.stored_rows(table, &parts, at, &[], permit).await?;
+            Ok(Some(rows.num_rows() as u32))
         });
     }
 
     /// The rows of a saved batch that a snapshot has, which by default is the newest. They are
-    /// verified against their digest.
+    /// verified against their digest. After a rewrite they are those of the batch's successor.
     pub async fn fetch(
         &self,
         table: &str,
@@ -92,7 +98,7 @@ impl Fetcher {
         at: Option<Snapshot>,
         permit: &mut Permit<'_>,
     ) -> Result<RecordBatch> {
-        let Self { host, net, ledger, compiler } = self;
+        let ledger = &self.ledger;
         ledger.newest().await?;
         let head = ledger.head();
         let (newest, catalog) = (head.snapshot, head.catalog());
@@ -108,6 +114,11 @@ impl Fetcher {
             return Err(Error::new(Code::UnknownTable, message));
         }
         let mut parts = ledger.find_parts(table.id, batch).await?;
+        if let Some((_, first)) = parts.first() {
+            let mut successors =
+                ledger.successors(&table, batch, first.snapshot).await?.into_iter();
+            parts = successors.rfind(|it| it[0].1.snapshot <= at).unwrap_or(parts);
+        }
         parts.retain(|(partition, it)| it.snapshot <= at && only.is_none_or(|id| id == *partition));
         let (saved, times) = extent_of(&table, &parts, only.is_some(), at);
         if times.is_some_and(|times| ledger.has_expired(table.id, saved, times)) {
@@ -126,32 +137,48 @@ impl Fetcher {
             let message = format!("batch {batch} was removed at snapshot {removed}");
             return Err(Error::new(Code::Expired, message));
         }
-        let state = removals.state().unwrap_or_default();
         if parts.iter().any(|(_, entry)| removals.may_have_erased(entry, at)) {
             let message = format!("rows that were removed after snapshot {at} have been erased");
             return Err(Error::new(Code::Expired, message));
         }
+        let rows = self.stored_rows(&table, &parts, at, &[], permit).await?;
+        only_shown(table.spec_with_types_at(at).as_ref().unwrap_or(&table.spec), &rows)
+    }
 
-        let decoder = CopyDecoder::new(table.clone(), state, at, compiler);
+    /// The rows that a snapshot has of a batch's parts, in their order and with the dropped columns too. It
+    /// also leaves out those that some uncommitted deletions take.
+    pub async fn stored_rows(
+        &self,
+        table: &Arc<Table>,
+        parts: &[(PartitionId, Entry)],
+        at: Snapshot,
+        uncommitted: &[Arc<Deletion>],
+        permit: &mut Permit<'_>,
+    ) -> Result<RecordBatch> {
+        let Self { host, net, ledger, compiler } = self;
+        let mut removals = ledger.removals(table.id).state().unwrap_or_default();
+        if !uncommitted.is_empty() {
+            Arc::make_mut(&mut removals).deletions.extend_from_slice(uncommitted);
+        }
+        let decoder = CopyDecoder::new(table.clone(), removals, at, compiler);
         let mut fetched = Vec::new();
-        for (partition, entry) in parts {
+        for (partition, entry) in parts.iter().cloned() {
             let shard = Shard { table: table.id, partition };
             let fetch = Fetch { shard, wanted: vec![(&entry).into()], erasure: decoder.erasure() };
-            let rows = fetch.rows(host, net, &ledger.layout(), &table, permit).await;
+            let rows = fetch.rows(host, net, &ledger.layout(), table, permit).await;
             let Some(rows) = rows else {
                 // Holders that have begun an erasure refuse a caller that has not heard of it.
                 ledger.newest().await?;
                 return Err(Error::unavailable(format!(
-                    "no good copy of batch {batch} is within reach"
+                    "no good copy of batch {} is within reach",
+                    entry.batch.first_identity()
                 )));
             };
             fetched.push((entry, rows));
         }
         let merge = move || {
             let remains = fetched.into_iter().map(|(entry, rows)| decoder.remains(&entry, rows));
-            let spec = table.spec_with_types_at(at).unwrap_or_else(|| table.spec.clone());
-            let rows = Placed::merged(&table.spec.arrow_schema(), remains.collect::<Result<_>>()?)?;
-            only_shown(&spec, &rows)
+            Placed::merged(&decoder.table.spec.arrow_schema(), remains.collect::<Result<_>>()?)
         };
         host.compute(merge).await
     }
@@ -235,8 +262,8 @@ impl CopyDecoder {
     }
 
     fn undeleted(&self, batch: &Entry, rows: RecordBatch) -> Result<RecordBatch> {
-        let later = Span { after: batch.snapshot, through: self.at };
-        let deletions = self.removals.deletions_in(later).filter(|it| batch.snapshot <= it.through);
+        let deletions = self.removals.deletions_in(Span::through(self.at));
+        let deletions = deletions.filter(|it| batch.snapshot <= it.through);
         undeleted(rows, deletions.cloned(), &self.compile)
     }
 }

@@ -1,17 +1,20 @@
 //! Finds the batches to which updates have moved a batch's rows, so that its retraction takes them too.
 //!
-//! Their identities [name their origin](RowOrigin). The ledger knows when, and at which times, updates have
-//! moved rows, so only the batches of those snapshots are listed.
+//! Their identities [name their origin](tallyfold_model::RowOrigin). The ledger knows when, and at which times, updates have
+//! moved rows, so only the batches of those snapshots are listed. Updates from before version 11 have left no
+//! note, so a batch that may have lost rows to one of those cannot be retracted.
+//!
+//! With a key an update moves no row, and only the batch's successors have to go with it.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    BatchId, Entry, Result, RowOrigin, Shard, Snapshot, Span, TableId, TimeSpan, Tombstone, Version,
+    BatchId, Entry, PartitionId, Result, Shard, Snapshot, Span, Table, TableId, TimeSpan, Tombstone,
 };
 use tallyfold_net::{Method, Purpose, Request};
 
-use crate::{node::Node, rules::Retraction};
+use crate::{Ledger, node::Node, rules::Retraction};
 
 const COUNT_TIMEOUT: Duration = Duration::from_secs(30);
 const PAGE_BATCHES: usize = 2048;
@@ -23,7 +26,26 @@ pub struct CountRows(pub TableId, pub BatchId);
 impl Request for CountRows {
     type Reply = Option<u32>;
     const METHOD: Method = Method { id: 235, purpose: Purpose::Maintenance, cancellable: true };
-    const SINCE: Version = Version::V11;
+}
+
+impl Ledger {
+    /// The parts of each successor of a batch that was saved at some snapshot, from the oldest to the newest.
+    pub async fn successors(
+        &self,
+        table: &Table,
+        batch: &BatchId,
+        saved_at: Snapshot,
+    ) -> Result<Vec<Vec<(PartitionId, Entry)>>> {
+        let mut successors = Vec::new();
+        let later = table.history.alterations.iter().find(|it| saved_at < it.snapshot);
+        if let Some((first, last_filled)) = later.zip(table.spec.declared.last_filled) {
+            for filled in first.former_width..=last_filled {
+                let parts = self.0.find_parts(table.id, &batch.successor(filled)).await?;
+                successors.extend((!parts.is_empty()).then_some(parts));
+            }
+        }
+        Ok(successors)
+    }
 }
 
 /// Where the rows of one batch are by some snapshot.
@@ -54,11 +76,19 @@ impl<'a> MovedRows<'a> {
 
     /// Takes the search on through a snapshot.
     pub async fn search(&mut self, through: Snapshot) -> Result<()> {
+        if self.node.is_keyed(self.table) {
+            return Ok(());
+        }
         if self.searched == Snapshot::EMPTY {
             self.searched = self.batch.snapshot;
             // It had lost rows before its backup, and a restore keeps neither notes nor any order.
             if self.batch.digest.is_of_remains() {
                 self.list(Span::through(through)).await?;
+                self.searched = through;
+            }
+            let (table, saved_at, times) = (self.table, self.searched, self.times);
+            for removals in self.node.state(|state| state.unnoted_moves(table, saved_at, times)) {
+                self.list(Span { through: removals.through.min(through), ..removals }).await?;
             }
         }
         while let Some(updates) = self
@@ -66,10 +96,28 @@ impl<'a> MovedRows<'a> {
             .state(|state| state.next_moves(self.table, self.searched, self.times))
             .filter(|updates| updates.after < through)
         {
-            self.list(Span { through: updates.through.min(through), ..updates }).await?;
+            self.searched = updates.through.min(through);
+            self.list(Span { through: self.searched, ..updates }).await?;
         }
         self.searched = self.searched.max(through);
         Ok(())
+    }
+
+    /// Whether its rows may have outlived a truncation and all later ones. Before version 11, that is how an
+    /// update of all rows removed their old forms.
+    pub async fn may_outlive(mut self, mut truncation: Snapshot) -> Result<bool> {
+        let (node, table) = (self.node, self.table);
+        while !node.is_keyed(table) && truncation <= node.state(|state| state.moves_noted_after()) {
+            self.list(Span { after: truncation.previous(), through: truncation }).await?;
+            if !std::mem::take(&mut self.has_met_untraced_rows) {
+                break;
+            }
+            match node.state(|state| state.removals.truncation_after(table, truncation)) {
+                Some(next) => truncation = next,
+                None => return Ok(true),
+            }
+        }
+        Ok(false)
     }
 
     async fn list(&mut self, span: Span) -> Result<()> {
@@ -85,9 +133,8 @@ impl<'a> MovedRows<'a> {
                 let page = node.entries(shard, unread, PAGE_BATCHES).await?;
                 unread.after = page.iter().map(|it| it.snapshot).max().unwrap_or(unread.through);
                 for entry in page.into_iter().filter(|it| it.batch != self.batch.batch) {
-                    let theirs = entry.batch.origin();
-                    self.has_met_untraced_rows |= theirs == Some(RowOrigin::Untraced);
-                    if theirs.as_ref() != Some(&origin) {
+                    self.has_met_untraced_rows |= entry.batch.may_hide_origins();
+                    if entry.batch.origin().as_ref() != Some(&origin) {
                         continue;
                     }
                     self.times = self.times.zip(entry.zone_map.times).map(|(a, b)| a.hull(b));
@@ -101,25 +148,48 @@ impl<'a> MovedRows<'a> {
                 }
             }
         }
-        self.searched = span.through;
         Ok(())
     }
 
     /// What retracts the moved rows. It is `None` if some may share a batch with rows that must stay.
     pub async fn retractions(mut self) -> Result<Option<Vec<Retraction>>> {
+        let table = self.node.state(|state| state.definitions.table(self.table).cloned());
+        if let Some(table) = table.filter(|it| it.is_keyed()) {
+            return self.retractions_of_successors(&table).await;
+        }
         // Rows that are moved again name their first batch, and not this one.
         let are_mixed =
             self.batch.batch.origin().is_some() && !std::mem::take(&mut self.found).is_empty();
         if are_mixed || self.has_met_untraced_rows {
-            let (net, mut rows) = (&self.node.cluster.net, 0);
+            let mut rows = 0;
             for batch in self.found.keys().chain([&self.batch.batch]) {
-                let count = CountRows(self.table, batch.clone());
-                rows += net.call(net.me(), &count, COUNT_TIMEOUT).await?.unwrap_or(0);
+                rows += self.rows_left_in(batch).await?;
             }
             if rows < self.batch.rows || self.batch.digest.is_of_remains() {
                 return Ok(None);
             }
         }
         Ok(Some(self.found.into_values().collect()))
+    }
+
+    /// A rewrite that gave the batch no successor has copied only the rows that counted, into shared batches.
+    async fn retractions_of_successors(&self, table: &Table) -> Result<Option<Vec<Retraction>>> {
+        let Entry { batch, snapshot, .. } = self.batch;
+        let successors = Ledger(self.node.clone()).successors(table, batch, *snapshot).await?;
+        let newest = successors.last().map_or(batch, |parts| &parts[0].1.batch);
+        let is_current = newest.succeeded().map(|(it, _)| it) == table.spec.declared.last_filled;
+        if !is_current && self.rows_left_in(newest).await? > 0 {
+            return Ok(None);
+        }
+        let retraction = |(partition, entry)| Retraction {
+            shard: Shard { table: table.id, partition },
+            tombstone: Tombstone::of(entry, None),
+        };
+        Ok(Some(successors.into_iter().flatten().map(retraction).collect()))
+    }
+
+    async fn rows_left_in(&self, batch: &BatchId) -> Result<u32> {
+        let (net, count) = (&self.node.cluster.net, CountRows(self.table, batch.clone()));
+        Ok(net.call(net.me(), &count, COUNT_TIMEOUT).await?.unwrap_or(0))
     }
 }

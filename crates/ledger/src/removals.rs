@@ -61,7 +61,7 @@ enum Fate {
     /// It counts. This is its first part, and these would retract all.
     Counts(Entry, Vec<Retraction>),
     Retracted(Tombstone),
-    Truncated(Snapshot),
+    Truncated(Entry, Snapshot),
     Unknown,
 }
 
@@ -70,7 +70,7 @@ impl Fate {
         match self {
             Self::Counts(first, _) => Some(first.snapshot),
             Self::Retracted(tombstone) => Some(tombstone.saved_at),
-            Self::Truncated(_) | Self::Unknown => None,
+            Self::Truncated(..) | Self::Unknown => None,
         }
     }
 }
@@ -160,11 +160,20 @@ impl TableRemovals {
                     }
                 }
                 (Fate::Counts(_, parts), Requester::Restore { .. }) => {
+                    if self.node.state(|state| state.is_fixed_by_alter(self.table, &parts)) {
+                        return Err(fixed_by_alter(batch));
+                    }
                     let now = Ledger(self.node.clone()).applied();
-                    self.submit_as_of(now, None, parts, Command::Retract).await??;
+                    self.submit_as_of(now, None, parts, Command::Retract).await?;
                 }
                 (Fate::Retracted(tombstone), _) => return Ok(tombstone.snapshot),
-                (Fate::Truncated(snapshot), _) => return Ok(snapshot),
+                (Fate::Truncated(first, snapshot), _) => {
+                    let moved = MovedRows::new(&self.node, self.table, &first);
+                    return match Box::pin(moved.may_outlive(snapshot)).await? {
+                        true => Err(updated(batch)),
+                        false => Ok(snapshot),
+                    };
+                }
                 (Fate::Unknown, _) => return Err(unknown(batch)),
             }
         }
@@ -225,7 +234,7 @@ impl TableRemovals {
                     return self.node.commit(parts, None).await;
                 }
                 (None, Fate::Retracted(tombstone)) => already_removed(replaced, tombstone.snapshot),
-                (None, Fate::Truncated(snapshot)) => already_removed(replaced, snapshot),
+                (None, Fate::Truncated(_, snapshot)) => already_removed(replaced, snapshot),
             };
             if std::mem::replace(&mut is_fresh, true) {
                 return Err(refusal);
@@ -334,11 +343,11 @@ impl TableRemovals {
         let parts = node.find_parts(*table, batch).await?;
         let Some((_, first)) = parts.first() else {
             let lost = node.find_given_up(*table, batch).await?;
-            let truncation = lost.and_then(|entry| self.truncation_of(&entry));
-            return Ok(truncation.map_or(Fate::Unknown, Fate::Truncated));
+            let truncated = |entry| self.truncation_of(&entry).map(|at| Fate::Truncated(entry, at));
+            return Ok(lost.and_then(truncated).unwrap_or(Fate::Unknown));
         };
         if let Some(snapshot) = self.truncation_of(first) {
-            return Ok(Fate::Truncated(snapshot));
+            return Ok(Fate::Truncated(first.clone(), snapshot));
         }
         let retraction = |(partition, entry)| Retraction {
             shard: Shard { table: *table, partition },
@@ -369,14 +378,29 @@ impl TableRemovals {
         command: impl FnOnce(Vec<Retraction>) -> Command,
     ) -> Result<Result<Done>> {
         let Self { node, table } = self;
-        let may_have_moved = node.state(|state| {
-            state.next_moves(*table, batch.snapshot, batch.zone_map.times).is_some()
-                || state.is_extended()
-                    && batch.digest.is_of_remains()
-                    && state.definitions.table(*table).is_some_and(|it| !it.is_keyed())
+        let (is_keyed, times) = (node.is_keyed(*table), batch.zone_map.times);
+        let (is_extended, is_rewritten, is_barred) = node.state(|state| {
+            let known = state.definitions.table(*table);
+            (
+                state.is_extended(),
+                known.is_some_and(|it| it.was_rewritten_since(batch.snapshot)),
+                Some(batch.snapshot) <= state.retractions_barred(*table),
+            )
         });
-        if !may_have_moved {
-            return self.submit_as_of(Snapshot::EMPTY, None, parts, command).await;
+        // Without its successor, a keyed batch would count again as it was before the rewrite.
+        if is_barred
+            || is_rewritten && !is_extended
+            || is_keyed && batch.batch.succeeded().is_some()
+        {
+            return Ok(Err(fixed_by_alter(&batch.batch)));
+        }
+        let may_be_updated = node.state(|state| {
+            state.next_moves(*table, batch.snapshot, times).is_some()
+                || !state.unnoted_moves(*table, batch.snapshot, times).is_empty()
+                || batch.digest.is_of_remains()
+        });
+        if !is_rewritten && (is_keyed || !may_be_updated) {
+            return self.submit_as_of(Snapshot::EMPTY, None, parts, command).await.map(Ok);
         }
         let mut moved = MovedRows::new(node, *table, batch);
         Box::pin(moved.search(Ledger(node.clone()).applied())).await?;
@@ -392,12 +416,13 @@ impl TableRemovals {
             None => Ok(Ok(Done::CheckAgain)),
             // It may have lost its rows to a rival's retraction, or to its expiry.
             Some(None) => Ok(match self.fate(&batch.batch, None).await? {
+                Fate::Counts(..) if is_keyed => Err(fixed_by_alter(&batch.batch)),
                 Fate::Counts(..) => Err(updated(&batch.batch)),
                 _ => Ok(Done::CheckAgain),
             }),
             Some(Some(others)) => {
                 parts.extend(others);
-                self.submit_as_of(now, Some(&lock), parts, command).await
+                self.submit_as_of(now, Some(&lock), parts, command).await.map(Ok)
             }
         }
     }
@@ -409,15 +434,12 @@ impl TableRemovals {
         lock: Option<&Lock>,
         mut parts: Vec<Retraction>,
         command: impl FnOnce(Vec<Retraction>) -> Command,
-    ) -> Result<Result<Done>> {
-        if self.node.state(|state| state.is_fixed_by_alter(self.table, &parts)) {
-            return Ok(Err(fixed_by_alter(&parts[0].tombstone.batch)));
-        }
+    ) -> Result<Done> {
         for Retraction { tombstone, .. } in &mut parts {
             tombstone.snapshot = tombstone.snapshot.max(checked);
         }
         let unlock = lock.map(|it| Command::Unlock(it.id()));
-        self.submit_all(unlock.into_iter().chain([command(parts)]).collect()).await.map(Ok)
+        self.submit_all(unlock.into_iter().chain([command(parts)]).collect()).await
     }
 
     /// Waits until this replica shows what the command did.

@@ -3,12 +3,17 @@
 //! Without a key, an `UPDATE` moves rows to a new batch, and the retraction of the old one must take that
 //! too. The note is part of the new batch's identity, so every manifest and backup has it: the rows of
 //! `collector-7/12` go to a batch such as `sql-n0-5f3a….0~collector-7/12`.
+//!
+//! An `ALTER TABLE` that fills a column gives each batch a *successor*: a batch with the same rows in the same
+//! order, which stands for it from then on. Its identity follows from the batch's and from the position of
+//! that column, as in `sql-rewrite.5~collector-7/12`, so it can be looked up.
 
 use std::sync::Arc;
 
-use crate::BatchId;
+use crate::{BatchId, NodeId};
 
 const STATEMENT_PREFIX: &str = "sql-";
+const SUCCESSOR_PREFIX: &str = "sql-rewrite.";
 const SEPARATOR: char = '~';
 
 /// Where some rewritten rows were first saved.
@@ -35,8 +40,48 @@ impl RowOrigin {
 }
 
 impl BatchId {
+    /// A name for the batches of a gateway's statements. Its ending tells it from the names of releases that
+    /// kept no notes, which ended with the random number.
+    pub fn statement_writer(node: NodeId, random: u64) -> String {
+        format!("{STATEMENT_PREFIX}{node}-{random:016x}-2")
+    }
+
+    /// Whether it may have updated rows of other batches, and does not say of which.
+    pub fn may_hide_origins(&self) -> bool {
+        let first = self.first_identity();
+        let is_random = |it: &str| it.len() == 16 && u64::from_str_radix(it, 16).is_ok();
+        match first.origin() {
+            Some(origin) => origin == RowOrigin::Untraced,
+            None => {
+                first.producer.starts_with(STATEMENT_PREFIX)
+                    && first.producer.rsplit('-').next().is_some_and(is_random)
+            }
+        }
+    }
+
+    /// The identity of its successor in the rewrite whose last filled column has this position.
+    pub fn successor(&self, filled: usize) -> Self {
+        let Self { producer, seq } = self.first_identity();
+        Self { producer: format!("{SUCCESSOR_PREFIX}{filled}{SEPARATOR}{producer}"), seq }
+    }
+
+    /// If it is a successor, the position that names its rewrite, and the batch that it stands for.
+    pub fn succeeded(&self) -> Option<(usize, Self)> {
+        let (filled, producer) =
+            self.producer.strip_prefix(SUCCESSOR_PREFIX)?.split_once(SEPARATOR)?;
+        Some((filled.parse().ok()?, Self { producer: producer.into(), seq: self.seq }))
+    }
+
+    /// The identity by which clients know it.
+    pub fn first_identity(&self) -> Self {
+        self.succeeded().map_or_else(|| self.clone(), |(_, first)| first)
+    }
+
     /// Where its rows are from, if a statement has moved them here.
     pub fn origin(&self) -> Option<RowOrigin> {
+        if let Some((_, first)) = self.succeeded() {
+            return Some(first.origin_of_its_rows());
+        }
         Some(match self.writer_and_note()? {
             (_, "") => RowOrigin::Untraced,
             (_, first) => RowOrigin::Batch(Self { producer: first.into(), seq: self.seq }.into()),
@@ -69,12 +114,27 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_batch_of_a_release_without_notes_may_hide_origins() {
+        let hides = |producer: String| BatchId { producer, seq: 1 }.successor(3).may_hide_origins();
+        assert!(hides("sql-n0-00000000000000ff".into()));
+        assert!(!hides(BatchId::statement_writer(NodeId(0), 255)) && !hides("sql-export".into()));
+    }
+
+    #[test]
     fn rows_keep_their_first_origin_whatever_its_name() {
         for producer in ["p", "load~a.csv~1f~0", "~", "sql-n1-00ff"] {
             let origin = BatchId { producer: producer.into(), seq: 7 }.origin_of_its_rows();
             let moved = origin.identity("sql-n0-5f3a", 3);
             assert_ne!(origin, RowOrigin::Untraced);
-            assert_eq!((moved.origin_of_its_rows(), moved.writer()), (origin, "sql-n0-5f3a"));
+            assert_eq!(
+                (moved.origin_of_its_rows(), moved.writer()),
+                (origin.clone(), "sql-n0-5f3a")
+            );
+            let successor = moved.successor(4).successor(5);
+            assert_eq!(
+                (successor.origin(), successor.succeeded()),
+                (Some(origin), Some((5, moved)))
+            );
         }
     }
 }

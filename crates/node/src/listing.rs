@@ -2,14 +2,17 @@
 //!
 //! Those of a keyed table come in the ledger's order, since that decides which rows count. So the
 //! pages of all its shards are merged, and the parts of a batch then lie side by side.
+//!
+//! A batch that an `ALTER TABLE` has rewritten is listed once, under its own identity, where its successor lies.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::Arc};
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tallyfold_ledger::RemovedBatches;
 use tallyfold_model::{
-    Attempt, Code, Digest, Entry, Error, PartitionId, Result, Shard, Snapshot, Span, TableId,
+    Attempt, BatchId, Code, Digest, Entry, Error, PartitionId, Result, Shard, Snapshot, Span,
+    Table, TableId,
 };
 
 use crate::Front;
@@ -66,20 +69,26 @@ struct Cursor {
     ready: VecDeque<(Attempt, Listed)>,
 }
 
-impl Cursor {
-    fn listed(&self, entry: Entry) -> (Attempt, Listed) {
-        let listed = Listed {
-            is_removed: self.removed.as_ref().is_some_and(|removed| removed.has(&entry)),
+impl Listed {
+    fn of(entry: Entry, partition: PartitionId, is_removed: bool) -> Self {
+        Self {
+            is_removed,
             digest: entry.batch_digest(),
             sent_rows: entry.part.as_ref().map_or(entry.rows, |part| part.batch_rows),
             producer: entry.batch.producer,
             seq: entry.batch.seq,
             rows: entry.rows,
             snapshot: entry.snapshot,
-            partition: self.shard.partition,
+            partition,
             parts: Vec::new(),
-        };
-        (entry.attempt, listed)
+        }
+    }
+}
+
+impl Cursor {
+    fn listed(&self, entry: Entry) -> (Attempt, Listed) {
+        let is_removed = self.removed.as_ref().is_some_and(|removed| removed.has(&entry));
+        (entry.attempt, Listed::of(entry, self.shard.partition, is_removed))
     }
 }
 
@@ -105,8 +114,8 @@ impl Front {
         let head = self.ledger.head();
         let (newest, catalog) = (head.snapshot, head.catalog());
         let through = snapshot.unwrap_or(newest);
-        let is_keyed = catalog.table(table)?.is_keyed();
-        let (name, table) = (table, catalog.table(table)?.id);
+        let declared = catalog.table(table)?.clone();
+        let (name, table, is_keyed) = (table, declared.id, declared.is_keyed());
         let has_passed = |since| catalog.names.has_passed_since(name, since);
         // It would leave out batches that the name did not stand for at `after`.
         if has_passed(after) {
@@ -139,7 +148,40 @@ impl Front {
             let front = front.clone();
             stream::try_unfold(cursors, move |cursors| front.clone().next_page(cursors, is_keyed))
         });
-        Ok((through, pages))
+        let front = self.clone();
+        let as_saved = move |page| {
+            front.clone().with_first_identities(declared.clone(), Span { after, through }, page)
+        };
+        Ok((through, pages.and_then(as_saved)))
+    }
+
+    /// Leaves out the batches that have successors, and gives each successor the identity that it stands for.
+    async fn with_first_identities(
+        self,
+        table: Arc<Table>,
+        span: Span,
+        page: Vec<Listed>,
+    ) -> Result<Vec<Listed>> {
+        let mut lines = Vec::with_capacity(page.len());
+        for mut line in page {
+            let batch = BatchId { producer: line.producer.clone(), seq: line.seq };
+            let successors = self.ledger.successors(&table, &batch, line.snapshot).await?;
+            if successors.iter().any(|parts| parts[0].1.snapshot <= span.through) {
+                continue;
+            }
+            if let Some((_, first)) = batch.succeeded()
+                && let parts = self.ledger.find_parts(table.id, &first).await?
+                && let Some((_, saved)) = parts.first().filter(|it| it.1.snapshot < line.snapshot)
+            {
+                line = Listed {
+                    rows: parts.iter().map(|(_, it)| it.rows).sum(),
+                    parts: line.parts,
+                    ..Listed::of(saved.clone(), line.partition, line.is_removed)
+                };
+            }
+            lines.extend(span.contains(line.snapshot).then_some(line));
+        }
+        Ok(lines)
     }
 
     /// The next batches of some shards, through the end of some snapshot, if they have any.

@@ -1,6 +1,6 @@
 //! What the nodes of a merge tree say to each other.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -431,8 +431,8 @@ pub struct FindHolders {
     pub most_batches: usize,
 }
 
-/// Some batches, each with the place among the hashes of every sought row that it has.
-pub type Holders = Vec<(Entry, Vec<u32>)>;
+/// Some batches, each with how often it has the sought rows, by their places among the hashes.
+pub type Holders = Vec<(Entry, BTreeMap<u32, u32>)>;
 
 impl Call for FindHolders {
     type Reply = Holders;

@@ -225,6 +225,10 @@ impl Intake {
             let message = format!("a producer's name has 1 to {LONGEST_PRODUCER_BYTES} bytes");
             return Err(Error::new(Code::BadRequest, message));
         }
+        if batch.succeeded().is_some() {
+            let message = format!("the identity {batch} is reserved for ALTER TABLE");
+            return Err(Error::new(Code::BadRequest, message));
+        }
         if body.len() > config.largest_batch_bytes {
             let message = format!("a batch has at most {} bytes", config.largest_batch_bytes);
             return Err(Error::new(Code::TooLarge, message));

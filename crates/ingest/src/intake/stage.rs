@@ -16,7 +16,7 @@ use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tallyfold_codec::Reader;
 use tallyfold_host::{Host, Reservation};
-use tallyfold_ledger::{Commit, Inventory, TakeInventory};
+use tallyfold_ledger::{Commit, Inventory, TakeInventory, conflict};
 use tallyfold_model::{
     Attempt, BatchId, Code, Error, NodeId, Result, RowOrigin, Shard, Snapshot, Span, Table, TableId,
 };
@@ -51,6 +51,8 @@ pub struct StagedBatch {
 pub struct Provenance {
     /// Its identity names this.
     pub origin: Option<RowOrigin>,
+    /// Its whole identity, if it is to be the successor of a batch.
+    pub successor: Option<Arc<BatchId>>,
     /// The batch lasts as if it also had a row of this time.
     pub lasts_until: Option<i64>,
     /// An erasure of these does not spare the batch.
@@ -74,6 +76,11 @@ impl StagedBatch {
     /// Where its rows were first saved, unless they are new.
     pub fn origin(&self) -> Option<&RowOrigin> {
         self.provenance.origin.as_ref()
+    }
+
+    /// Its identity, if it is the successor of a batch.
+    pub fn successor(&self) -> Option<&Arc<BatchId>> {
+        self.provenance.successor.as_ref()
     }
 
     fn require_kept(&self) -> Result<()> {
@@ -128,7 +135,7 @@ impl SqlProducer {
     fn next_batch(&self, table: TableId, origin: Option<&RowOrigin>) -> BatchId {
         let mut all = self.names.lock();
         let names = all.entry(table).or_insert_with(|| Names {
-            writer: format!("sql-{}-{:016x}", self.node, self.host.random()),
+            writer: BatchId::statement_writer(self.node, self.host.random()),
             last_seq: 0,
             number: 0,
             origins: BTreeSet::new(),
@@ -178,11 +185,7 @@ impl Intake {
         provenance: Provenance,
     ) -> Result<StagedBatch> {
         let reserved = self.0.reserve_attempts(table).await?;
-        let next_batch = || self.0.sql_producer.next_batch(table.id, provenance.origin.as_ref());
-        let mut batch = next_batch();
-        while self.abandon_if_taken(table.id, &batch).await {
-            batch = next_batch();
-        }
+        let batch = self.free_identity(table.id, &provenance).await?;
         let size_bytes = rows.get_array_memory_size();
         let _reservation = budget::wait_for(&self.0.budget, size_bytes).await;
         let packed_table = table.clone();
@@ -202,7 +205,22 @@ impl Intake {
         Ok(StagedBatch { copies, table: table.clone(), provenance })
     }
 
-    /// The same for a client's Arrow stream, which is checked and bounded as a batch is. The rows that
+    async fn free_identity(&self, table: TableId, provenance: &Provenance) -> Result<BatchId> {
+        if let Some(successor) = &provenance.successor {
+            return match self.0.ledger.find(table, successor).await? {
+                Some(_) => Err(conflict("rewritten the same table".into())),
+                None => Ok(BatchId::clone(successor)),
+            };
+        }
+        loop {
+            let batch = self.0.sql_producer.next_batch(table, provenance.origin.as_ref());
+            if !self.abandon_if_taken(table, &batch).await {
+                return Ok(batch);
+            }
+        }
+    }
+
+    /// As [`Self::stage`], for a client's Arrow stream, which is checked and bounded as a batch is. The rows that
     /// would never count are left out, which may be all of them. It also gives their number.
     pub async fn stage_stream(
         &self,

@@ -68,7 +68,7 @@ impl Node {
         Ok(if is_replay { Outcome::Duplicate(saved[0].snapshot) } else { Outcome::Conflict })
     }
 
-    fn is_keyed(&self, table: TableId) -> bool {
+    pub(crate) fn is_keyed(&self, table: TableId) -> bool {
         self.state(|state| state.definitions.table(table).is_some_and(|it| it.is_keyed()))
     }
 

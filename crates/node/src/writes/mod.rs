@@ -31,6 +31,7 @@ mod retry;
 mod revivals;
 mod serial;
 mod statement;
+mod successors;
 mod validation;
 
 use std::{
@@ -38,8 +39,8 @@ use std::{
     sync::Arc,
 };
 
-use arrow::array::AsArray;
-use futures::TryStreamExt;
+use arrow::array::{AsArray, RecordBatch};
+use futures::{FutureExt, TryStreamExt};
 use tallyfold_ingest::{CopiedRows, Provenance, StagedBatch};
 use tallyfold_ledger::{AdvisoryLock, AlterTable, Step, Transaction, WriteSet};
 use tallyfold_model::{Code, Error, Result, Snapshot, Span, Table, TableId, TimeSpan, Version};
@@ -88,8 +89,9 @@ struct PendingRows {
     /// None of them is empty.
     buffers: BTreeMap<Lineage, Buffer>,
     staged: Vec<Arc<StagedBatch>>,
-    /// What all of them would take in memory.
+    /// What they would take in memory, apart from those of successors.
     bytes: usize,
+    successor_bytes: usize,
 }
 
 impl Writes {
@@ -222,9 +224,12 @@ impl Front {
             before(deadline, require_no_flaw(answer)).await?;
             if let Some((id, spec)) = &altered
                 && spec.primary_key.is_some()
-                && before(deadline, Box::pin(self.finds_superseded_flaw(&part))).await?
+                && before(deadline, Box::pin(self.finds_superseded_flaw(writes, &part))).await?
             {
                 writes.steps.push(Step::BarRetractions { id: *id, name: spec.name.clone() })?;
+            }
+            if alters {
+                before(deadline, self.fill_by_successors(writes, answer, &part).boxed()).await?;
             }
             Box::pin(self.carry_out(answer, writes, &part, deadline)).await?;
         }
@@ -304,7 +309,14 @@ impl BatchCount {
 
 impl PendingRows {
     fn new(table: Arc<Table>) -> Self {
-        Self { table, reserved: None, buffers: BTreeMap::new(), staged: Vec::new(), bytes: 0 }
+        Self {
+            table,
+            reserved: None,
+            buffers: BTreeMap::new(),
+            staged: Vec::new(),
+            bytes: 0,
+            successor_bytes: 0,
+        }
     }
 
     /// Gives a pending table an id under which workers will keep its rows.
@@ -324,19 +336,27 @@ impl PendingRows {
         copied: Option<CopiedRows>,
         front: &Front,
     ) -> Result<impl Future<Output = Result<Arc<StagedBatch>>> + Send + use<>> {
-        if copied.is_some_and(|it| it.may_be_erased(&front.ledger)) {
-            return Err(Provenance::overtaken_by_erasure());
-        }
         self.reserve_id(front).await?;
         let buffer = self.buffers.remove(&lineage).unwrap_or_default();
-        let table = self.table.clone();
-        let intake = front.intake.clone();
-        Ok(async move {
-            let rows = buffer.rows(&table.spec)?;
-            let Lineage { lifetime, origin } = lineage;
-            let provenance = Provenance { origin, lasts_until: lifetime.last_time(), copied };
-            intake.stage_updated(&table, rows, provenance).await.map(Arc::new)
-        })
+        let (front, table) = (front.clone(), self.table.clone());
+        Ok(async move { front.stage(&table, lineage, buffer.rows(&table.spec)?, copied).await })
+    }
+}
+
+impl Front {
+    async fn stage(
+        &self,
+        table: &Arc<Table>,
+        Lineage { lifetime, origin, successor }: Lineage,
+        rows: RecordBatch,
+        copied: Option<CopiedRows>,
+    ) -> Result<Arc<StagedBatch>> {
+        if copied.is_some_and(|it| it.may_be_erased(&self.ledger)) {
+            return Err(Provenance::overtaken_by_erasure());
+        }
+        let provenance =
+            Provenance { origin, successor, lasts_until: lifetime.last_time(), copied };
+        self.intake.stage_updated(table, rows, provenance).await.map(Arc::new)
     }
 }
 

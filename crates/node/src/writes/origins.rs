@@ -2,8 +2,8 @@
 //!
 //! A query cannot tell which batch a row is from, so the workers are asked for the batches that hold the
 //! old rows. The new rows of each origin then get batches of their own, whose identities
-//! [name it](RowOrigin). That takes a scan for each chunk and a batch for each origin, so beyond some bounds
-//! a statement leaves its rows untraced.
+//! [name it](RowOrigin). That takes a scan for each chunk and a batch for each origin, so beyond a number of
+//! origins a statement leaves its rows untraced.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,7 +16,7 @@ use futures::TryStreamExt;
 use hashbrown::HashMap;
 use tallyfold_ingest::StagedBatch;
 use tallyfold_model::{
-    Attempt, Code, Entry, Predicate, Result, RowOrigin, Snapshot, Table, Version,
+    Attempt, BatchId, Code, Entry, Error, Predicate, Result, RowOrigin, Snapshot, Table, Version,
 };
 use tallyfold_query::predicate_among_each;
 use tallyfold_sql::{RowSet, row_hashes};
@@ -25,18 +25,14 @@ use tokio::time::sleep;
 use super::{Lifetime, lifetime::rows_at, removal::is_long, statement::Writer};
 
 /// A transaction keeps apart the rows of so many batches of a table.
-const MOST_HOLDERS: usize = 4096;
+pub(super) const MOST_HOLDERS: usize = 1 << 14;
 /// One search is for so many rows, which bounds the size of its message.
 const ROWS_A_SEARCH: usize = 1 << 18;
-/// Searches make a large update take about twice as long, so more than this could cost it its timeout.
-const MOST_ROWS: usize = 1 << 21;
-/// The same for wide rows, in chunks of 8 MiB.
-const MOST_CHUNKS: usize = 8;
 /// The lists of values by which it skips rows take no more than this.
 const LISTS_BYTES: usize = 4 << 20;
 /// Chunks come in the order of their values, so the first columns tell them apart best.
 const LEADING_COLUMNS: usize = 4;
-const RETRY_PAUSE: Duration = Duration::from_millis(50);
+pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 /// What the rows of one of a transaction's batches have in common.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -44,19 +40,26 @@ pub(super) struct Lineage {
     pub lifetime: Lifetime,
     /// `None` for rows that the transaction has inserted.
     pub origin: Option<RowOrigin>,
+    /// The identity of their batch, if they are all the rows of a [successor](super::successors).
+    pub successor: Option<Arc<BatchId>>,
 }
 
 impl Lineage {
-    pub const INSERTED: Self = Self { lifetime: Lifetime::OfNewBatch, origin: None };
+    pub const INSERTED: Self =
+        Self { lifetime: Lifetime::OfNewBatch, origin: None, successor: None };
 
     pub fn of(batch: &StagedBatch, table: &Table) -> Self {
-        Self { lifetime: Lifetime::of(batch, table), origin: batch.origin().cloned() }
+        Self {
+            lifetime: Lifetime::of(batch, table),
+            origin: batch.origin().cloned(),
+            successor: batch.successor().cloned(),
+        }
     }
 
-    fn of_committed(batch: &Entry) -> Self {
+    pub fn of_committed(batch: &Entry) -> Self {
         let lifetime =
             batch.zone_map.times.map_or(Lifetime::Forever, |it| Lifetime::Until(it.last));
-        Self { lifetime, origin: Some(batch.batch.origin_of_its_rows()) }
+        Self { lifetime, origin: Some(batch.batch.origin_of_its_rows()), successor: None }
     }
 
     /// Whether a statement may have a great many like it, whose batches are then small.
@@ -68,29 +71,24 @@ impl Lineage {
 /// What one statement has learned of the batches that hold its rows.
 #[derive(Default)]
 pub(super) struct Trace {
-    /// By a row's hash, the batch of each copy that has yet to be rewritten. Equal
+    /// By a row's hash, the batches with copies that have yet to be rewritten, and how many. Equal
     /// rows may come in different chunks.
-    copies: HashMap<u128, Vec<Arc<Lineage>>>,
+    copies: HashMap<u128, Vec<(Arc<Lineage>, u32)>>,
     holders: BTreeSet<(Snapshot, Attempt)>,
     /// How many batches the transaction had made for the table before the statement's first search.
     earlier_batches: Option<usize>,
-    rows: usize,
-    chunks: usize,
     has_too_many_holders: bool,
 }
 
 impl Trace {
-    fn may_go_on(&self) -> bool {
-        self.rows < MOST_ROWS && self.chunks < MOST_CHUNKS && !self.has_too_many_holders
-    }
-
     fn take_copy(&mut self, hash: u128) -> Option<Arc<Lineage>> {
         let copies = self.copies.get_mut(&hash)?;
-        let taken = copies.pop();
+        let (lineage, count) = copies.pop()?;
+        copies.extend((count > 1).then(|| (lineage.clone(), count - 1)));
         if copies.is_empty() {
             self.copies.remove(&hash);
         }
-        taken
+        Some(lineage)
     }
 }
 
@@ -104,14 +102,17 @@ impl Writer<'_> {
         let former = self.lineages_of(old).await?;
         let known = Vec::from_iter(former.iter().map(|it| Some(it.as_ref()?.lifetime)));
         let lifetimes = self.lifetimes(old, new, &known).await?;
-        let untraced = self.front.net.versions().has(Version::V11).then_some(RowOrigin::Untraced);
+        let untraced = Some(RowOrigin::Untraced);
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         for (row, (former, lifetime)) in former.iter().zip(lifetimes).enumerate() {
             let origin = former.as_ref().map_or(&untraced, |it| &it.origin);
             groups.entry((lifetime, origin)).or_default().push(row);
         }
         let pieces = groups.into_iter().map(|((lifetime, origin), rows)| {
-            Ok((Lineage { lifetime, origin: origin.clone() }, rows_at(new, &rows)?))
+            Ok((
+                Lineage { lifetime, origin: origin.clone(), successor: None },
+                rows_at(new, &rows)?,
+            ))
         });
         pieces.collect()
     }
@@ -130,7 +131,7 @@ impl Writer<'_> {
             let is_new = |row: &usize| !self.trace.copies.contains_key(&hashes[*row]);
             let sought = Vec::from_iter(rows.iter().copied().filter(is_new));
             if !sought.is_empty()
-                && self.trace.may_go_on()
+                && !self.trace.has_too_many_holders
                 && self.front.net.versions().has(Version::V11)
             {
                 let distinct = BTreeSet::from_iter(sought.iter().map(|&row| hashes[row]));
@@ -140,7 +141,6 @@ impl Writer<'_> {
             }
             rows.iter().for_each(|&row| lineages[row] = self.trace.take_copy(hashes[row]));
         }
-        self.trace.chunks += usize::from(!are_all_copies);
         Ok(lineages)
     }
 
@@ -171,7 +171,6 @@ impl Writer<'_> {
         let pending = self.writes.rows.get(&table.id);
         let batches = pending.map_or(0, |it| it.staged.len() + it.buffers.len());
         let most = MOST_HOLDERS.saturating_sub(*self.trace.earlier_batches.get_or_insert(batches));
-        self.trace.rows += rows.num_rows();
         let mut holders = loop {
             match self.holders((&predicate, &hashes), most, enough).await {
                 Err(error) if error.code == Code::TooLarge => break None,
@@ -184,15 +183,16 @@ impl Writer<'_> {
         let trace = &mut self.trace;
         trace.holders.extend(holders.iter().flatten().map(|(it, _)| (it.snapshot, it.attempt)));
         // An origin gets a batch each time that the buffers are full.
-        holders.take_if(|_| most < trace.holders.len() || 4 * MOST_HOLDERS < batches);
+        holders.take_if(|_| most < trace.holders.len() || 2 * MOST_HOLDERS < batches);
         let Some(holders) = holders else {
             trace.has_too_many_holders = true;
             return Ok(());
         };
         for (batch, numbers) in holders {
             let lineage = Arc::new(Lineage::of_committed(&batch));
-            for hash in numbers.into_iter().filter_map(|it| hashes.get(it as usize)) {
-                trace.copies.entry(*hash).or_default().push(lineage.clone());
+            for (number, count) in numbers {
+                let hash = hashes.get(number as usize).ok_or_else(Error::met_a_bug)?;
+                trace.copies.entry(*hash).or_default().push((lineage.clone(), count));
             }
         }
         Ok(())
@@ -204,7 +204,7 @@ impl Writer<'_> {
         sought: (&Predicate, &Arc<[u128]>),
         most_batches: usize,
         enough: usize,
-    ) -> Result<Vec<(Entry, Vec<u32>)>> {
+    ) -> Result<Vec<(Entry, BTreeMap<u32, u32>)>> {
         let gateway = &self.front.gateway;
         let table = gateway.committed_table(self.table.id)?;
         let mut replies = gateway.holders(&table, self.snapshot(), sought, most_batches)?;
@@ -213,7 +213,11 @@ impl Writer<'_> {
             && holders.len() <= most_batches
             && let Some(reply) = replies.try_next().await?
         {
-            copies += reply.iter().map(|(_, numbers)| numbers.len()).sum::<usize>();
+            copies += reply
+                .iter()
+                .flat_map(|(_, counts)| counts.values())
+                .map(|&it| it as usize)
+                .sum::<usize>();
             holders.extend(reply);
         }
         Ok(holders)

@@ -4,55 +4,71 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use futures::{
-    FutureExt, StreamExt,
+    FutureExt, StreamExt, TryStreamExt,
     future::BoxFuture,
     stream::{self, BoxStream},
 };
-use tallyfold_ingest::Intake;
+use tallyfold_ingest::{Intake, StagedBatch};
 use tallyfold_ledger::{Ledger, Step};
 use tallyfold_model::{Code, Error, Result, Span, Table, TableId, TimeSpan};
 use tallyfold_query::OwnRows;
+use tallyfold_sql::batch_bytes;
 
-use super::{Lineage, PendingRows, Writes, buffer::joined, overtaken_by_expiry};
+use super::{
+    Lineage, PendingRows, Writes, buffer::joined, keyed::current_versions, overtaken_by_expiry,
+};
 use crate::Front;
 
 /// So many are read into memory, and sent whole to the sandbox that plans the statement.
 const MOST_READ_BYTES: usize = 16 << 20;
 
 /// A transaction's rows as they were when one of its statements began.
+#[derive(Clone)]
 pub(crate) struct RowsSoFar {
     writes: Writes,
     intake: Intake,
     ledger: Ledger,
+    has_superseded: bool,
 }
 
 impl RowsSoFar {
     /// It may outlive its transaction in a result that is half read, so it shares no lock.
     pub fn new(writes: &Writes, front: &Front) -> Self {
         let writes = Writes { locks: Default::default(), ..writes.clone() };
-        Self { writes, intake: front.intake.clone(), ledger: front.ledger.clone() }
+        Self {
+            writes,
+            intake: front.intake.clone(),
+            ledger: front.ledger.clone(),
+            has_superseded: false,
+        }
+    }
+
+    /// The same with all versions of each key, of which successors may have several.
+    pub fn with_superseded(self) -> Self {
+        Self { has_superseded: true, ..self }
     }
 }
 
 impl OwnRows for RowsSoFar {
     fn of<'a>(&'a self, table: &'a Table) -> BoxFuture<'a, Result<RecordBatch>> {
-        self.writes.rows_of(table, &self.intake).boxed()
+        match self.has_superseded {
+            true => self.writes.versions_of(table, &self.intake).boxed(),
+            false => self.writes.rows_of(table, &self.intake).boxed(),
+        }
     }
 
     fn fit_in_memory(&self, table: TableId) -> bool {
-        self.writes.rows.get(&table).is_none_or(|pending| pending.bytes <= MOST_READ_BYTES)
+        self.writes.bytes_of(table) <= MOST_READ_BYTES
     }
 
     fn stream(&self, table: &Arc<Table>) -> BoxStream<'static, Result<RecordBatch>> {
-        let Some(pending) = self.writes.rows.get(&table.id).cloned() else {
-            return stream::empty().boxed();
+        let (own, table) = (self.clone(), table.clone());
+        let rows = match table.is_keyed() {
+            true => stream::once(async move { own.of(&table).await }).boxed(),
+            false => own.writes.pieces(&table, &own.intake, |_| true).map_ok(|it| it.1).boxed(),
         };
-        let rest = (0, pending, table.clone(), self.intake.clone());
-        let pieces = stream::try_unfold(rest, |(nth, pending, table, intake)| async move {
-            let piece = pending.piece(nth, &table, &intake).await?;
-            Ok(piece.map(|(_, rows)| (rows, (nth + 1, pending, table, intake))))
-        });
-        pieces.boxed()
+        // A known length would have a query take the stream for one that is in memory.
+        stream::unfold(rows, |mut rest| async { Some((rest.next().await?, rest)) }).boxed()
     }
 
     fn require_unexpired(&self, table: TableId) -> Result<()> {
@@ -75,61 +91,117 @@ impl OwnRows for RowsSoFar {
     }
 }
 
+/// Some of a transaction's rows, and what they have in common.
+pub(super) type Piece = (Lineage, RecordBatch);
+
 impl Writes {
-    /// The rows that it has added to a table.
+    /// The rows that it has added to a table, less those that others of them supersede.
     pub(super) async fn rows_of(&self, table: &Table, intake: &Intake) -> Result<RecordBatch> {
+        let (Some(key), Some(_)) = (&table.spec.primary_key, self.successors(table.id).next())
+        else {
+            return self.versions_of(table, intake).await;
+        };
+        let mut pieces = self.pieces(table, intake, |_| true).fuse();
+        let mut current = joined(&table.spec, [])?;
+        while !pieces.is_done() {
+            let (mut versions, mut bytes) = (vec![current], 0);
+            while bytes < MOST_READ_BYTES / 2
+                && let Some((_, rows)) = pieces.try_next().await?
+            {
+                bytes += batch_bytes(versions.push_mut(rows));
+            }
+            current = current_versions(key, &joined(&table.spec, &versions)?)?;
+            require_readable(table, batch_bytes(&current))?;
+        }
+        Ok(current)
+    }
+
+    async fn versions_of(&self, table: &Table, intake: &Intake) -> Result<RecordBatch> {
         joined(&table.spec, self.pieces_of(table, intake).await?.iter().map(|(_, rows)| rows))
     }
 
-    /// The same in pieces, each with its lineage.
-    pub(super) async fn pieces_of(
+    /// All that it has added to a table, in memory.
+    pub(super) async fn pieces_of(&self, table: &Table, intake: &Intake) -> Result<Vec<Piece>> {
+        require_readable(table, self.bytes_of(table.id))?;
+        self.pieces(table, intake, |_| true).try_collect().await
+    }
+
+    /// What the rows that it has added to a table would take in memory.
+    pub(super) fn bytes_of(&self, table: TableId) -> usize {
+        self.rows.get(&table).map_or(0, |it| it.bytes + it.successor_bytes)
+    }
+
+    /// The same rows without those of successors.
+    pub(super) async fn plain_pieces_of(
         &self,
         table: &Table,
         intake: &Intake,
-    ) -> Result<Vec<(Lineage, RecordBatch)>> {
-        match self.rows.get(&table.id) {
-            Some(pending) => pending.read(table, intake).await,
-            None => Ok(Vec::new()),
-        }
+    ) -> Result<Vec<Piece>> {
+        require_readable(table, self.rows.get(&table.id).map_or(0, |it| it.bytes))?;
+        self.pieces(table, intake, |it| it.successor().is_none()).try_collect().await
+    }
+
+    /// Some of a table's staged batches and then its buffers, in order, with the columns that it has by now.
+    pub(super) fn pieces(
+        &self,
+        table: &Table,
+        intake: &Intake,
+        is_wanted: fn(&StagedBatch) -> bool,
+    ) -> BoxStream<'static, Result<Piece>> {
+        let Some(PendingRows { mut staged, buffers, .. }) = self.rows.get(&table.id).cloned()
+        else {
+            return stream::empty().boxed();
+        };
+        staged.retain(|it| is_wanted(it));
+        let (spec, source) = (table.spec.clone(), Arc::new((table.clone(), intake.clone())));
+        let staged = stream::iter(staged).then(move |batch| {
+            let source = source.clone();
+            async move { read_back(&batch, &source.0, &source.1).await }
+        });
+        let buffers =
+            stream::iter(buffers).map(move |(lineage, it)| Ok((lineage, it.rows(&spec)?)));
+        staged.chain(buffers).boxed()
+    }
+
+    /// The successors that it has staged for a table's batches. They come before its other batches.
+    pub(super) fn successors(&self, table: TableId) -> impl Iterator<Item = &Arc<StagedBatch>> {
+        let staged = self.rows.get(&table).map_or(&[][..], |it| &it.staged);
+        staged.iter().take_while(|it| it.successor().is_some())
     }
 
     pub(super) fn forget_rows(&mut self, table: TableId) {
+        self.forget_plain_rows(table);
         self.rows
             .entry(table)
-            .and_modify(|it| (it.buffers, it.staged, it.bytes) = Default::default());
+            .and_modify(|it| (it.staged, it.successor_bytes) = Default::default());
+    }
+
+    pub(super) fn forget_plain_rows(&mut self, table: TableId) {
+        if let Some(pending) = self.rows.get_mut(&table) {
+            pending.staged.retain(|it| it.successor().is_some());
+            (pending.buffers, pending.bytes) = Default::default();
+        }
     }
 }
 
-impl PendingRows {
-    /// All of them, in order, with the columns that the table has by now.
-    async fn read(&self, table: &Table, intake: &Intake) -> Result<Vec<(Lineage, RecordBatch)>> {
-        if self.bytes > MOST_READ_BYTES {
-            let message = format!(
-                "this statement can hold {} MiB of the rows that its transaction has added to {:?}; commit first",
-                MOST_READ_BYTES >> 20,
-                table.spec.name
-            );
-            return Err(Error::new(Code::Unsupported, message));
-        }
-        let mut pieces = Vec::new();
-        while let Some(piece) = self.piece(pieces.len(), table, intake).await? {
-            pieces.push(piece);
-        }
-        Ok(pieces)
-    }
+/// A staged batch, with the columns that its table has by now.
+pub(super) async fn read_back(
+    batch: &StagedBatch,
+    table: &Table,
+    intake: &Intake,
+) -> Result<Piece> {
+    let rows = table.spec.padded(&intake.staged_rows(batch).await?)?;
+    Ok((Lineage::of(batch, table), rows))
+}
 
-    /// One of its staged batches, or after those one of its buffers.
-    async fn piece(
-        &self,
-        nth: usize,
-        table: &Table,
-        intake: &Intake,
-    ) -> Result<Option<(Lineage, RecordBatch)>> {
-        if let Some(staged) = self.staged.get(nth) {
-            let rows = table.spec.padded(&intake.staged_rows(staged).await?)?;
-            return Ok(Some((Lineage::of(staged, table), rows)));
-        }
-        let buffer = self.buffers.iter().nth(nth - self.staged.len());
-        buffer.map(|(lineage, buffer)| Ok((lineage.clone(), buffer.rows(&table.spec)?))).transpose()
+fn require_readable(table: &Table, bytes: usize) -> Result<()> {
+    if bytes <= MOST_READ_BYTES {
+        return Ok(());
     }
+    let message = format!(
+        "this statement can hold {} MiB of the rows that its transaction has added to {:?}; commit first",
+        MOST_READ_BYTES >> 20,
+        table.spec.name
+    );
+    Err(Error::new(Code::Unsupported, message))
 }

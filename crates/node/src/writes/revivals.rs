@@ -1,6 +1,6 @@
 //! A retraction in a keyed table brings superseded rows back, which must not break a later constraint.
 
-use std::{future::ready, time::Duration};
+use std::{future::ready, sync::Arc, time::Duration};
 
 use futures::TryStreamExt;
 use tallyfold_ledger::Step;
@@ -8,6 +8,7 @@ use tallyfold_model::{Code, Error, Result, Table, TemporarySchema, Version};
 use tallyfold_query::{Overlay, QueryRequest};
 use tallyfold_sql::{FIRST_FLAW, flaw_probes};
 
+use super::{RowsSoFar, Writes};
 use crate::Front;
 
 impl Front {
@@ -33,7 +34,9 @@ impl Front {
     async fn hides_a_flaw(&self, table: &Table) -> Result<bool> {
         for probe in flaw_probes(&table.spec, |at| table.spec.rules(at).is_required, |_| true) {
             let probe = QueryRequest { timeout: Duration::MAX, ..QueryRequest::new(probe) };
-            if self.finds_superseded_flaw(&probe).await? && !self.finds_flaw(probe).await? {
+            if self.finds_superseded_flaw(&Writes::default(), &probe).await?
+                && !self.finds_flaw(probe).await?
+            {
                 return Ok(true);
             }
         }
@@ -41,14 +44,20 @@ impl Front {
     }
 
     /// Whether a query for a row that breaks a new constraint finds one among the superseded rows.
-    pub(super) async fn finds_superseded_flaw(&self, part: &QueryRequest) -> Result<bool> {
+    pub(super) async fn finds_superseded_flaw(
+        &self,
+        writes: &Writes,
+        part: &QueryRequest,
+    ) -> Result<bool> {
         // Without its limit it is a stream, and only those can have such rows.
         let select = part.sql.strip_suffix(FIRST_FLAW);
         let Some(select) = select.filter(|_| self.net.versions().has(Version::V11)) else {
             return Ok(false);
         };
         let overlay = Overlay::default().with_superseded();
-        self.finds_flaw(QueryRequest { overlay, cache: false, ..part.part(select) }).await
+        let every_version = |_| Arc::new(RowsSoFar::new(writes, self).with_superseded()) as _;
+        let own_rows = part.own_rows.as_ref().map(every_version);
+        self.finds_flaw(QueryRequest { overlay, own_rows, cache: false, ..part.part(select) }).await
     }
 
     async fn finds_flaw(&self, request: QueryRequest) -> Result<bool> {

@@ -33,7 +33,7 @@ const CHUNK_BYTES: usize = 8 << 20;
 /// A `COPY` works on a smaller chunk if its client takes longer than this to send a whole one.
 const LONGEST_GATHERING: Duration = Duration::from_secs(1);
 /// Working on more than this is no job for a socket's thread.
-const QUICK_BYTES: usize = 64 << 10;
+pub(super) const QUICK_BYTES: usize = 64 << 10;
 
 type Rows<'a> = BoxStream<'a, Result<RecordBatch>>;
 
@@ -75,7 +75,7 @@ impl<'a> Writer<'a> {
         request: &QueryRequest,
     ) -> Self {
         let request = request.part("");
-        let had_own_rows = writes.rows.get(&table.id).is_some_and(|it| it.bytes > 0);
+        let had_own_rows = writes.bytes_of(table.id) > 0;
         let (upserted, returned) = (KeyStates::default(), HeldRows::new(&front.sandboxed));
         Self {
             front,
@@ -312,7 +312,7 @@ impl<'a> Writer<'a> {
     }
 
     /// Runs one of the queries that find the statement's rows. The first chooses the snapshot of all.
-    async fn query(&mut self, select: &str, outcome: &mut Answer) -> Result<Rows<'static>> {
+    pub async fn query(&mut self, select: &str, outcome: &mut Answer) -> Result<Rows<'static>> {
         let select = self.writes.with_statement_time(select.into())?;
         let answer = Box::pin(self.front.gateway.ask(self.request.part(select))).await?;
         if !self.request.looks_back() {

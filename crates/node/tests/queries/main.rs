@@ -9,6 +9,7 @@
 //! - `crowds::*` does the same for crowds that read the clock, or differ in one constant.
 //! - `windows::*` extends cached windows in every shape, and counts the rows that a window covers.
 //! - `lookups::*` counts the partitions that one meter's history asks.
+//! - `rewrites::*` fetches, lists and retracts batches that an `ALTER TABLE` has rewritten.
 //! - `moves::*` moves half the meters to another partition, and holds later windows to a budget.
 //! - `results::*` tries to get a stale or a wrong answer from the result cache.
 //! - `shuffles::*` gives large results hot keys, dying nodes and clients that go away.
@@ -64,6 +65,7 @@ mod random;
 mod removals;
 mod repeats;
 mod results;
+mod rewrites;
 mod rounds;
 mod script;
 mod secrets;
@@ -113,6 +115,7 @@ fn main() {
         ("lookups", lookups::STORIES),
         ("secrets", secrets::STORIES),
         ("moves", moves::STORIES),
+        ("rewrites", rewrites::STORIES),
         ("results", results::STORIES),
         ("shuffles", shuffles::STORIES),
         ("state_tables", state_tables::STORIES),

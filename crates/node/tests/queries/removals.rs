@@ -35,6 +35,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_retraction_takes_the_updated_rows_of_its_batch", || updated_batches().boxed_local()),
     ("equal_rows_of_two_batches_are_retracted_apart", || equal_rows().boxed_local()),
     ("a_row_is_retracted_wherever_its_time_has_been_moved", || moved_times().boxed_local()),
+    ("millions_of_updated_rows_keep_their_batches", || many_copies().boxed_local()),
     ("a_batch_stays_whose_rows_an_update_may_have_mixed", || untraced_rows().boxed_local()),
     ("no_retraction_revives_a_row_that_breaks_a_valid_check", || revivals().boxed_local()),
     ("a_commit_beside_a_new_type_fails_at_once", || retyped().boxed_local()),
@@ -42,7 +43,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("no_updated_row_outlasts_a_retraction_beside_it", || racing_updates().boxed_local()),
 ];
 
-const SMALL: Setup = Setup {
+pub const SMALL: Setup = Setup {
     name: "removals",
     nodes: 3,
     sites: 3,
@@ -408,7 +409,7 @@ async fn beside_resends() -> Result<()> {
     }
 }
 
-async fn retract(cluster: &Cluster, seq: u64) -> Option<Code> {
+pub async fn retract(cluster: &Cluster, seq: u64) -> Option<Code> {
     let batch = BatchId { producer: "p".into(), seq };
     cluster.intake(1).retract("t", &batch).await.err().map(|error| error.code)
 }
@@ -460,11 +461,26 @@ async fn moved_times() -> Result<()> {
     expect(&cluster, json!([2])).await
 }
 
+async fn many_copies() -> Result<()> {
+    let cluster = with_rows(&"1,1\n".repeat((1 << 21) + 1)).await?;
+    cluster.save("t", "p", 1, "k,n\n2,2").await?;
+    cluster.ask("UPDATE t SET n = n + 1", None).await?;
+    ensure!(retract(&cluster, 0).await.is_none());
+    expect(&cluster, json!([3])).await?;
+    ensure!(retract(&cluster, 1).await.is_none());
+    expect(&cluster, json!([])).await
+}
+
+/// Five batches have the same 2^18 rows, which are more pairs of a row and a batch than a worker reports.
 async fn untraced_rows() -> Result<()> {
-    let cluster = with_rows(&"1,1\n".repeat((1 << 20) + 1)).await?;
+    let rows = String::from_iter((0..1 << 18).map(|n| format!("1,{n}\n")));
+    let cluster = with_rows(&rows).await?;
+    for seq in 0..4 {
+        cluster.save("t", "p", 10 + seq, &format!("k,n\n{rows}")).await?;
+    }
     cluster.save("t", "p", 1, "k,n\n2,2").await?;
     cluster.ask("UPDATE t SET n = 3 WHERE k = 2", None).await?;
-    cluster.ask("UPDATE t SET n = 5 WHERE k = 1", None).await?;
+    cluster.ask("UPDATE t SET n = 5 FROM (SELECT 1 AS k) s WHERE t.k = s.k", None).await?;
     // First while the old rows are only hidden, and then once they have been erased.
     for seconds in [0, 400] {
         sleep(Duration::from_secs(seconds)).await;

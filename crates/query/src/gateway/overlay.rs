@@ -2,7 +2,7 @@
 
 use std::{borrow::Cow, collections::BTreeMap, sync::Arc};
 
-use arrow::array::ArrayRef;
+use arrow::array::{ArrayRef, RecordBatch};
 use bytes::Bytes;
 use datafusion::{
     common::ScalarValue,
@@ -11,7 +11,9 @@ use datafusion::{
 use tallyfold_model::{
     Catalog, Predicate, Result, RetentionWatermark, Table, TableId, Uncommitted,
 };
-use tallyfold_sql::{Fragment, Given, Planner, RowSet, among, lists_exclude_each_other};
+use tallyfold_sql::{
+    Fragment, Given, Planner, RowSet, among, encode_rows, lists_exclude_each_other,
+};
 
 use super::Gateway;
 use crate::{error::OrModelError, messages::Wording, predicate::mismatch};
@@ -94,6 +96,13 @@ impl Overlay {
     /// Has a query read some columns, the first of which are like a table's, as the given rows.
     pub fn giving(mut self, given: Given, table: &Table, columns: Vec<ArrayRef>) -> Result<Self> {
         self.given.extend([given.entry(&table.spec, columns)?]);
+        Ok(self)
+    }
+
+    /// Has a query read these rows in place of all of a table's.
+    pub fn replacing(mut self, table: &Table, rows: &RecordBatch) -> Result<Self> {
+        let rows = Uncommitted { committed_width: None, rows: Some(encode_rows(rows)?) };
+        self.given.insert(table.id, rows.into());
         Ok(self)
     }
 

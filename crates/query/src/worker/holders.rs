@@ -14,7 +14,7 @@ use crate::{
     messages::{FindHolders, Holders},
 };
 
-/// A reply names a sought row once for each copy of it, so this bounds its size.
+/// A reply names a sought row once for each batch that has it, so this bounds its size.
 const MOST_FOUND_ROWS: usize = 1 << 20;
 
 impl Worker {
@@ -26,7 +26,7 @@ impl Worker {
         let table = self.table_in(&self.follower.catalog(), shard.table)?;
         let (worker, given_up) = (self.clone(), CancellationToken::new());
         let _ends_scan = given_up.clone().drop_guard();
-        let too_many = || Error::new(Code::TooLarge, "too many batches or copies have these rows");
+        let too_many = || Error::new(Code::TooLarge, "too many batches have these rows");
         let search = move || {
             let ZoneMap { times, keys } = predicate.zone_map.clone();
             let scan = Scan {
@@ -37,17 +37,20 @@ impl Worker {
             };
             let conditions = compile_predicate(&worker.planner, &table, &predicate)?;
             let numbers = HashMap::<u128, u32>::from_iter(hashes.iter().copied().zip(0..));
-            let mut count = 0;
-            reader.batches_holding(scan, &table.spec.arrow_schema(), conditions, |rows| {
-                if given_up.is_cancelled() {
-                    return Err(Error::unavailable("the asker has left"));
-                }
-                worker.scanner.note_progress();
-                let hashes = row_hashes(rows.columns())?;
-                let found = Vec::from_iter(hashes.iter().map(|it| numbers.get(it).copied()));
-                count += found.iter().flatten().count();
-                (count <= MOST_FOUND_ROWS).then_some(found).ok_or_else(too_many)
-            })
+            reader.batches_holding(
+                scan,
+                &table.spec.arrow_schema(),
+                conditions,
+                MOST_FOUND_ROWS,
+                |rows| {
+                    if given_up.is_cancelled() {
+                        return Err(Error::unavailable("the asker has left"));
+                    }
+                    worker.scanner.note_progress();
+                    let hashes = row_hashes(rows.columns())?;
+                    Ok(hashes.iter().map(|it| numbers.get(it).copied()).collect())
+                },
+            )
         };
         let holders = self.tree.host.io(|| Error::instead_of_panic(search)).await?;
         (holders.len() <= most_batches).then_some(holders).ok_or_else(too_many)

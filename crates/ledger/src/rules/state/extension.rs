@@ -26,6 +26,8 @@ use crate::rules::{
 /// What the ledger keeps only once version 11 is active. A rule must not change it before then.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Extension {
+    /// The snapshot at which an older cluster took up version 11.
+    pub(super) finalized: Snapshot,
     /// For each table that has had a row with a time.
     pub(super) expiries: BTreeMap<TableId, Expiries>,
     /// The snapshot of each table's last [`crate::Step::BarRetractions`].
@@ -53,6 +55,7 @@ impl State {
 
     /// Fills the [`Extension`] from the other fields, as version 11 becomes active.
     pub(super) fn extend(&mut self, at: Snapshot) {
+        self.extension.finalized = at;
         self.note_change(at);
         let gaps = self.removals.gaps.values_mut().map(Arc::make_mut);
         gaps.flat_map(Gaps::details_mut).for_each(|detail| detail.is_final = true);

@@ -130,7 +130,7 @@ impl State {
         may_matter.then(|| WriteSet::during(shard.table, zone_map.times))
     }
 
-    fn is_keyed(&self, table: TableId) -> bool {
+    pub(crate) fn is_keyed(&self, table: TableId) -> bool {
         self.definitions.table(table).is_some_and(|it| it.is_keyed())
     }
 }

@@ -64,7 +64,7 @@ impl State {
     }
 
     /// Whether these parts of a batch are sure to count still, it has gained no other, and no lock keeps it.
-    /// Without a key, the first is the whole batch, and the others are those to which its rows have moved.
+    /// The first is of the batch itself. Others may be of those to which its rows have moved.
     fn may_retract(&self, parts: &[Retraction], records: &impl Records) -> Result<bool> {
         let Some(first) = parts.first() else { return Ok(false) };
         let (table, batch) = (first.shard.table, &first.tombstone.batch);
@@ -89,21 +89,36 @@ impl State {
             && !(is_keyed && self.find_open_where(table, batch, is_other, records)?.is_some()))
     }
 
-    /// Whether an `ALTER TABLE` has moved a batch's rows, so that a tombstone would not remove them, or has
+    /// Whether an `ALTER TABLE` has moved a batch's rows to where the sender has not looked for them, or has
     /// forbidden rows that a tombstone might bring back.
     pub(crate) fn is_fixed_by_alter(&self, id: TableId, parts: &[Retraction]) -> bool {
         let Some(table) = self.definitions.table(id) else { return false };
-        // Only a rewrite from before version 11, and so before the first note of a move, leaves no trace.
-        let first_moves = self.next_moves(id, Snapshot::EMPTY, None);
-        let is_traced = |saved_at| {
-            let mut later = table.history.alterations.iter().filter(|it| saved_at <= it.snapshot);
-            parts.len() > 1
-                || first_moves.is_some_and(|moves| later.all(|it| moves.after < it.snapshot))
-        };
-        parts.iter().map(|it| it.tombstone.saved_at).any(|saved_at| {
-            (table.is_keyed() || !is_traced(saved_at)) && table.was_rewritten_since(saved_at)
+        parts.iter().map(|it| &it.tombstone).any(|&Tombstone { saved_at, snapshot, .. }| {
+            let has_searched = self.is_extended() && saved_at < snapshot;
+            table.was_rewritten_since(if has_searched { snapshot } else { saved_at })
                 || Some(saved_at) <= self.retractions_barred(id)
         })
+    }
+
+    /// The snapshots after one in which updates from before version 11 may have moved rows of some times.
+    /// Nothing tells those from other removals.
+    pub(crate) fn unnoted_moves(
+        &self,
+        table: TableId,
+        after: Snapshot,
+        times: Option<TimeSpan>,
+    ) -> Vec<Span> {
+        let gaps = self.removals.gaps.get(&table).into_iter().flat_map(|it| it.since(after, times));
+        let spans = gaps.map(|gap| Span {
+            after: gap.first_removed.previous().max(after),
+            through: gap.last_removed.min(self.moves_noted_after()),
+        });
+        spans.filter(|it| it.after < it.through).collect()
+    }
+
+    /// The snapshot after which every update has left a note.
+    pub(crate) fn moves_noted_after(&self) -> Snapshot {
+        if self.is_extended() { self.extension.finalized } else { Snapshot(u64::MAX) }
     }
 
     pub(crate) fn retractions_barred(&self, table: TableId) -> Option<Snapshot> {

@@ -1,0 +1,361 @@
+//! An `ALTER TABLE` that fills a column writes the table anew batch by batch.
+//!
+//! Each batch gets a [successor](BatchId::successor) with the same rows in the same order, which listings,
+//! fetches and retractions take for it. Without a key the old rows are then removed. With one, the successors
+//! have the superseded rows too and keep the order of their batches, so the same rows count as before, and a
+//! retraction brings back rows that have the new values.
+//!
+//! Where that cannot be done, the fill is an `UPDATE` like any other.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use arrow::{
+    array::{AsArray, RecordBatch},
+    datatypes::Int64Type,
+};
+use futures::{StreamExt, TryStreamExt, stream};
+use hashbrown::HashMap;
+use tallyfold_host::aside;
+use tallyfold_ingest::{Permit, StagedBatch};
+use tallyfold_ledger::{Step, Transaction, conflict};
+use tallyfold_model::{
+    BatchId, Code, Deletion, Entry, Error, PartitionId, Result, Shard, Snapshot, Span, Table,
+    TimeSpan, Version,
+};
+use tallyfold_query::{Answer, Overlay, QueryRequest};
+use tallyfold_sql::{InsertSource, Part, RowSet, batch_bytes, row_hashes, stored_rows};
+use tokio::time::sleep;
+
+use super::{
+    Lifetime, Lineage, Reads, Writes,
+    buffer::joined,
+    held::{HeldRows, columns_at, rows_where},
+    keyed::key_hashes,
+    lifetime::rows_at,
+    origins::{MOST_HOLDERS, RETRY_PAUSE},
+    overtaken_by_expiry,
+    own_rows::{Piece, read_back},
+    reads::times_of,
+    statement::{Changes, QUICK_BYTES, Writer},
+};
+use crate::Front;
+
+/// The new values of about so many bytes of rows are computed by one query.
+const QUERY_BYTES: usize = 2 << 20;
+/// A successor may be twice as large as its batch, or this large. Whoever reads a batch holds all of it.
+const GROWN_BYTES: usize = 16 << 20;
+const STAGED_AT_ONCE: usize = 32;
+/// Several batches are fetched at once only if none has more rows than this.
+const FEW_ROWS: u32 = 1 << 14;
+const FETCHES_AT_ONCE: usize = 4;
+const PAGE_BATCHES: usize = 2048;
+
+type Parts = Vec<(PartitionId, Entry)>;
+
+impl Front {
+    /// Carries out the update that follows an `ALTER TABLE`, and takes it out of the answer, if each batch can
+    /// have a successor.
+    pub(super) async fn fill_by_successors(
+        &self,
+        writes: &mut Writes,
+        answer: &mut Answer,
+        request: &QueryRequest,
+    ) -> Result<()> {
+        let Some(table) = answer.tables.first().cloned() else { return Ok(()) };
+        let may_succeed =
+            self.net.versions().has(Version::V11) && !Transaction::is_pending(table.id);
+        let Some(write) = answer.write.take_if(|_| may_succeed) else { return Ok(()) };
+        let mut draft = writes.clone();
+        let mut writer = Writer::new(self, &mut draft, &table, Some(&write), request);
+        match writer.rewrite(&write.parts[0], answer).await {
+            Ok(true) => *writes = draft,
+            // The fault may lie with a superseded row or with a batch's size, which an update does not meet.
+            Ok(false)
+            | Err(Error {
+                code:
+                    Code::BadValue | Code::Overflow | Code::BadRow | Code::TooLarge | Code::Expired,
+                ..
+            }) => answer.write = Some(write),
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    /// The parts of each batch that stands for an identity at a snapshot, in the ledger's order. It is `None`
+    /// if they are too many, or if a loss has left the rows of one identity in several places of that order.
+    async fn current_batches(&self, table: &Table, at: Snapshot) -> Result<Option<Vec<Parts>>> {
+        let mut batches = BTreeMap::<BatchId, Parts>::new();
+        for status in self.ledger.shards(table.id, at)? {
+            let (partition, mut unread) = (status.partition, Span::through(at));
+            let removed = self.ledger.removals(table.id).batches(partition, unread).await?;
+            while !unread.is_empty() {
+                let shard = Shard { table: table.id, partition };
+                let page = self.ledger.entries(shard, unread, PAGE_BATCHES).await?;
+                unread.after = page.last().map_or(at, |it| it.snapshot);
+                for entry in page.into_iter().filter(|it| !removed.has(it)) {
+                    let parts = batches.entry(entry.batch.first_identity()).or_default();
+                    parts.push((partition, entry.without_keys()));
+                }
+                if batches.len() > MOST_HOLDERS {
+                    return Ok(None);
+                }
+            }
+        }
+        let rewrite_of = |(_, it): &(_, Entry)| it.batch.succeeded().map(|(filled, _)| filled);
+        let mut current = Vec::new();
+        for mut parts in batches.into_values() {
+            let last_rewrite = parts.iter().map(rewrite_of).max().flatten();
+            let last_saved = parts.iter().map(|(_, it)| it.snapshot).max();
+            parts.retain(|it| rewrite_of(it) == last_rewrite);
+            let may_be_maimed = last_rewrite.is_some()
+                && table.real_losses().next().is_some()
+                && parts[0].1.part.is_some()
+                && !Entry::are_whole(parts.iter().map(|(_, it)| it));
+            if may_be_maimed || parts.iter().any(|(_, it)| Some(it.snapshot) != last_saved) {
+                return Ok(None);
+            }
+            current.push(parts);
+        }
+        current.sort_by_key(|parts| parts.iter().map(|(_, it)| (it.snapshot, it.attempt)).min());
+        Ok(Some(current))
+    }
+
+    /// The rows of a batch that a transaction sees. It waits for their holders while the table stays the same.
+    async fn rows_to_rewrite(
+        &self,
+        table: &Arc<Table>,
+        parts: Parts,
+        at: Snapshot,
+        deletions: &[Arc<Deletion>],
+    ) -> Result<Piece> {
+        let rows = loop {
+            let permit = &mut Permit::default();
+            match self.fetcher.stored_rows(table, &parts, at, deletions, permit).await {
+                Err(Error { code: Code::Unavailable, .. }) => sleep(RETRY_PAUSE).await,
+                rows => break rows?,
+            }
+            let since = Span { after: at, through: self.ledger.applied() };
+            if self.ledger.has_expired(table.id, Span::through(at), TimeSpan::ALL) {
+                return Err(overtaken_by_expiry());
+            } else if !self.gateway.has_same_rows(table, TimeSpan::ALL, since) {
+                return Err(conflict(format!("changed the rows of {:?}", table.spec.name)));
+            }
+        };
+        let (_, batch) = &parts[0];
+        let mut lineage =
+            if table.is_keyed() { Lineage::INSERTED } else { Lineage::of_committed(batch) };
+        // A row may still count though a new batch that ended with it would be too old.
+        if let Lifetime::Until(last) = &mut lineage.lifetime
+            && table.spec.expires_by_row()
+        {
+            *last = table.limit.0.max(*last);
+        }
+        Ok((Lineage { successor: Some(batch.batch.clone().into()), ..lineage }, rows))
+    }
+}
+
+impl Writer<'_> {
+    /// Says whether it could. Otherwise the transaction has some of the changes, and must be given up.
+    async fn rewrite(&mut self, fill: &Part, outcome: &mut Answer) -> Result<bool> {
+        let (front, table) = (self.front, self.table);
+        let count = format!("SELECT count(*) FROM {}", stored_rows(&table.spec.name));
+        let counted = self.query(&count, outcome).await?.try_next().await?;
+        let counted = counted.ok_or_else(Error::met_a_bug)?;
+        let (committed, at) = (front.gateway.committed_table(table.id)?, self.snapshot());
+        let Some(batches) = self.batches_to_rewrite(&committed).await? else { return Ok(false) };
+        let deletions = Vec::from_iter(self.writes.steps.deletions(table.id).map(|it| {
+            let predicate = Some(it.predicate.clone());
+            Arc::new(Deletion { snapshot: at, through: it.through, predicate })
+        }));
+        let are_small = batches.iter().flatten().all(|(_, it)| it.rows <= FEW_ROWS);
+        let (committed, deletions) = (&committed, &deletions);
+        let fetched = stream::iter(batches).map(|parts| async move {
+            // An earlier fill has copied the rows of such a batch into shared ones, which would keep them.
+            let is_mixed = committed.is_keyed()
+                && committed.was_rewritten_since(Snapshot(parts[0].1.snapshot.0 + 1));
+            front.rows_to_rewrite(committed, parts, at, deletions).await.map(|it| (it, is_mixed))
+        });
+        let mut fetched = fetched.buffered(if are_small { FETCHES_AT_ONCE } else { 1 }).boxed();
+
+        let mut own = self.writes.pieces(table, &front.intake, |_| true);
+        self.writes.forget_rows(table.id);
+        let (mut group, mut rows, mut removed) = (Group::default(), 0, None);
+        while let Some((piece, is_mixed)) = fetched.try_next().await? {
+            if piece.1.num_rows() == 0 {
+                continue;
+            } else if is_mixed {
+                return Ok(false);
+            }
+            let reads = self.writes.reads.entry(table.id).or_default();
+            reads.note_write(table, times_of(table, &piece.1), None, at);
+            reads.overwrites = true;
+            rows += piece.1.num_rows();
+            removed = Some(rows_at(&piece.1, &[0])?);
+            self.fill(fill, group.add(piece)).await?;
+        }
+        while let Some(piece) = own.try_next().await? {
+            rows += piece.1.num_rows();
+            self.fill(fill, group.add(piece)).await?;
+        }
+        self.fill(fill, group.pieces).await?;
+        if let Some(any_row) = removed.filter(|_| !table.is_keyed()) {
+            self.remove_committed(&any_row, &[], at).await?;
+        }
+        front.shrink_buffers(self.writes, table.id, &self.request).await?;
+        Ok(table.is_keyed()
+            || rows as i64 == counted.column(0).as_primitive::<Int64Type>().value(0))
+    }
+
+    /// The committed batches that still need successors, if all can have one.
+    async fn batches_to_rewrite(&self, committed: &Table) -> Result<Option<Vec<Parts>>> {
+        let (steps, id) = (&self.writes.steps, committed.id);
+        // It fails if another has altered the table, whose rows would then not fit.
+        steps.applied_to(self.front.ledger.catalog())?;
+        let fills = steps.steps().iter().filter_map(|step| match step {
+            Step::AlterTable(alter) if alter.id == id => alter.spec.declared.last_filled,
+            _ => None,
+        });
+        let earlier = fills.filter(|&it| Some(it) < self.table.spec.declared.last_filled).max();
+        if !self.sees_committed_rows() {
+            return Ok(Some(Vec::new()));
+        } else if committed.is_keyed() && earlier > committed.spec.declared.last_filled {
+            let own = self.writes.successors(id).find_map(|it| it.successor()?.succeeded());
+            return Ok((own.map(|(filled, _)| filled) == earlier).then(Vec::new));
+        }
+        let emptied = steps.deletions(id).filter(|it| it.are_all).map(|it| it.through).max();
+        let mut batches = self.front.current_batches(committed, self.snapshot()).await?;
+        batches.iter_mut().for_each(|all| all.retain(|it| emptied < Some(it[0].1.snapshot)));
+        Ok(batches)
+    }
+
+    /// Adds some pieces to the transaction with their new values.
+    async fn fill(&mut self, fill: &Part, pieces: Vec<Piece>) -> Result<()> {
+        let (front, table) = (self.front, self.table);
+        let Some(filled) = table.spec.declared.last_filled.filter(|_| !pieces.is_empty()) else {
+            return Ok(());
+        };
+        let old = joined(&table.spec, pieces.iter().map(|(_, rows)| rows))?;
+        let sizes = pieces.into_iter().map(|(it, rows)| (it, rows.num_rows(), batch_bytes(&rows)));
+        let sizes = Vec::from_iter(sizes);
+        let mut held = HeldRows::new(&front.sandboxed);
+        let step = old.num_rows().div_ceil(batch_bytes(&old).div_ceil(2 * QUERY_BYTES).max(1));
+        for start in (0..old.num_rows()).step_by(step) {
+            let some = rows_at(&old, &Vec::from_iter(start..old.num_rows().min(start + step)))?;
+            let new = aside(batch_bytes(&some) > QUICK_BYTES, self.filled(fill, &some)).await?;
+            held.push(new).await?;
+        }
+        drop(old);
+        let new = held.take()?.ok_or_else(Error::met_a_bug)?;
+        if let Some(key) = &table.spec.primary_key {
+            let own_keys = &mut self.writes.reads.entry(table.id).or_default().own_keys;
+            own_keys.set(&key_hashes(key, &new)?, true, &front.sandboxed).await?;
+        }
+        let (mut successors, mut plain, mut start) = (Vec::new(), Vec::new(), 0);
+        for (mut lineage, count, old_bytes) in sizes {
+            let rows = match count == new.num_rows() {
+                true => new.clone(),
+                false => rows_at(&new, &Vec::from_iter(start..start + count))?,
+            };
+            start += count;
+            let Some(batch) = &mut lineage.successor else {
+                plain.push((lineage, rows));
+                continue;
+            };
+            if batch_bytes(&rows) > GROWN_BYTES.max(2 * old_bytes) {
+                return Err(Error::new(Code::TooLarge, format!("batch {batch} grows too much")));
+            }
+            *batch = batch.successor(filled).into();
+            successors.push((lineage, rows));
+        }
+        let staged = self.stage_successors(successors).await?;
+        self.writes.pending_rows(table)?.staged.extend(staged);
+        self.add_pieces(plain, &front.checks).await
+    }
+
+    /// Some rows with their new values, in the same order. They have passed the table's checks.
+    async fn filled(&self, fill: &Part, rows: &RecordBatch) -> Result<RecordBatch> {
+        let (front, table) = (self.front, self.table);
+        let InsertSource::Query(select) = fill.values.source()? else {
+            return Err(Error::met_a_bug());
+        };
+        let request = QueryRequest {
+            overlay: Overlay::default().replacing(table, rows)?,
+            own_rows: None,
+            cache: false,
+            ..self.request.part(self.writes.with_statement_time(select.into())?)
+        };
+        let found = Box::pin(front.gateway.ask(request)).await?.rows;
+        let mut changes = found.map(|rows| fill.changes(&table.spec, &rows?));
+        let mut held = HeldRows::read(&front.sandboxed, &mut changes, usize::MAX).await?;
+        let changes = Changes { verb: fill.verb, rows: held.take()?.ok_or_else(Error::met_a_bug)? };
+        let [Some(old), Some(new)] = self.old_and_new(&changes)? else {
+            return Err(Error::met_a_bug());
+        };
+        // The query promises no order, so each old row is found again by its values.
+        let places =
+            HashMap::<u128, usize>::from_iter(row_hashes(old.columns())?.into_iter().zip(0..));
+        let order = row_hashes(rows.columns())?.into_iter().map(|it| places.get(&it).copied());
+        let new = rows_at(&new, &order.collect::<Option<Vec<_>>>().ok_or_else(Error::met_a_bug)?)?;
+        let catalog = self.writes.steps.applied_to(front.ledger.catalog())?;
+        let (test, table) = (front.checks.0.clone(), table.clone());
+        front
+            .host
+            .bulk_of(batch_bytes(&new), move || test(&table, &catalog, &new).map(|()| new))
+            .await
+    }
+
+    /// Each is staged whole, since its identity stands for one batch.
+    async fn stage_successors(&mut self, pieces: Vec<Piece>) -> Result<Vec<Arc<StagedBatch>>> {
+        let (front, table) = (self.front, self.table);
+        let copied = self.writes.reads.get(&table.id).and_then(Reads::copied);
+        self.writes.pending_rows(table)?.successor_bytes +=
+            pieces.iter().map(|(_, rows)| batch_bytes(rows)).sum::<usize>();
+        let staging = pieces.into_iter().map(|(it, rows)| front.stage(table, it, rows, copied));
+        stream::iter(Vec::from_iter(staging)).buffered(STAGED_AT_ONCE).try_collect().await
+    }
+
+    /// Takes the rows that agree with one of these in some columns out of the transaction's successors.
+    pub(super) async fn remove_from_successors(
+        &mut self,
+        rows: &RecordBatch,
+        columns: &[usize],
+    ) -> Result<()> {
+        let former = Vec::from_iter(self.writes.successors(self.table.id).cloned());
+        if rows.num_rows() == 0 || former.is_empty() {
+            return Ok(());
+        }
+        let (removed, mut kept) = (RowSet::new(&columns_at(rows, columns))?, Vec::new());
+        for batch in &former {
+            let (lineage, own) = read_back(batch, self.table, &self.front.intake).await?;
+            let found = removed.positions(&columns_at(&own, columns))?;
+            let left = rows_where(&own, |row| found[row].is_none())?;
+            if left.num_rows() == own.num_rows() {
+                kept.push(batch.clone());
+                continue;
+            }
+            let bytes = &mut self.writes.pending_rows(self.table)?.successor_bytes;
+            // The size is an estimate, and must not say that there are no rows while some are left.
+            *bytes = bytes.saturating_sub(batch_bytes(&own)).max(1);
+            if left.num_rows() > 0 {
+                kept.extend(self.stage_successors(vec![(lineage, left)]).await?);
+            }
+        }
+        self.writes.pending_rows(self.table)?.staged.splice(..former.len(), kept);
+        Ok(())
+    }
+}
+
+/// Small batches, which share a query.
+#[derive(Default)]
+struct Group {
+    pieces: Vec<Piece>,
+    bytes: usize,
+}
+
+impl Group {
+    /// Gives all its pieces once they are enough for a query, and until then none.
+    fn add(&mut self, piece: Piece) -> Vec<Piece> {
+        self.bytes += batch_bytes(&self.pieces.push_mut(piece).1);
+        if self.bytes < QUERY_BYTES { Vec::new() } else { std::mem::take(self).pieces }
+    }
+}

@@ -1,0 +1,132 @@
+//! A batch keeps its identity, its rows and their order through an `ALTER TABLE` that fills a column.
+
+use anyhow::{Result, ensure};
+use arrow::util::display::array_value_to_string;
+use futures::{FutureExt, TryStreamExt};
+use serde_json::{Value, json};
+use tallyfold_ingest::Permit;
+use tallyfold_model::{BatchId, Code, Snapshot};
+use tokio::time::{Duration, sleep};
+
+use crate::{
+    Story,
+    cluster::Cluster,
+    removals::{Open, SMALL, retract},
+};
+
+pub const STORIES: &[(&str, Story)] = &[
+    ("a_rewritten_batch_is_listed_and_fetched_as_before", || as_before().boxed_local()),
+    ("a_retraction_brings_back_rows_with_the_new_values", || revived().boxed_local()),
+    ("a_migration_of_many_statements_keeps_the_batches", || migration().boxed_local()),
+    ("a_superseded_row_that_takes_no_new_type_stays_superseded", || unfit().boxed_local()),
+    ("a_later_check_of_the_migration_sees_superseded_rows", || later_check().boxed_local()),
+];
+
+const KEY: &str = ", PRIMARY KEY (k)";
+const VERSIONED: &str = ", PRIMARY KEY (k)) WITH (version_column = 'v'";
+const RETYPE: &str = "ALTER TABLE t ALTER n TYPE BIGINT USING n * 10";
+const ADD: &str = "ALTER TABLE t ADD q TEXT NOT NULL DEFAULT 'a'";
+
+async fn with_batches(key: &str) -> Result<Cluster> {
+    let cluster = Cluster::start(&SMALL).await;
+    cluster.ask(&format!("CREATE TABLE t (k INT, v INT, n INT{key})"), None).await?;
+    for (seq, rows) in (0..).zip(["3,5,3\n1,1,1\n2,1,2", "3,1,6\n1,1,4", "1,1,7"]) {
+        cluster.save("t", "p", seq, &format!("k,v,n\n{rows}")).await?;
+    }
+    Ok(cluster)
+}
+
+async fn fetched(cluster: &Cluster, seq: u64, at: Option<Snapshot>) -> Result<String> {
+    let (batch, permit) = (BatchId { producer: "p".into(), seq }, &mut Permit::default());
+    let rows = cluster.nth_front(1).fetcher.fetch("t", &batch, at, permit).await?;
+    let line = |row| rows.columns()[2..].iter().map(|it| array_value_to_string(it, row)).collect();
+    Ok((0..rows.num_rows()).map(line).collect::<Result<Vec<String>, _>>()?.join(" "))
+}
+
+async fn expect(cluster: &Cluster, wanted: Value) -> Result<()> {
+    let rows = cluster.ask("SELECT n || q FROM t ORDER BY n", None).await?.rows;
+    ensure!(json!(rows.concat()) == wanted, "{rows:?} is not {wanted}");
+    Ok(())
+}
+
+async fn as_before() -> Result<()> {
+    for key in ["", KEY] {
+        let cluster = with_batches(key).await?;
+        let list = async |after| {
+            let (at, pages) = cluster.nth_front(1).list("t", after, None).await?;
+            let mut lines = pages.try_concat().await?;
+            // Only a keyed table promises an order.
+            lines.sort_by_key(|it| key.is_empty().then_some(it.seq));
+            anyhow::Ok((at, lines))
+        };
+        let (before, listed) = list(Snapshot::EMPTY).await?;
+        let between = Open::with(&cluster, &[RETYPE]).await?.commit().await?;
+        cluster.ask(ADD, None).await?;
+        ensure!(fetched(&cluster, 0, Some(before)).await? == "3 1 2");
+        ensure!(fetched(&cluster, 0, Some(between)).await? == "30 10 20");
+        // The second time, the old rows have been erased and the batches sealed.
+        for seconds in [0, 400] {
+            sleep(Duration::from_secs(seconds)).await;
+            ensure!(fetched(&cluster, 0, None).await? == "30a 10a 20a");
+            let (_, now) = list(Snapshot::EMPTY).await?;
+            ensure!(now == listed, "{now:?} is not {listed:?}");
+            ensure!(list(before).await?.1.is_empty());
+        }
+        cluster.ask("DELETE FROM t WHERE k = 1", None).await?;
+        ensure!(fetched(&cluster, 0, None).await? == "30a 20a");
+        ensure!(cluster.save("t", "sql-rewrite.9~p", 0, "k,v,n\n9,9,9").await.is_err());
+    }
+    Ok(())
+}
+
+async fn revived() -> Result<()> {
+    for (key, left) in
+        [(KEY, json!(["20a", "40a", "60a"])), (VERSIONED, json!(["20a", "30a", "40a"]))]
+    {
+        let cluster = with_batches(key).await?;
+        cluster.ask(RETYPE, None).await?;
+        cluster.ask(ADD, None).await?;
+        for (seq, left) in [(2, left), (1, json!(["10a", "20a", "30a"])), (0, json!([]))] {
+            ensure!(retract(&cluster, seq).await.is_none());
+            expect(&cluster, left).await?;
+        }
+    }
+    Ok(())
+}
+
+async fn migration() -> Result<()> {
+    for (key, rows) in [("", 5), (KEY, 3), (VERSIONED, 3)] {
+        let cluster = with_batches(key).await?;
+        let first = ["DELETE FROM t WHERE k = 3", "INSERT INTO t VALUES (8, 1, 8)", RETYPE, ADD];
+        let mut open = Open::with(&cluster, &first).await?;
+        open.run("CREATE TABLE copy (k INT)").await?;
+        ensure!(open.run("INSERT INTO copy SELECT k FROM t").await? == Some(rows));
+        ensure!(open.run("UPDATE t SET q = 'b' WHERE k = 8").await? == Some(1));
+        ensure!(open.run("DELETE FROM t WHERE k = 2").await? == Some(1));
+        open.commit().await?;
+        ensure!(fetched(&cluster, 0, None).await? == "10a");
+        ensure!(retract(&cluster, 1).await.is_none());
+        let left =
+            if key.is_empty() { json!(["10a", "70a", "80b"]) } else { json!(["70a", "80b"]) };
+        expect(&cluster, left).await?;
+        ensure!(retract(&cluster, 2).await.is_none());
+        expect(&cluster, json!(["10a", "80b"])).await?;
+    }
+    Ok(())
+}
+
+async fn unfit() -> Result<()> {
+    let cluster = with_batches(KEY).await?;
+    for alter in ["ALTER TABLE t ALTER n TYPE BIGINT USING 30 / (n - 1)", ADD] {
+        cluster.ask(alter, None).await?;
+        ensure!(retract(&cluster, 2).await == Some(Code::Conflict));
+    }
+    expect(&cluster, json!(["5a", "6a", "30a"])).await
+}
+
+async fn later_check() -> Result<()> {
+    let cluster = with_batches(KEY).await?;
+    Open::with(&cluster, &[RETYPE, "ALTER TABLE t ADD CHECK (n > 10)"]).await?.commit().await?;
+    ensure!(retract(&cluster, 2).await == Some(Code::Conflict));
+    Ok(())
+}
