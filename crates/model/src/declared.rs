@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{Catalog, Column, Snapshot, Table, TableSpec, Version, without_seed};
 
@@ -29,6 +29,7 @@ pub struct Declared {
 
 /// What is declared of one column.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct ColumnRules {
     /// Its value in a row that leaves it out.
     pub default: Option<ColumnDefault>,
@@ -40,6 +41,41 @@ pub struct ColumnRules {
     pub is_dropped: bool,
     /// The position of the dropped column in whose place it is shown, or was until it was dropped too.
     pub place: Option<usize>,
+    /// Whether it was declared a `DOUBLE PRECISION` and not a `REAL`, which is stored alike. It needs version 11.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_double: bool,
+}
+
+/// The rules as the ledger stores them, by position. The layout of version 10 has no place for `is_double`, so
+/// that is a second bit in the byte of `is_time`.
+type PackedRules = (Option<ColumnDefault>, bool, u8, bool, Option<usize>);
+
+impl Serialize for ColumnRules {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            return Self::serialize(self, serializer);
+        }
+        let kind = u8::from(self.is_time) | u8::from(self.is_double) << 1;
+        (&self.default, self.is_required, kind, self.is_dropped, self.place).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for ColumnRules {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            return Self::deserialize(deserializer);
+        }
+        let (default, is_required, kind, is_dropped, place) =
+            PackedRules::deserialize(deserializer)?;
+        Ok(Self {
+            default,
+            is_required,
+            is_time: kind & 1 != 0,
+            is_dropped,
+            place,
+            is_double: kind & 2 != 0,
+        })
+    }
 }
 
 /// A `DEFAULT`.
@@ -199,6 +235,7 @@ impl TableSpec {
             is_time: false,
             is_dropped: false,
             place: None,
+            is_double: false,
         };
         self.declared.columns.get(&at).unwrap_or(NONE)
     }
@@ -213,18 +250,19 @@ impl TableSpec {
     /// The first version that understands it.
     pub fn since(&self) -> Version {
         let mut defaults = self.declared.columns.values().flat_map(|rules| &rules.default);
-        let is_new =
-            defaults.any(|it| it.in_version_10().is_some()) || self.sketch_seed().is_some();
+        let is_new = defaults.any(|it| it.in_version_10().is_some())
+            || self.declared.columns.values().any(|it| it.is_double)
+            || self.sketch_seed().is_some();
         if is_new { Version::V11 } else { Version::FIRST }
     }
 
     /// Leaves out what needs version 11. A table that has sketches already must keep its seed.
     pub fn keep_to_version_10(&mut self) {
-        let rules = Arc::make_mut(&mut self.declared).columns.values_mut();
-        for default in rules.flat_map(|rules| &mut rules.default) {
-            if let Some(older) = default.in_version_10() {
-                *default = older;
-            }
+        for at in 0..self.columns.len() {
+            self.change_rules(at, |rules| {
+                rules.default = rules.default.take().map(|it| it.in_version_10().unwrap_or(it));
+                rules.is_double = false;
+            });
         }
         for Column { name, .. } in &mut self.columns {
             name.truncate(without_seed(name).len());

@@ -145,17 +145,8 @@ impl Planner {
         let clock = clock.into();
         let names = Names::new(catalog, Some(system), Some(clock));
         guarded(sql, || {
-            let mut select = syntax::parse_query(sql)?;
-            let mut planned = self.query(select.clone(), &names);
-            // A tool that asks about keys or defaults in SQL which is not understood must still see its tables.
-            for lists in crate::system::DISPENSABLE {
-                planned = planned.or_else(|error| {
-                    crate::system::hide(&mut select, lists);
-                    self.query(select.clone(), &Names::new(catalog, Some(system), Some(clock)))
-                        .map_err(|_| error)
-                });
-            }
-            let mut query = planned?;
+            let select = syntax::parse_query(sql)?;
+            let mut query = self.query(select.clone(), &names)?;
             let objects = crate::system::identities::json_columns(&select);
             for column in query
                 .columns

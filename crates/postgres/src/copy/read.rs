@@ -3,7 +3,7 @@
 //! Values that came as text stay text here. They are parsed and checked as those of any batch are,
 //! but a timestamp is first read as an `INSERT` would read it.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use arrow::{
     array::{
@@ -16,7 +16,7 @@ use arrow::{
 };
 use bytes::{Buf, BytesMut};
 use tallyfold_model::{
-    Code, Column, ColumnType, Error, Result, TableSpec,
+    Code, Column, ColumnRules, ColumnType, Error, Result, TableSpec,
     time::{DAY, Zone, clock_text, parse_instant_in},
 };
 use tallyfold_sql::{CopyFormat, CopyHeader, CopyOptions};
@@ -50,8 +50,8 @@ pub struct RowReader {
     rows_read: usize,
     /// The zone of a time that names none.
     zone: Zone,
-    /// The names of the columns that hold a `TIME` as text.
-    times: Vec<String>,
+    /// What the table declares of each column, by its name.
+    rules: BTreeMap<String, ColumnRules>,
 }
 
 #[derive(PartialEq)]
@@ -76,13 +76,14 @@ impl RowReader {
             stage: if has_header { Stage::Header } else { Stage::Rows },
             rows_read: 0,
             zone: Zone::UTC,
-            times: Vec::new(),
+            rules: BTreeMap::new(),
         })
     }
 
     pub(super) fn for_table(self, table: &TableSpec, zone: Zone) -> Self {
-        let times = table.shown().into_iter().filter(|(at, _)| table.rules(*at).is_time);
-        Self { zone, times: times.map(|(_, column)| column.name.clone()).collect(), ..self }
+        let rules =
+            table.shown().into_iter().map(|(at, it)| (it.name.clone(), table.rules(at).clone()));
+        Self { zone, rules: rules.collect(), ..self }
     }
 
     /// Rows after the end mark are an error, where PostgreSQL would drop them in silence.
@@ -118,7 +119,7 @@ impl RowReader {
         let finish = |(column, mut builder): (&Column, BinaryBuilder)| {
             let values = match self.options.format {
                 CopyFormat::Binary => {
-                    typed(builder.finish(), column, self.times.contains(&column.name), rows_before)?
+                    typed(builder.finish(), column, self.rules.get(&column.name), rows_before)?
                 }
                 _ => Arc::new(builder.finish()),
             };
@@ -211,7 +212,8 @@ impl RowReader {
                 _ if is_null => builder.append_null(),
                 // The binary form of a `TIME` is a number.
                 ColumnType::Text
-                    if (is_written || !self.times.contains(name)) && value.contains(&0) =>
+                    if (is_written || !self.rules.get(name).is_some_and(|it| it.is_time))
+                        && value.contains(&0) =>
                 {
                     return Err(malformed("a zero byte is not UTF-8 that a text may hold"));
                 }
@@ -237,16 +239,18 @@ impl RowReader {
 fn typed(
     values: BinaryArray,
     column: &Column,
-    is_time: bool,
+    rules: Option<&ColumnRules>,
     rows_before: usize,
 ) -> Result<ArrayRef> {
     let cells = Cells { values: &values, column, rows_before };
     Ok(match column.column_type {
-        ColumnType::Text if is_time => Arc::new(cells.each::<_, StringArray>(|bytes| {
-            Some(i64::from_be_bytes(bytes.try_into().ok()?))
-                .filter(|it| (0..=DAY).contains(it))
-                .map(clock_text)
-        })?),
+        ColumnType::Text if rules.is_some_and(|it| it.is_time) => {
+            Arc::new(cells.each::<_, StringArray>(|bytes| {
+                Some(i64::from_be_bytes(bytes.try_into().ok()?))
+                    .filter(|it| (0..=DAY).contains(it))
+                    .map(clock_text)
+            })?)
+        }
         ColumnType::Text => Arc::new(values),
         ColumnType::Boolean => Arc::new(
             cells.each::<_, BooleanArray>(|bytes| Some(<[u8; 1]>::try_from(bytes).ok()? != [0]))?,
@@ -263,6 +267,9 @@ fn typed(
                 .ok()
         })?),
         ColumnType::BigInt => cells.fixed::<Int64Type, _>(i64::from_be_bytes)?,
+        ColumnType::Double if rules.is_some_and(|it| it.is_double) => {
+            cells.fixed::<Float64Type, _>(f64::from_be_bytes)?
+        }
         ColumnType::Double => Arc::new(cells.each::<_, PrimitiveArray<Float64Type>>(|bytes| {
             bytes
                 .try_into()
@@ -279,7 +286,7 @@ fn typed(
     })
 }
 
-/// A column does not remember whether it was declared a `REAL`, so four bytes may also be an integer that
+/// A column from before version 11 may not have been declared a `REAL`, so four bytes may also be an integer that
 /// PostgreSQL would refuse. Any within eight million of zero reads as a subnormal or a NaN with a payload.
 fn real(bytes: [u8; 4]) -> Option<f32> {
     let is_odd_nan = |it: &f32| it.is_nan() && it.abs().to_bits() != f32::NAN.abs().to_bits();

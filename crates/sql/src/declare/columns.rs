@@ -96,7 +96,8 @@ impl Draft {
             false => ColumnDefault::Serial,
         };
         self.spec.change_rules(at, |it| {
-            (it.is_time, it.default) = (is_time, serial.as_ref().map(|_| numbering))
+            (it.is_time, it.default) = (is_time, serial.as_ref().map(|_| numbering));
+            it.is_double = is_double(&definition.data_type);
         });
         for option in &definition.options {
             match &option.option {
@@ -268,6 +269,7 @@ impl Draft {
                 former.name
             )));
         } else if is_same && using.is_none() {
+            self.spec.change_rules(at, |it| it.is_double = is_double(to));
             return Ok(());
         }
         if rules.default.as_ref().is_some_and(ColumnDefault::is_serial) {
@@ -290,7 +292,13 @@ impl Draft {
         self.spec.columns.push(Column { column_type, nullable: true, ..former });
         let place = rules.place.or(Some(at));
         self.spec.change_rules(new, |it| {
-            *it = ColumnRules { is_time, place, is_required: !takes_null, ..ColumnRules::default() }
+            *it = ColumnRules {
+                is_time,
+                is_double: is_double(to),
+                place,
+                is_required: !takes_null,
+                ..ColumnRules::default()
+            }
         });
         self.set_default(new, &default)?;
         for condition in checks.values() {
@@ -415,6 +423,13 @@ fn serial_type(definition: &ast::ColumnDef) -> Option<Written> {
         "bigserial" | "serial8" => Some(Written::BigInt(None)),
         _ => (is_integer && definition.options.iter().any(|it| is_identity(&it.option)))
             .then(|| definition.data_type.clone()),
+    }
+}
+
+fn is_double(written: &Written) -> bool {
+    match written {
+        Written::Float(bits) => !matches!(bits, ast::ExactNumberInfo::Precision(..=24)),
+        _ => matches!(written, Written::Float8 | Written::Double(_) | Written::DoublePrecision),
     }
 }
 

@@ -30,10 +30,6 @@ const EMPTY: &str = "pg_aggregate pg_auth_members pg_cast pg_collation \
 /// These have a row for each constraint or index, or for each of its columns.
 const OF_KEYS: &str = "pg_constraint pg_index pg_indexes check_constraints constraint_column_usage key_column_usage table_constraints";
 
-/// What a query that is not understood is tried without, one list after the other.
-pub(crate) const DISPENSABLE: [&str; 3] =
-    ["pg_depend pg_rewrite", "pg_am pg_attrdef pg_description", OF_KEYS];
-
 /// Columns that list options or privileges, of which there are none either.
 const NULL_COLUMNS: &str = "attacl attfdwoptions attoptions datacl nspacl relacl reloptions relpartbound spcacl spcoptions";
 
@@ -74,7 +70,7 @@ pub(super) fn prune(query: &mut Query, catalog: &Catalog) {
 }
 
 /// Has a query find no rows in some of the catalog's lists.
-pub(crate) fn hide(query: &mut Query, names: &str) {
+fn hide(query: &mut Query, names: &str) {
     let _ = query.walk_mut(&mut ReadAsEmpty(names.split(' ').map(String::from).collect(), true));
 }
 

@@ -23,12 +23,7 @@ use std::{
     ops::ControlFlow,
 };
 
-pub(crate) use self::{
-    empty::{DISPENSABLE, hide},
-    relations::columns_of,
-    signals::take as take_signals,
-    tables::source,
-};
+pub(crate) use self::{relations::columns_of, signals::take as take_signals, tables::source};
 use arrow::array::RecordBatch;
 use datafusion::{
     error::Result,

@@ -177,6 +177,34 @@ fn a_binary_copy_takes_no_small_integer_for_a_real() {
 }
 
 #[test]
+fn a_binary_copy_takes_eight_bytes_for_a_double() {
+    let cluster = Cluster::start(1);
+    let [mut client, _] = two_clients(&cluster, "CREATE TABLE t (wh DOUBLE PRECISION)");
+    let header = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0\0\x01\0\0\0\x04";
+    let data = [&header[..], &20_000_000_i32.to_be_bytes(), b"\xff\xff"].concat();
+    for (heard, next_type) in [("G 22P04 Z", "REAL"), ("G C Z", "FLOAT"), ("G 22P04 Z", "REAL")] {
+        client
+            .say(b'Q', "COPY t FROM STDIN (FORMAT binary)\0")
+            .say(b'd', data.clone())
+            .say(b'c', "");
+        assert_eq!(client.hear(), heard);
+        assert_eq!(client.ask(&format!("ALTER TABLE t ALTER wh TYPE {next_type}")), "C Z");
+    }
+}
+
+#[test]
+fn a_catalog_query_that_is_not_understood_fails() {
+    let cluster = Cluster::start(1);
+    let setup = "CREATE TABLE t (k INT PRIMARY KEY DEFAULT 1); COMMENT ON TABLE t IS 'meters'; \
+        CREATE VIEW v AS SELECT k FROM t";
+    let [mut client, _] = two_clients(&cluster, setup);
+    for list in ["pg_constraint", "pg_attrdef", "pg_description", "pg_depend"] {
+        let heard = client.ask(&format!("SELECT no_such_function(1) FROM {list}"));
+        assert!(heard.starts_with("42"), "{list}: {heard}");
+    }
+}
+
+#[test]
 fn a_transaction_looks_up_the_keys_of_a_table_that_it_has_brought_back() {
     let cluster = Cluster::start(1);
     let setup =
