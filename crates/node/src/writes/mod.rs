@@ -13,6 +13,7 @@
 //! uncommitted copies, which the replicas delete once their attempts are fenced.
 
 mod append;
+mod batchwise;
 mod buffer;
 mod commit;
 mod held;

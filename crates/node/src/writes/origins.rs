@@ -81,6 +81,15 @@ pub(super) struct Trace {
 }
 
 impl Trace {
+    /// One that knows the lineage of each of some rows without a search.
+    pub fn of(rows: &RecordBatch, lineages: impl Iterator<Item = Arc<Lineage>>) -> Result<Self> {
+        let mut copies = HashMap::<_, Vec<_>>::with_capacity(rows.num_rows());
+        for (hash, lineage) in row_hashes(rows.columns())?.into_iter().zip(lineages) {
+            copies.entry(hash).or_insert_with(|| Vec::with_capacity(1)).push((lineage, 1));
+        }
+        Ok(Self { copies, ..Self::default() })
+    }
+
     fn take_copy(&mut self, hash: u128) -> Option<Arc<Lineage>> {
         let copies = self.copies.get_mut(&hash)?;
         let (lineage, count) = copies.pop()?;

@@ -4,7 +4,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 
 use arrow::array::{ArrayRef, RecordBatch};
 use futures::{
-    Stream, StreamExt, TryStreamExt,
+    FutureExt, Stream, StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
 use hashbrown::HashMap;
@@ -111,10 +111,18 @@ impl<'a> Writer<'a> {
                 self.insert(rows).await?;
             }
             [part] if !write.is_joined && !part.sets_key(spec) && !self.had_own_rows => {
-                let mut rows = self.changes_by(part, outcome).await?.fuse();
+                let (mut rows, mut is_first) = (self.changes_by(part, outcome).await?.fuse(), true);
                 loop {
                     let mut held =
                         HeldRows::read(&self.front.sandboxed, &mut rows, CHUNK_BYTES).await?;
+                    if std::mem::take(&mut is_first)
+                        && !rows.is_done()
+                        && let Some(batches) =
+                            self.batches_to_update(write, outcome).boxed().await?
+                    {
+                        drop((rows, held));
+                        break self.update_each(part, batches).boxed().await?;
+                    }
                     let Some(rows) = held.take()? else { break };
                     aside(
                         batch_bytes(&rows) > QUICK_BYTES,
@@ -291,7 +299,7 @@ impl<'a> Writer<'a> {
         Box::pin(self.front.gateway.ask(request)).await
     }
 
-    async fn change(&mut self, all: Vec<Changes>) -> Result<()> {
+    pub async fn change(&mut self, all: Vec<Changes>) -> Result<()> {
         let table = self.table;
         match &table.spec.primary_key {
             Some(key) => self.change_keys(key, &all, self.snapshot()).await?,
@@ -333,7 +341,13 @@ impl<'a> Writer<'a> {
         };
         let rows = self.query(select, outcome).await?;
         outcome.counted_through = Some(outcome.snapshot);
-        // The query has been planned anew, perhaps under a later catalog than the statement.
+        self.require_same_columns()?;
+        let table = self.table;
+        Ok(converted(rows, move |it| part.changes(&table.spec, it)))
+    }
+
+    /// Each query is planned anew, perhaps under a later catalog than the statement.
+    pub fn require_same_columns(&self) -> Result<()> {
         let table = self.table;
         let catalog = self.request.catalog(self.front.ledger.catalog())?;
         let name = &table.spec.name;
@@ -341,7 +355,7 @@ impl<'a> Writer<'a> {
         if !now.is_some_and(|now| now.id == table.id && now.spec.columns == table.spec.columns) {
             return Err(conflict(format!("altered the table {name:?}")));
         }
-        Ok(converted(rows, move |it| part.changes(&table.spec, it)))
+        Ok(())
     }
 
     /// A join gives a row once for each match. An `UPDATE` takes any one of them, and a `MERGE` fails.

@@ -1,56 +1,40 @@
 //! An `ALTER TABLE` that fills a column writes the table anew batch by batch.
 //!
-//! Each batch gets a [successor](BatchId::successor) with the same rows in the same order, which listings,
+//! Each batch gets a [successor](tallyfold_model::BatchId::successor) with the same rows in the same order, which listings,
 //! fetches and retractions take for it. Without a key the old rows are then removed. With one, the successors
 //! have the superseded rows too and keep the order of their batches, so the same rows count as before, and a
 //! retraction brings back rows that have the new values.
 //!
 //! Where that cannot be done, the fill is an `UPDATE` like any other.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
-use arrow::{
-    array::{AsArray, RecordBatch},
-    datatypes::Int64Type,
-};
+use arrow::array::RecordBatch;
 use futures::{StreamExt, TryStreamExt, stream};
 use hashbrown::HashMap;
 use tallyfold_host::aside;
-use tallyfold_ingest::{Permit, StagedBatch};
-use tallyfold_ledger::{Step, Transaction, conflict};
-use tallyfold_model::{
-    BatchId, Code, Deletion, Entry, Error, PartitionId, Result, Shard, Snapshot, Span, Table,
-    TimeSpan, Version,
-};
-use tallyfold_query::{Answer, Overlay, QueryRequest};
-use tallyfold_sql::{InsertSource, Part, RowSet, batch_bytes, row_hashes, stored_rows};
-use tokio::time::sleep;
+use tallyfold_ingest::StagedBatch;
+use tallyfold_ledger::{Step, Transaction};
+use tallyfold_model::{Code, Entry, Error, Result, Snapshot, Table, Version};
+use tallyfold_query::{Answer, QueryRequest};
+use tallyfold_sql::{Part, RowSet, batch_bytes, row_hashes, stored_rows};
 
 use super::{
     Lifetime, Lineage, Reads, Writes,
+    batchwise::{Group, Parts, cut_for_queries},
     buffer::joined,
     held::{HeldRows, columns_at, rows_where},
     keyed::key_hashes,
     lifetime::rows_at,
-    origins::{MOST_HOLDERS, RETRY_PAUSE},
-    overtaken_by_expiry,
     own_rows::{Piece, read_back},
     reads::times_of,
     statement::{Changes, QUICK_BYTES, Writer},
 };
 use crate::Front;
 
-/// The new values of about so many bytes of rows are computed by one query.
-const QUERY_BYTES: usize = 2 << 20;
 /// A successor may be twice as large as its batch, or this large. Whoever reads a batch holds all of it.
 const GROWN_BYTES: usize = 16 << 20;
 const STAGED_AT_ONCE: usize = 32;
-/// Several batches are fetched at once only if none has more rows than this.
-const FEW_ROWS: u32 = 1 << 14;
-const FETCHES_AT_ONCE: usize = 4;
-const PAGE_BATCHES: usize = 2048;
-
-type Parts = Vec<(PartitionId, Entry)>;
 
 impl Front {
     /// Carries out the update that follows an `ALTER TABLE`, and takes it out of the answer, if each batch can
@@ -80,78 +64,6 @@ impl Front {
         }
         Ok(())
     }
-
-    /// The parts of each batch that stands for an identity at a snapshot, in the ledger's order. It is `None`
-    /// if they are too many, or if a loss has left the rows of one identity in several places of that order.
-    async fn current_batches(&self, table: &Table, at: Snapshot) -> Result<Option<Vec<Parts>>> {
-        let mut batches = BTreeMap::<BatchId, Parts>::new();
-        for status in self.ledger.shards(table.id, at)? {
-            let (partition, mut unread) = (status.partition, Span::through(at));
-            let removed = self.ledger.removals(table.id).batches(partition, unread).await?;
-            while !unread.is_empty() {
-                let shard = Shard { table: table.id, partition };
-                let page = self.ledger.entries(shard, unread, PAGE_BATCHES).await?;
-                unread.after = page.last().map_or(at, |it| it.snapshot);
-                for entry in page.into_iter().filter(|it| !removed.has(it)) {
-                    let parts = batches.entry(entry.batch.first_identity()).or_default();
-                    parts.push((partition, entry.without_keys()));
-                }
-                if batches.len() > MOST_HOLDERS {
-                    return Ok(None);
-                }
-            }
-        }
-        let rewrite_of = |(_, it): &(_, Entry)| it.batch.succeeded().map(|(filled, _)| filled);
-        let mut current = Vec::new();
-        for mut parts in batches.into_values() {
-            let last_rewrite = parts.iter().map(rewrite_of).max().flatten();
-            let last_saved = parts.iter().map(|(_, it)| it.snapshot).max();
-            parts.retain(|it| rewrite_of(it) == last_rewrite);
-            let may_be_maimed = last_rewrite.is_some()
-                && table.real_losses().next().is_some()
-                && parts[0].1.part.is_some()
-                && !Entry::are_whole(parts.iter().map(|(_, it)| it));
-            if may_be_maimed || parts.iter().any(|(_, it)| Some(it.snapshot) != last_saved) {
-                return Ok(None);
-            }
-            current.push(parts);
-        }
-        current.sort_by_key(|parts| parts.iter().map(|(_, it)| (it.snapshot, it.attempt)).min());
-        Ok(Some(current))
-    }
-
-    /// The rows of a batch that a transaction sees. It waits for their holders while the table stays the same.
-    async fn rows_to_rewrite(
-        &self,
-        table: &Arc<Table>,
-        parts: Parts,
-        at: Snapshot,
-        deletions: &[Arc<Deletion>],
-    ) -> Result<Piece> {
-        let rows = loop {
-            let permit = &mut Permit::default();
-            match self.fetcher.stored_rows(table, &parts, at, deletions, permit).await {
-                Err(Error { code: Code::Unavailable, .. }) => sleep(RETRY_PAUSE).await,
-                rows => break rows?,
-            }
-            let since = Span { after: at, through: self.ledger.applied() };
-            if self.ledger.has_expired(table.id, Span::through(at), TimeSpan::ALL) {
-                return Err(overtaken_by_expiry());
-            } else if !self.gateway.has_same_rows(table, TimeSpan::ALL, since) {
-                return Err(conflict(format!("changed the rows of {:?}", table.spec.name)));
-            }
-        };
-        let (_, batch) = &parts[0];
-        let mut lineage =
-            if table.is_keyed() { Lineage::INSERTED } else { Lineage::of_committed(batch) };
-        // A row may still count though a new batch that ended with it would be too old.
-        if let Lifetime::Until(last) = &mut lineage.lifetime
-            && table.spec.expires_by_row()
-        {
-            *last = table.limit.0.max(*last);
-        }
-        Ok((Lineage { successor: Some(batch.batch.clone().into()), ..lineage }, rows))
-    }
 }
 
 impl Writer<'_> {
@@ -159,28 +71,18 @@ impl Writer<'_> {
     async fn rewrite(&mut self, fill: &Part, outcome: &mut Answer) -> Result<bool> {
         let (front, table) = (self.front, self.table);
         let count = format!("SELECT count(*) FROM {}", stored_rows(&table.spec.name));
-        let counted = self.query(&count, outcome).await?.try_next().await?;
-        let counted = counted.ok_or_else(Error::met_a_bug)?;
+        let counted = self.count_by(&count, outcome).await?;
         let (committed, at) = (front.gateway.committed_table(table.id)?, self.snapshot());
         let Some(batches) = self.batches_to_rewrite(&committed).await? else { return Ok(false) };
-        let deletions = Vec::from_iter(self.writes.steps.deletions(table.id).map(|it| {
-            let predicate = Some(it.predicate.clone());
-            Arc::new(Deletion { snapshot: at, through: it.through, predicate })
-        }));
-        let are_small = batches.iter().flatten().all(|(_, it)| it.rows <= FEW_ROWS);
-        let (committed, deletions) = (&committed, &deletions);
-        let fetched = stream::iter(batches).map(|parts| async move {
-            // An earlier fill has copied the rows of such a batch into shared ones, which would keep them.
-            let is_mixed = committed.is_keyed()
-                && committed.was_rewritten_since(Snapshot(parts[0].1.snapshot.0 + 1));
-            front.rows_to_rewrite(committed, parts, at, deletions).await.map(|it| (it, is_mixed))
-        });
-        let mut fetched = fetched.buffered(if are_small { FETCHES_AT_ONCE } else { 1 }).boxed();
-
+        let mut fetched = self.fetch_each(&committed, batches);
         let mut own = self.writes.pieces(table, &front.intake, |_| true);
         self.writes.forget_rows(table.id);
         let (mut group, mut rows, mut removed) = (Group::default(), 0, None);
-        while let Some((piece, is_mixed)) = fetched.try_next().await? {
+        while let Some((batch, found)) = fetched.try_next().await? {
+            // An earlier fill has copied the rows of such a batch into shared ones, which would keep them.
+            let is_mixed =
+                table.is_keyed() && committed.was_rewritten_since(Snapshot(batch.snapshot.0 + 1));
+            let piece = (lineage_of_successor(table, batch), found);
             if piece.1.num_rows() == 0 {
                 continue;
             } else if is_mixed {
@@ -202,8 +104,7 @@ impl Writer<'_> {
             self.remove_committed(&any_row, &[], at).await?;
         }
         front.shrink_buffers(self.writes, table.id, &self.request).await?;
-        Ok(table.is_keyed()
-            || rows as i64 == counted.column(0).as_primitive::<Int64Type>().value(0))
+        Ok(table.is_keyed() || rows as u64 == counted)
     }
 
     /// The committed batches that still need successors, if all can have one.
@@ -223,7 +124,7 @@ impl Writer<'_> {
             return Ok((own.map(|(filled, _)| filled) == earlier).then(Vec::new));
         }
         let emptied = steps.deletions(id).filter(|it| it.are_all).map(|it| it.through).max();
-        let mut batches = self.front.current_batches(committed, self.snapshot()).await?;
+        let mut batches = self.front.current_batches(committed, self.snapshot(), |_| true).await?;
         batches.iter_mut().for_each(|all| all.retain(|it| emptied < Some(it[0].1.snapshot)));
         Ok(batches)
     }
@@ -238,9 +139,8 @@ impl Writer<'_> {
         let sizes = pieces.into_iter().map(|(it, rows)| (it, rows.num_rows(), batch_bytes(&rows)));
         let sizes = Vec::from_iter(sizes);
         let mut held = HeldRows::new(&front.sandboxed);
-        let step = old.num_rows().div_ceil(batch_bytes(&old).div_ceil(2 * QUERY_BYTES).max(1));
-        for start in (0..old.num_rows()).step_by(step) {
-            let some = rows_at(&old, &Vec::from_iter(start..old.num_rows().min(start + step)))?;
+        for some in cut_for_queries(&old) {
+            let some = some?;
             let new = aside(batch_bytes(&some) > QUICK_BYTES, self.filled(fill, &some)).await?;
             held.push(new).await?;
         }
@@ -275,18 +175,7 @@ impl Writer<'_> {
     /// Some rows with their new values, in the same order. They have passed the table's checks.
     async fn filled(&self, fill: &Part, rows: &RecordBatch) -> Result<RecordBatch> {
         let (front, table) = (self.front, self.table);
-        let InsertSource::Query(select) = fill.values.source()? else {
-            return Err(Error::met_a_bug());
-        };
-        let request = QueryRequest {
-            overlay: Overlay::default().replacing(table, rows)?,
-            own_rows: None,
-            cache: false,
-            ..self.request.part(self.writes.with_statement_time(select.into())?)
-        };
-        let found = Box::pin(front.gateway.ask(request)).await?.rows;
-        let mut changes = found.map(|rows| fill.changes(&table.spec, &rows?));
-        let mut held = HeldRows::read(&front.sandboxed, &mut changes, usize::MAX).await?;
+        let mut held = self.changes_among(fill, rows).await?;
         let changes = Changes { verb: fill.verb, rows: held.take()?.ok_or_else(Error::met_a_bug)? };
         let [Some(old), Some(new)] = self.old_and_new(&changes)? else {
             return Err(Error::met_a_bug());
@@ -345,17 +234,15 @@ impl Writer<'_> {
     }
 }
 
-/// Small batches, which share a query.
-#[derive(Default)]
-struct Group {
-    pieces: Vec<Piece>,
-    bytes: usize,
-}
-
-impl Group {
-    /// Gives all its pieces once they are enough for a query, and until then none.
-    fn add(&mut self, piece: Piece) -> Vec<Piece> {
-        self.bytes += batch_bytes(&self.pieces.push_mut(piece).1);
-        if self.bytes < QUERY_BYTES { Vec::new() } else { std::mem::take(self).pieces }
+/// It still has the identity of the batch itself.
+fn lineage_of_successor(table: &Table, batch: Entry) -> Lineage {
+    let mut lineage =
+        if table.is_keyed() { Lineage::INSERTED } else { Lineage::of_committed(&batch) };
+    // A row may still count though a new batch that ended with it would be too old.
+    if let Lifetime::Until(last) = &mut lineage.lifetime
+        && table.spec.expires_by_row()
+    {
+        *last = table.limit.0.max(*last);
     }
+    Lineage { successor: Some(batch.batch.into()), ..lineage }
 }

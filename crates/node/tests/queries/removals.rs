@@ -464,7 +464,9 @@ async fn moved_times() -> Result<()> {
 async fn many_copies() -> Result<()> {
     let cluster = with_rows(&"1,1\n".repeat((1 << 21) + 1)).await?;
     cluster.save("t", "p", 1, "k,n\n2,2").await?;
-    cluster.ask("UPDATE t SET n = n + 1", None).await?;
+    // The first has to search for the batches, and the second fetches them.
+    cluster.ask("UPDATE t SET n = 1 WHERE k <= (SELECT max(k) FROM t)", None).await?;
+    cluster.ask("UPDATE t SET n = n + k", None).await?;
     ensure!(retract(&cluster, 0).await.is_none());
     expect(&cluster, json!([3])).await?;
     ensure!(retract(&cluster, 1).await.is_none());

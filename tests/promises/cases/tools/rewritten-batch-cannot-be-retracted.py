@@ -1,5 +1,4 @@
-"""P28: a batch whose rows an ALTER TABLE has rewritten loses them all when it is retracted or replaced, also after a restore.
-With a key that is refused instead, since the rows that it had superseded lack the new values. Later batches can be retracted."""
+"""P28: a batch whose rows an ALTER TABLE has rewritten loses them all when it is retracted or replaced, also after a restore."""
 import itertools
 
 from _tools import tool
@@ -22,16 +21,16 @@ def _():
             c.save(f"t{nth}", "p", 3, "meter,wh\n3,300\n")
             c.sql(f"ALTER TABLE t{nth} ADD note TEXT")
 
-        def check(retracted, replaced, later, keyed_sum, plain_sum):
+        def check(retracted, replaced, later, total):
             for nth, (change, key) in tables:
                 batches = f"/v1/tables/t{nth}/batches/p"
                 seen = [c.call("DELETE", f"{batches}/{retracted}")[0],
                         c.call("PUT", f"{batches}/1{replaced}?replaces=p/{replaced}", "meter,wh\n9,9\n", content_type="text/csv")[0],
                         c.call("DELETE", f"{batches}/{later}")[0], c.rows(f"SELECT sum(wh)::INT FROM t{nth}")[0][0]]
-                demand(seen == ([409, 409, 200, keyed_sum] if key else [200, 200, 200, plain_sum]), f"{seen} after {change} {key}")
+                demand(seen == [200, 200, 200, total], f"{seen} after {change} {key}")
 
-        check(1, 4, 2, 1_110_301, 1_100_309)
+        check(1, 4, 2, 1_100_309)
         demand(tool(c, "backup", "--to", c.folder / "copy")[0] == 0, "the backup failed")
         c.sql("DROP TABLE " + ", ".join(f"t{nth}" for nth, _ in tables))
         demand(tool(c, "restore", "--from", c.folder / "copy")[0] == 0, "the restore failed")
-        check(5, 6, 3, 1_110_001, 18)
+        check(5, 6, 3, 18)

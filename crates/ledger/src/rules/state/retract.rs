@@ -109,9 +109,15 @@ impl State {
         times: Option<TimeSpan>,
     ) -> Vec<Span> {
         let gaps = self.removals.gaps.get(&table).into_iter().flat_map(|it| it.since(after, times));
-        let spans = gaps.map(|gap| Span {
-            after: gap.first_removed.previous().max(after),
-            through: gap.last_removed.min(self.moves_noted_after()),
+        // A deletion leaves its gap only once its erasure begins.
+        let waiting = self.removals.of(table).into_iter().flat_map(|it| &it.deletions);
+        let rows = ZoneMap { times, keys: KeySet::Any };
+        let waiting = waiting.filter(|it| it.predicate.iter().any(|it| it.may_match(&rows)));
+        let removals = gaps.map(|it| (it.first_removed, it.last_removed));
+        let removals = removals.chain(waiting.map(|it| (it.snapshot, it.snapshot)));
+        let spans = removals.map(|(first, last)| Span {
+            after: first.previous().max(after),
+            through: last.min(self.moves_noted_after()),
         });
         spans.filter(|it| it.after < it.through).collect()
     }

@@ -115,7 +115,7 @@ async fn half_a_line_that_was_written_anew_yields_only_to_its_own_key_and_never_
     let (update, rewrite) = ("UPDATE t SET ok = true", "ALTER TABLE t ADD tariff INT DEFAULT 1");
     let (keyed, other) = ("PRIMARY KEY", "UPDATE t SET ok = true WHERE n = 11");
     for (at, (key, statement, n)) in
-        [(keyed, update, 2), (keyed, rewrite, 2), (keyed, other, 22), ("", update, 2)]
+        [(keyed, update, 2), (keyed, rewrite, 22), (keyed, other, 22), ("", update, 2)]
             .into_iter()
             .enumerate()
     {
