@@ -11,7 +11,7 @@ use crate::{
     blocks::rows_of,
     masks::UnmaskedTile,
     reader::{Scan, ShardReader},
-    resolver::{each_block, stops_of},
+    resolver::{Stop, each_block, stops_of},
 };
 
 impl ShardReader {
@@ -59,7 +59,12 @@ impl ShardReader {
             if found.is_empty() {
                 continue;
             }
-            for entry in request.shard.entries(stop.span())? {
+            // One commit may have thousands of logged batches, each of which is a stop.
+            let entries = match &stop {
+                Stop::Logged(batch, _) => vec![batch.entry()],
+                Stop::Segment(_) => request.shard.entries(stop.span())?,
+            };
+            for entry in entries {
                 let numbers = found.remove(&(entry.snapshot, entry.attempt));
                 holders.extend(numbers.map(|numbers| (entry.without_keys(), numbers)));
             }

@@ -15,7 +15,7 @@ def _():
     use(EARLIER)
     with Cluster(1, erase_within_ms=30_000) as c:
         tables = {f"t{nth}": change for nth, change in enumerate(HARMLESS + UPDATES * (not CONTROL))}
-        for table, change in tables.items():
+        for table in tables:
             c.sql(f"CREATE TABLE {table} (seq INT, meter INT, wh INT)")
             for seq in 1, 2, 3:
                 c.save(table, "p", seq, "seq,meter,wh\n" + "".join(f"{seq},{meter},1\n" for meter in range(3000)))

@@ -29,7 +29,7 @@ use tallyfold_model::{Error, Result, RetentionWatermark, Snapshot, Span};
 use tokio::time::{sleep, timeout};
 
 pub use self::rivals::rivals;
-pub(crate) use self::rows::{each_block, stops_of};
+pub(crate) use self::rows::{Stop, each_block, stops_of};
 use self::{rows::Rows, step::Stepper, sweep::Sweep};
 use crate::{key::KeyColumns, shard::LocalShard, shard_state::Rivals, superseded::Progress};
 

@@ -25,7 +25,7 @@ def _():
             for nth, (change, key) in tables:
                 batches = f"/v1/tables/t{nth}/batches/p"
                 seen = [c.call("DELETE", f"{batches}/{retracted}")[0],
-                        c.call("PUT", f"{batches}/1{replaced}?replaces=p/{replaced}", "meter,wh\n9,9\n", content_type="text/csv")[0],
+                        c.call("PUT", f"{batches}/1{replaced}?replaces=p/{replaced}", f"meter,wh\n1{replaced},9\n", content_type="text/csv")[0],
                         c.call("DELETE", f"{batches}/{later}")[0], c.rows(f"SELECT sum(wh)::INT FROM t{nth}")[0][0]]
                 demand(seen == [200, 200, 200, total], f"{seen} after {change} {key}")
 
