@@ -2,7 +2,10 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::Bound::{self, Excluded, Included},
+    ops::{
+        Bound::{self, Excluded, Included},
+        RangeBounds,
+    },
     sync::Arc,
 };
 
@@ -41,6 +44,32 @@ pub(crate) fn last_of(snapshot: Snapshot) -> Position {
 /// The positions of a span's batches.
 pub(crate) fn positions(span: Span) -> (Bound<Position>, Bound<Position>) {
     (Excluded(last_of(span.after)), Included(last_of(span.through.max(span.after))))
+}
+
+/// Some batches in a row. Unlike a span, it may begin or end among those of one snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct BatchRange {
+    pub after: Position,
+    pub through: Position,
+}
+
+impl BatchRange {
+    /// The snapshots of its batches.
+    pub fn span(self) -> Span {
+        let (snapshot, through) = (self.after.0, self.through.0);
+        let is_whole = self.after == last_of(snapshot);
+        Span { after: if is_whole { snapshot } else { snapshot.previous() }, through }
+    }
+}
+
+impl RangeBounds<Position> for BatchRange {
+    fn start_bound(&self) -> Bound<&Position> {
+        Excluded(&self.after)
+    }
+
+    fn end_bound(&self) -> Bound<&Position> {
+        Included(&self.through)
+    }
 }
 
 /// Says that of the batches of a span, only some may have wanted rows.

@@ -29,8 +29,8 @@ pub struct StoreContext {
     pub tables: OnceLock<Tables>,
     /// See [`crate::Store::end_earlier_incarnations`].
     pub earlier_incarnations_end: OnceLock<Snapshot>,
-    /// See [`crate::Store::date_trimmed_digests`].
-    pub dates_digests: AtomicBool,
+    /// See [`crate::Store::note_finalized`].
+    pub is_finalized: AtomicBool,
     /// Held while a large batch is decoded for its verification.
     pub verifying: Mutex<()>,
     /// The folders of removed shards that may still be on the disk.
@@ -49,8 +49,8 @@ pub struct StoreContext {
     pub recent_keys: Allowance,
     pub recent_marks: Allowance,
     pub kept_rows: Allowance,
-    /// What the marks that are in no page may grow to while the disk takes none.
-    pub unspilled_marks: Allowance,
+    /// What the marks that are in no page, and the runs of sorts, may grow to while the disk takes none.
+    pub unspilled: Allowance,
     /// What lookups may keep: filters of the keys in the logs, and open segments.
     pub lookups: Allowance,
     /// How many segments they may keep open.
@@ -70,13 +70,13 @@ impl StoreContext {
             recent_keys: Allowance::new(budget_bytes / 8),
             kept_rows: Allowance::new(budget_bytes / 16),
             recent_marks: Allowance::new(budget_bytes / 16),
-            unspilled_marks: Allowance::new(budget_bytes.saturating_mul(8)),
+            unspilled: Allowance::new(budget_bytes.saturating_mul(8)),
             lookups: Allowance::new(budget_bytes / 16),
             host,
             config,
             tables: Default::default(),
             earlier_incarnations_end: Default::default(),
-            dates_digests: Default::default(),
+            is_finalized: Default::default(),
             verifying: Default::default(),
             undeleted: Default::default(),
             damage_found: Default::default(),

@@ -186,25 +186,33 @@ fn may_be_among(
 }
 
 fn find_by_row<'a>(
-    mut tile: Option<Tile>,
+    tile: Option<Tile>,
     columns: &KeyColumns,
     wanted: impl Fn(usize) -> &'a [Key],
+) -> Result<Vec<Hit>> {
+    // Neighbouring rows mostly have one batch and one time.
+    let (mut last, mut candidates) = (None, &[][..]);
+    filter_rows(tile, columns, |batch, key| {
+        if last.replace((batch, key.time)) != Some((batch, key.time)) {
+            candidates = at_time(wanted(batch), key.time);
+        }
+        candidates.binary_search_by_key(&key.series, |it| it.series).is_ok()
+    })
+}
+
+/// Computes the key of every row, and gives those that are wanted of the batch at some place of the block.
+pub fn filter_rows(
+    mut tile: Option<Tile>,
+    columns: &KeyColumns,
+    mut is_wanted: impl FnMut(usize, Key) -> bool,
 ) -> Result<Vec<Hit>> {
     let mut hits = Vec::new();
     while let Some(tile) = tile.as_mut().filter(|tile| !tile.is_finished()) {
         let slice = tile.next_slice(SLICE_ROWS)?;
         let keys = columns.keys(slice.rows(), |column| slice.column(column, None))?;
-        // Neighbouring rows mostly have one batch and one time.
-        let (mut last, mut candidates) = (None, &[][..]);
-        for ((key, batch), row) in keys.into_iter().zip(slice.batches()?).zip(slice.positions()?) {
-            let batch = batch as usize;
-            if last.replace((batch, key.time)) != Some((batch, key.time)) {
-                candidates = at_time(wanted(batch), key.time);
-            }
-            if candidates.binary_search_by_key(&key.series, |it| it.series).is_ok() {
-                hits.push(Hit { row, batch, key });
-            }
-        }
+        let rows = keys.into_iter().zip(slice.batches()?).zip(slice.positions()?);
+        let rows = rows.map(|((key, batch), row)| Hit { row, batch: batch as usize, key });
+        hits.extend(rows.filter(|hit| is_wanted(hit.batch, hit.key)));
     }
     Ok(hits)
 }

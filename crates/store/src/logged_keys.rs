@@ -16,14 +16,13 @@ use tallyfold_model::{Result, Snapshot, Span};
 use crate::{
     allowance::Allowance,
     batch::{Listed, Position},
+    bloom::BloomFilter,
     selection::Selection,
     shard::LocalShard,
 };
 
 /// A longer list of values has some in most batches.
 const MOST_HASHES: usize = 64;
-/// With five bits set in one word for each, a filter is wrong about one value in two thousand.
-const VALUES_A_WORD: usize = 2;
 
 /// The filters of one shard.
 pub struct LoggedKeys {
@@ -37,37 +36,12 @@ struct Filters {
     span: Span,
     /// After another loss, other batches may count, or have other rows.
     last_loss: Option<Snapshot>,
-    batches: VecDeque<(Position, Filter)>,
+    batches: VecDeque<(Position, BloomFilter)>,
     bytes: usize,
 }
 
-struct Filter(Box<[u64]>);
-
-impl Filter {
-    fn of(mut hashes: Vec<u64>) -> Self {
-        hashes.sort_unstable();
-        hashes.dedup();
-        let mut filter = Self(vec![0; hashes.len() / VALUES_A_WORD + 1].into());
-        for hash in hashes {
-            let (word, bits) = filter.place_of(hash);
-            filter.0[word] |= bits;
-        }
-        filter
-    }
-
-    fn may_have(&self, hash: u64) -> bool {
-        let (word, bits) = self.place_of(hash);
-        self.0[word] & bits == bits
-    }
-
-    fn place_of(&self, hash: u64) -> (usize, u64) {
-        let bits = (0..5).fold(0, |bits, nth| bits | 1 << (hash >> (6 * nth) & 63));
-        ((((hash >> 32) * self.0.len() as u64) >> 32) as usize, bits)
-    }
-
-    fn bytes(&self) -> usize {
-        size_of::<(Position, Self)>() + size_of_val(&*self.0)
-    }
+fn bytes_of(filter: &BloomFilter) -> usize {
+    size_of::<(Position, BloomFilter)>() + filter.heap_bytes()
 }
 
 /// The columns of which some conditions let only a few values pass, with the hashes of those.
@@ -124,7 +98,7 @@ impl LocalShard {
             for Filters { span, batches, bytes, .. } in by_column.values_mut() {
                 span.after = span.after.max(flushed);
                 while let Some((_, filter)) = batches.pop_front_if(|((at, _), _)| *at <= flushed) {
-                    *bytes -= filter.bytes();
+                    *bytes -= bytes_of(&filter);
                 }
             }
             let after = by_column.get(&column).map_or(flushed, |it| it.span.through);
@@ -145,8 +119,8 @@ impl LocalShard {
                 let rows = BatchRows::of(&copy);
                 if rows.count()? > 0 {
                     let values = rows.values(column, schema.field(column).data_type())?;
-                    let filter = Filter::of(hashes_of(column, &values));
-                    bytes += filter.bytes();
+                    let filter = BloomFilter::of(hashes_of(column, &values));
+                    bytes += bytes_of(&filter);
                     new.push((batch.id.position(), filter));
                 }
             }
@@ -157,14 +131,14 @@ impl LocalShard {
         }
         // Their rows were not looked at, so they may have any value.
         let unread = selected.passed_over.iter().map(|(batch, _)| batch.id.position());
-        new.extend(unread.filter(|it| span.contains(it.0)).map(|it| (it, Filter([!0].into()))));
+        new.extend(unread.filter(|it| span.contains(it.0)).map(|it| (it, BloomFilter::full())));
         new.sort_by_key(|&(position, _)| position);
 
         let mut by_column = by_column.lock();
         let none = Filters { span, last_loss: read.last_loss, batches: VecDeque::new(), bytes: 0 };
         let filters = by_column.entry(column).or_insert(none);
         filters.span.through = span.through;
-        filters.bytes += new.iter().map(|(_, filter)| filter.bytes()).sum::<usize>();
+        filters.bytes += new.iter().map(|(_, filter)| bytes_of(filter)).sum::<usize>();
         filters.batches.extend(new);
         Ok(())
     }

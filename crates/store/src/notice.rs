@@ -120,7 +120,7 @@ impl Notice {
         due.include(erasing, &self.ordered.lock());
         if former.erasing < erasing {
             let new = Span { after: former.erasing, through: erasing };
-            let dates_digests = self.folder.context.dates_digests.load(Relaxed);
+            let dates_digests = self.folder.context.is_finalized.load(Relaxed);
             let last = self
                 .folder
                 .shard_state

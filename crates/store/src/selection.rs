@@ -1,6 +1,6 @@
 //! Which batches a read is about, and what the zone maps of segments and units say to that.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, ops::RangeBounds, sync::Arc};
 
 use tallyfold_model::{
     Generation, KeySet, LostBatches, RetentionWatermark, Snapshot, Span, TimeSpan, Watermarks,
@@ -8,7 +8,7 @@ use tallyfold_model::{
 };
 
 use crate::{
-    batch::{Batch, Listed, Position},
+    batch::{Batch, BatchRange, Listed, Position},
     key::KeyColumns,
     removed::{Filter, Removed},
     segment::{SegmentMetadata, Unit},
@@ -26,8 +26,8 @@ pub struct Selection {
     /// Batches with none of these times, or with none of these keys, may be left out.
     pub times: Option<TimeSpan>,
     pub keys: KeySet,
-    /// So may those with none of these single times, which are in order.
-    pub instants: Option<Vec<i64>>,
+    /// So may those with none of these periods, which are in order.
+    pub periods: Option<Vec<TimeSpan>>,
     /// The batches that are damaged in their segments, and are read from the log instead.
     pub repaired: BTreeSet<Position>,
     /// The batches that do not count, even if a segment has them.
@@ -45,6 +45,8 @@ pub struct Selection {
     pub key: Option<Arc<KeyColumns>>,
     pub delta: Option<Delta>,
     pub listed: Option<Listed>,
+    /// If given, only these batches count.
+    pub range: Option<BatchRange>,
     /// If given, only the batches below this watermark count, or with `false` only the others.
     pub expiring: Option<(RetentionWatermark, bool)>,
 }
@@ -89,7 +91,7 @@ impl Selection {
             watermarks: watermark.into(),
             times: None,
             keys: KeySet::Any,
-            instants: None,
+            periods: None,
             repaired: BTreeSet::new(),
             losses: Vec::new(),
             last_loss: None,
@@ -100,6 +102,7 @@ impl Selection {
             key: None,
             delta: None,
             listed: None,
+            range: None,
             expiring: None,
         }
     }
@@ -166,13 +169,13 @@ impl Selection {
 
     fn touches(&self, times: Option<TimeSpan>, keys: &KeySet) -> bool {
         let in_time = |wanted: TimeSpan| times.is_some_and(|times| times.overlaps(wanted));
-        let has_one = |instants: &Vec<i64>| {
+        let has_one = |periods: &Vec<TimeSpan>| {
             let next =
-                |times: TimeSpan| instants.get(instants.partition_point(|&it| it < times.first));
-            times.is_some_and(|times| next(times).is_some_and(|&next| next <= times.last))
+                |times: TimeSpan| periods.get(periods.partition_point(|it| it.last < times.first));
+            times.is_some_and(|times| next(times).is_some_and(|next| next.first <= times.last))
         };
         self.times.is_none_or(in_time)
-            && self.instants.as_ref().is_none_or(has_one)
+            && self.periods.as_ref().is_none_or(has_one)
             && self.keys.overlaps(keys)
     }
 
@@ -190,6 +193,7 @@ impl Selection {
         self.span.contains(batch.id.snapshot)
             && self.listed.as_ref().is_none_or(|listed| listed.leaves(batch.id.position()))
             && !batch.has_expired(&self.watermarks)
+            && self.range.is_none_or(|range| range.contains(&batch.id.position()))
             && self.expiring.is_none_or(|(next, expire)| next.is_above(batch.times) == expire)
             && !is_given_up(&self.losses, batch)
             && !self.removed.has_whole(batch)
@@ -233,6 +237,7 @@ impl Selection {
                 .is_none_or(|times| self.watermarks.of(unit.snapshots.0).0 <= times.first)
             && self.repaired.is_empty()
             && self.expiring.is_none()
+            && self.range.is_none()
             && self.listed.as_ref().is_none_or(|listed| !listed.span.overlaps(span))
             && !self.losses.iter().any(|loss| loss.touches(span))
             && !self.removed.may_have_whole(span)

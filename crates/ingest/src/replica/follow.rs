@@ -100,7 +100,7 @@ impl Replica {
         self.store.give_up(shard, &table.losses);
         let Some(removals) = self.follower.removals(table.id) else { return };
         if self.net.versions().has(Version::V11) {
-            self.store.date_trimmed_digests();
+            self.store.note_finalized();
         }
         self.store
             .note_timeline_ids(shard, self.follower.timeline_ids_leading_to(removals.erasing));

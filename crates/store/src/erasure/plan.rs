@@ -154,7 +154,7 @@ impl TrimPlanner {
 
     fn read_all(&self) -> Result<TrimPlan> {
         let (outcome, remainders) = Default::default();
-        let dates_digests = self.shard.folder.context.dates_digests.load(Relaxed);
+        let dates_digests = self.shard.folder.context.is_finalized.load(Relaxed);
         let mut plan =
             TrimPlan { outcome, remainders, removed: self.removed.clone(), dates_digests };
         for segment in &self.segments {

@@ -4,228 +4,168 @@
 //! So a new row need only be compared with the one that counts, and a removal matters only to the marks that
 //! name it. A mark is only ever made for a true rival, so doing any of this twice does no harm.
 
-use std::{
-    collections::{BTreeMap, BTreeSet, btree_map::Entry},
-    sync::Arc,
-};
+use std::collections::{BTreeMap, btree_map::Entry};
 
-use arrow::array::RecordBatch;
-use tallyfold_codec::Reader;
-use tallyfold_model::{Code, Error, Result, Snapshot, Span, TimeSpan};
+use tallyfold_model::{Result, Snapshot};
 
-use super::{
-    rows::Rows,
-    search::{Appetite, Order, Search, Version},
-};
-use crate::{
-    batch::{Position, Wanted},
-    batch_copy::decode,
-    kept_rows::gathered,
-    key::{Key, KeyColumns, fingerprints, versions_of},
-    superseded::{BatchMarks, Change, Mark, Repeat, Sign},
-};
+use super::search::Version;
+use crate::{batch::Position, key::Key, shard_state::Rivals, superseded::Mark};
 
-/// So many bytes of batches that repeat a key are read at a time.
-const FETCH_BYTES: usize = 1 << 20;
-
-/// What elections have decided, for the list to take in.
-#[derive(Default)]
-pub struct Outcome {
-    pub marks: BTreeMap<Position, BatchMarks>,
-    /// The rows that have ceased or begun to count, and at which snapshots.
-    changed: Vec<(Snapshot, Sign, Version)>,
+/// What an election has decided about a row.
+#[derive(Clone, Copy)]
+pub enum Verdict {
+    /// It gets this open mark.
+    Superseded(Mark),
+    /// Its mark ends, as this one does.
+    Revived(Mark),
+    /// Its mark stays open, and names the rival that this one does.
+    Upheld(Mark),
+    /// Its batch has other rows with its key.
+    Repeated,
 }
 
-impl Outcome {
-    fn put(&mut self, batch: Position, mark: Mark) {
-        self.marks.entry(batch).or_default().marks.push(mark);
+pub trait Election {
+    /// Whether a row can bear on the outcome.
+    fn concerns(&self, _row: &Version) -> bool {
+        true
     }
 
-    fn note_change(&mut self, at: Snapshot, sign: Sign, row: &Version) {
-        // A row that is superseded as it arrives has never counted.
-        if row.batch.snapshot < at {
-            self.changed.push((at, sign, row.clone()));
+    /// Takes in such a row, in any order.
+    fn offer(&mut self, row: Version);
+
+    /// Decides about the keys that have been offered, and forgets them. It must have had all their rows.
+    fn decide(&mut self, give: impl FnMut(&Version, Verdict) -> Result<()>) -> Result<()>;
+}
+
+fn superseded(loser: &Version, winner: &Version, from: Snapshot) -> Verdict {
+    Verdict::Superseded(Mark { key: loser.key, from, until: Mark::OPEN, by: winner.batch.0 })
+}
+
+/// Lets the rows that arrive after a snapshot compete, in their order, with those that counted then.
+pub struct Arrivals {
+    after: Snapshot,
+    /// Each says whether it stands for several of one batch.
+    rows: Vec<(Version, bool)>,
+}
+
+impl Arrivals {
+    pub fn after(after: Snapshot) -> Self {
+        Self { after, rows: Vec::new() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.rows.len()
+    }
+}
+
+/// Lets a row stand for another too, if they have one key and one batch.
+fn absorb((row, is_repeated): &mut (Version, bool), other: &Version) -> bool {
+    let is_same = (row.key, row.batch) == (other.key, other.batch);
+    if is_same {
+        (row.number, row.values, *is_repeated) = (row.number.max(other.number), None, true);
+    }
+    is_same
+}
+
+impl Election for Arrivals {
+    fn concerns(&self, row: &Version) -> bool {
+        self.after < row.batch.0 || !row.is_superseded_at(Snapshot(self.after.0 + 1))
+    }
+
+    fn offer(&mut self, row: Version) {
+        if !self.rows.last_mut().is_some_and(|last| absorb(last, &row)) {
+            self.rows.push((row, false));
         }
     }
 
-    /// The changes, and the values that they point to.
-    pub fn changes(
-        &mut self,
-        columns: &KeyColumns,
-    ) -> Result<(Vec<Change>, Option<Arc<RecordBatch>>)> {
-        self.changed.sort_by_key(|(at, _, row)| (*at, row.batch.position()));
-        let kept =
-            Vec::from_iter(self.changed.iter().filter_map(|(_, _, row)| row.values.as_ref()));
-        let values = (!kept.is_empty())
-            .then(|| gathered(kept.iter().map(|(values, row)| (&**values, *row))));
-        let (values, mut places) = (values.transpose()?.map(Arc::new), 0..);
-        let changes = self.changed.drain(..).map(
-            |(at, sign, Version { key, batch, cluster_keys, values: own, .. })| Change {
-                at,
-                sign,
-                batch: batch.position(),
-                times: columns.times_of_rows(TimeSpan { first: key.time, last: key.time }),
-                keys: cluster_keys,
-                row: own
-                    .and(values.as_ref())
-                    .and_then(|all| Some((key, Arc::downgrade(all), places.next()?))),
-            },
-        );
-        Ok((changes.collect(), values))
-    }
-
-    fn supersede(&mut self, loser: &Version, winner: &Version, from: Snapshot) {
-        let mark = Mark { key: loser.key, from, until: Mark::OPEN, by: winner.batch.snapshot };
-        self.put(loser.batch.position(), mark);
-        self.note_change(from, Sign::Ceased, loser);
-    }
-}
-
-/// The row that counts of each of some keys.
-pub type Winners = hashbrown::HashMap<Key, Version>;
-
-/// The winners that the batches after a snapshot have to compete with. `keys` are sorted, and each says
-/// where its rows are best looked for.
-pub fn winners_after(search: &Search, keys: &[(Key, Order)], after: Snapshot) -> Result<Winners> {
-    let mut winners = Winners::new();
-    for order in [Order::NewestFirst, Order::OldestFirst] {
-        let keys = keys.iter().filter(|key| key.1 == order).map(|(key, _)| *key).collect();
-        search.run(keys, (Span::through(after), order), |version| {
-            if version.is_superseded_at(Snapshot(after.0 + 1)) {
-                return Ok(Appetite::More);
+    fn decide(&mut self, mut give: impl FnMut(&Version, Verdict) -> Result<()>) -> Result<()> {
+        self.rows.sort_unstable_by_key(|(row, _)| (row.key, row.batch));
+        self.rows.dedup_by(|(other, _), first| absorb(first, other));
+        for rivals in self.rows.chunk_by(|a, b| a.0.key == b.0.key) {
+            let (old, new) =
+                rivals.split_at(rivals.partition_point(|it| it.0.batch.0 <= self.after));
+            let mut winner = old.iter().map(|(row, _)| row).max_by_key(|row| row.rank());
+            for (arrival, is_repeated) in new {
+                if *is_repeated {
+                    give(arrival, Verdict::Repeated)?;
+                }
+                let Some(winner) = &mut winner else {
+                    winner = Some(arrival);
+                    continue;
+                };
+                let wins = arrival.rank() > winner.rank();
+                let loser = if wins { std::mem::replace(winner, arrival) } else { arrival };
+                give(loser, superseded(loser, winner, arrival.batch.0))?;
             }
-            let best = winners.entry(version.key).or_insert_with(|| version.clone());
-            if best.rank() < version.rank() {
-                *best = version;
-            }
-            Ok(Appetite::Enough)
-        })?;
+        }
+        self.rows.clear();
+        Ok(())
     }
-    Ok(winners)
 }
 
-/// Lets the rows that a span's batches have of some sorted keys compete with the `winners` from before it,
-/// which become those after it. It is `None`, and changes nothing, if the span has over `most_rows` such rows.
-pub fn elect_arrivals(
-    search: &Search,
-    keys: &[(Key, Order)],
-    span: Span,
-    winners: &mut Winners,
-    most_rows: usize,
-) -> Result<Option<Outcome>> {
-    let (rows, mut arrivals) = (search.rows, Vec::new());
-    let all_keys = keys.iter().map(|(key, _)| *key).collect();
-    let searched = search.run(all_keys, (span, Order::OldestFirst), |version| {
-        arrivals.push(version);
-        let fits = arrivals.len() <= most_rows;
-        fits.then_some(Appetite::More).ok_or_else(|| Error::new(Code::TooLarge, "too many rows"))
-    });
-    if arrivals.len() > most_rows {
-        return Ok(None);
-    }
-    searched?;
-
-    let mut outcome = Outcome::default();
-    arrivals.sort_unstable_by_key(|it| (it.key, it.batch.position(), std::cmp::Reverse(it.number)));
-    let mut repeated = BTreeMap::<Position, (Wanted, BTreeSet<Key>)>::new();
-    arrivals.dedup_by(|lower, best| {
-        let is_repeat = (lower.key, lower.batch) == (best.key, best.batch);
-        if is_repeat {
-            best.values = None;
-            let batch = repeated.entry(best.batch.position());
-            batch.or_insert((best.batch, BTreeSet::new())).1.insert(best.key);
-        }
-        is_repeat
-    });
-    elect_within_batches(rows, &Vec::from_iter(repeated.into_values()), &mut outcome)?;
-
-    for rivals in arrivals.chunk_by(|a, b| a.key == b.key) {
-        let mut rivals = winners.get(&rivals[0].key).into_iter().chain(rivals);
-        let mut winner = rivals.next().expect("no chunk is empty");
-        for arrival in rivals {
-            let loser = if arrival.rank() > winner.rank() {
-                std::mem::replace(&mut winner, arrival)
-            } else {
-                arrival
-            };
-            outcome.supersede(loser, winner, arrival.batch.snapshot);
-        }
-        let winner = winner.clone();
-        winners.insert(winner.key, winner);
-    }
-    Ok(Some(outcome))
-}
-
-/// Picks the winner of each key that a batch has more than once, from its rows as they were sent.
-fn elect_within_batches(
-    rows: &Rows,
-    mut batches: &[(Wanted, BTreeSet<Key>)],
-    outcome: &mut Outcome,
-) -> Result<()> {
-    while !batches.is_empty() {
-        let copies = rows.shard.fetch(&Vec::from_iter(batches.iter().map(|it| it.0)), FETCH_BYTES);
-        let fetched;
-        (fetched, batches) = batches.split_at(copies.len());
-        for ((batch, repeated), copy) in fetched.iter().zip(copies) {
-            let damaged = || rows.shard.folder.damaged();
-            let copy = copy.ok_or_else(damaged)?;
-            let sent = decode(&rows.table, Reader::new(&copy.bytes))?;
-            copy.is_verified_by(&rows.table, batch.digest, &sent)
-                .then_some(())
-                .ok_or_else(damaged)?;
-            let keys = rows.columns.keys(sent.num_rows(), |at| Ok(sent.column(at).clone()))?;
-            let numbers =
-                versions_of(rows.columns.version.map(|at| sent.column(at).clone()), keys.len());
-            let mut winners = BTreeMap::new();
-            for (row, key) in keys.into_iter().enumerate().filter(|(_, key)| repeated.contains(key))
-            {
-                let winner = winners.entry(key).or_insert(row);
-                *winner = if numbers[row] >= numbers[*winner] { row } else { *winner };
-            }
-            let values = fingerprints(sent.columns(), sent.num_rows());
-            let repeats = winners.into_iter().map(|(key, row)| Repeat { key, winner: values[row] });
-            outcome.marks.entry(batch.position()).or_default().repeats.extend(repeats);
-        }
-    }
-    Ok(())
-}
-
-/// Decides anew, from a snapshot on, about the keys of some open marks whose rivals may have been removed.
-pub fn elect_again(
-    search: &Search,
-    doubtful: &[(Position, Mark)],
+/// Decides anew, from the snapshot of some removals on, about keys whose winners those may have taken.
+pub struct Recount<'a> {
     at: Snapshot,
-) -> Result<Outcome> {
-    let keys = BTreeSet::from_iter(doubtful.iter().map(|(_, mark)| mark.key));
-    let (mut winners, mut unmarked) = (BTreeMap::<Key, Version>::new(), Vec::new());
-    let earlier = (Span::through(at.previous()), Order::OldestFirst);
-    search.run(keys.into_iter().collect(), earlier, |version| {
-        unmarked.extend((!version.is_superseded_at(at)).then(|| version.clone()));
-        match winners.entry(version.key) {
-            Entry::Vacant(first) => drop(first.insert(version)),
-            Entry::Occupied(mut best) if best.get().rank() < version.rank() => {
-                drop(best.insert(version))
-            }
-            Entry::Occupied(_) => {}
-        }
-        Ok(Appetite::More)
-    })?;
+    removed: &'a Rivals,
+    winners: BTreeMap<Key, Version>,
+    /// Only those that will get a verdict, since a key may have thousands.
+    losers: Vec<Version>,
+}
 
-    let mut outcome = Outcome::default();
-    for &(batch, mark) in doubtful {
-        if let Some(winner) = winners.get(&mark.key).filter(|it| it.batch.position() != batch) {
-            outcome.put(batch, Mark { by: winner.batch.snapshot, ..mark });
+impl<'a> Recount<'a> {
+    pub fn new(at: Snapshot, removed: &'a Rivals) -> Self {
+        Self { at, removed, winners: BTreeMap::new(), losers: Vec::new() }
+    }
+
+    /// Whether a mark of this batch is open, and may name a removed row.
+    pub fn doubts(&self, batch: Position, mark: &Mark) -> bool {
+        self.is_open(mark) && self.removed.may_have(mark.by, batch.0)
+    }
+
+    fn is_open(&self, mark: &Mark) -> bool {
+        mark.until == Mark::OPEN && mark.from < self.at
+    }
+}
+
+impl Election for Recount<'_> {
+    fn offer(&mut self, mut row: Version) {
+        let best = match self.winners.entry(row.key) {
+            Entry::Vacant(first) => {
+                first.insert(row);
+                return;
+            }
+            Entry::Occupied(best) => best.into_mut(),
+        };
+        if best.rank() == row.rank() {
+            row.marks.retain(|mark| !best.marks.contains(mark));
+            return best.marks.extend(row.marks);
+        }
+        let loser = if best.rank() < row.rank() { std::mem::replace(best, row) } else { row };
+        let is_doubted = loser.marks.iter().any(|mark| self.doubts(loser.batch, mark));
+        if is_doubted || !loser.is_superseded_at(self.at) {
+            self.losers.push(loser);
         }
     }
-    for loser in unmarked.iter().filter(|it| winners[&it.key].batch != it.batch) {
-        outcome.supersede(loser, &winners[&loser.key], at);
-    }
-    for winner in winners.values() {
-        let marks = winner.marks.iter().flat_map(|marks| marks.of_key(winner.key));
-        for mark in marks.filter(|mark| mark.from < at && mark.until == Mark::OPEN) {
-            outcome.put(winner.batch.position(), Mark { until: at, ..*mark });
-            outcome.note_change(at, Sign::Began, winner);
+
+    fn decide(&mut self, mut give: impl FnMut(&Version, Verdict) -> Result<()>) -> Result<()> {
+        let winners = std::mem::take(&mut self.winners);
+        for loser in std::mem::take(&mut self.losers) {
+            let winner = &winners[&loser.key];
+            if winner.batch == loser.batch {
+                continue;
+            }
+            for mark in loser.marks.iter().filter(|mark| self.doubts(loser.batch, mark)) {
+                give(&loser, Verdict::Upheld(Mark { by: winner.batch.0, ..*mark }))?;
+            }
+            if !loser.is_superseded_at(self.at) {
+                give(&loser, superseded(&loser, winner, self.at))?;
+            }
         }
+        for winner in winners.values() {
+            for mark in winner.marks.iter().filter(|mark| self.is_open(mark)) {
+                give(winner, Verdict::Revived(Mark { until: self.at, ..*mark }))?;
+            }
+        }
+        Ok(())
     }
-    Ok(outcome)
 }

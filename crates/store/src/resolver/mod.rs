@@ -8,18 +8,22 @@
 //!    later, and that is all they cost.
 //! 3. For the others, an [index of recent keys](recent_keys) and the zone maps say which batches may have
 //!    them. For a batch that is merely late there are none.
-//! 4. Those batches are [searched](search) for the row that counts, and each loser is marked.
+//! 4. Those batches are [searched](search) for the row that counts, and each loser is marked. If the keys are
+//!    too many for a few searches, their rows are [sorted] on disk instead.
 //!
 //! Rows that are being erased are taken to be gone, whether or not this disk still has them. A `DELETE`
 //! is true of all the versions of a key or of none, so it needs no marks of its own.
 
+mod contested;
 mod election;
 mod newest;
+mod outcome;
 mod recent_keys;
 mod rivals;
 mod rows;
 mod search;
 mod sightings;
+mod sorted;
 mod step;
 mod sweep;
 
@@ -196,7 +200,9 @@ impl Resolver {
         let Self { shard, columns, .. } = self;
         let (folder, list) = (&shard.folder, &shard.folder.superseded);
         let erasing = folder.shard_state.lock().removals.erasing();
-        let rows = |as_of| Result::<_>::Ok(Rows { shard, table: folder.table()?, columns, as_of });
+        let rows = |as_of| {
+            Result::<_>::Ok(Rows { shard, table: folder.table()?, columns, as_of, range: None })
+        };
         match chore {
             Chore::Restore => {
                 list.restore()?;

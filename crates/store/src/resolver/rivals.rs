@@ -26,7 +26,7 @@ pub fn rivals(shard: &Arc<LocalShard>, name: CopyName, span: Span) -> Result<Vec
     };
     let copy = place.and_then(|place| shard.wal.read_copy(name, &place));
     let copy = copy.ok_or_else(|| Error::unavailable(format!("{} is behind", folder.shard)))?;
-    let rows = Rows { shard, table: folder.table()?, columns, as_of: span.through };
+    let rows = Rows { shard, table: folder.table()?, columns, as_of: span.through, range: None };
     let sent = decode(&rows.table, Reader::new(&copy.bytes))?;
     let keys = columns.keys(sent.num_rows(), |at| Ok(sent.column(at).clone()))?;
     let numbers = versions_of(columns.version.map(|at| sent.column(at).clone()), keys.len());
@@ -41,9 +41,7 @@ pub fn rivals(shard: &Arc<LocalShard>, name: CopyName, span: Span) -> Result<Vec
     search.run(greatest.keys().copied().collect(), (span, Order::OldestFirst), |version| {
         // Between unequal versions, the order of arrival decides nothing.
         let is_tied = greatest.get(&version.key) == Some(&version.number);
-        found.extend(
-            (is_tied && !version.is_superseded_at(span.through)).then(|| version.batch.position()),
-        );
+        found.extend((is_tied && !version.is_superseded_at(span.through)).then_some(version.batch));
         Ok(Appetite::More)
     })?;
     let Some((first, last)) = found.first().zip(found.last()) else { return Ok(Vec::new()) };

@@ -6,7 +6,7 @@ use tallyfold_codec::{Condition, Tile};
 use tallyfold_model::{Result, Snapshot, Span, Table, TimeSpan};
 
 use crate::{
-    batch::{Batch, Wanted},
+    batch::{Batch, BatchRange, Wanted},
     blocks::{OpenBlock, Request},
     key::KeyColumns,
     log::Place,
@@ -21,6 +21,8 @@ pub struct Rows<'a> {
     pub table: Arc<Table>,
     pub columns: &'a KeyColumns,
     pub as_of: Snapshot,
+    /// If given, the other batches are left out.
+    pub range: Option<BatchRange>,
 }
 
 /// A file or a copy that a read takes.
@@ -42,8 +44,12 @@ impl Rows<'_> {
     pub fn request(&self, span: Span, times: Option<TimeSpan>) -> Request {
         let watermark = self.shard.folder.shard_state.lock().watermark();
         let times = times.filter(|_| self.columns.time.is_some());
-        let selection =
-            Selection { as_of: Some(self.as_of), times, ..Selection::everything(span, watermark) };
+        let selection = Selection {
+            as_of: Some(self.as_of),
+            times,
+            range: self.range,
+            ..Selection::everything(span, watermark)
+        };
         let schema = self.table.spec.arrow_schema();
         let window = self.columns.time.zip(times);
         let window =

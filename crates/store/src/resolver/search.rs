@@ -1,26 +1,27 @@
 //! Finds the stored rows that have certain keys, and are not removed. All that is here blocks.
 
-use std::{borrow::Cow, sync::Arc};
+use std::{borrow::Cow, ops::RangeInclusive, sync::Arc};
 
 use arrow::array::RecordBatch;
 use hashbrown::HashSet;
 use roaring::RoaringBitmap;
-use tallyfold_codec::{Condition, Expression, hash_of_integer};
+use tallyfold_codec::{Condition, Expression, Tile, hash_of_integer};
 use tallyfold_model::{KeySet, Result, Snapshot, Span, TimeSpan};
 
 use super::{
+    contested::KeyFilter,
     recent_keys::Candidates,
     rows::{Rows, Stop, each_block, tiles_of},
     sightings::Sightings,
 };
 use crate::{
-    batch::{Listed, Position, Wanted, positions},
+    batch::{Listed, Position, positions},
     blocks::{OpenBlock, Request, rows_of},
     key::{Key, versions_of},
-    key_lookup::KeyLookup,
+    key_lookup::{Hit, KeyLookup, filter_rows},
     masks::{deleted, ranges},
     selection::Role,
-    superseded::BatchMarks,
+    superseded::Mark,
 };
 
 /// More series than this take longer to look up in a key index than the units take to open.
@@ -29,15 +30,13 @@ const MOST_INDEXED_SERIES: usize = 64;
 const MOST_KEPT_TEXT_BYTES: usize = 1 << 20;
 
 /// One stored row of a key.
-#[derive(Clone)]
 pub struct Version {
     pub key: Key,
-    pub batch: Wanted,
+    pub batch: Position,
     pub number: i128,
     /// Its `cluster_by` value is among these.
     pub cluster_keys: Arc<KeySet>,
-    /// The marks of its batch.
-    pub marks: Option<Arc<BatchMarks>>,
+    pub marks: Vec<Mark>,
     /// Some rows with all their columns, and its place among them, if they were read.
     pub values: Option<(Arc<RecordBatch>, usize)>,
 }
@@ -45,11 +44,11 @@ pub struct Version {
 impl Version {
     /// Of a key's rows, the one with the greatest of these counts.
     pub fn rank(&self) -> impl Ord + use<> {
-        (self.number, self.batch.position())
+        (self.number, self.batch)
     }
 
     pub fn is_superseded_at(&self, snapshot: Snapshot) -> bool {
-        self.marks.as_ref().is_some_and(|it| it.of_key(self.key).any(|it| it.holds_at(snapshot)))
+        self.marks.iter().any(|mark| mark.holds_at(snapshot))
     }
 }
 
@@ -130,11 +129,11 @@ impl Search<'_> {
             };
             let mut finished = Vec::new();
             let mut visit = |block| {
-                for version in self.versions_in(&request, &block, &sought)? {
+                self.sought_in(&request, &block, &sought, |version| {
                     let key = version.key;
                     finished.extend((found(version)? == Appetite::Enough).then_some(key));
-                }
-                Ok(())
+                    Ok(())
+                })
             };
             if is_touched {
                 each_block(&request, &stop, &mut visit)?;
@@ -144,39 +143,88 @@ impl Search<'_> {
         Ok(())
     }
 
+    /// Gives the rows of a span whose keys a filter admits. It computes the keys of all that may be such.
+    pub fn scan(
+        &self,
+        filter: &KeyFilter,
+        span: Span,
+        mut found: impl FnMut(Version) -> Result<()>,
+    ) -> Result<()> {
+        let mut request = self.rows.request(span, filter.periods().reduce(TimeSpan::hull));
+        self.narrow(&mut request, filter.periods(), filter.series.clone(), None);
+        for stop in self.rows.stops(&mut request)? {
+            each_block(&request, &stop, |block| {
+                let is_read = block.batches.iter().flatten().map(|it| it.1 != Role::None);
+                let is_read = Vec::from_iter(is_read);
+                let find = |tile: &Tile| {
+                    let all = tile.shared(Some(&is_read), &[])?;
+                    filter_rows(all, self.rows.columns, |_, key| filter.admits(key))
+                };
+                self.versions_in((&request, &block), &request.conditions, find, &mut found)
+            })?;
+        }
+        Ok(())
+    }
+
     /// Lets zone maps and key indexes rule out what has none of some keys.
     fn aim(&self, request: &mut Request, window: &[Condition], keys: &[Key]) {
         let times = keys.chunk_by(|a, b| a.time == b.time).map(|same| same[0].time);
-        request.selection.instants = self.rows.columns.time.map(|_| times.collect());
-        request.conditions = window.to_vec();
-        let Some(column) = self.rows.columns.integer else { return };
         let values = keys.iter().map(|key| key.series.low as i64);
-        let range = values.clone().min().unwrap_or(0)..=values.clone().max().unwrap_or(0);
-        let hashes = values.map(|value| hash_of_integer(column, value));
-        let key_hashes = (keys.len() <= MOST_INDEXED_SERIES).then(|| hashes.collect());
-        request.conditions.push(Condition { key_hashes, ..Condition::within(column, range) });
+        let range = values.clone().min().unwrap_or(0)..=values.max().unwrap_or(0);
+        let few = Some(keys).filter(|keys| keys.len() <= MOST_INDEXED_SERIES);
+        request.conditions = window.to_vec();
+        self.narrow(request, times.map(|time| TimeSpan { first: time, last: time }), range, few);
     }
 
-    fn versions_in(
+    fn narrow(
+        &self,
+        request: &mut Request,
+        periods: impl Iterator<Item = TimeSpan>,
+        series: RangeInclusive<i64>,
+        keys: Option<&[Key]>,
+    ) {
+        request.selection.periods = self.rows.columns.time.map(|_| periods.collect());
+        let Some(column) = self.rows.columns.integer else { return };
+        let hash = |key: &Key| hash_of_integer(column, key.series.low as i64);
+        let key_hashes = keys.map(|keys| keys.iter().map(hash).collect());
+        request.conditions.push(Condition { key_hashes, ..Condition::within(column, series) });
+    }
+
+    fn sought_in(
         &self,
         request: &Request,
         block: &OpenBlock,
         sought: &Sought,
-    ) -> Result<Vec<Version>> {
-        let Rows { shard, table, columns, .. } = self.rows;
+        found: impl FnMut(Version) -> Result<()>,
+    ) -> Result<()> {
         let batches = block.batches.as_deref().unwrap_or_default();
         let wanted = batches.iter().map(|(batch, role)| match role {
             Role::None => Cow::default(),
             _ => sought.keys_of(batch.position()),
         });
         let wanted = Vec::from_iter(wanted);
-        let (lookup, mut versions) = (KeyLookup::new(&shard.folder, block.id), Vec::new());
-        let mut marks = vec![None; batches.len()];
+        let lookup = KeyLookup::new(&self.rows.shard.folder, block.id);
+        let find = |tile: &Tile| lookup.find(tile, self.rows.columns, |batch| &wanted[batch]);
         // Conditions are for zone maps to rule out tiles. The index has done better than they could.
         let mut read = batches.iter().filter(|(_, role)| *role != Role::None);
         let is_indexed = read.all(|(batch, _)| sought.indexed.contains(batch.snapshot));
-        for tile in tiles_of(block, if is_indexed { &[] } else { &request.conditions })? {
-            let mut hits = lookup.find(&tile, columns, |batch| &wanted[batch])?;
+        let conditions = if is_indexed { &[] } else { &request.conditions[..] };
+        self.versions_in((request, block), conditions, find, found)
+    }
+
+    /// Gives the rows that `find` picks from each tile, less the deleted ones. They must meet the conditions.
+    fn versions_in(
+        &self,
+        (request, block): (&Request, &OpenBlock),
+        conditions: &[Condition],
+        find: impl Fn(&Tile) -> Result<Vec<Hit>>,
+        mut found: impl FnMut(Version) -> Result<()>,
+    ) -> Result<()> {
+        let Rows { shard, table, columns, .. } = self.rows;
+        let batches = block.batches.as_deref().unwrap_or_default();
+        let mut marks = vec![None; batches.len()];
+        for tile in tiles_of(block, conditions)? {
+            let mut hits = find(&tile)?;
             if hits.is_empty() {
                 continue;
             }
@@ -198,28 +246,23 @@ impl Search<'_> {
                 let values = keeps_values.then(|| rows_of(&slice, all.clone(), &request.schema));
                 let values = values.transpose()?.map(Arc::new);
                 for ((row, number), hit) in numbers.into_iter().enumerate().zip(&mut hits) {
-                    let batch = batches[hit.batch].0;
+                    let (key, batch) = (hit.key, batches[hit.batch].0.position());
                     let marks = match &mut marks[hit.batch] {
                         Some(known) => known,
-                        unknown => unknown
-                            .insert(shard.folder.superseded.marks_of(batch.position(), None)?),
+                        unknown => unknown.insert(
+                            shard.folder.superseded.marks_of(batch, None)?.unwrap_or_default(),
+                        ),
                     };
-                    let (cluster_keys, marks) = (cluster_keys.clone(), marks.clone());
                     // Of the rows that a batch has of one key, this may not be the one that counts.
-                    let is_alone = marks.as_ref().is_none_or(|it| it.winner_of(hit.key).is_none());
+                    let is_alone = marks.winner_of(key).is_none();
                     let values = values.clone().filter(|_| is_alone).map(|values| (values, row));
-                    versions.push(Version {
-                        key: hit.key,
-                        batch,
-                        number,
-                        cluster_keys,
-                        marks,
-                        values,
-                    });
+                    let (cluster_keys, marks) =
+                        (cluster_keys.clone(), marks.of_key(key).copied().collect());
+                    found(Version { key, batch, number, cluster_keys, marks, values })?;
                 }
             }
         }
-        Ok(versions)
+        Ok(())
     }
 }
 

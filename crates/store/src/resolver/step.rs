@@ -1,17 +1,20 @@
 //! Takes the batches and the removals of one span into the superseded list. All that is here blocks.
 
-use tallyfold_model::{Result, Snapshot, Span};
+use tallyfold_model::{Code, Error, Result, Snapshot, Span};
 
 use super::{
-    election::{Outcome, Winners, elect_again, elect_arrivals, winners_after},
+    contested::Contested,
+    election::{Arrivals, Election, Recount},
     newest::Standing,
+    outcome::Outcome,
     rows::Rows,
-    search::{Order, Search},
+    search::{Appetite, Order, Search},
     sightings::{Sightings, Suspect},
+    sorted,
 };
 use crate::{
-    allowance::Allowance, batch::positions, context::StoreContext, key::Key, shard_state::Rivals,
-    superseded::Mark,
+    allowance::Allowance, batch::last_of, context::StoreContext, key::Key, shard_state::Rivals,
+    superseded::Page,
 };
 
 /// About what a row takes while it is searched for and elected.
@@ -31,21 +34,12 @@ pub struct Stepper {
     pub unsaved_searches: usize,
 }
 
-/// The election of some keys, which goes through a step from its first batch to its last.
-struct Election<'a> {
-    keys: &'a [(Key, Order)],
-    winners: Winners,
-    /// The index of recent keys has only the batches that have been shown. With it, keys that go on
-    /// coming would need another election for each.
-    skips_index: bool,
-}
-
 impl Stepper {
     pub fn new(context: &StoreContext) -> Self {
         Self {
             sightings: Sightings::new(context),
             recent_marks: context.recent_marks.clone(),
-            unspilled_marks: context.unspilled_marks.clone(),
+            unspilled_marks: context.unspilled.clone(),
             most_rows: (context.config.masks_budget_bytes / ELECTION_BYTES).max(1),
             unsaved_rows: 0,
             unsaved_searches: 0,
@@ -58,113 +52,165 @@ impl Stepper {
 
     /// The span's removals all take effect at its first snapshot, or are being erased.
     pub fn step(&mut self, rows: &Rows, span: Span, removed: &Rivals) -> Result<()> {
-        self.reconsider(rows, span, removed)?;
-        let (mut suspects, mut has_examined) = (Vec::new(), false);
+        let outcome = &mut Outcome::new(rows);
+        if !removed.is_empty() {
+            self.recount(rows, span.after, removed, outcome)?;
+        }
+        let (mut suspects, mut contested) = (Vec::new(), Contested::new(rows, self.most_rows));
         rows.visit(span, None, |mut tile, batches| {
             self.unsaved_rows += tile.take_rows_covered();
-            let mut new = Vec::new();
-            self.sightings.show((rows, span), (tile, batches), &mut new)?;
-            suspects.extend(if has_examined { unmarked(rows, new)? } else { new });
+            outcome.arrived.extend(batches.iter().map(|(batch, _)| (batch.position(), *batch)));
+            self.sightings.show((rows, span), (tile, batches), &mut suspects)?;
             if suspects.len() >= self.most_rows {
-                has_examined = true;
-                self.examine(rows, std::mem::take(&mut suspects), span, false)?;
+                self.examine(rows, std::mem::take(&mut suspects), span, &mut contested)?;
             }
             Ok(())
         })?;
-        self.examine(rows, suspects, span, true)
+        self.examine(rows, suspects, span, &mut contested)?;
+        for keys in contested.take_listed().chunks(self.most_rows) {
+            match self.gather(rows, keys, span)? {
+                Some(arrivals) => self.decide(rows, arrivals, keys.len(), outcome)?,
+                None => contested.extend(keys.iter().copied()),
+            }
+        }
+        self.decide_by_sorting(
+            rows,
+            (contested, span.through),
+            Arrivals::after(span.after),
+            outcome,
+        )
     }
 
-    /// Holds elections for those of some suspects that cannot be cleared without reading rows.
+    /// Adds the keys of those suspects that cannot be cleared without reading rows.
     fn examine(
-        &mut self,
+        &self,
         rows: &Rows,
         mut suspects: Vec<Suspect>,
         span: Span,
-        is_all_shown: bool,
+        contested: &mut Contested,
     ) -> Result<()> {
         suspects.sort_unstable_by_key(|suspect| suspect.key);
-        let (mut contested, mut unrivalled) = (Vec::new(), Vec::new());
+        let mut unrivalled = Vec::new();
         for same in suspects.chunk_by(|a, b| a.key == b.key) {
             // A reading that is sent again and again was last seen lately, and an old one long ago.
             let is_latest = same.iter().any(|suspect| suspect.standing == Standing::Latest);
             let key =
                 (same[0].key, if is_latest { Order::NewestFirst } else { Order::OldestFirst });
             let has_rival = same.len() > 1 || self.sightings.has_seen_a_rival(&same[0]);
-            if has_rival { contested.push(key) } else { unrivalled.push(key) }
+            if has_rival { contested.extend([key]) } else { unrivalled.push(key) }
         }
+        drop(suspects);
         let keys = Vec::from_iter(unrivalled.iter().map(|(key, _)| *key));
         if self.search(rows).may_have(&keys, self.sightings.unindexed(span.through))? {
-            contested.append(&mut unrivalled);
-            contested.sort_by_key(|(key, _)| *key);
-        }
-        for keys in contested.chunks(self.most_rows) {
-            self.unsaved_searches += keys.len();
-            let winners = winners_after(&self.search_for(rows, keys), keys, span.after)?;
-            let skips_index = !is_all_shown && self.come_again_and_again(keys, span);
-            self.elect(rows, &mut Election { keys, winners, skips_index }, span)?;
+            contested.extend(unrivalled);
         }
         Ok(())
     }
 
-    fn come_again_and_again(&self, keys: &[(Key, Order)], span: Span) -> bool {
-        let candidates = self.sightings.candidates(&Vec::from_iter(keys.iter().map(|it| it.0)));
-        let batches = candidates.batches.range(positions(span));
-        batches.flat_map(|(&batch, _)| candidates.keys_of(batch)).nth(2 * keys.len()).is_some()
-    }
-
-    fn search_for<'a>(&'a self, rows: &'a Rows, keys: &[(Key, Order)]) -> Search<'a> {
-        Search { keeps_values: keys.len() <= MOST_KEPT_ROWS, ..self.search(rows) }
-    }
-
-    /// A span with too many rows is taken in halves. The first hands its winners to the second, which
-    /// would otherwise read all the earlier rows again.
-    fn elect(&mut self, rows: &Rows, election: &mut Election, span: Span) -> Result<()> {
-        let middle = Snapshot(span.after.0.midpoint(span.through.0));
-        let most_rows = if middle > span.after { 4 * self.most_rows } else { usize::MAX };
-        let no_index = election.skips_index.then(|| Sightings::new(&rows.shard.folder.context));
-        let sightings = no_index.as_ref().unwrap_or(&self.sightings);
-        let search = Search { sightings, ..self.search_for(rows, election.keys) };
-        match elect_arrivals(&search, election.keys, span, &mut election.winners, most_rows)? {
-            Some(outcome) => self.record(rows, outcome),
-            None => {
-                self.elect(rows, election, Span { through: middle, ..span })?;
-                self.elect(rows, election, Span { after: middle, ..span })
-            }
+    /// The rows that a span has of some sorted keys, and those that counted before it, unless they are too many.
+    fn gather(&self, rows: &Rows, keys: &[(Key, Order)], span: Span) -> Result<Option<Arrivals>> {
+        let search = Search { keeps_values: keys.len() <= MOST_KEPT_ROWS, ..self.search(rows) };
+        let (mut arrivals, most_arrivals) = (Arrivals::after(span.after), 4 * self.most_rows);
+        let all = keys.iter().map(|(key, _)| *key).collect();
+        let searched = search.run(all, (span, Order::OldestFirst), |row| {
+            arrivals.offer(row);
+            let fits = arrivals.len() <= most_arrivals;
+            fits.then_some(Appetite::More)
+                .ok_or_else(|| Error::new(Code::TooLarge, "too many rows"))
+        });
+        if arrivals.len() > most_arrivals {
+            return Ok(None);
         }
-    }
-
-    /// Lets rows count again whose rivals have been removed.
-    fn reconsider(&mut self, rows: &Rows, span: Span, removed: &Rivals) -> Result<()> {
-        let (list, at) = (&rows.shard.folder.superseded, Snapshot(span.after.0 + 1));
-        let mut after = Snapshot::EMPTY;
-        // Recording an outcome may split pages, so the next one is looked for anew each time.
-        while !removed.is_empty()
-            && let Some((own, _)) =
-                list.pages(Span { after, through: span.after }).into_iter().find(|(own, page)| {
-                    let times = page.times.map(|times| rows.columns.times_of_rows(times));
-                    after < span.after && removed.may_have_outranked(*own, times, page.newest)
-                })
-        {
-            let mut doubtful = Vec::new();
-            for (batch, marks) in list.marks_of_page(own)? {
-                let is_doubtful = |it: &&Mark| {
-                    it.until == Mark::OPEN && it.from < at && removed.may_have(it.by, batch.0)
-                };
-                doubtful.extend(marks.marks.iter().filter(is_doubtful).map(|mark| (batch, *mark)));
-            }
-            for some in doubtful.chunks(self.most_rows) {
-                self.unsaved_searches += some.len();
-                self.record(rows, elect_again(&self.search(rows), some, at)?)?;
-            }
-            after = own.through;
+        searched?;
+        for order in [Order::NewestFirst, Order::OldestFirst] {
+            let keys = keys.iter().filter(|key| key.1 == order).map(|(key, _)| *key).collect();
+            search.run(keys, (Span::through(span.after), order), |row| {
+                if !arrivals.concerns(&row) {
+                    return Ok(Appetite::More);
+                }
+                arrivals.offer(row);
+                Ok(Appetite::Enough)
+            })?;
         }
-        Ok(())
+        Ok(Some(arrivals))
     }
 
-    fn record(&mut self, rows: &Rows, mut outcome: Outcome) -> Result<()> {
+    /// Lets rows count again whose rivals were removed just after a snapshot.
+    fn recount(
+        &mut self,
+        rows: &Rows,
+        through: Snapshot,
+        removed: &Rivals,
+        outcome: &mut Outcome,
+    ) -> Result<()> {
         let list = &rows.shard.folder.superseded;
-        let (changes, values) = outcome.changes(rows.columns)?;
-        let mut bytes = list.add(outcome.marks, changes, values);
+        let begin = || Recount::new(Snapshot(through.0 + 1), removed);
+        let (recount, mut contested) = (begin(), Contested::new(rows, self.most_rows));
+        let is_doubtful = |span: Span, page: Page| {
+            let times = page.times.map(|times| rows.columns.times_of_rows(times));
+            span.after < through && removed.may_have_outranked(span, times, page.newest)
+        };
+        let mut after = last_of(Snapshot::EMPTY);
+        while let Some((range, _)) = list.next_page(after, is_doubtful) {
+            for (batch, marks) in list.marks_of_page(range)? {
+                let doubted = marks.marks.iter().filter(|mark| recount.doubts(batch, mark));
+                contested.extend(doubted.map(|mark| (mark.key, Order::OldestFirst)));
+            }
+            after = range.through;
+        }
+        for some in contested.take_listed().chunks(self.most_rows) {
+            let (mut recount, keys) = (begin(), some.iter().map(|(key, _)| *key).collect());
+            self.search(rows).run(keys, (Span::through(through), Order::OldestFirst), |row| {
+                recount.offer(row);
+                Ok(Appetite::More)
+            })?;
+            self.decide(rows, recount, some.len(), outcome)?;
+        }
+        self.decide_by_sorting(rows, (contested, through), recount, outcome)
+    }
+
+    fn decide(
+        &mut self,
+        rows: &Rows,
+        mut election: impl Election,
+        keys: usize,
+        outcome: &mut Outcome,
+    ) -> Result<()> {
+        self.unsaved_searches += keys;
+        election.decide(|row, verdict| {
+            outcome.add(row, verdict);
+            Ok(())
+        })?;
+        self.record(rows, outcome)
+    }
+
+    /// Decides about the keys that were too many to be listed, if any, by their rows through a snapshot.
+    fn decide_by_sorting(
+        &mut self,
+        rows: &Rows,
+        (contested, through): (Contested, Snapshot),
+        election: impl Election,
+        outcome: &mut Outcome,
+    ) -> Result<()> {
+        let Some(filter) = contested.filter else { return Ok(()) };
+        self.unsaved_searches += self.most_rows;
+        let (sightings, mut last) = (&Sightings::new(&rows.shard.folder.context), None);
+        let search = Search { rows, sightings, keeps_values: false };
+        sorted::elect(&search, (filter, through), election, |row, verdict| {
+            // A batch's marks share a page, which is written only once if they come together.
+            if last.replace(row.batch) != Some(row.batch) && outcome.verdicts() >= self.most_rows {
+                self.record(rows, outcome)?;
+            }
+            self.unsaved_searches += 1;
+            outcome.add(row, verdict);
+            Ok(())
+        })?;
+        self.record(rows, outcome)
+    }
+
+    fn record(&mut self, rows: &Rows, outcome: &mut Outcome) -> Result<()> {
+        let list = &rows.shard.folder.superseded;
+        let mut bytes = outcome.enter()?;
         if self.recent_marks.is_exceeded_by(bytes) {
             match list.spill() {
                 Ok(left_bytes) => bytes = left_bytes,
@@ -177,16 +223,4 @@ impl Stepper {
         }
         Ok(())
     }
-}
-
-/// The suspects that have a mark have been through an election already, with all the rows shown before them.
-fn unmarked(rows: &Rows, mut suspects: Vec<Suspect>) -> Result<Vec<Suspect>> {
-    suspects.sort_by_key(|suspect| suspect.batch);
-    let mut unmarked = Vec::new();
-    for of_batch in suspects.chunk_by(|a, b| a.batch == b.batch) {
-        let marks = rows.shard.folder.superseded.marks_of(of_batch[0].batch, None)?;
-        let marks = marks.unwrap_or_default();
-        unmarked.extend(of_batch.iter().filter(|it| marks.of_key(it.key).next().is_none()));
-    }
-    Ok(unmarked)
 }

@@ -1,12 +1,21 @@
 //! Takes the marks of erased and expired rows out of the superseded list, a page at a time. It blocks.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
-use hashbrown::HashSet;
 use tallyfold_model::{Result, RetentionWatermark, ShardChange, Snapshot, Span, TimeSpan};
 
-use super::search::{Appetite, Order, Search};
-use crate::{key::Key, superseded::Progress};
+use super::{
+    rows::Rows,
+    search::{Appetite, Order, Search},
+};
+use crate::{
+    batch::{Position, last_of},
+    key::Key,
+    superseded::{Page, Progress},
+};
 
 /// One round through the pages.
 pub struct Sweep {
@@ -14,8 +23,8 @@ pub struct Sweep {
     watermark: RetentionWatermark,
     /// The times of the rows that are being erased.
     removed: Vec<TimeSpan>,
-    /// The pages through this snapshot are done.
-    after: Snapshot,
+    /// The pages through this batch are done.
+    after: Position,
     /// Whether it has left files that only a checkpoint deletes.
     pub has_written: bool,
 }
@@ -37,7 +46,7 @@ impl Sweep {
             erasing,
             watermark,
             removed: removed.collect(),
-            after: Snapshot::EMPTY,
+            after: last_of(Snapshot::EMPTY),
             has_written: false,
         }
     }
@@ -46,17 +55,16 @@ impl Sweep {
     pub fn advance(&mut self, search: &Search) -> Result<bool> {
         let rows = search.rows;
         let list = &rows.shard.folder.superseded;
-        let is_erased = |span: Span, times: TimeSpan| {
-            let times = rows.columns.times_of_rows(times);
-            span.after < self.erasing && self.removed.iter().any(|it| it.overlaps(times))
+        let is_erased = |span: Span, page: Page| {
+            let times = page.times.map(|times| rows.columns.times_of_rows(times));
+            span.after < self.erasing
+                && times.is_some_and(|times| self.removed.iter().any(|it| it.overlaps(times)))
         };
         let is_expired = |time: i64| rows.columns.time.is_some() && time < self.watermark.0;
-        let pages = list.pages(Span { after: self.after, through: Snapshot(u64::MAX) });
-        let mut pages = pages.into_iter().filter_map(|(span, page)| Some((span, page.times?)));
-        let next = pages.find(|&(span, times)| {
-            self.after < span.through && (is_erased(span, times) || is_expired(times.first))
-        });
-        let Some((span, times)) = next else {
+        let is_due = |span, page: Page| {
+            is_erased(span, page) || page.times.is_some_and(|times| is_expired(times.first))
+        };
+        let Some((range, page)) = list.next_page(self.after, is_due) else {
             list.advance(|progress| progress.erased = self.erasing);
             return Ok(false);
         };
@@ -66,25 +74,30 @@ impl Sweep {
         });
 
         // The erased rows may be gone already, so it is the others that are looked for.
-        let mut marks = list.marks_of_page(span)?;
+        let (mut marks, span) = (list.marks_of_page(range)?, range.span());
         let searched = Span { through: span.through.min(self.erasing), ..span };
-        let mut remaining = HashSet::new();
-        let is_searched = is_erased(span, times);
+        let mut remaining = BTreeMap::<Position, Vec<Key>>::new();
+        let is_searched = is_erased(span, page);
         if is_searched {
             let old = marks.iter().filter(|((snapshot, _), _)| searched.contains(*snapshot));
             let keys = BTreeSet::from_iter(old.flat_map(|(_, marks)| marks.keys()));
-            search.run(keys.into_iter().collect(), (searched, Order::OldestFirst), |version| {
-                if version.marks.is_some() {
-                    remaining.insert((version.batch.position(), version.key));
+            let rows = &Rows { range: Some(range), table: rows.table.clone(), ..*rows };
+            let search = Search { rows, ..*search };
+            search.run(keys.into_iter().collect(), (searched, Order::OldestFirst), |row| {
+                let repeat = marks.get(&row.batch).and_then(|marks| marks.winner_of(row.key));
+                if !row.marks.is_empty() || repeat.is_some() {
+                    remaining.entry(row.batch).or_default().push(row.key);
                 }
                 Ok(Appetite::More)
             })?;
+            remaining.values_mut().for_each(|keys| keys.sort_unstable());
         }
         let mut is_changed = false;
         marks.retain(|&batch, marks| {
             let may_be_erased = is_searched && searched.contains(batch.0);
+            let remaining = remaining.remove(&batch).unwrap_or_default();
             let stays = |key: Key| {
-                !is_expired(key.time) && (!may_be_erased || remaining.contains(&(batch, key)))
+                !is_expired(key.time) && (!may_be_erased || remaining.binary_search(&key).is_ok())
             };
             if !marks.keys().all(stays) {
                 is_changed = true;
@@ -95,10 +108,10 @@ impl Sweep {
             marks.len() > 0
         });
         if is_changed {
-            list.replace_page(span, marks)?;
+            list.replace_page(range, marks)?;
             self.has_written = true;
         }
-        self.after = span.through;
+        self.after = range.through;
         Ok(true)
     }
 }

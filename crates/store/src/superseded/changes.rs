@@ -43,6 +43,19 @@ pub struct Change {
     pub row: Option<(Key, Weak<RecordBatch>, usize)>,
 }
 
+impl Change {
+    /// Widens its times to stand for another too, and says whether the two are alike enough for that.
+    pub fn absorb(&mut self, other: &Self) -> bool {
+        let is_alike = (self.at, self.sign, self.batch, &self.keys)
+            == (other.at, other.sign, other.batch, &other.keys)
+            && self.row.is_none();
+        if is_alike {
+            self.times = self.times.hull(other.times);
+        }
+        is_alike
+    }
+}
+
 /// A superseded row that is in memory.
 pub struct KeptRow {
     pub batch: Position,
@@ -88,16 +101,9 @@ impl Changes {
             return;
         }
         let others = self.by_snapshot.entry(change.at).or_default();
-        let is_alike = |it: &&mut Change| {
-            (it.sign, it.batch, &it.keys) == (change.sign, change.batch, &change.keys)
-                && it.row.is_none()
-        };
-        match others.last_mut().filter(is_alike) {
-            Some(same) => same.times = same.times.hull(change.times),
-            None => {
-                others.push(change);
-                self.count += 1;
-            }
+        if !others.last_mut().is_some_and(|last| last.absorb(&change)) {
+            others.push(change);
+            self.count += 1;
         }
         while self.count > MOST_CHANGES
             && let Some((oldest, changes)) = self.by_snapshot.pop_first()

@@ -5,12 +5,12 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
 };
 
 use serde::{Deserialize, Serialize};
 use tallyfold_codec::{Reader, Writer};
-use tallyfold_model::{Error, Result, Shard, Snapshot, Span};
+use tallyfold_model::{Error, Result, Shard, Snapshot};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
@@ -18,7 +18,7 @@ use super::{
     marks::{self, bytes_of},
 };
 use crate::{
-    batch::{Position, positions},
+    batch::{BatchRange, Position, last_of},
     blobs::Blobs,
     cache::Subject,
 };
@@ -27,6 +27,8 @@ use crate::{
 pub const FOLDER: &str = "superseded";
 /// A list in any other format is worked out again.
 const FORMAT: u8 = 1;
+/// The same, but the manifest is followed by the pages that begin among the batches of one snapshot.
+const FORMAT_WITH_SPLIT_SNAPSHOTS: u8 = 2;
 /// A page takes about this part of the budget.
 const PAGES_IN_BUDGET: usize = 128;
 
@@ -43,14 +45,17 @@ fn name_of(hash: u64) -> String {
     format!("{hash:016x}")
 }
 
-/// The batches of one snapshot stay together. If they are more than a page by themselves, no others join them.
-fn start_of_second_page(marks: &Marks, page_bytes: usize) -> Option<Position> {
+/// Where the first page of some marks ends, unless it has them all. The marks of one batch stay together, and
+/// so do those of one snapshot unless it `splits_snapshots`. If they are more than a page, no others join them.
+fn end_of_first_page(marks: &Marks, page_bytes: usize, splits_snapshots: bool) -> Option<Position> {
     let (mut batches, mut bytes) = (marks.iter().peekable(), 0);
     while let Some((&first, batch)) = batches.next() {
-        let others = std::iter::from_fn(|| batches.next_if(|(next, _)| next.0 == first.0));
+        let others =
+            std::iter::from_fn(|| batches.next_if(|it| !splits_snapshots && it.0.0 == first.0));
         let own_bytes = batch.bytes() + others.map(|(_, batch)| batch.bytes()).sum::<usize>();
         if bytes > 0 && (bytes >= page_bytes || own_bytes > page_bytes) {
-            return Some(first);
+            let (&last, _) = marks.range(..first).next_back()?;
+            return Some(last.max(last_of(first.0.previous())));
         }
         bytes += own_bytes;
     }
@@ -61,50 +66,62 @@ impl Superseded {
     /// Takes in the last checkpoint, if there is a sound one.
     pub fn restore(&self) -> Result<()> {
         let file = self.blobs.try_get(Blobs::MANIFEST)?;
-        let Some((manifest, recent)) = file.and_then(|it| self.read_manifest(&it)) else {
-            return Ok(());
-        };
-        let Manifest { progress, last_change, pages, .. } = manifest;
-        let (recent_bytes, empty) = (bytes_of(&recent), State::new(&self.context, last_change));
-        *self.state.lock() =
-            State { progress: Some(progress), pages, recent, recent_bytes, ..empty };
+        if let Some(state) = file.and_then(|it| self.read_manifest(&it)) {
+            *self.state.lock() = state;
+        }
         Ok(())
     }
 
-    fn read_manifest(&self, file: &[u8]) -> Option<(Manifest, Marks)> {
+    fn read_manifest(&self, file: &[u8]) -> Option<State> {
         let (bytes, _) =
             file.split_last_chunk().filter(|it| xxh3_64(it.0).to_le_bytes() == *it.1)?;
-        let (manifest, recent) = postcard::take_from_bytes::<Manifest>(bytes).ok()?;
-        (manifest.format == FORMAT && manifest.shard == self.shard).then_some(())?;
-        Some((manifest, marks::read(&mut Reader::new(recent)).ok()?))
+        let (Manifest { format, shard, progress, last_change, pages }, rest) =
+            postcard::take_from_bytes(bytes).ok()?;
+        (shard == self.shard).then_some(())?;
+        let (split, recent) = match format {
+            FORMAT => (Vec::new(), rest),
+            FORMAT_WITH_SPLIT_SNAPSHOTS => postcard::take_from_bytes(rest).ok()?,
+            _ => return None,
+        };
+        let pages = pages.into_iter().map(|(after, page)| (last_of(after), page));
+        let (pages, recent) =
+            (pages.chain(split).collect(), marks::read(&mut Reader::new(recent)).ok()?);
+        let (recent_bytes, empty) = (bytes_of(&recent), State::new(&self.context, last_change));
+        Some(State { progress: Some(progress), pages, recent, recent_bytes, ..empty })
     }
 
     /// Makes it an empty list. The files stay until the next checkpoint.
     pub fn begin_again(&self, progress: Progress) {
-        let pages = [(Snapshot::EMPTY, Page::default())].into();
+        let pages = [(last_of(Snapshot::EMPTY), Page::default())].into();
         *self.state.lock() =
             State { progress: Some(progress), pages, ..State::new(&self.context, Snapshot::EMPTY) };
     }
 
     /// Writes a checkpoint, and deletes all other files. No step may be under way.
     pub fn save(&self) -> Result<()> {
-        let (manifest, recent) = {
+        let (progress, last_change, pages, recent) = {
             let State { progress, pages, recent, changes, .. } = &*self.state.lock();
             let Some(progress) = *progress else { return Ok(()) };
-            let (shard, last_change) = (self.shard, changes.last_through(progress.through));
-            let pages = pages.clone();
-            (Manifest { format: FORMAT, shard, progress, last_change, pages }, recent.clone())
+            (progress, changes.last_through(progress.through), pages.clone(), recent.clone())
+        };
+        let names = BTreeSet::from_iter(pages.values().filter_map(|it| it.hash).map(name_of));
+        let (whole, split): (Vec<_>, Vec<_>) =
+            pages.into_iter().partition(|(after, _)| *after == last_of(after.0));
+        let format = if split.is_empty() { FORMAT } else { FORMAT_WITH_SPLIT_SNAPSHOTS };
+        let pages = whole.into_iter().map(|((after, _), page)| (after, page)).collect();
+        let manifest = Manifest { format, shard: self.shard, progress, last_change, pages };
+        let head = match format {
+            FORMAT => postcard::to_stdvec(&manifest),
+            _ => postcard::to_stdvec(&(manifest, split)),
         };
         let mut out = Writer::for_scans();
-        out.raw(&postcard::to_stdvec(&manifest).expect("plain data can be serialized"));
+        out.raw(&head.expect("plain data can be serialized"));
         marks::write(&recent, &mut out);
         let mut bytes = out.into_bytes();
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
         self.blobs.put(Blobs::MANIFEST, &bytes)?;
-        let names =
-            BTreeSet::from_iter(manifest.pages.values().filter_map(|it| it.hash).map(name_of));
         self.blobs.retain(|name| name == Blobs::MANIFEST || names.contains(name))?;
-        *self.erased_on_disk.lock() = manifest.progress.erased;
+        *self.erased_on_disk.lock() = progress.erased;
         Ok(())
     }
 
@@ -118,7 +135,7 @@ impl Superseded {
         })
     }
 
-    /// What a page has of one batch. The marks of one snapshot may outgrow the cache, so their page is not
+    /// What a page has of one batch. The marks of a large one may outgrow the cache, so their page is not
     /// decoded for the batches that have none.
     pub(super) fn load_batch(&self, hash: u64, batch: Position) -> Result<Option<Arc<BatchMarks>>> {
         let mut loaded = None;
@@ -139,46 +156,46 @@ impl Superseded {
     pub fn spill(&self) -> Result<usize> {
         let (mut pages, all_bytes) = {
             let state = self.state.lock();
-            let bytes =
-                |span| state.recent.range(positions(span)).map(|it| it.1.bytes()).sum::<usize>();
-            let pages = state.pages(Span::through(Snapshot(u64::MAX)));
-            (Vec::from_iter(pages.map(|(span, _)| (bytes(span), span))), state.recent_bytes)
+            let bytes = |range| state.recent.range(range).map(|it| it.1.bytes()).sum::<usize>();
+            let pages = state.pages_after(last_of(Snapshot::EMPTY));
+            (Vec::from_iter(pages.map(|(range, _)| (bytes(range), range))), state.recent_bytes)
         };
         pages.sort_unstable();
         let mut left_bytes = all_bytes;
         while left_bytes > all_bytes / 2
-            && let Some((bytes, span)) = pages.pop()
+            && let Some((bytes, range)) = pages.pop()
         {
-            self.replace_page(span, self.marks_of_page(span)?)?;
+            self.replace_page(range, self.marks_of_page(range)?)?;
             left_bytes -= bytes;
         }
         Ok(left_bytes)
     }
 
-    /// Writes pages with these marks in the place of the page with this span, and of its recent marks.
-    pub fn replace_page(&self, span: Span, mut marks: Marks) -> Result<()> {
+    /// Writes pages with these marks in the place of the page with this range, and of its recent marks.
+    pub fn replace_page(&self, range: BatchRange, mut marks: Marks) -> Result<()> {
         let page_bytes = self.context.config.masks_budget_bytes / PAGES_IN_BUDGET;
         let all_bytes = bytes_of(&marks);
         let even_bytes = all_bytes.div_ceil(all_bytes.div_ceil(page_bytes.max(1)).max(1));
         let mut pages = Vec::new();
-        let mut after = span.after;
+        let mut after = range.after;
+        let splits_snapshots = self.context.is_finalized.load(Relaxed);
         while !marks.is_empty() {
-            let next = start_of_second_page(&marks, even_bytes);
-            let rest = next.map(|next| marks.split_off(&next)).unwrap_or_default();
-            pages.push((after, self.write_page(&std::mem::replace(&mut marks, rest))?));
-            after = next.map_or(after, |(snapshot, _)| snapshot.previous());
+            let end = end_of_first_page(&marks, even_bytes, splits_snapshots);
+            let through = end.unwrap_or(range.through);
+            let own = marks.extract_if(..=through, |_, _| true).collect();
+            pages.push((std::mem::replace(&mut after, through), self.write_page(&own)?));
         }
         let state = &mut *self.state.lock();
-        let spilled = state.recent.extract_if(positions(span), |_, _| true);
+        let spilled = state.recent.extract_if(range, |_, _| true);
         state.recent_bytes -= spilled.map(|(_, batch)| batch.bytes()).sum::<usize>();
-        state.pages.insert(span.after, Page::default());
+        state.pages.insert(range.after, Page::default());
         state.pages.extend(pages);
         // Expiry empties the oldest pages one after another, and they become one.
         let is_empty = |page: &Page| page.times.is_none();
-        if is_empty(&state.pages[&span.after])
-            && state.pages.range(..span.after).next_back().is_some_and(|it| is_empty(it.1))
+        if is_empty(&state.pages[&range.after])
+            && state.pages.range(..range.after).next_back().is_some_and(|it| is_empty(it.1))
         {
-            state.pages.remove(&span.after);
+            state.pages.remove(&range.after);
         }
         Ok(())
     }

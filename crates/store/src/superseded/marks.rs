@@ -8,6 +8,7 @@ use tallyfold_model::{Attempt, Result, Snapshot, TimeSpan, WriterId};
 use crate::{
     batch::Position,
     key::{Fingerprint, Key},
+    records,
 };
 
 /// What a batch takes in a map, besides its marks.
@@ -53,14 +54,19 @@ pub struct BatchMarks {
 }
 
 impl BatchMarks {
-    /// Adds marks and repeats, each in the place of any that it is a newer form of.
-    pub fn update(&mut self, newer: &Self) {
-        self.marks.splice(..0, newer.marks.iter().rev().copied());
+    /// Puts them in order. Of several forms of one mark, the first stays.
+    pub fn sort(&mut self) {
         self.marks.sort_by_key(|mark| (mark.key, mark.from));
         self.marks.dedup_by_key(|mark| (mark.key, mark.from));
-        self.repeats.extend(&newer.repeats);
         self.repeats.sort_by_key(|repeat| repeat.key);
         self.repeats.dedup_by_key(|repeat| repeat.key);
+    }
+
+    /// Adds marks and repeats, each in the place of any that it is a newer form of.
+    pub fn update(&mut self, newer: &Self) {
+        self.marks.splice(..0, newer.marks.iter().copied());
+        self.repeats.extend(&newer.repeats);
+        self.sort();
     }
 
     pub fn len(&self) -> usize {
@@ -107,16 +113,16 @@ impl BatchMarks {
 /// The marks of some batches.
 pub type Marks = BTreeMap<Position, Arc<BatchMarks>>;
 
+/// Adds the sorted marks of one batch, which may be too many to copy without need.
+pub fn update(all: &mut Marks, batch: Position, newer: Arc<BatchMarks>) -> &BatchMarks {
+    all.entry(batch).and_modify(|older| Arc::make_mut(older).update(&newer)).or_insert(newer)
+}
+
 pub fn bytes_of(marks: &Marks) -> usize {
     marks.values().map(|batch| batch.bytes()).sum()
 }
 
 pub fn write(all: &Marks, out: &mut Writer) {
-    fn columns<const N: usize>(out: &mut Writer, rows: impl Iterator<Item = [u64; N]>) {
-        let rows = Vec::from_iter(rows);
-        out.varint(rows.len() as u64);
-        (0..N).for_each(|at| out.ints(&Vec::from_iter(rows.iter().map(|row| row[at] as i64))));
-    }
     let batches = all.iter().map(|((snapshot, attempt), it)| {
         [
             snapshot.0,
@@ -126,36 +132,30 @@ pub fn write(all: &Marks, out: &mut Writer) {
             it.repeats.len() as u64,
         ]
     });
-    columns(out, batches);
+    records::write(out, batches);
     let marks = all.values().flat_map(|it| &it.marks).map(|&Mark { key, from, until, by }| {
         let (time, high) = (key.time as u64, key.series.high as u64);
         [time, high, key.series.low, from.0, until.0, from.0.wrapping_sub(by.0)]
     });
-    columns(out, marks);
+    records::write(out, marks);
     let repeats = all.values().flat_map(|it| &it.repeats).map(|&Repeat { key, winner }| {
         [key.time as u64, key.series.high as u64, key.series.low, winner.high as u64, winner.low]
     });
-    columns(out, repeats);
+    records::write(out, repeats);
 }
 
 pub fn read(input: &mut Reader) -> Result<Marks> {
-    fn rows<const N: usize>(input: &mut Reader) -> Result<impl Iterator<Item = [u64; N]> + use<N>> {
-        let count = input.varint()? as usize;
-        let columns = (0..N).map(|_| input.ints(count)).collect::<Result<Vec<_>>>()?;
-        Ok((0..count).map(move |row| std::array::from_fn(|at| columns[at][row] as u64)))
-    }
     let fingerprint = |high: u64, low| Fingerprint { high: high as i64, low };
     let key = |time: u64, high, low| Key { time: time as i64, series: fingerprint(high, low) };
-    let batches = rows(input)?;
-    let mut marks = rows(input)?.map(|[time, high, low, from, until, age]| Mark {
+    let batches = records::read(input)?;
+    let mut marks = records::read(input)?.map(|[time, high, low, from, until, age]| Mark {
         key: key(time, high, low),
         from: Snapshot(from),
         until: Snapshot(until),
         by: Snapshot(from.wrapping_sub(age)),
     });
-    let mut repeats = rows(input)?.map(|[time, high, low, winner_high, winner_low]| Repeat {
-        key: key(time, high, low),
-        winner: fingerprint(winner_high, winner_low),
+    let mut repeats = records::read(input)?.map(|[time, high, low, winner_high, winner_low]| {
+        Repeat { key: key(time, high, low), winner: fingerprint(winner_high, winner_low) }
     });
     let batches = batches.map(|[snapshot, writer, serial, mark_count, repeat_count]| {
         let marks = marks.by_ref().take(mark_count as usize).collect();

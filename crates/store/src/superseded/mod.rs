@@ -35,7 +35,7 @@ pub use self::{
     marks::{BatchMarks, Mark, Marks, Repeat},
 };
 use crate::{
-    batch::{Position, last_of, positions},
+    batch::{BatchRange, Position, last_of, positions},
     blobs::Blobs,
     context::StoreContext,
 };
@@ -70,7 +70,7 @@ impl Progress {
     }
 }
 
-/// The marks of the batches from one snapshot until the next page's first.
+/// The marks of some batches in a row.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Page {
     /// The hash of its file, if it has one.
@@ -91,8 +91,8 @@ impl Page {
 struct State {
     /// It is `None` until the files have been read, and once one is found damaged.
     progress: Option<Progress>,
-    /// By the snapshot after which each begins. The first begins after the empty one.
-    pages: BTreeMap<Snapshot, Page>,
+    /// By the position after which each begins. The first begins after the empty snapshot.
+    pages: BTreeMap<Position, Page>,
     recent: Marks,
     recent_bytes: usize,
     changes: Changes,
@@ -111,17 +111,17 @@ impl State {
         }
     }
 
-    /// The pages that overlap a span, each with its own.
-    fn pages(&self, span: Span) -> impl Iterator<Item = (Span, Page)> {
-        let first = self.pages.range(..=span.after).next_back().map_or(span.after, |it| *it.0);
-        let ends = self.pages.range(first..).skip(1).map(|it| *it.0).chain([Snapshot(u64::MAX)]);
-        let pages = self.pages.range(first..).zip(ends);
-        let pages = pages.map(|((&after, &page), through)| (Span { after, through }, page));
-        pages.take_while(move |(own, _)| own.after < span.through)
+    /// The pages with batches after a position, each with its range.
+    fn pages_after(&self, after: Position) -> impl Iterator<Item = (BatchRange, Page)> {
+        let first = self.pages.range(..=after).next_back().map_or(after, |it| *it.0);
+        let ends = self.pages.range(first..).skip(1).map(|it| *it.0);
+        let pages = self.pages.range(first..).zip(ends.chain([last_of(Snapshot(u64::MAX))]));
+        let pages = pages.map(|((&after, &page), through)| (BatchRange { after, through }, page));
+        pages.filter(move |(range, _)| after < range.through)
     }
 
-    fn page_of(&mut self, (snapshot, _): Position) -> &mut Page {
-        let page = self.pages.range_mut(..snapshot).next_back();
+    fn page_of(&mut self, batch: Position) -> &mut Page {
+        let page = self.pages.range_mut(..batch).next_back();
         page.expect("the first page begins before any batch").1
     }
 }
@@ -188,9 +188,15 @@ impl Superseded {
         Some((progress, state.changes.zone_maps(span)))
     }
 
-    /// The pages that have marks and overlap a span, each with its own.
-    pub fn pages(&self, span: Span) -> Vec<(Span, Page)> {
-        self.state.lock().pages(span).filter(|(_, page)| page.times.is_some()).collect()
+    /// The first page with batches after a position that has marks, and passes a test.
+    pub fn next_page(
+        &self,
+        after: Position,
+        is_wanted: impl Fn(Span, Page) -> bool,
+    ) -> Option<(BatchRange, Page)> {
+        let state = self.state.lock();
+        let mut pages = state.pages_after(after);
+        pages.find(|&(range, page)| page.times.is_some() && is_wanted(range.span(), page))
     }
 
     /// Whether it serves a read, and is seen to have no mark for the batches of a span.
@@ -198,7 +204,10 @@ impl Superseded {
         let state = self.state.lock();
         state.progress.is_some_and(|progress| progress.serves(needs))
             && state.recent.range(positions(span)).next().is_none()
-            && state.pages(span).all(|(_, page)| page.hash.is_none())
+            && state
+                .pages_after(last_of(span.after))
+                .take_while(|(range, _)| range.after < last_of(span.through))
+                .all(|(_, page)| page.hash.is_none())
     }
 
     /// The marks of a batch, for a read or for the resolver. It blocks.
@@ -219,15 +228,13 @@ impl Superseded {
         })
     }
 
-    /// All the marks of the page with this span. It blocks, and is for the resolver.
-    pub fn marks_of_page(&self, span: Span) -> Result<Marks> {
-        let own =
-            |all: &Marks| Vec::from_iter(all.range(positions(span)).map(|(a, b)| (*a, b.clone())));
-        let (stored, recent) =
-            self.read(last_of(span.through), None, |page| self.load_page(page), own)?;
+    /// All the marks of the page with this range. It blocks, and is for the resolver.
+    pub fn marks_of_page(&self, range: BatchRange) -> Result<Marks> {
+        let own = |all: &Marks| Vec::from_iter(all.range(range).map(|(a, b)| (*a, b.clone())));
+        let (stored, recent) = self.read(range.through, None, |page| self.load_page(page), own)?;
         let mut marks = stored.map(Arc::unwrap_or_clone).unwrap_or_default();
         for (batch, recent) in recent {
-            Arc::make_mut(marks.entry(batch).or_default()).update(&recent);
+            marks::update(&mut marks, batch, recent);
         }
         Ok(marks)
     }
@@ -271,17 +278,16 @@ impl Superseded {
     /// the recent ones.
     pub fn add(
         &self,
-        marks: BTreeMap<Position, BatchMarks>,
+        mut marks: BTreeMap<Position, BatchMarks>,
         changes: Vec<Change>,
         values: Option<Arc<RecordBatch>>,
     ) -> usize {
+        marks.values_mut().for_each(BatchMarks::sort);
         let state = &mut *self.state.lock();
         for (batch, new) in marks {
             state.page_of(batch).include(&new);
             state.recent_bytes -= state.recent.get(&batch).map_or(0, |it| it.bytes());
-            let recent = Arc::make_mut(state.recent.entry(batch).or_default());
-            recent.update(&new);
-            state.recent_bytes += recent.bytes();
+            state.recent_bytes += marks::update(&mut state.recent, batch, Arc::new(new)).bytes();
         }
         state.changes.add(changes, values);
         state.recent_bytes

@@ -222,6 +222,49 @@ async fn the_marks_of_a_bulk_update_are_not_read_for_each_other_batch() {
     replica.check(&model, Span { after: Snapshot(5), through: model.newest }).await.unwrap();
 }
 
+/// Commits a row for each of so many hundred meters at once. Each batch has meters from all over their range.
+async fn restate_at_once(model: &mut Model, replica: &Replica, batches: i64) {
+    model.newest.0 += 1;
+    let (first, stride) =
+        (model.newest.0 as i64 * 100_000, [7919, 1009][model.newest.0 as usize % 2]);
+    for batch in 0..batches {
+        let meters = (batch * 100..(batch + 1) * 100).map(|nth| nth * stride % (batches * 100));
+        let row = |meter| Row { value: first + meter, meter, time: 1, version: None, district: 0 };
+        replica.put(model.save(0, meters.map(row).collect())).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_update_its_retraction_and_an_erasure_cost_reads_in_proportion_to_their_rows() {
+    let read_bytes = async |key, batches| {
+        let mut model = Model::new(key, None);
+        let mut replica = Replica::start(MemoryMachine::new(0), cramped()).await;
+        let mut costs = Vec::new();
+        for act in 0..4 {
+            match act {
+                0 | 1 => restate_at_once(&mut model, &replica, batches).await,
+                2 => {
+                    model.newest.0 += 1;
+                    model.retract(batches as usize);
+                }
+                _ => model.order_erasure(),
+            }
+            replica.restart(replica.machine.power_loss()).await;
+            replica.store.note_finalized();
+            let before = replica.machine.read_bytes();
+            replica.check_recovers(&model, &replica).await;
+            costs.push(replica.machine.read_bytes() - before);
+        }
+        assert_eq!(replica.erased(), model.newest);
+        assert!(files_of_list(&replica).iter().all(|path| !path.ends_with(".sort")));
+        costs
+    };
+    for key in [&[METER, TIME][..], &[NAME]] {
+        let (small, large) = (read_bytes(key, 16).await, read_bytes(key, 64).await);
+        assert!(small.iter().zip(&large).all(|(a, b)| *b < 7 * a), "{small:?} and {large:?}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn corrections_that_have_filled_the_disk_are_answered() {
     let mut model = Model::new(&[METER, TIME], None);

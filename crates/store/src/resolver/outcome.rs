@@ -1,0 +1,129 @@
+//! Gathers what elections have decided, and has the list take it in. All that is here blocks.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use arrow::array::RecordBatch;
+use tallyfold_codec::Reader;
+use tallyfold_model::{Result, TimeSpan};
+
+use super::{election::Verdict, rows::Rows, search::Version};
+use crate::{
+    batch::{Position, Wanted},
+    batch_copy::decode,
+    kept_rows::gathered,
+    key::{Key, fingerprints, versions_of},
+    superseded::{BatchMarks, Change, Repeat, Sign},
+};
+
+/// So many bytes of batches that repeat a key are read at a time.
+const FETCH_BYTES: usize = 1 << 20;
+
+pub struct Outcome<'a> {
+    rows: &'a Rows<'a>,
+    /// The batches of the step.
+    pub arrived: BTreeMap<Position, Wanted>,
+    marks: BTreeMap<Position, BatchMarks>,
+    repeated: BTreeMap<Position, BTreeSet<Key>>,
+    /// Zone maps of the rows that have ceased or begun to count.
+    changes: Vec<Change>,
+    /// Those rows whose values were read: the place of its change, its key, and where the values are.
+    kept: Vec<(usize, Key, Arc<RecordBatch>, usize)>,
+    verdicts: usize,
+}
+
+impl<'a> Outcome<'a> {
+    pub fn new(rows: &'a Rows<'a>) -> Self {
+        let (arrived, marks, repeated, changes, kept, verdicts) = Default::default();
+        Self { rows, arrived, marks, repeated, changes, kept, verdicts }
+    }
+
+    /// How many have yet to be [entered](Self::enter).
+    pub fn verdicts(&self) -> usize {
+        self.verdicts
+    }
+
+    pub fn add(&mut self, row: &Version, verdict: Verdict) {
+        let &Version { key, batch, .. } = row;
+        self.verdicts += 1;
+        let (mark, change) = match verdict {
+            Verdict::Superseded(mark) => (mark, Some((mark.from, Sign::Ceased))),
+            Verdict::Revived(mark) => (mark, Some((mark.until, Sign::Began))),
+            Verdict::Upheld(mark) => (mark, None),
+            Verdict::Repeated => return self.repeated.entry(batch).or_default().extend([key]),
+        };
+        self.marks.entry(batch).or_default().marks.push(mark);
+        // A row that is superseded as it arrives has never counted.
+        let Some((at, sign)) = change.filter(|(at, _)| batch.0 < *at) else { return };
+        let times = self.rows.columns.times_of_rows(TimeSpan { first: key.time, last: key.time });
+        let change = Change { at, sign, batch, times, keys: row.cluster_keys.clone(), row: None };
+        let follows_kept = self.kept.last().is_some_and(|it| it.0 + 1 == self.changes.len());
+        if let Some((values, place)) = &row.values {
+            self.kept.push((self.changes.len(), key, values.clone(), *place));
+        } else if !follows_kept && self.changes.last_mut().is_some_and(|it| it.absorb(&change)) {
+            return;
+        }
+        self.changes.push(change);
+    }
+
+    /// Moves all its verdicts into the list, and gives the size of the marks that are in no page.
+    pub fn enter(&mut self) -> Result<usize> {
+        let folder = &self.rows.shard.folder;
+        let named = |(batch, keys)| Some((*self.arrived.get(&batch)?, keys));
+        let repeated =
+            Option::<Vec<_>>::from_iter(std::mem::take(&mut self.repeated).into_iter().map(named));
+        elect_within_batches(
+            self.rows,
+            &repeated.ok_or_else(|| folder.overtaken())?,
+            &mut self.marks,
+        )?;
+        let (mut changes, kept) =
+            (std::mem::take(&mut self.changes), std::mem::take(&mut self.kept));
+        let mut values = None;
+        if !kept.is_empty() {
+            let all = values.insert(Arc::new(gathered(kept.iter().map(|it| (&*it.2, it.3)))?));
+            for (place, &(change, key, ..)) in kept.iter().enumerate() {
+                changes[change].row = Some((key, Arc::downgrade(all), place));
+            }
+        }
+        changes.sort_by_key(|change| (change.at, change.batch));
+        self.verdicts = 0;
+        Ok(folder.superseded.add(std::mem::take(&mut self.marks), changes, values))
+    }
+}
+
+/// Picks the winner of each key that a batch has more than once, from its rows as they were sent.
+fn elect_within_batches(
+    rows: &Rows,
+    mut batches: &[(Wanted, BTreeSet<Key>)],
+    marks: &mut BTreeMap<Position, BatchMarks>,
+) -> Result<()> {
+    while !batches.is_empty() {
+        let copies = rows.shard.fetch(&Vec::from_iter(batches.iter().map(|it| it.0)), FETCH_BYTES);
+        let fetched;
+        (fetched, batches) = batches.split_at(copies.len());
+        for ((batch, repeated), copy) in fetched.iter().zip(copies) {
+            let damaged = || rows.shard.folder.damaged();
+            let copy = copy.ok_or_else(damaged)?;
+            let sent = decode(&rows.table, Reader::new(&copy.bytes))?;
+            copy.is_verified_by(&rows.table, batch.digest, &sent)
+                .then_some(())
+                .ok_or_else(damaged)?;
+            let keys = rows.columns.keys(sent.num_rows(), |at| Ok(sent.column(at).clone()))?;
+            let numbers =
+                versions_of(rows.columns.version.map(|at| sent.column(at).clone()), keys.len());
+            let mut winners = BTreeMap::new();
+            for (row, key) in keys.into_iter().enumerate().filter(|(_, key)| repeated.contains(key))
+            {
+                let winner = winners.entry(key).or_insert(row);
+                *winner = if numbers[row] >= numbers[*winner] { row } else { *winner };
+            }
+            let values = fingerprints(sent.columns(), sent.num_rows());
+            let repeats = winners.into_iter().map(|(key, row)| Repeat { key, winner: values[row] });
+            marks.entry(batch.position()).or_default().repeats.extend(repeats);
+        }
+    }
+    Ok(())
+}

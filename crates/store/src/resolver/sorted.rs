@@ -1,0 +1,114 @@
+//! Holds an election of more rows than fit into memory. All that is here blocks.
+//!
+//! To search for a few keys at a time would read the same rows again and again, and write the same pages. So
+//! the rows are read once and sorted by key, and the verdicts are sorted by batch.
+
+use std::sync::Arc;
+
+use tallyfold_model::{Attempt, KeySet, Result, Snapshot, Span, WriterId};
+
+use super::{
+    contested::KeyFilter,
+    election::{Election, Verdict},
+    search::{Search, Version},
+};
+use crate::{
+    batch::Position,
+    external_sort::Sorter,
+    key::{Fingerprint, Key},
+    superseded::{FOLDER, Mark},
+};
+
+/// A key, a batch, a version, and one open mark or zeros. A row with several marks has a record for each.
+type RowRecord = [u64; 10];
+/// A batch, a kind of verdict, its mark, and a key.
+type VerdictRecord = [u64; 10];
+
+/// Decides about all the keys that a filter admits, by their rows through a snapshot. The verdicts come batch
+/// by batch, and only once all are known.
+pub fn elect(
+    search: &Search,
+    (filter, through): (KeyFilter, Snapshot),
+    mut election: impl Election,
+    mut give: impl FnMut(&Version, Verdict) -> Result<()>,
+) -> Result<()> {
+    let folder = &search.rows.shard.folder;
+    // A checkpoint deletes what a crash leaves there, and an erasure waits for one.
+    let scratch = |name| format!("{}/{FOLDER}/{name}.sort", folder.path);
+    let mut rows = Sorter::new(&folder.context, scratch("rows"));
+    search.scan(&filter, Span::through(through), |row| match election.concerns(&row) {
+        true => records_of(&row).try_for_each(|record| rows.push(record)),
+        false => Ok(()),
+    })?;
+    drop(filter);
+
+    let mut verdicts = Sorter::new(&folder.context, scratch("verdicts"));
+    let mut keep = |row: &Version, verdict| verdicts.push(record_of_verdict(row, verdict));
+    let (any, mut last) = (Arc::new(KeySet::Any), None);
+    rows.finish(|record| {
+        let row = row_of(record, &any);
+        if last.replace(row.key) != Some(row.key) {
+            election.decide(&mut keep)?;
+        }
+        election.offer(row);
+        Ok(())
+    })?;
+    election.decide(keep)?;
+    verdicts.finish(|record| {
+        let (row, verdict) = verdict_of(record, &any);
+        give(&row, verdict)
+    })
+}
+
+fn words_of(Key { time, series }: Key, (snapshot, attempt): Position) -> [u64; 6] {
+    [time as u64, series.high as u64, series.low, snapshot.0, attempt.writer.0, attempt.serial]
+}
+
+fn records_of(row: &Version) -> impl Iterator<Item = RowRecord> {
+    let [time, high, low, snapshot, writer, serial] = words_of(row.key, row.batch);
+    let (upper, lower) = ((row.number >> 64) as u64, row.number as u64);
+    let mut open =
+        row.marks.iter().filter(|it| it.until == Mark::OPEN).map(|it| (it.from.0, it.by.0));
+    let marks = [open.next().unwrap_or_default()].into_iter().chain(open);
+    marks.map(move |(from, by)| [time, high, low, snapshot, writer, serial, upper, lower, from, by])
+}
+
+fn row_of(record: RowRecord, cluster_keys: &Arc<KeySet>) -> Version {
+    let [time, high, low, snapshot, writer, serial, upper, lower, from, by] = record;
+    let key = Key { time: time as i64, series: Fingerprint { high: high as i64, low } };
+    let mark = Mark { key, from: Snapshot(from), until: Mark::OPEN, by: Snapshot(by) };
+    Version {
+        key,
+        batch: (Snapshot(snapshot), Attempt { writer: WriterId(writer), serial }),
+        number: i128::from(upper) << 64 | i128::from(lower),
+        cluster_keys: cluster_keys.clone(),
+        marks: Vec::from_iter((from > 0).then_some(mark)),
+        values: None,
+    }
+}
+
+fn record_of_verdict(row: &Version, verdict: Verdict) -> VerdictRecord {
+    let [time, high, low, snapshot, writer, serial] = words_of(row.key, row.batch);
+    let words = |kind, mark: Mark| [kind, mark.from.0, mark.until.0, mark.by.0];
+    let [kind, from, until, by] = match verdict {
+        Verdict::Superseded(mark) => words(0, mark),
+        Verdict::Revived(mark) => words(1, mark),
+        Verdict::Upheld(mark) => words(2, mark),
+        Verdict::Repeated => [3, 0, 0, 0],
+    };
+    [snapshot, writer, serial, kind, from, until, by, time, high, low]
+}
+
+fn verdict_of(record: VerdictRecord, cluster_keys: &Arc<KeySet>) -> (Version, Verdict) {
+    let [snapshot, writer, serial, kind, from, until, by, time, high, low] = record;
+    let row = row_of([time, high, low, snapshot, writer, serial, 0, 0, 0, 0], cluster_keys);
+    let mark =
+        Mark { key: row.key, from: Snapshot(from), until: Snapshot(until), by: Snapshot(by) };
+    let verdict = match kind {
+        0 => Verdict::Superseded(mark),
+        1 => Verdict::Revived(mark),
+        2 => Verdict::Upheld(mark),
+        _ => Verdict::Repeated,
+    };
+    (row, verdict)
+}
