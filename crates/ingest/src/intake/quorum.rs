@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
-use tallyfold_model::{Error, Layout, NodeId, Partition, PartitionId, Result};
+use tallyfold_model::{Code, Error, Layout, NodeId, Partition, PartitionId, Result};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{Shared, delta::Delta, hint::AskUrl, timetable::Slot};
@@ -41,6 +41,7 @@ impl Shared {
         };
         let mut replies: FuturesUnordered<_> = to.replicas.iter().map(send).collect();
         let (mut awaited, mut needed) = (to.replicas.clone(), to.write_quorum());
+        let mut overloads = Vec::new();
         while needed > 0 {
             let is_better_elsewhere = || {
                 self.answering(&awaited) < needed
@@ -55,11 +56,17 @@ impl Shared {
                 }
             };
             awaited.retain(|&other| other != node);
-            match reply {
-                Ok(()) => needed -= 1,
-                Err(error) if awaited.len() < needed => return Err(error),
-                Err(_) => spare = spare.map(|(spare, _)| (spare, Instant::now())),
+            let Err(error) = reply else {
+                needed -= 1;
+                continue;
+            };
+            overloads.extend((error.code == Code::Overloaded).then(|| error.clone()));
+            if awaited.len() < needed {
+                // If waiting can make a quorum, a replica that has failed otherwise does not matter.
+                let may_wait = awaited.len() + overloads.len() >= needed;
+                return Err(overloads.pop().filter(|_| may_wait).unwrap_or(error));
             }
+            spare = spare.map(|(spare, _)| (spare, Instant::now()));
         }
         // The last copy has a budget of its own, so that a stalled worker cannot use up the space
         // of new batches. If it is dropped here, its replica fetches it from the others.

@@ -174,6 +174,7 @@ impl Intake {
     ) -> Result<Restored> {
         let (parcel, _reservation) = self.pack_keyed(table, batch).await?;
         let mut copier = Copier::new(&self.0, table, &parcel, Transfer::Produced).await?;
+        copier.is_patient = true;
         copier.rest = Some(Rest { rows: (0..parcel.rows).collect(), beside });
         Ok(Restored::Saved(self.0.copy_and_commit(copier, None, None).await?.expired_rows))
     }

@@ -133,6 +133,8 @@ pub struct Copier<'a> {
     pub shares: Vec<Share>,
     /// Names for the first try, which were taken beforehand to keep the batch's place in some order.
     pub reserved: Vec<OpenAttempt>,
+    /// Whether it waits for owners that are behind, since its sender could not send just this batch again.
+    pub is_patient: bool,
     transfer: Transfer,
     home: Option<PartitionId>,
     tries: Range<u32>,
@@ -157,6 +159,7 @@ impl<'a> Copier<'a> {
             rest: None,
             shares: Vec::new(),
             reserved: Vec::new(),
+            is_patient: transfer == Transfer::Staged,
             transfer,
             home,
             tries: 0..MOST_TRIES,
@@ -190,11 +193,10 @@ impl<'a> Copier<'a> {
                     return Ok(Copies { parts, attempts });
                 }
                 Err((_, error)) if error.code == Code::SerializationFailure => return Err(error),
-                // A statement cannot be sent again in part, so it waits for owners that are behind.
                 Err((_, error))
                     if error.code == Code::Overloaded
                         && parcel.keys.is_some()
-                        && self.transfer == Transfer::Staged =>
+                        && self.is_patient =>
                 {
                     self.tries.start = tries;
                     sleep(OVERLOAD_PAUSE).await;

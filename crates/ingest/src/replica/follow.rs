@@ -149,6 +149,9 @@ impl Replica {
             let after = if span.after <= table.created { Snapshot::EMPTY } else { span.after };
             let sealed = sealed.get(&table.id).copied().unwrap_or_default();
             let entries = entries.remove(&table.id).unwrap_or_default();
+            if !entries.is_empty() {
+                self.backpressure.note_committed(shard, &entries);
+            }
             self.discard_in(shard, table);
             let tombstones = tombstones.remove(&table.id).unwrap_or_default();
             resume = resume.min(self.store.follow_tombstones(shard, span, tombstones));

@@ -174,7 +174,7 @@ impl Replica {
         copy: Bytes,
         verified: Option<CopyHash>,
     ) -> Result<()> {
-        self.apply_backpressure(shard, &copy).await?;
+        self.apply_backpressure(shard, digest, &copy).await?;
         self.follower.note_copy(shard, attempt, digest);
         let bytes = copy.len();
         let put = self.store.put_verified(shard, attempt, digest, BatchCopy::whole(copy), verified);

@@ -371,8 +371,7 @@ async fn no_new_key_is_dealt_to_a_partition_that_has_just_fallen_silent() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_lagging_resolver_has_a_flood_refused_and_lets_a_statement_wait() {
+async fn with_stuck_resolvers() -> Story {
     let mut cluster = Cluster::of(3).await;
     cluster.store_config.masks_budget_bytes = 1024;
     for worker in 3..6 {
@@ -386,6 +385,26 @@ async fn a_lagging_resolver_has_a_flood_refused_and_lets_a_statement_wait() {
         story.save(0, id("a", seq), &readings(0..1000, 0)).await.unwrap();
     }
     seconds(5).await;
+    story
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_large_batches_all_pass_a_lagging_resolver_in_the_end() {
+    let story = &with_stuck_resolvers().await;
+    story.save(0, id("a", 2), &readings(0..250_000, 0)).await.unwrap();
+    let send = async |seq| {
+        let rows = readings(0..66_000, seq as i64);
+        while let Err(refusal) = story.save(0, id("b", seq), &rows).await {
+            assert_eq!(refusal.code, Code::Overloaded);
+            seconds(3).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), join_all((1..4).map(send))).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lagging_resolver_has_a_flood_refused_and_lets_a_statement_wait() {
+    let story = with_stuck_resolvers().await;
     story.save(0, id("a", 2), &readings(0..10, 0)).await.unwrap();
 
     // A larger batch takes none of the room of these, which they then use up.
