@@ -95,13 +95,13 @@ impl Replica {
 
     /// Tells the store which of a shard's batches and rows no longer count, apart from its tombstones.
     pub(super) fn discard_in(&self, shard: Shard, table: &Arc<Table>) {
+        if self.net.versions().has(Version::V11) {
+            self.store.note_finalized();
+        }
         self.store.expire(shard, table.watermarks());
         self.dictionaries.expire(shard, table.limit);
         self.store.give_up(shard, &table.losses);
         let Some(removals) = self.follower.removals(table.id) else { return };
-        if self.net.versions().has(Version::V11) {
-            self.store.note_finalized();
-        }
         self.store
             .note_timeline_ids(shard, self.follower.timeline_ids_leading_to(removals.erasing));
         self.dictionaries.erase(shard, removals.erasing);

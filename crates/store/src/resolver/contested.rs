@@ -86,8 +86,8 @@ impl KeyFilter {
 
     pub fn admits(&self, key: Key) -> bool {
         self.series.contains(&(key.series.low as i64))
-            && self.hashes.may_have(hash(key))
             && self.periods.contains(&(key.time >> self.dropped_bits))
+            && self.hashes.may_have(hash(key))
     }
 
     /// The times that it admits, in order.

@@ -64,6 +64,7 @@ enum Chore {
     BeginAgain(Progress),
     Step(Span, Rivals),
     Sweep,
+    SplitPage(u64),
     Save,
 }
 
@@ -190,6 +191,7 @@ impl Resolver {
             Some(sweep) if sweep.erasing <= unresolved.through => Some(Chore::Sweep),
             _ => (folder.superseded.erased_on_disk() < progress.erased).then_some(Chore::Save),
         };
+        let upkeep = upkeep.or(folder.superseded.oversized.lock().map(Chore::SplitPage));
         // Steps take turns with the upkeep, so that neither readers nor an erasure wait for long.
         self.has_stepped = !unresolved.is_empty() && (upkeep.is_none() || !self.has_stepped);
         let span = self.has_stepped.then(|| state.next_step(unresolved));
@@ -228,6 +230,12 @@ impl Resolver {
                 {
                     self.must_save = self.sweep.take().is_some_and(|sweep| sweep.has_written);
                 }
+            }
+            Chore::SplitPage(hash) => {
+                let split = list.split_page(hash);
+                *list.oversized.lock() = None;
+                self.must_save = true;
+                split?;
             }
             Chore::Save => {
                 (self.stepper.unsaved_rows, self.stepper.unsaved_searches) = (0, 0);

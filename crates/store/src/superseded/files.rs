@@ -130,6 +130,10 @@ impl Superseded {
             let bytes = self.blobs.try_get(&name_of(hash))?.filter(|bytes| xxh3_64(bytes) == hash);
             let bytes = bytes.ok_or_else(|| Error::corrupt("a page of marks is damaged"))?;
             let marks = marks::read(&mut Reader::new(&bytes))?;
+            if self.splits_snapshots() && end_of_first_page(&marks, 2 * self.page_bytes(), true).is_some() {
+                *self.oversized.lock() = Some(hash);
+                self.wanted.notify_one();
+            }
             let bytes = bytes_of(&marks);
             Ok((marks, bytes))
         })
@@ -171,16 +175,28 @@ impl Superseded {
         Ok(left_bytes)
     }
 
+    /// Writes the page with this hash anew as pages of the usual size, if the list still has it.
+    pub fn split_page(&self, hash: u64) -> Result<()> {
+        let page = self.next_page(last_of(Snapshot::EMPTY), |_, page| page.hash == Some(hash));
+        page.map_or(Ok(()), |(range, _)| self.replace_page(range, self.marks_of_page(range)?))
+    }
+
+    fn page_bytes(&self) -> usize {
+        (self.context.config.masks_budget_bytes / PAGES_IN_BUDGET).max(1)
+    }
+
+    fn splits_snapshots(&self) -> bool {
+        self.context.is_finalized.load(Relaxed)
+    }
+
     /// Writes pages with these marks in the place of the page with this range, and of its recent marks.
     pub fn replace_page(&self, range: BatchRange, mut marks: Marks) -> Result<()> {
-        let page_bytes = self.context.config.masks_budget_bytes / PAGES_IN_BUDGET;
         let all_bytes = bytes_of(&marks);
-        let even_bytes = all_bytes.div_ceil(all_bytes.div_ceil(page_bytes.max(1)).max(1));
+        let even_bytes = all_bytes.div_ceil(all_bytes.div_ceil(self.page_bytes()).max(1));
         let mut pages = Vec::new();
         let mut after = range.after;
-        let splits_snapshots = self.context.is_finalized.load(Relaxed);
         while !marks.is_empty() {
-            let end = end_of_first_page(&marks, even_bytes, splits_snapshots);
+            let end = end_of_first_page(&marks, even_bytes, self.splits_snapshots());
             let through = end.unwrap_or(range.through);
             let own = marks.extract_if(..=through, |_, _| true).collect();
             pages.push((std::mem::replace(&mut after, through), self.write_page(&own)?));

@@ -134,6 +134,8 @@ pub struct Superseded {
     state: Mutex<State>,
     /// How far the list on the disk is [erased](Progress::erased).
     erased_on_disk: Mutex<Snapshot>,
+    /// The hash of a page that a read has found far too large, as pages from before version 11 may be.
+    pub oversized: Mutex<Option<u64>>,
     /// Tells the resolver that somebody waits for it.
     pub wanted: Notify,
     pub lag: Mutex<Lag>,
@@ -143,8 +145,8 @@ impl Superseded {
     pub fn new(context: Arc<StoreContext>, shard: Shard, shard_path: &str) -> Self {
         let blobs = Blobs::new(context.host.clone(), format!("{shard_path}/{FOLDER}"));
         let state = Mutex::new(State::new(&context, Snapshot::EMPTY));
-        let (erased_on_disk, wanted, lag) = Default::default();
-        Self { context, shard, blobs, state, erased_on_disk, wanted, lag }
+        let (erased_on_disk, oversized, wanted, lag) = Default::default();
+        Self { context, shard, blobs, state, erased_on_disk, oversized, wanted, lag }
     }
 
     pub fn progress(&self) -> Option<Progress> {

@@ -266,6 +266,23 @@ async fn an_update_its_retraction_and_an_erasure_cost_reads_in_proportion_to_the
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_page_of_a_large_snapshot_is_split_only_once_the_upgrade_is_finalized() {
+    let mut model = Model::new(&[METER, TIME], None);
+    let mut replica = Replica::start(MemoryMachine::new(0), cramped()).await;
+    for _ in 0..2 {
+        restate_at_once(&mut model, &replica, 16).await;
+    }
+    replica.check_recovers(&model, &replica).await;
+    assert_eq!(files_of_list(&replica).len(), 2);
+    replica.store.note_finalized();
+    replica.check_recovers(&model, &replica).await;
+    rest().await;
+    replica.restart(replica.machine.power_loss()).await;
+    replica.check_recovers(&model, &replica).await;
+    assert_eq!(files_of_list(&replica).len(), 17);
+}
+
+#[tokio::test(start_paused = true)]
 async fn corrections_that_have_filled_the_disk_are_answered() {
     let mut model = Model::new(&[METER, TIME], None);
     let replica = Replica::start(MemoryMachine::new(0), cramped()).await;
