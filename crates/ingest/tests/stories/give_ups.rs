@@ -10,7 +10,10 @@ use tallyfold_model::{
 };
 use tokio::time::sleep;
 
-use crate::cluster::*;
+use crate::{
+    cluster::*,
+    quarantine::{delete_negatives, erase},
+};
 
 async fn retract_after(cluster: &Cluster, delay_ms: u64, seq: u64) -> Result<Snapshot> {
     sleep(Duration::from_millis(delay_ms)).await;
@@ -153,8 +156,8 @@ async fn the_lost_batches_of_an_outlined_epoch_are_given_up_and_the_others_kept(
     cluster.assert_holds(3).await;
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_replaced_holder_counts_with_a_copy_whose_entry_it_never_got() {
+/// Of twenty batches, a replaced worker has only the copy of the first. It is still off.
+async fn with_a_replaced_holder_that_lacks_an_entry() -> (Cluster, MemoryMachine) {
     let mut cluster = Cluster::with_epochs_of(8, 3).await;
     let copying = async {
         while cluster.count(3, uncommitted) == 0 {
@@ -167,16 +170,38 @@ async fn a_replaced_holder_counts_with_a_copy_whose_entry_it_never_got() {
     cluster.save(1..20).await;
     cluster.start(6, MemoryMachine::new(6)).await;
     seconds(LONG_ENOUGH).await;
+    (cluster, former)
+}
+
+/// The holders lose their disks, the replaced worker returns, and so many batches are given up.
+async fn give_up_beside(cluster: &mut Cluster, former: MemoryMachine, batches: u64) {
     (4..7).for_each(|worker| drop(cluster.kill(worker)));
     for worker in 4..7 {
         cluster.start(worker, MemoryMachine::new(u64::from(worker) + 10)).await;
     }
     cluster.start(3, former).await;
     seconds(30).await;
-    cluster.controller(0).give_up("t", 19).await.unwrap();
+    cluster.controller(0).give_up("t", batches).await.unwrap();
     seconds(60).await;
     cluster.heal().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replaced_holder_counts_with_a_copy_whose_entry_it_never_got() {
+    let (mut cluster, former) = with_a_replaced_holder_that_lacks_an_entry().await;
+    give_up_beside(&mut cluster, former, 19).await;
     assert_eq!((cluster.total(held), cluster.count(3, uncommitted)), (3, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replaced_holders_copy_that_has_missed_an_erasure_does_not_bar_a_give_up() {
+    let (mut cluster, former) = with_a_replaced_holder_that_lacks_an_entry().await;
+    erase(&cluster, delete_negatives(&cluster).await).await;
+    cluster.note_summaries_erased();
+    seconds(10).await;
+    let table = cluster.ledger(0).catalog().table("t").unwrap().id;
+    assert!(cluster.ledger(0).removals(table).state().unwrap().deletions.is_empty());
+    give_up_beside(&mut cluster, former, 20).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -82,7 +82,7 @@ async fn assert_come_back(cluster: &Cluster, seqs: std::ops::Range<u64>) {
 
 /// Has the workers erase the removals so far.
 pub async fn erase(cluster: &Cluster, through: Snapshot) {
-    let removals = cluster.ledger(0).removals(cluster.store(3).shards()[0].table);
+    let removals = cluster.ledger(0).removals(cluster.ledger(0).catalog().table("t").unwrap().id);
     removals.erase(ErasureStep::Schedule(0)).await.unwrap();
     removals.erase(ErasureStep::Begin(through)).await.unwrap();
     seconds(10).await;
@@ -190,7 +190,7 @@ async fn past_with_negative_row() -> Cluster {
 }
 
 pub async fn delete_negatives(cluster: &Cluster) -> Snapshot {
-    let id = cluster.store(3).shards()[0].table;
+    let id = cluster.ledger(0).catalog().table("t").unwrap().id;
     let predicate = Some(Predicate::new(Vec::new(), ZoneMap::EVERYTHING));
     let delete = Step::Delete { id, name: "t".into(), predicate };
     cluster.ledger(0).transact(delete.into()).await.unwrap();

@@ -95,6 +95,22 @@ impl Inventories {
         all
     }
 
+    /// Leaves out the copies of those batches from before the last erasure whose entries their workers lack.
+    /// Such a worker has missed that erasure, so its copy can never be taken back.
+    fn disregard_unerased<'a>(
+        &mut self,
+        batches: impl Iterator<Item = &'a Entry>,
+        erased: Snapshot,
+    ) {
+        let old =
+            BTreeSet::from_iter(batches.filter(|it| it.snapshot < erased).map(|it| it.attempt));
+        for Inventory { attempts, quarantined, .. } in &mut self.heard {
+            let unerased = &old - &quarantined.entries.iter().map(|it| it.attempt).collect();
+            attempts.retain(|attempt| !unerased.contains(attempt));
+            quarantined.attempts.retain(|attempt| !unerased.contains(attempt));
+        }
+    }
+
     /// Adds the copies of which released holders have no entry, since they stopped before it came.
     pub fn include_released(&mut self, workers: &Self) {
         for (&worker, inventory) in workers.holders.iter().zip(&workers.heard) {
@@ -209,6 +225,7 @@ impl Node {
             first.head.state.shards.of(shard).map_or(Snapshot::EMPTY, |status| status.changed);
         lost.loss.snapshot = first.head.snapshot();
         lost.truncated = first.head.state.removals.last_truncation(table.id);
+        let erased = first.head.state.removals.of(table.id).map(|it| it.erased).unwrap_or_default();
 
         let mut rest = Span::through(end);
         while !rest.is_empty() {
@@ -237,8 +254,10 @@ impl Node {
                 let mut heard =
                     Inventories::of(&holders, |it| take_inventory(it, span, true)).await;
                 heard.silence.clone()?;
-                let quarantined =
+                let mut quarantined =
                     Inventories::of(&workers, |it| take_inventory(it, span, true)).await;
+                quarantined
+                    .disregard_unerased(heard.heard.iter().flat_map(|it| &it.entries), erased);
                 match view.timeline(shard, &epoch)? {
                     Some(timeline) => heard.include_quarantined(&quarantined, &timeline)?,
                     None => quarantined.check_none_quarantined(span)?,
@@ -257,7 +276,9 @@ impl Node {
             entries.retain(|entry| table.counts(shard.partition, entry));
             let all = entries.len();
             let asked = if entries.iter().all(|it| heard.hold(it)) { &[][..] } else { &workers };
-            let quarantined = Inventories::of(asked, |it| take_inventory(it, span, false)).await;
+            let mut quarantined =
+                Inventories::of(asked, |it| take_inventory(it, span, span.after < erased)).await;
+            quarantined.disregard_unerased(entries.iter(), erased);
             let survives = |entry: &Entry| heard.hold(entry) || quarantined.have_quarantined(entry);
 
             entries.retain(|entry| !survives(entry));

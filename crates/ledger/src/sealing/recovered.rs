@@ -129,11 +129,19 @@ impl Node {
         // An expiry that the ledger has forgotten may have left a store only some batches of a snapshot.
         let held = listed.iter().filter(|it| all.followed() < it.snapshot && all.hold(it));
         let mut snapshots = BTreeSet::from_iter(held.map(|entry| entry.snapshot));
+        let state = &view.head.state;
+        let holders = self.cluster.holders(&state.membership.layout, shard);
+        let erased = state.removals.of(shard.table).map(|it| it.erased).unwrap_or_default();
         for (&holder, inventory) in all.holders.iter().zip(&mut all.heard) {
             if unknown.is_empty() || inventory.attempts.is_subset(&explained) {
                 continue;
             }
-            let find = FindUnlisted { shard, fingerprints: unknown.keys().copied().collect() };
+            // A former holder that lacks a batch's entry has missed every later erasure.
+            let usable = unknown
+                .iter()
+                .filter(|(_, (_, mark))| erased <= mark.snapshot || holders.contains(&holder));
+            let find =
+                FindUnlisted { shard, fingerprints: usable.map(|(print, _)| *print).collect() };
             let copies = self.cluster.net.call(holder, &find, TIMEOUT).await;
             for copy in copies.map_err(|error| may_have_copies(holder, &error))? {
                 if let Some((_, mark)) = unknown.remove(&fingerprint_of(copy.attempt, copy.digest))
