@@ -91,7 +91,13 @@ impl Sweep<'_> {
 /// What some damaged copies of one batch may have been, the likeliest first.
 fn guesses(copies: &[Bytes]) -> impl Iterator<Item = Bytes> {
     let spliced = copies.iter().skip(1).flat_map(|other| splices(&copies[0], other));
-    copies.first_chunk().map(majority).into_iter().chain(spliced)
+    let overlaid = copies.iter().skip(1).map(|other| overlay(&copies[0], other));
+    copies.first_chunk().map(majority).into_iter().chain(overlaid).chain(spliced)
+}
+
+/// A hole mostly reads as zeros, and then the other copy shows through, however many holes there are.
+fn overlay(one: &[u8], other: &[u8]) -> Bytes {
+    one.iter().zip(other).map(|(one, other)| one | other).collect()
 }
 
 /// Two copies cannot vote. So they are cut within the longest stretches on which they agree, and each
@@ -123,4 +129,22 @@ fn splices(one: &[u8], other: &[u8]) -> impl Iterator<Item = Bytes> {
 fn majority([one, two, three]: &[Bytes; 3]) -> Bytes {
     let bytes = one.iter().zip(two).zip(three);
     bytes.map(|((one, two), three)| one & two | one & three | two & three).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_copies_mend_holes_that_adjoin_and_garbage_that_lies_apart() {
+        let sound = Vec::from_iter(1..200);
+        for (filling, holes) in [(0, [10..50, 50..90]), (255, [10..50, 60..90])] {
+            let copies = holes.map(|hole| {
+                let mut copy = sound.clone();
+                copy[hole].fill(filling);
+                copy.into()
+            });
+            assert!(guesses(&copies).any(|guess| guess == sound));
+        }
+    }
 }
