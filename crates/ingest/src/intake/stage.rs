@@ -239,6 +239,7 @@ impl Intake {
             parcel = self.0.host.bulk_of(bytes, move || parcel.without_expired(&table)).await?;
         }
         let mut copier = Copier::new(&self.0, table, &parcel, Transfer::Staged).await?;
+        copier.is_patient = false;
         let staged = StagedBatch {
             copies: copier.copy().await?,
             table: table.clone(),
