@@ -28,6 +28,8 @@ A replica asks before it writes, so the usual outcome is that the first to flush
 
 ## What stays unequal
 
+These get [wide parity](wide-parity.md) instead.
+
 - Segments from before `cluster finalize` whose common span would be larger than a merge may be. Making those equal would rewrite nearly all that is stored.
 - Segments of over a block on workers with different `memory_bytes` below 4 GiB, whose blocks have different sizes.
 - A segment that replicas have written on either side of an expiry, until it is next rewritten.

@@ -38,7 +38,7 @@ A name with a slash is a case or a file in [bugs/](bugs). The `leads-of-` files 
 | X31, X32 | Restarted voters wait for absent ones. | Unavoidable: a restarted disk looks like an old one. Refusals now name the awaited. |
 | X33, X35 | No service without a majority, or without a key's owner. | Unavoidable. |
 | X34 | A batch without a copy is gone. | Unavoidable. A copy that returns stays given up, since removals have passed it by. |
-| X36 | Unread rot; unlike damage. | The first is unavoidable. The second is mended, but for the limits in replicas/unlike-damage-is-not-mended. |
+| X36 | Unread rot; unlike damage. | The first is unavoidable. The second is mended: replicas/unlike-damage-is-not-mended, replicas/unequal-segments-are-not-mended. |
 | X37 | A digest confirms a guess. | Unavoidable under P4 and P5. |
 | X38 | Erasure misses what is outside the cluster. | Unavoidable. |
 | X39 | Expiry is late after an outage. | Unavoidable without a trusted clock: ledger/founded-under-slow-clocks. |

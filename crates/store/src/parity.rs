@@ -4,20 +4,23 @@
 //! replicas could leave some batch with no good copy, although each of its bytes has two.
 //!
 //! ```text
-//! file:    record | record | ...          (one for each stripe of the segment)
+//! file:    record | record | ...          (one for each stripe of the segment, and perhaps a wide one)
 //! record:  fingerprint: u64 | size of the segment: u64 | checksum of each page: u32 | sum | sum | ... | checksum: u32
 //! ```
 //!
 //! The pages of a stripe are dealt out to its groups in turn, and a *sum* is the XOR of one group. So
 //! one bad page in each group can be mended, and thus any run of as many pages as there are groups.
 //! It all takes 0.3% of a large segment. It has its segment's values, and is deleted with it.
+//!
+//! Larger damage is mended from a peer's [equal file](crate::alignment). A segment whose peers have other files
+//! gets a *wide* stripe instead, which covers all of it and has far more sums.
 
-use std::ops::Range;
+use std::{io::ErrorKind, ops::Range};
 
 use bytes::Bytes;
 use crc32c::crc32c;
 use tallyfold_host::{File, Host};
-use tallyfold_model::Result;
+use tallyfold_model::{Error, Result};
 
 use crate::segment::{self, OpenSegment, SegmentMetadata};
 
@@ -27,6 +30,11 @@ const STRIPE_BYTES: u64 = 4 << 20;
 const SUMS_BYTES: usize = 8 << 10;
 /// A shorter stripe has smaller pages, and so more groups.
 const MOST_PAGES: usize = 1 << 10;
+/// The sums of a wide stripe take half of its segment, since one of two holes in different rows is smaller
+/// than that. But they take at most this, which is more than a usual block.
+const MOST_WIDE_SUMS_BYTES: u64 = 4 << 20;
+/// A wide stripe is written only if the disk has so many times the space for it.
+const WIDE_SLACK: u64 = 64;
 const SMALLEST_PAGE_BYTES: usize = 256;
 const HEADER_BYTES: usize = 2 * size_of::<u64>();
 const CHECKSUM_BYTES: usize = size_of::<u32>();
@@ -53,16 +61,40 @@ impl Page {
 /// A stretch of a segment, and the place of its record.
 struct Stripe {
     range: Range<u64>,
+    sums_bytes: usize,
     record_offset: u64,
 }
 
+/// Some bad pages, each with its right bytes.
+type Patches = Vec<(Page, Vec<u8>)>;
+
 impl Stripe {
-    fn all_of(size_bytes: u64) -> impl Iterator<Item = Self> {
-        let record_bytes = Self { range: 0..STRIPE_BYTES, record_offset: 0 }.record_bytes() as u64;
+    /// The usual stripes of a segment.
+    fn all_of(size_bytes: u64) -> impl DoubleEndedIterator<Item = Self> {
+        let full = Self { range: 0..STRIPE_BYTES, sums_bytes: SUMS_BYTES, record_offset: 0 };
         (0..size_bytes.div_ceil(STRIPE_BYTES)).map(move |nth| Self {
             range: nth * STRIPE_BYTES..size_bytes.min((nth + 1).saturating_mul(STRIPE_BYTES)),
-            record_offset: nth * record_bytes,
+            sums_bytes: SUMS_BYTES,
+            record_offset: nth * full.record_end(),
         })
+    }
+
+    fn wide(size_bytes: u64) -> Self {
+        Self {
+            range: 0..size_bytes,
+            sums_bytes: SUMS_BYTES + MOST_WIDE_SUMS_BYTES.min(size_bytes / 2) as usize,
+            record_offset: Self::all_of(size_bytes).next_back().map_or(0, |it| it.record_end()),
+        }
+    }
+
+    /// The wide stripe of a segment, if its parity has any part of that record.
+    fn wide_in(parity: &dyn File, size_bytes: u64) -> Option<Self> {
+        Some(Self::wide(size_bytes))
+            .filter(|it| parity.size().is_ok_and(|end| it.record_offset < end))
+    }
+
+    fn record_end(&self) -> u64 {
+        self.record_offset + self.record_bytes() as u64
     }
 
     fn bytes(&self) -> usize {
@@ -70,7 +102,11 @@ impl Stripe {
     }
 
     fn page_bytes(&self) -> usize {
-        self.bytes().div_ceil(MOST_PAGES).next_power_of_two().max(SMALLEST_PAGE_BYTES)
+        self.bytes()
+            .min(STRIPE_BYTES as usize)
+            .div_ceil(MOST_PAGES)
+            .next_power_of_two()
+            .max(SMALLEST_PAGE_BYTES)
     }
 
     fn pages(&self) -> usize {
@@ -78,7 +114,7 @@ impl Stripe {
     }
 
     fn groups(&self) -> usize {
-        (SUMS_BYTES / self.page_bytes()).min(self.pages())
+        (self.sums_bytes / self.page_bytes()).min(self.pages())
     }
 
     fn record_bytes(&self) -> usize {
@@ -86,12 +122,16 @@ impl Stripe {
     }
 
     fn record(&self, header: &[u8], segment: &dyn File) -> Result<Vec<u8>> {
-        let bytes = segment.read_at(self.range.start, self.bytes())?;
         let mut record = header.to_vec();
         let mut sums = vec![vec![0; self.page_bytes()]; self.groups()];
-        for (nth, page) in bytes.chunks(self.page_bytes()).enumerate() {
-            record.extend(crc32c(page).to_le_bytes());
-            add(&mut sums[nth % self.groups()], page);
+        let mut groups = (0..sums.len()).cycle();
+        for start in self.range.clone().step_by(STRIPE_BYTES as usize) {
+            let bytes =
+                segment.read_at(start, STRIPE_BYTES.min(self.range.end - start) as usize)?;
+            for (page, group) in bytes.chunks(self.page_bytes()).zip(&mut groups) {
+                record.extend(crc32c(page).to_le_bytes());
+                add(&mut sums[group], page);
+            }
         }
         record.extend(sums.concat());
         record.extend(crc32c(&record).to_le_bytes());
@@ -106,8 +146,8 @@ impl Stripe {
         Some(record.slice_ref(body.strip_prefix(header)?))
     }
 
-    /// Each bad page, with bytes that are the right ones if it is the only such page in its group.
-    fn patches(&self, record: &[u8], segment: &dyn File) -> Vec<(Page, Vec<u8>)> {
+    /// The patches for the bad pages that are alone in their groups, and the other bad pages.
+    fn patches(&self, record: &[u8], segment: &dyn File) -> (Patches, Vec<Page>) {
         let (checksums, sums) = record.split_at(self.pages() * CHECKSUM_BYTES);
         let page_bytes = self.page_bytes();
         let mut sums = Vec::from_iter(sums.chunks(page_bytes).map(Vec::from));
@@ -122,9 +162,9 @@ impl Stripe {
                 _ => bad.push((page, group, length)),
             }
         }
-        bad.into_iter()
-            .map(|(page, group, length)| (page, sums[group][..length].to_vec()))
-            .collect()
+        let mended = bad.extract_if(.., |(page, group, length)| page.is(&sums[*group][..*length]));
+        let patches = mended.map(|(page, group, length)| (page, sums[group][..length].to_vec()));
+        (patches.collect(), bad.into_iter().map(|(page, ..)| page).collect())
     }
 }
 
@@ -150,8 +190,7 @@ pub fn mend_unopened(
     let parity_bytes = parity.size().ok()?;
     for stripe in Stripe::all_of(size_bytes).take_while(|it| it.record_offset < parity_bytes) {
         let Some(record) = stripe.read_record(&header, &*parity) else { continue };
-        let mut patches = stripe.patches(&record, &*segment);
-        patches.retain(|(page, bytes)| page.is(bytes));
+        let (patches, _) = stripe.patches(&record, &*segment);
         write_pages(&*segment, &patches).ok()?;
     }
     Some(())
@@ -167,21 +206,40 @@ pub fn write(host: &Host, path: &str, metadata: &SegmentMetadata, file: &dyn Fil
     Ok(parity.sync()?)
 }
 
+/// Adds a wide stripe to a segment's parity, unless it has one.
+pub fn widen(host: &Host, path: &str, metadata: &SegmentMetadata) -> Result<()> {
+    let Some(parity) = path_of(path) else { return Ok(()) };
+    let (parity, stripe) = (host.open(&parity)?, Stripe::wide(metadata.size_bytes));
+    if parity.size()? >= stripe.record_end() {
+        return Ok(());
+    } else if host.free_bytes()? / WIDE_SLACK < stripe.record_bytes() as u64 {
+        return Err(std::io::Error::from(ErrorKind::StorageFull).into());
+    }
+    // The sums must not take in a flaw that has come since the segment was written.
+    if !mend(host, path)?.is_empty() {
+        return Err(Error::corrupt(format!("{path} is damaged")));
+    }
+    let record = stripe.record(&header_of(metadata), &*host.open(path)?)?;
+    parity.write_at(stripe.record_offset, &record)?;
+    Ok(parity.sync()?)
+}
+
 /// Whether a segment has all of its parity.
 pub fn is_sound(host: &Host, path: &str, metadata: &SegmentMetadata) -> bool {
     let header = header_of(metadata);
     path_of(path).and_then(|path| host.open(&path).ok()).is_some_and(|parity| {
-        Stripe::all_of(metadata.size_bytes).all(|it| it.read_record(&header, &*parity).is_some())
+        let wide = Stripe::wide_in(&*parity, metadata.size_bytes);
+        Stripe::all_of(metadata.size_bytes)
+            .chain(wide)
+            .all(|it| it.read_record(&header, &*parity).is_some())
     })
 }
 
 /// Writes over those bad pages of a segment whose right bytes its parity verifies, and gives
 /// the others.
 pub fn mend(host: &Host, path: &str) -> Result<Vec<Page>> {
-    let mut unmended = Vec::new();
-
     let Some(parity) = path_of(path).and_then(|path| host.open(&path).ok()) else {
-        return Ok(unmended);
+        return Ok(Vec::new());
     };
     let file = host.open(path)?;
     let header = parity.read_at(0, HEADER_BYTES)?;
@@ -190,17 +248,26 @@ pub fn mend(host: &Host, path: &str) -> Result<Vec<Page>> {
         Some(open) => header == header_of(&open.metadata),
         None => size_bytes == file.size()?,
     };
-    for stripe in Stripe::all_of(size_bytes).take_while(|_| is_its_parity) {
-        let Some(record) = stripe.read_record(&header, &*parity) else { continue };
-        let mut patches = stripe.patches(&record, &*file);
-        unmended.extend(patches.extract_if(.., |(page, bytes)| !page.is(bytes)).map(|it| it.0));
+    let mend_stripe = |stripe: Stripe| -> Result<Vec<Page>> {
+        let Some(record) = stripe.read_record(&header, &*parity) else { return Ok(Vec::new()) };
+        let (patches, unmended) = stripe.patches(&record, &*file);
         if let Some((page, _)) = patches.first() {
             tracing::warn!(path, page.range.start, "mending a page of a segment from its parity");
             write_pages(&*file, &patches)?;
             file.sync()?;
         }
+        Ok(unmended)
+    };
+    let mend_usual = || {
+        let stripes = Stripe::all_of(size_bytes).take_while(|_| is_its_parity);
+        stripes.map(mend_stripe).collect::<Result<Vec<_>>>().map(|unmended| unmended.concat())
+    };
+    // Each kind of stripe may mend pages that share a group of the other kind with further bad ones.
+    let unmended = mend_usual()?;
+    match unmended.first().and_then(|_| Stripe::wide_in(&*parity, size_bytes)) {
+        Some(wide) => mend_stripe(wide).and_then(|_| mend_usual()),
+        None => Ok(unmended),
     }
-    Ok(unmended)
 }
 
 /// Writes neighbouring pages in one call. To write a part of a sector, the kernel must read the rest, and

@@ -8,6 +8,7 @@ use std::{
 use parking_lot::Mutex;
 use tallyfold_host::{File, Host};
 use tallyfold_model::{Result, Snapshot, Span, Watermarks};
+use tokio::time::Instant;
 
 use crate::{
     allowance::Allowance,
@@ -33,6 +34,8 @@ pub struct Segment {
     pub corrupt: Mutex<Vec<Batch>>,
     /// The pages that its parity could not mend at the last try, until they are sought elsewhere.
     pub bad_pages: Mutex<Vec<Page>>,
+    /// Since when it has awaited a [comparison](crate::Store::uncompared) with the other holders' files.
+    pub uncompared_since: Mutex<Option<Instant>>,
 }
 
 /// See [`crate::source::Source::open_for_lookup`].
@@ -55,6 +58,7 @@ impl Segment {
             is_key_index_hashed: Default::default(),
             corrupt: Default::default(),
             bad_pages: Default::default(),
+            uncompared_since: Some(Instant::now()).into(),
         }
     }
 

@@ -13,6 +13,7 @@ use std::{
 use parking_lot::Mutex;
 use tallyfold_host::{File, is_out_of_descriptors};
 use tallyfold_model::{Attempt, Result, RetentionWatermark, Snapshot, Span, Watermarks};
+use tokio::time::Instant;
 
 use crate::{
     config::StoreConfig,
@@ -267,10 +268,11 @@ impl SegmentSet {
             drop(shard_state);
             let host = &self.folder.context.host;
             // The segment may have been written anew since, with parity of its own.
-            if let Some(Segment { path, metadata, .. }) = segment.as_deref()
+            if let Some(Segment { path, metadata, uncompared_since, .. }) = segment.as_deref()
                 && !parity::is_sound(host, path, metadata)
             {
                 self.write_parity(path, metadata, &*host.open(path)?)?;
+                *uncompared_since.lock() = Some(Instant::now());
             }
         }
     }

@@ -6,6 +6,7 @@
 
 mod absent_keys;
 mod backpressure;
+mod comparison;
 mod deltas;
 mod disk;
 mod follow;
@@ -149,6 +150,7 @@ impl Replica {
         host.spawn(replica.clone().keep_following());
         host.spawn(replica.clone().announce_start());
         host.spawn(replica.clone().repair_damage());
+        host.spawn(replica.clone().keep_comparing_segments());
         host.spawn(replica.clone().watch_for_unlistable());
         if config.scrub_bytes_per_second > 0 {
             host.spawn(replica.clone().keep_scrubbing(config.scrub_bytes_per_second));

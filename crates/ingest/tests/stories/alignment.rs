@@ -23,6 +23,8 @@ fn segments(cluster: &Cluster, worker: u32) -> BTreeMap<String, Vec<u8>> {
 fn assert_equal_segments(cluster: &Cluster) {
     let sizes = |id| Vec::from_iter(segments(cluster, id).into_iter().map(|it| (it.0, it.1.len())));
     assert!(!sizes(3).is_empty());
+    let mut files = cluster.machine(3).image().files.into_iter();
+    assert!(files.all(|(path, bytes)| !path.ends_with(".parity") || bytes.len() < 13_000));
     for other in [4, 5] {
         assert_eq!(sizes(3), sizes(other));
         assert!(segments(cluster, 3) == segments(cluster, other), "n{other} has other bytes");
@@ -52,14 +54,37 @@ async fn two_replicas_that_flushed_different_spans_mend_each_other() {
     assert_eq!([3, 4].map(|worker| segments(&cluster, worker).len()), [2, 1]);
     cluster.wires.heal();
     seconds(60).await;
-    let saved = cluster.fetch(0, 0).await.unwrap();
+    survives_holes(cluster, 20_000).await;
+}
 
+#[tokio::test(start_paused = true)]
+async fn two_replicas_with_unlike_blocks_survive_large_holes() {
+    let mut cluster = Cluster::of(3).await;
+    cluster.store_config.segment_batches = 100;
+    cluster.store_config.keeps_parity = true;
+    for worker in 3..6 {
+        cluster.store_config.block_rows = 20_000 * worker as usize;
+        let machine = cluster.kill(worker);
+        cluster.start(worker, machine).await;
+    }
+    cluster.heal().await;
+    for seq in 0..7 {
+        cluster.save_noise(seq, 10_000).await.unwrap();
+    }
+    seconds(60).await;
+    assert!(segments(&cluster, 3) != segments(&cluster, 4));
+    survives_holes(cluster, 100_000).await;
+}
+
+/// Two workers get such a hole in different places, and the third loses its disk.
+async fn survives_holes(mut cluster: Cluster, hole_bytes: usize) {
+    let saved = cluster.fetch(0, 0).await.unwrap();
     cluster.kill(5);
     for (worker, machine) in [3, 4].map(|worker| (worker, cluster.kill(worker))) {
         let files = machine.image().files.into_iter().filter(|it| it.0.ends_with(".segment"));
         let (path, bytes) = files.max_by_key(|(_, bytes)| bytes.len()).unwrap();
         let (file, at) = (machine.open(&path).unwrap(), bytes.len() as u32 * (worker - 2) / 4);
-        file.write_at(at.into(), &[0; 20_000]).and_then(|()| file.sync()).unwrap();
+        file.write_at(at.into(), &vec![0; hole_bytes]).and_then(|()| file.sync()).unwrap();
         cluster.start(worker, machine).await;
     }
     cluster.start(5, MemoryMachine::new(55)).await;

@@ -1,5 +1,6 @@
 //! The store as others see it: all shards of one node.
 
+mod comparison;
 mod erasure;
 mod feed;
 mod reads;
