@@ -22,8 +22,8 @@ Each was tried on running processes of 80438098, unless its row says otherwise. 
 
 | lead | what was tried | outcome |
 | --- | --- | --- |
-| A page of marks cannot split within a snapshot | An `UPDATE` of 1, 2 and 4 million rows on one node of 512 MiB. | Only speed, and still quadratic: the right answer came after 7, 33 and 160 s. `problems` named the lag, and the node reached 504 MiB. Larger ones were not tried. |
-| A batch that supersedes millions of rows | The same runs. | Only speed. |
+| A page of marks cannot split within a snapshot | An `UPDATE` of 1, 2 and 4 million rows on one node of 512 MiB. | The right answer came after 7, 33 and 160 s. [Mended](bugs/overload/large-update-shuts-readers-out.md). |
+| A batch that supersedes millions of rows | The same runs. | Mended likewise. |
 | Two suspects of one batch in different tiles | A late batch of 600,000 rows whose second half repeats its first, with and without time in the key, from the log and from a segment. | Did not repeat. All four answers were right. A block never cuts one batch's rows of one time. |
 | A new key is claimed on a frozen home | Two replicas frozen, and 30 new meters. | [Mended](bugs/keys/new-key-is-claimed-on-a-frozen-home.md). |
 
@@ -51,3 +51,19 @@ Each was tried on running processes of 80438098, unless its row says otherwise. 
 | A gateway retired through itself | `fleet/retire-fails-at-its-own-gateway`. | It holds. |
 | Two cases had become weaker | Both have their former sizes and demands again. | They hold. |
 | No test shows that undeleted sorts hold up erasures | An unlistable folder under `sorts`, and a `DELETE`. | As documented. The erasure waited until the node had started without it. |
+
+## The second checks
+
+These were tried on a release build of `9384d51c`.
+
+| lead | what was tried | outcome |
+| --- | --- | --- |
+| Weights and memory decide where blocks are cut | Workers of three sizes, with 64 KB zeroed on two and the third wiped. | Ten batches were lost. [Mended](bugs/replicas/unequal-segments-are-not-mended.md), whatever has made the files differ. |
+| A batch in several lagging partitions | Six producers for 100 s, with the resolvers of both partitions stuck. | Three were refused for over 90 s. [Mended](bugs/overload/corrections-starve-largest-live-batches.md). |
+| `restore_rest` gets a 429 | Only read. The command repeats a refused request, so it lost nothing. | It now waits. |
+| A save with an offset waits beyond 30 s | 400,000 rows beside a stuck resolver. | A plain one got a 429 after 7 s. One with dead letters timed out at 30.0 s, and now gets the 429 too. |
+| `include_released` and a missed erasure | Such a worker came back, with and without the manifests. | The partition never answered again. [Mended](bugs/replicas/unerased-released-copy-bars-a-give-up.md). |
+| Dated digests under a forgetful ledger | Ten batches in segments were trimmed, two again, and a wiped replica fetched them. A third erasure, of two batches, was forgotten. With and without a key. | Nothing broke. Just those two were given up. |
+| Bad sectors | The first, a middle and the last sector of a sole node's segment. | All were mended. |
+| Spliced logs | A keyed table, with four holes in one copy, with holes in two copies, and with two that adjoin. | The last lost its batch. [Mended](bugs/replicas/adjoining-holes-are-not-spliced.md). |
+| A worker's spilled sort outlives its gateway | A cursor over 1.2 million sorted rows on nine nodes, a killed gateway, and a `DELETE`. | The erasure was done after 6 s, while one worker still had its spill open. Such a file has no name, so no folder had the rows, and it goes with its lease. |

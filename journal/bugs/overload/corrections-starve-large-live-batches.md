@@ -6,8 +6,6 @@
 
 **Cause.** All batches of over 8,192 rows shared one account.
 
-**Fix.** Those of up to 65,536 rows, which is the loader's size, have their own. Larger batches of new rows still wait with the corrections, since a replica cannot tell them apart before it has resolved them.
+**Fix.** Those of up to 65,536 rows, which is the loader's size, have their own. Larger batches of new rows [take turns](corrections-starve-largest-live-batches.md) with the corrections, since a replica cannot tell them apart before it has resolved them.
 
 **Test.** The case, and `a_lagging_resolver_has_a_flood_refused_and_lets_a_statement_wait`.
-
-**Still open.** Each replica gives its turn beyond the limit by itself. With a stuck resolver, eight concurrent batches of 70,000 rows were all refused in a test, probably because no two replicas chose the same one. So the 5,000 rows a second are a ceiling, and concurrent senders may get less until the resolver has caught up.

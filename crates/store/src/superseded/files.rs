@@ -130,7 +130,9 @@ impl Superseded {
             let bytes = self.blobs.try_get(&name_of(hash))?.filter(|bytes| xxh3_64(bytes) == hash);
             let bytes = bytes.ok_or_else(|| Error::corrupt("a page of marks is damaged"))?;
             let marks = marks::read(&mut Reader::new(&bytes))?;
-            if self.splits_snapshots() && end_of_first_page(&marks, 2 * self.page_bytes(), true).is_some() {
+            if self.splits_snapshots()
+                && end_of_first_page(&marks, 2 * self.page_bytes(), true).is_some()
+            {
                 *self.oversized.lock() = Some(hash);
                 self.wanted.notify_one();
             }

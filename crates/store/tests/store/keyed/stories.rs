@@ -238,7 +238,8 @@ async fn restate_at_once(model: &mut Model, replica: &Replica, batches: i64) {
 async fn an_update_its_retraction_and_an_erasure_cost_reads_in_proportion_to_their_rows() {
     let read_bytes = async |key, batches| {
         let mut model = Model::new(key, None);
-        let mut replica = Replica::start(MemoryMachine::new(0), cramped()).await;
+        let config = StoreConfig { block_rows: 100, ..cramped() };
+        let mut replica = Replica::start(MemoryMachine::new(0), config).await;
         let mut costs = Vec::new();
         for act in 0..4 {
             match act {
@@ -268,7 +269,8 @@ async fn an_update_its_retraction_and_an_erasure_cost_reads_in_proportion_to_the
 #[tokio::test(start_paused = true)]
 async fn the_page_of_a_large_snapshot_is_split_only_once_the_upgrade_is_finalized() {
     let mut model = Model::new(&[METER, TIME], None);
-    let mut replica = Replica::start(MemoryMachine::new(0), cramped()).await;
+    let config = StoreConfig { block_rows: 100, ..cramped() };
+    let mut replica = Replica::start(MemoryMachine::new(0), config).await;
     for _ in 0..2 {
         restate_at_once(&mut model, &replica, 16).await;
     }
