@@ -31,7 +31,7 @@ impl Run<'_> {
         let (ledger, covered) = (&self.gateway.ledger, session.covered(shard.partition));
         let has_batch_in = |span| ledger.zone_maps(shard, span, 1).map(|it| !it.is_empty());
         // An `UPDATE` or an `ALTER` removes rows and saves them anew, perhaps in another partition.
-        let after = if covered > Snapshot::EMPTY { covered } else { session.snapshot };
+        let after = session.blind_since(shard.partition);
         let rewrites_of = |table| {
             let through = ledger.removals(table).last().min(self.snapshot);
             (Snapshot::EMPTY < after && after < through).then_some(Span { after, through })

@@ -8,11 +8,16 @@ use std::{collections::BTreeMap, fmt, str::FromStr};
 
 use tallyfold_model::{Code, Error, PartitionId, Result, Snapshot};
 
+/// In a token, [`Session::first`] stands as the entry of this partition, which older releases pass over.
+const FIRST: PartitionId = PartitionId(u32::MAX);
+
 /// Every partition has been covered through `snapshot`, except those in `behind`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Session {
     pub snapshot: Snapshot,
     behind: BTreeMap<PartitionId, Snapshot>,
+    /// The snapshot of its first answer, while that is not `snapshot` and some partition has never been covered.
+    first: Option<Snapshot>,
 }
 
 impl Session {
@@ -21,20 +26,31 @@ impl Session {
         self.behind.get(&partition).copied().unwrap_or(self.snapshot)
     }
 
+    /// A snapshot after which rows that it has been shown elsewhere may have moved into a partition unseen.
+    pub fn blind_since(&self, partition: PartitionId) -> Snapshot {
+        match self.covered(partition) {
+            Snapshot::EMPTY => self.first.unwrap_or(self.snapshot),
+            covered => covered,
+        }
+    }
+
     /// The session after an answer at a snapshot no older than its own, which left some
     /// partitions out.
     pub fn after(&self, snapshot: Snapshot, left_out: impl Iterator<Item = PartitionId>) -> Self {
-        Self {
-            snapshot,
-            behind: left_out.map(|partition| (partition, self.covered(partition))).collect(),
-        }
+        let behind = BTreeMap::from_iter(left_out.map(|it| (it, self.covered(it))));
+        let never_covered = behind.iter().find(|(_, covered)| **covered == Snapshot::EMPTY);
+        let first = never_covered.map(|(&partition, _)| self.blind_since(partition));
+        Self { snapshot, behind, first: first.filter(|&it| Snapshot::EMPTY < it && it < snapshot) }
     }
 }
 
 impl fmt::Display for Session {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "s{}", self.snapshot)?;
-        self.behind.iter().try_for_each(|(partition, covered)| write!(f, ".{partition}-{covered}"))
+        self.behind
+            .iter()
+            .chain(self.first.iter().map(|it| (&FIRST, it)))
+            .try_for_each(|(partition, covered)| write!(f, ".{partition}-{covered}"))
     }
 }
 
@@ -49,7 +65,8 @@ impl FromStr for Session {
                 let (partition, covered) = part.split_once('-')?;
                 Some((PartitionId(partition.parse().ok()?), Snapshot(covered.parse().ok()?)))
             });
-            Some(Self { snapshot, behind: behind.collect::<Option<_>>()? })
+            let mut behind: BTreeMap<_, _> = behind.collect::<Option<_>>()?;
+            Some(Self { snapshot, first: behind.remove(&FIRST), behind })
         };
         parse().ok_or_else(|| Error::new(Code::BadRequest, "session: not from an earlier answer"))
     }
@@ -58,6 +75,17 @@ impl FromStr for Session {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_partition_that_was_never_covered_is_unseen_since_the_first_answer() {
+        let (lost, mut session) = (PartitionId(3), Session::default());
+        for snapshot in [10, 20, 30] {
+            session =
+                session.after(Snapshot(snapshot), [lost].into_iter()).to_string().parse().unwrap();
+            assert_eq!(session.blind_since(lost), Snapshot(10));
+        }
+        assert_eq!(session.after(Snapshot(40), [].into_iter()).to_string(), "s40");
+    }
 
     #[test]
     fn a_partition_that_was_left_out_stays_where_it_was_last_seen() {
