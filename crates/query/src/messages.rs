@@ -416,6 +416,24 @@ pub struct RowPage {
     pub rows_scanned: u64,
 }
 
+/// Keep this piece's rows for the query's later calls, even if they expire. The lease is renewed by [`Keep`].
+#[derive(Clone, Serialize, Deserialize)]
+pub struct PinShard {
+    pub ticket: Ticket,
+    pub query: (Origin, Serial),
+    pub shard: Shard,
+    pub through: Snapshot,
+    /// See [`Piece::batches`].
+    pub batches: u64,
+    pub watermark: RowWatermark,
+}
+
+impl Call for PinShard {
+    type Reply = ();
+    const ID: u8 = 238;
+    const SINCE: Version = Version::V11;
+}
+
 /// Which of a shard's batches hold the rows with some hashes?
 #[derive(Clone, Serialize, Deserialize)]
 pub struct FindHolders {

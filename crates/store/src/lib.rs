@@ -64,6 +64,7 @@ mod notice;
 mod open_files;
 mod parity;
 mod peers;
+mod pin;
 mod quarantine;
 mod reader;
 mod records;

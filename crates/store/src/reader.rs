@@ -16,6 +16,7 @@ use crate::{
     key::fingerprints,
     logged_keys::named_values,
     morsels::Morsels,
+    pin::Pin,
     removed::Filter,
     selection::{Delta, Selection},
     shard::{LocalShard, Selected},
@@ -53,6 +54,7 @@ pub struct ShardReader {
     erasing: Snapshot,
     /// See [`Selection::erased`].
     erased: Snapshot,
+    pin: Option<Arc<Pin>>,
 }
 
 impl ShardReader {
@@ -76,6 +78,7 @@ impl ShardReader {
                 .max(shard.folder.superseded.last_change(through)),
             erasing: shard_state.removals.erasing(),
             erased: Snapshot::EMPTY,
+            pin: None,
         }
     }
 
@@ -84,6 +87,21 @@ impl ShardReader {
     pub(crate) fn past_erasure(self, vouched: Snapshot) -> Option<Self> {
         let erased = if self.is_before_erasure() { vouched } else { Snapshot::EMPTY };
         (self.erasing <= self.through.max(erased)).then_some(Self { erased, ..self })
+    }
+
+    /// A reader that has the same rows however far the watermark rises. It keeps their files open. It blocks.
+    pub fn pinned(self) -> Result<Self> {
+        let all = Selection::everything(Span::through(self.through), self.watermark());
+        let pin = Pin::of(
+            &self.shard,
+            Selection { as_of: Some(self.as_of), erased: self.erased, ..all },
+        )?;
+        Ok(Self { pin: Some(pin.into()), ..self })
+    }
+
+    /// Whether it is [such a reader](Self::pinned). No summary then bears on it, since those follow the watermark.
+    pub fn is_pinned(&self) -> bool {
+        self.pin.is_some()
     }
 
     /// Whether rows of its snapshot may have been erased. No summary then bears on it.
@@ -107,10 +125,12 @@ impl ShardReader {
         self.generation
     }
 
-    /// Fails if the shard's watermark has risen since, or batches have been given up.
+    /// Fails if batches have been given up since, or the watermark has risen and it is not pinned.
     pub fn check_generation(&self) -> Result<()> {
-        let is_newest = self.shard.folder.shard_state.lock().generation() == self.generation;
-        is_newest.then_some(()).ok_or_else(|| self.shard.folder.overtaken())
+        let now = self.shard.folder.shard_state.lock().generation();
+        let holds = now == self.generation
+            || self.is_pinned() && now.last_loss == self.generation.last_loss;
+        holds.then_some(()).ok_or_else(|| self.shard.folder.overtaken())
     }
 
     /// Fails if rows of its snapshot are being erased by now.
@@ -369,7 +389,10 @@ impl ShardReader {
             return Err(Error::new(Code::Internal, message));
         }
         selection.key = folder.key_columns()?.filter(|_| !self.gives_losers).cloned();
-        let selected = shard.select(&mut selection)?;
+        let selected = match &self.pin {
+            Some(pin) => pin.select(&shard, &mut selection)?,
+            None => shard.select(&mut selection)?,
+        };
         if !self.gives_losers
             && selection.watermarks.of(Snapshot::EMPTY) != RetentionWatermark::NONE
         {

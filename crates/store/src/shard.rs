@@ -39,6 +39,32 @@ pub struct Selected {
     pub passed_over: Vec<(Batch, Place)>,
 }
 
+impl Selected {
+    /// Those of some loose batches and segments that a selection wants. `None` if such a batch has no copy.
+    pub fn among<'a>(
+        selection: &Selection,
+        loose: impl IntoIterator<Item = (&'a Batch, Option<&'a Place>)>,
+        segments: impl Iterator<Item = &'a Arc<Segment>>,
+    ) -> Option<Self> {
+        let (mut logged, mut passed_over) = (Vec::new(), Vec::new());
+        for (batch, place) in loose.into_iter().filter(|(batch, _)| selection.counts(batch)) {
+            match (place, place.and_then(Place::zone_map)) {
+                (Some(place), Some(known)) => {
+                    logged.extend(selection.narrowed(batch, &known).map(|it| (it, place.clone())))
+                }
+                (Some(place), None) if selection.takes(batch) => {
+                    logged.push((batch.clone(), place.clone()))
+                }
+                (Some(place), None) => passed_over.push((batch.clone(), place.clone())),
+                (None, _) if selection.takes(batch) => return None,
+                (None, _) => {}
+            }
+        }
+        let segments = segments.filter(|it| selection.touches_segment(&it.metadata));
+        Some(Self { segments: segments.cloned().collect(), logged, passed_over })
+    }
+}
+
 impl LocalShard {
     /// A shard that holds nothing yet.
     pub fn new(folder: Folder) -> Arc<Self> {
@@ -85,31 +111,13 @@ impl LocalShard {
                     .ok_or_else(|| self.folder.overtaken())?;
             }
         }
-        let mut logged = Vec::new();
-        let mut passed_over = Vec::new();
-        for (batch, place) in shard_state.loose_among(span, selection.listed.as_ref()) {
-            // Even a batch that is not wanted must be known as damaged, so that its tile is skipped.
-            if shard_state.segment_at(batch.id.snapshot).is_some() {
-                selection.repaired.insert(batch.id.position());
-            }
-            if !selection.counts(batch) {
-                continue;
-            }
-            match (place, place.and_then(Place::zone_map)) {
-                (Some(place), Some(known)) => {
-                    logged.extend(selection.narrowed(batch, &known).map(|it| (it, place.clone())))
-                }
-                (Some(place), None) if selection.takes(batch) => {
-                    logged.push((batch.clone(), place.clone()))
-                }
-                (Some(place), None) => passed_over.push((batch.clone(), place.clone())),
-                (None, _) if selection.takes(batch) => return Err(self.folder.damaged()),
-                (None, _) => {}
-            }
-        }
-        let segments =
-            shard_state.segments(span).filter(|it| selection.touches_segment(&it.metadata));
-        Ok(Selected { segments: segments.cloned().collect(), logged, passed_over })
+        let loose = shard_state.loose_among(span, selection.listed.as_ref());
+        // Even a batch that is not wanted must be known as damaged, so that its tile is skipped.
+        let repaired =
+            loose.iter().filter(|(it, _)| shard_state.segment_at(it.id.snapshot).is_some());
+        selection.repaired.extend(repaired.map(|(batch, _)| batch.id.position()));
+        Selected::among(selection, loose, shard_state.segments(span))
+            .ok_or_else(|| self.folder.damaged())
     }
 
     /// The attempts of the good copies in the log, and in the segments that overlap a span.

@@ -26,6 +26,9 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_new_table_refuses_its_transactions_old_rows", || born_old().boxed_local()),
     ("an_expiry_bars_a_look_back_only_at_its_own_times", || looked_back().boxed_local()),
     ("expired_rows_beside_an_earlier_future_row_are_erased", || kept_by_the_future().boxed_local()),
+    ("a_query_that_outlasts_steps_of_the_retention_has_the_rows_of_its_snapshot", || {
+        outlasting().boxed_local()
+    }),
 ];
 
 const SETUP: Setup = Setup { name: "expiry", nodes: 3, sites: 3, tune: |_| {} };
@@ -211,5 +214,42 @@ async fn in_part() -> Result<()> {
     sleep(Duration::from_secs(90)).await;
     let later = answered_and_fetched().await;
     ensure!(later == [Err(Code::Expired); 2], "{later:?}");
+    Ok(())
+}
+
+/// Each of its stages takes a round trip to the workers, and all together take far longer than a step.
+async fn outlasting() -> Result<()> {
+    const FAR: Setup = Setup { nodes: 6, ..SETUP };
+    const STAGES: i64 = 20;
+    for kind in [BY_BATCH, BY_ROW, KEYED] {
+        let cluster = Cluster::start(&FAR).await;
+        cluster.ask(&create(kind, "20 seconds"), None).await?;
+        for (seq, time) in (0..).zip(0..200) {
+            let rows = format!("meter,ts,n\n{},{time},1\n9,{time},1", seq % 4, time = at(time));
+            cluster.save("t", &format!("p{}", seq % 4), seq, &rows).await?;
+        }
+        cluster.ask("DELETE FROM t WHERE meter = 9", None).await?;
+        if kind == KEYED {
+            cluster.ask("UPDATE t SET n = 1", None).await?;
+        }
+        sleep(Duration::from_secs(25)).await;
+        (0..6).for_each(|node| cluster.wires.set_distance(NodeId(node), Duration::from_millis(40)));
+        let stage = |nth| {
+            format!(
+                "(SELECT count(*) FROM t WHERE n <= {nth} * (SELECT count(DISTINCT meter) FROM t))"
+            )
+        };
+        let stages = Vec::from_iter((1..=STAGES).map(stage)).join(" + ");
+        let sql = format!(
+            "SELECT {stages}, (SELECT extract(epoch FROM max(ts) - min(ts))::int + 1 FROM t)"
+        );
+        let patient = QueryRequest {
+            cache: false,
+            timeout: Duration::from_secs(90),
+            ..QueryRequest::new(sql)
+        };
+        let row = &cluster.put_at(0, patient).await?.rows[0];
+        ensure!(row[1].as_i64().is_some_and(|rows| row[0] == STAGES * rows), "{kind:?}: {row:?}");
+    }
     Ok(())
 }

@@ -15,7 +15,6 @@ use tokio_util::sync::CancellationToken;
 use super::{
     cache::{Definition, Method, Request, Served},
     gathering::{Fanout, Gathering},
-    lookups::Holders,
     planner::{self, FragmentPlan, Reason, Statistics, Step},
     rounds,
     run::Run,
@@ -104,7 +103,7 @@ impl Run<'_> {
     }
 
     async fn plan_and_run(&mut self, fragment: &Fragment, is_lookup: bool) -> Result<Rows> {
-        let may_advance = !std::mem::replace(&mut self.is_pinned, true);
+        let may_advance = !std::mem::replace(&mut self.is_snapshot_fixed, true);
         loop {
             self.stats.costs().partitions_with_rows = None;
             let mut statistics = self.probed_statistics(fragment).await?;
@@ -172,9 +171,9 @@ impl Run<'_> {
         let table = self.table_of(fragment)?;
         let may_cache = self.may_cache && gateway.cache.is_enabled();
         let cached = may_cache.then(|| gateway.cache.partials(&table, &self.left_out));
-        let shards = gateway.shards(&table, self.snapshot)?;
+        let shards = self.pins.shards(gateway, &table, self.snapshot)?;
         Ok(Statistics {
-            holders: Holders::of(gateway, &table, fragment, &shards)?,
+            holders: self.pins.holders(gateway, &table, fragment, &shards)?,
             shards,
             left_out: self.left_out.clone(),
             may_cache,
@@ -224,6 +223,7 @@ impl Run<'_> {
             snapshot: self.snapshot,
             left_out: &self.left_out,
             survivors: &self.survivors,
+            pins: &self.pins,
             may_cache: self.may_cache,
             stats: &self.stats,
             cutoff: CancellationToken::new(),

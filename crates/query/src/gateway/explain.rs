@@ -116,7 +116,7 @@ impl Run<'_> {
         suffix: &dyn Fn(&Step) -> String,
     ) -> Result<Vec<String>> {
         let plan = &planned.plan;
-        let scope = Scope::of(self.gateway, plan, self.snapshot, &self.left_out)?;
+        let scope = Scope::of(self, plan)?;
         let asked = scope.asked.len();
         let depth = levels(asked, self.gateway.tree.config.fan_in);
         let pruned =

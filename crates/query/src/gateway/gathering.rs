@@ -28,6 +28,7 @@ use super::{
     directory::Directory,
     execute::{Attempt, Stop},
     lookups::Holders,
+    pins::Pins,
     scope::{Held, Scope, Widening},
     survivors::Survivors,
 };
@@ -52,6 +53,7 @@ pub struct Fanout<'a> {
     /// The partitions that are not asked.
     pub left_out: &'a BTreeSet<PartitionId>,
     pub survivors: &'a Survivors,
+    pub pins: &'a Pins,
     pub may_cache: bool,
     pub stats: &'a Stats,
     /// Once this is cancelled, the partitions that have yet to answer count as out of reach.
@@ -154,7 +156,8 @@ impl Gathering {
                 extensions,
                 extended_to: self.extended_to,
             };
-            let scope = Scope::widened(gateway, &self.plan, snapshot, left_out, widening)?;
+            let scope =
+                Scope::widened(gateway, &self.plan, snapshot, left_out, fanout.pins, widening)?;
             let is_asked = |held: &PartitionId| {
                 scope.asked.binary_search_by_key(held, |it| it.partition).is_ok()
             };
@@ -258,6 +261,7 @@ impl Gathering {
             &self.plan,
             fanout.snapshot,
             fanout.survivors.cleared(&self.plan.table),
+            fanout.pins,
         )?;
         if fanout.may_cache {
             gateway.check_unerased(&self.plan.table, fanout.snapshot)?;
@@ -345,6 +349,7 @@ impl Gathering {
                 &self.plan,
                 fanout.snapshot,
                 fanout.survivors.cleared(&self.plan.table),
+                fanout.pins,
             )?,
             fragment,
             privacy: self.privacy.clone(),

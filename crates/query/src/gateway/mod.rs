@@ -19,6 +19,7 @@ mod names;
 mod overlay;
 mod overtaken;
 mod own_writes;
+mod pins;
 mod planner;
 mod progress;
 mod request;

@@ -17,6 +17,7 @@ use super::{
     joins::{PlannedSide, holding, join_statistics, sides_are_outdated, small_side, stored_side},
     later_folds::LaterFolds,
     overtaken::for_reader,
+    pins::Pins,
     session::Session,
     stream::{LongTexts, PageReservation},
     survivors::Survivors,
@@ -40,6 +41,7 @@ pub struct Run<'a> {
     pub began: Snapshot,
     pub later_folds: Option<LaterFolds>,
     pub survivors: Survivors,
+    pub pins: Pins,
     pub may_cache: bool,
     pub overlay: Overlay,
     pub sees_all_tables: bool,
@@ -57,7 +59,7 @@ pub struct Run<'a> {
     /// The rows that the fragments of its stages may have read.
     pub regions: Vec<(TableId, Region)>,
     /// Whether rows have been read that hold only at this very snapshot.
-    pub is_pinned: bool,
+    pub is_snapshot_fixed: bool,
     /// The rows that small sides were made of. The snapshot may move on only while these stay the same.
     pub assumed_unchanged: Vec<Footprint>,
     /// The sides of its joins that workers fetch from each other.
@@ -88,6 +90,7 @@ impl<'a> Run<'a> {
             began: Snapshot::EMPTY,
             later_folds: None,
             survivors: Survivors::default(),
+            pins: Pins::default(),
             may_cache: request.may_cache(),
             overlay: Overlay::default(),
             sees_all_tables: request.rights.scope().is_none(),
@@ -100,7 +103,7 @@ impl<'a> Run<'a> {
             counted: BTreeSet::new(),
             tables: BTreeSet::new(),
             regions: Vec::new(),
-            is_pinned: false,
+            is_snapshot_fixed: false,
             assumed_unchanged: Vec::new(),
             stored_sides: Vec::new(),
             waiting_for: None,

@@ -9,7 +9,7 @@ use std::{
 use tallyfold_ledger::ShardStatus;
 use tallyfold_model::{Code, Error, PartitionId, Result, Snapshot, Span, TimeSpan};
 
-use super::{Shared, Stats, directory::Directory, lookups::Holders};
+use super::{Shared, Stats, directory::Directory, lookups::Holders, pins::Pins, run::Run};
 use crate::{
     messages::{Listing, Piece, Privacy, Proof},
     plan::Plan,
@@ -50,13 +50,15 @@ pub struct Scope {
 }
 
 impl Scope {
-    pub fn of(
-        gateway: &Shared,
-        plan: &Plan,
-        at: Snapshot,
-        left_out: &BTreeSet<PartitionId>,
-    ) -> Result<Self> {
-        Self::widened(gateway, plan, at, left_out, Widening::default())
+    pub fn of(run: &Run, plan: &Plan) -> Result<Self> {
+        Self::widened(
+            run.gateway,
+            plan,
+            run.snapshot,
+            &run.left_out,
+            &run.pins,
+            Widening::default(),
+        )
     }
 
     /// The same for a gathering, which may need more partitions than its plan does.
@@ -65,12 +67,13 @@ impl Scope {
         plan: &Plan,
         at: Snapshot,
         left_out: &BTreeSet<PartitionId>,
+        pins: &Pins,
         Widening { holders, held, extensions, extended_to }: Widening,
     ) -> Result<Self> {
-        let all = gateway.shards(&plan.table, at)?;
+        let all = pins.shards(gateway, &plan.table, at)?;
         let holders = match holders {
             Some(holders) => Cow::Borrowed(holders),
-            None => Cow::Owned(Holders::of(gateway, &plan.table, &plan.fragment, &all)?),
+            None => Cow::Owned(pins.holders(gateway, &plan.table, &plan.fragment, &all)?),
         };
         let extended = extensions.iter().flatten().map(|&times| plan.region.during(times));
         let mut needed = held;
@@ -84,7 +87,7 @@ impl Scope {
         });
         let asked: Vec<_> = asked.cloned().collect();
         let earliest = plan.region.times.map(|it| it.first.min(extended_to.unwrap_or(i64::MAX)));
-        let directories = if asked.len() > 1 {
+        let directories = if asked.len() > 1 && !pins.has(&plan.table) {
             gateway.directories.for_plan(plan, &all, earliest)
         } else {
             Vec::new()

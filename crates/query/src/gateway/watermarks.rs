@@ -7,7 +7,8 @@
 //! that are given up go the same way, and so does a snapshot whose removed rows are being erased.
 //!
 //! A stream whose rows have begun to go out cannot begin again. It goes on under the new watermark if it wants
-//! none of the expired rows, and so does a query between two of its fragments.
+//! none of the expired rows, and so does a query between two of its fragments. One that wants them, and is
+//! overtaken again and again, has them [pinned](super::pins).
 //!
 //! A look back cannot move on. It is answered if it wants none of the erased rows, and tells the workers
 //! of which erasures it has found that. One that has begun a later erasure refuses.
@@ -23,6 +24,7 @@ use super::{
     Missing, OnUnreachable, QueryRequest, Shared,
     names::plan_again,
     overtaken::{rows_gone, with_first_row},
+    pins::{OVERTAKINGS_BEFORE_PINS, Pins},
     run::Run,
     session::Session,
 };
@@ -69,7 +71,10 @@ impl Run<'_> {
         }
         self.check_gaps(&fragment.filter, table)?;
         let (at, region) = (self.snapshot, Region::of(&fragment.filter, &table.spec));
-        if !self.gateway.has_lost(table.id, &region, at)? || self.survivors.is_searching {
+        if self.pins.has(table)
+            || !self.gateway.has_lost(table.id, &region, at)?
+            || self.survivors.is_searching
+        {
             return Ok(());
         }
         let name = &table.spec.name;
@@ -86,7 +91,8 @@ impl Run<'_> {
     /// expired. Otherwise a query whose fragments together outlast a step of the retention would never end.
     pub(super) fn follow_expiry(&mut self, fragment: &Fragment) -> Result<()> {
         let table = &self.catalog.tables[&fragment.table];
-        if self.is_pinned
+        if self.is_snapshot_fixed
+            && !self.pins.has(table)
             && self.gateway.check_generation(table).is_err()
             && let Some(raised) = self.gateway.raised(&self.catalog)
         {
@@ -135,7 +141,12 @@ impl Run<'_> {
 
     /// See [`Shared::check_readable`].
     pub(super) fn check_readable(&self, plan: &Plan) -> Result<Snapshot> {
-        self.gateway.check_readable(plan, self.snapshot, self.survivors.cleared(&plan.table))
+        self.gateway.check_readable(
+            plan,
+            self.snapshot,
+            self.survivors.cleared(&plan.table),
+            &self.pins,
+        )
     }
 
     /// Takes a query as far as its first row, after which it cannot begin again.
@@ -146,8 +157,11 @@ impl Run<'_> {
     ) -> Result<(Rows, Vec<Missing>)> {
         let rows = self.around_gaps(query).await?;
         self.waiting_for = None;
-        let missing = Box::pin(self.missing(session)).await?;
-        Ok((with_first_row(self.with_sources(query, rows)).await?, missing))
+        let missing = match self.pins.missing(&self.left_out) {
+            Some(missing) => missing,
+            None => Box::pin(self.missing(session)).await?,
+        };
+        Ok((with_first_row(self.with_sources(query, self.pins.held_by(rows))).await?, missing))
     }
 
     /// A query's rows and what they lack, however often it must begin again.
@@ -158,6 +172,7 @@ impl Run<'_> {
         request: &QueryRequest,
     ) -> Result<(Rows, Vec<Missing>)> {
         let keeps_snapshot = request.as_of.or(request.pinned).is_some();
+        let (mut overtakings, mut patience) = (0, OVERTAKINGS_BEFORE_PINS);
         loop {
             if keeps_snapshot {
                 self.began = self.gateway.ledger.applied();
@@ -166,11 +181,15 @@ impl Run<'_> {
             }
             let at_first = self.catalog.clone();
             let outcome = self.attempt(query, session).await;
-            let has_expired = outcome.as_ref().is_err_and(|error| error.code == Code::Expired);
+            let code = outcome.as_ref().err().map(|error| error.code);
+            // With the shortcuts that pins rule out, it may fit, and may yet end between two steps.
+            let regrets_pins = code == Some(Code::TooLarge) && !self.pins.is_empty();
+            patience = if regrets_pins { u32::MAX } else { patience };
+            let has_expired = code == Some(Code::Expired) || regrets_pins;
             let raised = has_expired.then(|| self.gateway.raised(&at_first)).flatten();
             let is_erased = |table: &Arc<Table>| self.check_not_overtaken(table).is_err();
             let is_overtaken = has_expired && self.catalog.tables.values().any(is_erased);
-            if raised.is_none() && !is_overtaken {
+            if raised.is_none() && !is_overtaken && !regrets_pins {
                 return outcome;
             }
             self.catalog = raised.unwrap_or_else(|| self.catalog.clone());
@@ -182,10 +201,21 @@ impl Run<'_> {
                 }
             }
             self.survivors = Default::default();
-            self.left_out.clear();
+            let left_out = std::mem::take(&mut self.left_out);
             self.tables.clear();
-            self.is_pinned = false;
+            self.is_snapshot_fixed = false;
             self.assumed_unchanged.clear();
+            self.pins = Default::default();
+            overtakings += 1;
+            if overtakings >= patience
+                && !keeps_snapshot
+                && let Err(error) = Box::pin(self.pin_tables(query, session, left_out)).await
+            {
+                tracing::debug!(why = error.for_log(), "a long query goes on without pins");
+                // A partition may be out of reach, which only an ordinary attempt can deal with.
+                patience = 2 * (overtakings + 1);
+                self.left_out.clear();
+            }
         }
     }
 }
@@ -220,8 +250,11 @@ impl Shared {
         plan: &Plan,
         at: Snapshot,
         cleared: Snapshot,
+        pins: &Pins,
     ) -> Result<Snapshot> {
-        self.check_generation(&plan.table)?;
+        if !pins.has(&plan.table) {
+            self.check_generation(&plan.table)?;
+        }
         self.vouch_for_erasures(plan, at, cleared)
     }
 

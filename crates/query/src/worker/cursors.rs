@@ -79,9 +79,7 @@ impl Worker {
         }
         // The reader comes first, since the catalog is new enough only once the shard has caught up.
         let OpenRows { task, piece, .. } = &request;
-        let shard = Shard { table: task.table, partition: piece.partition };
-        let terms = (task.watermark, task.erased);
-        let mut reader = self.reader(terms, shard, piece.span.through, piece.batches).await?;
+        let mut reader = self.reader_of(task, piece).await?;
         match task.fragment {
             Wording::Outlasting(_, watermark) => [_, reader] = reader.split_at(watermark),
             Wording::WithSuperseded(_) => reader = reader.with_superseded_rows(),

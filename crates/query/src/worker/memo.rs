@@ -57,7 +57,8 @@ impl Folding<'_> {
     /// Takes out a memo, of some snapshot or later, that can be brought to the piece's end.
     pub(super) fn recall(&self, turn: &Turn, oldest: Snapshot, folder: &Folder) -> Option<Memo> {
         let (generation, erasing) = (self.reader.generation(), self.reader.erasing());
-        let oldest = if self.reader.is_before_erasure() { self.piece.span.through } else { oldest };
+        let has_no_deltas = self.reader.is_before_erasure() || self.reader.is_pinned();
+        let oldest = if has_no_deltas { self.piece.span.through } else { oldest };
         let memo =
             turn.take(oldest, self.piece.span.through).filter(|it| it.folder.numbers_like(folder));
         let mut memo = memo.filter(|it| it.erasing == erasing || !self.plan.has_samples())?;

@@ -19,6 +19,7 @@ mod margin;
 mod memo;
 mod memos;
 mod piece;
+mod pins;
 mod readiness;
 mod revision;
 mod rollup;
@@ -50,6 +51,7 @@ use self::{
     cursors::Cursors,
     memos::Memos,
     piece::Folding,
+    pins::PinnedReaders,
     readiness::Readiness,
     scan::Scanner,
     sides::{ShardScan, SideShares, sides_for},
@@ -92,6 +94,7 @@ pub struct Worker {
     unclaimed: Unclaimed,
     lot: SpillStore,
     cursors: Cursors,
+    pins: PinnedReaders,
     running: Semaphore,
     /// The folds that no rollup serves.
     scans: Backlog,
@@ -126,6 +129,7 @@ impl Worker {
             unclaimed: Unclaimed::default(),
             lot: SpillStore::default(),
             cursors: Cursors::default(),
+            pins: PinnedReaders::default(),
             running: Semaphore::new(config.most_running),
             scans: Backlog::default(),
             log: Log::new(),
@@ -155,6 +159,7 @@ impl Worker {
         serve_scheduled(&net, &host, move |request| {
             keeper.lot.keep(request);
             keeper.cursors.keep(request);
+            keeper.pins.keep(request);
             std::future::ready(Ok(()))
         });
         serve_scheduled(&net, &host, move |request| server.clone().pull(request));
@@ -166,7 +171,11 @@ impl Worker {
             opener.clone().open_rows(request).map(move |page| line.note(page))
         });
         serve_scheduled(&net, &host, move |request| reader.clone().next_rows(request));
-        let finder = worker.clone();
+        let [finder, pinner] = [(); 2].map(|()| worker.clone());
+        serve_scheduled(&net, &host, move |request| {
+            let pinner = pinner.clone();
+            async move { pinner.pin_shard(request).await }
+        });
         serve_scheduled(&net, &host, move |request| finder.clone().find_holders(request));
         net.serve_with(worker.clone(), |worker, _, probe| {
             std::future::ready(Ok(worker.pulse(probe)))
@@ -185,6 +194,7 @@ impl Worker {
                 self.planner.sides().forget_idle();
                 self.lot.forget_idle();
                 self.cursors.forget_idle();
+                self.pins.forget_idle();
             };
             contained(forgetting).await.ok();
         }
@@ -304,8 +314,7 @@ impl Worker {
 
     async fn folding(&self, task: &Task, piece: Piece) -> Result<Folding<'_>> {
         let shard = Shard { table: task.table, partition: piece.partition };
-        let terms = (task.watermark, task.erased);
-        let reader = self.reader(terms, shard, piece.span.through, piece.batches).await?;
+        let reader = self.reader_of(task, &piece).await?;
         // A replica that takes over in a hurry must fetch both from the gateway, perhaps in another site.
         let (plan, strays) = try_join(self.plan(task), self.strays.of(task, &piece)).await?;
         let through = piece.span.through;

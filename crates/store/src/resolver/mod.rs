@@ -174,11 +174,13 @@ impl Resolver {
             return (span.through <= unresolved.through)
                 .then(|| Chore::Step(span, state.rivals_removed_in(span)));
         }
-        let is_swept = erasing <= progress.erased && self.swept == Some(generation.watermark);
+        let watermark =
+            state.pinned.lowest().map_or(generation.watermark, |it| it.min(generation.watermark));
+        let is_swept = erasing <= progress.erased && self.swept == Some(watermark);
         if self.sweep.is_none() && !is_swept && erasing <= progress.through {
             let removed = state.removals_in(Span { after: progress.erased, through: erasing });
-            self.sweep = Some(Sweep::new(erasing, generation.watermark, removed));
-            self.swept = Some(generation.watermark);
+            self.sweep = Some(Sweep::new(erasing, watermark, removed));
+            self.swept = Some(watermark);
         }
         let unsaved_rows =
             self.stepper.unsaved_rows + ROWS_PER_SEARCH * self.stepper.unsaved_searches;

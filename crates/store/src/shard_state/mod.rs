@@ -37,6 +37,7 @@ pub use self::{
 use crate::{
     batch::{Batch, CopyName, Listed, Listing, Position, Wanted, positions},
     log::Place,
+    pin::PinnedWatermarks,
     segment_handle::Segment,
 };
 
@@ -90,6 +91,7 @@ pub struct ShardState {
     pub removals: KnownRemovals,
     pub erasure: ErasureState,
     pub alignment: Alignment,
+    pub pinned: PinnedWatermarks,
     /// Whether the ledger has been heard in this incarnation. Until then, expired batches may be
     /// back.
     pub is_fed: bool,

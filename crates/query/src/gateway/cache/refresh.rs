@@ -176,6 +176,7 @@ impl Refresher {
             snapshot: flight.snapshot,
             left_out: &entry.definition.key.left_out,
             survivors: &Default::default(),
+            pins: &Default::default(),
             may_cache: true,
             stats: &request.stats,
             cutoff: CancellationToken::new(),

@@ -120,7 +120,7 @@ pub async fn small_side(
         LONGEST_SHARED_READ.min(run.deadline.saturating_duration_since(Instant::now()) / 2);
     let mut last = timeout(patience, entry.lock()).await.ok();
     let known = last.as_deref().and_then(Option::as_ref).filter(|it| it.footprints == footprints);
-    let was_pinned = run.is_pinned;
+    let was_fixed = run.is_snapshot_fixed;
     let side = match known.and_then(|known| unchanged(run, known)) {
         Some(side) => {
             drop(last);
@@ -144,7 +144,7 @@ pub async fn small_side(
         }
     };
     // The large side may be read at any later snapshot at which this one is the same.
-    run.is_pinned = was_pinned;
+    run.is_snapshot_fixed = was_fixed;
     run.assumed_unchanged.extend(footprints);
     Ok(side)
 }

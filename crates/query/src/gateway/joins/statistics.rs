@@ -42,7 +42,7 @@ pub async fn join_statistics(run: &mut Run<'_>, query: &PlannedQuery) -> Result<
 fn estimate(run: &Run, JoinInput { count, row_bytes }: &JoinInput) -> Result<InputSize> {
     let table = &run.catalog.tables[&count.table];
     let region = Region::of(&count.filter, &table.spec);
-    let shards = run.gateway.shards(table, run.snapshot)?;
+    let shards = run.pins.shards(run.gateway, table, run.snapshot)?;
     let rows = rounded(shards.iter().map(|shard| region.rows_in(shard)).sum::<f64>().ceil() as u64);
     Ok(InputSize {
         rows,

@@ -24,6 +24,7 @@ pub struct PlannedSide {
     side: StoredSide,
     plan: Plan,
     snapshot: Snapshot,
+    is_pinned: bool,
 }
 
 impl PlannedSide {
@@ -102,11 +103,14 @@ pub fn stored_side(
 
     run.check_retained(fragment, &table)?;
     let erased = run.check_readable(&plan)?;
-    let mut scope = Scope::of(gateway, &plan, run.snapshot, &run.left_out)?;
+    let mut scope = Scope::of(run, &plan)?;
     scope.directories.clear();
     let pieces = scope.pieces(&Default::default());
     // Rows expire or are given up without a change of their shard's snapshot.
-    let family = postcard::to_stdvec(&(metadata.keys, &plan.encoded, table.generation()));
+    // Pinned ones serve only their own query.
+    let is_pinned = run.pins.has(&table);
+    let owner = is_pinned.then(|| (gateway.origin, run.stats.query().serial));
+    let family = postcard::to_stdvec(&(metadata.keys, &plan.encoded, table.generation(), owner));
     let family = SideVersion::of_stored(&family.expect("it is plain data"), 0);
     let description = postcard::to_stdvec(&(family, &pieces));
     let rows = scope.asked.iter().map(|shard| shard.rows).sum();
@@ -123,8 +127,12 @@ pub fn stored_side(
         extensions: Vec::new(),
     };
     let side = StoredSide { family, task, pieces };
-    let side =
-        run.stored_sides.push_mut(Arc::new(PlannedSide { side, plan, snapshot: run.snapshot }));
+    let side = run.stored_sides.push_mut(Arc::new(PlannedSide {
+        side,
+        plan,
+        snapshot: run.snapshot,
+        is_pinned,
+    }));
     gateway.sides.stored.put(version, side.clone(), 1);
     run.note_reused(fragment)?;
     run.assumed_unchanged.push(Footprint::of(&table, fragment));
@@ -141,9 +149,9 @@ pub async fn locate(
     let side = gateway.sides.stored.get(&version);
     let side =
         side.ok_or_else(|| Error::unavailable("the gateway no longer knows that side of a join"))?;
-    let PlannedSide { side, plan, snapshot } = &*side;
+    let PlannedSide { side, plan, snapshot, is_pinned } = &*side;
     let mut side = side.clone();
-    if gateway.renew_terms(plan, *snapshot, &mut side.task, &mut side.pieces)? {
+    if !is_pinned && gateway.renew_terms(plan, *snapshot, &mut side.task, &mut side.pieces)? {
         // The rows by which it differs from an earlier version may be gone, so no share is made from one.
         side.family = version;
     }

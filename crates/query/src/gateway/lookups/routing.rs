@@ -129,6 +129,9 @@ impl Run<'_> {
     /// cache, the directories that route it are brought up to its snapshot.
     pub async fn note_keys(&self, fragment: &Fragment) -> Result<bool> {
         let (gateway, table) = (self.gateway, self.table_of(fragment)?);
+        if self.pins.has(&table) {
+            return Ok(false);
+        }
         let named = NamedKeys::of(fragment, &table);
         let Verdict { is_lookup, worth_a_directory } = gateway.lookups.traffic.note(&table, &named);
         let is_uncached = is_lookup || !self.may_cache && !named.is_empty();

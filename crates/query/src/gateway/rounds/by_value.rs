@@ -55,7 +55,7 @@ impl Run<'_> {
                 || values.saturating_mul(VALUE_BYTES) > config.slice_bytes
                 || config.rounds.splits_every_set
         };
-        let shards = self.gateway.shards(&plan.table, self.snapshot)?;
+        let shards = self.pins.shards(self.gateway, &plan.table, self.snapshot)?;
         if !is_huge(shards.iter().map(|shard| shard.rows as usize).sum()) {
             return Err(Stop::GaveUp);
         }

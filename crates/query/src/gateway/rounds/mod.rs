@@ -70,8 +70,9 @@ pub async fn run(
     history: Option<&History>,
 ) -> Attempt<(Vec<RecordBatch>, History)> {
     let groups = plan.groups().ok_or(Stop::GaveUp)?;
-    let shards = fanout.gateway.shards(&plan.table, fanout.snapshot)?;
-    let holders = Arc::new(Holders::of(fanout.gateway, &plan.table, &plan.fragment, &shards)?);
+    let shards = fanout.pins.shards(fanout.gateway, &plan.table, fanout.snapshot)?;
+    let holders =
+        Arc::new(fanout.pins.holders(fanout.gateway, &plan.table, &plan.fragment, &shards)?);
     // The planner has seen several partitions, but perhaps at another snapshot.
     let asked = holders.shards_in(&plan.region, &shards);
     if asked.filter(|shard| !fanout.left_out.contains(&shard.partition)).count() < 2 {

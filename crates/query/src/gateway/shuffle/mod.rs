@@ -53,7 +53,7 @@ impl Run<'_> {
     /// Returns once every partition is spilled or left out, so before the first row.
     pub async fn shuffled(&mut self, plan: &Arc<Plan>) -> Result<Rows> {
         loop {
-            let scope = Scope::of(self.gateway, plan, self.snapshot, &self.left_out)?;
+            let scope = Scope::of(self, plan)?;
             match self.spill_all(plan, &scope).await {
                 Ok(Some(rows)) => return Ok(rows),
                 Err(error) if error.code != Code::Conflict || scope.directories.is_empty() => {

@@ -74,7 +74,7 @@ async fn open_for(
     most_rows: usize,
 ) -> Result<Rows> {
     let sources = loop {
-        let scope = Scope::of(run.gateway, plan, run.snapshot, &run.left_out)?;
+        let scope = Scope::of(run, plan)?;
         match open_sources(run, plan, stream, &scope, most_rows).await {
             Ok(Some(sources)) => break sources,
             Err(error) if error.code != Code::Conflict || scope.directories.is_empty() => {

@@ -153,6 +153,9 @@ impl Dictionaries {
         reader: &ShardReader,
         through: Snapshot,
     ) -> Result<Option<Arc<ColumnKeys>>> {
+        if reader.is_pinned() {
+            return Ok(None);
+        }
         let Some(keys) = self.find_or_make(table, key)? else { return Ok(None) };
         match contained(keys.catch_up(table, reader, through)).await.flatten() {
             Err(Error { code: Code::TooLarge | Code::Internal, .. }) => {

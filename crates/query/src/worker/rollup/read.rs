@@ -101,7 +101,7 @@ pub async fn take(
     reader: &ShardReader,
     may_subtract: bool,
 ) -> Result<Option<Taken>> {
-    if reader.is_before_erasure() {
+    if reader.is_before_erasure() || reader.is_pinned() {
         return Ok(None);
     }
     let (plan, folder, reader) = (plan.clone(), folder.clone(), reader.clone());

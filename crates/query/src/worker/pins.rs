@@ -1,0 +1,74 @@
+//! The rows that a worker keeps for the queries which outlast a step of their retention.
+
+use std::collections::BTreeMap;
+
+use parking_lot::Mutex;
+use tallyfold_model::{Code, Error, Result, RetentionWatermark, Shard, Snapshot};
+use tallyfold_store::ShardReader;
+use tokio::time::Instant;
+
+use super::Worker;
+use crate::{
+    log::Serial,
+    messages::{Keep, LEASE, Origin, Piece, PinShard, Task, Ticket},
+};
+
+/// Each keeps all the files of a shard open.
+const MOST_PINS: usize = 64;
+
+/// A query, and the terms by which its calls name a shard's rows: the snapshot, the batches and the watermark.
+type Key = ((Origin, Serial), Shard, Snapshot, u64, RetentionWatermark);
+
+struct Leased {
+    reader: ShardReader,
+    ticket: Ticket,
+    renewed: Instant,
+}
+
+#[derive(Default)]
+pub struct PinnedReaders(Mutex<BTreeMap<Key, Leased>>);
+
+impl PinnedReaders {
+    /// Also lets go of the files whose rows are being erased.
+    pub fn forget_idle(&self) {
+        self.0
+            .lock()
+            .retain(|_, it| it.renewed.elapsed() < LEASE && it.reader.check_unerased().is_ok());
+    }
+
+    pub fn keep(&self, Keep { ticket, is_wanted }: Keep) {
+        let mut readers = self.0.lock();
+        readers.retain(|_, it| is_wanted || it.ticket != ticket);
+        readers
+            .values_mut()
+            .filter(|it| it.ticket == ticket)
+            .for_each(|it| it.renewed = Instant::now());
+    }
+}
+
+impl Worker {
+    pub(super) async fn pin_shard(&self, request: PinShard) -> Result<()> {
+        let PinShard { ticket, query, shard, through, batches, watermark } = request;
+        if self.pins.0.lock().len() >= MOST_PINS {
+            let message = format!("{} keeps the expiring rows of too many queries", self.net.me());
+            return Err(Error::new(Code::Overloaded, message));
+        }
+        let reader = self.reader((watermark, Snapshot::EMPTY), shard, through, batches).await?;
+        let reader = self.tree.host.io(move || reader.pinned()).await?;
+        let leased = Leased { reader, ticket, renewed: Instant::now() };
+        self.pins.0.lock().insert((query, shard, through, batches, watermark.get()), leased);
+        Ok(())
+    }
+
+    /// The reader of a piece's rows, which its query may have pinned.
+    pub(super) async fn reader_of(&self, task: &Task, piece: &Piece) -> Result<ShardReader> {
+        let shard = Shard { table: task.table, partition: piece.partition };
+        let (through, batches) = (piece.span.through, piece.batches);
+        let key = ((task.origin, task.serial), shard, through, batches, task.watermark.get());
+        let pinned = self.pins.0.lock().get(&key).map(|it| it.reader.clone());
+        match pinned.filter(|it| it.check_unerased().is_ok()) {
+            Some(reader) => Ok(reader),
+            None => self.reader((task.watermark, task.erased), shard, through, batches).await,
+        }
+    }
+}
