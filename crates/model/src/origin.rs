@@ -26,8 +26,8 @@ pub enum RowOrigin {
 }
 
 impl RowOrigin {
-    /// The identity of a batch of such rows. `writer` begins with `sql-`, and must not use a number twice for
-    /// one origin.
+    /// The identity of a batch of such rows. `writer` is a gateway's or the loader's, and must not use a number
+    /// twice for one origin.
     pub fn identity(&self, writer: &str, number: u64) -> BatchId {
         match self {
             Self::Batch(first) => BatchId {
@@ -39,7 +39,18 @@ impl RowOrigin {
     }
 }
 
+/// What follows the random number, if a producer begins as a [`BatchId::statement_writer`] does.
+fn ending_of_writer(producer: &str) -> Option<&str> {
+    let (node, rest) = producer.strip_prefix(STATEMENT_PREFIX)?.split_once('-')?;
+    let (random, ending) = rest.split_at_checked(16)?;
+    node.strip_prefix('n')?.parse::<u32>().ok()?;
+    u64::from_str_radix(random, 16).ok().map(|_| ending)
+}
+
 impl BatchId {
+    /// The writer under which `load` sends rows again.
+    pub const LOADER: &str = "sql-load";
+
     /// A name for the batches of a gateway's statements. Its ending tells it from the names of releases that
     /// kept no notes, which ended with the random number.
     pub fn statement_writer(node: NodeId, random: u64) -> String {
@@ -49,13 +60,9 @@ impl BatchId {
     /// Whether it may have updated rows of other batches, and does not say of which.
     pub fn may_hide_origins(&self) -> bool {
         let first = self.first_identity();
-        let is_random = |it: &str| it.len() == 16 && u64::from_str_radix(it, 16).is_ok();
         match first.origin() {
             Some(origin) => origin == RowOrigin::Untraced,
-            None => {
-                first.producer.starts_with(STATEMENT_PREFIX)
-                    && first.producer.rsplit('-').next().is_some_and(is_random)
-            }
+            None => ending_of_writer(&first.producer) == Some(""),
         }
     }
 
@@ -93,9 +100,13 @@ impl BatchId {
         self.origin().unwrap_or_else(|| RowOrigin::Batch(self.clone().into()))
     }
 
-    /// Whether a statement has made it.
+    /// Whether a statement has made it. A client's producer may begin with `sql-` too.
     pub fn is_of_statement(&self) -> bool {
-        self.producer.starts_with(STATEMENT_PREFIX)
+        let numbered = self.producer.split_once(SEPARATOR).and_then(|(it, _)| it.split_once('.'));
+        ending_of_writer(&self.producer).is_some()
+            || self.succeeded().is_some()
+            || numbered
+                .is_some_and(|(it, number)| it == Self::LOADER && number.parse::<u64>().is_ok())
     }
 
     /// Its producer without any note of an origin.
@@ -122,14 +133,12 @@ mod tests {
 
     #[test]
     fn rows_keep_their_first_origin_whatever_its_name() {
-        for producer in ["p", "load~a.csv~1f~0", "~", "sql-n1-00ff"] {
+        for producer in ["p", "load~a.csv~1f~0", "~", "sql-n1-00ff", "sql-export~p", "sql-load~"] {
             let origin = BatchId { producer: producer.into(), seq: 7 }.origin_of_its_rows();
-            let moved = origin.identity("sql-n0-5f3a", 3);
-            assert_ne!(origin, RowOrigin::Untraced);
-            assert_eq!(
-                (moved.origin_of_its_rows(), moved.writer()),
-                (origin.clone(), "sql-n0-5f3a")
-            );
+            let writer = &*BatchId::statement_writer(NodeId(0), 0x5f3a);
+            let moved = origin.identity(writer, 3);
+            assert!(matches!(&origin, RowOrigin::Batch(it) if it.producer == producer));
+            assert_eq!((moved.origin_of_its_rows(), moved.writer()), (origin.clone(), writer));
             let successor = moved.successor(4).successor(5);
             assert_eq!(
                 (successor.origin(), successor.succeeded()),

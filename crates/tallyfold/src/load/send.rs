@@ -297,7 +297,7 @@ impl<'a> Load<'a> {
             Moved::ByAlter => return Ok(false),
             Moved::Deleted => self.retract(line).await?,
             Moved::Updated(row) => {
-                let again = half.origin_of_its_rows().identity("sql-load", snapshot);
+                let again = half.origin_of_its_rows().identity(BatchId::LOADER, snapshot);
                 self.loader.put(&again, Some(line), &row, true).await?.outcome?;
             }
         }
