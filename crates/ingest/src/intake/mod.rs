@@ -14,6 +14,7 @@ mod delta;
 mod hint;
 mod homes;
 mod ledger;
+mod lost_parts;
 mod owner_cache;
 mod pack;
 mod parts;
@@ -311,15 +312,21 @@ impl Intake {
         let Some((partition, saved)) = self.0.ledger.find(table.id, batch).await? else {
             return Err(refusal);
         };
+        let mut saved_at = saved.snapshot;
+        // That may be a part which was given up, and has been sent again.
+        if table.is_keyed() && table.real_losses().next().is_some() {
+            let parts = self.0.ledger.find_parts(table.id, batch).await?;
+            saved_at = parts.iter().map(|(_, part)| part.snapshot).fold(saved_at, Snapshot::min);
+        }
         // A body that fits the present names is not read by those that had gone before the batch came.
         if refusal.code == Code::Conflict {
-            specs = table.specs_before_renames(saved.snapshot);
+            specs = table.specs_before_renames(saved_at);
         }
         if is_too_large || formats.len() > 1 {
             specs.insert(0, table.spec.clone());
         }
         // It was saved without the columns that have been added since.
-        let later = table.history.alterations.iter().find(|it| it.snapshot > saved.snapshot);
+        let later = table.history.alterations.iter().find(|it| it.snapshot > saved_at);
         for mut spec in specs {
             if let Some(later) = later.filter(|_| is_too_large) {
                 spec.columns.truncate(later.former_width);
@@ -335,7 +342,8 @@ impl Intake {
                             }
                             _ => Receipt::of_duplicate(&saved, &parcel),
                         };
-                        return self.0.mended(table, &parcel, receipt).await;
+                        let former = lost_parts::FormerReading { format, body, saved_at };
+                        return self.0.mended(table, &parcel, receipt, Some(former)).await;
                     }
                     Err(error) if error.code.is_retryable() => return Err(error),
                     _ => {}
@@ -391,7 +399,7 @@ impl Intake {
             }
             Some(_) => return Err(conflict(batch)),
         };
-        self.0.mended(table, &parcel, receipt).await
+        self.0.mended(table, &parcel, receipt, None).await
     }
 
     /// Has a saved batch stop counting, and gives the first snapshot that does without it. It is safe

@@ -13,10 +13,10 @@ use tallyfold_model::{
 };
 
 use super::{
-    Receipt, Shared,
+    Shared,
     place::spread,
     route::Share,
-    write::{Copier, Copies, Parcel, Piece, Transfer},
+    write::{Copier, Copies, Parcel, Piece},
     writer::OpenAttempt,
 };
 use crate::{copies, positions};
@@ -149,14 +149,6 @@ fn cut(table: &Table, whole: &Parcel, shares: &[Share]) -> Result<Vec<Parcel>> {
     Ok(parts)
 }
 
-/// How many rows of a batch were too old when it was saved, though the retention may be longer by now. They
-/// are those that no part has, in ascending order, and that are older than all the others.
-fn rows_left_out(times: &[i64], lacking: &[u32]) -> u32 {
-    let kept = (0..).zip(times).filter(|(row, _)| lacking.binary_search(row).is_err());
-    let oldest_kept = kept.map(|(_, time)| time).min();
-    lacking.iter().filter(|&&row| Some(&times[row as usize]) < oldest_kept).count() as u32
-}
-
 impl Shared {
     /// Names for the parts of a batch that must count after those for which this was called before.
     pub(super) async fn reserve_attempts(&self, table: &Table) -> Result<Vec<OpenAttempt>> {
@@ -167,36 +159,5 @@ impl Shared {
         let attempts = self.ledger.begin_attempts(most_parts).await?;
         attempts.iter().for_each(OpenAttempt::spare);
         Ok(attempts)
-    }
-
-    /// The receipt for a batch, once those of its parts that have been given up are saved again. Rows that
-    /// were left out as too old are only counted, since they might by now supersede a correction.
-    pub(super) async fn mended(
-        &self,
-        table: &Arc<Table>,
-        replay: &Parcel,
-        receipt: Receipt,
-    ) -> Result<Receipt> {
-        let has_losses = table.real_losses().next().is_some();
-        let may_lack_rows = has_losses || table.spec.key_time_column().is_some();
-        let Some(keys) = replay.keys.as_ref().filter(|_| receipt.duplicate && may_lack_rows) else {
-            return Ok(receipt);
-        };
-        let saved = self.ledger.find_parts(table.id, &replay.batch).await?;
-        let saved = || saved.iter().map(|(_, entry)| entry);
-        let beside = saved().map(|entry| entry.snapshot).max();
-        let lacking = positions::lacking(saved(), replay.rows)?;
-        let Some((mut rows, beside)) = lacking.zip(beside) else { return Ok(receipt) };
-        if !has_losses {
-            let expired_rows = receipt.expired_rows.max(rows_left_out(&keys.times, &rows));
-            return Ok(Receipt { expired_rows, ..receipt });
-        }
-        rows.retain(|&row| table.limit.0 <= keys.times[row as usize]);
-        if rows.is_empty() {
-            return Ok(receipt);
-        }
-        let mut copier = Copier::new(self, table, replay, Transfer::Produced).await?;
-        copier.rest = Some(Rest { rows, beside });
-        self.copy_and_commit(copier, None, None).await
     }
 }

@@ -15,7 +15,7 @@ use arrow::{
 use futures::future::join_all;
 use tallyfold_host::{Machine, MemoryMachine};
 use tallyfold_ingest::{Format, Permit, Receipt};
-use tallyfold_ledger::{Clause, ErasureStep, Staged, Step, Transaction};
+use tallyfold_ledger::{AlterTable, Clause, ErasureStep, Staged, Step, Transaction};
 use tallyfold_model::*;
 use tallyfold_net::Purpose;
 
@@ -257,6 +257,44 @@ async fn nothing_is_saved_while_an_owner_is_away_and_only_its_part_after_it_is_g
     assert_eq!(Vec::from_iter(later.map(|(partition, it)| (*partition, it.rows))), [(lost, 3)]);
     assert_eq!(story.fetch(&batch, None).await.unwrap(), rows);
     assert!(story.save(2, batch, &rows).await.unwrap().duplicate);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resent_part_gets_the_default_of_a_later_column_or_is_refused_for_lack_of_one() {
+    for default in [Some(ColumnDefault::Constant("10".into())), None] {
+        let mut story = Story::new().await.settled().await;
+        let (batch, rows) = (id("editor", 1), mixed(0));
+        story.save(0, batch.clone(), &rows).await.unwrap();
+        let (table, lost) = (story.table(), story.owner(3, 0));
+        let mut spec = table.spec.clone();
+        spec.columns.push(Column { name: "v".into(), nullable: true, ..spec.columns[0].clone() });
+        spec.change_rules(2, |it| (it.default, it.is_required) = (default.clone(), true));
+        let declared = Arc::make_mut(&mut spec.declared);
+        (declared.tightenings, declared.former_defaults) = (1, vec![Default::default()]);
+        let alter = AlterTable {
+            id: table.id,
+            alterations: 0,
+            spec,
+            views: Vec::new(),
+            only_renames: false,
+        };
+        story.cluster.ledger(0).transact(Step::AlterTable(alter).into()).await.unwrap();
+        for worker in story.wipe(lost) {
+            story.cluster.start(worker, MemoryMachine::new(u64::from(worker) + 20)).await;
+        }
+        seconds(10).await;
+        story.cluster.controller(0).give_up("t", 2).await.unwrap();
+        for is_duplicate in [false, true] {
+            let outcome = story.save(0, batch.clone(), &rows).await;
+            let due = default.as_ref().map(|_| is_duplicate).ok_or(Code::Conflict);
+            assert_eq!(outcome.map(|it| it.duplicate).map_err(|it| it.code), due);
+        }
+        if default.is_some() {
+            let (fetcher, permit) = (story.cluster.fetcher(1), &mut Permit::default());
+            let part = fetcher.fetch_part("t", &batch, Some(lost), None, permit).await.unwrap();
+            assert_eq!(part.column(2).as_primitive(), &Int64Array::from(vec![10; 3]));
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
