@@ -3,25 +3,49 @@
 use std::{future::ready, sync::Arc, time::Duration};
 
 use futures::TryStreamExt;
-use tallyfold_ledger::Step;
-use tallyfold_model::{Code, Error, Result, Table, TemporarySchema, Version};
+use tallyfold_ledger::{Step, Transaction};
+use tallyfold_model::{Catalog, Code, Error, Result, Table, TableId, TemporarySchema, Version};
 use tallyfold_query::{Overlay, QueryRequest};
 use tallyfold_sql::{FIRST_FLAW, flaw_probes};
+use tokio::{
+    sync::oneshot,
+    time::{sleep, timeout},
+};
 
 use super::{RowsSoFar, Writes};
 use crate::Front;
 
+const RETRY_PAUSE: Duration = Duration::from_secs(30);
+
 impl Front {
     /// Bars the retractions that could break a constraint from before version 11, as its `ALTER TABLE` would
     /// today. It reads each keyed table that has gained one, and is safe to repeat.
-    pub async fn bar_revivals_of_flaws(&self) -> Result<()> {
+    ///
+    /// A table that was in a backup at `finalize` is named when it is restored, and `only` it is read.
+    /// On large tables the work goes on after `patience` has run out.
+    pub async fn bar_revivals_of_flaws(&self, only: Option<TableId>, patience: Duration) {
+        let (front, (done, ended)) = (self.clone(), oneshot::channel::<()>());
+        self.host.spawn(async move {
+            while let Err(error) = front.bar_revivals_in(only).await {
+                tracing::warn!(error = error.for_log(), "older constraints have yet to be checked");
+                sleep(RETRY_PAUSE).await;
+            }
+            drop(done);
+        });
+        let _ = timeout(patience, ended).await;
+    }
+
+    async fn bar_revivals_in(&self, only: Option<TableId>) -> Result<()> {
         let catalog = self.catalog().await?;
-        for table in catalog.visible_tables() {
+        for table in
+            catalog.tables.values().filter(|it| it.is_visible() || it.dropped_views().is_some())
+        {
             if table.is_keyed()
+                && only.is_none_or(|id| id == table.id)
                 && table.spec.declared.tightenings > 0
                 && TemporarySchema::of(&table.spec.name).is_none()
                 && self.ledger.head().retractions_barred(table.id).is_none()
-                && self.hides_a_flaw(table).await?
+                && self.hides_a_flaw(table, &catalog).await?
             {
                 let (id, name) = (table.id, table.spec.name.clone());
                 self.ledger.transact(Step::BarRetractions { id, name }.into()).await?;
@@ -31,9 +55,19 @@ impl Front {
     }
 
     /// Whether only superseded rows break some constraint. One that others break too is `NOT VALID`.
-    async fn hides_a_flaw(&self, table: &Table) -> Result<bool> {
+    async fn hides_a_flaw(&self, table: &Table, catalog: &Arc<Catalog>) -> Result<bool> {
+        let undrop = Step::UndropTable { id: table.id, name: table.spec.name.clone() };
+        let transaction = (!table.is_visible()).then(|| Transaction::from(undrop));
+        // A dropped table cannot be read while another has its name.
+        if transaction.as_ref().is_some_and(|it| it.applied_to(catalog.clone()).is_err()) {
+            return Ok(true);
+        }
         for probe in flaw_probes(&table.spec, |at| table.spec.rules(at).is_required, |_| true) {
-            let probe = QueryRequest { timeout: Duration::MAX, ..QueryRequest::new(probe) };
+            let probe = QueryRequest {
+                timeout: Duration::MAX,
+                transaction: transaction.clone(),
+                ..QueryRequest::new(probe)
+            };
             if self.finds_superseded_flaw(&Writes::default(), &probe).await?
                 && !self.finds_flaw(probe).await?
             {

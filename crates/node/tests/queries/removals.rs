@@ -524,11 +524,20 @@ async fn revivals() -> Result<()> {
 
     // A check from before version 11 has barred nothing, like one that is `NOT VALID`.
     cluster.save("t", "p", 2, "k,n\n2,5").await?;
-    cluster.nth_front(0).bar_revivals_of_flaws().await?;
+    cluster.nth_front(0).bar_revivals_of_flaws(None, Duration::MAX).await;
     ensure!(retract(&cluster, 2).await.is_none());
     cluster.save("t", "p", 3, "k,n\n1,5").await?;
-    cluster.nth_front(0).bar_revivals_of_flaws().await?;
+    cluster.nth_front(0).bar_revivals_of_flaws(None, Duration::MAX).await;
     ensure!(retract(&cluster, 3).await == Some(Code::Conflict));
+
+    let cluster = with_flaw().await?;
+    cluster.save("t", "p", 1, "k,n\n1,5").await?;
+    for sql in [&format!("{CHECK} NOT VALID"), "DROP TABLE t"] {
+        cluster.ask(sql, None).await?;
+    }
+    cluster.nth_front(0).bar_revivals_of_flaws(None, Duration::MAX).await;
+    cluster.ask("UNDROP TABLE t", None).await?;
+    ensure!(retract(&cluster, 1).await == Some(Code::Conflict));
 
     let cluster = with_flaw().await?;
     let at = Open::with(&cluster, &["UPDATE t SET n = 5", CHECK]).await?.commit().await?;

@@ -9,7 +9,7 @@ use axum::{
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use tallyfold_backup::{Inventory, LostRows, PartReply};
+use tallyfold_backup::{Inventory, LostRows, PartReply, RestoredDeclaration};
 use tallyfold_ingest::{KeyedBatch, Original, Restored};
 use tallyfold_ledger::IdentitySet;
 use tallyfold_model::{BatchId, Code, Error, RetentionWatermark};
@@ -84,8 +84,13 @@ pub async fn restore_view(State(app): Shared, request: Request) -> Reply<Json<Va
 }
 
 pub async fn restore_declaration(State(app): Shared, request: Request) -> Reply<Json<Value>> {
-    let restoring = app.node.front()?.backups.restore_declaration(app.uploads.json(request).await?);
-    within(TIMEOUT, Error::NO_LEDGER, restoring).await?;
+    let (front, restored) =
+        (app.node.front()?, app.uploads.json::<RestoredDeclaration>(request).await?);
+    within(TIMEOUT, Error::NO_LEDGER, front.backups.restore_declaration(restored.clone())).await?;
+    if let RestoredDeclaration::Rules(table, _) = restored {
+        let id = app.node.ledger()?.catalog().table(&table)?.id;
+        front.bar_revivals_of_flaws(Some(id), TIMEOUT / 6).await;
+    }
     Ok(Json(json!({})))
 }
 

@@ -104,15 +104,8 @@ pub async fn set_time(State(app): Shared, request: Request) -> Reply<Json<Value>
 
 pub async fn finalize(State(app): Shared) -> Reply<Json<Value>> {
     let version = within(TIMEOUT, Error::NO_LEDGER, app.node.ledger()?.finalize()).await?;
-    if let Ok(front) = app.node.front().cloned() {
-        // On large tables it goes on after the reply.
-        let barring = tokio::spawn(async move {
-            while let Err(error) = front.bar_revivals_of_flaws().await {
-                tracing::warn!(error = error.for_log(), "older constraints have yet to be checked");
-                tokio::time::sleep(TIMEOUT).await;
-            }
-        });
-        tokio::time::timeout(TIMEOUT / 6, barring).await.ok();
+    if let Ok(front) = app.node.front() {
+        front.bar_revivals_of_flaws(None, TIMEOUT / 6).await;
     }
     Ok(Json(json!({"version": version})))
 }

@@ -167,7 +167,10 @@ impl State {
                     }
                 }
                 Step::BarRetractions { id, name } => {
-                    self.definitions.require_visible(id, &name)?;
+                    // A dropped table keeps the bar for when it is brought back.
+                    if self.definitions.table(id).is_none_or(|it| it.dropped_views().is_none()) {
+                        self.definitions.require_visible(id, &name)?;
+                    }
                     self.extension.retractions_barred.insert(id, at);
                 }
                 Step::NoRetraction { id, name, since } => {
