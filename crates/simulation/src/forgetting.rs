@@ -1,10 +1,11 @@
 //! Most voters go back to older disks at once, and the troubles that look like that but are not.
 //!
 //! While a replica with the whole log survives, the cluster must come back unaided and with everything,
-//! however long that replica is away. Otherwise it must answer nothing until an operator accepts the loss,
+//! however long that replica is away, unless most voters are empty.
+//! Otherwise it must answer nothing until an operator accepts the loss,
 //! and then have all that the older disks knew of.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use tallyfold_client::QueryRequest;
@@ -114,8 +115,12 @@ async fn relapse(world: &World, is_unruly: bool) -> Result<()> {
     let are_whole = world.draw(2) == 0;
     let is_cut_off = world.draw(4) > 0;
     tracing::info!(spared, are_whole, is_cut_off, "the other sites' replicas go back");
-    for (node, backup) in backups {
-        let backup = if world.draw(6) == 0 { DiskImage::default() } else { backup };
+    let gateway = world.node(NodeId(spared)).context("the gateway has stopped")?;
+    let (voters, mut emptied) = (gateway.ledger()?.voters(), BTreeMap::new());
+    for (node, mut backup) in backups {
+        if world.draw(6) == 0 {
+            emptied.insert(node, std::mem::take(&mut backup));
+        }
         match are_whole {
             true => world.crash(node, |machine| machine.restart_from(backup)),
             false => put_back_ledger(world, node, backup),
@@ -127,6 +132,15 @@ async fn relapse(world: &World, is_unruly: bool) -> Result<()> {
     }
     world.start_all();
     up_to(world, if is_cut_off { 30_000 } else { 1000 }).await;
+
+    // A majority without disks may have confirmed anything, so it must wait for the folders that it had.
+    emptied.retain(|node, _| are_whole && voters.contains(node));
+    if 2 * emptied.len() > voters.len() {
+        world.mend();
+        let gateways = [spared, (spared + 1) % SITES];
+        wait_for_the_operator(world, gateways, &Vec::from_iter(emptied.keys().copied())).await?;
+        emptied.into_iter().for_each(|(node, disk)| world.crash(node, |it| it.restart_from(disk)));
+    }
     Ok(())
 }
 
