@@ -156,6 +156,29 @@ async fn the_lost_batches_of_an_outlined_epoch_are_given_up_and_the_others_kept(
     cluster.assert_holds(3).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_replaced_holder_gives_back_its_part_of_an_outlined_epoch() {
+    let mut cluster = Cluster::outlining(3).await;
+    cluster.save(0..3).await;
+    seconds(3).await;
+    let former = cluster.kill(3).restart();
+    cluster.save(3..30).await;
+    cluster.start(6, MemoryMachine::new(6)).await;
+    seconds(LONG_ENOUGH).await;
+    (4..7).for_each(|worker| drop(cluster.kill(worker)));
+    for worker in 4..7 {
+        cluster.start(worker, MemoryMachine::new(u64::from(worker) + 10)).await;
+    }
+    cluster.start(3, former).await;
+    seconds(30).await;
+    cluster.controller(0).give_up("t", 27).await.unwrap();
+    seconds(60).await;
+    cluster.heal().await;
+    for seq in 0..3 {
+        assert_eq!(cluster.fetch(0, seq).await.unwrap().num_rows(), 1);
+    }
+}
+
 /// Of twenty batches, a replaced worker has only the copy of the first. It is still off.
 async fn with_a_replaced_holder_that_lacks_an_entry() -> (Cluster, MemoryMachine) {
     let mut cluster = Cluster::with_epochs_of(8, 3).await;

@@ -179,30 +179,7 @@ impl View {
         if table.lost_batches().next().is_some() {
             self.add_given_up(table, &mut kept)?;
         }
-        if table.is_keyed() && table.real_losses().next().is_some() {
-            self.remove_resent(id, &mut kept)?;
-        }
         Ok(kept)
-    }
-
-    /// No longer notes those batches as lost that have all their parts again, unless these are sealed.
-    fn remove_resent(&self, table: TableId, kept: &mut IdentitySet) -> Result<()> {
-        let counts = |partition, it: &Entry| self.counts(Shard { table, partition }, it);
-        for status in self.head.state.shards.in_table(table) {
-            let shard = Shard { table, partition: status.partition };
-            for record in self.live_records(shard, Span::through(self.head.snapshot())) {
-                let batch = record?.entry.batch;
-                if kept.has_as_lost(&batch) {
-                    let parts: Vec<_> =
-                        self.find_all(table, &batch, counts).collect::<Result<_>>()?;
-                    let mut parts = parts.iter().map(|(_, entry)| entry);
-                    if Entry::are_whole(parts.clone()) || parts.any(|it| it.part.is_none()) {
-                        kept.remove_as_lost(&batch);
-                    }
-                }
-            }
-        }
-        Ok(())
     }
 
     /// Notes a table's given-up batches as lost, and adds those whose identities stay taken.

@@ -16,8 +16,10 @@
 
 mod archive;
 mod given_up;
+mod inventory;
 mod lookup;
 mod losses;
+mod lost;
 pub mod manifest;
 mod messages;
 #[cfg(test)]
@@ -31,7 +33,8 @@ mod sealer;
 pub(crate) use archive::{Archive, Epochs};
 pub(crate) use given_up::AfterLoss;
 pub use given_up::FirstSaved;
-pub use losses::{Inventory, Lost, Quarantined, TakeInventory};
+pub use inventory::{Inventory, Quarantined, TakeInventory};
+pub use lost::Lost;
 pub use recovered::{FindUnlisted, UnlistedCopy};
 pub(crate) use sealer::start;
 #[cfg(test)]

@@ -14,8 +14,8 @@ use tallyfold_model::{
 use tallyfold_net::{Method, Purpose, Request};
 
 use super::{
+    inventory::{Inventories, may_have_copies},
     lookup::{Candidates, Sought},
-    losses::{Inventories, may_have_copies},
     messages::TIMEOUT,
 };
 use crate::{

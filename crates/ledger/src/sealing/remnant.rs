@@ -5,7 +5,7 @@
 
 use tallyfold_model::{Amount, Entry, PartitionId, RetentionWatermark, Span, Table};
 
-use super::losses::Inventories;
+use super::inventory::Inventories;
 use crate::storage::{Mark, Outline};
 
 pub(super) struct Remnant<'a> {

@@ -17,7 +17,8 @@ use tallyfold_model::{Digest, Entry, NodeId, PartitionId, Result, Shard, Snapsho
 
 use super::{
     Inventory,
-    losses::{Inventories, Listing},
+    inventory::Inventories,
+    losses::Listing,
     manifest,
     messages::{ReadManifestFile, TIMEOUT},
     remnant::Remnant,
@@ -75,9 +76,9 @@ impl Node {
                     Inventories::of(&holders, |it| take_inventory(it, span, true)).await;
                 let quarantined =
                     Inventories::of(&workers, |it| take_inventory(it, span, true)).await;
-                if let Some(timeline) = view.timeline(shard, &epoch)? {
-                    heard.include_quarantined(&quarantined, &timeline).ok();
-                }
+                heard
+                    .include_quarantined(&quarantined, view.timeline(shard, &epoch)?.as_ref())
+                    .ok();
                 // A silent holder may know the true identities.
                 if heard.silence.is_ok() && have_all_answered {
                     heard.include_released(&quarantined);
