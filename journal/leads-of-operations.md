@@ -34,11 +34,30 @@ Each was tried on separate processes of a release build of `80438098`, unless it
 | A new batch is taken for a sealed one (X27) | With the holders down, a replay got a 503 and three new seqs a 200. No clash of hashes was provoked. | as documented: only the manifest can tell |
 | Three voters stop if one is down and one restarts (X32) | They wait, and now say for whom. | as documented: the restarted disk may be old, and the third may have what it lacks |
 | A backup fails without a partition (X20) | It failed after 60 s, and the next run finished. Purges no longer end one: tools/backup-outrun-by-purges. | as documented |
-| Two indexes are called `t_pkey` | Also after a rename and a new `CREATE TABLE`. `ON CONFLICT` and a further restore worked. | repeats, with no harm seen; PostgreSQL would say `t_pkey1` |
+| Two indexes are called `t_pkey` | Also after a rename and a new `CREATE TABLE`. `ON CONFLICT` and a further restore worked. | mended: operator/restore-doubles-a-keys-index |
 | `convalidated` is `TEXT` | Only while `pg_constraint` has no row. | repeats, with no harm seen |
 | A view with `bit_or` is refused as `array_agg(DISTINCT …)` | Also by itself: it is computed from that. | a missing feature; sql.md now names it |
-| Waiting `DELETE`s of two numberings | Not run: there is no binary of `516628f` or `febcaf38` at hand. | unknown |
+| Waiting `DELETE`s of two numberings | One waited from `516628f` through `febcaf38`, and one was made there: upgrades/two-upgrades-change-a-waiting-delete. | `febcaf38` itself revives the first one's rows. This release takes them again unless that had made a checkpoint, and spoils neither. |
 | Format 3, earlier migrations, `readmit`, power losses of nodes | Only the existing tests of migrations were run. | nothing new |
+
+## From the second checks
+
+These were tried on a release build of `fc4115ef`.
+
+| lead | tried | outcome |
+| --- | --- | --- |
+| All voters crash during `accept-loss`, or the command leaves the loss uncommitted | Its gateway was paused once the voters went on, and all were killed. | mended: operator/crash-hides-an-accepted-loss |
+| A cluster waits though the third voter has everything | It did. | mended: operator/moved-ledger-is-no-witness |
+| Every index is damaged | One bit, on a single node. | mended: operator/damaged-index-takes-a-restore |
+| A readmitted, retracted batch is in no backup | Answers counted 20,000 rows, and 15,000 after a restore. | mended: backups/readmitted-batch-is-in-no-backup |
+| The runbook of `readmit` has its steps in the wrong order; backup.md omits `kept/` after an accepted loss | Not run again. | both are corrected |
+| `TRUNCATE` of a restored table without batches bars no replay | With and without a key, and `DELETE` too: backups/truncate-spares-an-inherited-loss. | did not repeat. A keyed table's `DELETE` by another column finds no key to take, and the replay counts. |
+| A backup does not sync its deletions | Its calls were watched. | mended: backups/deletions-are-not-synced |
+| The loser of two restores leaves its marker | It was overtaken at each of its requests. | mended: backups/losing-restore-leaves-its-marker |
+| A restored keyed batch beside a loss is refused its replay | It was, once sealed. | mended: backups/trimmed-batch-beside-a-loss-is-refused |
+| Quarantined copies bar a give-up beyond `detailed_batches` | It repeated only on simulated machines. | mended for a released holder, and a limit for `set-aside`: known/released-copies-bar-a-give-up |
+| A backup through a gateway of `02dc40cf` keeps nothing after a give-up | It kept nothing. | mended: backups/earlier-gateway-hides-a-give-up |
+| The ledger's cache is in no budget (X23) | A node of 256 MiB saved 100,000 unsealed batches, for an index of 43 MiB, and a quarter were replayed. | It peaked at 300 MiB with its program, within P51. Cache and memtable have 16 MiB each. |
 
 ## Seed 4420408, "nobody leads"
 

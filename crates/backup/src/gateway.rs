@@ -55,7 +55,7 @@ impl Inventory {
             return self.timelines.get(&id) < Some(&end);
         }
         // A manifest without a timeline shows only whether a loss has been accepted since.
-        self.has_unknown_loss_since(earlier)
+        self.has_more_than(earlier, unknown_losses)
     }
 
     /// Whether an earlier backup may have the last sound copy of batches, which the cluster has since given
@@ -67,13 +67,15 @@ impl Inventory {
             earlier.timeline.is_none() && named.is_some_and(|it| it < self.accepted_losses);
         is_in_doubt
             || Some(earlier.snapshot) < self.last_give_up
-            || self.has_unknown_loss_since(earlier)
+            || self.has_more_than(earlier, unknown_losses)
+            // A gateway of the release before does not say when batches were given up.
+            || self.active_version.is_none() && self.has_more_than(earlier, |it| it.losses.len())
     }
 
-    fn has_unknown_loss_since(&self, earlier: &Manifest) -> bool {
+    fn has_more_than(&self, earlier: &Manifest, losses: fn(&TableManifest) -> usize) -> bool {
         earlier.tables.iter().any(|before| {
             let now = self.manifest.tables.iter().find(|it| it.id == before.id);
-            now.is_some_and(|now| unknown_losses(before) < unknown_losses(now))
+            now.is_some_and(|now| losses(before) < losses(now))
         })
     }
 }
@@ -436,7 +438,7 @@ fn overtaken(table: &Table, cause: &str) -> Error {
 #[cfg(test)]
 mod tests {
     use serde_json::json;
-    use tallyfold_model::TableSpec;
+    use tallyfold_model::{Amount, TableSpec};
 
     use super::*;
 
@@ -453,5 +455,15 @@ mod tests {
             assert!(!inventory.may_have_forgotten(&inventory.manifest));
             assert_eq!(inventory.may_have_lost(&inventory.manifest), losses == 1);
         }
+
+        // This is all that a gateway of the release before says after a give-up.
+        let mut inventory: Inventory =
+            serde_json::from_value(json!({"manifest": manifest, "shards": []})).unwrap();
+        let (earlier, lost) =
+            (inventory.manifest.clone(), (RetentionWatermark::NONE, Amount::of_batch(1)));
+        inventory.manifest.tables[0]
+            .losses
+            .push(LostRows { ttl_buckets: [lost].into(), ..None.into() });
+        assert!(inventory.may_have_lost(&earlier));
     }
 }
