@@ -97,7 +97,8 @@ impl<Read: FnMut(PartFile) -> Result<Bytes>> MergedBatches<Read> {
         let mut all = Vec::from_iter(placed.iter().flat_map(|it| &it.positions).copied());
         all.sort();
         // The parts of an epoch whose manifest was made again each take themselves for the whole.
-        let is_partial = all.len() < part.batch_rows as usize && all.is_sorted_by(|a, b| a < b);
+        let is_partial = (all.len() < part.batch_rows as usize || original.is_some())
+            && all.is_sorted_by(|a, b| a < b);
         let part = model::Part { positions: positions::encode(&all), ..part.clone() };
         let removed_rows = pieces.iter().filter_map(|it| it.record.removed_rows).map(usize::from);
         let record = BatchRecord {

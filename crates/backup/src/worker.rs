@@ -7,7 +7,10 @@
 
 use std::{num::NonZeroUsize, sync::Arc, time::Duration};
 
-use arrow::{array::RecordBatch, datatypes::SchemaRef};
+use arrow::{
+    array::{RecordBatch, new_null_array},
+    datatypes::SchemaRef,
+};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyfold_host::Host;
@@ -140,12 +143,14 @@ impl PartWorker {
         Ok(None)
     }
 
-    /// What is left of each batch. If it expires whole, only those that are older than the last `DELETE` are read.
+    /// What is left of each batch. If it expires whole, only those that are older than the last `DELETE` are
+    /// read, unless a column has been dropped.
     async fn remains(&self, task: &Arc<WritePart>, reader: &ShardReader) -> Result<Vec<Remains>> {
         let deletions = task.removals.deletions.iter().map(|deletion| deletion.snapshot);
         let last_deletion = deletions.fold(task.removals.erased, Snapshot::max);
+        let has_dropped = !task.dropped_columns().is_empty();
         let is_touched = |it: &ListedBatch| {
-            task.table.spec.expires_by_row() || it.entry.snapshot <= last_deletion
+            task.table.spec.expires_by_row() || has_dropped || it.entry.snapshot <= last_deletion
         };
         let touched = task.batches.partition_point(is_touched);
         let mut remains = Vec::new();
@@ -202,11 +207,18 @@ impl PartWorker {
             return Err(Error::unavailable("its erasures are not those of the ledger"));
         }
         let keyed = task.table.is_keyed().then(|| reader.clone());
-        Ok(Copies { copies, decoder, schema: task.schema(), keyed })
+        Ok(Copies {
+            copies,
+            decoder,
+            schema: task.schema(),
+            dropped: task.dropped_columns(),
+            keyed,
+        })
     }
 }
 
 /// A hash of what a `DELETE` has left of a batch, if it has taken any rows or the table has a key.
+/// A dropped column counts as such a loss.
 type Remains = Option<Digest>;
 
 /// The rows that a snapshot has of one batch.
@@ -214,6 +226,8 @@ struct Rows {
     counting: Placed,
     /// Present in a keyed table.
     superseded: Option<Placed>,
+    /// Whether they may have had values in dropped columns, which are NULL here.
+    are_blanked: bool,
 }
 
 impl Rows {
@@ -231,6 +245,8 @@ struct Copies {
     copies: Vec<Option<BatchCopy>>,
     decoder: CopyDecoder,
     schema: SchemaRef,
+    /// See [`WritePart::dropped_columns`].
+    dropped: Vec<(usize, Snapshot)>,
     /// Tells which rows of a keyed table are superseded.
     keyed: Option<ShardReader>,
 }
@@ -244,20 +260,31 @@ impl Copies {
                 return Ok(Rows {
                     counting: Placed { rows, positions: Vec::new() },
                     superseded: None,
+                    are_blanked: false,
                 });
             }
             let lacking = || Error::unavailable(format!("it lacks batch {}", entry.batch));
             let Placed { rows, positions } =
                 self.decoder.rows(entry, copy.as_ref().ok_or_else(lacking)?)?;
             let mask = self.keyed.as_ref().map(|it| it.superseded(entry, &rows)).transpose()?;
-            let columns = rows.columns()[..self.schema.fields().len()].to_vec();
+            let mut columns = rows.columns()[..self.schema.fields().len()].to_vec();
+            // A restored part does not show whether it has been blanked before.
+            let are_blanked = self.dropped.iter().any(|&(at, since)| {
+                columns[at].null_count() < rows.num_rows()
+                    || entry.part.is_some() && entry.snapshot < since
+            });
+            for &(at, _) in &self.dropped {
+                columns[at] = new_null_array(columns[at].data_type(), rows.num_rows());
+            }
             let rows = RecordBatch::try_new(self.schema.clone(), columns);
             let all = Placed { rows: rows.map_err(|_| Error::met_a_bug())?, positions };
             Ok(match mask {
-                None => Rows { counting: all, superseded: None },
-                Some(mask) => {
-                    Rows { counting: all.only(!&mask)?, superseded: Some(all.only(mask)?) }
-                }
+                None => Rows { counting: all, superseded: None, are_blanked },
+                Some(mask) => Rows {
+                    counting: all.only(!&mask)?,
+                    superseded: Some(all.only(mask)?),
+                    are_blanked,
+                },
             })
         })
     }
@@ -287,6 +314,7 @@ impl Files {
         let ends_with_its_rows = entry.zone_map.times.map(|it| it.last) == task.last_time(rows);
         let is_intact = !original.is_removed()
             && rows.count() == entry.rows as usize
+            && !rows.are_blanked
             && ends_with_its_rows
             && (task.table.is_keyed() || !entry.digest.is_of_remains());
         let record = |Placed { rows, positions }: &Placed, removed_rows| {
@@ -337,11 +365,25 @@ impl WritePart {
         spec_at(&self.table, self.request.snapshot).arrow_schema()
     }
 
+    /// The position of each column that the backup's snapshot lacks, and when it was dropped. That is when it
+    /// got its last name, which is a hidden one.
+    fn dropped_columns(&self) -> Vec<(usize, Snapshot)> {
+        let Table { spec, history, .. } = &self.table;
+        let dropped = (0..self.schema().fields().len()).filter(|&at| spec.rules(at).is_dropped);
+        let dated = dropped.map(|at| {
+            let last =
+                history.alterations.iter().rfind(|it| it.former_names.iter().any(|it| it.0 == at));
+            (at, last.map_or(Snapshot::EMPTY, |it| it.snapshot))
+        });
+        dated.filter(|&(_, since)| since <= self.request.snapshot).collect()
+    }
+
     fn remains(&self, nth: usize, rows: &Rows) -> Remains {
         let ListedBatch { entry, original } = &self.batches[nth];
         let has_lost_rows = !original.is_removed() && rows.count() != entry.rows as usize;
         let digest = |it: &Placed| {
-            has_lost_rows.then(|| tallyfold_codec::digest(&self.table.stored_form(it.rows.clone())))
+            (has_lost_rows || rows.are_blanked)
+                .then(|| tallyfold_codec::digest(&self.table.stored_form(it.rows.clone())))
         };
         if rows.superseded.is_none() {
             return digest(&rows.counting);

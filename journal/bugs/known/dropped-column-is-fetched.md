@@ -8,4 +8,4 @@
 
 **Test.** The case, and `secrets::a_dropped_column_is_not_fetched` in the node's `queries`.
 
-**Cost.** None. The values still stay on the disks and in backups until their rows go, which needs the `admin` right or the machine to read.
+**Cost.** None. The values still stay on the disks until their rows go, which needs the machine to read.

@@ -167,3 +167,12 @@ pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
 pub fn text(output: &[u8]) -> String {
     String::from_utf8_lossy(output).into_owned()
 }
+
+/// Whether a file has a text, or any file in a folder.
+pub fn spells_out(path: &std::path::Path, text: &str) -> bool {
+    match std::fs::read_dir(path) {
+        Ok(entries) => entries.flatten().any(|entry| spells_out(&entry.path(), text)),
+        Err(_) => std::fs::read(path)
+            .is_ok_and(|it| it.windows(text.len()).any(|it| it == text.as_bytes())),
+    }
+}

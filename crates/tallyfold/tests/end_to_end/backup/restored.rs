@@ -11,7 +11,7 @@ use super::{
     mishaps::{drop_and_restore, small, while_stopped},
     restore,
 };
-use crate::harness::{Cluster, eventually, refusal};
+use crate::harness::{Cluster, eventually, refusal, spells_out};
 
 fn give_up(cluster: &Cluster, batches: &str) {
     while_stopped(cluster, |data| fs::remove_dir_all(data.join("shards")).unwrap());
@@ -155,5 +155,48 @@ async fn a_key_that_is_restored_beside_its_renamed_table_is_listed_with_a_number
         cluster
             .ask(&format!("INSERT INTO t VALUES (1) ON CONFLICT ON CONSTRAINT {name} DO NOTHING"))
             .await;
+    }
+}
+
+#[tokio::test]
+async fn a_late_batch_is_restored_and_a_newer_one_that_had_expired_stays_out() {
+    let (cluster, folder) = (Cluster::start(1), TempDir::new().unwrap());
+    let [expired, late] = ["day\n2020-02-02\n", "day\n2020-01-01\n"];
+    cluster.ask("CREATE TABLE t (day DATE) WITH (time_column = 'day')").await;
+    cluster.put(0, 1, expired).await.unwrap();
+    cluster.ask("ALTER TABLE t SET (retention = '3 days')").await;
+    let expiry = async { while cluster.ask("SELECT count(*) FROM t").await.rows != [[0]] {} };
+    tokio::time::timeout(std::time::Duration::from_secs(60), expiry).await.unwrap();
+    cluster.ask("ALTER TABLE t SET (retention = 'forever')").await;
+    cluster.put(0, 2, late).await.unwrap();
+    for _also_from_a_restored_table in 0..2 {
+        back_up(&cluster, folder.path());
+        drop_and_restore(&cluster, folder.path()).await;
+        assert_eq!(refusal(cluster.put(0, 1, expired).await).status, 410);
+        assert!(cluster.put(0, 2, late).await.unwrap().duplicate);
+    }
+}
+
+#[tokio::test]
+async fn a_backup_lacks_a_dropped_column_and_its_batch_is_a_duplicate_all_the_same() {
+    for key in ["", "PRIMARY KEY"] {
+        let (cluster, folder) = (Cluster::start(1), TempDir::new().unwrap());
+        let batch = "n,owner\n1,QZJXKVWP\n2,\n";
+        cluster.ask(&format!("CREATE TABLE t (n INT {key}, owner TEXT)")).await;
+        cluster.put(0, 1, batch).await.unwrap();
+        cluster.put(0, 2, "n\n1\n").await.unwrap();
+        back_up(&cluster, folder.path());
+        assert!(spells_out(folder.path(), "QZJXKVWP"));
+        cluster.ask("ALTER TABLE t DROP COLUMN owner").await;
+        let rows = cluster.ask("SELECT * FROM t ORDER BY 1").await.rows;
+        for _also_from_a_restored_table in 0..2 {
+            back_up(&cluster, folder.path());
+            assert!(!spells_out(folder.path(), "QZJXKVWP"));
+            drop_and_restore(&cluster, folder.path()).await;
+            assert!(cluster.put(0, 1, batch).await.unwrap().duplicate);
+            assert!(cluster.put(0, 2, "n\n1\n").await.unwrap().duplicate);
+            assert_eq!(refusal(cluster.put(0, 1, "n\n1\n2\n").await).status, 409);
+            assert_eq!(cluster.ask("SELECT * FROM t ORDER BY 1").await.rows, rows);
+        }
     }
 }
