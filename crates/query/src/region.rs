@@ -29,7 +29,7 @@ impl Region {
         let keys = table.cluster_by.and_then(|at| {
             let allowed = conjuncts
                 .iter()
-                .filter_map(|test| keys_of(&values_passing(test, &table.columns[at])?));
+                .filter_map(|test| keys_of(&values_allowed(test, &table.columns[at])?));
             allowed.reduce(|some, others| &some & &others)
         });
         Self { times, keys: keys.map_or(KeySet::Any, KeySet::Only) }
@@ -140,6 +140,28 @@ pub fn values_passing(test: &Expr, column: &Column) -> Option<Vec<ScalarValue>> 
             (value, Operator::Eq, literal) if is_column(value) => Some(vec![usable(literal)?]),
             _ => None,
         },
+    }
+}
+
+/// Some values of `column`, of which any row that passes a test has one. The test may look at other columns too.
+pub fn values_allowed(test: &Expr, column: &Column) -> Option<Vec<ScalarValue>> {
+    let is_null = |item: &Expr| item.as_literal().is_some_and(ScalarValue::is_null);
+    match test {
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Or, right }) => {
+            let mut values = values_allowed(left, column)?;
+            values.extend(values_allowed(right, column)?);
+            Some(values)
+        }
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::And, right }) => [left, right]
+            .into_iter()
+            .filter_map(|it| values_allowed(it, column))
+            .min_by_key(Vec::len),
+        Expr::InList(list) if !list.negated && list.list.iter().any(is_null) => {
+            let others = list.list.iter().filter(|item| !is_null(item)).cloned();
+            values_passing(&Expr::clone(&list.expr).in_list(others.collect(), false), column)
+        }
+        _ if is_null(test) => Some(Vec::new()),
+        _ => values_passing(test, column),
     }
 }
 

@@ -14,6 +14,8 @@ use crate::{
 pub const STORIES: &[(&str, Story)] = &[
     ("no_disk_keeps_a_hash_of_an_erased_value", || hashes().boxed_local()),
     ("a_cached_result_does_not_outlast_its_forgotten_value", || cached().boxed_local()),
+    ("a_look_back_names_other_values_in_any_way", || others().boxed_local()),
+    ("an_empty_table_is_looked_back_at_past_a_truncation", || empty().boxed_local()),
 ];
 
 const SETUP: Setup = Setup {
@@ -48,6 +50,10 @@ async fn with_secret() -> Result<Cluster> {
 /// The `WHERE` does not name the value, so only the rows can show that it is gone.
 async fn erase_secret(cluster: &Cluster) -> Result<()> {
     cluster.ask("DELETE FROM t WHERE id = 1", None).await?;
+    await_erasure(cluster).await
+}
+
+async fn await_erasure(cluster: &Cluster) -> Result<()> {
     for _ in 0..100 {
         sleep(Duration::from_secs(1)).await;
         if cluster.ask("SELECT done FROM system.erasures", None).await?.rows == [[json!(true)]] {
@@ -93,4 +99,35 @@ async fn cached() -> Result<()> {
     expect("public", 7).await?;
     cluster.save("t", "p", 99, &format!("id,name\n1,{SECRET}")).await?;
     expect(SECRET, 1).await
+}
+
+async fn others() -> Result<()> {
+    let cluster = with_secret().await?;
+    let then = cluster.save("t", "q", 0, "id,name\n3,other").await?.snapshot;
+    erase_secret(&cluster).await?;
+    for (test, due) in [
+        ("(id, name) IN ((2, 'public'), (3, 'other'))", Some(8)),
+        ("id IN (3, NULL)", Some(1)),
+        ("id = 2 AND name < 'a' OR id = 3 AND name > 'a'", Some(1)),
+        ("id = 2 AND name < 'a' OR id = 1 AND name > 'A'", None),
+        ("id = 2 OR name > 'A'", None),
+    ] {
+        let reply = cluster.ask(&format!("SELECT count(*) FROM t WHERE {test}"), Some(then)).await;
+        ensure!(
+            reply.as_ref().ok().and_then(|it| it.rows[0][0].as_u64()) == due,
+            "{test}: {reply:?}"
+        );
+    }
+    Ok(())
+}
+
+async fn empty() -> Result<()> {
+    let cluster = with_secret().await?;
+    let (created, filled) =
+        (cluster.ledger.catalog().table("t")?.created, cluster.ledger.applied());
+    cluster.ask("TRUNCATE t", None).await?;
+    await_erasure(&cluster).await?;
+    ensure!(cluster.ask("SELECT count(*) FROM t", Some(created)).await?.rows == [[0]]);
+    ensure!(cluster.ask("SELECT count(*) FROM t", Some(filled)).await.is_err());
+    Ok(())
 }

@@ -7,14 +7,17 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use datafusion::logical_expr::{Expr, ident};
+use datafusion::{
+    logical_expr::{Expr, ident, lit},
+    scalar::ScalarValue,
+};
 use futures::TryStreamExt;
 use tallyfold_ledger::Gap;
 use tallyfold_model::{Criterion, Result, Snapshot, Table, TableId};
 use tallyfold_sql::{Fragment, Shape};
 
 use super::run::Run;
-use crate::region::{Region, column_within, values_passing};
+use crate::region::{Region, column_within, values_allowed};
 
 /// The query for a survivor of each of the values that some filter names.
 #[derive(Clone, PartialEq)]
@@ -32,13 +35,15 @@ impl Search {
         let (mut tests, mut keys, mut values) = (Vec::new(), Vec::new(), 1usize);
         for &position in columns {
             let column = table.spec.columns.get(position)?;
-            let count = |test| Some(HashSet::<_>::from_iter(values_passing(test, column)?).len());
-            let (count, test) = filter
-                .iter()
-                .filter_map(|test| Some((count(test)?, test)))
-                .min_by_key(|it| it.0)?;
-            values = values.checked_mul(count)?;
-            tests.push(test.clone());
+            let distinct = |mut all: Vec<ScalarValue>| {
+                let mut seen = HashSet::new();
+                all.retain(|value| seen.insert(value.clone()));
+                all
+            };
+            let named = filter.iter().filter_map(|test| values_allowed(test, column));
+            let named = named.map(distinct).min_by_key(Vec::len)?;
+            values = values.checked_mul(named.len())?;
+            tests.push(is_among(&column.name, named));
             keys.push(ident(&column.name));
         }
         if let Some(times) = times {
@@ -47,6 +52,14 @@ impl Search {
         let fragment = Fragment::new(table.id, tests, Shape::Groups { keys, measures: Vec::new() });
         Some(Self { fragment, snapshot: gap.tested_through(at), values })
     }
+}
+
+/// The test that a column has one of some values, of which one may be NULL.
+fn is_among(column: &str, values: Vec<ScalarValue>) -> Expr {
+    let is_null = values.iter().any(ScalarValue::is_null).then(|| ident(column).is_null());
+    let others = Vec::from_iter(values.into_iter().filter(|it| !it.is_null()).map(lit));
+    let is_other = (!others.is_empty()).then(|| ident(column).in_list(others, false));
+    is_other.into_iter().chain(is_null).reduce(Expr::or).unwrap_or(lit(false))
 }
 
 /// What one query has found out about survivors.

@@ -317,7 +317,7 @@ impl Shared {
     }
 
     /// Whether rows that a snapshot may have held in a region have expired or been given up.
-    fn has_lost(&self, table: TableId, region: &Region, at: Snapshot) -> Result<bool> {
+    pub(super) fn has_lost(&self, table: TableId, region: &Region, at: Snapshot) -> Result<bool> {
         let times = region.times.unwrap_or(TimeSpan::ALL);
         let lost = self.ledger.lost_during(table, Span::through(at), times)?;
         Ok(lost.iter().any(|zone_map| region.meets(zone_map)))
@@ -338,6 +338,10 @@ impl Shared {
     pub(super) fn gaps(&self, table: TableId, region: &Region, at: Snapshot) -> Vec<Arc<Gap>> {
         let mut gaps = self.ledger.erased(table, at);
         gaps.retain(|gap| gap.meets(region.times, &region.keys));
+        // The gap of a truncation, or of a deletion that no replica has looked into, has no beginning.
+        if !gaps.is_empty() && self.ledger.shards(table, at).is_ok_and(|shards| shards.is_empty()) {
+            gaps.clear();
+        }
         gaps
     }
 
