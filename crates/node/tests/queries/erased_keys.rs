@@ -3,8 +3,8 @@
 use anyhow::{Context, Result, bail, ensure};
 use futures::FutureExt;
 use serde_json::json;
-use tallyfold_model::{ClusterKey, KeySet};
-use tokio::time::{Duration, sleep};
+use tallyfold_model::{ClusterKey, KeySet, NodeId, RetentionWatermark};
+use tokio::time::{Duration, sleep, timeout};
 
 use crate::{
     Story,
@@ -16,6 +16,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_cached_result_does_not_outlast_its_forgotten_value", || cached().boxed_local()),
     ("a_look_back_names_other_values_in_any_way", || others().boxed_local()),
     ("an_empty_table_is_looked_back_at_past_a_truncation", || empty().boxed_local()),
+    ("a_replica_that_has_not_heard_of_an_erasure_shows_no_survivor", || unheard().boxed_local()),
 ];
 
 const SETUP: Setup = Setup {
@@ -130,4 +131,17 @@ async fn empty() -> Result<()> {
     ensure!(cluster.ask("SELECT count(*) FROM t", Some(created)).await?.rows == [[0]]);
     ensure!(cluster.ask("SELECT count(*) FROM t", Some(filled)).await.is_err());
     Ok(())
+}
+
+async fn unheard() -> Result<()> {
+    let cluster = with_secret().await?;
+    let (store, shard) = (&cluster.stores[2], cluster.stores[2].shards()[0]);
+    let then = cluster.ledger.shards(shard.table, cluster.ledger.applied())?.remove(0);
+    cluster.wires.isolate(NodeId(2));
+    let delete = tallyfold_query::QueryRequest::new("DELETE FROM t WHERE id = 1");
+    let terms = (RetentionWatermark::NONE, cluster.put_at(0, delete).await?.snapshot);
+    let mut reader = Box::pin(store.reader_under(terms, shard, then.changed, then.batches));
+    ensure!(timeout(Duration::from_secs(10), &mut reader).await.is_err(), "it reads erased rows");
+    cluster.wires.heal();
+    Ok(timeout(Duration::from_secs(30), reader).await?.map(drop)?)
 }

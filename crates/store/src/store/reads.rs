@@ -45,7 +45,9 @@ impl Store {
             }
             let is_keyed = matches!(folder.key_columns(), Ok(Some(_)));
             let is_ready = |shard_state: &ShardState| {
-                let is_held = shard_state.is_fed && shard_state.followed() >= through;
+                // The asker may take a row that it is given for one that this erasure has spared.
+                let has_heard = shard_state.is_fed && shard_state.removals.erasing() >= erased;
+                let is_held = has_heard && shard_state.followed() >= through;
                 let is_ready = is_held && readable(folder, shard_state, is_keyed) >= through;
                 if is_held && !is_ready {
                     folder.superseded.wanted.notify_one();
