@@ -148,6 +148,10 @@ impl<'a> MovedRows<'a> {
                 }
             }
         }
+        // The rows may have passed through a batch that is no longer listed.
+        if let Some(unlisted) = node.state(|state| state.unlisted_times(table, span)) {
+            self.times = self.times.map(|times| times.hull(unlisted));
+        }
         Ok(())
     }
 

@@ -29,6 +29,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_query_that_outlasts_steps_of_the_retention_has_the_rows_of_its_snapshot", || {
         outlasting().boxed_local()
     }),
+    ("a_retraction_follows_a_row_through_an_expired_batch", || passed_through().boxed_local()),
 ];
 
 const SETUP: Setup = Setup { name: "expiry", nodes: 3, sites: 3, tune: |_| {} };
@@ -250,6 +251,22 @@ async fn outlasting() -> Result<()> {
         };
         let row = &cluster.put_at(0, patient).await?.rows[0];
         ensure!(row[1].as_i64().is_some_and(|rows| row[0] == STAGES * rows), "{kind:?}: {row:?}");
+    }
+    Ok(())
+}
+
+async fn passed_through() -> Result<()> {
+    for kind in [BY_ROW, BY_BATCH] {
+        let cluster = start(kind, "600 seconds").await?;
+        save(&cluster, 1, &[0]).await?;
+        for sign in ['-', '+'] {
+            cluster
+                .ask(&format!("UPDATE t SET ts = ts {sign} interval '570 seconds'"), None)
+                .await?;
+        }
+        sleep(Duration::from_secs(90)).await;
+        cluster.intake(0).retract("t", &BatchId { producer: "p".into(), seq: 1 }).await?;
+        ensure!(count(&cluster, "true", None).await == Ok(json!(0)), "{kind:?}");
     }
     Ok(())
 }

@@ -142,6 +142,18 @@ impl State {
         Some(Span { after: first.first_removed.previous().max(after), through: first.last_removed })
     }
 
+    /// The times within which those of a span's batches lay that have expired or been given up, if any have.
+    pub(crate) fn unlisted_times(&self, id: TableId, span: Span) -> Option<TimeSpan> {
+        let table = self.definitions.table(id)?;
+        let expired = self.shards.in_table(id).map(|status| status.ages.expired);
+        let expired = expired.filter(|it| it.first <= span.through && span.after < it.last);
+        let expired = expired.map(|it| TimeSpan { last: it.newest_time, ..TimeSpan::ALL });
+        let lost = table.lost_batches().filter(|it| it.touches(span));
+        expired
+            .chain(lost.map(|it| it.zone_map.times.unwrap_or(TimeSpan::ALL)))
+            .reduce(TimeSpan::hull)
+    }
+
     pub(super) fn note_moved_rows(&mut self, at: Snapshot, table: TableId, times: TimeSpan) {
         if self.definitions.table(table).is_some() {
             let rows = ZoneMap { times: Some(times), keys: KeySet::Any };
