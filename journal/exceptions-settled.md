@@ -10,13 +10,13 @@ A name with a slash is a case or a file in [bugs/](bugs). The `leads-of-` files 
 | X3 | An erasure is half a minute late. | The likely cause, a slow attempt, is mended. Open: pairs/erasure-outlasts-a-short-deadline. |
 | X4 | A rebuilt manifest misjudges keyed replays. | Mended. |
 | X5 | One row stops a table's expiry in silence. | Mended: known/failing-view-stops-expiry. |
-| X6 | A rewriting `ALTER` ends retractions. | Mended without a key, up to 4,096 batches. Open: known/altered-batch-is-empty-and-stuck. |
+| X6 | A rewriting `ALTER` ends retractions. | [Mended](rewriting-batch-by-batch.md) up to 16,384 batches. Open: known/many-batches-are-mixed. |
 | X7 | A dropped column stays on disks. | Open: known/dropped-column-stays-in-backups. |
 | X8 | A cut-off gateway stops its site's workers. | It did not repeat. The page is corrected. |
 | X9 | `healthy` without reading the files. | Mended: replicas/healthy-over-a-damaged-file. |
 | X10 | A backup trusts ETags. | Mended: backups/decayed-file-is-kept. |
 | X11 | A tombstone is no dead letter. | **Not settled.** A case demands what kafka.md says: connectors/kafka-hides-a-tombstone. |
-| X12 | Catalog queries find no keys, and system tables omit a slow gateway. | Open: known/catalog-query-finds-no-keys. The second has no case. |
+| X12 | Catalog queries find no keys, and system tables omit a slow gateway. | Mended: known/catalog-query-finds-no-keys and known/silent-gateway-is-left-out. |
 | X13 | A row is taken for a header. | Mended where the file shows it: intake/load-takes-a-row-for-the-header. Otherwise nothing tells the two apart. |
 | X14 | An upgrade changes `time_bucket` and some zones. | Unavoidable by now. `02dc40cf` has made both changes, and a stored text does not name its release. |
 | X15 | Limits beyond `detailed_batches`. | Expiry and lost manifests are mended. A partial look back is refused, since only the missing partition knows what it lacks. |
@@ -25,7 +25,7 @@ A name with a slash is a case or a file in [bugs/](bugs). The `leads-of-` files 
 | X18 | A longer retention refuses late batches. | Open: ledger/expiry-bars-late-rows. |
 | X19 | A removed loss delays expiry. | Mended: ledger/shorter-retention-waits-for-a-removed-loss. |
 | X20 | A backup may fail. | Purges are mended: tools/backup-outrun-by-purges. Without a partition there is no snapshot to read. |
-| X21 | Very large rows are refused. | Open: known/large-row-refused-in-a-transaction. Oversized replays and restores were not tried. |
+| X21 | Very large rows are refused. | Mended: known/large-row-refused-in-a-transaction. A replay or a restored batch beyond a node's memory is [clearly refused](leads-of-writes.md#faults-and-drivers), and passes under a higher `max_batch_bytes`. |
 | X22 | Malformed bodies cause panics. | Mended: `mutated_bodies_give_rows_or_a_refusal`. |
 | X23 | Some memory is in no budget. | Sessions are limited to 1,024, which took 46 MiB: known/connections-pass-the-memory. With the ledger's cache of 16 MiB, the smallest node [stayed within P51](leads-of-operations.md#from-the-second-checks). Messages were not tried. |
 | X24 | `verify` fails what it cannot check. | Mended: operator/verify-judges-what-it-cannot-check. |

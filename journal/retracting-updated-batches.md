@@ -37,12 +37,10 @@ takes longer. It all needs version 11.
 
 ## What is left
 
-- Rows beyond 4,096 batches of a transaction, or beyond 2 million rows or 64 MiB of a statement,
-  stay *untraced* and share batches, since with all traced an `UPDATE` of 1.9 million rows took 8 to 10 s on a
-  debug build, against 3.6 s with none, and one of 5.8 million came near its timeout. A batch whose times such a statement has met
-  is refused with a 409 if it has lost rows.
-- Updates from before version 11 have left no note, so their rows stay. After an `ALTER` from then, the 409 stays.
-- With a key, a batch from before a rewriting `ALTER` is still refused: it would bring back superseded rows that lack the new values.
+- Rows beyond 16,384 batches of a statement stay *untraced* and share batches, since one commit names them all. So do they if
+  one search finds over a million pairs of a row and a batch. A batch whose times such a statement has met is refused with a 409 if
+  it has lost rows. Bounds on rows and bytes went when large statements began to go [batch by batch](rewriting-batch-by-batch.md).
+- Updates from before version 11 have left no note, so a batch that they may have touched [is refused](bugs/known/earlier-update-outlives-a-retraction.md).
 - The note is an identity. If a row outlives its batch because its time was changed, the identity is used again, and the
   row is then updated at the new batch's times, it is retracted with that one.
 - A batch whose rows were updated very many times needs as many tombstones in its one command.

@@ -63,7 +63,7 @@ impl Front {
         last_seen.retain(|id, _| locks.contains_key(id));
         let mut alive = BTreeSet::new();
         if last_seen.values().any(|seen| seen.elapsed() > LONGEST_ABSENCE / 2) {
-            let report = Report::gather(&self.net, &self.ledger, Viewer::Admin, false).await;
+            let report = Report::gather(&self.net, &self.ledger, Viewer::Admin, false).await.0;
             alive.extend(report.sessions.iter().map(|session| session.pid));
         }
         for (id, pid) in locks {

@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use tallyfold_ingest::{ClusterStatus, ErasureStatus};
 use tallyfold_model::{Catalog, Code, Error, Result, Right, Table};
 use tallyfold_query::{OnUnreachable, QueryRequest};
-use tallyfold_sql::{Clock, PlannedQuery, System, SystemQuery, stored_rows};
+use tallyfold_sql::{Caveat, Clock, PlannedQuery, System, SystemQuery, stored_rows};
 
 use crate::{
     Caller, Front,
@@ -64,10 +64,11 @@ impl Front {
             let erasures = self.ledger.newest().and_then(|_| self.controller.erasures().map(Ok));
             known.erasures = erasures.await?;
         }
-        let with_log = names("system.query_log");
+        let (with_log, mut has_all_gateways) = (names("system.query_log"), true);
         if with_log || ["system.queries", "system.sessions", ACTIVITY].into_iter().any(names) {
             let viewer = Viewer::of(&request.rights);
-            known.activity = Report::gather(&self.net, &self.ledger, viewer, with_log).await;
+            (known.activity, has_all_gateways) =
+                Report::gather(&self.net, &self.ledger, viewer, with_log).await;
         }
         if names("system.tables") || names(TABLE_STATISTICS) {
             known.tables = self.describe_tables(request).await?;
@@ -84,6 +85,7 @@ impl Front {
         };
         let clock = Clock::new(request.now_micros(self.host.wall_clock_micros()), request.zone);
         let mut query = self.sandboxed.plan_system(sql, &catalog, &system, clock).await?;
+        query.caveats.extend((!has_all_gateways).then_some(Caveat::WithoutSomeGateways));
         for signal in signals {
             let column = &mut query.columns[signal.column];
             (column.data_type, column.sql_type) = (outcome_type(signal), outcome_type(signal));

@@ -205,9 +205,9 @@ impl Connection {
             let inferred = self.session.parameter_types(&mut self.link, &statement.sql).await?;
             for at in open {
                 types[at] = match inferred.get(at) {
-                    // It may also go into an exact column, and a decimal loses nothing in either.
+                    // It may also go into an exact column, which must get the digits that a double would lose.
                     Some(Some(Float64))
-                        if values[at].as_deref().is_some_and(parameter::fits_a_decimal) =>
+                        if values[at].as_deref().is_some_and(parameter::needs_a_decimal) =>
                     {
                         postgres_type(&Decimal128(1, 0)).oid
                     }

@@ -50,13 +50,17 @@ pub fn is_number(text: &[u8]) -> bool {
     str::from_utf8(text).is_ok_and(|text| text.parse().is_ok_and(f64::is_finite))
 }
 
-/// Whether a number is sure to have no more digits than a decimal, once it is written without an exponent.
-pub fn fits_a_decimal(number: &[u8]) -> bool {
+/// Whether a number has digits that a double may lose, and no more than a decimal once it is written without an exponent.
+pub fn needs_a_decimal(number: &[u8]) -> bool {
     let number = String::from_utf8_lossy(number);
     let (mantissa, exponent) = number.split_once(['e', 'E']).unwrap_or((&number, "0"));
     let digits = mantissa.bytes().filter(u8::is_ascii_digit).count();
     let most = usize::from(arrow::datatypes::DECIMAL128_MAX_PRECISION);
-    exponent.parse::<i8>().is_ok_and(|it| digits + usize::from(it.unsigned_abs()) <= most)
+    let significant = mantissa.trim_matches(|it| !matches!(it, '1'..='9')).replace('.', "").len();
+    let is_double = significant <= f64::DIGITS as usize
+        && number.parse().is_ok_and(|it: f64| it.abs() < 10_f64.powi(f64::DIGITS as i32));
+    !is_double
+        && exponent.parse::<i8>().is_ok_and(|it| digits + usize::from(it.unsigned_abs()) <= most)
 }
 
 /// Whether PostgreSQL would read a text otherwise in this type than as `TEXT`: cut, or without its padding.

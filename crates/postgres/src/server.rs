@@ -96,7 +96,8 @@ impl Drop for Registration<'_> {
 impl Server {
     async fn attend(&self, stream: TcpStream, visitor: Visitor) {
         stream.set_nodelay(true).ok();
-        let keepalive = socket2::TcpKeepalive::new().with_time(KEEPALIVE);
+        let keepalive =
+            socket2::TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE / 10);
         socket2::SockRef::from(&stream).set_tcp_keepalive(&keepalive).ok();
         let opening = timeout(LOGIN, Box::pin(self.open(Link::new(stream), &visitor)));
         let Some(Ok(Some((link, session, registration)))) = visitor.stay(opening).await else {

@@ -89,8 +89,11 @@ impl Settings {
         values.insert("backend_pid", pid.to_string());
         parameters.remove("database");
         // JDBC sends the zone of its machine unasked. The reply tells it that the zone is UTC.
-        // Other drivers send `timezone`, and only if their user has asked for it.
-        parameters.remove("TimeZone");
+        // It is known by the two settings that it sends beside that, which others spell otherwise or leave out.
+        let has = |name, value| parameters.get(name).is_some_and(|it| it == value);
+        if has("DateStyle", "ISO") && has("client_encoding", "UTF8") {
+            parameters.remove(TIME_ZONE);
+        }
         let options = options(&parameters.remove("options").unwrap_or_default())?;
         let mut settings = Self { initial: values.clone(), values, hidden: Values::new() };
         for (name, value) in options.iter().map(|(name, value)| (name, value)).chain(&parameters) {
@@ -378,4 +381,19 @@ fn duration(text: &str) -> Option<Duration> {
     Duration::try_from_secs_f64(seconds)
         .ok()
         .map(|it| if it.is_zero() { Duration::MAX } else { it })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_zone_in_a_greeting_of_jdbc_is_ignored() {
+        for (style, zone) in [("ISO", "UTC"), ("ISO, MDY", "Europe/Berlin")] {
+            let greeting =
+                [(TIME_ZONE, "Europe/Berlin"), ("client_encoding", "UTF8"), ("DateStyle", style)];
+            let greeting = greeting.map(|(name, value)| (name.into(), value.into()));
+            assert_eq!(Settings::new(greeting.into(), 1).unwrap().values[TIME_ZONE], zone);
+        }
+    }
 }

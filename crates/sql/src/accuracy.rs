@@ -42,6 +42,8 @@ pub enum Caveat {
     OrderedByEstimate,
     /// The batches that a partial answer lacks might have ruled some of them out.
     PickedByPartialData,
+    /// They lack the sessions and statements of gateways that have not answered.
+    WithoutSomeGateways,
 }
 
 impl Caveat {
@@ -51,6 +53,9 @@ impl Caveat {
             Self::PickedByEstimate => "an estimate has picked the rows",
             Self::OrderedByEstimate => "an estimate has ordered the rows",
             Self::PickedByPartialData => "the missing batches might have ruled out some rows",
+            Self::WithoutSomeGateways => {
+                "some gateways have not answered, and their rows are left out"
+            }
         }
     }
 }

@@ -1,7 +1,5 @@
 # safety/large-rows-unanswered
 
-**Open in part:** see the end.
-
 **Showed.** A node of 256 MiB confirmed a row of 8 MB, and then gave `SELECT *` a 413. So did one of 4 GiB with a row of 66 MB.
 Once such a row could go alone, a query was still refused if it had several in hand, from two partitions or from the runs of one sort, or a single one under a `LIMIT`.
 
@@ -32,7 +30,7 @@ A `LIMIT` gathered its rows in memory and finished them in a sandbox. And a valu
 A `LIMIT` that is streamed after all is scanned again, and sorted in full if it is ordered and over 64. Ordered rows are now decoded when they are asked for, and not one page ahead.
 
 **Left.** As the last line shows, a row far over 1/16 [takes what it needs](../../../docs/guarantees.md#limits), which is about six times its size. To save those two took 345 to 407 MiB.
-A query that computes with large rows, as by a window, a union, a second sort or a function of the large value, or in a transaction that has written to their table, does so in a sandbox, and is ended if the node's memory runs out.
+A query that computes with a large value does so in a sandbox, and is ended if the node's memory runs out.
 Several clients that read large rows at once over HTTP can still fill the budget of unread responses. One then gets a 429. Its answer breaks off, visibly, only at a row that is larger than all before it.
 
 **Attack.** An independent check found no wrong answer. On six nodes of 256 MiB it compared rows of 5 bytes to 4 MB, with long common beginnings, under `ORDER BY`, `LIMIT`, `OFFSET`, `DISTINCT ON` and a join,
@@ -48,8 +46,6 @@ an answer that is sorted from unsorted rows, no case or assertion was removed, a
 
 A second check read these three changes, and found no fault. A stream never waits for room while it holds some, and gives it back when it ends or is dropped.
 
-**Open.** On a node of 256 MiB, a row of 16 MB still gets a 413 under a second sort, or in a transaction that has written to its table. The sandbox that finishes the query runs out of memory,
-or its sort cannot split the row. The fixes above are what was tried: they keep large rows out of sandboxes, and these queries need one. No answer is wrong.
-`postgres::limits::large_rows_are_sorted_twice` and `large_rows_are_read_in_a_transaction_that_has_written_to_their_table`, in `end_to_end`, are expected to fail.
+Second sorts and transactions were [mended later](../known/large-row-refused-in-a-transaction.md).
 
 By reading, and not reproduced: a query that holds room for a large row from a `LIMIT` subquery could wait for a sandbox whose holder waits for that room, until its timeout.

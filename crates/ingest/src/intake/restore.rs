@@ -87,7 +87,15 @@ impl Intake {
             .0
             .restorer
             .pack(&Arc::new(narrow), Arc::default(), batch, Format::StoredArrow, body)
-            .await?;
+            .await
+            .map_err(|error| match error.code {
+                // Nobody can split a batch of a backup, as a producer would be told to.
+                Code::TooLarge => Error::new(
+                    error.code,
+                    "the batch is too large for this node; raise max_batch_bytes",
+                ),
+                _ => error,
+            })?;
         parcel.outlast(original.and_then(|it| it.last_time));
         Ok((parcel, reservation))
     }

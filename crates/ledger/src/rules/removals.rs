@@ -193,11 +193,16 @@ impl RemovalHistory {
         self.by_table.values().filter_map(|removals| removals.log_erasing).max()
     }
 
-    /// Whether a deletion since their count may have taken some of these rows.
-    pub(super) fn may_have_deleted(&self, rows: &CountedRows) -> bool {
+    /// Whether a deletion since their count may have taken some of these rows. Of an erased one only the gap is
+    /// left, whose times count from version 11 on.
+    pub(super) fn may_have_deleted(&self, rows: &CountedRows, is_extended: bool) -> bool {
         let Some(removals) = self.of(rows.id) else { return false };
         let mut later = removals.deletions.iter().filter(|it| rows.through < it.snapshot);
+        let meets = |gaps: &Arc<Gaps>| {
+            gaps.since(rows.through, rows.predicate.zone_map.times).next().is_some()
+        };
         rows.through < removals.erased
+            && (!is_extended || self.gaps.get(&rows.id).is_some_and(meets))
             || later
                 .any(|it| it.predicate.as_ref().is_none_or(|it| it.may_overlap(&rows.predicate)))
     }

@@ -64,17 +64,24 @@ impl Activity {
 }
 
 impl Report {
-    /// That of every gateway that answers.
-    pub async fn gather(net: &Net, ledger: &Ledger, viewer: Viewer, with_log: bool) -> Self {
+    /// That of every gateway that answers, and whether all have.
+    pub async fn gather(
+        net: &Net,
+        ledger: &Ledger,
+        viewer: Viewer,
+        with_log: bool,
+    ) -> (Self, bool) {
         let gateways = ledger.layout().members.values().filter(|it| it.roles.gateway).count();
         let most_logged = if with_log { MOST_LOGGED / gateways.max(1) } else { 0 };
         let mut all = Self::default();
-        for report in ask_gateways(net, ledger, &ListActivity { viewer, most_logged }).await {
+        let reports = ask_gateways(net, ledger, &ListActivity { viewer, most_logged }).await;
+        let is_whole = reports.len() >= gateways;
+        for report in reports {
             all.sessions.extend(report.sessions);
             all.queries.extend(report.queries);
             all.log.extend(report.log);
         }
-        all
+        (all, is_whole)
     }
 }
 

@@ -38,7 +38,9 @@ use super::{
 use crate::Front;
 
 /// One query runs on about so many bytes of rows.
-const QUERY_BYTES: usize = 2 << 20;
+const QUERY_BYTES: usize = 1 << 20;
+/// A row counts as no less, since its hashes and positions take that much.
+const LEAST_ROW_BYTES: usize = 64;
 /// Several batches are fetched at once only if none has more rows than this.
 const FEW_ROWS: u32 = 1 << 14;
 const FETCHES_AT_ONCE: usize = 4;
@@ -128,11 +130,12 @@ impl<'a> Writer<'a> {
         outcome: &mut Answer,
     ) -> Result<Option<(Vec<Parts>, u64)>> {
         let (front, at) = (self.front, self.snapshot());
-        let moves_rows = write.verb == Verb::Update
+        let is_fit = write.verb == Verb::Update
+            && write.is_row_by_row
             && !self.table.is_keyed()
             && !self.request.looks_back()
             && front.net.versions().has(Version::V11);
-        let Some(count) = write.count.as_ref().filter(|_| moves_rows) else { return Ok(None) };
+        let Some(count) = write.count.as_ref().filter(|_| is_fit) else { return Ok(None) };
         let Some(taken) = front.gateway.rows_by_where(&self.request, write, at).await? else {
             return Ok(None);
         };
@@ -235,15 +238,19 @@ pub(super) struct Group {
 impl Group {
     /// Gives all its pieces once they are enough for a query, and until then none.
     pub fn add(&mut self, piece: Piece) -> Vec<Piece> {
-        self.bytes += batch_bytes(&self.pieces.push_mut(piece).1);
+        self.bytes += weight_bytes(&self.pieces.push_mut(piece).1);
         if self.bytes < QUERY_BYTES { Vec::new() } else { std::mem::take(self).pieces }
     }
 }
 
 /// The rows of a large batch take several queries.
 pub(super) fn cut_for_queries(rows: &RecordBatch) -> impl Iterator<Item = Result<RecordBatch>> {
-    let (count, queries) = (rows.num_rows(), batch_bytes(rows).div_ceil(2 * QUERY_BYTES));
+    let (count, queries) = (rows.num_rows(), weight_bytes(rows).div_ceil(2 * QUERY_BYTES));
     let step = count.div_ceil(queries.max(1)).max(1);
     let some = move |start| rows_at(rows, &Vec::from_iter(start..count.min(start + step)));
     (0..count).step_by(step).map(some)
+}
+
+fn weight_bytes(rows: &RecordBatch) -> usize {
+    batch_bytes(rows).max(LEAST_ROW_BYTES * rows.num_rows())
 }

@@ -29,6 +29,7 @@ impl Front {
         request: &QueryRequest,
     ) -> Result<Snapshot> {
         writes.guard_later_batches(self.ledger.catalog())?;
+        writes.check_unread_versions(&self.ledger.catalog());
         let outcome = self.stage_and_commit(lock, &mut writes, request).await;
         if outcome.as_ref().is_err_and(|error| error.code == Code::Expired) {
             writes.reads.values().try_for_each(|it| it.require_unexpired(&self.ledger))?;

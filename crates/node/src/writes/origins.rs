@@ -24,7 +24,7 @@ use tokio::time::sleep;
 
 use super::{Lifetime, lifetime::rows_at, removal::is_long, statement::Writer};
 
-/// A transaction keeps apart the rows of so many batches of a table.
+/// A statement keeps apart the rows of so many batches of a table.
 pub(super) const MOST_HOLDERS: usize = 1 << 14;
 /// One search is for so many rows, which bounds the size of its message.
 const ROWS_A_SEARCH: usize = 1 << 18;
@@ -75,8 +75,6 @@ pub(super) struct Trace {
     /// rows may come in different chunks.
     copies: HashMap<u128, Vec<(Arc<Lineage>, u32)>>,
     holders: BTreeSet<(Snapshot, Attempt)>,
-    /// How many batches the transaction had made for the table before the statement's first search.
-    earlier_batches: Option<usize>,
     has_too_many_holders: bool,
 }
 
@@ -179,9 +177,8 @@ impl Writer<'_> {
         let predicate = predicate_around(&table, &rows.columns()[..width])?;
         let pending = self.writes.rows.get(&table.id);
         let batches = pending.map_or(0, |it| it.staged.len() + it.buffers.len());
-        let most = MOST_HOLDERS.saturating_sub(*self.trace.earlier_batches.get_or_insert(batches));
         let mut holders = loop {
-            match self.holders((&predicate, &hashes), most, enough).await {
+            match self.holders((&predicate, &hashes), MOST_HOLDERS, enough).await {
                 Err(error) if error.code == Code::TooLarge => break None,
                 Err(error) if matches!(error.code, Code::Unavailable | Code::Overloaded) => {
                     sleep(RETRY_PAUSE).await
@@ -192,7 +189,7 @@ impl Writer<'_> {
         let trace = &mut self.trace;
         trace.holders.extend(holders.iter().flatten().map(|(it, _)| (it.snapshot, it.attempt)));
         // An origin gets a batch each time that the buffers are full.
-        holders.take_if(|_| most < trace.holders.len() || 2 * MOST_HOLDERS < batches);
+        holders.take_if(|_| MOST_HOLDERS < trace.holders.len() || 2 * MOST_HOLDERS < batches);
         let Some(holders) = holders else {
             trace.has_too_many_holders = true;
             return Ok(());

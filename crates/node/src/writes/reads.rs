@@ -37,6 +37,8 @@ pub(super) struct Reads {
     pub keys: Vec<Arc<KeysRead>>,
     /// The snapshot of the first `DELETE` of keys that were too many to read.
     pub unread_keys: Option<Snapshot>,
+    /// Whether that is its only write to the table, as its commit finds.
+    pub only_deletes: bool,
     /// Which of its deletions, counted from 0, name their rows by a `WHERE` rather than by a list.
     pub deletions_by_where: BTreeSet<usize>,
 }

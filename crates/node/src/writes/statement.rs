@@ -121,7 +121,21 @@ impl<'a> Writer<'a> {
                             self.batches_to_update(write, outcome).boxed().await?
                     {
                         drop((rows, held));
-                        break self.update_each(part, batches).boxed().await?;
+                        let before = self.writes.clone();
+                        match self.update_each(part, batches).boxed().await {
+                            // A stream needs no sandbox, and so takes larger rows and batches.
+                            Err(Error { code: Code::TooLarge, .. }) => *self.writes = before,
+                            outcome => break outcome?,
+                        }
+                        self = Self::new(
+                            self.front,
+                            self.writes,
+                            self.table,
+                            self.write,
+                            &self.request,
+                        );
+                        rows = self.changes_by(part, outcome).await?.fuse();
+                        continue;
                     }
                     let Some(rows) = held.take()? else { break };
                     aside(

@@ -18,7 +18,9 @@ use tallyfold_host::aside;
 use tallyfold_ledger::{
     CheckedWrites, CountedRows, Lock, LockRequest, Step, Transaction, conflict,
 };
-use tallyfold_model::{Code, Error, Predicate, Result, Snapshot, Span, Table, TimeSpan, Version};
+use tallyfold_model::{
+    Catalog, Code, Error, Predicate, Result, Snapshot, Span, Table, TimeSpan, Version,
+};
 use tallyfold_query::{Overlay, QueryRequest};
 
 use super::{
@@ -91,7 +93,12 @@ impl<'a> Validation<'a> {
                 reads.require_unexpired(&self.front.ledger)?;
             }
             self.check(&table, reads, &writes.steps, through).await?;
-            // After a `DELETE` of unread keys, the whole table must be unchanged.
+            for rows in writes.steps.deletions(id).filter(|_| reads.only_deletes) {
+                self.check_removal(&table, rows, false, self.unchecked(rows.through, through))
+                    .await?;
+                self.require_none_revived(&table, rows, through).await?;
+            }
+            // After a `DELETE` of unread keys and another write, the whole table must be unchanged.
             if !table.is_keyed() || reads.unread_keys.is_some() {
                 continue;
             }
@@ -101,16 +108,48 @@ impl<'a> Validation<'a> {
                     || self.matches_no_new_key(&table, rows, through).await?
                 {
                     rows.through = rows.through.max(through);
-                } else if self.front.ledger.has_overwritten(id, rows.through)
-                    || adds_rows
-                        && table.spec.primary_key.iter().any(|it| it.version_column.is_some())
-                {
-                    // Later batches keep their rows, which must not undo the deletion or outrank a new row.
+                } else if adds_rows && has_versions(&table) {
+                    // Later batches keep their rows, which might outrank a new one.
                     return Err(conflict(format!("written to the same keys of {:?}", rows.name)));
+                } else {
+                    self.require_none_revived(&table, rows, through).await?;
                 }
             }
         }
         Ok(steps)
+    }
+
+    /// A deletion by `WHERE` spares later batches. This fails if those may bring one of its keys back: by an
+    /// updated row, or by a version that was outranked when it came.
+    async fn require_none_revived(
+        &self,
+        table: &Arc<Table>,
+        rows: &CountedRows,
+        through: Snapshot,
+    ) -> Result<()> {
+        let Front { gateway, ledger, .. } = self.front;
+        let revived = || conflict(format!("written to the same keys of {:?}", rows.name));
+        let times = rows.predicate.zone_map.times.unwrap_or(TimeSpan::ALL);
+        if ledger.has_overwritten(table.id, rows.through) {
+            return Err(revived());
+        } else if !has_versions(table)
+            || !self.front.net.versions().has(Version::V11)
+            || gateway.has_same_rows(table, times, self.unchecked(rows.through, through))
+        {
+            return Ok(());
+        }
+        let matching = Overlay::default().matching(gateway, table, &rows.predicate)?;
+        let count = |at| gateway.count_superseded(self.request, table, matching.clone(), at);
+        match try_join(count(rows.through), count(through)).await {
+            Ok((then, now)) if then == now => Ok(()),
+            Err(error) if !is_untried(&error) => Err(error),
+            _ => Err(revived()),
+        }
+    }
+
+    /// The snapshots after a reading that no earlier check has covered.
+    fn unchecked(&self, read: Snapshot, through: Snapshot) -> Span {
+        Span { after: read.max(self.through).min(through), through }
     }
 
     /// The steps that tell the ledger what has been checked. Also learns whether they need a lock.
@@ -124,7 +163,7 @@ impl<'a> Validation<'a> {
             self.needs_lock |= self.is_written_since(&table, *first_read)?;
             let (id, name) = (table.id, &table.spec.name);
             let unchanged = |since| Step::Unchanged { id, name: name.clone(), since };
-            checks.extend(reads.unread_keys.map(unchanged));
+            checks.extend(reads.unread_keys.filter(|_| !reads.only_deletes).map(unchanged));
             checks.push(Step::NoLoss { id, name: name.clone(), since: *first_read });
             if reads.overwrites && !table.is_keyed() && self.front.net.versions().has(Version::V11)
             {
@@ -185,8 +224,7 @@ impl<'a> Validation<'a> {
         steps: &Transaction,
         through: Snapshot,
     ) -> Result<()> {
-        let unchecked =
-            |read: Snapshot| Span { after: read.max(self.through).min(through), through };
+        let unchecked = |read| self.unchecked(read, through);
         let checks = match &table.spec.primary_key {
             Some(key) => {
                 let check = |it: &'_ Arc<KeysRead>| {
@@ -243,7 +281,9 @@ impl<'a> Validation<'a> {
             return Err(conflict(format!("retracted or replaced a batch of {:?}", rows.name)));
         }
         let Some(removals) = ledger.removals(table.id).state() else { return Ok(()) };
-        if span.after < removals.erased {
+        if span.after < removals.erased
+            && ledger.removals(table.id).is_erasing_since(span.after, times)
+        {
             return Err(taken());
         }
         for later in removals.deletions_in(span) {
@@ -277,6 +317,24 @@ impl<'a> Validation<'a> {
             counted => Ok(counted? > 0),
         }
     }
+}
+
+impl Writes {
+    /// Has a lone `DELETE` of unread keys checked too, where a later row may lose to one that it takes.
+    pub(super) fn check_unread_versions(&mut self, committed: &Catalog) {
+        for (id, reads) in self.reads.iter_mut().filter(|(_, it)| it.written.is_none()) {
+            if let Some((table, since)) = committed.tables.get(id).zip(reads.unread_keys)
+                && has_versions(table)
+            {
+                reads.note_write(table, TimeSpan::ALL, None, since);
+                reads.only_deletes = true;
+            }
+        }
+    }
+}
+
+fn has_versions(table: &Table) -> bool {
+    table.spec.primary_key.iter().any(|it| it.version_column.is_some())
 }
 
 /// Whether a predicate has failed on rows that it had not been tried on.

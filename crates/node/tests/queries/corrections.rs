@@ -29,6 +29,8 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_row_that_comes_back_the_same_is_updated_once", || same_again().boxed_local()),
     ("a_deleted_key_loses_versions_that_left_it_the_same", || equal_versions().boxed_local()),
     ("many_deleted_keys_lose_them_too_and_new_keys_stay", || many_keys().boxed_local()),
+    ("no_large_delete_lets_an_outranked_version_count", || outranked().boxed_local()),
+    ("only_an_erasure_of_the_same_times_conflicts", || erased_rival().boxed_local()),
     ("a_reload_waits_for_the_lock_of_a_rival", || reload().boxed_local()),
     ("a_slow_check_keeps_its_lock", || slow_check().boxed_local()),
     ("wide_rows_are_not_listed", || wide_rows().boxed_local()),
@@ -117,6 +119,36 @@ async fn many_keys() -> Result<()> {
         }
         ensure!(open.meets_a_rival().await == (left > 1));
         ensure!(cluster.ask("SELECT count(*) FROM t", None).await?.rows == [[left]]);
+    }
+    Ok(())
+}
+
+async fn outranked() -> Result<()> {
+    for (keys, late, left) in
+        [(5000, "0,1\n1,5", 5001), (100_001, "1,5", 100_001), (100_001, "0,1", 1)]
+    {
+        let cluster = with_rows(&format!("{KEYED}) WITH (version_column = 'n'")).await?;
+        let insert = format!("INSERT INTO t SELECT g, 0 FROM generate_series(3, {keys}) g");
+        cluster.ask(&insert, None).await?;
+        let open = Open::with(&cluster, &["DELETE FROM t WHERE k >= 0"]).await?;
+        cluster.save("t", "p", 1, &format!("k,n\n{late}")).await?;
+        ensure!(open.meets_a_rival().await == (left > 1));
+        ensure!(cluster.ask("SELECT count(*) FROM t", None).await?.rows == [[left]]);
+    }
+    Ok(())
+}
+
+async fn erased_rival() -> Result<()> {
+    let cluster = Cluster::start(&crate::removals::SMALL).await;
+    cluster.ask("CREATE TABLE t (day DATE, n INT) WITH (time_column = 'day')", None).await?;
+    for verb in ["UPDATE t SET n = 2", "DELETE FROM t"] {
+        for (day, conflicts) in [("2026-02-01", false), ("2026-01-01", true)] {
+            cluster.ask("INSERT INTO t VALUES ('2026-01-01', 1), ('2026-02-01', 1)", None).await?;
+            let open = Open::with(&cluster, &[&format!("{verb} WHERE day = '2026-01-01'")]).await?;
+            cluster.ask(&format!("DELETE FROM t WHERE day = '{day}'"), None).await?;
+            sleep(Duration::from_secs(400)).await;
+            ensure!(open.meets_a_rival().await == conflicts, "{verb} beside {day}");
+        }
     }
     Ok(())
 }

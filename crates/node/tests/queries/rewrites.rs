@@ -20,6 +20,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_migration_of_many_statements_keeps_the_batches", || migration().boxed_local()),
     ("a_superseded_row_that_takes_no_new_type_stays_superseded", || unfit().boxed_local()),
     ("a_later_check_of_the_migration_sees_superseded_rows", || later_check().boxed_local()),
+    ("a_subquery_of_a_large_update_reads_all_batches", || subquery().boxed_local()),
 ];
 
 const KEY: &str = ", PRIMARY KEY (k)";
@@ -128,5 +129,13 @@ async fn later_check() -> Result<()> {
     let cluster = with_batches(KEY).await?;
     Open::with(&cluster, &[RETYPE, "ALTER TABLE t ADD CHECK (n > 10)"]).await?.commit().await?;
     ensure!(retract(&cluster, 2).await == Some(Code::Conflict));
+    Ok(())
+}
+
+async fn subquery() -> Result<()> {
+    let cluster = Cluster::start(&SMALL).await;
+    cluster.ask("CREATE TABLE t AS SELECT k::BIGINT AS k, k::BIGINT AS n FROM generate_series(1, 500000) k", None).await?;
+    cluster.ask("UPDATE t SET n = (SELECT max(k) FROM t)", None).await?;
+    ensure!(cluster.ask("SELECT min(n) FROM t", None).await?.rows == [[500_000]]);
     Ok(())
 }

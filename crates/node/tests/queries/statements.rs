@@ -17,6 +17,7 @@ use crate::{
 };
 
 pub const STORIES: &[(&str, Story)] = &[
+    ("a_list_of_statements_says_if_it_lacks_a_gateway", || silent_gateway().boxed_local()),
     ("a_repeated_insert_meets_no_key_that_was_deleted", || repeated().boxed_local()),
     ("an_upsert_overwrites_nothing_that_its_source_has_not_seen", || upsert().boxed_local()),
     ("a_new_rule_is_tried_on_all_rows_of_the_present", || new_rule().boxed_local()),
@@ -301,5 +302,14 @@ async fn view_of_long_texts() -> Result<()> {
     cluster.ask(view, None).await?;
     let rows = String::from_iter((0..900_000).map(|n| format!("\n2026-01-01,meter-{n}")));
     ensure!(cluster.save("t", "p", 1, &format!("ts,s{rows}")).await?.rows == 900_000);
+    Ok(())
+}
+
+async fn silent_gateway() -> Result<()> {
+    let (cluster, list) =
+        (Cluster::start(&crate::removals::SMALL).await, "SELECT * FROM system.queries");
+    ensure!(cluster.ask(list, None).await?.caveats.is_empty());
+    cluster.kill(tallyfold_model::NodeId(2));
+    ensure!(cluster.put_at(0, QueryRequest::new(list)).await?.caveats == ["without_some_gateways"]);
     Ok(())
 }

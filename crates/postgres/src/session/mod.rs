@@ -258,7 +258,9 @@ impl Session {
         let is_wanted = |it: &Report| {
             it.severity == Severity::Warning || has_rows && self.settings.wants_notices()
         };
-        let notice = facts.as_ref().map(notice).filter(is_wanted);
+        // An answer about the system has no facts.
+        let caveat = || answer.caveats.first().map(|it| Report::warning(it.text()));
+        let notice = facts.as_ref().map(notice).or_else(caveat).filter(is_wanted);
         self.last = facts.filter(|_| has_rows).or(self.last.take());
         Ok((answer, notice))
     }

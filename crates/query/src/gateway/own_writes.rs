@@ -95,7 +95,22 @@ impl Gateway {
         )
     }
 
-    /// Those rows themselves, with all the committed columns.
+    /// How many superseded rows it leaves. That takes a stream of all versions, and version 11.
+    pub async fn count_superseded(
+        &self,
+        request: &QueryRequest,
+        table: &Table,
+        overlay: Overlay,
+        at: Snapshot,
+    ) -> Result<u64> {
+        let all =
+            self.committed(request, table, overlay.clone().with_superseded(), at, "true").await?;
+        let versions =
+            all.try_fold(0, |count, rows| std::future::ready(Ok(count + rows.num_rows() as u64)));
+        Ok(versions.await?.saturating_sub(self.count(request, table, overlay, at).await?))
+    }
+
+    /// The rows of [`Self::count`] themselves, with all the committed columns.
     pub async fn rows(
         &self,
         request: &QueryRequest,

@@ -27,9 +27,6 @@ pub(super) fn checked(mut function: ast::Function) -> Result<ast::Function> {
         || super::calls::OF_MANY_ROWS.contains(&&*name)
     {
         Ok(function)
-    } else if function.args == FunctionArguments::None {
-        // The parser takes a column called `user` for a function.
-        Ok(function)
     } else if crate::Fact::ALL.iter().any(|fact| fact.1 == name) {
         Err(unsupported(format!("\"{name}\" must be a whole column of the outermost SELECT")))
     } else if is_in(UNMERGEABLE) {

@@ -78,7 +78,7 @@ pub(crate) fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
 fn parsed<T: Walk + WalkMut>(sql: &str, read: impl FnOnce(&mut Parser) -> Result<T>) -> Result<T> {
     let tokens = tokenize(sql)?;
     check_constants(&tokens)?;
-    let tokens = tokens::with_signs_apart(with_null_tests(tokens));
+    let tokens = tokens::with_signs_apart(with_null_tests(tokens::with_plain_names(tokens)));
     let tokens = tokens::with_computed_limits(tokens::with_plain_trims(tokens));
     let tokens = tokens::with_idle_merge_actions(tokens::without_idle_words(tokens));
     let tokens = grouping_sets::write_out(tokens::with_ended_columns(tokens))?;

@@ -7,6 +7,26 @@ use datafusion::sql::sqlparser::{
 
 const SPACE: Token = Token::Whitespace(Whitespace::Space);
 
+/// The parser takes these words for calls without brackets, also after a point, and DataFusion reads a column
+/// for any call that it does not know. Whoever looks for a statement's columns must find those, so they become
+/// plain names.
+pub(super) fn with_plain_names(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let mut follows_point = false;
+    for place in places_of_words(&tokens) {
+        if let Token::Word(word) = &mut tokens[place].token {
+            word.keyword = match word.keyword {
+                USER | CURRENT_USER | SESSION_USER | CURRENT_CATALOG | CURRENT_TIME | LOCALTIME => {
+                    NoKeyword
+                }
+                CURRENT_DATE | CURRENT_TIMESTAMP | LOCALTIMESTAMP if follows_point => NoKeyword,
+                other => other,
+            };
+        }
+        follows_point = tokens[place].token == Token::Period;
+    }
+    tokens
+}
+
 /// Parts an operator from the signs that follow it, as in `n>-1`.
 pub(super) fn with_signs_apart(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
     let mut written = Vec::with_capacity(tokens.len());

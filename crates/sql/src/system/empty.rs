@@ -20,7 +20,8 @@ use crate::{
 const EMPTY: &str = "pg_aggregate pg_auth_members pg_cast pg_collation \
     pg_db_role_setting pg_enum pg_event_trigger pg_extension \
     pg_foreign_data_wrapper pg_foreign_server pg_foreign_table pg_get_keywords \
-    pg_inherits pg_language pg_locks pg_opclass pg_operator pg_partitioned_table pg_policy pg_proc \
+    pg_inherits pg_language pg_locks pg_opclass pg_operator pg_opfamily \
+    pg_partitioned_table pg_policy pg_proc \
     pg_publication pg_publication_namespace pg_publication_rel pg_range pg_sequence \
     pg_sequences pg_shdescription pg_statistic_ext pg_trigger \
     information_schema.referential_constraints \
@@ -81,7 +82,7 @@ struct Pruner {
 }
 
 impl Pruner {
-    /// Whether a condition asks for a kind of constraint or index of which there is none.
+    /// Whether a condition asks for a kind of constraint, index or type of which there is none.
     fn rules_out_keys(self, condition: &Expr) -> bool {
         let is_column = |expr: &Expr, name: &str| {
             expr.to_string().to_lowercase().rsplit('.').next() == Some(name)
@@ -97,6 +98,8 @@ impl Pruner {
             }
             Expr::BinaryOp { left, op: ast::BinaryOperator::Eq, right } => {
                 is_column(left, "contype") && is_other_kind(right)
+                    || is_column(left, "typtype")
+                        && super::respell::text_of(right).is_some_and(|it| it == "d")
             }
             Expr::InList { expr, list, negated: false } => {
                 is_column(expr, "contype") && list.iter().all(is_other_kind)

@@ -196,7 +196,11 @@ impl Respeller<'_> {
                 self.call(&parts_of(&call.name).pop().unwrap_or_default(), arguments)?
                     .unwrap_or(expr)
             }
-            Expr::Identifier(ref name) if name_of(name).starts_with("current_") => {
+            Expr::Identifier(ref name)
+                if name_of(name).starts_with("current_")
+                    || name.quote_style.is_none()
+                        && ["user", "session_user"].contains(&&*name_of(name)) =>
+            {
                 self.call(&name_of(name), &[])?.unwrap_or(expr)
             }
             // The columns of an index are counted from 0.

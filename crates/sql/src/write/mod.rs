@@ -67,6 +67,8 @@ pub struct Write {
     pub is_joined: bool,
     /// The columns that its conditions may read. Rows that agree in these are all changed, or none is.
     pub tested_columns: Vec<usize>,
+    /// Whether it has neither a join nor a subquery, so that what it does to a row depends on no other.
+    pub is_row_by_row: bool,
     /// What an `INSERT` does about a key that is taken.
     pub on_conflict: OnConflict,
     /// What the client is to be given for each row.
@@ -155,6 +157,7 @@ struct Draft<'a> {
     count: Option<String>,
     is_joined: bool,
     tested_columns: Vec<usize>,
+    is_row_by_row: bool,
     on_conflict: OnConflict<PartDraft>,
     returning: Option<ReturningDraft>,
     /// For a `DELETE` from a view: its query over the view itself. The state table has only the view's keys,
@@ -188,6 +191,7 @@ pub(crate) fn plan(
         count,
         is_joined,
         tested_columns,
+        is_row_by_row,
         on_conflict,
         returning,
         over_view,
@@ -215,6 +219,7 @@ pub(crate) fn plan(
         count,
         is_joined,
         tested_columns,
+        is_row_by_row,
         on_conflict: on_conflict.plan(planner, &target, clock)?,
         returning: returning.transpose()?,
     })))
@@ -269,6 +274,7 @@ impl<'a> Draft<'a> {
             count: None,
             is_joined: false,
             tested_columns: Vec::new(),
+            is_row_by_row: false,
             on_conflict: OnConflict::Fail,
             returning: None,
             over_view: None,

@@ -113,6 +113,9 @@ impl Search {
         let Self { others, condition, returning } = self;
         let is_plain =
             others.is_empty() && walk_expressions(&condition, find_subquery).is_continue();
+        let is_row_by_row = is_plain
+            && walk_expressions(&returning, find_subquery).is_continue()
+            && assignments.iter().all(|(_, it)| walk_expressions(it, find_subquery).is_continue());
         let mut tested_columns = target.columns_in(&condition, &from);
         tested_columns.extend(target.columns_in(&others, ""));
         tested_columns.sort_unstable();
@@ -124,6 +127,7 @@ impl Search {
             count: is_plain.then(|| format!("SELECT count(*) {from}")),
             is_joined: !others.is_empty(),
             tested_columns,
+            is_row_by_row,
             returning: returning.transpose()?,
             parts: vec![PartDraft { verb, assignments, from }],
             ..Draft::new(verb, target)

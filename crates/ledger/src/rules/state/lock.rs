@@ -84,7 +84,7 @@ impl State {
                 && checks(steps).all(|it| it.writes.table != rows.id)
             {
                 if rows.through < self.last_counted_removal(rows.id)
-                    && self.removals.may_have_deleted(rows)
+                    && self.removals.may_have_deleted(rows, self.is_extended())
                 {
                     return Err(conflict(format!("deleted rows from {:?}", rows.name)));
                 }

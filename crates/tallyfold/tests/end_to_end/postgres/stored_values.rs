@@ -41,6 +41,7 @@ fn an_untyped_parameter_has_one_type_that_keeps_its_value() {
             "6.123233995736766e-27",
             "t",
         ),
+        ("UPDATE u SET f = f * $1, b = 5 * $1 RETURNING b", "0.5", "2"),
         ("SELECT date($1)", "2026-02-01T00:30:00+01:00", "2026-01-31"),
         ("SELECT $1::date", "2026-02-01T00:30:00+01:00", "2026-02-01"),
     ] {
@@ -118,4 +119,26 @@ fn an_update_reads_no_table_that_has_come_to_hide_its_own() {
     assert_eq!(client.ask("SELECT k FROM b.t"), "T N 1 C Z");
     client.ask("CREATE TEMP TABLE t AS SELECT 7 AS n");
     assert_eq!(client.ask("UPDATE t SET n = t.n + 1 RETURNING t.n"), "T N 8 C Z");
+}
+
+#[test]
+fn a_column_called_user_is_read_like_any_other() {
+    let cluster = Cluster::start(1);
+    let mut client = Client::ready(&cluster);
+    assert_eq!(client.ask("SELECT user = session_user AND user = current_user"), "T t C Z");
+    for (name, written) in
+        [("user", "user"), ("user", "t.user"), ("current_date", "t.current_date")]
+    {
+        let rows = format!(
+            "SELECT g / 2 AS k, (g % 2)::text AS \"{name}\" FROM generate_series(0, 9999) g"
+        );
+        client.ask(&format!("DROP TABLE IF EXISTS t; CREATE TABLE t AS {rows}"));
+        client.ask(&format!("DELETE FROM t WHERE k >= (SELECT 0) AND {written} = '0'"));
+        client.ask(&format!("ALTER TABLE t ALTER \"{name}\" TYPE INT USING {written}::int + 1"));
+        assert_eq!(
+            client.ask(&format!("SELECT sum({written}) FROM t")),
+            "T N 10000 C Z",
+            "{written}"
+        );
+    }
 }
