@@ -21,6 +21,9 @@ The contested keys go into a Bloom filter, with their times and the range of the
 The verdicts are sorted again by batch, so each page is written once. Both ways use the same two elections. The halving of spans, and the rule for keys that
 come again and again, [which were there before](resolver-backlog.md), are gone.
 
+The first form scanned all earlier rows, which [made each round of a table of states dearer than the last](bugs/overload/each-round-of-states-reads-all-history.md).
+It now looks back only as far as it must.
+
 The filter must pass all the rows of a key or none. If zone maps ruled out a winner whose loser passed by chance, a recount would revive that loser. So it tests
 the times and the range for each row too.
 

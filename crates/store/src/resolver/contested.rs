@@ -30,6 +30,8 @@ pub struct KeyFilter {
     /// The keys' times, without as many low bits as it takes to keep them few.
     periods: BTreeSet<i64>,
     dropped_bits: u32,
+    /// How many keys it was given.
+    pub keys: u64,
     /// The low words of the keys' series.
     pub series: RangeInclusive<i64>,
 }
@@ -69,11 +71,12 @@ impl Contested {
 impl KeyFilter {
     fn around(first: Key, bytes: usize) -> Self {
         let (hashes, series) = (BloomFilter::with_bytes(bytes), first.series.low as i64);
-        Self { hashes, periods: BTreeSet::new(), dropped_bits: 0, series: series..=series }
+        Self { hashes, periods: BTreeSet::new(), dropped_bits: 0, keys: 0, series: series..=series }
     }
 
     fn insert(&mut self, key: Key) {
         const FILTER_BYTES_A_PERIOD: usize = 256;
+        self.keys += 1;
         self.hashes.insert(hash(key));
         let series = key.series.low as i64;
         self.series = series.min(*self.series.start())..=series.max(*self.series.end());

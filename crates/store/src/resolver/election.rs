@@ -8,7 +8,10 @@ use std::collections::{BTreeMap, btree_map::Entry};
 
 use tallyfold_model::{Result, Snapshot};
 
-use super::search::Version;
+use super::{
+    contested::Contested,
+    search::{Order, Version},
+};
 use crate::{batch::Position, key::Key, shard_state::Rivals, superseded::Mark};
 
 /// What an election has decided about a row.
@@ -42,15 +45,21 @@ fn superseded(loser: &Version, winner: &Version, from: Snapshot) -> Verdict {
 }
 
 /// Lets the rows that arrive after a snapshot compete, in their order, with those that counted then.
-pub struct Arrivals {
+pub struct Arrivals<'a> {
     after: Snapshot,
     /// Each says whether it stands for several of one batch.
     rows: Vec<(Version, bool)>,
+    deferred: Option<&'a mut Contested>,
 }
 
-impl Arrivals {
+impl<'a> Arrivals<'a> {
     pub fn after(after: Snapshot) -> Self {
-        Self { after, rows: Vec::new() }
+        Self { after, rows: Vec::new(), deferred: None }
+    }
+
+    /// The same if it is offered only some of the earlier rows. It defers the keys that have none among those.
+    pub fn deferring(self, deferred: &'a mut Contested) -> Self {
+        Self { deferred: Some(deferred), ..self }
     }
 
     pub fn len(&self) -> usize {
@@ -67,7 +76,7 @@ fn absorb((row, is_repeated): &mut (Version, bool), other: &Version) -> bool {
     is_same
 }
 
-impl Election for Arrivals {
+impl Election for Arrivals<'_> {
     fn concerns(&self, row: &Version) -> bool {
         self.after < row.batch.0 || !row.is_superseded_at(Snapshot(self.after.0 + 1))
     }
@@ -84,6 +93,10 @@ impl Election for Arrivals {
         for rivals in self.rows.chunk_by(|a, b| a.0.key == b.0.key) {
             let (old, new) =
                 rivals.split_at(rivals.partition_point(|it| it.0.batch.0 <= self.after));
+            if let Some(deferred) = self.deferred.as_mut().filter(|_| old.is_empty()) {
+                deferred.extend([(new[0].0.key, Order::NewestFirst)]);
+                continue;
+            }
             let mut winner = old.iter().map(|(row, _)| row).max_by_key(|row| row.rank());
             for (arrival, is_repeated) in new {
                 if *is_repeated {

@@ -150,8 +150,7 @@ impl Search<'_> {
         span: Span,
         mut found: impl FnMut(Version) -> Result<()>,
     ) -> Result<()> {
-        let mut request = self.rows.request(span, filter.periods().reduce(TimeSpan::hull));
-        self.narrow(&mut request, filter.periods(), filter.series.clone(), None);
+        let mut request = self.request_for(filter, span);
         for stop in self.rows.stops(&mut request)? {
             each_block(&request, &stop, |block| {
                 let is_read = block.batches.iter().flatten().map(|it| it.1 != Role::None);
@@ -164,6 +163,39 @@ impl Search<'_> {
             })?;
         }
         Ok(())
+    }
+
+    /// The snapshot after which a [scan](Self::scan) through another reads about so many rows. It is the
+    /// empty one if there are no more than those.
+    pub fn start_of_newest(
+        &self,
+        filter: &KeyFilter,
+        through: Snapshot,
+        mut rows: u64,
+    ) -> Result<Snapshot> {
+        let mut request = self.request_for(filter, Span::through(through));
+        for stop in self.rows.stops(&mut request)?.iter().rev() {
+            let (last, all_rows) = match stop {
+                Stop::Segment(segment) => (segment.metadata.last_snapshot, segment.metadata.weight),
+                Stop::Logged(batch, _) => (batch.id.snapshot, batch.rows.into()),
+            };
+            let (after, end) = (stop.span().after.0, last.min(through).0);
+            let rows_a_snapshot = all_rows as f64 / (last.0 - after) as f64;
+            let own_rows = (end.saturating_sub(after) as f64 * rows_a_snapshot) as u64;
+            if rows < own_rows {
+                return Ok(Snapshot(
+                    end.saturating_sub((rows as f64 / rows_a_snapshot).ceil() as u64),
+                ));
+            }
+            rows -= own_rows;
+        }
+        Ok(Snapshot::EMPTY)
+    }
+
+    fn request_for(&self, filter: &KeyFilter, span: Span) -> Request {
+        let mut request = self.rows.request(span, filter.periods().reduce(TimeSpan::hull));
+        self.narrow(&mut request, filter.periods(), filter.series.clone(), None);
+        request
     }
 
     /// Lets zone maps and key indexes rule out what has none of some keys.

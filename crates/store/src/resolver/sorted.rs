@@ -24,11 +24,11 @@ type RowRecord = [u64; 10];
 /// A batch, a kind of verdict, its mark, and a key.
 type VerdictRecord = [u64; 10];
 
-/// Decides about all the keys that a filter admits, by their rows through a snapshot. The verdicts come batch
+/// Decides about all the keys that a filter admits, by their rows in a span. The verdicts come batch
 /// by batch, and only once all are known.
 pub fn elect(
     search: &Search,
-    (filter, through): (KeyFilter, Snapshot),
+    (filter, span): (KeyFilter, Span),
     mut election: impl Election,
     mut give: impl FnMut(&Version, Verdict) -> Result<()>,
 ) -> Result<()> {
@@ -36,7 +36,7 @@ pub fn elect(
     // A checkpoint deletes what a crash leaves there, and an erasure waits for one.
     let scratch = |name| format!("{}/{FOLDER}/{name}.sort", folder.path);
     let mut rows = Sorter::new(&folder.context, scratch("rows"));
-    search.scan(&filter, Span::through(through), |row| match election.concerns(&row) {
+    search.scan(&filter, span, |row| match election.concerns(&row) {
         true => records_of(&row).try_for_each(|record| rows.push(record)),
         false => Ok(()),
     })?;

@@ -3,7 +3,7 @@
 use tallyfold_model::{Code, Error, Result, Snapshot, Span};
 
 use super::{
-    contested::Contested,
+    contested::{Contested, KeyFilter},
     election::{Arrivals, Election, Recount},
     newest::Standing,
     outcome::Outcome,
@@ -21,6 +21,8 @@ use crate::{
 const ELECTION_BYTES: usize = 512;
 /// More losers than this at a time are not kept in memory. They share their blocks, which are cheap to read again.
 const MOST_KEPT_ROWS: usize = 4096;
+/// A sort first looks at so many earlier rows for each key, and each further one at so many times more.
+const LOOK_BACK_GROWTH: u64 = 4;
 
 /// What the steps of one list have in common.
 pub struct Stepper {
@@ -67,18 +69,36 @@ impl Stepper {
             Ok(())
         })?;
         self.examine(rows, suspects, span, &mut contested)?;
-        for keys in contested.take_listed().chunks(self.most_rows) {
-            match self.gather(rows, keys, span)? {
-                Some(arrivals) => self.decide(rows, arrivals, keys.len(), outcome)?,
-                None => contested.extend(keys.iter().copied()),
+        self.elect_arrivals(rows, contested, span, outcome)
+    }
+
+    /// A table of latest states has a long history, of which only the end counts. So a sort looks back only a
+    /// little at first, and further for the keys whose rows it has not found.
+    fn elect_arrivals(
+        &mut self,
+        rows: &Rows,
+        mut contested: Contested,
+        span: Span,
+        outcome: &mut Outcome,
+    ) -> Result<()> {
+        let mut earlier_rows = 0u64;
+        loop {
+            for keys in contested.take_listed().chunks(self.most_rows) {
+                match self.gather(rows, keys, span)? {
+                    Some(arrivals) => self.decide(rows, arrivals, keys.len(), outcome)?,
+                    None => contested.extend(keys.iter().copied()),
+                }
             }
+            let Some(filter) = contested.filter else { return Ok(()) };
+            contested = Contested::new(rows, self.most_rows);
+            earlier_rows = earlier_rows.max(filter.keys).saturating_mul(LOOK_BACK_GROWTH);
+            let after = self.search(rows).start_of_newest(&filter, span.after, earlier_rows)?;
+            let mut arrivals = Arrivals::after(span.after);
+            if after > Snapshot::EMPTY {
+                arrivals = arrivals.deferring(&mut contested);
+            }
+            self.decide_by_sorting(rows, (filter, Span { after, ..span }), arrivals, outcome)?;
         }
-        self.decide_by_sorting(
-            rows,
-            (contested, span.through),
-            Arrivals::after(span.after),
-            outcome,
-        )
     }
 
     /// Adds the keys of those suspects that cannot be cleared without reading rows.
@@ -108,7 +128,12 @@ impl Stepper {
     }
 
     /// The rows that a span has of some sorted keys, and those that counted before it, unless they are too many.
-    fn gather(&self, rows: &Rows, keys: &[(Key, Order)], span: Span) -> Result<Option<Arrivals>> {
+    fn gather(
+        &self,
+        rows: &Rows,
+        keys: &[(Key, Order)],
+        span: Span,
+    ) -> Result<Option<Arrivals<'static>>> {
         let search = Search { keeps_values: keys.len() <= MOST_KEPT_ROWS, ..self.search(rows) };
         let (mut arrivals, most_arrivals) = (Arrivals::after(span.after), 4 * self.most_rows);
         let all = keys.iter().map(|(key, _)| *key).collect();
@@ -166,7 +191,8 @@ impl Stepper {
             })?;
             self.decide(rows, recount, some.len(), outcome)?;
         }
-        self.decide_by_sorting(rows, (contested, through), recount, outcome)
+        let Some(filter) = contested.filter else { return Ok(()) };
+        self.decide_by_sorting(rows, (filter, Span::through(through)), recount, outcome)
     }
 
     fn decide(
@@ -184,19 +210,18 @@ impl Stepper {
         self.record(rows, outcome)
     }
 
-    /// Decides about the keys that were too many to be listed, if any, by their rows through a snapshot.
+    /// Decides about keys that were too many to be listed, by their rows in a span.
     fn decide_by_sorting(
         &mut self,
         rows: &Rows,
-        (contested, through): (Contested, Snapshot),
+        scope: (KeyFilter, Span),
         election: impl Election,
         outcome: &mut Outcome,
     ) -> Result<()> {
-        let Some(filter) = contested.filter else { return Ok(()) };
         self.unsaved_searches += self.most_rows;
         let (sightings, mut last) = (&Sightings::new(&rows.shard.folder.context), None);
         let search = Search { rows, sightings, keeps_values: false };
-        sorted::elect(&search, (filter, through), election, |row, verdict| {
+        sorted::elect(&search, scope, election, |row, verdict| {
             // A batch's marks share a page, which is written only once if they come together.
             if last.replace(row.batch) != Some(row.batch) && outcome.verdicts() >= self.most_rows {
                 self.record(rows, outcome)?;

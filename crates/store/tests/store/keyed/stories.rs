@@ -222,6 +222,22 @@ async fn the_marks_of_a_bulk_update_are_not_read_for_each_other_batch() {
     replica.check(&model, Span { after: Snapshot(5), through: model.newest }).await.unwrap();
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_large_round_of_states_does_not_read_the_earlier_ones() {
+    let mut model = Model::new(&[METER], None);
+    let replica = Replica::start(MemoryMachine::new(0), cramped()).await;
+    let mut costs = Vec::new();
+    for round in 0..48 {
+        restate(&mut model, &replica, round..round + 100).await;
+        let before = replica.machine.read_bytes();
+        replica.feed(&model);
+        replica.reader(&model, model.newest).await.unwrap();
+        costs.push(replica.machine.read_bytes() - before);
+    }
+    assert!(costs[47] < 2 * costs[7], "{costs:?}");
+    replica.check(&model, Span { after: Snapshot(5), through: model.newest }).await.unwrap();
+}
+
 /// Commits a row for each of so many hundred meters at once. Each batch has meters from all over their range.
 async fn restate_at_once(model: &mut Model, replica: &Replica, batches: i64) {
     model.newest.0 += 1;
