@@ -174,7 +174,8 @@ impl Front {
                 && let Some((_, saved)) = parts.first().filter(|it| it.1.snapshot < line.snapshot)
             {
                 line = Listed {
-                    rows: parts.iter().map(|(_, it)| it.rows).sum(),
+                    // A restore saves only the rows that a batch has left.
+                    rows: line.rows.max(parts.iter().map(|(_, it)| it.rows).sum()),
                     parts: line.parts,
                     ..Listed::of(saved.clone(), line.partition, line.is_removed)
                 };

@@ -25,7 +25,7 @@ use tallyfold_model::{Catalog, Result, TableId};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::{
-    Absence, Accuracy, Caveat, Fragment, JoinStatistics,
+    Absence, Accuracy, Caveat, Fragment, JoinStatistics, StandIns,
     accuracy::{Doubt, promises},
     clock::Readings,
     cut::{Stage, cut},
@@ -283,8 +283,8 @@ impl Query {
         Pipeline::of(&self.plan, &self.fragments)
     }
 
-    pub(crate) fn takes_stand_ins(&self) -> bool {
-        crate::stand_ins::are_taken_by(&self.plan)
+    pub(crate) fn stand_ins(&self) -> Option<StandIns> {
+        StandIns::of(&with_slots_for_own_rows(self.plan.clone(), self.fragments.len()).ok()?.0)
     }
 
     /// The prerequisites in their order, and then the query itself.

@@ -1,5 +1,7 @@
 //! A batch keeps its identity, its rows and their order through an `ALTER TABLE` that fills a column.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Result, ensure};
 use arrow::util::display::array_value_to_string;
 use futures::{FutureExt, TryStreamExt};
@@ -10,7 +12,7 @@ use tokio::time::{Duration, sleep};
 
 use crate::{
     Story,
-    cluster::Cluster,
+    cluster::{Cluster, Setup},
     removals::{Open, SMALL, retract},
 };
 
@@ -21,6 +23,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_superseded_row_that_takes_no_new_type_stays_superseded", || unfit().boxed_local()),
     ("a_later_check_of_the_migration_sees_superseded_rows", || later_check().boxed_local()),
     ("a_subquery_of_a_large_update_reads_all_batches", || subquery().boxed_local()),
+    ("a_successor_lies_beside_its_batch", || beside().boxed_local()),
 ];
 
 const KEY: &str = ", PRIMARY KEY (k)";
@@ -137,5 +140,22 @@ async fn subquery() -> Result<()> {
     cluster.ask("CREATE TABLE t AS SELECT k::BIGINT AS k, k::BIGINT AS n FROM generate_series(1, 500000) k", None).await?;
     cluster.ask("UPDATE t SET n = (SELECT max(k) FROM t)", None).await?;
     ensure!(cluster.ask("SELECT min(n) FROM t", None).await?.rows == [[500_000]]);
+    Ok(())
+}
+
+async fn beside() -> Result<()> {
+    let cluster = Cluster::start(&Setup { nodes: 6, ..SMALL }).await;
+    cluster.ask("CREATE TABLE t (n INT)", None).await?;
+    for nth in 0..8 {
+        cluster.save("t", &format!("c{nth}"), 0, "n\n1").await?;
+    }
+    let places = async || {
+        let lines =
+            cluster.nth_front(0).list("t", Snapshot::EMPTY, None).await?.1.try_concat().await?;
+        anyhow::Ok(BTreeMap::from_iter(lines.into_iter().map(|it| (it.producer, it.partition))))
+    };
+    let before = places().await?;
+    cluster.ask(RETYPE, None).await?;
+    ensure!(before.values().min() < before.values().max() && places().await? == before);
     Ok(())
 }

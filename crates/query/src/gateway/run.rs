@@ -258,12 +258,14 @@ impl<'a> Run<'a> {
             inputs.push(rows?);
         }
         inputs.extend(query.own_inputs()?);
-        if !query.takes_stand_ins(&inputs) {
-            return query.finish(inputs).await;
-        }
+        let Some(stand_ins) = query.stand_ins(&inputs) else { return query.finish(inputs).await };
         let texts = LongTexts::new(&self.gateway.tree.host);
-        let rows = query.finish(inputs.into_iter().map(|it| texts.set_aside(it)).collect()).await?;
-        Ok(texts.put_back(rows, query.schema(), &self.page_reservation))
+        let inputs = (0..).zip(inputs).map(|(at, rows)| match stand_ins.inputs.get(&at) {
+            Some(columns) => texts.within(columns).set_aside(rows),
+            None => rows,
+        });
+        let rows = query.finish(inputs.collect()).await?;
+        Ok(texts.within(&stand_ins.output).put_back(rows, query.schema(), &self.page_reservation))
     }
 
     pub fn note_covered(&self, plan: &Plan, shards: &[ShardStatus]) {

@@ -181,7 +181,7 @@ pub(super) struct PlanMetadata {
     pub(super) readings: Bytes,
     /// The rest of the last stage, if the node may run that itself.
     pub(super) pipeline: Option<Pipeline>,
-    pub takes_stand_ins: bool,
+    pub stand_ins: Option<crate::StandIns>,
     pub(super) parameters: Vec<Parameter>,
 }
 

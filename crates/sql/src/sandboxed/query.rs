@@ -29,7 +29,7 @@ use super::{
 };
 use crate::{
     Absence, Caveat, FormerColumns, Fragment, JoinInput, JoinStatistics, OutputColumn, SideVersion,
-    SmallSide, Weight,
+    SmallSide, StandIns, Weight,
     clock::{Readings, Validity},
     error_of,
     parameterized::{Parameter, bind},
@@ -77,7 +77,7 @@ pub struct PlannedQuery {
     validity: Arc<Validity>,
     /// What follows the last stage's fragment, if that needs no sandbox.
     pipeline: Option<Arc<Pipeline>>,
-    takes_stand_ins: bool,
+    stand_ins: Option<Arc<StandIns>>,
     parameters: Arc<[Parameter]>,
     schema: SchemaRef,
     /// The results of the stages so far.
@@ -155,7 +155,7 @@ impl PlannedQuery {
             own_inputs: metadata.own_inputs,
             own_rows: None,
             validity: Arc::new(validity),
-            takes_stand_ins: metadata.takes_stand_ins,
+            stand_ins: metadata.stand_ins.map(Arc::new),
             pipeline: metadata.pipeline.map(Arc::new),
             parameters: metadata.parameters.into(),
             schema,
@@ -341,13 +341,10 @@ impl PlannedQuery {
         tables.map(|table| Ok(source()?(&self.catalog.catalog.tables[table]))).collect()
     }
 
-    /// Whether streams among these inputs would go through a sandbox that only passes on and compares texts.
-    /// One that is longer than [`crate::SHORT_TEXT_BYTES`] may then be replaced by any that compares alike.
-    pub fn takes_stand_ins(&self, inputs: &[Rows]) -> bool {
-        self.takes_stand_ins
-            && self.is_at_last_stage()
-            && self.picks_from(inputs).is_none()
-            && !inputs.iter().all(is_in_memory)
+    /// Where long texts can be kept out of the sandbox, if streams among these inputs would go through one.
+    pub fn stand_ins(&self, inputs: &[Rows]) -> Option<&StandIns> {
+        let needs_sandbox = self.picks_from(inputs).is_none() && !inputs.iter().all(is_in_memory);
+        self.stand_ins.as_deref().filter(|_| needs_sandbox && self.is_at_last_stage())
     }
 
     fn picks_from(&self, inputs: &[Rows]) -> Option<Picks> {

@@ -213,7 +213,7 @@ impl SqlService {
             join_inputs: plan.query.joins.inputs.iter().map(input).collect::<Result<_>>()?,
             join_steps: plan.query.joins.steps.clone(),
             readings: plan.query.readings.encode()?,
-            takes_stand_ins: plan.query.takes_stand_ins(),
+            stand_ins: plan.query.stand_ins(),
             pipeline: plan.query.pipeline(),
             parameters: plan.query.parameters.clone(),
         };

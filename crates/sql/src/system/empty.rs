@@ -112,6 +112,17 @@ impl Pruner {
     }
 }
 
+/// A default names a sequence that no list has, and tools ask what that depends on.
+fn seeks_owner_of_sequence(select: &Select) -> bool {
+    let mut first = select.selection.as_ref();
+    while let Some(Expr::BinaryOp { left, op: ast::BinaryOperator::And, .. }) = first {
+        first = Some(left);
+    }
+    matches!(first, Some(Expr::BinaryOp { left, op: ast::BinaryOperator::Eq, right })
+        if left.to_string().ends_with("relkind") && right.to_string() == "'S'")
+        && select.from.iter().any(|it| it.to_string().contains("pg_depend"))
+}
+
 fn null() -> Expr {
     Expr::value(Value::Null)
 }
@@ -247,6 +258,7 @@ fn prune_body(body: &mut SetExpr, order: &mut Option<ast::OrderBy>, pruner: Prun
     match body {
         SetExpr::Select(select)
             if select.from.iter().any(has_no_rows)
+                || seeks_owner_of_sequence(select)
                 || select.selection.as_ref().is_some_and(|it| pruner.rules_out_keys(it)) =>
         {
             select_from_nothing(select);

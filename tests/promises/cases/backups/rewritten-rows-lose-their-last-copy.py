@@ -1,5 +1,5 @@
-"""P1, P49: rows are backed up, and ALTER TABLE rewrites them into another partition, whose copies are lost and given up.
-The next backup keeps the last copy of those rows. CONTROL=1 backs up after the ALTER TABLE."""
+"""P1, P49: rows are backed up, and an UPDATE rewrites them into another partition, whose copies are lost and given up.
+The next backup keeps the last copy of those rows. CONTROL=1 backs up after the UPDATE."""
 import shutil
 
 from _backups import CONTROL, must, tool
@@ -18,7 +18,7 @@ def _():
         must(c, "backup", "--to", folder)
         assert c.healthy()
         earlier = shards()
-        c.sql("ALTER TABLE t ADD COLUMN tariff TEXT DEFAULT 'day'")
+        c.sql("UPDATE t SET n = n + 1")
         if CONTROL:
             must(c, "backup", "--to", folder)
         assert c.healthy()

@@ -37,6 +37,8 @@ type Rank = Vec<u32>;
 pub struct LongTexts {
     host: Host,
     spill: Arc<Mutex<Spill>>,
+    /// Whether it works on each column of a stream.
+    columns: Arc<[bool]>,
 }
 
 struct Spill {
@@ -50,21 +52,53 @@ impl LongTexts {
     pub fn new(host: &Host) -> Self {
         let writer = RunWriter::new(host.clone());
         let spill = Spill { writer, texts: Vec::new(), ranks: HashMap::new() };
-        Self { host: host.clone(), spill: Arc::new(spill.into()) }
+        Self { host: host.clone(), spill: Arc::new(spill.into()), columns: Arc::default() }
+    }
+
+    /// The same texts, for some columns of one stream.
+    pub fn within(&self, columns: &[bool]) -> Self {
+        Self { columns: columns.into(), ..self.clone() }
+    }
+
+    /// Each column that it works on, if that has a long text.
+    fn long_columns<'a>(
+        &self,
+        rows: &'a RecordBatch,
+    ) -> impl Iterator<Item = Option<&'a StringArray>> {
+        let has_long = |it: &&StringArray| it.offsets().lengths().any(|it| it > SHORT_TEXT_BYTES);
+        let columns = rows.columns().iter().zip(&*self.columns);
+        columns.map(move |(it, &is_ours)| it.as_string_opt().filter(|_| is_ours).filter(has_long))
     }
 
     /// The same rows with stand-ins.
-    pub fn set_aside(&self, rows: Rows) -> Rows {
-        let this = self.clone();
-        rows.and_then(move |rows| this.clone().exchange(rows, Spill::stand_in)).boxed()
+    pub fn set_aside(self, rows: Rows) -> Rows {
+        rows.and_then(move |rows| self.clone().exchange(rows, Spill::stand_in)).boxed()
     }
 
     /// The same rows with the texts in place of their stand-ins.
     pub fn put_back(self, rows: Rows, schema: &Schema, reservation: &PageReservation) -> Rows {
-        let spill = self.spill.clone();
-        let pages = rows.map_ok(move |rows| stream::iter(spill.lock().pages_of(&rows)).map(Ok));
+        let this = self.clone();
+        let pages = rows.map_ok(move |rows| stream::iter(this.pages_of(&rows)).map(Ok));
         let pages = reservation.admit(pages.try_flatten().boxed(), schema, |(_, bytes)| *bytes);
         pages.and_then(move |(rows, _)| self.clone().exchange(rows, Spill::text)).boxed()
+    }
+
+    /// Cuts rows with stand-ins into small runs and single large rows, each with the size of its long texts.
+    fn pages_of(&self, rows: &RecordBatch) -> Vec<(RecordBatch, usize)> {
+        let (columns, spill) =
+            (Vec::from_iter(self.long_columns(rows).flatten()), self.spill.lock());
+        let (mut pages, mut start, mut page_bytes) = (Vec::new(), 0, 0);
+        for row in (0..rows.num_rows()).take_while(|_| !columns.is_empty()) {
+            let texts = columns.iter().filter_map(|it| spill.spilled(it.value(row)));
+            let bytes: usize = texts.map(|it| it.bytes).sum();
+            if start < row && page_bytes + bytes > LARGE_ROW_BYTES {
+                pages.push((rows.slice(start, row - start), page_bytes));
+                (start, page_bytes) = (row, 0);
+            }
+            page_bytes += bytes;
+        }
+        pages.push((rows.slice(start, rows.num_rows() - start), page_bytes));
+        pages
     }
 
     async fn exchange(
@@ -72,18 +106,21 @@ impl LongTexts {
         rows: RecordBatch,
         other_form: fn(&mut Spill, &str) -> Result<Vec<u8>>,
     ) -> Result<RecordBatch> {
-        if rows.columns().iter().all(|it| with_long_text(it).is_none()) {
+        if self.long_columns(&rows).all(|it| it.is_none()) {
             return Ok(rows);
         }
+        let host = self.host.clone();
         let exchange = move || {
             let spill = &mut self.spill.lock();
-            let columns = rows.columns().iter().map(|column| match with_long_text(column) {
-                Some(texts) => exchanged(texts, |text| other_form(spill, text)),
-                None => Ok(column.clone()),
-            });
+            let columns = rows.columns().iter().zip(self.long_columns(&rows)).map(
+                |(column, long)| match long {
+                    Some(texts) => exchanged(texts, |text| other_form(spill, text)),
+                    None => Ok(column.clone()),
+                },
+            );
             batch_of(rows.schema_ref(), columns.collect::<Result<_>>()?, rows.num_rows())
         };
-        self.host.compute(exchange).await
+        host.compute(exchange).await
     }
 }
 
@@ -121,27 +158,6 @@ impl Spill {
             (stand_in.len() > SHORT_TEXT_BYTES).then(|| stand_in.rsplit_once(' '))??;
         self.texts.get(number.parse::<usize>().ok()?)
     }
-
-    /// Cuts rows with stand-ins into small runs and single large rows, each with the size of its long texts.
-    fn pages_of(&self, rows: &RecordBatch) -> Vec<(RecordBatch, usize)> {
-        let columns = Vec::from_iter(rows.columns().iter().filter_map(with_long_text));
-        let (mut pages, mut start, mut page_bytes) = (Vec::new(), 0, 0);
-        for row in (0..rows.num_rows()).take_while(|_| !columns.is_empty()) {
-            let texts = columns.iter().filter_map(|it| self.spilled(it.value(row)));
-            let bytes: usize = texts.map(|it| it.bytes).sum();
-            if start < row && page_bytes + bytes > LARGE_ROW_BYTES {
-                pages.push((rows.slice(start, row - start), page_bytes));
-                (start, page_bytes) = (row, 0);
-            }
-            page_bytes += bytes;
-        }
-        pages.push((rows.slice(start, rows.num_rows() - start), page_bytes));
-        pages
-    }
-}
-
-fn with_long_text(column: &ArrayRef) -> Option<&StringArray> {
-    column.as_string_opt().filter(|it| it.offsets().lengths().any(|it| it > SHORT_TEXT_BYTES))
 }
 
 fn exchanged(

@@ -414,3 +414,17 @@ async fn large_rows_are_sorted_twice() {
 async fn large_rows_are_read_in_a_transaction_that_has_written_to_their_table() {
     reads_large_rows("INSERT INTO t VALUES (9, 'a')", "SELECT * FROM t ORDER BY id").await;
 }
+
+#[test]
+fn only_long_texts_that_nothing_is_computed_from_are_set_aside() {
+    let cluster = Cluster::start(1);
+    let mut client = Client::ready(&cluster);
+    let long = "repeat('x', 70000) || g";
+    client.ask(&format!(
+        "CREATE TABLE t AS SELECT {long} AS a, {long} AS b FROM generate_series(1, 3) g"
+    ));
+    client.ask("BEGIN; INSERT INTO t VALUES ('a', 'b')");
+    for tail in ["ORDER BY a DESC LIMIT 3", "WHERE a = b ORDER BY a DESC"] {
+        assert_eq!(client.ask(&format!("SELECT right(b, 2) FROM t {tail}")), "T N x3 x2 x1 C ZT");
+    }
+}

@@ -202,6 +202,9 @@ fn a_catalog_query_that_is_not_understood_fails() {
         let heard = client.ask(&format!("SELECT no_such_function(1) FROM {list}"));
         assert!(heard.starts_with("42"), "{list}: {heard}");
     }
+    let owners = "SELECT count(*) FROM pg_class c JOIN pg_depend d ON d.objid = c.oid \
+        WHERE c.relkind = 'S' AND c.oid = 't_k_seq'::regclass";
+    assert_eq!(client.ask(owners), "T 0 C Z");
 }
 
 #[test]
