@@ -15,7 +15,7 @@ A name with a slash is a case or a file in [bugs/](bugs). The `leads-of-` files 
 | X8 | A cut-off gateway stops its site's workers. | It did not repeat. The page is corrected. |
 | X9 | `healthy` without reading the files. | Mended: replicas/healthy-over-a-damaged-file. |
 | X10 | A backup trusts ETags. | Mended: backups/decayed-file-is-kept. |
-| X11 | A tombstone is no dead letter. | **Not settled.** A case demands what kafka.md says: connectors/kafka-hides-a-tombstone. |
+| X11 | A tombstone is no dead letter. | Open: connectors/kafka-hides-a-tombstone. A dead letter would break what kafka.md has promised, and a deletion is a new feature. |
 | X12 | Catalog queries find no keys, and system tables omit a slow gateway. | Mended: known/catalog-query-finds-no-keys and known/silent-gateway-is-left-out. |
 | X13 | A row is taken for a header. | Mended where the file shows it: intake/load-takes-a-row-for-the-header. Otherwise nothing tells the two apart. |
 | X14 | An upgrade changes `time_bucket` and some zones. | Unavoidable by now. `02dc40cf` has made both changes, and a stored text does not name its release. |

@@ -130,6 +130,8 @@ pub struct KnownTable {
     pub has_times: bool,
     /// Its primary key. With one a later row replaces an earlier, so the order of its batches matters.
     pub key: Option<Vec<String>>,
+    /// Whether a view outlives its rows. The cluster then refuses a row on which that view fails.
+    pub has_lasting_view: bool,
 }
 
 impl KnownTable {
@@ -145,6 +147,7 @@ impl KnownTable {
             defaults_version: table.defaults_version.clone(),
             has_times: table.time_column.is_some(),
             key: table.primary_key.clone(),
+            has_lasting_view: table.views.iter().any(|view| view.outlives_rows),
         })
     }
 
@@ -157,6 +160,7 @@ impl KnownTable {
             defaults_version: None,
             has_times: false,
             key: None,
+            has_lasting_view: false,
         }
     }
 

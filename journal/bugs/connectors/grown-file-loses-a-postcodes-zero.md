@@ -4,6 +4,6 @@
 
 **Cause.** `create::guessed_numbers` guesses again from the grown file, gets `TEXT`, and so does not guard the column. `Ready::all_of` checks no piece that begins at a saved span.
 
-**Fix.** With `--create`, every `BIGINT` or `DOUBLE PRECISION` column that `--type` does not name counts as guessed, since nothing records who made the table. A grown line is checked too. A load of padded numbers into a table of its own must drop `--create`, or add `--type`.
+**Fix.** With `--create`, every `BIGINT` or `DOUBLE PRECISION` column that `--type` does not name counts as guessed, unless the table was [declared by hand](load-takes-a-declared-type-for-a-guess.md). A grown line is checked too.
 
 **Test.** The case, and `a_guessed_type_changes_no_later_value`.

@@ -6,4 +6,4 @@
 
 **Fix.** None. For a keyed table it was made a dead letter, and that was undone: `tools/kafka-into-a-keyed-table` demands that tombstones are none, as kafka.md has always said. They are counted as `empty`. To delete the key would be a new feature.
 
-**Test.** That case.
+**Test.** The case of this name, which is expected to fail.

@@ -4,6 +4,6 @@
 
 **Cause.** Nothing records which types were guessed.
 
-**Fix.** Open. The message and CHANGELOG.md say to leave out `--create`. A comment on each guessed column could be that record.
+**Fix.** `--create` leaves a comment on its table, and guards only a table that has it. A comment on each column would take a statement each. A table of an earlier release has none, nor has one whose loader was killed between the two statements. Those are loaded as without `--create`.
 
-**Test.** The case.
+**Test.** The case, and `a_declared_type_is_not_taken_for_a_guess`.

@@ -392,6 +392,40 @@ mod tests {
     }
 
     #[test]
+    fn a_nested_field_under_another_name_makes_its_record_bad() {
+        let schema = r#"{"type": "record", "name": "R", "fields": [{"name": "n", "type": "int"},
+            {"name": "a", "type": {"type": "record", "name": "A", "fields": [{"name": "c", "type": "int"}]}}]}"#;
+        let schemas = Schemas::from([(1, avro::Schema::new(1, schema.into()).into())]);
+        let refusal = |format, value: &'static [u8], ignore_extra_fields| {
+            let fields = vec![super::super::mapping::field_named("note=a.b.text").unwrap()];
+            let mapping = Mapping { fields, ignore_extra_fields, ..Mapping::default() };
+            let table = decoder(format, None).unwrap().table;
+            let record = ConsumerRecord::new("topic", 0, 0, None, Some(value.into()));
+            Decoder::new(table, format, None, mapping, None)
+                .unwrap()
+                .read(&schemas, &[record])
+                .err()
+        };
+        for (format, value, field) in [
+            (RecordFormat::Json, &br#"{"n": 1, "a": {"b": {"Text": "x"}}}"#[..], "a.b.Text"),
+            (RecordFormat::Json, br#"{"n": 1, "a": {"c": {"text": "x"}}}"#, "a.c"),
+            (RecordFormat::Avro, b"\0\0\0\0\x01\x02\x02", "a.c"),
+        ] {
+            assert!(refusal(format, value, false).unwrap().contains(field));
+            assert_eq!(refusal(format, value, true), None);
+        }
+        for sound in [
+            r#"{"n": 1}"#,
+            r#"{"n": 1, "a": {"b": null}}"#,
+            r#"{"n": 1, "a": {"b": null, "c": 2}}"#,
+            r#"{"n": 1, "a": {"b": {}, "c": 2}}"#,
+            r#"{"n": 1, "a": {"b": {"text": "x", "unit": "kWh"}}}"#,
+        ] {
+            assert_eq!(refusal(RecordFormat::Json, sound.as_bytes(), false), None, "{sound}");
+        }
+    }
+
+    #[test]
     fn connects_logical_types_are_spelled_as_in_a_batch() {
         let read = |name: &str, value: &str| {
             let field =

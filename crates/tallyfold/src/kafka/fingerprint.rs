@@ -8,7 +8,13 @@
 use anyhow::{Result, ensure};
 use krafka::{ConsumerRecord, consumer::IsolationLevel::ReadUncommitted};
 
-use super::{Partition, cluster::Cluster, mapping::lacks_its_time, scan::Scan, topic::Topic};
+use super::{
+    Partition,
+    cluster::Cluster,
+    mapping::lacks_its_time,
+    scan::{Scan, may_have_records},
+    topic::Topic,
+};
 
 const HASH_BITS: u32 = 20;
 const HASH_MASK: u64 = (1 << HASH_BITS) - 1;
@@ -92,7 +98,13 @@ pub async fn check(
             !(is_lost && has_epoch && end < last.end()),
             topic.truncated(partition, last.end(), end)
         );
-        is_lost |= !has_epoch;
+        if !has_epoch {
+            // A new replica also lacks an epoch whose records have all been compacted away. But then no
+            // later epoch begins among the offsets that were saved, and no earlier one goes on after them.
+            let saved = cluster.offset(table, &topic.producer(partition)).await?;
+            let saved = if last.is_of_record() { saved.min(last.end()) } else { saved };
+            is_lost |= end < saved || may_have_records(topic, partition, saved..end).await?;
+        }
     }
     ensure!(
         !is_lost,

@@ -27,6 +27,16 @@ impl<'a> Object<'a> {
         let first = named.next();
         named.next().map_or(Ok(first), |_| Err(format!("the field {name:?} is given twice")))
     }
+
+    fn at(&self, path: &[String]) -> Result<Option<&'a RawValue>, String> {
+        self.get(&path[0])?.map_or(Ok(None), |it| within(it, &path[1..]))
+    }
+
+    /// The names in the object at a path, if there is one.
+    fn names_at(&self, path: &[String]) -> Option<Vec<String>> {
+        let inner = Self::of(self.at(path).ok()??).ok()?;
+        Some(inner.0.into_iter().map(|(name, _)| name).collect())
+    }
 }
 
 /// What Kafka Connect's `JsonConverter` writes.
@@ -97,9 +107,8 @@ impl Rewriter<'_> {
             let value = match source {
                 Source::Kafka(attribute) => json!(attribute.text(record)?).to_string().into(),
                 Source::Path(path) => {
-                    let Some(value) =
-                        row.get(&path[0])?.map_or(Ok(None), |it| within(it, &path[1..]))?
-                    else {
+                    let Some(value) = row.at(&path)? else {
+                        self.mapping.check_is_left_out(&path, |outer| row.names_at(outer))?;
                         continue;
                     };
                     let mut steps = root.iter().chain(&path);

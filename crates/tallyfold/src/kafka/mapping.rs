@@ -119,12 +119,42 @@ impl Mapping {
             match column {
                 Some(column) => columns.push((column, Source::Path(vec![field.into()]))),
                 None if is_mapped || self.ignore_extra_fields => {}
-                None => return Err(format!("the field {field:?} fills no column")),
+                None => return Err(fills_no_column(field)),
             }
         }
         // Otherwise a wrong --root would save a row of NULLs for each record.
         if is_used { Ok(columns) } else { Err("none of its fields fills a column".into()) }
     }
+
+    /// For a path that finds nothing: fails if it breaks off beside a field that fills no column, which may
+    /// be the same one under another name. `fields_at` gives the names in the object at a path.
+    pub fn check_is_left_out(
+        &self,
+        path: &[String],
+        fields_at: impl Fn(&[String]) -> Option<Vec<String>>,
+    ) -> Result<(), String> {
+        let mut outers = (1..path.len()).rev().map(|depth| &path[..depth]);
+        let innermost = outers.find_map(|outer| Some((outer, fields_at(outer)?)));
+        let Some((outer, fields)) = innermost else { return Ok(()) };
+        let is_null = fields.contains(&path[outer.len()]);
+        if is_null || self.ignore_extra_fields {
+            return Ok(());
+        }
+        let is_mapped = |field: &Vec<String>| {
+            self.fields
+                .iter()
+                .any(|it| matches!(&it.1, Source::Path(path) if path.starts_with(field)))
+        };
+        let mut beside = fields.into_iter().map(|name| [outer, &[name]].concat());
+        match beside.find(|field| !is_mapped(field)) {
+            Some(field) => Err(fills_no_column(&field.join("."))),
+            None => Ok(()),
+        }
+    }
+}
+
+fn fills_no_column(field: &str) -> String {
+    format!("the field {field:?} fills no column")
 }
 
 impl Attribute {

@@ -3,6 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use tallyfold_client::QueryRequest;
 use tallyfold_model::{Column, ColumnType, TableSpec};
+use tallyfold_sql::{full_name, quoted};
 
 use super::{
     dialect,
@@ -10,6 +11,9 @@ use super::{
     input::Input,
 };
 use crate::connect::{Connection, KnownTable};
+
+/// The comment by which later runs tell such a table from one that was declared by hand.
+const GUESSED: &str = "Its types were guessed by tallyfold load --create.";
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -53,18 +57,37 @@ pub async fn table(
     let request = QueryRequest::new(declaration(name, columns, args).with_context(read_as)?);
     println!("{};", request.sql);
     connection.request(async |to| to.ask(&request).await).await?;
-    find().await?.context("the table was dropped as soon as it was made")
+    let table = find().await?.context("the table was dropped as soon as it was made")?;
+    let comment =
+        format!("COMMENT ON TABLE {} IS {}", full_name(&table.spec.name), quoted(GUESSED));
+    let request = QueryRequest::new(comment);
+    connection.request(async |to| to.ask(&request).await).await?;
+    Ok(table)
 }
 
 /// The columns that `--create` may have guessed to hold numbers, in this run or an earlier one.
-pub fn guessed_numbers(table: &TableSpec, args: &Args) -> Vec<Column> {
+pub async fn guessed_numbers(
+    connection: &Connection,
+    table: &TableSpec,
+    args: &Args,
+) -> Result<Vec<Column>> {
     let is_guessed = |column: &&Column| {
         let mut given = args.types.iter().filter_map(|it| it.rsplit_once('='));
-        args.create
-            && matches!(column.column_type, ColumnType::BigInt | ColumnType::Double)
+        matches!(column.column_type, ColumnType::BigInt | ColumnType::Double)
             && !given.any(|(name, _)| name.trim().eq_ignore_ascii_case(&column.name))
     };
-    table.columns.iter().filter(is_guessed).cloned().collect()
+    if !args.create || !has_guessed_types(connection, table).await? {
+        return Ok(Vec::new());
+    }
+    Ok(table.columns.iter().filter(is_guessed).cloned().collect())
+}
+
+async fn has_guessed_types(connection: &Connection, table: &TableSpec) -> Result<bool> {
+    let name = quoted(&full_name(&table.name));
+    let request =
+        QueryRequest::new(format!("SELECT obj_description({name}::regclass, 'pg_class')"));
+    let answer = connection.request(async |to| to.ask(&request).await).await?;
+    Ok(answer.rows.iter().flatten().any(|comment| *comment == GUESSED))
 }
 
 /// Names are in lower case, so that queries need not quote them.
@@ -94,7 +117,7 @@ fn declaration(table: &str, columns: Guesses, args: &Args) -> Result<String> {
         options => format!(" WITH ({options})"),
     };
     let table = match table.contains('.') {
-        true => tallyfold_sql::full_name(&table.to_lowercase()),
+        true => full_name(&table.to_lowercase()),
         false => quoted(table, "\""),
     };
     Ok(format!("CREATE TABLE IF NOT EXISTS {table} (\n{}\n){with}", lines.join(",\n")))

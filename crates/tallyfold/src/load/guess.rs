@@ -53,17 +53,24 @@ pub fn columns(content: &Content, dialect: &Dialect) -> Result<Guesses> {
 pub fn require_numbers(piece: &Piece) -> Result<()> {
     let Dialect { guessed_numbers, layout, format, .. } = &*piece.dialect;
     let guessed = |name: &str| guessed_numbers.iter().find(|it| it.name == name.to_lowercase());
-    let require = |line: u64, column: Option<&Column>, word: &str, is_json: bool| {
+    let require = |column: Option<&Column>, word: &str, is_json: bool| {
         let Some(Column { name, column_type, .. }) = column else { return Ok(()) };
         let is_changed = *column_type == ColumnType::Double && is_no_double(word)
             || !is_json && of_spelling(word) == ColumnType::Text && word.parse::<f64>().is_ok();
         ensure!(
             !is_changed || piece.dialect.is_given_as_null(word),
-            "line {line}: column {name:?} holds numbers, which --create may have guessed, and \
+            "column {name:?} holds numbers, which --create may have guessed, and \
              {word:?} would not stay as it is. If it is a number, leave out --create or add \
              --type '{name}={column_type}'. If it is a code, make a table with --type '{name}=TEXT'"
         );
         Ok(())
+    };
+    for folder in piece.dialect.folder_columns() {
+        let value = folder.value.as_deref().unwrap_or_default();
+        require(guessed(&folder.name), value, false).context("its folder")?;
+    }
+    let require = |line: u64, column, word: &str, is_json| {
+        require(column, word, is_json).with_context(|| format!("line {line}"))
     };
     let rows = &piece.body[piece.header_bytes..];
     match format {

@@ -71,7 +71,7 @@ pub struct Args {
     /// Save rows that are old enough to have been loaded by a release before febcaf38, and to have expired
     #[arg(long)]
     never_loaded: bool,
-    /// How many batches are sent at once, unless the table has a primary key
+    /// How many batches are sent at once, unless the table has a primary key or a view that outlives its rows
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(1..=MOST_JOBS as i64))]
     jobs: u8,
     #[command(flatten)]
@@ -90,7 +90,8 @@ pub async fn run(mut args: Args) -> Result<()> {
     let mut first = Input::open(first, &args.dialect)?;
     let table = create::table(&connection, &args.table, &args.create, &args.dialect, &mut first);
     let table = Arc::new(table.await?);
-    args.dialect.guessed_numbers = create::guessed_numbers(&table.spec, &args.create);
+    args.dialect.guessed_numbers =
+        create::guessed_numbers(&connection, &table.spec, &args.create).await?;
     let mut saved = Saved::list(&connection, &table.spec.name).await?;
     let loader = Loader {
         forgotten: Forgotten::of(&connection, &table).await?.filter(|_| !args.never_loaded),

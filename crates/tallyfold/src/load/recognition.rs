@@ -18,6 +18,7 @@ use super::{
     identity::{Record, Saved, Source, Span, in_doubt, was_saved_with},
     input::{self, FirstRow, Input},
     piece::Piece,
+    ready::Ready,
     stub::may_be_cut_from,
 };
 
@@ -113,7 +114,8 @@ impl Loader {
         let mut pieces = Cutter::new(input.opening_rows()?, spec.columns.len(), Record::default());
         // A first batch that cannot be saved must leave no claim in the way of a mended one.
         let Some(first) = pieces.next() else { return Ok(()) };
-        first?.0.check(spec)?.require_checks(spec)?;
+        let (first, has_regular_end) = first?;
+        Ready::all_of(&first, has_regular_end, None, &[], &self.table)?;
         self.mark(&source.claim()).await?;
 
         let may_be_stub = first_row.is_open && !self.may_share_names;

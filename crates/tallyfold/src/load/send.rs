@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use arrow::array::RecordBatch;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, future::ready, stream};
 use indicatif::ProgressBar;
@@ -144,11 +144,13 @@ impl<'a> Load<'a> {
         let sound = batches.take_while(|batch| ready(!replace(&mut failed, batch.is_err())));
         // Until an irregular end is saved, another run may save a batch that reaches over it. The first
         // new batch is the one that meets whatever such a run has saved since the listing. And in a
-        // keyed table a file's last row must win. So all that follows any of these waits for it.
+        // keyed table a file's last row must win. A lasting view may refuse a row, after which nothing
+        // must be saved. So all that follows any of these waits for it.
         let (mut awaited, mut has_sent_new) = (None, false);
         let sending = sound.map(|batch| {
             let new = batch.as_ref().ok().filter(|it| self.span_of(it).is_none());
             let must_be_awaited = self.loader.table.key.is_some()
+                || self.loader.table.has_lasting_view && new.is_some()
                 || new.is_some_and(|it| !replace(&mut has_sent_new, true) || !it.has_regular_end);
             let (is_saved, saving) = oneshot::channel();
             let previous = match must_be_awaited {
@@ -173,7 +175,8 @@ impl<'a> Load<'a> {
         self.known.spans.get(&ready.batch.rows.start)
     }
 
-    /// Halves a batch for as long as the cluster finds it too large. Each half waits for the one before.
+    /// Halves a batch for as long as the cluster finds it too large, or a view refuses a row without
+    /// saying which. Each half waits for the one before.
     async fn save_in_parts(&self, whole: Ready) -> Result<Vec<Span>> {
         let (mut unsaved, mut spans) = (vec![whole], Vec::new());
         while let Some(ready) = unsaved.pop() {
@@ -184,9 +187,13 @@ impl<'a> Load<'a> {
                 }
                 Err(error) => error,
             };
-            let is_too_large =
-                error.downcast_ref().is_some_and(|it| is_refusal(it, Code::TooLarge));
-            let halves = ready.halved().filter(|_| is_too_large && self.span_of(&ready).is_none());
+            let has_code = |code| error.downcast_ref().is_some_and(|it| is_refusal(it, code));
+            let has_bad_row = self.loader.table.has_lasting_view && has_code(Code::BadRow);
+            if has_bad_row && ready.batch.values.num_rows() == 1 {
+                bail!("{}: {}", ready.batch.place_of(1), error.root_cause());
+            }
+            let may_fit = has_bad_row || has_code(Code::TooLarge);
+            let halves = ready.halved().filter(|_| may_fit && self.span_of(&ready).is_none());
             unsaved.extend(halves.ok_or(error)?.into_iter().rev());
         }
         Ok(spans)

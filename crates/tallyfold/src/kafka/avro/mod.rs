@@ -91,7 +91,10 @@ pub fn rows(
                 records.iter().map(|it| attribute.text(it)).collect::<Result<StringArray, _>>()?,
             ),
             Source::Path(path) => {
-                let Some(values) = within(rows.clone(), &path) else { continue };
+                let Some(values) = within(rows.clone(), &path) else {
+                    mapping.check_is_left_out(&path, |outer| names_at(rows.clone(), outer))?;
+                    continue;
+                };
                 let mut steps = mapping.root.iter().chain(&path);
                 let shape = steps.try_fold(&*schema.shape, |outer, name| outer.field(name));
                 converted(values, shape, column.column_type, mapping.epoch.map(|it| it.arrow()))
@@ -113,6 +116,12 @@ fn within(values: ArrayRef, path: &[String]) -> Option<ArrayRef> {
             nullif(inner, &is_null(&outer).ok()?).ok()
         }
     })
+}
+
+/// The names in the record at a path, if there is one.
+fn names_at(values: ArrayRef, path: &[String]) -> Option<Vec<String>> {
+    let inner = within(values, path)?;
+    Some(inner.as_struct_opt()?.column_names().into_iter().map(String::from).collect())
 }
 
 /// Makes the conversions that an Arrow batch would not be given.

@@ -9,7 +9,10 @@ use jiff::{
     tz::{AmbiguousOffset, Offset, TimeZone},
 };
 use tallyfold_ingest::parse_timestamp;
-use tallyfold_model::ColumnType;
+use tallyfold_model::{
+    ColumnType,
+    time::{Source, Written},
+};
 
 /// The dates that need no flag, provided that only one of these fits all of a file's opening.
 const DATE_FORMATS: [&str; 9] = [
@@ -140,8 +143,9 @@ impl Times {
             });
         }
         let zone = own_zone.as_ref().or(self.args.zone.as_ref());
-        let (Some((name, zone)), true) = (zone, names_no_zone(&time)) else { return Ok(time) };
-        let Some(micros) = parse_timestamp(&time) else { return Ok(time) };
+        let Some((name, zone)) = zone else { return Ok(time) };
+        let without_zone = Written::parse(&time, Source::Batch).filter(|it| it.zone.is_none());
+        let Some(micros) = without_zone.and_then(|it| it.wall_clock()) else { return Ok(time) };
         let on_the_clock = Offset::UTC.to_datetime(Timestamp::from_microsecond(micros)?);
         let instants = zone.to_ambiguous_timestamp(on_the_clock);
         let instant = match (instants.offset(), self.args.repeated_hour) {
@@ -173,13 +177,6 @@ pub fn begins_year_first(word: &str) -> bool {
 fn date_formats_of(word: &str) -> impl Iterator<Item = &'static str> {
     let formats = if begins_year_first(word) { &[][..] } else { &DATE_FORMATS };
     formats.iter().copied().filter(move |format| reformat(word, format).is_some())
-}
-
-/// Whether nothing but a time of day follows the date.
-fn names_no_zone(time: &str) -> bool {
-    let clock = time.get("2026-01-01".len()..).unwrap_or_default().to_ascii_uppercase();
-    let clock = clock.trim_end_matches("AM").trim_end_matches("PM");
-    clock.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b':' | b'.' | b' ' | b'T'))
 }
 
 /// Whether some rows may have a time for which [`named_offset`] holds.

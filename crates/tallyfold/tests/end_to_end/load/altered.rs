@@ -102,6 +102,28 @@ async fn nothing_is_saved_beyond_a_row_that_breaks_a_check() {
 }
 
 #[tokio::test]
+async fn nothing_is_saved_beyond_a_row_that_a_view_refuses() {
+    let cluster = Cluster::start(1);
+    let columns = "n BIGINT, s TEXT, ts TIMESTAMP DEFAULT '2026-01-01'";
+    cluster
+        .ask(&format!(
+            "CREATE TABLE t ({columns}) WITH (time_column = 'ts', retention = '100 years')"
+        ))
+        .await;
+    let days = "SELECT date_trunc('day', ts) AS day, sum(1 / (n + 7)) FROM t GROUP BY 1";
+    cluster
+        .ask(&format!("CREATE MATERIALIZED VIEW days WITH (retention = '150 years') AS {days}"))
+        .await;
+    let good = csv(0..2 * BATCH + 9);
+    let bad = good.replace("\n70001,", "\n-7,x\n70001,");
+    let line = 1 + bad.lines().position(|line| line == "-7,x").unwrap();
+    says(load(&cluster, "a", bad.as_bytes(), &[]).unwrap_err(), &format!("a: line {line}: "));
+    holds_once_each(&cluster, 70_001).await;
+    load(&cluster, "a", good.as_bytes(), &[]).unwrap();
+    holds_once_each(&cluster, 2 * BATCH + 9).await;
+}
+
+#[tokio::test]
 async fn a_batch_that_is_too_large_for_the_cluster_is_halved() {
     let cluster = Cluster::with_settings(1, &["max_batch_bytes=100000"]);
     says(load(&cluster, "a", csv(0..30_000).as_bytes(), &[]).unwrap(), "30,000 rows added");

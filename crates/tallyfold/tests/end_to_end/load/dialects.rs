@@ -197,6 +197,30 @@ async fn a_guessed_type_changes_no_later_value() {
 }
 
 #[tokio::test]
+async fn a_guessed_type_changes_no_later_folders_value() {
+    let cluster = Cluster::start(1);
+    load(&cluster, "zip=10115/a", b"n\n1\n", &[]).unwrap();
+    says(load(&cluster, "zip=01067/b", b"n\n2\n", &[]).unwrap_err(), "--type 'zip=TEXT'");
+    assert_eq!(cluster.rows("SELECT zip FROM t").await, json!([[10115]]));
+}
+
+#[tokio::test]
+async fn a_refused_first_row_is_not_in_the_way_of_the_grown_one() {
+    let cluster = Cluster::start(1);
+    cluster.ask("CREATE TABLE t (meter INT, wh INT)").await;
+    says(load(&cluster, "a", b"meter,wh\n,", &[]).unwrap_err(), "--empty-rows");
+    says(load(&cluster, "a", b"meter,wh\n,5\n2,3\n", &[]).unwrap(), "2 rows added");
+}
+
+#[tokio::test]
+async fn a_declared_type_is_not_taken_for_a_guess() {
+    let cluster = Cluster::start(1);
+    cluster.ask("CREATE TABLE t (wh BIGINT)").await;
+    load(&cluster, "a", b"wh\n004711\n", &[]).unwrap();
+    assert_eq!(cluster.rows("SELECT wh FROM t").await, json!([[4711]]));
+}
+
+#[tokio::test]
 async fn no_part_of_a_time_is_dropped_or_guessed() {
     let cluster = Cluster::start(1);
     let rows =
@@ -206,6 +230,7 @@ async fn no_part_of_a_time_is_dropped_or_guessed() {
     for (path, text, flags) in [
         ("a", utc_plus_two, &["--utc-plus=east"]),
         ("a", "n,ts\n1,01.07.2026 10:00 Europe/Berlin\n", &["--time-format=%d.%m.%Y %H:%M %Q"]),
+        ("a", "n,ts\n1,2026-7-1 -8\n", &["--zone=Europe/Berlin"]),
         ("ts=2026-07-01 10%3A00/a", "n\n1\n", &["--zone=Europe/Berlin"]),
     ] {
         assert_eq!(rows(path, text, flags).await.unwrap(), json!([[1, "2026-07-01T08:00:00Z"]]));
