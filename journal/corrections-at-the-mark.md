@@ -20,15 +20,15 @@ Each gain is read from the counter that the change aims at, from single runs of 
 | --- | --- | --- |
 | The bug above | 1.27 MB/s of whole gatherings | none for that reason |
 | A meter is [handed over](../crates/ingest/src/intake/visitors.rs) after two rounds of its collector, however they are cut in batches. | 20 parts and 8 hand-overs a second | 7 and 3 |
-| A district's home sends an [abridged sample](../crates/query/src/home_values.rs), and the key directory bears more strays. | 20.2 KB for a Q5 | 8.6 KB; the plain run has 3.8 |
-| A district that reaches a new partition [opens its own groups](../crates/query/src/worker/known.rs). | the whole partial began again | not measured alone |
-| A delta has corrections as [exceptions](../crates/codec/src/delta/exceptions.rs) and an [appendix](../crates/codec/src/delta/walk.rs). | 75 KB/s of copies | 68; the plain run has 54 |
+| A district's home sends an abridged sample (`crates/query/src/home_values.rs`), and the key directory bears more strays. | 20.2 KB for a Q5 | 8.6 KB; the plain run has 3.8 |
+| A district that reaches a new partition opens its own groups (`crates/query/src/worker/known.rs`). | the whole partial began again | not measured alone |
+| A delta has corrections as exceptions (`crates/codec/src/delta/exceptions.rs`) and an [appendix](../crates/codec/src/delta/walk.rs). | 75 KB/s of copies | 68; the plain run has 54 |
 
 Five more went into the last build together with the deltas, and none was measured alone.
 
 - A correction gives its collector [no second home](bugs/ledger/a-correction-gives-a-second-home.md). That may have a share in the copies' gain.
 - A block [keeps its ticks](bugs/scan/a-tiny-first-batch-loses-the-ticks.md). A stored row went from 3.10 to 2.13 B, but the second run was also longer.
-- A batch's first time is [written as a distance](../crates/model/src/batch_zone_map.rs). The ledger's bytes did not visibly fall: 37.4 KB/s before, and 37.8 on a busier machine after.
+- A batch's first time is written as a distance (`crates/model/src/batch_zone_map.rs`). The ledger's bytes did not visibly fall: 37.4 KB/s before, and 37.8 on a busier machine after.
 - Dashboards of single districts [share one partial](../crates/query/src/gateway/planner/constants.rs) under a key.
 - A starved gateway [stays with its hub](../crates/query/src/gateway/cache/shared/subscriber.rs), and keeps a partial that narrower ones rely on.
 

@@ -67,7 +67,7 @@ and a text body is checked for UTF-8 once.
 
 ## Work that is done faster
 
-- A batch's slots are [runs](../crates/codec/src/delta/slots.rs), about forty of them for 2,000 rows, so labels and predictions move as slices.
+- A batch's slots are runs (`crates/codec/src/delta/slots.rs`), about forty of them for 2,000 rows, so labels and predictions move as slices.
 - The [entropy coder](../crates/codec/src/delta/rans.rs) looks a symbol up where it used to search, multiplies where it used to divide, and no longer carries the low bits.
   That cost a byte or so for each batch. Writing a batch's one time as its distance from the last one saves six.
 - BLAKE3 is fed aligned blocks of 32 KiB. Fed a column at a time, it spent a third of its time outside its SIMD lanes. The digest is the same, and a test now spells its layout out.

@@ -7,14 +7,14 @@ None gave a wrong answer, and 64 were refused. Several features turned out to be
 
 | built | how |
 | --- | --- |
-| `(SELECT sum(kwh) … WHERE r.ts >= c.since)`, also under `LATERAL` | [Two joins](../crates/sql/src/joins/totals.rs), through the distinct outer values. |
+| `(SELECT sum(kwh) … WHERE r.ts >= c.since)`, also under `LATERAL` | Two joins (`crates/sql/src/joins/totals.rs`), through the distinct outer values. |
 | arithmetic on `TIME`, and casts to and from intervals | A time of day is computed with as the interval since midnight. |
 | `TZ`, `OF` and more patterns in `to_char`, also of times and intervals; `extract(timezone …)` | Patterns are a table of functions. They were chrono's formats, which have no 26th hour. |
 | `ANY` and `ALL` with any comparison, and after `LIKE` | A list becomes a balanced `OR`. A subquery is decided by its extreme, its NULLs and its count. |
 | `LATERAL (VALUES …)` | One `unnest` for each column. This showed that `ARRAY[…]` could not read an outer column at all. |
 | `LATERAL unnest(…)`, and `LEFT JOIN … ON true` of a function | An empty array gets one NULL, and the join becomes an inner one. |
 | `OVERLAPS`, `date_trunc` of an interval, `localtime`, `array_position`, `array_append` | Ordinary functions. |
-| `TABLE t`, `WITH NO DATA`, names before `AS`, `INCLUDING ALL`, `SET SCHEMA`, `VACUUM` | [Respelt as tokens](../crates/sql/src/syntax/shorthands.rs), since the parser lacks them. |
+| `TABLE t`, `WITH NO DATA`, names before `AS`, `INCLUDING ALL`, `SET SCHEMA`, `VACUUM` | Respelt as tokens (`crates/sql/src/syntax/shorthands.rs`), since the parser lacks them. |
 | `SELECT set_config(…)` | The session runs it as a `SET`. |
 
 For the first we also considered numbering the outer rows, joining, and grouping by that number. It needs one join less, but brings all pairs to the gateway, and each aggregate would have to skip the row that pads an outer join.

@@ -13,7 +13,7 @@ A commit has about 20 B of news, and took 28 to 30 on each of its seven journeys
 | bytes saved for a batch | small | full density | batches of 50 |
 | --- | --- | --- | --- |
 | [heads and bodies in one code](../crates/net/src/tcp/header_compression.rs), odds that learn fast at first, a place's former value, learnt literals, no flags within a hash | 39 | 43 | 36 |
-| after a wrong guess, [the place that fits the last bytes best](../crates/net/src/tcp/history.rs); tuned contexts | 67 | 93 | 118 |
+| after a wrong guess, the place that fits the last bytes best (`crates/net/src/tcp/history.rs`); tuned contexts | 67 | 93 | 118 |
 | a list that has saved much is not given up after 28 wrong guesses | 67 | 93 | 133 |
 
 A commit now takes 20 to 24 B on fresh runs, a poll 1 to 4, and an empty reply a bit or two. A connection keeps up to 17 KB for each kind of message that it has carried much of, where it kept 2.6.
@@ -52,7 +52,7 @@ In a block of a million Swiss readings, a tile has four rows of each meter.
 | bits a row | before | after | by |
 | --- | --- | --- | --- |
 | times in ms | 15.0 | 13.7 | the distance from the last time plus a *period*: **only in `4db02868`** |
-| values | 8.7 | 8.0 | [a width and a power of ten for each series](../crates/codec/src/block/short_runs.rs) |
+| values | 8.7 | 8.0 | a width and a power of ten for each series (`crates/codec/src/block/short_runs.rs`) |
 | rows of each series | 0.5 | 0.2 to 0.3 | modelling them |
 
 By their entropy, a unit alone would give 8.2 bits and differences 7.8, against 7.4 for these frames. With all three the block took 3.45 B a reading.
@@ -68,7 +68,7 @@ A slower load still has it, which is probably the worst run below.
 | the binary's code in huge pages (84 MB were mapped so) | 14.3 |
 | a rarer collection of jemalloc's thread caches | 14.0 |
 
-[Splitting plain lines of NDJSON](../crates/ingest/src/check/plain_json.rs) without serde was kept. The splitter is still 17% of such a batch, and matching names 7%.
+Splitting plain lines of NDJSON (`crates/ingest/src/check/plain_json.rs`) without serde was kept. The splitter is still 17% of such a batch, and matching names 7%.
 
 The profiles are flat. In batches of 50, system calls take 17%, HTTP with the check 13%, the ledger's state 7% on six voters, flushes 8%, deltas 7%, syncs 5% and header compression 4%. When saturated, no function has 6%.
 

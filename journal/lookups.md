@@ -92,7 +92,7 @@ A slice of the regional scale (nine nodes that are all gateways, 12,000 producer
 | 4% | counting the WAL's batches, walking their Bloom filters, and hashing each segment's metadata |
 | 22% | the batches and dashboards beside it |
 
-To trim each step would have left most of them, so a lookup of one partition got [a path of its own](../crates/query/src/point.rs): a template that is compiled once, one call, and one job that folds all rows at a stroke.
+To trim each step would have left most of them, so a lookup of one partition got a path of its own (`crates/query/src/point.rs`): a template that is compiled once, one call, and one job that folds all rows at a stroke.
 
 | option | verdict |
 | --- | --- |

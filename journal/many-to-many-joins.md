@@ -14,7 +14,7 @@ That ruled out readings with the visits to their meters, a self-join on a range 
 | Make the join a pass of a stream, as a window is | Aggregates would need a second way to spill, and their rows an order that every replica shares. Not built. |
 | **Each partition fetches its share as before, and a conjunct of the filter makes the pairs** | Only the smaller table moves, and only rows whose keys are elsewhere. A share is a cursor, so it is counted and survives a lost worker. Shuffles, top-N, grouping sets and windows take the pairs unchanged. |
 
-[Pairs](../crates/sql/src/lookup/pairs.rs) come 8,192 at a time, and memory is looked at after each batch, so a key with millions of matches costs only time.
+Pairs (`crates/sql/src/lookup/pairs.rs`) come 8,192 at a time, and memory is looked at after each batch, so a key with millions of matches costs only time.
 Such a lookup is volatile, which keeps it from rollups, and its fragment is not cached. Anything else that tries to evaluate it fails, and cannot give a wrong answer.
 A full join is a left join and the other table's unmatched rows.
 

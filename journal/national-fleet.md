@@ -29,7 +29,7 @@ Three changes came together, so only the profiles tell them apart.
 | --- | --- | --- |
 | A search for keys probed each of a block's 800 ticks for each of its 3,200 series. | with the next, 74% after the load | It walks a series' rows where that is shorter. |
 | By calculation, the newest times of 750,000 meters took 26 MB of an allowance of 24. All had the same time, so all were forgotten, and every row had to be searched for. | | The table grows by eighths, and masks have 1/32 of a node's memory instead of 1/64. The cliff is now near 1.8 million meters a node. |
-| Each scan looked all superseded rows up again. | 55% of Q5, and now 16% | A tile's [losers](../crates/store/src/masks/losers.rs) are cached, and patched from the list's log of changes. |
+| Each scan looked all superseded rows up again. | 55% of Q5, and now 16% | A tile's losers (`crates/store/src/masks/losers.rs`) are cached, and patched from the list's log of changes. |
 
 We first blamed the search's page faults on the first row. They came from a fourth cause, which showed again only when a site returned during a catch-up: a search gathered all its keys once for each batch of a block, and took 78% of those workers' CPU for minutes. It now gathers them once. That fix was not measured.
 

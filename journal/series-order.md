@@ -12,7 +12,7 @@
 | Keep the tiles open, and read each meter's runs from them | A slow client would keep files that are to be erased. Filters on rows, and joins, would run at reading. Not built. |
 | **Sort the runs, and keep their rows packed** | The sequence stays that of every replica. A page of whole meters merges with rows from the WAL and from disk like any other page. |
 
-1. A [kept slice](../crates/codec/src/scan/kept.rs) has a series' columns once for each run, and the rest bit-packed. The [runs are sorted](../crates/query/src/sort/series.rs), and cut into pages of 128 KB. A key with over sixteen pages is sorted as rows.
+1. A kept slice (`crates/codec/src/scan/kept.rs`) has a series' columns once for each run, and the rest bit-packed. The runs are sorted (`crates/query/src/sort/series.rs`), and cut into pages of 128 KB. A key with over sixteen pages is sorted as rows.
 2. A page is [sorted by its runs first](../crates/query/src/fold/keys/order.rs), and late readings are then inserted one by one.
 3. Groups that span a window's partitions, as a plain `count(*)` does, are kept in a table for each core. They and the windows of strays went through one sandbox.
 4. The forks of a `LIMIT` inherit its cutoff, and any descending key scans from the newest rows.

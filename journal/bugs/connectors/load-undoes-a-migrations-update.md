@@ -4,6 +4,6 @@
 
 **Cause.** Any alteration in the snapshot of a rewrite passed for its cause.
 
-**Fix.** Only one that may have rewritten rows does. An `UPDATE` still passes for an `ALTER TABLE` in its transaction, if that or a later one fills a column.
+**Fix.** None does, since an `ALTER TABLE` now leaves rows in their batch. A first fix had only narrowed it to alterations that fill a column.
 
 **Test.** The case, and `an_update_of_half_a_line_stays_though_its_transaction_has_added_a_column`.

@@ -90,13 +90,9 @@ impl Decoder {
         let goes_by_place = format == RecordFormat::Csv && columns.is_none();
         let all = table.spec.columns.iter().map(|column| column.name.clone());
         let by_place = Vec::from_iter(all.filter(|_| goes_by_place));
-        let quoted = |name: &String| format!("\"{}\"", name.replace('"', "\"\""));
         let header = match format {
             RecordFormat::Json | RecordFormat::Connect | RecordFormat::Avro => String::new(),
-            RecordFormat::Csv => {
-                Vec::from_iter(columns.as_ref().unwrap_or(&by_place).iter().map(quoted)).join(",")
-                    + "\n"
-            }
+            RecordFormat::Csv => header_of(columns.as_ref().unwrap_or(&by_place)),
         };
         Self {
             table,
@@ -117,7 +113,20 @@ impl Decoder {
             !pairs.any(|(now, was)| now.name != *was && self.by_place.contains(&now.name)),
             "the table's columns have swapped names; say which field is which with --columns"
         );
-        Self { table, ..self.clone() }.checked()
+        let (former, present) = (&self.table.stored.spec, &table.stored.spec);
+        let present_name = |name: &String| {
+            let is_renamed = |&at: &usize| {
+                let mut renames =
+                    table.stored.history.alterations.iter().flat_map(|it| &it.former_names);
+                renames.any(|it| (it.0, &it.1) == (at, name)) && !present.rules(at).is_dropped
+            };
+            let at = former.columns.iter().position(|it| it.name == *name).filter(is_renamed);
+            let is_gone = present.columns.iter().all(|it| it.name != *name);
+            at.filter(|_| is_gone).map_or(name, |at| &present.columns[at].name).clone()
+        };
+        let by_place = Vec::from_iter(self.by_place.iter().map(present_name));
+        let header = if by_place.is_empty() { self.header.clone() } else { header_of(&by_place) };
+        Self { table, by_place, header, ..self.clone() }.checked()
     }
 
     /// The same by any declaration that the table has had, with its dropped columns.
@@ -271,6 +280,11 @@ impl Decoder {
     }
 }
 
+fn header_of(names: &[String]) -> String {
+    let quoted = |name: &String| format!("\"{}\"", name.replace('"', "\"\""));
+    Vec::from_iter(names.iter().map(quoted)).join(",") + "\n"
+}
+
 /// If the text is one JSON value: that value, or each of its items if it is an array, on a line.
 fn as_lines(text: &[u8]) -> Option<Vec<u8>> {
     let values: Vec<&RawValue> = match text.trim_ascii_start().starts_with(b"[") {
@@ -360,6 +374,25 @@ mod tests {
             let swapped = KnownTable::plain(spec);
             assert_eq!(decoder.for_table(swapped).is_ok(), are_named);
         }
+    }
+
+    #[test]
+    fn fields_that_go_by_place_follow_a_renamed_column() {
+        let decoder = decoder(RecordFormat::Csv, None).unwrap();
+        let mut spec = decoder.table.spec.clone();
+        spec.columns[1].name = "remark".into();
+        let mut table = KnownTable::plain(spec);
+        assert!(decoder.for_table(table.clone()).is_err(), "another table has taken the name");
+        table.stored.history.alterations.push(Arc::new(tallyfold_model::Alteration {
+            snapshot: tallyfold_model::Snapshot(1),
+            watermark: table.stored.watermark,
+            former_width: 2,
+            former_names: vec![(1, "note".into())],
+            former_retention: None,
+        }));
+        let record = ConsumerRecord::new("topic", 0, 0, None, Some("1,x".into()));
+        let rows = decoder.for_table(table).unwrap().read(&Schemas::new(), &[record]).unwrap();
+        assert_eq!(rows["remark"].as_string::<i32>().value(0), "x");
     }
 
     /// The `note` of the row that one record gives, or why it is bad.

@@ -14,7 +14,7 @@ use crate::connect::is_refusal;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Half {
-    /// Its batch has it, unless it has expired or an `ALTER TABLE` has moved it. A replacement takes it.
+    /// Its batch has it, unless it has expired. A replacement takes it.
     InBatch,
     /// The same, and it has the whole line's primary key. So that line supersedes it anyway.
     WithWholeKey,
@@ -24,7 +24,8 @@ pub enum Half {
 
 /// How a half has left its batch.
 pub enum Moved {
-    ByAlter,
+    /// Its row cannot be fetched any more, so the whole line at least loses nothing.
+    OutOfReach,
     /// It has become this row.
     Updated(RecordBatch),
     Deleted,
@@ -46,7 +47,7 @@ impl Loader {
         };
         let Some(row) = row else {
             return Ok(match self.follow_half(&half.batch, None).await? {
-                Moved::ByAlter => Half::InBatch,
+                Moved::OutOfReach => Half::InBatch,
                 Moved::Updated(_) | Moved::Deleted => Half::Taken,
             });
         };
@@ -83,16 +84,10 @@ impl Loader {
     pub(super) async fn follow_half(&self, half: &BatchId, snapshot: Option<u64>) -> Result<Moved> {
         let rewrites = self.list().await?.rewrites_of(half);
         let Some((_, holder)) = rewrites.last() else { return Ok(Moved::Deleted) };
-        let table = &self.table.stored;
-        let is_by_alter = |&(at, _): &(u64, _)| {
-            let mut altered = table.history.alterations.iter().map(|it| it.snapshot);
-            altered.any(|it| it.0 == at && table.was_rewritten_since(it))
-        };
         Ok(match self.rows_left(holder, snapshot).await?.map(|mut parts| parts.pop()) {
             Some(None) => Moved::Deleted,
-            Some(Some(row)) if !rewrites.iter().all(is_by_alter) => Moved::Updated(row),
-            // If the row is out of reach, the whole line at least loses nothing.
-            _ => Moved::ByAlter,
+            Some(Some(row)) => Moved::Updated(row),
+            None => Moved::OutOfReach,
         })
     }
 

@@ -92,6 +92,7 @@ pub async fn run(mut args: Args) -> Result<()> {
     let table = Arc::new(table.await?);
     args.dialect.guessed_numbers =
         create::guessed_numbers(&connection, &table.spec, &args.create).await?;
+    args.dialect.declarations = table.declarations().collect();
     let mut saved = Saved::list(&connection, &table.spec.name).await?;
     let loader = Loader {
         forgotten: Forgotten::of(&connection, &table).await?.filter(|_| !args.never_loaded),

@@ -214,7 +214,7 @@ impl Loader {
                 || rows < first.end
                 || self.begins_with(&pieces, first)
                 || source.has_first_row(&first_row.text)
-                    && self.is_read_otherwise(&pieces, first).await?
+                    && self.is_read_otherwise(&pieces, source, first).await?
             {
                 return Ok(Some(source));
             }
@@ -224,11 +224,19 @@ impl Loader {
 
     /// Whether some pieces, which begin with the same text as a saved batch, do not give its first row. It was
     /// then read with other flags or by another release, and its digest proves nothing.
-    async fn is_read_otherwise(&self, pieces: &[Piece], first: &Span) -> Result<bool> {
+    async fn is_read_otherwise(
+        &self,
+        pieces: &[Piece],
+        source: &Source,
+        first: &Span,
+    ) -> Result<bool> {
         if first.is_removed {
             return Ok(false);
         }
-        let (Some(saved), left) = self.first_row_of(&first.batch).await? else { return Ok(false) };
+        let (Some(saved), left) = self.first_row_of(&first.batch).await? else {
+            // An `UPDATE` may have moved its rows, which then still count.
+            return Ok(first.snapshot < self.list().await?.record(source).last_statement);
+        };
         let mut readings = self.table.declarations().filter_map(|it| sound_rows(pieces, &it).ok());
         Ok(!readings
             .any(|rows| is_among_first(&saved, &rows, first.end.saturating_sub(left) as usize)))

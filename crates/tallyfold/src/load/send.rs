@@ -301,7 +301,7 @@ impl<'a> Load<'a> {
         snapshot: u64,
     ) -> Result<bool> {
         match self.loader.follow_half(half, Some(snapshot - 1)).await? {
-            Moved::ByAlter => return Ok(false),
+            Moved::OutOfReach => return Ok(false),
             Moved::Deleted => self.retract(line).await?,
             Moved::Updated(row) => {
                 let again = half.origin_of_its_rows().identity(BatchId::LOADER, snapshot);

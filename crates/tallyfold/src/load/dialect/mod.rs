@@ -71,6 +71,9 @@ pub struct Args {
     /// The table's columns that hold numbers only by a guess.
     #[arg(skip)]
     pub guessed_numbers: Vec<Column>,
+    /// Each that the table has had. A file that is loaded already may name its columns by one of them.
+    #[arg(skip)]
+    pub declarations: Vec<TableSpec>,
 }
 
 fn encoding_named(name: &str) -> Result<&'static Encoding, &'static str> {
@@ -160,7 +163,10 @@ impl Dialect {
     fn find_spellings(&mut self, sample: &[SampledColumn], args: &Args, table: Option<&TableSpec>) {
         let columns = |is_of_type: fn(&DataType) -> bool, looks_so: fn(&str) -> bool| {
             sample.iter().filter(move |column| match table {
-                Some(table) => column_named(table, &column.name)
+                Some(table) => [table]
+                    .into_iter()
+                    .chain(&args.declarations)
+                    .find_map(|it| column_named(it, &column.name))
                     .is_some_and(|it| is_of_type(&it.column_type.arrow())),
                 None => sample::are_mostly(column.words(), looks_so),
             })

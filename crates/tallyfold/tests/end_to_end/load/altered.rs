@@ -89,6 +89,30 @@ async fn half_a_line_that_a_statement_has_taken_is_not_replaced() {
 }
 
 #[tokio::test]
+async fn a_copy_of_rewritten_rows_is_not_taken_for_a_new_file() {
+    let cluster = Cluster::start(1);
+    let file = b"n,ts\n0,2026-01-05 10:00\n1,2026-01-05 10:00\n";
+    for change in
+        ["UPDATE t SET ts = ts - interval '1 hour'", "ALTER TABLE t ADD s TEXT DEFAULT 'x'"]
+    {
+        cluster.ask("DROP TABLE IF EXISTS t PURGE").await;
+        load(&cluster, "a", file, &[]).unwrap();
+        cluster.ask(change).await;
+        says(load(&cluster, "a.1", file, &["--zone=Europe/Berlin"]).unwrap_err(), "begins like");
+        holds_once_each(&cluster, 2).await;
+    }
+}
+
+#[tokio::test]
+async fn a_file_with_decimal_commas_is_known_after_its_column_is_renamed() {
+    let cluster = Cluster::start(1);
+    let file = b"n;kwh\n0;0,25\n1;1,5\n";
+    load(&cluster, "a", file, &[]).unwrap();
+    cluster.ask("ALTER TABLE t RENAME kwh TO energy").await;
+    says(load(&cluster, "a", file, &[]).unwrap(), "2 were there already");
+}
+
+#[tokio::test]
 async fn nothing_is_saved_beyond_a_row_that_breaks_a_check() {
     let cluster = Cluster::start(1);
     cluster.ask("CREATE TABLE t (n BIGINT CHECK (n >= 0), s TEXT)").await;
@@ -176,11 +200,15 @@ async fn half_a_line_that_was_written_anew_yields_only_to_its_own_key_and_never_
 #[tokio::test]
 async fn an_update_of_half_a_line_stays_though_its_transaction_has_added_a_column() {
     let cluster = Cluster::start(1);
-    load(&cluster, "a", b"n,wh\n1,100\n2,2", &[]).unwrap();
-    crate::postgres::Client::ready(&cluster)
-        .ask("BEGIN; ALTER TABLE t ADD note TEXT; UPDATE t SET wh = 99 WHERE n = 2; COMMIT");
-    says(load(&cluster, "a", b"n,wh\n1,100\n2,200\n", &[]).unwrap_err(), "half a line");
-    assert_eq!(cluster.rows("SELECT wh FROM t ORDER BY n").await, json!([[100], [99]]));
+    for column in ["note TEXT", "note TEXT DEFAULT 'x'"] {
+        cluster.ask("DROP TABLE IF EXISTS t PURGE").await;
+        load(&cluster, "a", b"n,wh\n1,100\n2,2", &[]).unwrap();
+        crate::postgres::Client::ready(&cluster).ask(&format!(
+            "BEGIN; ALTER TABLE t ADD {column}; UPDATE t SET wh = 99 WHERE n = 2; COMMIT"
+        ));
+        says(load(&cluster, "a", b"n,wh\n1,100\n2,200\n", &[]).unwrap_err(), "half a line");
+        assert_eq!(cluster.rows("SELECT wh FROM t ORDER BY n").await, json!([[100], [99]]));
+    }
 }
 
 #[tokio::test]
