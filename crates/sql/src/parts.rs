@@ -17,6 +17,7 @@ use crate::{
     cut::position,
     error_of,
     lookup::{Lookup, lookups_in},
+    size::is_fixed,
     types::digits,
 };
 
@@ -45,12 +46,24 @@ impl ExpressionParts {
         let name = |at: usize| format!("\0part {at}");
         let mut parts = Vec::new();
         let mut take = |part| ident(name(position(&mut parts, part)));
+        let table = DFSchema::try_from(table.clone()).map_err(error_of)?;
+        let is_stored = |node: &Expr| node.try_as_col().is_some() || Lookup::of(node).is_some();
+        // A part's values are repeated for each row, so slices must be sized by them. Nothing says how long a
+        // computed text is.
+        let has_known_size =
+            |node: &Expr| is_stored(node) || node.get_type(&table).is_ok_and(|it| is_fixed(&it));
         let is_part = |node: &Expr| {
-            node.try_as_col().is_some()
-                || Lookup::of(node).is_some()
-                || is_small && (1..columns).contains(&node.column_refs().len())
+            is_stored(node)
+                || is_small
+                    && (1..columns).contains(&node.column_refs().len())
+                    && has_known_size(node)
         };
         let function = match Lookup::of(expr) {
+            Some((_, arguments))
+                if arguments.len() > 1 && !arguments.iter().all(has_known_size) =>
+            {
+                return Ok(None);
+            }
             Some((lookup, arguments)) => {
                 lookup.clone().call(arguments.iter().cloned().map(take).collect())
             }
@@ -64,7 +77,6 @@ impl ExpressionParts {
                 function.data().map_err(error_of)?
             }
         };
-        let table = DFSchema::try_from(table.clone()).map_err(error_of)?;
         let field = |(at, part): (usize, &Expr)| {
             Ok(Field::new(name(at), part.get_type(&table).map_err(error_of)?, true))
         };
@@ -132,5 +144,25 @@ fn is_affine(expr: &Expr, x: &Column, rows: &DFSchema) -> bool {
             is_exact && is_line(left) && is_line(right)
         }
         _ => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use datafusion::logical_expr::lit;
+
+    use super::*;
+    use crate::scalar::call;
+
+    #[test]
+    fn a_computed_text_is_no_part() {
+        let table = Schema::new(
+            ["word", "other"].map(|name| Field::new(name, DataType::Utf8, true)).to_vec(),
+        );
+        let parts_of = |expr: Expr| ExpressionParts::of(&expr, &table).unwrap().unwrap().parts;
+        let long = call("||", vec![ident("word"), lit("x".repeat(3000))]);
+        assert_eq!(parts_of(long.clone().eq(ident("other"))), [ident("word"), ident("other")]);
+        let tests = [long.is_null(), ident("other").is_null()];
+        assert_eq!(parts_of(tests[0].clone().or(tests[1].clone())), tests);
     }
 }
