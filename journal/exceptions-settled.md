@@ -44,7 +44,7 @@ A name with a slash is a case or a file in [bugs/](bugs). The `leads-of-` files 
 | X39 | Expiry is late after an outage. | Unavoidable without a trusted clock: ledger/founded-under-slow-clocks. |
 | X40 | Old backups and folders lack facts. | Unavoidable: they were never written down. |
 | X41 | `accept-loss` and `readmit` change answers. | The silence is mended: operator/accepted-loss-of-two-disks-is-silent, replicas/readmit-is-silent. |
-| X42 | `missing` is not exact. | Open: record/missing-times-are-too-wide. Only the missing partition knows its rows. |
+| X42 | `missing` is not exact. | The times are mended: record/missing-times-are-too-wide. Only the missing partition knows its deleted rows and sealed batches. |
 | X43, X44 | Statements have no identity, and estimates may miss. | Unavoidable. |
 | X45 | `wait` does not wait. | Mended: known/cut-off-gateway-does-not-wait, query/token-check-ends-an-explicit-wait. |
 | X46 to X53 | Pages contradict each other. | Corrected. Prepared times are mended: known/prepared-time-follows-a-later-zone. |

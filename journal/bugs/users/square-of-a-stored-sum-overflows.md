@@ -6,6 +6,9 @@
 
 **Cause.** [Such a column is a plain `NUMERIC`](computed-column-rounds-later-rows.md), and the product of two keeps 20 places and 18 digits before them.
 
+**Attempt.** Such products were given 16 places. The square of 2e9 was then right, and that of 2e11 overflowed all the same. A lasting view of `sum(a * b)` from `02dc40cf`, which held 2.00000000050000000003, could no longer be read, and to convert its states would round that number.
+No 38 digits hold both that value and the square, and a column's type must be chosen before its values are seen. So it takes wider decimals, in expressions, states and both protocols.
+
 **Way out.** Cast the sum to `DECIMAL(38,0)`.
 
 **Test.** The case.

@@ -469,17 +469,24 @@ async fn overtaken_unsent() -> Result<()> {
             .ask(&format!("CREATE TABLE t ({columns}, ts TIMESTAMP) WITH ({options})"), None)
             .await?;
         cluster.ask(&format!("CREATE TABLE copies ({columns})"), None).await?;
-        for tick in 0..12 {
-            let line = |meter| format!("\n{meter},{tick},{},{}", value(meter, tick), at(tick));
+        for tick in 0..16 {
+            let line = |meter| format!("\n{meter},{tick},{},{}", value(meter, tick), at(tick / 2));
             let lines = String::from_iter((0..METERS).map(line));
-            cluster.save("t", "p", tick as u64, &format!("meter,tick,v,ts{lines}")).await?;
+            cluster
+                .save(
+                    "t",
+                    &format!("p{}", tick % 2),
+                    tick as u64,
+                    &format!("meter,tick,v,ts{lines}"),
+                )
+                .await?;
         }
         (0..12)
             .for_each(|node| cluster.wires.set_distance(NodeId(node), Duration::from_millis(20)));
         while let Some(rows @ 1..) =
             cluster.ask("SELECT count(*) FROM t", None).await?.rows[0][0].as_i64()
         {
-            if rows == 12 * METERS {
+            if rows == 16 * METERS {
                 sleep(Duration::from_millis(500)).await;
             } else if is_alone {
                 cluster.put_at(0, query(sql)).await.context(sql.to_owned())?;
