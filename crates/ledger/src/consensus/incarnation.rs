@@ -26,6 +26,7 @@ use tokio::{
 use super::{
     Ballot, Commands, LogEntry, LogId, Raft,
     damage::{read_disk, scrub},
+    excused,
     failover::{FailureDetector, watch_over_leaders},
     incarnation_number::IncarnationNumbers,
     lease::{Promises, outgrown},
@@ -68,6 +69,8 @@ pub(crate) struct Incarnation {
     pub(super) prospect: AsyncMutex<Option<Head>>,
     /// Whether an operator has ended its inquiry.
     pub(super) may_go_on: AtomicBool,
+    /// The members that its inquiry need not wait for.
+    pub(super) excused: Vec<NodeId>,
     /// The ballot of the last leader that lacked entries which this replica has.
     pub(super) refused: Mutex<Option<Ballot>>,
     pub(super) incarnation_numbers: IncarnationNumbers,
@@ -239,6 +242,7 @@ async fn one_incarnation(
     let seen = node.cluster.high_water_mark.seen();
     let observed = salvage.unapplied(seen, &view.head.state.timeline_ids).map(|id| (id, seen));
     let loaded = IncarnationNumbers::load(&node.host, folder, node.config.me.id).await;
+    let excused = excused::take(node).await;
     let (log, writer) = Log::open(node.host.clone(), folder, salvage, segments);
     let ((report, written), writing) = (oneshot::channel(), replica.clone());
     node.host.spawn(async move { drop((report.send(writer.await), writing)) });
@@ -275,6 +279,7 @@ async fn one_incarnation(
         is_unbroken,
         prospect: AsyncMutex::default(),
         may_go_on: AtomicBool::new(has_new_partner),
+        excused,
         refused: Mutex::default(),
         incarnation_numbers,
         observed,

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tallyfold_model::{Error, Layout, Member, NodeId, Result};
 use tokio::time::Instant;
 
-use super::{attendance::why_held, unavailable};
+use super::{attendance::why_held, excused, unavailable};
 use crate::{
     cluster::message,
     node::Node,
@@ -58,6 +58,8 @@ struct Told {
     callers: BTreeMap<NodeId, LogPosition>,
     missing: Option<Testimony>,
     awaited: Option<(Instant, Awaited)>,
+    /// Who was awaited when an operator ended the wait.
+    excused: Vec<NodeId>,
 }
 
 impl PeerReports {
@@ -71,23 +73,33 @@ impl PeerReports {
 
 pub(super) fn serve(node: &Arc<Node>) {
     node.serve(|node, _, news: News| async move {
-        let mut told = node.peer_reports.0.lock();
-        match news {
-            News::Heard((member, seen)) => {
-                let newest = told.moved.entry(member).or_default();
-                *newest = seen.max(*newest);
-            }
-            News::Held(missing, awaited) => {
-                told.missing = missing.or(told.missing);
-                told.awaited = Some((Instant::now(), awaited));
-            }
-            News::GoOn => {
-                told.awaited = None;
-                node.incarnation()?.may_go_on.store(true, Relaxed);
-            }
+        if let members @ [_, ..] = &hear(&node, news)?[..] {
+            excused::note(&node, members.into()).await;
         }
         Ok(())
     });
+}
+
+/// Takes in some news, and gives the members to note as [excused] if a loss is about to be accepted.
+fn hear(node: &Node, news: News) -> Result<Vec<NodeId>> {
+    let mut told = node.peer_reports.0.lock();
+    match news {
+        News::Heard((member, seen)) => {
+            let newest = told.moved.entry(member).or_default();
+            *newest = seen.max(*newest);
+        }
+        News::Held(missing, awaited) => {
+            told.missing = missing.or(told.missing);
+            told.awaited = Some((Instant::now(), awaited));
+        }
+        News::GoOn => {
+            told.excused = told.awaited.take().map(|(_, it)| it.members).unwrap_or_default();
+            node.incarnation()?.may_go_on.store(true, Relaxed);
+        }
+    }
+    let is_loss_due =
+        told.missing.is_some() && node.incarnation().is_ok_and(|it| it.may_go_on.load(Relaxed));
+    Ok(if is_loss_due { std::mem::take(&mut told.excused) } else { Vec::new() })
 }
 
 impl Node {

@@ -18,7 +18,7 @@ use super::{
     Ballot, Incarnation, LogId, Vote,
     incarnation_number::{IncarnationNumber, Known},
     inquiry::Inquiry,
-    returning::{OwnDisk, Report, Verdict, is_alone, is_vouched_for, judge},
+    returning::{OwnDisk, Report, Verdict, awaited_by_majority, is_alone, is_vouched_for, judge},
     sole_voter::has_listened,
     unavailable,
 };
@@ -317,8 +317,14 @@ async fn poll(
     };
     let mut answers: FuturesUnordered<_> = replicas.into_iter().map(ask).collect();
 
-    let own_disk =
-        if incarnation.may_go_on.load(Relaxed) { OwnDisk::Trusted } else { OwnDisk::Suspect };
+    let may_go_on = incarnation.may_go_on.load(Relaxed);
+    let own_disk = |reports: &_| {
+        let awaits_only_excused =
+            awaited_by_majority(me.id, reports).is_some_and(|(_, unheard)| {
+                !unheard.is_empty() && unheard.iter().all(|it| incarnation.excused.contains(it))
+            });
+        if may_go_on || awaits_only_excused { OwnDisk::Trusted } else { OwnDisk::Suspect }
+    };
     let (mut reports, mut verdict) = (BTreeMap::new(), Verdict::Wait);
     let mut deadline = Instant::now() + poll_timeout(node);
     // A cluster that has yet to have a leader has nothing to forget.
@@ -352,7 +358,7 @@ async fn poll(
         reports.insert(from, report);
         is_new |= has_just_founded;
         verdict = if reports.contains_key(&me.id) {
-            judge(me.id, &reports, own_disk)
+            judge(me.id, &reports, own_disk(&reports))
         } else {
             Verdict::Wait
         };

@@ -328,3 +328,24 @@ async fn voters_without_a_log_hear_of_the_only_one_that_has_it_though_that_is_no
     }
     cluster.check(0..5).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_accepted_loss_excuses_the_absent_for_one_restart() {
+    let mut cluster = Cluster::new(14, 4, 3, |_| {}).await;
+    sleep(ms(2000)).await;
+    let disks = [0, 1].map(|node| cluster.nodes[&node].machine.image());
+    cluster.save(0, 0..5).await;
+    cluster.enrol_workers().await;
+    cluster.kill(2);
+    for (node, disk) in (0..).zip(disks) {
+        cluster.restart_from(node, disk).await;
+    }
+    expect_wait(&cluster, "first start n2").await;
+    soon(cluster.ledger(0).accept_loss()).await.unwrap();
+    for is_excused in [true, false] {
+        for node in 0..2 {
+            cluster.restart(node).await;
+        }
+        assert_eq!(soon(cluster.ledger(0).newest()).await.is_ok(), is_excused);
+    }
+}
