@@ -24,7 +24,7 @@ Each was tried on running processes, unless its row says otherwise.
 | An `UPDATE` reads a rival's table that is earlier on the path | 15 s of that race | [mended](bugs/commits/update-reads-a-table-that-hides-its-own.md) |
 | A proposed row skips its `CHECK` | `DO UPDATE` and `DO NOTHING` | [mended](bugs/writes/proposed-row-skips-its-check.md) |
 | `statement_timestamp()` in a default and in `CREATE TABLE AS` | Also by `COPY`, `DEFAULT` and an added column | [mended](bugs/commits/default-has-the-transactions-time.md) |
-| A binary `COPY` takes an integer for a `REAL` | 20,000,000 | [open](bugs/clients/binary-copy-takes-an-integer-for-a-real.md) |
+| A binary `COPY` takes an integer for a `REAL` | 20,000,000 | [mended](bugs/clients/binary-copy-takes-an-integer-for-a-real.md) |
 | A check from before `finalize` bars no retraction | An upgrade from 02dc40cf | [mended](bugs/keys/earlier-check-bars-no-retraction.md) |
 | A retraction after a restore keeps updated rows; one after a `DELETE` is refused | Two restores | [mended](retracting-updated-batches.md) |
 | `VALUES ($1::timestamptz, $1::date)` stores another day | As described | [mended](bugs/users/insert-gives-a-parameter-two-types.md) |
@@ -56,7 +56,25 @@ Each was tried on running processes, unless its row says otherwise.
 | A hang-up is not noticed behind 64 KiB of messages | 100 KB behind a wait for a lock | repeats: the statement runs to its end or timeout |
 | A costly `CHECK` holds up other saves | Three batches of 5 MB took 14 s, and others at most 0.06 s | only speed |
 
-## Not tried
+## Faults and drivers
 
-A cluster of both releases, power losses and full disks under transactions, a Kafka append with one late row, overload
-with TLS or cuts, clients that vanish without a reset, JDBC, Kafka's ACLs, a schema registry over TLS, the console and the metrics.
+Transfers moved amounts between a keyed table and one without a key, and logged each, beside a new type every two seconds. Each run took 100 s.
+
+| lead | tried | outcome |
+| --- | --- | --- |
+| XX000, `datatype_is_logically_equal`, beside a migration | 991 confirmed writes beside 314 new types, fills and swapped names, half with `IN` lists | did not repeat. The assertion is that of an `IN` list whose column has another type, which fits [the mended hang](bugs/clients/commit-hangs-beside-a-new-type.md) |
+| One result too many in psycopg's pipeline | Two of those five writers used pipelines, and 482 statements or transactions failed in all | did not repeat |
+| `ON CONFLICT DO NOTHING` passes over a `CHECK` | A key that was committed, in the same statement, and in the same transaction | already mended |
+| An untyped `$1 BETWEEN day AND ts` | Beside PostgreSQL | it is described and read as a time, which PostgreSQL cuts to a date; left |
+| `'m' \|\| $1 … WHERE k = $1` | The same | answered rightly, where PostgreSQL refuses it |
+| `$1::numeric[]` | In `unnest` | clearly refused |
+| Transactions under power losses and full disks | 832 confirmed transfers, 6 power losses and 5 full disks, of up to all three nodes | each counted once |
+| A cluster of both releases | 935, with 14 kills and a node that changed its binary | each counted once |
+| Overload with TLS and cuts | 1,142 from 120 sessions, with 9 cuts | each counted once |
+| A client vanishes without a reset | Its packets dropped while it held a lock and a row | rolled back after 744 s, or 940 s with bytes unacknowledged. Keepalive probes now come every 6 s, and the first took 116 s |
+| A Kafka append with one late row | intake/kafka-drops-fresh-rows-with-a-late-one | holds |
+| Kafka's ACLs; a schema registry over TLS | No right to read; a certificate of another authority | the consumer waits, makes no dead letter, and saves the record once that is put right |
+| JDBC | The tests of real drivers | they pass |
+| The console and the metrics on a secure cluster | Their paths with no token and a false one, but no browser | as documented: the page and the metrics are open, and `/v1` is a 401 |
+| An oversized replay | 40 MB at a node that takes 16; 18 MB of NDJSON for 4 MB of CSV; a replay after added columns | a 409 that says why, and a duplicate under a higher `max_batch_bytes`; the last is a duplicate |
+| An oversized restore | Batches of 40 and 220 MB into a node of 256 MiB | the second is refused until `max_batch_bytes` is raised, which its message now says |

@@ -36,6 +36,8 @@ Seconds of CPU on one node of a busy machine, in the tests' build. The release b
 
 It was a wrong guess that the bounds on a search could simply be dropped: that gave the 41 s. A search among 8,000 batches of one commit also took 25 s, since each listed all the others, which is mended.
 
+An independent check measured a listing of 8,000 rewritten batches at 12 s, against 0.014 s before. Each line takes a lookup, and 16 now run at once.
+
 ## What is left
 
 The fill is an `UPDATE` as before, with an empty fetch or a 409, in these cases:

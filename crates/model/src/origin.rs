@@ -59,10 +59,11 @@ impl BatchId {
 
     /// Whether it may have updated rows of other batches, and does not say of which.
     pub fn may_hide_origins(&self) -> bool {
-        let first = self.first_identity();
-        match first.origin() {
+        match self.origin() {
+            // The batch that it stands for is still listed, at the snapshot that mixed the rows.
+            _ if self.succeeded().is_some() => false,
             Some(origin) => origin == RowOrigin::Untraced,
-            None => ending_of_writer(&first.producer) == Some(""),
+            None => ending_of_writer(&self.producer) == Some(""),
         }
     }
 
@@ -126,8 +127,9 @@ mod tests {
 
     #[test]
     fn a_batch_of_a_release_without_notes_may_hide_origins() {
-        let hides = |producer: String| BatchId { producer, seq: 1 }.successor(3).may_hide_origins();
+        let hides = |producer: String| BatchId { producer, seq: 1 }.may_hide_origins();
         assert!(hides("sql-n0-00000000000000ff".into()));
+        assert!(!hides("sql-rewrite.3~sql-n0-00000000000000ff".into()));
         assert!(!hides(BatchId::statement_writer(NodeId(0), 255)) && !hides("sql-export".into()));
     }
 

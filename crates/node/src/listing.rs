@@ -22,6 +22,8 @@ const PAGE: usize = 2048;
 /// About how many batches a merge holds, of all its shards together.
 const MERGED_BATCHES: usize = 1 << 17;
 const SHARDS_AT_ONCE: usize = 8;
+/// A sealed batch is looked up at its workers.
+const LOOKUPS_AT_ONCE: usize = 16;
 
 /// One batch of a snapshot.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -162,27 +164,37 @@ impl Front {
         span: Span,
         page: Vec<Listed>,
     ) -> Result<Vec<Listed>> {
-        let mut lines = Vec::with_capacity(page.len());
-        for mut line in page {
-            let batch = BatchId { producer: line.producer.clone(), seq: line.seq };
-            let successors = self.ledger.successors(&table, &batch, line.snapshot).await?;
-            if successors.iter().any(|parts| parts[0].1.snapshot <= span.through) {
-                continue;
-            }
-            if let Some((_, first)) = batch.succeeded()
-                && let parts = self.ledger.find_parts(table.id, &first).await?
-                && let Some((_, saved)) = parts.first().filter(|it| it.1.snapshot < line.snapshot)
-            {
-                line = Listed {
-                    // A restore saves only the rows that a batch has left.
-                    rows: line.rows.max(parts.iter().map(|(_, it)| it.rows).sum()),
-                    parts: line.parts,
-                    ..Listed::of(saved.clone(), line.partition, line.is_removed)
-                };
-            }
-            lines.extend(span.contains(line.snapshot).then_some(line));
+        if table.spec.declared.last_filled.is_none() {
+            return Ok(page);
         }
-        Ok(lines)
+        let lines = stream::iter(page).map(|it| self.with_first_identity(&table, span, it));
+        let lines: Vec<_> = lines.buffered(LOOKUPS_AT_ONCE).try_collect().await?;
+        Ok(lines.into_iter().flatten().collect())
+    }
+
+    async fn with_first_identity(
+        &self,
+        table: &Table,
+        span: Span,
+        mut line: Listed,
+    ) -> Result<Option<Listed>> {
+        let batch = BatchId { producer: line.producer.clone(), seq: line.seq };
+        let successors = self.ledger.successors(table, &batch, line.snapshot).await?;
+        if successors.iter().any(|parts| parts[0].1.snapshot <= span.through) {
+            return Ok(None);
+        }
+        if let Some((_, first)) = batch.succeeded()
+            && let parts = self.ledger.find_parts(table.id, &first).await?
+            && let Some((_, saved)) = parts.first().filter(|it| it.1.snapshot < line.snapshot)
+        {
+            line = Listed {
+                // A restore saves only the rows that a batch has left.
+                rows: line.rows.max(parts.iter().map(|(_, it)| it.rows).sum()),
+                parts: line.parts,
+                ..Listed::of(saved.clone(), line.partition, line.is_removed)
+            };
+        }
+        Ok(span.contains(line.snapshot).then_some(line))
     }
 
     /// The next batches of some shards, through the end of some snapshot, if they have any.

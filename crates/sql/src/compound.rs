@@ -8,7 +8,7 @@ use datafusion::{
     error::Result,
     sql::sqlparser::ast::{self, CreateTableLikeKind, ObjectType},
 };
-use tallyfold_model::{Catalog, Right, time::SessionZone};
+use tallyfold_model::{Catalog, ColumnType, Right, time::SessionZone};
 
 use crate::{
     Clock, Planner, Statement,
@@ -47,6 +47,8 @@ pub(crate) fn create_table(
                 DataType::Null => "TEXT".into(),
                 _ if is_numeric(&own) => "NUMERIC".into(),
                 DataType::Decimal128(..) => type_name(&own),
+                // A query does not tell a `REAL` from a double, and a column of that type takes both.
+                DataType::Float64 => "REAL".into(),
                 _ => column.type_name(),
             });
             (
@@ -63,11 +65,13 @@ pub(crate) fn create_table(
             let has_defaults = like.defaults == Some(ast::CreateTableLikeDefaults::Including);
             let declared = pattern.shown().into_iter().map(|(at, column)| {
                 let constraint = if pattern.takes_null(at) { "" } else { " NOT NULL" };
+                let is_real =
+                    column.column_type == ColumnType::Double && !pattern.rules(at).is_double;
                 let default = if has_defaults { default_sql(pattern, at) } else { "NULL".into() };
                 format!(
                     "{} {}{constraint} DEFAULT {default}",
                     quoted_name(&column.name),
-                    pattern.type_name(at)
+                    if is_real { "REAL".into() } else { pattern.type_name(at) }
                 )
             });
             (declared.collect(), None)

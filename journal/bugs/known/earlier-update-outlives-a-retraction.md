@@ -8,6 +8,6 @@
 
 Two things escape that. A backup of `02dc40cf` lists a batch whose rows were all updated as removed, like a retracted one. And until `finalize`, an update may commit between the check and the retraction, since the ledger's rules must stay those of the older release.
 
-**Test.** The case, and `a_batch_of_a_release_without_notes_may_hide_origins` in `tallyfold-model`.
+**Test.** The case, upgrades/earlier-insert-bars-later-retractions for a false refusal that an independent check found in the first fix, and `a_batch_of_a_release_without_notes_may_hide_origins` in `tallyfold-model`.
 
 **Cost.** The 409 also follows a `DELETE` or `TRUNCATE` that was committed with an `INSERT` before `finalize`.

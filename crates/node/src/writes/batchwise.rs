@@ -19,7 +19,7 @@ use tallyfold_ingest::Permit;
 use tallyfold_ledger::conflict;
 use tallyfold_model::{
     BatchId, Code, Deletion, Entry, Error, PartitionId, Result, Shard, Snapshot, Span, Table,
-    TimeSpan, Version,
+    TimeSpan, Version, ZoneMap,
 };
 use tallyfold_query::{Answer, Overlay, QueryRequest};
 use tallyfold_sql::{InsertSource, Part, Verb, Write, batch_bytes};
@@ -58,19 +58,25 @@ impl Front {
         &self,
         table: &Table,
         at: Snapshot,
-        is_wanted: impl Fn(&Entry) -> bool,
+        is_wanted: impl Fn(&ZoneMap) -> bool,
     ) -> Result<Option<Vec<Parts>>> {
         let mut batches = BTreeMap::<BatchId, Parts>::new();
         for status in self.ledger.shards(table.id, at)? {
+            if !is_wanted(&status.zone_map) {
+                continue;
+            }
             let (partition, mut unread) = (status.partition, Span::through(at));
             let removed = self.ledger.removals(table.id).batches(partition, unread).await?;
             while !unread.is_empty() {
                 let shard = Shard { table: table.id, partition };
                 let page = self.ledger.entries(shard, unread, PAGE_BATCHES).await?;
                 unread.after = page.last().map_or(at, |it| it.snapshot);
-                for entry in page.into_iter().filter(|it| is_wanted(it) && !removed.has(it)) {
+                for entry in page.into_iter().map(Entry::without_keys) {
+                    if !is_wanted(&entry.zone_map) || removed.has(&entry) {
+                        continue;
+                    }
                     let parts = batches.entry(entry.batch.first_identity()).or_default();
-                    parts.push((partition, entry.without_keys()));
+                    parts.push((partition, entry));
                 }
                 if batches.len() > MOST_HOLDERS {
                     return Ok(None);
@@ -140,7 +146,7 @@ impl<'a> Writer<'a> {
             return Ok(None);
         };
         let rows = self.count_by(count, outcome).await?;
-        let may_match = |it: &Entry| taken.predicate.may_match(&it.clone().without_keys().zone_map);
+        let may_match = |it: &ZoneMap| taken.predicate.may_match(it);
         let batches = front.current_batches(self.table, at, may_match).await?;
         let fetched: u64 = batches.iter().flatten().flatten().map(|it| u64::from(it.1.rows)).sum();
         Ok(batches.filter(|_| fetched <= MOST_FETCHED_A_ROW * rows).map(|it| (it, rows)))
@@ -245,10 +251,15 @@ impl Group {
 
 /// The rows of a large batch take several queries.
 pub(super) fn cut_for_queries(rows: &RecordBatch) -> impl Iterator<Item = Result<RecordBatch>> {
-    let (count, queries) = (rows.num_rows(), weight_bytes(rows).div_ceil(2 * QUERY_BYTES));
-    let step = count.div_ceil(queries.max(1)).max(1);
-    let some = move |start| rows_at(rows, &Vec::from_iter(start..count.min(start + step)));
-    (0..count).step_by(step).map(some)
+    let mut start = 0;
+    std::iter::from_fn(move || {
+        let mut count = Some(rows.num_rows() - start).filter(|&it| it > 0)?;
+        while count > 1 && weight_bytes(&rows.slice(start, count)) > 2 * QUERY_BYTES {
+            count = count.div_ceil(2);
+        }
+        start += count;
+        Some(rows_at(rows, &Vec::from_iter(start - count..start)))
+    })
 }
 
 fn weight_bytes(rows: &RecordBatch) -> usize {

@@ -63,7 +63,7 @@ impl OwnRows for RowsSoFar {
 
     fn stream(&self, table: &Arc<Table>) -> BoxStream<'static, Result<RecordBatch>> {
         let (own, table) = (self.clone(), table.clone());
-        let rows = match table.is_keyed() {
+        let rows = match table.is_keyed() && !self.has_superseded {
             true => stream::once(async move { own.of(&table).await }).boxed(),
             false => own.writes.pieces(&table, &own.intake, |_| true).map_ok(|it| it.1).boxed(),
         };

@@ -14,7 +14,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use hashbrown::HashMap;
 use tallyfold_host::aside;
 use tallyfold_ingest::StagedBatch;
-use tallyfold_ledger::{Step, Transaction};
+use tallyfold_ledger::{Step, Transaction, conflict};
 use tallyfold_model::{Code, Entry, Error, Result, Snapshot, Table, Version};
 use tallyfold_query::{Answer, QueryRequest};
 use tallyfold_sql::{Part, RowSet, batch_bytes, row_hashes, stored_rows};
@@ -126,6 +126,13 @@ impl Writer<'_> {
         let emptied = steps.deletions(id).filter(|it| it.are_all).map(|it| it.through).max();
         let mut batches = self.front.current_batches(committed, self.snapshot(), |_| true).await?;
         batches.iter_mut().for_each(|all| all.retain(|it| emptied < Some(it[0].1.snapshot)));
+        // The commit extends the deletion of a key to later versions, and would miss their successors.
+        let first_deletion = steps.deletions(id).map(|it| it.through).min();
+        if let Some(since) = first_deletion.filter(|_| committed.is_keyed())
+            && batches.iter().flatten().any(|it| since < it[0].1.snapshot)
+        {
+            return Err(conflict(format!("changed the rows of {:?}", committed.spec.name)));
+        }
         Ok(batches)
     }
 

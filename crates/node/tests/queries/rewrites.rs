@@ -24,6 +24,8 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_later_check_of_the_migration_sees_superseded_rows", || later_check().boxed_local()),
     ("a_subquery_of_a_large_update_reads_all_batches", || subquery().boxed_local()),
     ("a_successor_lies_beside_its_batch", || beside().boxed_local()),
+    ("a_rewrite_keeps_no_late_version_of_a_deleted_key", || late_version().boxed_local()),
+    ("a_later_check_streams_many_superseded_rows", || many_versions().boxed_local()),
 ];
 
 const KEY: &str = ", PRIMARY KEY (k)";
@@ -157,5 +159,26 @@ async fn beside() -> Result<()> {
     let before = places().await?;
     cluster.ask(RETYPE, None).await?;
     ensure!(before.values().min() < before.values().max() && places().await? == before);
+    Ok(())
+}
+
+async fn late_version() -> Result<()> {
+    let cluster = with_batches(VERSIONED).await?;
+    let mut open = Open::with(&cluster, &["DELETE FROM t WHERE k = 3"]).await?;
+    cluster.save("t", "p", 3, "k,v,n\n3,2,9").await?;
+    ensure!(open.run(ADD).await.is_err_and(|it| it.code == Code::SerializationFailure));
+    Ok(())
+}
+
+async fn many_versions() -> Result<()> {
+    let cluster = Cluster::start(&SMALL).await;
+    cluster.ask("CREATE TABLE t (k INT PRIMARY KEY, report TEXT)", None).await?;
+    for seq in 0..20 {
+        let rows = String::from_iter((0..100).map(|k| format!("{k},{seq:010000}\n")));
+        cluster.save("t", "p", seq, &format!("k,report\n{rows}")).await?;
+    }
+    let migration = ["ALTER TABLE t ADD n INT DEFAULT 1", "ALTER TABLE t ADD CHECK (n > 0)"];
+    Open::with(&cluster, &migration).await?.commit().await?;
+    ensure!(retract(&cluster, 19).await.is_none());
     Ok(())
 }

@@ -24,7 +24,7 @@ pub struct Overlay {
     filters: BTreeMap<TableId, Vec<Expr>>,
     given: BTreeMap<TableId, Arc<Uncommitted>>,
     outlasting: Option<RetentionWatermark>,
-    has_superseded: bool,
+    pub(super) has_superseded: bool,
 }
 
 impl Overlay {

@@ -251,7 +251,12 @@ impl Statement<'_> {
             if transaction.has_inserted(id) || committed_width < Some(table.spec.columns.len()) {
                 let rows = match (transaction.has_inserted(id), &table.spec.primary_key) {
                     (false, _) => Some(RecordBatch::new_empty(table.spec.arrow_schema())),
-                    (true, None) if !own_rows.fit_in_memory(id) => None,
+                    (true, key)
+                        if (key.is_none() || self.overlay.has_superseded)
+                            && !own_rows.fit_in_memory(id) =>
+                    {
+                        None
+                    }
                     (true, key) => {
                         let rows = own_rows.of(table).await?;
                         if let Some(key) = key.as_ref().filter(|_| rows.num_rows() > 0) {

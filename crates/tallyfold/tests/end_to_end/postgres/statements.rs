@@ -165,7 +165,10 @@ fn the_instants_of_a_prepared_statement_keep_their_zone() {
 #[test]
 fn a_binary_copy_takes_no_small_integer_for_a_real() {
     let cluster = Cluster::start(1);
-    let [mut client, _] = two_clients(&cluster, "CREATE TABLE t (volts REAL)");
+    let [mut client, _] = two_clients(
+        &cluster,
+        "CREATE TABLE a (volts REAL); CREATE TABLE b AS SELECT * FROM a; CREATE TABLE t (LIKE b)",
+    );
     let header = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0\0\x01\0\0\0\x04";
     let integers = [230, -5].map(|it| (i32::to_be_bytes(it), "G 22P04 Z"));
     let reals = [0.0, 230.5, f32::NAN, -f32::NAN].map(|it| (it.to_be_bytes(), "G C Z"));
