@@ -37,3 +37,6 @@ a read that meets an oversized page has the resolver split it. Without that, a s
 - Two scratch files in `superseded`, which are never synced. On a full disk their runs stay in memory, within the limit for unspilled marks.
 - Readers of the table still wait while one statement's rows are resolved, for a time in proportion to those rows.
 - The marks of one batch stay together, and take 48 bytes a row in memory while they are read.
+
+On a node of 256 MiB and a busy machine, 2 million scattered corrections of 1.5 million rows were answered after 5 to 21 s. A rebuild of that list took 6 to 12 s
+in six runs, and once 73 s, for a reason that was not found.

@@ -427,17 +427,23 @@ async fn with_stuck_resolvers() -> Story {
 }
 
 #[tokio::test(start_paused = true)]
-async fn concurrent_large_batches_all_pass_a_lagging_resolver_in_the_end() {
+async fn producers_of_large_batches_take_turns_at_a_lagging_resolver() {
     let story = &with_stuck_resolvers().await;
     story.save(0, id("a", 2), &readings(0..250_000, 0)).await.unwrap();
-    let send = async |seq| {
-        let rows = readings(0..66_000, seq as i64);
-        while let Err(refusal) = story.save(0, id("b", seq), &rows).await {
-            assert_eq!(refusal.code, Code::Overloaded);
-            seconds(3).await;
+    let turns = std::cell::RefCell::new(Vec::new());
+    // The later producers take longer to come back after a refusal.
+    let send = async |producer: u64| {
+        for seq in [producer, producer + 3] {
+            let rows = readings(0..66_000, 1 + seq as i64);
+            while let Err(refusal) = story.save(0, id("b", seq), &rows).await {
+                assert_eq!(refusal.code, Code::Overloaded);
+                seconds(2 * producer).await;
+            }
+            turns.borrow_mut().push(seq / 3);
         }
     };
-    tokio::time::timeout(Duration::from_secs(60), join_all((1..4).map(send))).await.unwrap();
+    tokio::time::timeout(Duration::from_secs(120), join_all((0..3).map(send))).await.unwrap();
+    assert_eq!(turns.into_inner(), [0, 0, 0, 1, 1, 1]);
 }
 
 #[tokio::test(start_paused = true)]
