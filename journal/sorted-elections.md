@@ -34,7 +34,7 @@ a read that meets an oversized page has the resolver split it. Without that, a s
 
 ## Costs and limits
 
-- Two scratch files in `superseded`, which are never synced. On a full disk their runs stay in memory, within the limit for unspilled marks.
+- Two scratch files in `superseded`, which are never synced. On a full disk their runs stay in memory, within the limit for unspilled marks, and beyond that [the keys are taken in parts](bugs/saving/new-keys-on-a-full-disk-shut-readers-out.md).
 - Readers of the table still wait while one statement's rows are resolved, for a time in proportion to those rows.
 - The marks of one batch stay together, and take 48 bytes a row in memory while they are read.
 

@@ -12,7 +12,7 @@ use std::{
 use bytes::Bytes;
 use tallyfold_codec::{Reader, Writer};
 use tallyfold_host::{File, Host};
-use tallyfold_model::{Error, Result};
+use tallyfold_model::{Code, Error, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{allowance::Allowance, context::StoreContext, records};
@@ -21,6 +21,7 @@ use crate::{allowance::Allowance, context::StoreContext, records};
 const FAN_IN: usize = 128;
 const FEWEST_CHUNK_RECORDS: usize = 16;
 
+/// It fails with `TooLarge` if neither the disk nor the memory has room for its runs.
 pub struct Sorter<const N: usize> {
     unsorted: Vec<[u64; N]>,
     run_records: usize,
@@ -152,7 +153,8 @@ impl Scratch {
             // Replicas fill their disks together, and readers must not wait for space.
             self.memory_bytes += bytes.len();
             let fits = !self.allowance.is_exceeded_by(self.memory_bytes);
-            fits.then(|| Chunk::InMemory(Bytes::copy_from_slice(&bytes))).ok_or(error)
+            let chunk = fits.then(|| Chunk::InMemory(Bytes::copy_from_slice(&bytes)));
+            chunk.ok_or(Error::new(Code::TooLarge, error.message))
         })
     }
 

@@ -100,6 +100,6 @@ impl KeyFilter {
     }
 }
 
-fn hash(key: Key) -> u64 {
+pub fn hash(key: Key) -> u64 {
     xxh3_64([key.time as u64, hash_of(key.series)].map(u64::to_le_bytes).as_flattened())
 }

@@ -5,10 +5,10 @@
 
 use std::sync::Arc;
 
-use tallyfold_model::{Attempt, KeySet, Result, Snapshot, Span, WriterId};
+use tallyfold_model::{Attempt, Code, KeySet, Result, Snapshot, Span, WriterId};
 
 use super::{
-    contested::KeyFilter,
+    contested::{KeyFilter, hash},
     election::{Election, Verdict},
     search::{Search, Version},
 };
@@ -19,28 +19,53 @@ use crate::{
     superseded::{FOLDER, Mark},
 };
 
+/// The keys are divided into at most so many parts.
+const MOST_PARTS: u64 = 1024;
+
 /// A key, a batch, a version, and one open mark or zeros. A row with several marks has a record for each.
 type RowRecord = [u64; 10];
 /// A batch, a kind of verdict, its mark, and a key.
 type VerdictRecord = [u64; 10];
 
 /// Decides about all the keys that a filter admits, by their rows in a span. The verdicts come batch
-/// by batch, and only once all are known.
+/// by batch. If a full disk leaves no room to sort them all, it takes the keys in parts.
 pub fn elect(
     search: &Search,
     (filter, span): (KeyFilter, Span),
     mut election: impl Election,
     mut give: impl FnMut(&Version, Verdict) -> Result<()>,
 ) -> Result<()> {
+    // A part has the keys whose hashes leave some remainder.
+    let mut parts = vec![(0, 1)];
+    while let Some((remainder, divisor)) = parts.pop() {
+        let is_in_part = |key| divisor == 1 || hash(key) % divisor == remainder;
+        match elect_part(search, (&filter, span), is_in_part, &mut election, &mut give) {
+            Err(error) if error.code == Code::TooLarge && divisor < MOST_PARTS => {
+                // This drops the rows that it has been offered.
+                election.decide(|_, _| Ok(()))?;
+                parts.extend([(remainder, 2 * divisor), (remainder + divisor, 2 * divisor)]);
+            }
+            outcome => outcome?,
+        }
+    }
+    Ok(())
+}
+
+fn elect_part(
+    search: &Search,
+    (filter, span): (&KeyFilter, Span),
+    is_in_part: impl Fn(Key) -> bool,
+    election: &mut impl Election,
+    mut give: impl FnMut(&Version, Verdict) -> Result<()>,
+) -> Result<()> {
     let folder = &search.rows.shard.folder;
     // A checkpoint deletes what a crash leaves there, and an erasure waits for one.
     let scratch = |name| format!("{}/{FOLDER}/{name}.sort", folder.path);
     let mut rows = Sorter::new(&folder.context, scratch("rows"));
-    search.scan(&filter, span, |row| match election.concerns(&row) {
+    search.scan(filter, span, |row| match is_in_part(row.key) && election.concerns(&row) {
         true => records_of(&row).try_for_each(|record| rows.push(record)),
         false => Ok(()),
     })?;
-    drop(filter);
 
     let mut verdicts = Sorter::new(&folder.context, scratch("verdicts"));
     let mut keep = |row: &Version, verdict| verdicts.push(record_of_verdict(row, verdict));

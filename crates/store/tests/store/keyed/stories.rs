@@ -301,6 +301,22 @@ async fn the_page_of_a_large_snapshot_is_split_only_once_the_upgrade_is_finalize
 }
 
 #[tokio::test(start_paused = true)]
+async fn keys_that_a_full_disk_has_no_room_to_sort_are_taken_in_parts() {
+    let mut model = Model::new(&[NAME], None);
+    let replica = Replica::start(MemoryMachine::new(0), cramped()).await;
+    for meters in [0..20_000, 19_500..40_000] {
+        restate(&mut model, &replica, meters).await;
+    }
+    replica.machine.set_capacity(Some(0));
+    replica.feed(&model);
+    let reader = replica.reader(&model, model.newest).await.unwrap();
+    let span = Span::through(model.newest);
+    let scan = Scan { span, times: None, keys: KeySet::Any, columns: vec![VALUE] };
+    let read = values(reader.scan_where(scan, &model.table.spec.arrow_schema(), Vec::new()));
+    assert!(model.winners(model.newest).keys().map(|row| row.value).eq(read.unwrap()));
+}
+
+#[tokio::test(start_paused = true)]
 async fn corrections_that_have_filled_the_disk_are_answered() {
     let mut model = Model::new(&[METER, TIME], None);
     let replica = Replica::start(MemoryMachine::new(0), cramped()).await;
