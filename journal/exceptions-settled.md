@@ -7,11 +7,11 @@ A name with a slash is a case or a file in [bugs/](bugs). The `leads-of-` files 
 | --- | --- | --- |
 | X1 | An erasure bars looks back at other rows. | Mended: pairs/erasure-bars-other-months-and-meters, pairs/retraction-bars-other-districts. A retraction still bars all meters of its times and districts, since to know more is to remember who was erased. |
 | X2 | An erasure waits for other tables. | Mended: pairs/erasure-waits-for-other-tables. |
-| X3 | An erasure is half a minute late. | The likely cause, a slow attempt, is mended. Open: pairs/erasure-outlasts-a-short-deadline. |
+| X3 | An erasure is half a minute late. | The likely cause, a slow attempt, is mended, and so is pairs/erasure-outlasts-a-short-deadline. |
 | X4 | A rebuilt manifest misjudges keyed replays. | Mended. |
 | X5 | One row stops a table's expiry in silence. | Mended: known/failing-view-stops-expiry. |
 | X6 | A rewriting `ALTER` ends retractions. | [Mended](rewriting-batch-by-batch.md) up to 16,384 batches. Open: known/many-batches-are-mixed. |
-| X7 | A dropped column stays on disks. | Open: known/dropped-column-stays-in-backups. |
+| X7 | A dropped column stays on disks. | Mended for backups: known/dropped-column-stays-in-backups. The disks keep it, since by P40 an `ALTER` changes no saved row. |
 | X8 | A cut-off gateway stops its site's workers. | It did not repeat. The page is corrected. |
 | X9 | `healthy` without reading the files. | Mended: replicas/healthy-over-a-damaged-file. |
 | X10 | A backup trusts ETags. | Mended: backups/decayed-file-is-kept. |
@@ -22,7 +22,7 @@ A name with a slash is a case or a file in [bugs/](bugs). The `leads-of-` files 
 | X15 | Limits beyond `detailed_batches`. | Expiry and lost manifests are mended. A partial look back is refused, since only the missing partition knows what it lacks. |
 | X16 | No look back at a lasting view. | Mended: known/lasting-view-bars-a-look-back. `verify` cannot recompute expired rows. |
 | X17 | Tokens and `as_of` trust wall clocks. | Tokens are mended. A time has no other source. |
-| X18 | A longer retention refuses late batches. | Open: ledger/expiry-bars-late-rows. |
+| X18 | A longer retention refuses late batches. | Mended: ledger/expiry-bars-late-rows. [Keyed tables cannot follow](floors.md#what-is-still-refused). |
 | X19 | A removed loss delays expiry. | Mended: ledger/shorter-retention-waits-for-a-removed-loss. |
 | X20 | A backup may fail. | Purges are mended: tools/backup-outrun-by-purges. Without a partition there is no snapshot to read. |
 | X21 | Very large rows are refused. | Mended: known/large-row-refused-in-a-transaction. A replay or a restored batch beyond a node's memory is [clearly refused](leads-of-writes.md#faults-and-drivers), and passes under a higher `max_batch_bytes`. |

@@ -29,7 +29,7 @@ A name with a slash is a case, and has a file in `bugs/`.
 | A stored side keeps a stale `erased`. | Only in one process: `joins::a_streamed_join_ends_once_its_side_is_erased`. | mended with the export |
 | An export ends with "a directory has been given up". | Only read. A stream now pins its directories, which has no test of its own. | mended with the export |
 | A partial look back is refused, since a partition "has erased rows". | 1,200 look backs that do not wait, beside 20 deletions and their erasures. | did not repeat |
-| A look back at a table that was still empty gets a 410. | It is twice in the record of history seed 810005, where no removal spans its second. The same 1,200 look backs had its texts, and the seed passed in 216 s on later code. | did not repeat; not explained |
+| A look back at a table that was still empty gets a 410. | It is twice in the record of history seed 810005, where no removal spans its second. The same 1,200 look backs had its texts, and the seed passed in 216 s on later code. A `TRUNCATE` gave that refusal every time. | [mended](bugs/pairs/erasure-bars-an-empty-table.md) |
 | A partial look back differs from its recomputation. | On `02dc40cf`, with an expiry between the answer and the fetch of its parts. | the supposed cause repeats, and is mended: [query/partial-look-back-differs](bugs/query/partial-look-back-differs.md) |
 | A broken CSV stream is valid. | On `9384d51c`, a gateway was killed in the middle of an export. | the client is told of the missing chunk; http.md is corrected |
 | The fetch of an expired batch is a 404. | It is a 410 at a snapshot that had it. | as documented |

@@ -23,6 +23,7 @@ mod work;
 use std::{
     panic::AssertUnwindSafe,
     sync::{Arc, atomic::AtomicU64},
+    time::Duration,
 };
 
 use futures::{FutureExt, future::BoxFuture};
@@ -98,6 +99,8 @@ pub struct Host {
     pub spilled_bytes: Arc<AtomicU64>,
     machine: Arc<dyn Machine>,
     memory: Budget,
+    /// See [`Self::erasure_pause`].
+    longest_erasure_pause: Duration,
     setbacks: watchdog::Setbacks,
     stop: CancellationToken,
 }
@@ -109,6 +112,7 @@ impl Host {
             spilled_bytes: Arc::default(),
             machine: Arc::new(machine),
             memory: Budget::new(usize::MAX),
+            longest_erasure_pause: Duration::MAX,
             setbacks: watchdog::Setbacks::default(),
             stop: CancellationToken::new(),
         }

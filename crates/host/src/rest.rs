@@ -8,8 +8,14 @@ use std::{sync::OnceLock, time::Duration};
 
 use tokio::time::{Instant, sleep_until};
 
+use crate::Host;
+
 /// The distance between two points of the grid. It falls in step with no period of CPU throttling.
 pub const REST_STEP: Duration = Duration::from_millis(256);
+
+/// An erasure waits for a dozen chores one after another, each of which may pause for one part in so many of its deadline.
+const PAUSES_IN_AN_ERASURE: u32 = 60;
+const SHORTEST_ERASURE_PAUSE: Duration = Duration::from_millis(25);
 
 static ORIGIN: OnceLock<Instant> = OnceLock::new();
 
@@ -19,7 +25,7 @@ pub fn begin_rests() {
     ORIGIN.get_or_init(Instant::now);
 }
 
-/// Sleeps for a pause of about [`REST_STEP`] or more, give or take half a step.
+/// Sleeps for a pause, give or take half a [`REST_STEP`]. One that is well below a step is exact.
 pub async fn rest(pause: Duration) {
     sleep_until(end_of_rest(pause)).await;
 }
@@ -27,7 +33,21 @@ pub async fn rest(pause: Duration) {
 /// When such a pause ends if it begins now.
 pub fn end_of_rest(pause: Duration) -> Instant {
     let asked = Instant::now() + pause;
-    ORIGIN.get().map_or(asked, |&origin| nearest_point(origin, asked))
+    let origin = ORIGIN.get().filter(|_| pause >= REST_STEP * 3 / 4);
+    origin.map_or(asked, |&origin| nearest_point(origin, asked))
+}
+
+impl Host {
+    /// The same for a node that must erase removed rows within this time.
+    pub fn with_erasure_deadline(self, within: Duration) -> Self {
+        let longest_erasure_pause = SHORTEST_ERASURE_PAUSE.max(within / PAUSES_IN_AN_ERASURE);
+        Self { longest_erasure_pause, ..self }
+    }
+
+    /// The pause of a chore that erasures wait for. It is the usual one, unless their deadline is short.
+    pub fn erasure_pause(&self, usual: Duration) -> Duration {
+        usual.min(self.longest_erasure_pause)
+    }
 }
 
 fn nearest_point(origin: Instant, moment: Instant) -> Instant {

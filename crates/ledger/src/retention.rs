@@ -205,10 +205,18 @@ async fn split(node: &Arc<Node>, table: TableId, now: i64) -> Result<()> {
 /// An idle cluster makes no checkpoints of its own accord, and a busy one too few. A sweep makes
 /// one, which shortens a restart, and then frees records.
 async fn sweep(node: Arc<Node>) {
-    let mut is_erasing = false;
+    let goal = || node.state(|state| state.removals.log_erasing());
+    let (mut is_erasing, mut last_goal) = (false, None);
+    // An erasure awaits two sweeps, between which the other replicas must fetch what the second purges.
+    let pause = 2 * node.host.erasure_pause(SWEEP_PAUSE / 4);
     loop {
-        // An erasure awaits two sweeps, and a removal may await two erasures.
-        rest(if is_erasing { SWEEP_PAUSE / 2 } else { SWEEP_PAUSE }).await;
+        for _ in 0..SWEEP_PAUSE.as_millis() / pause.as_millis() {
+            rest(pause).await;
+            if is_erasing || last_goal < goal() {
+                break;
+            }
+        }
+        last_goal = goal();
         is_erasing = false;
         let (Ok(incarnation), Ok(view)) = (node.incarnation(), node.view()) else { continue };
         node.reserve_space().await;

@@ -140,6 +140,7 @@ impl Node {
     }
 
     async fn start_roles(config: Config, host: Host, net: Net) -> Result<Self> {
+        let host = host.with_erasure_deadline(config.ingest.erase_within);
         host.memory().set_aside(config.own_memory_bytes());
         let Config {
             ledger: mut ledger_config,

@@ -37,6 +37,8 @@ use crate::{
 
 /// A busy shard looks for chores this often, and an idle one never.
 const REST: Duration = Duration::from_secs(1);
+/// An erasure with a short deadline is hurried so often, since a peer may hear of it a moment later.
+const HURRIED_TRIES: u32 = 8;
 /// The log grows in a burst only if the disk has so many times the space for that.
 const BURST_SLACK: u64 = 4;
 
@@ -105,17 +107,23 @@ async fn save(
 
 async fn keep_up(shard: &Arc<LocalShard>, peers: &SharedPeers, saved_bytes: &AtomicU64) {
     let folder = &shard.folder;
-    let due = || async {
+    let due = |failures: u32| async move {
         folder.may_need_maintenance.notified().await;
-        rest(REST).await;
+        let pause = folder.context.host.erasure_pause(REST);
+        for _ in 0..REST.as_millis() / pause.as_millis() {
+            rest(pause).await;
+            if failures < HURRIED_TRIES && folder.shard_state.lock().is_erasing() {
+                break;
+            }
+        }
     };
-    let (mut was_failing, mut lull) = (false, Lull::default());
+    let (mut failures, mut lull) = (0, Lull::default());
     let (mut burst, mut stepped) = (Burst::default(), Instant::now());
     let mut config = staggered(folder);
     let mut quarantine = Quarantine::new(shard.clone());
     let mut eraser = Eraser::new(shard.clone(), peers.clone());
     let watchdog = folder.watchdog("{table} is not flushed, compacted or erased");
-    while folder.removed.run_until_cancelled(due()).await.is_some() {
+    while folder.removed.run_until_cancelled(due(failures)).await.is_some() {
         let commit = folder.shard_state.lock().changed(Snapshot(u64::MAX));
         let is_quiet = lull.step(commit, || folder.context.host.random());
         match is_quiet {
@@ -129,7 +137,7 @@ async fn keep_up(shard: &Arc<LocalShard>, peers: &SharedPeers, saved_bytes: &Ato
         let consult_peers = async |sizes: &StoreConfig, is_quiet| {
             let due = folder.shard_state.lock().compaction_candidate(sizes, is_quiet);
             // What has failed may be the large compaction that their segments call for.
-            if let Some(span) = due.filter(|_| !was_failing) {
+            if let Some(span) = due.filter(|_| failures == 0) {
                 alignment::consult(folder, peers, span).await;
             }
         };
@@ -145,7 +153,7 @@ async fn keep_up(shard: &Arc<LocalShard>, peers: &SharedPeers, saved_bytes: &Ato
         };
         let outcome = done.and(reviewed);
         if let Err(error) = &outcome {
-            if !was_failing {
+            if failures == 0 {
                 tracing::warn!(
                     path = folder.path,
                     error = error.for_log(),
@@ -155,7 +163,7 @@ async fn keep_up(shard: &Arc<LocalShard>, peers: &SharedPeers, saved_bytes: &Ato
             folder.may_need_maintenance.notify_one();
         }
         watchdog.note(outcome.as_ref().err().map(Error::for_log));
-        was_failing = outcome.is_err();
+        failures = if outcome.is_ok() { 0 } else { failures.saturating_add(1) };
     }
 }
 

@@ -1,7 +1,5 @@
 # pairs/erasure-outlasts-a-short-deadline
 
-**Open.** It needs an `erase_within_ms` of seconds, where the default is a day. `system.erasures` stays true meanwhile.
-
 **Showed.** With a deadline of 3 s, the last of twelve removals was erased after 7 to 9 s. In a history at a load of 220, 12 of 20 tables were not done after 18 s, though they were finishing one by one.
 
 **Cause.** A round has several steps, each of which is looked at only now and then, and a removal first waits for the round that is under way. None of that shrinks with the deadline.
@@ -15,6 +13,11 @@ In the history, no round began for the first five seconds, most likely since a b
 
 A build in which all chores rested a tenth as long held the case in five runs of six. It was not kept. It still misses, and those chores also pace compactions and the trimming of the ledger's log.
 
-**Way out.** Give `erase_within_ms` some minutes at least.
+**Fix.** Two changes, since neither is enough.
 
-**Test.** The case, which CI expects to fail. The history check allows 15 s beyond the deadline, and that is unchanged.
+- Each chore that an erasure waits for pauses for at most a 60th of the deadline. Those that also pace compactions, rollups or the ledger's log hurry only while an erasure waits for them. The leader's commands wait for no tick.
+- A round was dated when it was scheduled, which is only once the one before it has begun. From version 11 the leader dates it by when it saw its last removal, and ends it early enough to leave its first removal two seconds more.
+
+**Cost.** With a deadline of under a minute, nodes wake more often, and a replica of the ledger has less time to fetch entries before they are erased. Every node needs the setting. The rewriting itself must still fit into the last third, and a backup's hold lasts five seconds.
+
+**Test.** The case, and `erasure::a_deadline_of_three_seconds_is_kept` in the node's `queries`, which also demands that no round begins early.

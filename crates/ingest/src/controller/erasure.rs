@@ -1,8 +1,8 @@
 //! Orders the erasure of removed rows in time, and records when every worker has done it.
 //!
-//! Removals are erased in rounds, since each round rewrites the segments that they touch. The first
-//! removal after a round *schedules* the next, which begins a third of `erase_within` later. A removal
-//! that just misses being scheduled waits two thirds, and the last third is left for the rewriting.
+//! Removals are erased in rounds, since each round rewrites the segments that they touch. A round
+//! is *scheduled* once the one before it has begun, and begins a third of `erase_within` after its last
+//! removal. Its first has then waited up to two thirds, and the last third is left for the rewriting.
 //!
 //! A round is *finished* when all who hold a partition have rewritten their files, and the ledger then
 //! forgets its deletions, of which it can keep only so many. A silent member that holds none needs no
@@ -20,14 +20,14 @@ use std::{collections::BTreeMap, time::Duration};
 use futures::future::{join, join_all};
 use serde::{Deserialize, Serialize};
 use tallyfold_host::{Host, Watchdog, rest};
-use tallyfold_ledger::{ErasureStep, Ledger};
+use tallyfold_ledger::{Arrival, ErasureStep, Ledger};
 use tallyfold_model::{
     Error, Layout, NodeId, Removals, Result, Roles, Snapshot, Span, Table, TableId, Version,
 };
 use tallyfold_net::{Method, Net, Purpose, Request};
 use tokio::time::timeout;
 
-use super::{release::Searched, taken};
+use super::{release::Searched, sightings::Sightings, taken};
 use crate::table_tasks::TableTasks;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -97,6 +97,14 @@ pub struct ErasureStatus {
     pub waiting_for: Vec<String>,
 }
 
+#[derive(Clone, Copy)]
+struct Pace {
+    /// The deadline of an erasure.
+    within: Duration,
+    /// The time between two looks at it.
+    pause: Duration,
+}
+
 /// Runs on every node that keeps the ledger, and acts only on its leader.
 pub async fn keep_erasing(
     host: Host,
@@ -105,11 +113,12 @@ pub async fn keep_erasing(
     searched: Searched,
     within: Duration,
 ) {
-    let wait_micros = i64::try_from((within / 3).as_micros()).unwrap_or(i64::MAX);
+    let pace = Pace { within, pause: host.erasure_pause(LOOK_EVERY) };
+    let mut sightings = BTreeMap::<TableId, Sightings>::new();
     let mut rounds = TableTasks::on(host.clone(), "the removed rows of {table} are not erased");
     let mut confirmations = TableTasks::on(host, "the erasure of {table} is not confirmed");
     loop {
-        rest(LOOK_EVERY).await;
+        rest(pace.pause).await;
         let (catalog, is_leader) = (ledger.catalog(), ledger.leader() == Some(net.me()));
         let tables = catalog.tables.keys().filter(|_| is_leader);
         let states =
@@ -118,10 +127,18 @@ pub async fn keep_erasing(
             state.erased < ledger.removals(*table).last().max(state.erasing)
                 || state.scheduled.is_some()
         });
-        rounds.start(unfinished.map(|it| it.0), |table, watchdog| {
+        sightings = BTreeMap::from_iter(unfinished.map(|(table, state)| {
+            let mut own = sightings.remove(table).unwrap_or_default();
+            own.note(ledger.removals(*table).last(), state.erasing);
+            (*table, own)
+        }));
+        rounds.start(sightings.keys().copied(), |table, watchdog| {
+            let next_round = sightings[&table].next_round(within / 3);
             let (net, ledger) = (net.clone(), ledger.clone());
             async move {
-                let step = tend(&net, &ledger, table, wait_micros);
+                // A round takes several commands one after another, so none waits for a tick.
+                let step =
+                    Arrival::Awaited.scope(tend(&net, &ledger, table, within / 3, next_round));
                 // Whatever fails or is late is found still to do at the next look.
                 let outcome = timeout(ledger.stretched(STEP_TIMEOUT), step).await;
                 match outcome.unwrap_or_else(|_| Err(Error::unavailable("a step takes too long"))) {
@@ -134,7 +151,7 @@ pub async fn keep_erasing(
         confirmations.start(lingering.map(|it| it.0), |table, watchdog| {
             let (net, ledger, searched) = (net.clone(), ledger.clone(), searched.clone());
             async move {
-                let done = confirm(&net, &ledger, table, &searched, &watchdog, within).await;
+                let done = confirm(&net, &ledger, table, &searched, &watchdog, pace).await;
                 watchdog.note(done.is_none().then_some("the ledger does not answer"));
             }
         });
@@ -158,14 +175,28 @@ fn note_slow(watchdog: &Watchdog, cause: &str, within: Duration) {
 }
 
 /// Takes a table's erasure a step further, and gives the nodes that its oldest round waits for.
-async fn tend(net: &Net, ledger: &Ledger, table: TableId, wait_micros: i64) -> Result<Replies> {
+async fn tend(
+    net: &Net,
+    ledger: &Ledger,
+    table: TableId,
+    wait: Duration,
+    next_round: Option<(Snapshot, Duration)>,
+) -> Result<Replies> {
+    let micros = |time: Duration| i64::try_from(time.as_micros()).unwrap_or(i64::MAX);
+    let wait_micros = micros(wait);
     let removals = ledger.removals(table);
     let Some(state) = removals.state() else { return Ok(Replies::new()) };
     let mut is_held = false;
     let is_crowded = !removals.has_capacity_for(CROWDED_AT_ONE_IN);
     match state.scheduled {
         None if state.erasing < removals.last() => {
-            removals.erase(ErasureStep::Schedule(ledger.steady_micros().await)).await?
+            let now = ledger.steady_micros().await;
+            let step = match next_round.filter(|_| !is_crowded && net.versions().has(Version::V11))
+            {
+                Some((through, age)) => ErasureStep::ScheduleThrough(through, now - micros(age)),
+                None => ErasureStep::Schedule(now),
+            };
+            removals.erase(step).await?
         }
         Some((_, since)) if ledger.is_held_for_backup() => {
             is_held = ledger.has_time_come(since.saturating_add(wait_micros)).await;
@@ -207,11 +238,11 @@ async fn confirm(
     table: TableId,
     searched: &Searched,
     watchdog: &Watchdog,
-    within: Duration,
+    Pace { within, pause }: Pace,
 ) -> Option<()> {
     let removals = ledger.removals(table);
     let rest_as_leader = || async {
-        rest(LOOK_EVERY).await;
+        rest(pause).await;
         removals.state().filter(|_| ledger.leader() == Some(net.me()))
     };
     let searches = || {
@@ -226,7 +257,7 @@ async fn confirm(
         }
     }
     // The searches have put the fingerprints of the erased keys into the log, so its goal is fixed only now.
-    ledger.newest().await.ok()?;
+    ledger.newest_at_once().await.ok()?;
     let log_through = removals.state()?.log_erasing?;
     while let awaited = unconfirmed(net, ledger, table, through, log_through).await
         && !awaited.is_empty()
@@ -238,7 +269,10 @@ async fn confirm(
         true => ErasureStep::ConfirmThrough(through),
         false => ErasureStep::Confirm(log_through),
     };
-    timeout(ledger.stretched(STEP_TIMEOUT), removals.erase(step)).await.ok()?.ok()
+    timeout(ledger.stretched(STEP_TIMEOUT), Arrival::Awaited.scope(removals.erase(step)))
+        .await
+        .ok()?
+        .ok()
 }
 
 /// Records how far the holders of partitions, and all others that answer, have come. If that finishes no

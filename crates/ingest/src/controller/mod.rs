@@ -13,6 +13,7 @@ mod plan;
 pub(crate) mod release;
 mod report;
 pub(crate) mod restart;
+mod sightings;
 pub(crate) mod sizes;
 pub(crate) mod stalls;
 mod status;

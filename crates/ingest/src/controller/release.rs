@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyfold_host::{Host, Watchdog, rest};
-use tallyfold_ledger::{KeyChange, KeySearch, Ledger};
+use tallyfold_ledger::{Arrival, KeyChange, KeySearch, Ledger};
 use tallyfold_model::{Error, KeyFingerprint, PartitionId, Result, Shard, Snapshot, Span, TableId};
 use tallyfold_net::{Method, Net, Purpose, Request};
 use tokio::time::Instant;
@@ -57,15 +57,16 @@ impl Searched {
 /// Runs on every node that keeps the ledger, and acts only on its leader. Each table has its own task,
 /// so that a long search in one delays no erasure of another.
 pub async fn keep_releasing(host: Host, net: Net, ledger: Ledger, searched: Searched) {
+    let pause = host.erasure_pause(LOOK_EVERY);
     let mut tasks =
         TableTasks::on(host, "the claims of keys that have left {table} are not released");
     loop {
-        rest(LOOK_EVERY).await;
+        rest(pause).await;
         let is_leader = ledger.leader() == Some(net.me());
         let due = if is_leader { ledger.key_searches() } else { Vec::new() };
         searched.0.lock().retain(|&shard, _| due.iter().any(|search| search.shard == shard));
         tasks.start(due.iter().map(|search| search.shard.table), |table, watchdog| {
-            search_table(net.clone(), ledger.clone(), table, searched.clone(), watchdog)
+            search_table(net.clone(), ledger.clone(), table, searched.clone(), watchdog, pause)
         });
     }
 }
@@ -77,6 +78,7 @@ async fn search_table(
     table: TableId,
     searched: Searched,
     watchdog: Watchdog,
+    pause: Duration,
 ) {
     let due = || ledger.key_searches().into_iter().filter(|search| search.shard.table == table);
     let is_awaited = || due().any(|search| search.erasure.is_some());
@@ -85,7 +87,7 @@ async fn search_table(
         if ledger.leader() != Some(net.me()) || erasure.is_none() && is_awaited() {
             continue;
         }
-        match release(&net, &ledger, search).await {
+        match Arrival::Awaited.scope(release(&net, &ledger, search)).await {
             Ok(()) => _ = searched.0.lock().insert(shard, due),
             Err(error) => failure = Some(error.at(format!("partition {}", shard.partition))),
         }
@@ -93,7 +95,7 @@ async fn search_table(
     watchdog.note(failure.as_ref().map(Error::for_log));
     let rested = began + began.elapsed() * SEARCHING_ONE_PART_IN;
     while Instant::now() < rested && !is_awaited() {
-        rest(LOOK_EVERY).await;
+        rest(pause).await;
     }
 }
 

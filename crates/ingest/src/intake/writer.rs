@@ -223,15 +223,15 @@ impl Writer {
         let (mut fence, mut raised) = (0_u64, Instant::now());
         let (mut spared, mut begun_by_last_look) = (Spared::default(), 0);
         let (mut erasure, mut pause) = (None, FENCE_ABANDONED_EVERY);
-        let mut held_up_since = None;
+        let (mut held_up_since, look_every) = (None, self.host.erasure_pause(LOOK_EVERY));
         loop {
             let next_look = Instant::now() + pause;
             while Instant::now() < next_look && self.newest_erasure() <= erasure {
-                rest(LOOK_EVERY).await;
+                rest(look_every).await;
             }
             let before = std::mem::replace(&mut erasure, self.newest_erasure());
             pause =
-                if erasure > before { LOOK_EVERY } else { FENCE_ABANDONED_EVERY.min(2 * pause) };
+                if erasure > before { look_every } else { FENCE_ABANDONED_EVERY.min(2 * pause) };
             if erasure.is_some() {
                 self.recall_leases().await;
             }

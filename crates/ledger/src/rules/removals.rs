@@ -10,6 +10,7 @@ use tallyfold_model::{
     Criterion, Deletion, Predicate, Removals, Snapshot, Span, Table, TableId, Taken, TakenHull,
     ZoneMap,
 };
+use tallyfold_net::MAX_MESSAGE_BYTES;
 
 use super::{
     gaps::{Gap, GapDetail, Gaps, RetractedKeys},
@@ -23,6 +24,10 @@ const MOST_PREDICATE_BYTES: usize = 4 << 20;
 /// Deletions that only an absent holder has yet to erase slow down no scan, so far more of those may wait.
 const MOST_DELETIONS_IN_ALL: usize = 64 * MOST_DELETIONS;
 const MOST_PREDICATE_BYTES_IN_ALL: usize = 4 * MOST_PREDICATE_BYTES;
+/// That page has the deletions of all tables. While they take more than the first, each table may have only
+/// the second, so that a few large ones keep no other from deleting.
+const MOST_BYTES_IN_A_PAGE: usize = MAX_MESSAGE_BYTES / 2;
+const BYTES_OF_ANY_TABLE: usize = 16 << 10;
 
 /// What the deletions of some snapshots have been found to take, if anything.
 pub type Takings = BTreeMap<Snapshot, Option<Taken>>;
@@ -64,6 +69,8 @@ pub enum ErasureStep {
     FinishAtReachable(Snapshot),
     /// Comes before a `Begin`, and says more of some retracted batches than the ledger knows.
     NarrowRetractions(RetractedKeys),
+    /// A `Schedule` of only the removals through this snapshot, whose time may therefore be an earlier one.
+    ScheduleThrough(Snapshot, i64),
 }
 
 /// What version 11 keeps of one table's deletions until they are erased.
@@ -98,6 +105,13 @@ pub struct RemovalHistory {
 impl RemovalHistory {
     pub fn of(&self, table: TableId) -> Option<&Arc<Removals>> {
         self.by_table.get(&table)
+    }
+
+    /// Whether a table's deletions may take their room in the page that a starting worker is sent.
+    pub(super) fn fits_a_page(&self, table: TableId) -> bool {
+        let bytes = |it: &Arc<Removals>| predicate_bytes(&it.deletions);
+        self.of(table).map_or(0, bytes) <= BYTES_OF_ANY_TABLE
+            || self.by_table.values().map(bytes).sum::<usize>() <= MOST_BYTES_IN_A_PAGE
     }
 
     /// The rows that a snapshot held of a table, and that are erased by now or being erased.
@@ -250,12 +264,13 @@ pub(super) fn has_capacity_for(
     erased_by_reachable: Snapshot,
     times: usize,
 ) -> bool {
-    let bytes = |deletions: &[Arc<Deletion>]| -> usize {
-        deletions.iter().filter_map(|it| it.predicate.as_ref()).map(|it| it.fragment.len()).sum()
-    };
     let scanned = &deletions[deletions.partition_point(|it| it.snapshot <= erased_by_reachable)..];
     scanned.len() * times <= MOST_DELETIONS
-        && bytes(scanned) * times <= MOST_PREDICATE_BYTES
+        && predicate_bytes(scanned) * times <= MOST_PREDICATE_BYTES
         && deletions.len() <= MOST_DELETIONS_IN_ALL
-        && bytes(deletions) <= MOST_PREDICATE_BYTES_IN_ALL
+        && predicate_bytes(deletions) <= MOST_PREDICATE_BYTES_IN_ALL
+}
+
+fn predicate_bytes(deletions: &[Arc<Deletion>]) -> usize {
+    deletions.iter().filter_map(|it| it.predicate.as_ref()).map(|it| it.fragment.len()).sum()
 }

@@ -154,7 +154,8 @@ impl ErasureStep {
             Self::ConfirmThrough(..)
             | Self::BeginInDetail(..)
             | Self::FinishAtReachable(..)
-            | Self::NarrowRetractions(..) => Version::V11,
+            | Self::NarrowRetractions(..)
+            | Self::ScheduleThrough(..) => Version::V11,
         }
     }
 }

@@ -11,7 +11,7 @@ use tallyfold_host::Disk;
 use tallyfold_ledger::ErasureStep;
 use tallyfold_model::{Code, NodeId};
 use tallyfold_query::QueryRequest;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     Story,
@@ -26,6 +26,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_look_back_trusts_no_census_from_after_an_erasure", || overtaken_look_back().boxed_local()),
     ("a_wrong_copy_of_a_trimmed_batch_is_in_no_answer", || wrong_copy().boxed_local()),
     ("a_value_that_is_found_wrong_later_leaves_every_cache", || corrected().boxed_local()),
+    ("a_deadline_of_three_seconds_is_kept", || short_deadline().boxed_local()),
 ];
 
 const SECRET: &str = "Zq7-private-Xk2";
@@ -251,6 +252,37 @@ async fn corrected() -> Result<()> {
             ensure!(reply.given_up.is_empty());
         }
         sleep(Duration::from_secs(40)).await;
+    }
+    Ok(())
+}
+
+/// Under steady removals, none is erased before a third of the deadline or after all of it.
+async fn short_deadline() -> Result<()> {
+    const DEADLINE: Duration = Duration::from_secs(3);
+    const HURRIED: Setup =
+        Setup { name: "hurried", nodes: 6, sites: 3, tune: |it| it.ingest.erase_within = DEADLINE };
+    let cluster = Cluster::start(&HURRIED).await;
+    let columns = "meter INT, ts DATE, PRIMARY KEY (meter, ts)";
+    cluster.ask(&format!("CREATE TABLE t ({columns}) WITH (time_column = 'ts')"), None).await?;
+    cluster
+        .ask("INSERT INTO t SELECT n, '2026-01-01' FROM generate_series(0, 99) AS n", None)
+        .await?;
+    let (removals, mut made) =
+        (cluster.ledger.removals(cluster.ledger.catalog().table("t")?.id), Vec::new());
+    for meter in 0..80 {
+        let began = Instant::now();
+        let reply = cluster.ask(&format!("DELETE FROM t WHERE meter = {meter}"), None).await?;
+        made.push((reply.snapshot, began));
+        sleep(Duration::from_millis(170)).await;
+        let erased = removals.state().map(|it| it.erased_everywhere());
+        for (removal, age) in made.iter().map(|(removal, began)| (*removal, began.elapsed())) {
+            ensure!(
+                age <= DEADLINE || Some(removal) <= erased,
+                "{removal} is late after {meter} removals: {:?}",
+                cluster.controller().erasures().await
+            );
+            ensure!(age >= DEADLINE / 3 || removals.erasing() < removal, "{removal} is early");
+        }
     }
     Ok(())
 }

@@ -4,7 +4,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use futures::StreamExt;
-use tallyfold_model::{Snapshot, TableId};
+use tallyfold_model::{Snapshot, Span, TableId};
 use tallyfold_sql::{Fragment, PlannedQuery};
 
 use super::{Gateway, Stats, run::Run};
@@ -45,7 +45,14 @@ impl Gateway {
         let sources = query.costs().sources.upgrade();
         sources.filter(|it| it.snapshot < through).is_some_and(|sources| {
             let mut regions = sources.regions.iter().filter(|(id, _)| *id == table);
-            regions.any(|(_, region)| !self.0.gaps(table, region, sources.snapshot).is_empty())
+            let (at, removals) = (sources.snapshot, self.0.ledger.removals(table).state());
+            // A `DELETE` cannot tell which expired rows it would have taken, so it has them all trimmed off.
+            let later = removals.iter().flat_map(|it| it.deletions_in(Span { after: at, through }));
+            let trims = later.flat_map(|it| &it.predicate).any(|it| it.is_expiry);
+            regions.any(|(_, region)| {
+                !self.0.gaps(table, region, at).is_empty()
+                    || trims && self.0.has_lost(table, region, at) != Ok(false)
+            })
         })
     }
 }

@@ -11,6 +11,7 @@ use crate::rules::{
     claims::KeySearch,
     keys::RemainingKeys,
     removals::{ErasureStep, Takings, TestedBy, WaitingDeletions, has_capacity_for},
+    tallies::ShardStatus,
 };
 
 impl State {
@@ -108,6 +109,11 @@ impl State {
             ErasureStep::Schedule(time) if scheduled.is_none() && removals.erasing < last => {
                 self.removals.of_mut(at, table).scheduled = Some((last, time));
             }
+            ErasureStep::ScheduleThrough(through, time)
+                if scheduled.is_none() && removals.erasing < through && through <= last =>
+            {
+                self.removals.of_mut(at, table).scheduled = Some((through, time));
+            }
             // A worker that is away must not keep the others from erasing later removals.
             ErasureStep::Begin(through) if scheduled == Some(through) => {
                 self.begin_erasure(at, table, through, &Takings::new());
@@ -193,11 +199,18 @@ impl State {
         let is_deleted_from = |partition| {
             removals.deletions_in(Span::through(through)).any(|it| it.concerns(partition))
         };
-        for partition in self.shards.in_table(id).map(|status| status.partition) {
+        // A trim names no partition for the batches that have expired whole.
+        let mut predicates =
+            removals.deletions_in(Span::through(through)).flat_map(|it| &it.predicate);
+        let trims = self.is_extended() && predicates.any(|it| it.is_expiry);
+        for status @ &ShardStatus { partition, .. } in self.shards.in_table(id) {
             let shard = Shard { table: id, partition };
             let has_tombstones =
                 self.retracted.of(shard).is_some_and(|it| removals.erased < it.changed);
-            if has_tombstones || is_deleted_from(partition) {
+            if has_tombstones
+                || is_deleted_from(partition)
+                || trims && status.ages.expired.batches > 0
+            {
                 self.ownership.call_search(table, KeySearch { shard, due: at, erasure: Some(at) });
             }
         }

@@ -427,8 +427,9 @@ impl State {
             Arc::make_mut(kept).insert_lost();
         }
         let message = "too many deletions from this table await their erasure; try again soon";
-        self.has_capacity_for(table, 1)
-            .then_some(())
-            .ok_or_else(|| Error::new(Code::Overloaded, message))
+        (self.has_capacity_for(table, 1)
+            && (!self.is_extended() || self.removals.fits_a_page(table)))
+        .then_some(())
+        .ok_or_else(|| Error::new(Code::Overloaded, message))
     }
 }

@@ -93,12 +93,21 @@ impl<'a> Maintenance<'a> {
         self.lag.keeping_up().filter(|shard| self.built.contains(shard))
     }
 
-    /// Waits until the next round is due.
-    pub async fn rest(&self) {
-        match self.is_backfilling {
-            true => tokio::task::yield_now().await,
-            false => sleep_until(self.next_tick).await,
+    /// Waits until the next round is due, or an erasure with a short deadline waits for it.
+    pub async fn rest(&mut self) {
+        if self.is_backfilling {
+            return tokio::task::yield_now().await;
         }
+        let context = &self.summaries.context;
+        let pause = context.host.erasure_pause(Duration::MAX);
+        while pause < self.next_tick.saturating_duration_since(Instant::now()) {
+            sleep(pause).await;
+            let mut now = self.readers.iter().flat_map(|it| context.store.local_reader(it.0));
+            if now.any(|reader| reader.must_erase_summaries()) {
+                self.next_tick = Instant::now();
+            }
+        }
+        sleep_until(self.next_tick).await;
     }
 
     pub async fn round(&mut self, catalog: &Catalog) {

@@ -1,19 +1,14 @@
 //! What a transaction, a `COPY` or a cursor keeps open is charged, ends with it, and gives way to an erasure.
 
-use std::{fs, net::TcpStream, path::Path};
+use std::{net::TcpStream, path::Path};
 
 use super::Client;
-use crate::harness::{Cluster, eventually};
+use crate::harness::{Cluster, eventually, spells_out};
 
 const NAME: &str = "QZJXKVWP-ann";
 
 fn has_name(path: &Path) -> bool {
-    match fs::read_dir(path) {
-        Ok(entries) => entries.flatten().any(|entry| has_name(&entry.path())),
-        Err(_) => {
-            fs::read(path).is_ok_and(|it| it.windows(NAME.len()).any(|it| it == NAME.as_bytes()))
-        }
-    }
+    spells_out(path, NAME)
 }
 
 fn erase(client: &mut Client<TcpStream>, condition: &str) {
@@ -72,6 +67,22 @@ fn an_erasure_ends_only_the_cursors_that_may_have_its_rows() {
     assert!(error.contains("\0C58000") && error.contains("erased"), "{error}");
     assert_eq!(early.hear(), "ZE");
     assert_eq!(late.ask("FETCH ALL FROM c"), "T 2 9 C ZT");
+}
+
+#[test]
+fn an_erasure_ends_a_cursor_whose_rows_had_expired() {
+    let cluster = Cluster::with_settings(1, &["erase_within_ms=3000"]);
+    let [mut client, mut open] = [(); 2].map(|()| Client::ready(&cluster));
+    client.ask("CREATE TABLE t (id INT, ts DATE) WITH (time_column = 'ts')");
+    client.ask("INSERT INTO t VALUES (1, '2020-01-01')");
+    open.ask("SET statement_timeout = 0; BEGIN ISOLATION LEVEL REPEATABLE READ");
+    open.ask("SELECT count(*) FROM t");
+    assert_eq!(open.ask("DECLARE c CURSOR FOR SELECT id FROM t UNION ALL SELECT 9"), "N C ZT");
+    client.ask("ALTER TABLE t SET (retention = '30 days')");
+    eventually("it expires", || client.ask("SELECT count(*) FROM t").contains(" 0 "));
+    erase(&mut client, "id = 1");
+    let error = open.say(b'Q', "FETCH ALL FROM c\0").next_tag();
+    assert!(error.contains("have been erased before it was read"), "{error}");
 }
 
 #[test]
