@@ -1,0 +1,69 @@
+//! State that an earlier version has left.
+
+use super::*;
+
+#[test]
+fn the_state_has_its_extension_only_once_version_11_is_active() {
+    let mut story = Story::new();
+    let length_after_batch = |story: &mut Story, seq| {
+        let mut batch = commit(seq, seq, 7);
+        batch.zone_map.times = Some(TimeSpan { first: 1, last: 2 });
+        story.apply(unchecked(batch)).unwrap();
+        let bytes = postcard::to_stdvec(&(&story.state, "next")).unwrap();
+        let (state, next): (State, &str) = postcard::from_bytes(&bytes).unwrap();
+        assert_eq!(postcard::to_stdvec(&(&state, next)).unwrap(), bytes);
+        postcard::to_stdvec(&state.extension).unwrap().len()
+    };
+    let empty = length_after_batch(&mut story, 1);
+    story.state.membership.version = versions::ClusterVersion::at(Version::V11);
+    assert!(length_after_batch(&mut story, 2) > empty);
+}
+
+#[test]
+fn an_upgrade_under_fast_clocks_expires_and_purges_nothing() {
+    const DAY: i64 = TimeSpan::MICROS_PER_DAY;
+    let mut story = Story::new();
+    let retention = Some(std::time::Duration::from_secs(30 * 86_400));
+    let grace = std::time::Duration::from_secs(60);
+    let steps = vec![
+        Step::CreateTable(TableSpec { retention, ..spec("kept") }),
+        Step::SoftDropTable { id: TableId(0), name: "t".into(), grace },
+    ];
+    let old = Change::Transact { steps, staged: Staged::default(), now_micros: Some(100 * DAY) };
+    story.change(old).unwrap();
+    // In format 3 a table's watermark was its limit.
+    let limit = story.state.definitions.catalog.tables[&TableId(1)].limit;
+    story.state.expire_below(story.at, TableId(1), limit, limit);
+    let mut batch = commit(1, 0, 7);
+    batch.shard.table = TableId(1);
+    batch.zone_map.times = Some(TimeSpan { first: 100 * DAY, last: 100 * DAY });
+    story.apply(unchecked(batch)).unwrap();
+
+    let wrong = 500 * DAY;
+    let first = Anchor {
+        basis: None,
+        steady_micros: wrong,
+        wall_micros: wrong,
+        latest_wall_micros: wrong,
+        offsets: Vec::new(),
+    };
+    story.apply(Command::Anchor(first)).unwrap();
+    assert_eq!(story.state.time.clock.as_ref().unwrap().gap_micros(), 400 * DAY);
+    assert!(!story.state.definitions.catalog.tables[&TableId(0)].is_due_for_purge(wrong + DAY - 1));
+}
+
+#[test]
+fn rows_that_expired_before_version_11_are_not_taken_to_be_there() {
+    let (mut story, id) = (Story::new(), TableId(0));
+    let watermark = RetentionWatermark(5 * TimeSpan::MICROS_PER_DAY);
+    for (seq, time) in [(1, 0), (2, 2 * watermark.0)] {
+        let mut batch = commit(seq, seq, 7);
+        batch.zone_map.times = Some(TimeSpan { first: time, last: time });
+        story.apply(unchecked(batch)).unwrap();
+    }
+    story.state.expire_below(story.at, id, watermark, watermark);
+    let (table, shards) =
+        (story.state.definitions.table(id).unwrap(), story.state.shards.in_table(id));
+    let expiries = expiries::Expiries::of_older_table(story.at, table, shards);
+    assert_eq!(expiries.oldest_known_time(), Some(watermark.0));
+}
