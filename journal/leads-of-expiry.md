@@ -13,7 +13,7 @@ Independent checks of retention, of the fleet, of keys, [of the fixes of expiry]
 | A view refuses `bit_or`. | It is a 400 that names `array_agg`. | a missing feature; sql.md now lists it |
 | A late row during a restore repeats a fold's identity. | Three producers got 13 late batches in. The cluster was backed up and restored again, and the view had each once. | did not repeat |
 | A claim without rows keeps an erased meter's fingerprint. | Only in a story, since no interface shows fingerprints. It did after a hand-over. A key whose only batch was refused was not tried; it has no row to erase. | [mended](bugs/keys/claim-without-rows-outlasts-an-erasure.md) |
-| Large folds are given up and begun again. | Those of 8 and 15.7 million groups below were given up twice and once, and then ended. | only speed |
+| Large folds are given up and begun again. | Those of 8 and 15.7 million groups below were given up twice and once, and then ended. | [mended](bugs/retention/long-fold-is-begun-again.md) |
 | Batches from before an upgrade keep barring looks back at history. | A bill of 300 days ago, after a row of 60 days had expired on an upgraded cluster. It was answered. | did not repeat |
 | A read and a `DROP COLUMN` in one transaction get 40001 beside a feed. | Ten of ten did. No batch of the feed was refused or lost. | as documented |
 | A view's expressions of text slow down saving. | Not timed. | only speed |
@@ -28,6 +28,17 @@ Independent checks of retention, of the fleet, of keys, [of the fixes of expiry]
 | The same after that partition's batches are given up. | Most snapshots got that 503 for good. | [mended](bugs/known/loss-bars-unrelated-look-backs.md) |
 | A fold of 15.7 million groups does not end. | See below. | only speed |
 
+The second checks of the fixes to [erasure](second-check-of-erasure-fixes.md) and to [queries](second-check-of-query-fixes.md) left these, which were tried on `fc4115ef`.
+
+| lead | what was tried | outcome |
+| --- | --- | --- |
+| A divided fold is begun again and again, also under new leaders. | 5 million rows in 256 MiB under three views. After 75 s nothing had expired, and `problems` was empty. | [mended](bugs/retention/long-fold-is-begun-again.md) |
+| `done` comes before the claims of wholly expired batches go. | Only on the ledger's rules, since no interface shows claims. | [mended](bugs/retention/expired-claims-outlast-an-erasure.md) |
+| An unread result outlasts an erasure of expired rows. | A cursor gave 500,000 such rows after `done`. | [mended](bugs/retention/unread-expired-rows-outlast-an-erasure.md) |
+| Seventeen tables' deletions exceed one message. | With twenty, a worker did not catch up. | [mended](bugs/overload/waiting-deletions-bar-a-start.md) |
+| Some lists of other meters get a 410 past an erased one. | They did. | [mended](bugs/pairs/erased-meter-bars-other-lists.md) |
+| A look back at a table that was still empty gets a 410. | It did after a `TRUNCATE`. | [mended](bugs/pairs/erasure-bars-an-empty-table.md) |
+
 ## How a fold grows
 
 One node with 1 GiB and two cores had a view by meter and day, and then got a retention. The view's sum for 1,000 meters was right after each run.
@@ -40,4 +51,4 @@ One node with 1 GiB and two cores had a view by meter and day, and then got a re
 | --- | --- | --- | --- | --- | --- |
 | seconds | 1 | 3 | 15 | 112 | 184 |
 
-So the run that had not ended in eight minutes is no hang, and grows with its days. One step of one shard grows faster than its groups, since each pass scans all its rows. A try is given an hour at most, so a far larger step would never end. That was not tried.
+So the run that had not ended in eight minutes is no hang, and grows with its days. One step of one shard grows faster than its groups, since each pass scans all its rows.

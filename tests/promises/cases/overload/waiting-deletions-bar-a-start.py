@@ -15,7 +15,7 @@ TABLES = [f"t{nth}" for nth in range(3 if os.environ.get("CONTROL") else 20)]
 @case
 def _():
     def delete_from(table):
-        for nth in range(16):
+        for nth in range(32):
             long = random.randbytes(500_000).hex()
             ends = time.monotonic() + 10
             while c.ask(f"DELETE FROM {table} WHERE name = '{nth}' OR name > 'z{long}'")[0] != 200 and time.monotonic() < ends:
@@ -25,7 +25,7 @@ def _():
         for table in [*TABLES, "small"]:
             c.sql(f"CREATE TABLE {table} (name TEXT)")
             for producer in range(12):
-                c.save(table, f"p{producer}", 1, "name\n" + "".join(f"{nth}\n" for nth in range(20)))
+                c.save(table, f"p{producer}", 1, "name\n" + "".join(f"{nth}\n" for nth in range(40)))
         worker = next(node["id"] for node in c.state()["nodes"] if node["roles"] == ["worker"])
         c.kill(worker)
         list(ThreadPoolExecutor(10).map(delete_from, TABLES))
