@@ -198,11 +198,14 @@ impl Removals {
         self.forgotten_at > Some(since.after) || self.deletions_in(since).next().is_some()
     }
 
-    /// Whether a `DELETE` may have taken rows from a batch with this snapshot and zone map.
+    /// Whether a `DELETE` may have taken rows from a batch with this snapshot and zone map. A trim of
+    /// expired rows is none, since the batch would be saved again without those.
     pub fn may_have_matched(&self, batch: Snapshot, zone_map: &ZoneMap) -> bool {
         let mut later = self.deletions.iter().filter(|deletion| batch <= deletion.through);
         self.forgotten_at.is_some_and(|at| batch < at.min(self.erased))
-            || later.any(|it| it.predicate.as_ref().is_some_and(|it| it.may_match(zone_map)))
+            || later.any(|it| {
+                it.predicate.as_ref().is_some_and(|it| !it.is_expiry && it.may_match(zone_map))
+            })
     }
 
     /// The last `TRUNCATE` through a snapshot that is not before `erased`.

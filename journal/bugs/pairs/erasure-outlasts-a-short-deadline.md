@@ -18,6 +18,8 @@ A build in which all chores rested a tenth as long held the case in five runs of
 - Each chore that an erasure waits for pauses for at most a 60th of the deadline. Those that also pace compactions, rollups or the ledger's log hurry only while an erasure waits for them. The leader's commands wait for no tick.
 - A round was dated when it was scheduled, which is only once the one before it has begun. From version 11 the leader dates it by when it saw its last removal, and ends it early enough to leave its first removal two seconds more.
 
+Under four `DELETE`s a second, on 32 cores at a load of 80, each was done after 1.6 to 1.9 s without a key. With one, whose claims are released too, 28 of 30 took under 3 s, and two 3.1 and 3.2 s.
+
 **Cost.** With a deadline of under a minute, nodes wake more often, and a replica of the ledger has less time to fetch entries before they are erased. Every node needs the setting. The rewriting itself must still fit into the last third, and a backup's hold lasts five seconds.
 
 **Test.** The case, and `erasure::a_deadline_of_three_seconds_is_kept` in the node's `queries`, which also demands that no round begins early.

@@ -110,3 +110,14 @@ fn the_deletions_of_all_tables_fit_one_message_and_leave_room_for_a_small_one() 
     assert_eq!((1..70).filter(|&nth| delete_from_new_table(nth, 4 << 20)).count(), 32);
     assert!(delete_from_new_table(70, 100));
 }
+
+#[test]
+fn a_waiting_trim_is_not_taken_for_a_delete() {
+    let (mut history, id) = (removals::RemovalHistory::default(), TableId(0));
+    let trim = Predicate::expired(RetentionWatermark(5), [PartitionId(0)].into());
+    let matched = [trim, Predicate::new(Vec::new(), ZoneMap::EVERYTHING)].map(|predicate| {
+        history.delete(Snapshot(2), id, Some((predicate, Snapshot(1))));
+        history.of(id).unwrap().may_have_matched(Snapshot(1), &ZoneMap::EVERYTHING)
+    });
+    assert_eq!(matched, [false, true]);
+}
