@@ -17,7 +17,7 @@ Two earlier guesses were wrong. One was that every cache would have to learn of 
 - A transaction that leaves a table's watermark within its new retention makes a *floor* of it, which holds for the batches through that snapshot. The watermark begins again from nothing.
 - Whatever asks whether a saved batch has expired goes by `watermark_of` its snapshot. An epoch ends at a floor, so outlines need no snapshots. Where rows expire one by one, a block that has batches from both sides is read once for each.
 - Losses forget the amounts that had expired. An erasure takes the expired rows off the disks, since no later `DELETE` could tell that they are there.
-- The ledger notes up to eight ranges of seqs for each of 65,536 producers of a table. A batch below the highest floor gets a 410 if its identity was in those when the watermark was lowered.
+- The ledger notes up to eight ranges of seqs for each of 65,536 producers of a table. A batch below the highest floor gets a 410 if its identity was in those when the watermark was lowered. A loaded file goes by the positions of its rows.
 
 ## What is still refused
 
@@ -26,6 +26,7 @@ In each of these a row might count twice, and nothing is left to tell by.
 - **A keyed table** keeps its watermark. Take a key whose row has expired into a view, and a key that never had one: the cluster is the same in both, once the claim is released. A late row must count in the second, and in the first it would be a second row for its key, or an older version than the one that counted (P61).
 - **The times from before an upgrade or a restore.** `02dc40cf` kept no identities of expired batches, and a backup has only the floor. It could carry the ranges, but does not yet. An `INSERT` is taken all the same.
 - **Beyond those bounds**, the nearest ranges become one, and a further producer's times count as unknown.
+- **The replacement of a batch that a floor has cut**, if it has rows below the floor.
 - **The transaction that lengthens the retention**, since its batches share the floor's snapshot.
 
 ## Cost

@@ -20,6 +20,18 @@ pub struct BatchId {
     pub seq: u64,
 }
 
+impl BatchId {
+    /// How the producers of `load` begin. Each names a file before its last `~`, and a seq is the number of
+    /// that file's rows before the batch.
+    pub const FILE_PREFIX: &str = "load~";
+
+    /// The file that `load` has taken its rows from, if it has.
+    pub fn loaded_file(&self) -> Option<&str> {
+        let (file, _) = self.producer.rsplit_once('~')?;
+        file.starts_with(Self::FILE_PREFIX).then_some(file)
+    }
+}
+
 impl fmt::Display for BatchId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}/{}", self.producer, self.seq)

@@ -75,6 +75,11 @@ impl Table {
         self.floors().any(|floor| (earlier..later).contains(&floor.through))
     }
 
+    /// The snapshot of its last loss that is no floor, and so may have changed what earlier snapshots hold.
+    pub fn last_loss_of_rows(&self) -> Option<Snapshot> {
+        self.losses.iter().rfind(|loss| !matches!(loss, Loss::Floor(_))).map(Loss::snapshot)
+    }
+
     /// Makes a floor of its watermark, at the snapshot of its last alteration.
     pub fn lower_watermark(&mut self) {
         let Some(last) = self.history.alterations.last_mut().map(Arc::make_mut) else { return };

@@ -3,6 +3,8 @@
 //! The ledger forgets an expired batch's record, and the watermark then keeps its replay out. Once a longer
 //! retention has lowered the watermark, only the identity can. So the ledger notes which seqs each producer
 //! has used, as a few ranges. Those may cover too much, which costs a refusal, and never too little.
+//!
+//! `load` may cut a file at other places the next time, so each of its batches uses the seqs of all its rows.
 
 use std::ops::RangeInclusive;
 
@@ -34,16 +36,16 @@ struct Seqs {
 
 impl UsedIdentities {
     /// Notes a batch that counts from now on.
-    pub fn note(&mut self, batch: &BatchId, times: TimeSpan) {
+    pub fn note(&mut self, batch: &BatchId, rows: u32, times: TimeSpan) {
         // Each `UPDATE` has producers of its own, and no transaction is ever sent again.
         if batch.is_of_statement() {
             return;
         }
-        let (producer, listed) = (xxh3_64(batch.producer.as_bytes()), &mut self.all.by_producer);
+        let ((producer, seqs), listed) = (seqs_of(batch, rows), &mut self.all.by_producer);
         if let Some(ranges) = listed.get_mut(&producer) {
-            include(ranges, batch.seq);
+            include(ranges, seqs);
         } else if listed.size() < MOST_PRODUCERS {
-            listed.insert_mut(producer, vec![RangeInclusive::new(batch.seq, batch.seq)]);
+            listed.insert_mut(producer, vec![seqs]);
         } else {
             self.note_unknown(RetentionWatermark(times.last.saturating_add(1)));
         }
@@ -65,28 +67,35 @@ impl UsedIdentities {
     }
 
     /// Whether a batch may have been saved before, and have lost a row of this time below the highest floor.
-    pub fn may_have_expired(&self, batch: &BatchId, time: i64) -> bool {
+    pub fn may_have_expired(&self, batch: &BatchId, rows: u32, time: i64) -> bool {
         let Seqs { by_producer, unlisted_below } = &self.earlier;
         let is_listed = || {
-            let ranges = by_producer.get(&xxh3_64(batch.producer.as_bytes()));
-            ranges.into_iter().flatten().any(|range| range.contains(&batch.seq))
+            let (producer, seqs) = seqs_of(batch, rows);
+            let mut ranges = by_producer.get(&producer).into_iter().flatten();
+            ranges.any(|range| range.start() <= seqs.end() && seqs.start() <= range.end())
         };
         time < self.floor.0 && (time < unlisted_below.0 || batch.is_of_statement() || is_listed())
     }
 }
 
-/// Adds a seq to some ranges. If that makes too many, the two nearest become one.
-fn include(ranges: &mut Vec<RangeInclusive<u64>>, seq: u64) {
-    let at = ranges.partition_point(|range| *range.end() < seq);
-    if ranges.get(at).is_some_and(|range| range.contains(&seq)) {
-        return;
-    }
-    ranges.insert(at, seq..=seq);
-    while let Some((distance, next)) =
-        (1..ranges.len()).map(|next| (ranges[next].start() - ranges[next - 1].end(), next)).min()
-        && (distance == 1 || ranges.len() > MOST_RANGES)
+/// The hash of a batch's producer or file, and the seqs that it uses.
+fn seqs_of(batch: &BatchId, rows: u32) -> (u64, RangeInclusive<u64>) {
+    let (name, further) = match batch.loaded_file() {
+        Some(file) => (file, rows.saturating_sub(1)),
+        None => (&*batch.producer, 0),
+    };
+    (xxh3_64(name.as_bytes()), batch.seq..=batch.seq.saturating_add(further.into()))
+}
+
+/// Adds a range to some others. If that makes too many, the two nearest become one.
+fn include(ranges: &mut Vec<RangeInclusive<u64>>, seqs: RangeInclusive<u64>) {
+    ranges.insert(ranges.partition_point(|range| range.start() < seqs.start()), seqs);
+    while let Some((distance, next)) = (1..ranges.len())
+        .map(|next| (ranges[next].start().saturating_sub(*ranges[next - 1].end()), next))
+        .min()
+        && (distance <= 1 || ranges.len() > MOST_RANGES)
     {
-        let end = *ranges.remove(next).end();
+        let end = *ranges.remove(next).end().max(ranges[next - 1].end());
         ranges[next - 1] = *ranges[next - 1].start()..=end;
     }
 }
@@ -102,18 +111,32 @@ mod tests {
     }
 
     #[test]
+    fn a_file_is_known_by_its_rows_wherever_it_is_cut() {
+        let mut used = UsedIdentities::default();
+        let of_file = |part, seq| BatchId { producer: format!("load~a.csv~1f~{part}"), seq };
+        for (first, rows) in [(0, 10), (2, 3), (20, 10)] {
+            used.note(&of_file("0", first), rows, TimeSpan { first: 0, last: 9 });
+        }
+        used.note_floor(FLOOR);
+        let cuts = [("0", 4, 6), ("line7", 9, 1), ("0", 10, 10), ("0", 10, 11), ("0", 30, 5)];
+        let known =
+            cuts.map(|(part, first, rows)| used.may_have_expired(&of_file(part, first), rows, 9));
+        assert_eq!(known, [true, true, false, true, false]);
+    }
+
+    #[test]
     fn no_used_identity_is_missed_and_few_gaps_are_kept_exactly() {
         let (mut used, times) = (UsedIdentities::default(), TimeSpan { first: 0, last: 9 });
         let scattered = (0..500).map(|nth| batch(1, nth * 7919 % 10_007));
         let crowd = (2..MOST_PRODUCERS + 9).map(|producer| batch(producer, 0));
         let gapped = [5, 1, u64::MAX, 3, 2, 2].map(|seq| batch(0, seq));
         let all = Vec::from_iter(gapped.into_iter().chain(scattered).chain(crowd));
-        all.iter().for_each(|it| used.note(it, times));
+        all.iter().for_each(|it| used.note(it, 7, times));
         used.note_floor(FLOOR);
-        used.note(&batch(0, 4), times);
-        assert!(all.iter().all(|it| used.may_have_expired(it, 9)));
-        assert!(!all.iter().any(|it| used.may_have_expired(it, 100)));
-        let is_free = |&seq: &u64| !used.may_have_expired(&batch(0, seq), 10);
+        used.note(&batch(0, 4), 7, times);
+        assert!(all.iter().all(|it| used.may_have_expired(it, 7, 9)));
+        assert!(!all.iter().any(|it| used.may_have_expired(it, 7, 100)));
+        let is_free = |&seq: &u64| !used.may_have_expired(&batch(0, seq), 7, 10);
         assert_eq!(Vec::from_iter((0..7).filter(is_free)), [0, 4, 6]);
         assert!(used.all.by_producer.values().all(|ranges| ranges.len() <= MOST_RANGES));
     }

@@ -7,6 +7,8 @@ use futures::FutureExt;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Chance};
 use serde_json::json;
 use tallyfold_host::DiskImage;
+use tallyfold_ingest::Format;
+use tallyfold_ledger::Clause;
 use tallyfold_model::{BatchId, Code, NodeId, Snapshot};
 use tokio::time::sleep;
 
@@ -19,6 +21,7 @@ use crate::{
 pub const STORIES: &[(&str, Story)] = &[
     ("late_batches_count_once_under_changing_retentions", || seeds("batch").boxed_local()),
     ("late_rows_count_once_under_changing_retentions", || seeds("row").boxed_local()),
+    ("a_folded_row_is_looked_back_at_and_no_replacement_revives_it", || folded().boxed_local()),
 ];
 
 const SETUP: Setup = Setup {
@@ -51,16 +54,48 @@ struct World {
     counts: Vec<(Snapshot, usize)>,
 }
 
+async fn start(expiry: &str) -> Result<Cluster> {
+    let cluster = Cluster::start(&SETUP).await;
+    let options = format!("time_column = 'ts', retention = '1 day', expiry = '{expiry}'");
+    for sql in [
+        &format!("CREATE TABLE t (nth INT, ts TIMESTAMP) WITH ({options})"),
+        "CREATE MATERIALIZED VIEW v WITH (retention = 'forever') AS SELECT nth, count(*) FROM t GROUP BY 1",
+    ] {
+        cluster.ask(sql, None).await?;
+    }
+    Ok(cluster)
+}
+
+async fn folded() -> Result<()> {
+    let (cluster, view) = (start("row").await?, "SELECT * FROM v ORDER BY 1");
+    let young = format!("nth,ts\n1,{}\n", at(0));
+    let both = format!("{young}0,{}\n", at(-5 * HOUR));
+    let then = cluster.save("t", "p0", 0, &both).await?.snapshot;
+    for retention in ["2 hours", "forever"] {
+        cluster.ask(&format!("ALTER TABLE t SET (retention = '{retention}')"), None).await?;
+        sleep(Duration::from_secs(10)).await;
+        ensure!(cluster.ask(view, Some(then)).await?.rows == [[0, 1], [1, 1]]);
+    }
+    for (csv, due) in [(both, Err(Code::Conflict)), (young, Ok(()))] {
+        let outcome = cluster
+            .intake(0)
+            .save_with(
+                "t",
+                identity(1),
+                Some(&Clause::Replaces(identity(0))),
+                Format::Csv,
+                csv.into(),
+            )
+            .await;
+        ensure!(outcome.as_ref().map(drop).map_err(|error| error.code) == due, "{outcome:?}");
+        ensure!(cluster.ask(view, None).await?.rows == [[0, 1], [1, 1]]);
+    }
+    Ok(())
+}
+
 async fn seeds(expiry: &str) -> Result<()> {
     for seed in 0..4 {
-        let cluster = Cluster::start(&SETUP).await;
-        let options = format!("time_column = 'ts', retention = '1 day', expiry = '{expiry}'");
-        for sql in [
-            &format!("CREATE TABLE t (nth INT, ts TIMESTAMP) WITH ({options})"),
-            "CREATE MATERIALIZED VIEW v WITH (retention = 'forever') AS SELECT nth, count(*) FROM t GROUP BY 1",
-        ] {
-            cluster.ask(sql, None).await?;
-        }
+        let cluster = start(expiry).await?;
         let (chance, is_by_row) = (Chance::seed_from_u64(seed), expiry == "row");
         let mut world =
             World { cluster, chance, is_by_row, batches: Vec::new(), counts: Vec::new() };

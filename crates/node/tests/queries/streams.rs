@@ -419,11 +419,12 @@ async fn beside_an_erasure() -> Result<()> {
 }
 
 async fn beside_an_expiry() -> Result<()> {
-    for key in ["", ", PRIMARY KEY (meter, ts)"] {
+    let (keyed, by_row) = (", PRIMARY KEY (meter, ts)", ", expiry = 'row'");
+    for (key, option) in [("", ""), (keyed, ""), ("", by_row)] {
         let cluster = Cluster::start(&PAGED).await;
         let create = format!(
             "CREATE TABLE t (meter BIGINT, tick BIGINT, v BIGINT, ts TIMESTAMP{key}) \
-             WITH (time_column = 'ts', retention = '20 seconds')"
+             WITH (time_column = 'ts', retention = '20 seconds'{option})"
         );
         cluster.ask(&create, None).await?;
         cluster.save("t", "p", 99, &format!("meter,tick,v,ts\n0,0,0,{}", at(20))).await?;
@@ -438,6 +439,9 @@ async fn beside_an_expiry() -> Result<()> {
         let exports = [begun(&cluster, newest).await?, begun(&cluster, refusing).await?];
         let (of_all, _) = begun(&cluster, query(ROWS)).await?;
         sleep(Duration::from_secs(60)).await;
+        if option == by_row {
+            cluster.ask("ALTER TABLE t SET (retention = 'forever')", None).await?;
+        }
         for export in exports {
             check(ROWS, export).await?;
         }

@@ -312,7 +312,7 @@ impl Shared {
         region: &Region,
         at: Snapshot,
     ) -> Result<bool> {
-        let has_same_losses = then.generation().last_loss == now.generation().last_loss;
+        let has_same_losses = then.last_loss_of_rows() == now.last_loss_of_rows();
         Ok(has_same_losses && !self.has_lost(now.id, region, at)?)
     }
 

@@ -111,7 +111,8 @@ impl Source {
     }
 
     fn named(&self, part: impl std::fmt::Display, seq: u64) -> BatchId {
-        BatchId { producer: format!("load~{}~{}~{part}", self.label, self.hash), seq }
+        let producer = format!("{}{}~{}~{part}", BatchId::FILE_PREFIX, self.label, self.hash);
+        BatchId { producer, seq }
     }
 }
 

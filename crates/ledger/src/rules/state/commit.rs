@@ -43,7 +43,7 @@ impl State {
         if table.limit.is_above(zone_map.times) {
             return Ok(Err(too_old(&table)));
         }
-        if let Err(refusal) = self.require_unexpired(&table, parts.batch(), zone_map.times) {
+        if let Err(refusal) = self.require_unexpired(&table, &parts.first) {
             return Ok(Err(refusal));
         }
         if let Some(refusal) = parts.iter().find_map(|commit| self.refusal_of(at, &table, commit)) {
@@ -131,6 +131,7 @@ impl State {
         self.ownership.count(&commit);
         let part = commit.part().cloned();
         self.break_locks(&commit);
+        self.note_identity(table, &commit);
         let Commit { shard, batch, attempt, digest, rows, zone_map, .. } = commit;
         let clock = self.time.clock.as_ref().filter(|_| table.spec.retention.is_some());
         if let Some((times, now)) = zone_map.times.zip(clock.map(|it| it.latest_micros()))
@@ -140,7 +141,6 @@ impl State {
             known.note(&batch.producer, shard.partition, times, now);
         }
         self.note_times(at, table, zone_map.times);
-        self.note_identity(table, &batch, zone_map.times);
         let status = self.shards.of_mut(shard);
         Arc::make_mut(&mut status.zone_map).include(&zone_map);
         status.key_spans.add(Span { after: at.previous(), through: at }, &zone_map.keys);

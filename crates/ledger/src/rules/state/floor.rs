@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use tallyfold_model::{
-    BatchId, Catalog, Code, Error, Result, RetentionWatermark, Snapshot, Table, TableId, TimeSpan,
+    Catalog, Code, Error, Result, RetentionWatermark, Snapshot, Table, TableId, Tombstone,
 };
 
 use super::State;
-use crate::rules::used_identities::UsedIdentities;
+use crate::rules::{commit::Commit, used_identities::UsedIdentities};
 
 /// A keyed table's watermark never falls. Nobody knows the keys and versions of its expired rows, so a late
 /// row might be a second one for its key, or one that had been corrected. Nor do states come late.
@@ -41,14 +41,10 @@ impl State {
     }
 
     /// Notes the identity of a batch that counts from now on.
-    pub(super) fn note_identity(
-        &mut self,
-        table: &Table,
-        batch: &BatchId,
-        times: Option<TimeSpan>,
-    ) {
-        if let Some(times) = times.filter(|_| self.is_extended() && may_have_floors(table)) {
-            self.used_identities(table.id).note(batch, times);
+    pub(super) fn note_identity(&mut self, table: &Table, commit: &Commit) {
+        let is_wanted = self.is_extended() && may_have_floors(table);
+        if let Some(times) = commit.zone_map.times.filter(|_| is_wanted) {
+            self.used_identities(table.id).note(&commit.batch, commit.rows, times);
         }
     }
 
@@ -73,18 +69,18 @@ impl State {
     }
 
     /// Fails if a batch whose identity is free may have been saved before, and have expired.
-    pub(super) fn require_unexpired(
-        &self,
-        table: &Table,
-        batch: &BatchId,
-        times: Option<TimeSpan>,
-    ) -> Result<()> {
+    pub(super) fn require_unexpired(&self, table: &Table, commit: &Commit) -> Result<()> {
+        let (batch, times) = (&commit.batch, commit.zone_map.times);
         let Some((used, times)) = self.extension.used_identities.get(&table.id).zip(times) else {
             return Ok(());
         };
         // A batch may have been given up after its older rows had expired.
         let may_be_cut = table.spec.expires_by_row() && table.real_losses().next().is_some();
-        if !used.may_have_expired(batch, if may_be_cut { times.first } else { times.last }) {
+        if !used.may_have_expired(
+            batch,
+            commit.rows,
+            if may_be_cut { times.first } else { times.last },
+        ) {
             return Ok(());
         }
         let message = format!(
@@ -92,6 +88,29 @@ impl State {
             table.spec.name
         );
         Err(Error::new(Code::Expired, message))
+    }
+
+    /// Fails if a batch may have rows that have expired from the one which it replaces.
+    pub(super) fn require_no_revival(&self, commit: &Commit, replaced: &Tombstone) -> Result<()> {
+        let id = commit.shard.table;
+        if let Some(table) = self.definitions.table(id).filter(|it| it.spec.expires_by_row())
+            && let Some(floor) = self.floor(id)
+            && commit.zone_map.times.is_some_and(|times| times.first < floor.0)
+        {
+            // A restored batch no longer spans the times of its expired rows.
+            let is_inherited = table.highest_watermark() < floor;
+            let cut = table.watermark_of(replaced.saved_at);
+            if is_inherited || replaced.times.is_some_and(|times| times.first < cut.0) {
+                let end = chrono::DateTime::from_timestamp_micros(floor.0).unwrap_or_default();
+                let message = format!(
+                    "rows of batch {} from before {end} may have expired under a shorter retention; \
+                     leave such rows out of its replacement",
+                    replaced.batch
+                );
+                return Err(Error::new(Code::Conflict, message));
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn used_identities(&mut self, table: TableId) -> &mut UsedIdentities {

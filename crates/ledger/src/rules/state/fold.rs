@@ -128,7 +128,10 @@ impl State {
             && let Some(oldest) =
                 expiries.since(at).filter(|it| it.overlaps(times)).map(|it| it.first).min()
         {
-            let is_intact = |id| self.last_counted_removal(id).max(self.last_loss(id)) <= at;
+            let is_intact = |id| {
+                let last_loss = self.definitions.table(id).and_then(|it| it.last_loss_of_rows());
+                self.last_counted_removal(id) <= at && last_loss <= Some(at)
+            };
             hidden.since <= at
                 && is_intact(source.table)
                 && is_intact(states.id)

@@ -56,6 +56,12 @@ impl State {
         if is_saved || !self.may_retract(&retractions, records)? {
             return Ok(Ok(Done::CheckAgain));
         }
+        if let Err(refusal) = retractions
+            .iter()
+            .try_for_each(|it| self.require_no_revival(&parts.first, &it.tombstone))
+        {
+            return Ok(Err(refusal));
+        }
         let done = self.commit(at, parts, checked, records)?;
         if done == Ok(Done::Commit(Outcome::Saved(at))) {
             retractions.into_iter().for_each(|it| self.add_tombstone(at, it, records));
