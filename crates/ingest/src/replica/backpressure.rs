@@ -88,7 +88,8 @@ impl Account {
         // A refusal elsewhere takes a while, so whatever comes sooner is another batch with the same rows.
         let admitted = ticket.as_ref().and_then(|ticket| ticket.admitted);
         let keeps_turn = admitted.is_some_and(|at| now - at >= COMMIT_DELAY);
-        if !keeps_turn && self.rows + rows_ahead >= limit {
+        // Those ahead may never come back, so they hold only half of the room.
+        if !keeps_turn && self.rows + rows_ahead.min(limit / 2) >= limit {
             if !is_lagging || rows_ahead > 0 || self.busy_until > Some(now) {
                 return false;
             }
@@ -202,6 +203,17 @@ mod tests {
         assert_eq!(admitted(0..50, Duration::ZERO), 5);
         tokio::time::sleep(SECOND).await;
         assert_eq!([SECOND, Duration::ZERO].map(|lag| admitted(5..55, lag)), [0, 5]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn refused_batches_hold_half_of_the_room() {
+        let replica = Backpressure::default();
+        let admitted = |batches: std::ops::Range<u128>| {
+            batches.filter(|&batch| admits(&replica, batch, 400_000, Duration::ZERO)).count()
+        };
+        assert_eq!(admitted(0..20), 5);
+        tokio::time::sleep(SECOND).await;
+        assert_eq!([20..40, 5..20].map(admitted), [3, 2]);
     }
 
     #[tokio::test(start_paused = true)]
