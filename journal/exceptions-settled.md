@@ -27,7 +27,7 @@ A name with a slash is a case or a file in [bugs/](bugs). The `leads-of-` files 
 | X20 | A backup may fail. | Purges are mended: tools/backup-outrun-by-purges. Without a partition there is no snapshot to read. |
 | X21 | Very large rows are refused. | Mended: known/large-row-refused-in-a-transaction. A replay or a restored batch beyond a node's memory is [clearly refused](leads-of-writes.md#faults-and-drivers), and passes under a higher `max_batch_bytes`. |
 | X22 | Malformed bodies cause panics. | Mended: `mutated_bodies_give_rows_or_a_refusal`. |
-| X23 | Some memory is in no budget. | Sessions are limited to 1,024, which took 46 MiB: known/connections-pass-the-memory. With the ledger's cache of 16 MiB, the smallest node [stayed within P51](leads-of-operations.md#from-the-second-checks). Messages were not tried. |
+| X23 | Some memory is in no budget. | Sessions are limited to 1,024, which took 46 MiB: known/connections-pass-the-memory. With the ledger's cache of 16 MiB, the smallest node [stayed within P51](leads-of-operations.md#from-the-second-checks). Messages took no node past it [under 200 clients](leads-of-queries.md#memory-and-shares). |
 | X24 | `verify` fails what it cannot check. | Mended: operator/verify-judges-what-it-cannot-check. |
 | X25 | Unreadable files stop an erasure or a start. | The log is mended: replicas/unopened-log-stops-erasure. The witness may be the only proof that the ledger has forgotten. |
 | X26 | A dead holder ends removals. | Mended up to 65,536: known/one-dead-node-ends-deletes. `done` must wait for its disk. |

@@ -66,7 +66,8 @@ impl Worker {
         let (through, batches) = (piece.span.through, piece.batches);
         let key = ((task.origin, task.serial), shard, through, batches, task.watermark.get());
         let pinned = self.pins.0.lock().get(&key).map(|it| it.reader.clone());
-        match pinned.filter(|it| it.check_unerased().is_ok()) {
+        // An asker that knows of an erasure may be looking for survivors, and a pin still has the erased rows.
+        match pinned.filter(|it| task.erased == Snapshot::EMPTY && it.check_unerased().is_ok()) {
             Some(reader) => Ok(reader),
             None => self.reader((task.watermark, task.erased), shard, through, batches).await,
         }
