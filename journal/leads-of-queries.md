@@ -95,4 +95,4 @@ These were run on `9384d51c`.
 | Slow 404s for retractions | See [the leads of expiry](leads-of-expiry.md). Not run again. | did not repeat there |
 | `cohorts` walks every step. | Updates of a year of future days under a retention of a minute. | only speed: 0.04 s for one row, and 0.2 s for all |
 | A transaction's rows are not tried on a view that was made while it was open. | 900,000 rows that divide by zero were committed. | as documented for rows that are older than the view: they stay, and `problems` says why |
-| A divided fold under changing leaders | Not run here. | see [its bug](bugs/retention/one-commit-stops-retention.md) |
+| A divided fold under changing leaders | After [its fix](bugs/retention/long-fold-is-begun-again.md): 3 million rows under three views in 256 MiB, with a new leader every 9 s. | it ended after 109 s, and each view had every row |
