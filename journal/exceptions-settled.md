@@ -22,7 +22,7 @@ A name with a slash is a case or a file in [bugs/](bugs). The `leads-of-` files 
 | X15 | Limits beyond `detailed_batches`. | Expiry and lost manifests are mended. A partial look back is refused, since only the missing partition knows what it lacks. |
 | X16 | No look back at a lasting view. | Mended: known/lasting-view-bars-a-look-back. `verify` cannot recompute expired rows. |
 | X17 | Tokens and `as_of` trust wall clocks. | Tokens are mended. A time has no other source. |
-| X18 | A longer retention refuses late batches. | Mended: ledger/expiry-bars-late-rows. [Keyed tables cannot follow](floors.md#what-is-still-refused). |
+| X18 | A longer retention refuses late batches. | Mended: ledger/expiry-bars-late-rows. [Open](floors.md#what-is-still-refused) for keyed and restored tables: ledger/keyed-table-bars-late-rows. |
 | X19 | A removed loss delays expiry. | Mended: ledger/shorter-retention-waits-for-a-removed-loss. |
 | X20 | A backup may fail. | Purges are mended: tools/backup-outrun-by-purges. Without a partition there is no snapshot to read. |
 | X21 | Very large rows are refused. | Mended: known/large-row-refused-in-a-transaction. A replay or a restored batch beyond a node's memory is [clearly refused](leads-of-writes.md#faults-and-drivers), and passes under a higher `max_batch_bytes`. |

@@ -11,6 +11,7 @@
 //! anew, so it is given only after a look at the newest snapshot.
 
 mod delta;
+mod floor;
 mod hint;
 mod homes;
 mod ledger;
@@ -390,7 +391,12 @@ impl Intake {
             self.0.packer.pack(table, self.0.ledger.catalog(), batch, format, body).await?;
         let receipt = match saved {
             None if table.watermark.is_above(parcel.zone_map.times) => return Err(too_old(table)),
-            None => self.0.write(table, &parcel, clause, permit).await?,
+            None => match self.0.write(table, &parcel, clause, permit).await {
+                Err(refusal) if refusal.code == Code::Expired && clause.is_none() => {
+                    Box::pin(self.0.write_above_floor(table, &parcel, refusal)).await?
+                }
+                outcome => outcome?,
+            },
             Some((partition, _)) if is_replacement => {
                 self.0.replay(Shard { table: table.id, partition }, &parcel, clause).await?
             }

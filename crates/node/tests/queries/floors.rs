@@ -10,6 +10,8 @@ use tallyfold_host::DiskImage;
 use tallyfold_ingest::Format;
 use tallyfold_ledger::Clause;
 use tallyfold_model::{BatchId, Code, NodeId, Snapshot};
+use tallyfold_node::Writes;
+use tallyfold_query::QueryRequest;
 use tokio::time::sleep;
 
 use crate::{
@@ -22,6 +24,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("late_batches_count_once_under_changing_retentions", || seeds("batch").boxed_local()),
     ("late_rows_count_once_under_changing_retentions", || seeds("row").boxed_local()),
     ("a_folded_row_is_looked_back_at_and_no_replacement_revives_it", || folded().boxed_local()),
+    ("a_transaction_that_leaves_a_floor_hides_none_of_its_rows", || own_rows().boxed_local()),
 ];
 
 const SETUP: Setup = Setup {
@@ -90,6 +93,21 @@ async fn folded() -> Result<()> {
         ensure!(outcome.as_ref().map(drop).map_err(|error| error.code) == due, "{outcome:?}");
         ensure!(cluster.ask(view, None).await?.rows == [[0, 1], [1, 1]]);
     }
+    Ok(())
+}
+
+async fn own_rows() -> Result<()> {
+    let (cluster, mut writes) = (start("row").await?, Writes::default());
+    cluster.ask("DROP MATERIALIZED VIEW v PURGE", None).await?;
+    cluster.ask("ALTER TABLE t SET (retention = '2 hours')", None).await?;
+    let insert = format!("INSERT INTO t VALUES (1, '{}'), (2, '{}')", at(-5 * HOUR), at(0));
+    for sql in ["ALTER TABLE t SET (retention = 'forever')", &insert] {
+        cluster.put_in(0, &mut writes, QueryRequest::new(sql)).await?;
+    }
+    cluster.save("t", "p", 0, &format!("ts\n{}\n{}", at(-3 * HOUR), at(0))).await?;
+    sleep(Duration::from_secs(10)).await;
+    let outcome = cluster.nth_front(0).commit(writes, &QueryRequest::new("COMMIT")).await;
+    ensure!(outcome.as_ref().is_err_and(|it| it.code == Code::Expired), "{outcome:?}");
     Ok(())
 }
 

@@ -49,6 +49,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_delete_that_only_trims_is_in_nobodys_way", || trimmed().boxed_local()),
     ("a_retraction_names_the_first_truncation", || truncations().boxed_local()),
     ("a_keyed_delete_bars_the_retry_of_a_batch_that_it_could_not_see", || unseen().boxed_local()),
+    ("a_batch_that_a_floor_has_cut_is_sent_again", || under_a_floor().boxed_local()),
 ];
 
 const OPEN: Setup = Setup {
@@ -644,4 +645,22 @@ async fn trimmed() -> Result<()> {
     scene.give_up(1).await?;
     ensure!(!scene.save(0).await?.duplicate);
     Ok(())
+}
+
+async fn under_a_floor() -> Result<()> {
+    let mut scene = Scene(Cluster::start(&OPEN).await);
+    scene.run("CREATE TABLE t (n INT, ts DATE) WITH (time_column = 'ts', expiry = 'row')").await?;
+    let csv = "n,ts\n0,2026-01-01\n1,2026-12-31";
+    scene.0.save("t", "p", 1, csv).await?;
+    for retention in ["30 days", "forever"] {
+        scene.run(&format!("ALTER TABLE t SET (retention = '{retention}')")).await?;
+        settle().await;
+    }
+    scene.destroy_rows().await;
+    scene.give_up(1).await?;
+    for is_duplicate in [false, true] {
+        let receipt = scene.0.save("t", "p", 1, csv).await?;
+        ensure!((receipt.rows, receipt.duplicate) == (2, is_duplicate), "{receipt:?}");
+    }
+    scene.expect([1]).await
 }

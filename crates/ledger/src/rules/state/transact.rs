@@ -383,17 +383,20 @@ impl State {
                 && table.is_keyed()
                 && (table.history.last_altered() == at || !table.was_visible_at(at.previous()))
                 && commit.zone_map.times.is_some_and(|it| it.first < table.limit.0);
-            if has_rows_below_new_limit || has_expired_rows && self.has_state_tables(table.id) {
-                return Err(too_old(&table));
+            let refusal =
+                || too_old(&Table { limit: table.limit.max(watermark), ..Table::clone(&table) });
+            // The floor that this snapshot leaves would hide rows that the new retention keeps.
+            let has_new_floor = table.watermark < watermark;
+            if has_rows_below_new_limit
+                || has_expired_rows && (has_new_floor || self.has_state_tables(table.id))
+            {
+                return Err(refusal());
             } else if table.limit.max(watermark).is_above(commit.zone_map.times) {
                 // The rows of a keyed table expire one by one, and so spoil no others.
                 if table.is_keyed() {
                     continue;
                 }
-                return Err(too_old(&Table {
-                    limit: table.limit.max(watermark),
-                    ..Table::clone(&table)
-                }));
+                return Err(refusal());
             }
             if !self.fences.admits(commit.attempt) {
                 return Err(unusable("its gateway was taken for dead"));
