@@ -19,6 +19,7 @@ With a key it could not be retracted either, since only the rows that counted ha
 - The *successor* of `p/12` is `sql-rewrite.5~p/12`, where 5 is the position of the last filled column. Clients cannot save such an identity.
 - The update's own query runs on the fetched rows, 1 or 2 MiB at a time, so there is one way to compute a fill.
 - With a key, successors have the superseded rows too and are staged in their batches' order. The old batches stay, all superseded, for looks back.
+- The old batches have NULL in the filled column, so a later constraint's flaw among superseded rows bars retractions only if the successors have it too.
 - A listing shows a successor under the first identity and hides the older batches, so whoever fetches all that is listed counts each row once.
 - A retraction takes the batch and all its successors. From version 11 on the gateway judges that, and the ledger checks only that no rewrite has come since.
 - An `UPDATE` without a key also goes batch by batch, if it changes over 4 MiB and a quarter of the rows that it would fetch.
@@ -46,5 +47,3 @@ The fill is an `UPDATE` as before, with an empty fetch or a 409, in these cases:
 - beyond 16,384 batches, since one commit names them all: known/many-batches-are-mixed shows that;
 - if a batch would double and pass 16 MiB, or a loss has split it;
 - if a superseded row cannot take the new type or breaks a `CHECK`. That row must never count again.
-
-A later `SET NOT NULL` of the filled column bars retractions in a keyed table, since it takes the old batches' rows for ones that could come back.

@@ -163,12 +163,9 @@ impl<'a> Writer<'a> {
         let (mut fetched, mut group) =
             (self.fetch_each(&committed, batches).fuse(), Group::default());
         while !fetched.is_done() && committed.spec.columns.len() <= self.table.spec.columns.len() {
-            let pieces = match fetched.try_next().await? {
-                Some((batch, rows)) => {
-                    group.add((Lineage::of_committed(&batch), self.table.spec.padded(&rows)?))
-                }
-                None => std::mem::take(&mut group.pieces),
-            };
+            let next = fetched.try_next().await?;
+            let pieces =
+                group.add_or_end(next.map(|(it, rows)| (Lineage::of_committed(&it), rows)));
             let old = joined(&self.table.spec, pieces.iter().map(|(_, rows)| rows))?;
             let runs = Vec::from_iter(
                 pieces
@@ -242,6 +239,14 @@ pub(super) struct Group {
 }
 
 impl Group {
+    /// As [`Self::add`]. After the last piece it gives those that are left.
+    pub fn add_or_end(&mut self, piece: Option<Piece>) -> Vec<Piece> {
+        match piece {
+            Some(piece) => self.add(piece),
+            None => std::mem::take(self).pieces,
+        }
+    }
+
     /// Gives all its pieces once they are enough for a query, and until then none.
     pub fn add(&mut self, piece: Piece) -> Vec<Piece> {
         self.bytes += weight_bytes(&self.pieces.push_mut(piece).1);

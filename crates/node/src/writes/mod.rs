@@ -225,7 +225,8 @@ impl Front {
             before(deadline, require_no_flaw(answer)).await?;
             if let Some((id, spec)) = &altered
                 && spec.primary_key.is_some()
-                && before(deadline, Box::pin(self.finds_superseded_flaw(writes, &part))).await?
+                && before(deadline, Box::pin(self.finds_superseded_flaw(writes, *id, &part)))
+                    .await?
             {
                 writes.steps.push(Step::BarRetractions { id: *id, name: spec.name.clone() })?;
             }

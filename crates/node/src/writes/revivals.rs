@@ -2,7 +2,7 @@
 
 use std::{future::ready, sync::Arc, time::Duration};
 
-use futures::TryStreamExt;
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use tallyfold_ledger::{Step, Transaction};
 use tallyfold_model::{Catalog, Code, Error, Result, Table, TableId, TemporarySchema, Version};
 use tallyfold_query::{Overlay, QueryRequest};
@@ -12,7 +12,12 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{RowsSoFar, Writes};
+use super::{
+    Lineage, RowsSoFar, Writes,
+    batchwise::{Group, cut_for_queries},
+    buffer::joined,
+    statement::Writer,
+};
 use crate::Front;
 
 const RETRY_PAUSE: Duration = Duration::from_secs(30);
@@ -68,7 +73,7 @@ impl Front {
                 transaction: transaction.clone(),
                 ..QueryRequest::new(probe)
             };
-            if self.finds_superseded_flaw(&Writes::default(), &probe).await?
+            if self.finds_superseded_flaw(&Writes::default(), table.id, &probe).await?
                 && !self.finds_flaw(probe).await?
             {
                 return Ok(true);
@@ -81,6 +86,7 @@ impl Front {
     pub(super) async fn finds_superseded_flaw(
         &self,
         writes: &Writes,
+        table: TableId,
         part: &QueryRequest,
     ) -> Result<bool> {
         // Without its limit it is a stream, and only those can have such rows.
@@ -91,7 +97,50 @@ impl Front {
         let overlay = Overlay::default().with_superseded();
         let every_version = |_| Arc::new(RowsSoFar::new(writes, self).with_superseded()) as _;
         let own_rows = part.own_rows.as_ref().map(every_version);
-        self.finds_flaw(QueryRequest { overlay, own_rows, cache: false, ..part.part(select) }).await
+        let probe = QueryRequest { overlay, own_rows, cache: false, ..part.part(select) };
+        Ok(self.finds_flaw(probe.clone()).await?
+            && !self.is_mended_by_successors(writes, table, probe).boxed().await?)
+    }
+
+    /// Whether a flaw lies only in batches that have successors. Those lack the filled columns, and never
+    /// count again.
+    async fn is_mended_by_successors(
+        &self,
+        writes: &Writes,
+        id: TableId,
+        probe: QueryRequest,
+    ) -> Result<bool> {
+        let catalog = self.ledger.catalog();
+        let seen = probe.catalog(catalog.clone())?.tables.get(&id).cloned();
+        let seen = seen.filter(|it| it.spec.declared.last_filled.is_some());
+        let Some((table, committed)) = seen.zip(catalog.tables.get(&id)) else { return Ok(false) };
+        let mut draft = writes.clone();
+        let reader = Writer::new(self, &mut draft, &table, None, &probe);
+        let batches = match writes.successors(id).next() {
+            Some(_) => Some(Vec::new()),
+            None => self
+                .current_batches(committed, reader.snapshot(), |_| true)
+                .await?
+                .filter(|all| all.iter().any(|parts| parts[0].1.batch.succeeded().is_some())),
+        };
+        let Some(batches) = batches else { return Ok(false) };
+        let saved =
+            reader.fetch_each(committed, batches).map_ok(|(_, rows)| (Lineage::INSERTED, rows));
+        let mut pieces = saved.chain(writes.pieces(&table, &self.intake, |_| true)).boxed().fuse();
+        let mut group = Group::default();
+        while !pieces.is_done() {
+            let some = group.add_or_end(pieces.try_next().await?);
+            for rows in cut_for_queries(&joined(&table.spec, some.iter().map(|(_, rows)| rows))?) {
+                let overlay = Overlay::default().replacing(&table, &rows?)?;
+                if self
+                    .finds_flaw(QueryRequest { overlay, own_rows: None, ..probe.clone() })
+                    .await?
+                {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
     }
 
     async fn finds_flaw(&self, request: QueryRequest) -> Result<bool> {

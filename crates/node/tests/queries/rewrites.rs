@@ -92,6 +92,8 @@ async fn revived() -> Result<()> {
         let cluster = with_batches(key).await?;
         cluster.ask(RETYPE, None).await?;
         cluster.ask(ADD, None).await?;
+        cluster.ask("ALTER TABLE t ALTER n SET NOT NULL", None).await?;
+        cluster.nth_front(0).bar_revivals_of_flaws(None, Duration::MAX).await;
         for (seq, left) in [(2, left), (1, json!(["10a", "20a", "30a"])), (0, json!([]))] {
             ensure!(retract(&cluster, seq).await.is_none());
             expect(&cluster, left).await?;
