@@ -60,7 +60,7 @@ These were tried on a release build of `9384d51c`.
 | --- | --- | --- |
 | Weights and memory decide where blocks are cut | Workers of three sizes, with 64 KB zeroed on two and the third wiped. | Ten batches were lost. [Mended](bugs/replicas/unequal-segments-are-not-mended.md), whatever has made the files differ. |
 | A batch in several lagging partitions | Six producers for 100 s, with the resolvers of both partitions stuck. | Three were refused for over 90 s. [Mended](bugs/overload/corrections-starve-largest-live-batches.md). |
-| `restore_rest` gets a 429 | Only read. The command repeats a refused request, so it lost nothing. | It now waits. |
+| `restore_rest` gets a 429 | Only a story with stuck resolvers. The command repeats a refused request, so it lost nothing. | It now waits. |
 | A save with an offset waits beyond 30 s | 400,000 rows beside a stuck resolver. | A plain one got a 429 after 7 s. One with dead letters timed out at 30.0 s, and now gets the 429 too. |
 | `include_released` and a missed erasure | Such a worker came back, with and without the manifests. | The partition never answered again. [Mended](bugs/replicas/unerased-released-copy-bars-a-give-up.md). |
 | Dated digests under a forgetful ledger | Ten batches in segments were trimmed, two again, and a wiped replica fetched them. A third erasure, of two batches, was forgotten. With and without a key. | Nothing broke. Just those two were given up. |

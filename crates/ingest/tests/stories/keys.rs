@@ -14,7 +14,7 @@ use arrow::{
 };
 use futures::future::join_all;
 use tallyfold_host::{Machine, MemoryMachine};
-use tallyfold_ingest::{Format, Permit, Receipt};
+use tallyfold_ingest::{Format, KeyedBatch, Permit, Receipt};
 use tallyfold_ledger::{AlterTable, Clause, ErasureStep, Staged, Step, Transaction};
 use tallyfold_model::*;
 use tallyfold_net::Purpose;
@@ -444,6 +444,29 @@ async fn producers_of_large_batches_take_turns_at_a_lagging_resolver() {
     };
     tokio::time::timeout(Duration::from_secs(120), join_all((0..3).map(send))).await.unwrap();
     assert_eq!(turns.into_inner(), [0, 0, 0, 1, 1, 1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_late_part_of_a_restored_batch_waits_for_a_lagging_resolver() {
+    let story = with_stuck_resolvers().await;
+    let part = |meters: std::ops::Range<u32>| {
+        let rows = story.arrow(&readings(meters.clone().map(i64::from), 0));
+        let rows = RecordBatch::try_from_iter(["0", "1"].into_iter().zip(rows.columns().to_vec()))
+            .unwrap();
+        let mut body = StreamWriter::try_new(Vec::new(), rows.schema_ref()).unwrap();
+        body.write(&rows).unwrap();
+        let positions = tallyfold_store::runs::encode(&Vec::from_iter(meters));
+        let part = Some(Part { batch_digest: Digest::default(), batch_rows: 70_000, positions });
+        let body = body.into_inner().unwrap().into();
+        KeyedBatch { batch: id("b", 0), original: None, part, columns: 2, body }
+    };
+    // These use up the room of large batches, and the next turn beyond it.
+    for (seq, rows) in [(2, 250_000), (3, 100_000)] {
+        story.save(0, id("a", seq), &readings(0..rows, 0)).await.unwrap();
+    }
+    let (intake, parts) = (story.cluster.intake(0), [part(0..10), part(10..70_000)]);
+    intake.restore_in_order(story.cluster.ledger(0), "t", &parts).await.unwrap();
+    assert_eq!(story.parts(&id("b", 0)).await.len(), 2);
 }
 
 #[tokio::test(start_paused = true)]
