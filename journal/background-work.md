@@ -13,7 +13,9 @@ The demand: one row, view, table or dead node holds up no other's expiry or eras
 
 Each hop judges its own progress. A replica gives a fold up after five minutes without a tile or a batch. A gateway gives each request to the ledger 15 s, ends a fold that the catalog has overtaken, and tries a failed part again for up to 30 s. It goes on for 10 s without a caller, and every leader asks the same gateway first.
 
-**Cost.** During an upgrade, a node of `02dc40cf` does the work once for each repeat: after 15 s, 45 s, 105 s and so on. The first to end counts. A fold is still begun again if its gateway dies or one of its replicas restarts, since its copies can then not be vouched for.
+**Cost.** During an upgrade, a node of `02dc40cf` does the work once for each repeat: after 15 s, 45 s, 105 s and so on. The first to end counts. A fold is still begun again if its gateway dies or one of its replicas restarts, since its copies can then not be vouched for. A leader that suspects the first gateway asks the next, so two folds may run for a while. The erasure of the same table waits for the end of a fold that has stored states.
+
+With the leader paused for 1.5 s every 16 s, 5 million rows under three views in 256 MiB were folded in 234 s.
 
 ## What is named
 

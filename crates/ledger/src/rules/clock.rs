@@ -170,6 +170,7 @@ impl Timekeeper {
 
     /// Only an upgraded ledger has tables that are older than its time. The clocks may be wrong just
     /// now, so retention goes on from what those tables show, and a dropped one is kept another day.
+    /// One that is purged waits for no time.
     fn take_over_from_format_3(
         &mut self,
         at: Snapshot,
@@ -192,7 +193,7 @@ impl Timekeeper {
         );
         let earliest = steady_micros.saturating_add(TimeSpan::MICROS_PER_DAY);
         definitions.amend_tables(at, |table| {
-            let hidden = table.history.hidden.as_deref()?;
+            let hidden = table.history.hidden.as_deref().filter(|_| !table.is_purged())?;
             let purge_at_micros = hidden.purge_at_micros.max(earliest);
             let mut table = table.clone();
             table.history.hidden = Some(Arc::new(Hidden { purge_at_micros, ..hidden.clone() }));

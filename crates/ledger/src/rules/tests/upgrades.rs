@@ -67,3 +67,14 @@ fn rows_that_expired_before_version_11_are_not_taken_to_be_there() {
     let expiries = expiries::Expiries::of_older_table(story.at, table, shards);
     assert_eq!(expiries.oldest_known_time(), Some(watermark.0));
 }
+
+#[test]
+fn the_first_anchor_keeps_no_purged_table() {
+    let (mut story, id) = (Story::new(), TableId(0));
+    story.state.membership.version = ClusterVersion::at(Version::V11);
+    story.change(transact(&[drop_table(id), Step::KeepPurged])).unwrap();
+    let (steady_micros, wall_micros, latest_wall_micros, offsets) = Default::default();
+    let first = Anchor { basis: None, steady_micros, wall_micros, latest_wall_micros, offsets };
+    story.apply(Command::Anchor(first)).unwrap();
+    assert!(story.state.definitions.catalog.tables[&id].is_due_for_purge(0));
+}
