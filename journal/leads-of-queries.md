@@ -39,7 +39,7 @@ A name with a slash is a case, and has a file in `bugs/`.
 
 | lead | tried | outcome |
 | --- | --- | --- |
-| Keys with a long common prefix | 400,000 texts in 256 MiB. | mended: queries/long-common-prefix-gets-a-413, and queries/few-long-texts-cannot-be-counted |
+| Keys with a long common prefix | 400,000 texts in 256 MiB. | mended: queries/long-common-prefix-gets-a-413, and queries/few-long-texts-cannot-be-counted; open: queries/very-long-prefix-gets-a-413 |
 | A `LIMIT` of millions over groups; two sorts in a sandbox | Both got a 413 in 256 MiB. | mended: [sorts at the gateway](bugs/queries/sorts-at-the-gateway-cannot-spill.md) |
 | Failing disks under spills, secure clusters | On `9384d51c`: a shuffle and a sort of 600,000 rows over TLS, with the folder for spills full on two nodes, and then on all six. | right answers, then a 503 that names the cause, and right again once there was space |
 | A greedy statement passes the memory. | Its statement, 60 times. | mended: safety/greedy-statement-passes-the-memory, and on the way queries/waiting-sandboxes-keep-their-memory |

@@ -8,6 +8,6 @@
 
 **Considered.** To cut by a hash of the key has no limit, but runs are in the order of their keys, so every slice would read every page.
 
-**What is left.** A prefix of over a fiftieth of a slice, which is 56 KB in 256 MiB, or more of them than that memory holds. It is a limit in sql.md, and the 413 names it.
+**What is left.** [Prefixes that use up that memory](very-long-prefix-gets-a-413.md).
 
 **Test.** The case, and `shuffles::keys_that_share_a_long_prefix_are_cut_into_slices` in the node's `queries`.

@@ -8,7 +8,7 @@ Slices are sized by the stored and joined texts that they read, and by no comput
 **Wrong guesses.** The allocator's free pages: the peak was as high with none kept. The sum of 58 terms, the long `NOT IN` and each aggregate: it was as high without. [Sandboxes that wait](../queries/waiting-sandboxes-keep-their-memory.md): that was another bug.
 A reading of 1,083 MiB was the harness's own error. A child shows its parent's memory until it has loaded its program, and the cases' watches now pass it over, as the benchmark's does.
 
-**Fix.** A computed text or array is no part. It is computed within the whole, whose cost is bounded or which runs in a sandbox.
+**Fix.** A computed text or array is no part. It is computed within the whole, whose cost is bounded or which runs in a sandbox. The same 60 runs then reached 517 MiB, of which 137 were the node's own.
 
 **Test.** The case, whose constant of 3,000 bytes passed the limit at the first try, and `a_computed_text_is_no_part` in `sql`.
 
