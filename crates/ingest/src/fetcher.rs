@@ -117,11 +117,7 @@ impl Fetcher {
         if let Some((_, first)) = parts.first() {
             let mut successors =
                 ledger.successors(&table, batch, first.snapshot).await?.into_iter();
-            if let Some(successor) = successors.rfind(|it| it[0].1.snapshot <= at) {
-                // A given-up part may have been sent again since.
-                parts.retain(|(_, part)| successor[0].1.snapshot < part.snapshot);
-                parts.splice(..0, successor);
-            }
+            parts = successors.rfind(|it| it[0].1.snapshot <= at).unwrap_or(parts);
         }
         parts.retain(|(partition, it)| it.snapshot <= at && only.is_none_or(|id| id == *partition));
         let (saved, times) = extent_of(&table, &parts, only.is_some(), at);

@@ -4,6 +4,8 @@
 
 **Cause.** `Intake::save_in` recognises the replay under a former declaration, and hands that parcel to `mended`, which saves its rows as they are. The values go into the dropped column, and no later default or constraint applies. The 409 comes from dating the batch by its newest part.
 
-**Fix.** If a column has been retyped or filled since, the lost rows are read as a new batch's would be, and keep their batch's digest. So no `USING` applies to them. Otherwise they are held to the present constraints. Rows that do not fit get a 409 that says so. The batch is dated by its first part, and a fetch has the resent part too.
+**Fix.** The lost rows are held to the present constraints, and the batch is dated by its first part. If they do not fit, or a column has been retyped or filled since, a 409 says to send them under another identity. [Reading them as a new batch](resent-part-gets-other-values.md) gave wrong values.
 
-**Test.** The case, and `a_resent_part_gets_the_default_of_a_later_column_or_is_refused_for_lack_of_one`.
+**Cost.** A plain widening is refused too, since no record tells it from one with `USING`.
+
+**Test.** The case, and `a_resent_part_is_refused_if_it_lacks_the_value_of_a_later_column`.

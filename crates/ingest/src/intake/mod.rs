@@ -343,8 +343,7 @@ impl Intake {
                             }
                             _ => Receipt::of_duplicate(&saved, &parcel),
                         };
-                        let former = lost_parts::FormerReading { format, body, saved_at };
-                        return self.0.mended(table, &parcel, receipt, Some(former)).await;
+                        return self.0.mended(table, &parcel, receipt).await;
                     }
                     Err(error) if error.code.is_retryable() => return Err(error),
                     _ => {}
@@ -405,7 +404,7 @@ impl Intake {
             }
             Some(_) => return Err(conflict(batch)),
         };
-        self.0.mended(table, &parcel, receipt, None).await
+        self.0.mended(table, &parcel, receipt).await
     }
 
     /// Has a saved batch stop counting, and gives the first snapshot that does without it. It is safe

@@ -260,17 +260,22 @@ async fn nothing_is_saved_while_an_owner_is_away_and_only_its_part_after_it_is_g
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_resent_part_gets_the_default_of_a_later_column_or_is_refused_for_lack_of_one() {
-    for default in [Some(ColumnDefault::Constant("10".into())), None] {
+async fn a_resent_part_is_refused_if_it_lacks_the_value_of_a_later_column() {
+    // The column is filled, is made `NOT NULL` later, or only gets a default later.
+    for (default, is_tightened) in [(Some("10"), true), (None, true), (Some("10"), false)] {
+        let default = default.map(|it| ColumnDefault::Constant(it.into()));
         let mut story = Story::new().await.settled().await;
         let (batch, rows) = (id("editor", 1), mixed(0));
         story.save(0, batch.clone(), &rows).await.unwrap();
         let (table, lost) = (story.table(), story.owner(3, 0));
         let mut spec = table.spec.clone();
         spec.columns.push(Column { name: "v".into(), nullable: true, ..spec.columns[0].clone() });
-        spec.change_rules(2, |it| (it.default, it.is_required) = (default.clone(), true));
+        spec.change_rules(2, |it| {
+            (it.default, it.is_required) = (default.clone(), default.is_none())
+        });
         let declared = Arc::make_mut(&mut spec.declared);
-        (declared.tightenings, declared.former_defaults) = (1, vec![Default::default()]);
+        (declared.tightenings, declared.former_defaults) =
+            (is_tightened.into(), vec![Default::default()]);
         let alter = AlterTable {
             id: table.id,
             alterations: 0,
@@ -286,13 +291,13 @@ async fn a_resent_part_gets_the_default_of_a_later_column_or_is_refused_for_lack
         story.cluster.controller(0).give_up("t", 2).await.unwrap();
         for is_duplicate in [false, true] {
             let outcome = story.save(0, batch.clone(), &rows).await;
-            let due = default.as_ref().map(|_| is_duplicate).ok_or(Code::Conflict);
+            let due = (!is_tightened).then_some(is_duplicate).ok_or(Code::Conflict);
             assert_eq!(outcome.map(|it| it.duplicate).map_err(|it| it.code), due);
         }
-        if default.is_some() {
+        if !is_tightened {
             let (fetcher, permit) = (story.cluster.fetcher(1), &mut Permit::default());
             let part = fetcher.fetch_part("t", &batch, Some(lost), None, permit).await.unwrap();
-            assert_eq!(part.column(2).as_primitive(), &Int64Array::from(vec![10; 3]));
+            assert_eq!(part.column(2).null_count(), 3);
         }
     }
 }

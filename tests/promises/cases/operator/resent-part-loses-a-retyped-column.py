@@ -33,9 +33,3 @@ def _():
         assert status in (200, 409), reply
         values = [kwh for kwh, in c.rows("SELECT kwh FROM t WHERE ts = '2026-01-02' ORDER BY meter")]
         demand(status == 409 or values == [10] * 8, f"eight rows of 10 kWh are confirmed with {reply}, and read {values}")
-        status, again = c.call("PUT", "/v1/tables/t/batches/all/1", batch, content_type="text/csv")
-        demand(status == 200 and again["duplicate"], f"a further replay gets {status} {again}")
-        connection = c.connection("n0", 30)
-        connection.request("GET", "/v1/tables/t/batches/all/1", headers={"Accept": "text/csv"})
-        fetched = connection.getresponse().read().decode()
-        demand(fetched.count(",10\n") == 8, f"the batch is fetched as {fetched!r}")
