@@ -6,6 +6,6 @@
 
 **Fix.** The lost rows are held to the present constraints, and the batch is dated by its first part. If they do not fit, or a column has been retyped or filled since, a 409 says to send them under another identity. [Reading them as a new batch](resent-part-gets-other-values.md) gave wrong values.
 
-**Cost.** A plain widening is refused too, since no record tells it from one with `USING`.
+**Still open.** A plain widening is refused too, since no record tells it from one with `USING`. The case is `operator/resent-part-is-refused-after-a-widening`.
 
 **Test.** The case, and `a_resent_part_is_refused_if_it_lacks_the_value_of_a_later_column`.
