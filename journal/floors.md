@@ -26,7 +26,7 @@ In each of these a row might count twice, and the cluster has not kept enough to
 - **A keyed table** keeps its watermark. Take a key whose row has expired into a view, and a key that never had one: the cluster is the same in both, once the claim is released. A late row must count in the second, and in the first it would be a second row for its key, or an older version than the one that counted (P61).
 - **The times from before an upgrade or a restore.** `02dc40cf` kept no identities of expired batches, and a backup has only the floor. It could carry the ranges, but does not yet. An `INSERT` is taken all the same.
 - **Beyond those bounds**, the nearest ranges become one, and a further producer's times count as unknown.
-- **The replacement of a batch that a floor has cut**, if it has rows below the floor.
+- **Where rows expire one by one, the replacement of an earlier batch**, if it has rows below the floor.
 - **The transaction that lengthens the retention**, since its batches share the floor's snapshot.
 
 ## Cost

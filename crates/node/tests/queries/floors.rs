@@ -23,8 +23,10 @@ use crate::{
 pub const STORIES: &[(&str, Story)] = &[
     ("late_batches_count_once_under_changing_retentions", || seeds("batch").boxed_local()),
     ("late_rows_count_once_under_changing_retentions", || seeds("row").boxed_local()),
-    ("a_folded_row_is_looked_back_at_and_no_replacement_revives_it", || folded().boxed_local()),
+    ("a_folded_row_is_looked_back_at_and_no_replacement_revives_it", || folded(true).boxed_local()),
+    ("no_replacement_of_an_earlier_batch_reaches_below_its_floor", || folded(false).boxed_local()),
     ("a_transaction_that_leaves_a_floor_hides_none_of_its_rows", || own_rows().boxed_local()),
+    ("a_file_that_is_cut_anew_revives_no_row", || cut_anew().boxed_local()),
 ];
 
 const SETUP: Setup = Setup {
@@ -69,11 +71,16 @@ async fn start(expiry: &str) -> Result<Cluster> {
     Ok(cluster)
 }
 
-async fn folded() -> Result<()> {
+async fn folded(is_cut: bool) -> Result<()> {
     let (cluster, view) = (start("row").await?, "SELECT * FROM v ORDER BY 1");
     let young = format!("nth,ts\n1,{}\n", at(0));
     let both = format!("{young}0,{}\n", at(-5 * HOUR));
-    let then = cluster.save("t", "p0", 0, &both).await?.snapshot;
+    // After a restore, too, the replaced batch does not span the row that has expired.
+    cluster.save("t", "p0", 0, if is_cut { &both } else { &young }).await?;
+    if !is_cut {
+        cluster.save("t", "old", 0, &format!("nth,ts\n0,{}", at(-5 * HOUR))).await?;
+    }
+    let then = cluster.ledger.newest().await?;
     for retention in ["2 hours", "forever"] {
         cluster.ask(&format!("ALTER TABLE t SET (retention = '{retention}')"), None).await?;
         sleep(Duration::from_secs(10)).await;
@@ -93,6 +100,18 @@ async fn folded() -> Result<()> {
         ensure!(outcome.as_ref().map(drop).map_err(|error| error.code) == due, "{outcome:?}");
         ensure!(cluster.ask(view, None).await?.rows == [[0, 1], [1, 1]]);
     }
+    Ok(())
+}
+
+async fn cut_anew() -> Result<()> {
+    let (cluster, file) = (start("row").await?, "load~a.csv~1f~0");
+    let [old, young] = [(0, -5 * HOUR), (1, 0)].map(|(nth, time)| format!("\n{nth},{}", at(time)));
+    cluster.save("t", file, 0, &format!("nth,ts{old}{old}")).await?;
+    cluster.ask("ALTER TABLE t SET (retention = '2 hours')", None).await?;
+    sleep(Duration::from_secs(10)).await;
+    cluster.ask("ALTER TABLE t SET (retention = 'forever')", None).await?;
+    ensure!(cluster.save("t", file, 1, &format!("nth,ts{old}{young}")).await?.expired_rows == 1);
+    ensure!(cluster.ask("SELECT * FROM v ORDER BY 1", None).await?.rows == [[0, 2], [1, 1]]);
     Ok(())
 }
 

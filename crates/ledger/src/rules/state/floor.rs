@@ -74,8 +74,9 @@ impl State {
         let Some((used, times)) = self.extension.used_identities.get(&table.id).zip(times) else {
             return Ok(());
         };
-        // A batch may have been given up after its older rows had expired.
-        let may_be_cut = table.spec.expires_by_row() && table.real_losses().next().is_some();
+        // A batch may have been given up after its older rows had expired, and a file may be cut anew.
+        let may_be_cut = table.spec.expires_by_row()
+            && (table.real_losses().next().is_some() || batch.loaded_file().is_some());
         if !used.may_have_expired(
             batch,
             commit.rows,
@@ -95,13 +96,14 @@ impl State {
         let id = commit.shard.table;
         if let Some(table) = self.definitions.table(id).filter(|it| it.spec.expires_by_row())
             && let Some(floor) = self.floor(id)
-            && commit.zone_map.times.is_some_and(|times| times.first < floor.0)
         {
-            // A restored batch no longer spans the times of its expired rows.
+            // The replaced batch's own times prove nothing, since a restore leaves its expired rows out.
             let is_inherited = table.highest_watermark() < floor;
-            let cut = table.watermark_of(replaced.saved_at);
-            if is_inherited || replaced.times.is_some_and(|times| times.first < cut.0) {
-                let end = chrono::DateTime::from_timestamp_micros(floor.0).unwrap_or_default();
+            let cut = if is_inherited { floor } else { table.watermark_of(replaced.saved_at) };
+            if table.watermark < cut
+                && commit.zone_map.times.is_some_and(|times| times.first < cut.0)
+            {
+                let end = chrono::DateTime::from_timestamp_micros(cut.0).unwrap_or_default();
                 let message = format!(
                     "rows of batch {} from before {end} may have expired under a shorter retention; \
                      leave such rows out of its replacement",

@@ -1,0 +1,8 @@
+"""P56, P33, P64: a grown file brings no expired row back in a table that expires by batch. CONTROL=1 adds no column."""
+from _grown_file import load_again
+from lab import case
+
+
+@case
+def _():
+    load_again("batch", "30 days")
