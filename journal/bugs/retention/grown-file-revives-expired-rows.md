@@ -6,4 +6,4 @@
 
 **Fix.** Where rows expire one by one, a file's batch is judged by its oldest. The node then saves it without the rows below the floor.
 
-**Test.** The case, and `a_file_that_is_cut_anew_revives_no_row` in the node's `queries`.
+**Test.** The case; retention/resumed-load-revives-expired-rows, whose first load stops at a bad line; and `a_file_that_is_cut_anew_revives_no_row` in the node's `queries`.
