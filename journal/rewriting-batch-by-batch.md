@@ -37,7 +37,8 @@ Seconds of CPU on one node of a busy machine, in the tests' build. The release b
 
 It was a wrong guess that the bounds on a search could simply be dropped: that gave the 41 s. A search among 8,000 batches of one commit also took 25 s, since each listed all the others, which is mended.
 
-An independent check measured a listing of 8,000 rewritten batches at 12 s, against 0.014 s before. Each line takes a lookup, and 16 now run at once.
+An independent check measured a listing of 8,000 rewritten batches at 12 s, against 0.014 s before. Each line took a lookup at the workers, and now the neighbours of each find are read with it.
+It also saw the first query after the rewrite of 5,000 keys with 1,000 versions each wait 9 to 26 s, against 0.7 s, since every version is ranked again.
 
 ## What is left
 

@@ -18,6 +18,7 @@ mod cadence;
 mod erasure;
 mod expiring;
 mod facts;
+mod first_identities;
 mod front;
 pub mod json;
 mod leftovers;

@@ -5,25 +5,22 @@
 //!
 //! A batch that an `ALTER TABLE` has rewritten is listed once, under its own identity, where its successor lies.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::collections::VecDeque;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tallyfold_ledger::RemovedBatches;
 use tallyfold_model::{
-    Attempt, BatchId, Code, Digest, Entry, Error, PartitionId, Result, Shard, Snapshot, Span,
-    Table, TableId,
+    Attempt, Code, Digest, Entry, Error, PartitionId, Result, Shard, Snapshot, Span, TableId,
 };
 
-use crate::Front;
+use crate::{Front, first_identities::FirstIdentities};
 
 /// Batches that a listing reads from the ledger at once.
 const PAGE: usize = 2048;
 /// About how many batches a merge holds, of all its shards together.
 const MERGED_BATCHES: usize = 1 << 17;
 const SHARDS_AT_ONCE: usize = 8;
-/// A sealed batch is looked up at its workers.
-const LOOKUPS_AT_ONCE: usize = 16;
 
 /// One batch of a snapshot.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -72,7 +69,7 @@ struct Cursor {
 }
 
 impl Listed {
-    fn of(entry: Entry, partition: PartitionId, is_removed: bool) -> Self {
+    pub(crate) fn of(entry: Entry, partition: PartitionId, is_removed: bool) -> Self {
         Self {
             is_removed,
             digest: entry.batch_digest(),
@@ -150,51 +147,13 @@ impl Front {
             let front = front.clone();
             stream::try_unfold(cursors, move |cursors| front.clone().next_page(cursors, is_keyed))
         });
-        let front = self.clone();
-        let as_saved = move |page| {
-            front.clone().with_first_identities(declared.clone(), Span { after, through }, page)
-        };
-        Ok((through, pages.and_then(as_saved)))
-    }
-
-    /// Leaves out the batches that have successors, and gives each successor the identity that it stands for.
-    async fn with_first_identities(
-        self,
-        table: Arc<Table>,
-        span: Span,
-        page: Vec<Listed>,
-    ) -> Result<Vec<Listed>> {
-        if table.spec.declared.last_filled.is_none() {
-            return Ok(page);
-        }
-        let lines = stream::iter(page).map(|it| self.with_first_identity(&table, span, it));
-        let lines: Vec<_> = lines.buffered(LOOKUPS_AT_ONCE).try_collect().await?;
-        Ok(lines.into_iter().flatten().collect())
-    }
-
-    async fn with_first_identity(
-        &self,
-        table: &Table,
-        span: Span,
-        mut line: Listed,
-    ) -> Result<Option<Listed>> {
-        let batch = BatchId { producer: line.producer.clone(), seq: line.seq };
-        let successors = self.ledger.successors(table, &batch, line.snapshot).await?;
-        if successors.iter().any(|parts| parts[0].1.snapshot <= span.through) {
-            return Ok(None);
-        }
-        if let Some((_, first)) = batch.succeeded()
-            && let parts = self.ledger.find_parts(table.id, &first).await?
-            && let Some((_, saved)) = parts.first().filter(|it| it.1.snapshot < line.snapshot)
-        {
-            line = Listed {
-                // A restore saves only the rows that a batch has left.
-                rows: line.rows.max(parts.iter().map(|(_, it)| it.rows).sum()),
-                parts: line.parts,
-                ..Listed::of(saved.clone(), line.partition, line.is_removed)
-            };
-        }
-        Ok(span.contains(line.snapshot).then_some(line))
+        let names = FirstIdentities::new(self.ledger.clone(), declared, Span { after, through });
+        let renamed =
+            stream::try_unfold((pages.boxed(), names), |(mut pages, mut names)| async move {
+                let Some(page) = pages.try_next().await? else { return Ok(None) };
+                Ok(Some((names.of_page(page).await?, (pages, names))))
+            });
+        Ok((through, renamed))
     }
 
     /// The next batches of some shards, through the end of some snapshot, if they have any.
