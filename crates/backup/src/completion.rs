@@ -229,6 +229,7 @@ mod tests {
         let manifest = Manifest {
             schemas: Vec::new(),
             series: None,
+            has_blanked_keyed_rows: false,
             timeline: None,
             etags: ETags::new(),
             notes: Default::default(),

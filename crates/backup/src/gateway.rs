@@ -220,6 +220,7 @@ impl Backups {
             snapshot: head.snapshot,
             generation: 0,
             series: None,
+            has_blanked_keyed_rows: false,
             timeline: timelines.clone().into_iter().max_by_key(|&(_, end)| end),
             etags: Default::default(),
             tables,

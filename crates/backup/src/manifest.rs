@@ -40,6 +40,9 @@ pub struct Manifest {
     /// The ledger's newest timeline, and how far that had come.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub timeline: Option<(u32, Snapshot)>,
+    /// Whether keyed batches may lack the values of dropped columns, which the release before cannot restore.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_blanked_keyed_rows: bool,
     /// The tables.
     pub tables: Vec<TableManifest>,
     /// The materialized views.
@@ -225,10 +228,20 @@ impl Manifest {
     /// The version that a cluster must use to take it.
     pub fn since(&self) -> Version {
         let since = |table: &TableManifest| {
-            let is_new = table.retractions_barred.is_some() || table.former_floor.is_some();
+            let is_new = table.retractions_barred.is_some()
+                || table.former_floor.is_some()
+                || self.has_blanked_keyed_rows;
             if is_new { Version::V11 } else { table.spec.since() }
         };
         self.tables.iter().map(since).fold(Version::FIRST, Version::max)
+    }
+
+    /// Notes the version that the cluster used when the last part had been written.
+    pub fn note_written_under(&mut self, active: Option<Version>) {
+        let has_dropped =
+            |spec: &TableSpec| (0..spec.columns.len()).any(|at| spec.rules(at).is_dropped);
+        self.has_blanked_keyed_rows = Some(Version::V11) <= active
+            && self.tables.iter().any(|it| it.spec.primary_key.is_some() && has_dropped(&it.spec));
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {

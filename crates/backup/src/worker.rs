@@ -207,11 +207,13 @@ impl PartWorker {
             return Err(Error::unavailable("its erasures are not those of the ledger"));
         }
         let keyed = task.table.is_keyed().then(|| reader.clone());
+        // The release before would restore a blanked keyed batch under another digest.
+        let may_blank = keyed.is_none() || self.net.versions().has(Version::V11);
         Ok(Copies {
             copies,
             decoder,
             schema: task.schema(),
-            dropped: task.dropped_columns(),
+            dropped: if may_blank { task.dropped_columns() } else { Vec::new() },
             keyed,
         })
     }

@@ -111,13 +111,14 @@ impl Backup {
                 Err(error) if is_overtaken(&error) => self.catch_up(error, jobs).await,
                 outcome => outcome,
             };
-            let manifest = written.map_err(|error| match error.is::<Failure>() {
+            let mut manifest = written.map_err(|error| match error.is::<Failure>() {
                 true => anyhow!("{error:#}\nRun this again to resume: finished files are kept."),
                 false => error,
             })?;
             // A restore may have begun meanwhile.
             let present = self.admin.inventory().await?;
             self.require_no_restore(&present.manifest)?;
+            manifest.note_written_under(present.active_version);
             if let Some(StoredManifest { manifest: previous, .. }) = &self.previous
                 && present.may_have_lost(previous)
             {

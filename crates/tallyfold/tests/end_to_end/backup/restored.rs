@@ -192,6 +192,7 @@ async fn a_backup_lacks_a_dropped_column_and_its_batch_is_a_duplicate_all_the_sa
         for _also_from_a_restored_table in 0..2 {
             back_up(&cluster, folder.path());
             assert!(!spells_out(folder.path(), "QZJXKVWP"));
+            assert_eq!(spells_out(folder.path(), "\"format\": 5"), !key.is_empty());
             drop_and_restore(&cluster, folder.path()).await;
             assert!(cluster.put(0, 1, batch).await.unwrap().duplicate);
             assert!(cluster.put(0, 2, "n\n1\n").await.unwrap().duplicate);
