@@ -2,7 +2,7 @@
 
 **Question.** `bench --scale full --variant corrected` failed most of its writes on `02dc40cf`. How much does such a cluster carry, and does it stay right beyond that?
 
-**Method.** `bench --scale full --variant corrected --seed 5 --phases everything --warm-up-seconds 120 --seconds 60`, on a machine of 32 cores that ran nothing else. That is 600 nodes, 40 million meters and 300 queries a second.
+**Method.** `tallyfold bench --scale full --variant corrected --seed 5 --phases everything --warm-up-seconds 120 --seconds 60`, on a machine of 32 cores that ran nothing else. That is 600 nodes, 40 million meters and 300 queries a second.
 The lower rates had `--readings-per-s` and `--history-hours 2`. Each row is one run, and the two builds took turns.
 
 | readings due a second | build | saved a second | writes that failed | queries that failed | p99 of writes; of Q1, s | cores |

@@ -1439,3 +1439,15 @@ All ran beside builds and other clusters.
 | `ffade0d4` | 820001, `--secure` | 41 | Nothing broke, over 10,564 writes and 24,224 answers, under [the stricter rules](checking-migrations.md). |
 
 `--upgrade-to` now takes `--real-release`, and a stopped cluster frees its ports.
+
+## Clusters of two releases
+
+These began on `02dc40cf`, with `--nodes 6 --upgrade-to BINARY --real-release --faults kill,pause,cut,empty-disk,power --seconds 240`, at a load of 60 to 140.
+They left out `tenants`, `looks_far_back` and `lasting_views`. An earlier run with all requests had broken 17 rules, 16 of them before any node was upgraded, and so said nothing about the upgrade.
+
+| later build | seed | faults | outcome |
+| --- | --- | --- | --- |
+| `fc4115ef` | 870001, also without `small_tables` | 30 | Nothing broke, but that left only 56 writes and 272 answers beside those of the keyed tables. |
+| `fc4115ef` | 870002 | 22, six of them changes of release | Nothing broke, over 3,958 writes and 6,617 answers. |
+
+`upgrades/upgrade-changes-a-waiting-delete` holds on `fc4115ef`, with a build of `516628f`.

@@ -6,4 +6,4 @@
 
 **Fix.** Fields that go by place follow the renames in the table's history. Swapped names still stop the consumer, since either reading may be meant.
 
-**Test.** The case, and `fields_that_go_by_place_follow_a_renamed_column`.
+**Test.** The case, and `fields_that_go_by_place_follow_a_renamed_and_retyped_column`.

@@ -1,6 +1,6 @@
 """P52, P65: a migration waits for a voter, and the operator tries the earlier release again. That refuses the folders, or at least does no harm.
 
-CONTROL=1 leaves that try out.
+EARLIER names the binary of febcaf38. CONTROL=1 leaves that try out.
 """
 import time
 

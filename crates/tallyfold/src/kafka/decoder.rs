@@ -53,6 +53,8 @@ pub struct Decoder {
     header: String,
     /// The header's names, if they were taken from the table because the fields go by place.
     by_place: Vec<String>,
+    /// Where the table stored those columns at the start.
+    first_positions: Vec<usize>,
     mapping: Mapping,
     registry: Option<Arc<Registry>>,
     /// It holds rows to the table's `CHECK`s.
@@ -95,6 +97,7 @@ impl Decoder {
             RecordFormat::Csv => header_of(columns.as_ref().unwrap_or(&by_place)),
         };
         Self {
+            first_positions: table.stored.spec.shown().into_iter().map(|(at, _)| at).collect(),
             table,
             format,
             header,
@@ -113,20 +116,20 @@ impl Decoder {
             !pairs.any(|(now, was)| now.name != *was && self.by_place.contains(&now.name)),
             "the table's columns have swapped names; say which field is which with --columns"
         );
-        let (former, present) = (&self.table.stored.spec, &table.stored.spec);
-        let present_name = |name: &String| {
-            let is_renamed = |&at: &usize| {
-                let mut renames =
-                    table.stored.history.alterations.iter().flat_map(|it| &it.former_names);
-                renames.any(|it| (it.0, &it.1) == (at, name)) && !present.rules(at).is_dropped
-            };
-            let at = former.columns.iter().position(|it| it.name == *name).filter(is_renamed);
-            let is_gone = present.columns.iter().all(|it| it.name != *name);
-            at.filter(|_| is_gone).map_or(name, |at| &present.columns[at].name).clone()
+        let present = &table.stored.spec;
+        let place = |at| present.rules(at).place.unwrap_or(at);
+        let renames = || table.stored.history.alterations.iter().flat_map(|it| &it.former_names);
+        // A name that is in use again, as after a migration by hand, takes its field back.
+        let present_name = |(name, &at): (&String, &usize)| {
+            let is_renamed = present.columns.iter().all(|it| it.name != *name)
+                && renames().any(|it| (it.0, &it.1) == (at, name));
+            let heir = || present.shown().into_iter().find(|it| place(it.0) == place(at));
+            is_renamed.then(heir).flatten().map_or(name, |it| &it.1.name).clone()
         };
-        let by_place = Vec::from_iter(self.by_place.iter().map(present_name));
-        let header = if by_place.is_empty() { self.header.clone() } else { header_of(&by_place) };
-        Self { table, by_place, header, ..self.clone() }.checked()
+        let names =
+            Vec::from_iter(self.by_place.iter().zip(&self.first_positions).map(present_name));
+        let header = if names.is_empty() { self.header.clone() } else { header_of(&names) };
+        Self { table, header, ..self.clone() }.checked()
     }
 
     /// The same by any declaration that the table has had, with its dropped columns.
@@ -377,10 +380,13 @@ mod tests {
     }
 
     #[test]
-    fn fields_that_go_by_place_follow_a_renamed_column() {
+    fn fields_that_go_by_place_follow_a_renamed_and_retyped_column() {
         let decoder = decoder(RecordFormat::Csv, None).unwrap();
         let mut spec = decoder.table.spec.clone();
-        spec.columns[1].name = "remark".into();
+        spec.columns.push(Column { name: "remark".into(), ..spec.columns[1].clone() });
+        spec.columns[1].name = ".dropped.1".into();
+        spec.change_rules(1, |it| it.is_dropped = true);
+        spec.change_rules(2, |it| it.place = Some(1));
         let mut table = KnownTable::plain(spec);
         assert!(decoder.for_table(table.clone()).is_err(), "another table has taken the name");
         table.stored.history.alterations.push(Arc::new(tallyfold_model::Alteration {

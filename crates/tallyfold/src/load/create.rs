@@ -83,9 +83,12 @@ pub async fn guessed_numbers(
 }
 
 async fn has_guessed_types(connection: &Connection, table: &TableSpec) -> Result<bool> {
-    let name = quoted(&full_name(&table.name));
-    let request =
-        QueryRequest::new(format!("SELECT obj_description({name}::regclass, 'pg_class')"));
+    let request = QueryRequest::new(format!(
+        "SELECT obj_description(c.oid, 'pg_class') \
+         FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace \
+         WHERE concat_ws('.', nullif(n.nspname, 'public'), c.relname) = {}",
+        quoted(&table.name)
+    ));
     let answer = connection.request(async |to| to.ask(&request).await).await?;
     Ok(answer.rows.iter().flatten().any(|comment| *comment == GUESSED))
 }

@@ -5,7 +5,7 @@ use std::path::Path;
 use serde_json::{Value, json};
 
 use super::{load, says};
-use crate::harness::Cluster;
+use crate::harness::{Cluster, text};
 
 fn sample(name: &str) -> Vec<u8> {
     let root = Path::new(env!("CARGO_MANIFEST_DIR"));
@@ -210,6 +210,16 @@ async fn a_refused_first_row_is_not_in_the_way_of_the_grown_one() {
     cluster.ask("CREATE TABLE t (meter INT, wh INT)").await;
     says(load(&cluster, "a", b"meter,wh\n,", &[]).unwrap_err(), "--empty-rows");
     says(load(&cluster, "a", b"meter,wh\n,5\n2,3\n", &[]).unwrap(), "2 rows added");
+}
+
+#[tokio::test]
+async fn types_are_guessed_in_a_schema_too() {
+    let cluster = Cluster::start(1);
+    cluster.ask("CREATE SCHEMA s").await;
+    let load = |rows: &[u8]| cluster.run(&["load", "--create", "s.t"], rows);
+    assert!(load(b"zip\n10115\n").status.success());
+    says(text(&load(b"zip\n01067\n").stderr), "--type 'zip=TEXT'");
+    assert_eq!(cluster.rows("SELECT zip FROM s.t").await, json!([[10115]]));
 }
 
 #[tokio::test]
