@@ -27,6 +27,7 @@ In each of these a row might count twice, and the cluster has not kept enough to
 - **The times from before an upgrade or a restore.** `02dc40cf` kept no identities of expired batches, and a backup has only the floor. It could carry the ranges, but does not yet. An `INSERT` is taken all the same.
 - **Beyond those bounds**, the nearest ranges become one, and a further producer's times count as unknown.
 - **Where rows expire one by one, the replacement of an earlier batch**, if it has rows below the floor.
+- **Some rows of a [late batch that is resent after a second floor](bugs/ledger/resend-drops-an-unexpired-row.md).**
 - **The transaction that lengthens the retention**, since its batches share the floor's snapshot.
 
 ## Cost

@@ -662,5 +662,7 @@ async fn under_a_floor() -> Result<()> {
         let receipt = scene.0.save("t", "p", 1, csv).await?;
         ensure!((receipt.rows, receipt.duplicate) == (2, is_duplicate), "{receipt:?}");
     }
+    let replaced = scene.save_with(2, Clause::Replaces(batch(1)), csv.into()).await;
+    ensure!(replaced.is_err_and(|error| error.to_string().contains("leave such rows out")));
     scene.expect([1]).await
 }

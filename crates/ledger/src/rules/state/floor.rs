@@ -94,23 +94,19 @@ impl State {
     /// Fails if a batch may have rows that have expired from the one which it replaces.
     pub(super) fn require_no_revival(&self, commit: &Commit, replaced: &Tombstone) -> Result<()> {
         let id = commit.shard.table;
-        if let Some(table) = self.definitions.table(id).filter(|it| it.spec.expires_by_row())
-            && let Some(floor) = self.floor(id)
+        // Only its identity tells, since a restore or a resend gives a batch other times and a new snapshot.
+        if self.definitions.table(id).is_some_and(|it| it.spec.expires_by_row())
+            && let Some((floor, times)) = self.floor(id).zip(commit.zone_map.times)
+            && let Some(used) = self.extension.used_identities.get(&id)
+            && used.may_have_expired(&replaced.batch, replaced.rows, times.first)
         {
-            // The replaced batch's own times prove nothing, since a restore leaves its expired rows out.
-            let is_inherited = table.highest_watermark() < floor;
-            let cut = if is_inherited { floor } else { table.watermark_of(replaced.saved_at) };
-            if table.watermark < cut
-                && commit.zone_map.times.is_some_and(|times| times.first < cut.0)
-            {
-                let end = chrono::DateTime::from_timestamp_micros(cut.0).unwrap_or_default();
-                let message = format!(
-                    "rows of batch {} from before {end} may have expired under a shorter retention; \
-                     leave such rows out of its replacement",
-                    replaced.batch
-                );
-                return Err(Error::new(Code::Conflict, message));
-            }
+            let end = chrono::DateTime::from_timestamp_micros(floor.0).unwrap_or_default();
+            let message = format!(
+                "rows of batch {} from before {end} may have expired under a shorter retention; \
+                 leave such rows out of its replacement",
+                replaced.batch
+            );
+            return Err(Error::new(Code::Conflict, message));
         }
         Ok(())
     }
