@@ -84,9 +84,14 @@ impl Classes {
         let exprs = exprs.collect::<Option<Vec<_>>>()?;
         let output = match step {
             TableScan(scan) if slot_of(step).is_some() || is_own_rows(scan) => {
-                let columns = Vec::from_iter((0..width).map(|_| self.fresh()));
+                // An input has all the columns of its source, whichever of them the scan passes on.
+                let columns =
+                    Vec::from_iter(scan.source.schema().fields().iter().map(|_| self.fresh()));
                 self.slots.extend(slot_of(step).map(|at| (at, columns.clone())));
-                columns
+                match &scan.projection {
+                    Some(read) => read.iter().map(|&at| columns[at]).collect(),
+                    None => columns,
+                }
             }
             Projection(_) | Aggregate(_) => exprs,
             Filter(_)

@@ -139,9 +139,13 @@ impl<'a> Validation<'a> {
             return Ok(());
         }
         let matching = Overlay::default().matching(gateway, table, &rows.predicate)?;
+        let since = Span { after: rows.through.min(through), through };
         let count = |at| gateway.count_superseded(self.request, table, matching.clone(), at);
         match try_join(count(rows.through), count(through)).await {
-            Ok((then, now)) if then == now => Ok(()),
+            // A retraction may have taken as many superseded rows as have come.
+            Ok((then, now)) if then == now && !ledger.has_retracted(table.id, times, since)? => {
+                Ok(())
+            }
             Err(error) if !is_untried(&error) => Err(error),
             _ => Err(revived()),
         }

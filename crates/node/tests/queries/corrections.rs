@@ -135,6 +135,13 @@ async fn outranked() -> Result<()> {
         ensure!(open.meets_a_rival().await == (left > 1));
         ensure!(cluster.ask("SELECT count(*) FROM t", None).await?.rows == [[left]]);
     }
+    let cluster = with_rows(&format!("{KEYED}) WITH (version_column = 'n'")).await?;
+    cluster.ask("INSERT INTO t SELECT g, 0 FROM generate_series(3, 5000) g", None).await?;
+    cluster.save("t", "p", 1, "k,n\n1,5").await?;
+    let open = Open::with(&cluster, &["DELETE FROM t WHERE k >= 0"]).await?;
+    ensure!(crate::removals::retract(&cluster, 1).await.is_none());
+    cluster.save("t", "p", 2, "k,n\n0,1\n1,6").await?;
+    ensure!(open.meets_a_rival().await);
     Ok(())
 }
 

@@ -427,4 +427,6 @@ fn only_long_texts_that_nothing_is_computed_from_are_set_aside() {
     for tail in ["ORDER BY a DESC LIMIT 3", "WHERE a = b ORDER BY a DESC"] {
         assert_eq!(client.ask(&format!("SELECT right(b, 2) FROM t {tail}")), "T N x3 x2 x1 C ZT");
     }
+    client.ask("INSERT INTO t VALUES ('a', repeat('x', 70000) || 1)");
+    assert_eq!(client.ask("SELECT count(*) FROM t x JOIN t y ON x.b = y.b"), "T N 7 C ZT");
 }
