@@ -6,4 +6,4 @@
 
 **Fix.** A missing epoch is a loss only if a later one begins among the saved offsets, or an earlier one has records after them. Neither can be so in the log that was read.
 
-**Test.** The case, which `.ci/run` runs.
+**Test.** Only the case, in `.ci/nightly`. At a load of 130 it held 14 times, and its setup of three brokers failed 6 times, so `.ci/run` does not have it.

@@ -6,4 +6,4 @@
 
 **Fix.** That change is undone.
 
-**Test.** The case.
+**Test.** The case, which `.ci/run` runs.

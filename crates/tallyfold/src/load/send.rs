@@ -329,11 +329,11 @@ impl<'a> Load<'a> {
         half
     }
 
-    /// Saves the marks that a batch needs: of a cut at an irregular place, and of a line without its end.
+    /// Saves the marks that a batch needs: of a line without its end, and of its cut if it may expire.
+    /// Even a regular cut needs one, since those move when the table gains columns.
     async fn mark_end(&self, ready: &Ready) -> Result<()> {
         let Batch { rows, open_bytes, .. } = &ready.batch;
-        let is_irregular = self.loader.table.has_times && !ready.has_regular_end;
-        if is_irregular && !self.known.cuts.contains(&rows.end) {
+        if self.loader.table.has_times && !self.known.cuts.contains(&rows.end) {
             self.loader.mark(&self.source.cut(rows.end)).await?;
         }
         let is_new = self.span_of(ready).is_none() || matches!(ready.standing, Standing::Grown(_));

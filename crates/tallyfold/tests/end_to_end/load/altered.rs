@@ -113,6 +113,22 @@ async fn a_file_with_decimal_commas_is_known_after_its_column_is_renamed() {
 }
 
 #[tokio::test]
+async fn expired_rows_stay_away_when_new_columns_move_the_cuts() {
+    let cluster = Cluster::start(1);
+    let old = format!("day\n{}", "2020-01-01\n".repeat(BATCH as usize));
+    load(&cluster, "a", old.as_bytes(), &["--time-column=day"]).unwrap();
+    cluster.ask("ALTER TABLE t SET (retention = '30 days')").await;
+    let count = ["sql", "--format=csv", "-c", "SELECT count(*) FROM t"];
+    crate::harness::eventually("the rows expired", || {
+        cluster.run(&count, b"").stdout == b"count\n0\n"
+    });
+    let added = Vec::from_iter((0..16).map(|n| format!("ADD c{n} INT")));
+    cluster.ask(&format!("ALTER TABLE t {}", added.join(", "))).await;
+    load(&cluster, "a", format!("{old}9999-01-01\n").as_bytes(), &[]).unwrap();
+    assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[1]]));
+}
+
+#[tokio::test]
 async fn nothing_is_saved_beyond_a_row_that_breaks_a_check() {
     let cluster = Cluster::start(1);
     cluster.ask("CREATE TABLE t (n BIGINT CHECK (n >= 0), s TEXT)").await;
