@@ -161,7 +161,9 @@ async fn a_replaced_holder_gives_back_its_part_of_an_outlined_epoch() {
     let mut cluster = Cluster::outlining(3).await;
     cluster.save(0..3).await;
     seconds(3).await;
-    let former = cluster.kill(3).restart();
+    // A power loss might take the list of these batches, which is not synced yet.
+    let disk = cluster.machine(3).image();
+    let former = cluster.kill(3).restart_from(disk);
     cluster.save(3..30).await;
     cluster.start(6, MemoryMachine::new(6)).await;
     seconds(LONG_ENOUGH).await;

@@ -134,6 +134,11 @@ fn no_flipped_bit_in_a_tree_goes_unnoticed_or_costs_a_table() {
     let table = fs::read_dir(folder.join("tables")).unwrap().next().unwrap().unwrap().path();
     let mut bytes = fs::read(&table).unwrap();
     bytes[40] ^= 1;
+    fs::write(&table, &bytes).unwrap();
+    index.check().unwrap();
+    assert_eq!(fs::read(&table).unwrap()[40], bytes[40] ^ 1, "it is mended from its second copy");
+
+    fs::remove_dir_all(root.path().join("index-spare")).unwrap();
     fs::write(table, bytes).unwrap();
     assert_eq!(index.check().unwrap_err().code, Code::Corrupt);
 }
