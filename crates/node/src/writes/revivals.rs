@@ -67,7 +67,12 @@ impl Front {
         if transaction.as_ref().is_some_and(|it| it.applied_to(catalog.clone()).is_err()) {
             return Ok(true);
         }
-        for probe in flaw_probes(&table.spec, |at| table.spec.rules(at).is_required, |_| true) {
+        // The rows from before a column was filled have NULL there, but no retraction brings those back.
+        let is_probed = |at: usize| {
+            table.spec.rules(at).is_required
+                && !table.was_filled_since(&table.spec.columns[at].name, table.created)
+        };
+        for probe in flaw_probes(&table.spec, is_probed, |_| true) {
             let probe = QueryRequest {
                 timeout: Duration::MAX,
                 transaction: transaction.clone(),
