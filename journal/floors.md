@@ -24,7 +24,7 @@ Two earlier guesses were wrong. One was that every cache would have to learn of 
 In each of these a row might count twice, and the cluster has not kept enough to tell. They break P9, and are open: ledger/keyed-table-bars-late-rows shows the first, and CI expects it to fail. A fix of that would have to remember expired keys, which an erasure must not leave behind.
 
 - **A keyed table** keeps its watermark. Take a key whose row has expired into a view, and a key that never had one: the cluster is the same in both, once the claim is released. A late row must count in the second, and in the first it would be a second row for its key, or an older version than the one that counted (P61).
-- **The times from before an upgrade or a restore.** `02dc40cf` kept no identities of expired batches, and a backup has only the floor. It could carry the ranges, but does not yet. An `INSERT` is taken all the same.
+- **The times from before an upgrade or a restore.** `02dc40cf` kept no identities of expired batches, and a backup has only the floor. It could carry the ranges, but does not yet. An `INSERT` is taken all the same. Where rows expire one by one, `load` leaves such rows out of even a new file and reports them as too old, as on `02dc40cf`. If the backup itself had the floor, a batch of `load` with rows on both sides gets a 409.
 - **Beyond those bounds**, the nearest ranges become one, and a further producer's times count as unknown.
 - **Where rows expire one by one, the replacement of an earlier batch**, if it has rows below the floor.
 - **Some rows of a [late batch that is resent after a second floor](bugs/ledger/resend-drops-an-unexpired-row.md).**

@@ -8,8 +8,8 @@ use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Chance};
 use serde_json::json;
 use tallyfold_host::DiskImage;
 use tallyfold_ingest::Format;
-use tallyfold_ledger::Clause;
-use tallyfold_model::{BatchId, Code, NodeId, Snapshot};
+use tallyfold_ledger::{Clause, Step};
+use tallyfold_model::{BatchId, Code, NodeId, RetentionWatermark, Snapshot};
 use tallyfold_node::Writes;
 use tallyfold_query::QueryRequest;
 use tokio::time::sleep;
@@ -27,6 +27,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("no_replacement_of_an_earlier_batch_reaches_below_its_floor", || folded(false).boxed_local()),
     ("a_transaction_that_leaves_a_floor_hides_none_of_its_rows", || own_rows().boxed_local()),
     ("a_file_that_is_cut_anew_revives_no_row", || cut_anew().boxed_local()),
+    ("an_inherited_floor_calls_no_young_row_expired", || inherited().boxed_local()),
 ];
 
 const SETUP: Setup = Setup {
@@ -112,6 +113,19 @@ async fn cut_anew() -> Result<()> {
     cluster.ask("ALTER TABLE t SET (retention = 'forever')", None).await?;
     ensure!(cluster.save("t", file, 1, &format!("nth,ts{old}{young}")).await?.expired_rows == 1);
     ensure!(cluster.ask("SELECT * FROM v ORDER BY 1", None).await?.rows == [[0, 2], [1, 1]]);
+    Ok(())
+}
+
+async fn inherited() -> Result<()> {
+    let cluster = start("row").await?;
+    cluster.ask("ALTER TABLE t SET (retention = 'forever')", None).await?;
+    let step = Step::InheritFloor(cluster.ledger.catalog().table("t")?.id, RetentionWatermark(0));
+    cluster.ledger.transact(step.into()).await?;
+    for (last, due) in [("1969-02-02", Code::Expired), ("2026-01-01", Code::Conflict)] {
+        let outcome =
+            cluster.save("t", "load~a.csv~1f~0", 0, &format!("ts\n1969-01-01\n{last}")).await;
+        ensure!(outcome.as_ref().is_err_and(|it| it.code == due), "{outcome:?}");
+    }
     Ok(())
 }
 

@@ -88,7 +88,9 @@ impl State {
             "batch {batch} may have been saved before, and have expired while {:?} had a shorter retention",
             table.spec.name
         );
-        Err(Error::new(Code::Expired, message))
+        // No node can cut a batch at an inherited floor, and a sender drops all of one that is called expired.
+        let keeps_rows = table.highest_watermark() < used.floor() && used.floor().0 <= times.last;
+        Err(Error::new(if keeps_rows { Code::Conflict } else { Code::Expired }, message))
     }
 
     /// Fails if a batch may have rows that have expired from the one which it replaces.
