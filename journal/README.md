@@ -8,6 +8,7 @@ Each file tells one decision, with its numbers and the wrong guesses.
 
 - [accepting-a-loss.md](accepting-a-loss.md): What `accept-loss` may assume
 - [adaptive-folding.md](adaptive-folding.md): States or rows
+- [background-work.md](background-work.md): Background work that is long, or held up
 - [backup.md](backup.md): Backup and restore
 - [baseline.md](baseline.md): The baseline
 - [batch-formats.md](batch-formats.md): What each format of a batch costs
@@ -17,6 +18,7 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [build-times.md](build-times.md): Where the build and CI spent their time
 - [busy-replicas.md](busy-replicas.md): A scan goes where there is room
 - [caches.md](caches.md): What can change each cache
+- [capacity-with-keys.md](capacity-with-keys.md): What a keyed table carries
 - [checking-migrations.md](checking-migrations.md): A history check for migrations, and its excuses
 - [checking.md](checking.md): Reading what clients send
 - [claims.md](claims.md): All versions of a key meet in one partition
@@ -47,6 +49,7 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [first-matches-and-recursion.md](first-matches-and-recursion.md): LATERAL … LIMIT, WITH RECURSIVE, and statements that stand for several
 - [fixed-cost-of-a-batch.md](fixed-cost-of-a-batch.md): What a batch costs besides its readings
 - [fixed-costs.md](fixed-costs.md): What a request, a tick and a wake-up cost
+- [floors.md](floors.md): Late batches after a retention has grown
 - [full-disks.md](full-disks.md): Real disks that fill up
 - [full-scale.md](full-scale.md): The full scale
 - [growth.md](growth.md): Adding workers without losing locality
@@ -105,6 +108,7 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [parts.md](parts.md): A batch in several partitions
 - [past-runs.md](past-runs.md): Runs up to febcaf38
 - [peers.md](peers.md): Measuring beside ClickHouse
+- [pinned-rows.md](pinned-rows.md): Queries that outlast a step of their retention
 - [placement.md](placement.md): Which partition a batch goes to
 - [planner.md](planner.md): One planner and one cache
 - [points-in-names.md](points-in-names.md): Points in names
@@ -121,6 +125,7 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [retention.md](retention.md): Retention
 - [retracting-updated-batches.md](retracting-updated-batches.md): Retracting a batch after an update
 - [returning-voter.md](returning-voter.md): A voter that returns
+- [rewriting-batch-by-batch.md](rewriting-batch-by-batch.md): Rewriting a table batch by batch
 - [rolling-upgrades.md](rolling-upgrades.md): Rolling upgrades
 - [rooflines-of-aggregation.md](rooflines-of-aggregation.md): How far aggregation is from its marks
 - [rounds.md](rounds.md): HAVING, LIMIT, exact percentiles and huge sets
@@ -148,6 +153,7 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [sketches.md](sketches.md): Sketches: keeping 2%, 1% and 0.1%
 - [slow-and-cut-off-nodes.md](slow-and-cut-off-nodes.md): A slow leader, and a gateway that is cut off
 - [small-messages.md](small-messages.md): Small messages: fewer packets, and only their news
+- [sorted-elections.md](sorted-elections.md): Elections of millions of keys
 - [sql.md](sql.md): SQL: how much of DataFusion to use
 - [standing-questions.md](standing-questions.md): Sending only what is new
 - [state-tables.md](state-tables.md): Views that outlive their rows
@@ -163,6 +169,15 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [suspicions-tools.md](suspicions-tools.md): Suspicions about the tools, saving and drivers
 - [table-coder.md](table-coder.md): A coder that learns from what it codes
 - [testing-sql.md](testing-sql.md): Testing SQL from end to end
+- [third-check-of-clients.md](third-check-of-clients.md): A third independent check of clients
+- [third-check-of-fixes-to-expiry.md](third-check-of-fixes-to-expiry.md): A third check of the fixes to expiry
+- [third-check-of-fixes-to-queries.md](third-check-of-fixes-to-queries.md): A third check of the fixes to queries and erasure
+- [third-check-of-fixes-to-replicas.md](third-check-of-fixes-to-replicas.md): A third check of the fixes to keys and replicas
+- [third-check-of-fixes-to-rewrites.md](third-check-of-fixes-to-rewrites.md): A third check of the fixes to rewrites
+- [third-check-of-fixes-to-tools.md](third-check-of-fixes-to-tools.md): A third check of the fixes to the tools
+- [third-check-of-operations.md](third-check-of-operations.md): A third check of operations
+- [third-check-of-sql-writers.md](third-check-of-sql-writers.md): A third check of SQL writers
+- [third-check-of-the-core.md](third-check-of-the-core.md): A third check of the core
 - [tiles-of-topics.md](tiles-of-topics.md): Tiles of topics and of real values, and one proof for a block
 - [tiles.md](tiles.md): Series tiles
 - [time.md](time.md): Instants and wall-clock times
@@ -175,5 +190,6 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [what-clients-keep-open.md](what-clients-keep-open.md): What clients keep open
 - [what-the-ledger-deletes.md](what-the-ledger-deletes.md): What the ledger deletes
 - [who-votes.md](who-votes.md): Who votes
+- [wide-parity.md](wide-parity.md): Mending segments that differ between replicas
 - [windows-on-all-cores.md](windows-on-all-cores.md): Windows, exports and first rows
 - [writes.md](writes.md): Writing through SQL

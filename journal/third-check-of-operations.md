@@ -15,7 +15,7 @@ Each case failed at least twice, and held with `CONTROL=1`.
 | [An empty founder misses the promoted voters](bugs/operator/empty-founder-misses-promoted-voters.md) | hang, probably of the same cause |
 | [An accepted loss is called a failure](bugs/operator/accepted-loss-is-called-a-failure.md) | broken promise |
 | [An earlier table revives a forbidden row](bugs/operator/earlier-table-revives-a-forbidden-row.md) | broken promise |
-| [An emptied batch is fixed by a restore](bugs/backups/emptied-batch-is-fixed-by-a-restore.md) | broken promise |
+| [An emptied batch is fixed by a restore](bugs/backups/restore-bars-an-emptied-batchs-replacement.md) | broken promise |
 
 ## The rolling upgrade
 
