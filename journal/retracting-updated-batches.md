@@ -41,6 +41,4 @@ takes longer. It all needs version 11.
   one search finds over a million pairs of a row and a batch. A batch whose times such a statement has met is refused with a 409 if
   it has lost rows. Bounds on rows and bytes went when large statements began to go [batch by batch](rewriting-batch-by-batch.md).
 - Updates from before version 11 have left no note, so a batch that they may have touched [is refused](bugs/known/earlier-update-outlives-a-retraction.md).
-- The note is an identity. If a row outlives its batch because its time was changed, the identity is used again, and the
-  row is then updated at the new batch's times, it is retracted with that one.
 - A batch whose rows were updated very many times needs as many tombstones in its one command.

@@ -1,6 +1,6 @@
 //! Finds the batches to which updates have moved a batch's rows, so that its retraction takes them too.
 //!
-//! Their identities [name their origin](tallyfold_model::RowOrigin). The ledger knows when, and at which times, updates have
+//! Their identities [name their origin](RowOrigin). The ledger knows when, and at which times, updates have
 //! moved rows, so only the batches of those snapshots are listed. Updates from before version 11 have left no
 //! note, so a batch that may have lost rows to one of those cannot be retracted.
 //!
@@ -10,7 +10,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    BatchId, Entry, PartitionId, Result, Shard, Snapshot, Span, Table, TableId, TimeSpan, Tombstone,
+    BatchId, Entry, PartitionId, Result, RowOrigin, Shard, Snapshot, Span, Table, TableId,
+    TimeSpan, Tombstone,
 };
 use tallyfold_net::{Method, Purpose, Request};
 
@@ -122,7 +123,7 @@ impl<'a> MovedRows<'a> {
 
     async fn list(&mut self, span: Span) -> Result<()> {
         let (node, table) = (self.node, self.table);
-        let origin = self.batch.batch.origin_of_its_rows();
+        let origin = RowOrigin::of(self.batch);
         let partitions = node.state(|state| {
             let changed = state.shards.in_table(table).filter(|it| span.after < it.changed);
             Vec::from_iter(changed.map(|it| it.partition))
@@ -134,7 +135,7 @@ impl<'a> MovedRows<'a> {
                 unread.after = page.iter().map(|it| it.snapshot).max().unwrap_or(unread.through);
                 for entry in page.into_iter().filter(|it| it.batch != self.batch.batch) {
                     self.has_met_untraced_rows |= entry.batch.may_hide_origins();
-                    if entry.batch.origin().as_ref() != Some(&origin) {
+                    if !entry.batch.has_rows_of(&origin) {
                         continue;
                     }
                     self.times = self.times.zip(entry.zone_map.times).map(|(a, b)| a.hull(b));

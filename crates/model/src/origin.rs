@@ -2,7 +2,7 @@
 //!
 //! Without a key, an `UPDATE` moves rows to a new batch, and the retraction of the old one must take that
 //! too. The note is part of the new batch's identity, so every manifest and backup has it: the rows of
-//! `collector-7/12` go to a batch such as `sql-n0-5f3a….0~collector-7/12`.
+//! `collector-7/12` go to a batch such as `sql-n0-5f3a…~collector-7/12`.
 //!
 //! An `ALTER TABLE` that fills a column gives each batch a *successor*: a batch with the same rows in the same
 //! order, which stands for it from then on. Its identity follows from the batch's and from the position of
@@ -10,7 +10,7 @@
 
 use std::sync::Arc;
 
-use crate::{BatchId, NodeId};
+use crate::{BatchId, Entry, NodeId};
 
 const STATEMENT_PREFIX: &str = "sql-";
 const SUCCESSOR_PREFIX: &str = "sql-rewrite.";
@@ -19,21 +19,31 @@ const SEPARATOR: char = '~';
 /// Where some rewritten rows were first saved.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum RowOrigin {
-    /// All in this batch.
-    Batch(Arc<BatchId>),
+    /// All in this batch. Its last time, if known, tells it from one that takes its identity once it has expired.
+    Batch(Arc<BatchId>, Option<i64>),
     /// In any batches with their former times. Their statement was too large to keep them apart.
     Untraced,
 }
 
 impl RowOrigin {
+    /// The origin that the rows of a saved batch have once they are moved on.
+    pub fn of(saved: &Entry) -> Self {
+        let last_time = saved.batch.noted_time().or(saved.zone_map.times.map(|it| it.last));
+        match saved.batch.origin_of_its_rows() {
+            Self::Batch(first, _) => Self::Batch(first, last_time.or(Some(i64::MAX))),
+            Self::Untraced => Self::Untraced,
+        }
+    }
+
     /// The identity of a batch of such rows. `writer` is a gateway's or the loader's, and must not use a number
     /// twice for one origin.
     pub fn identity(&self, writer: &str, number: u64) -> BatchId {
         match self {
-            Self::Batch(first) => BatchId {
-                producer: format!("{writer}.{number}{SEPARATOR}{}", first.producer),
-                seq: first.seq,
-            },
+            Self::Batch(first, last_time) => {
+                let time = last_time.map(|it| format!(".{it}")).unwrap_or_default();
+                let producer = format!("{writer}.{number}{time}{SEPARATOR}{}", first.producer);
+                BatchId { producer, seq: first.seq }
+            }
             Self::Untraced => BatchId { producer: format!("{writer}{SEPARATOR}"), seq: number },
         }
     }
@@ -92,13 +102,30 @@ impl BatchId {
         }
         Some(match self.writer_and_note()? {
             (_, "") => RowOrigin::Untraced,
-            (_, first) => RowOrigin::Batch(Self { producer: first.into(), seq: self.seq }.into()),
+            (_, first) => {
+                RowOrigin::Batch(Self { producer: first.into(), seq: self.seq }.into(), None)
+            }
         })
     }
 
-    /// The origin that its rows have once they are moved on.
+    /// Whether its rows are from this origin, and not from an earlier batch with the same identity.
+    pub fn has_rows_of(&self, origin: &RowOrigin) -> bool {
+        match (self.origin(), origin) {
+            (Some(RowOrigin::Batch(noted, _)), RowOrigin::Batch(batch, ends)) => {
+                noted == *batch && self.noted_time().is_none_or(|it| *ends <= Some(it))
+            }
+            (noted, _) => noted.as_ref() == Some(origin),
+        }
+    }
+
+    /// The last time of its origin. A batch that ends with that one need not note it.
+    fn noted_time(&self) -> Option<i64> {
+        self.first_identity().writer_and_note()?.0.split('.').nth(2)?.parse().ok()
+    }
+
+    /// As [`RowOrigin::of`], so far as its identity tells.
     pub fn origin_of_its_rows(&self) -> RowOrigin {
-        self.origin().unwrap_or_else(|| RowOrigin::Batch(self.clone().into()))
+        self.origin().unwrap_or_else(|| RowOrigin::Batch(self.clone().into(), None))
     }
 
     /// Whether a statement has made it. A client's producer may begin with `sql-` too.
@@ -126,6 +153,15 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_note_names_no_later_batch_with_the_same_identity() {
+        let ending =
+            |time| RowOrigin::Batch(BatchId { producer: "p.1".into(), seq: 7 }.into(), Some(time));
+        let moved = ending(-5).identity(&BatchId::statement_writer(NodeId(0), 255), 3);
+        let note = moved.successor(4);
+        assert!(note.has_rows_of(&ending(-5)) && !note.has_rows_of(&ending(9)));
+    }
+
+    #[test]
     fn a_batch_of_a_release_without_notes_may_hide_origins() {
         let hides = |producer: String| BatchId { producer, seq: 1 }.may_hide_origins();
         assert!(hides("sql-n0-00000000000000ff".into()));
@@ -139,7 +175,7 @@ mod tests {
             let origin = BatchId { producer: producer.into(), seq: 7 }.origin_of_its_rows();
             let writer = &*BatchId::statement_writer(NodeId(0), 0x5f3a);
             let moved = origin.identity(writer, 3);
-            assert!(matches!(&origin, RowOrigin::Batch(it) if it.producer == producer));
+            assert!(matches!(&origin, RowOrigin::Batch(it, _) if it.producer == producer));
             assert_eq!((moved.origin_of_its_rows(), moved.writer()), (origin.clone(), writer));
             let successor = moved.successor(4).successor(5);
             assert_eq!(

@@ -4,6 +4,8 @@
 
 **Cause.** A [note](../../retracting-updated-batches.md) had only the identity of its batch.
 
-**Fix.** Open. The case holds if the note of rows that may outlive their batch also has that batch's last time, since one that takes its identity ends later.
+**Fix.** If the rows may outlive it, the note also has that batch's last time, which a restore keeps. A batch that takes the identity of an expired one ends later. To compare snapshots instead would have cost each update a lookup, and a restore does not keep their order.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case, and `a_note_names_no_later_batch_with_the_same_identity` in `tallyfold-model`.
+
+**Cost.** Such a producer's name is some 17 bytes longer, and no two origins share one.

@@ -140,7 +140,7 @@ impl SqlProducer {
             number: 0,
             origins: BTreeSet::new(),
         });
-        if let Some(origin @ RowOrigin::Batch(first)) = origin {
+        if let Some(origin @ RowOrigin::Batch(first, _)) = origin {
             if names.origins.len() == MOST_ORIGINS_A_NUMBER || names.origins.contains(first) {
                 names.number += 1;
                 names.origins.clear();
@@ -185,7 +185,7 @@ impl Intake {
         provenance: Provenance,
     ) -> Result<StagedBatch> {
         let reserved = self.0.reserve_attempts(table).await?;
-        let batch = self.free_identity(table.id, &provenance).await?;
+        let batch = self.free_identity(table, &provenance).await?;
         let size_bytes = rows.get_array_memory_size();
         let _reservation = budget::wait_for(&self.0.budget, size_bytes).await;
         let packed_table = table.clone();
@@ -205,16 +205,23 @@ impl Intake {
         Ok(StagedBatch { copies, table: table.clone(), provenance })
     }
 
-    async fn free_identity(&self, table: TableId, provenance: &Provenance) -> Result<BatchId> {
+    async fn free_identity(&self, table: &Table, provenance: &Provenance) -> Result<BatchId> {
         if let Some(successor) = &provenance.successor {
-            return match self.0.ledger.find(table, successor).await? {
+            return match self.0.ledger.find(table.id, successor).await? {
                 Some(_) => Err(conflict("rewritten the same table".into())),
                 None => Ok(BatchId::clone(successor)),
             };
         }
+        let mut origin = provenance.origin.clone();
+        // A batch that ends with its origin notes no time, so that it can share its producer with others.
+        if let Some(RowOrigin::Batch(_, last_time)) = &mut origin
+            && (*last_time == provenance.lasts_until || table.spec.time_column.is_none())
+        {
+            *last_time = None;
+        }
         loop {
-            let batch = self.0.sql_producer.next_batch(table, provenance.origin.as_ref());
-            if !self.abandon_if_taken(table, &batch).await {
+            let batch = self.0.sql_producer.next_batch(table.id, origin.as_ref());
+            if !self.abandon_if_taken(table.id, &batch).await {
                 return Ok(batch);
             }
         }

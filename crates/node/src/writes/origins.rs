@@ -59,12 +59,12 @@ impl Lineage {
     pub fn of_committed(batch: &Entry) -> Self {
         let lifetime =
             batch.zone_map.times.map_or(Lifetime::Forever, |it| Lifetime::Until(it.last));
-        Self { lifetime, origin: Some(batch.batch.origin_of_its_rows()), successor: None }
+        Self { lifetime, origin: Some(RowOrigin::of(batch)), successor: None }
     }
 
     /// Whether a statement may have a great many like it, whose batches are then small.
     pub fn is_inherited(&self) -> bool {
-        self.lifetime.last_time().is_some() || matches!(self.origin, Some(RowOrigin::Batch(_)))
+        self.lifetime.last_time().is_some() || matches!(self.origin, Some(RowOrigin::Batch(..)))
     }
 }
 
