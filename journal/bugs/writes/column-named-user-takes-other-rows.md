@@ -4,8 +4,8 @@
 
 **Cause.** Over 4,096 rows are removed by the values of only the columns that were tested. `Target::columns_in` finds those among the identifiers, but the parser makes a function of an unquoted `user`, even after a point. The planner still reads the column. Of the parser's keywords, the same befalls `localtime`, `localtimestamp`, `session_user`, `current_user`, `current_catalog`, `current_date`, `current_time` and `current_timestamp`.
 
-**Fix.** Such words are made plain names before the parser sees them. Those three that are functions here stay so, unless they follow a point.
+**Fix.** Such words are made plain names before the parser sees them. Those three that are functions here stay so, unless they follow a point. After `pg_catalog.` all stay calls: the first fix forgot that, and broke `pg_catalog.current_date`, also in stored views.
 
-**Test.** The case, and `postgres::stored_values::a_column_called_user_is_read_like_any_other` in `end_to_end`.
+**Test.** The case, and `postgres::stored_values::a_column_called_user_is_read_like_any_other` and `a_call_without_brackets_may_name_the_catalog` in `end_to_end`.
 
 **Cost.** None.

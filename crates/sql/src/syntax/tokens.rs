@@ -9,18 +9,20 @@ const SPACE: Token = Token::Whitespace(Whitespace::Space);
 
 /// The parser takes these words for calls without brackets, also after a point, and DataFusion reads a column
 /// for any call that it does not know. Whoever looks for a statement's columns must find those, so they become
-/// plain names.
+/// plain names. What follows `pg_catalog.` is no column, and stays a call.
 pub(super) fn with_plain_names(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
-    let mut follows_point = false;
+    let (mut follows_point, mut is_in_catalog) = (false, false);
     for place in places_of_words(&tokens) {
         if let Token::Word(word) = &mut tokens[place].token {
             word.keyword = match word.keyword {
+                call if follows_point && is_in_catalog => call,
                 USER | CURRENT_USER | SESSION_USER | CURRENT_CATALOG | CURRENT_TIME | LOCALTIME => {
                     NoKeyword
                 }
                 CURRENT_DATE | CURRENT_TIMESTAMP | LOCALTIMESTAMP if follows_point => NoKeyword,
                 other => other,
             };
+            is_in_catalog = word.value.eq_ignore_ascii_case("pg_catalog");
         }
         follows_point = tokens[place].token == Token::Period;
     }

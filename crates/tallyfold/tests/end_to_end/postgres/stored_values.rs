@@ -142,3 +142,15 @@ fn a_column_called_user_is_read_like_any_other() {
         );
     }
 }
+
+#[test]
+fn a_call_without_brackets_may_name_the_catalog() {
+    let cluster = Cluster::start(1);
+    let mut client = Client::ready(&cluster);
+    for name in ["current_date", "current_timestamp", "localtimestamp", "current_user"] {
+        assert_eq!(client.ask(&format!("SELECT pg_catalog.{name} = {name}")), "T t C Z", "{name}");
+    }
+    client.ask("CREATE TABLE t AS SELECT DATE '2020-01-01' AS day");
+    client.ask("CREATE VIEW past AS SELECT day FROM t WHERE day < pg_catalog.current_date");
+    assert_eq!(client.ask("SELECT count(*) FROM past"), "T N 1 C Z");
+}
