@@ -175,6 +175,7 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [third-check-of-fixes-to-replicas.md](third-check-of-fixes-to-replicas.md): A third check of the fixes to keys and replicas
 - [third-check-of-fixes-to-rewrites.md](third-check-of-fixes-to-rewrites.md): A third check of the fixes to rewrites
 - [third-check-of-fixes-to-tools.md](third-check-of-fixes-to-tools.md): A third check of the fixes to the tools
+- [third-check-of-late-fixes.md](third-check-of-late-fixes.md): A third check of the late fixes
 - [third-check-of-operations.md](third-check-of-operations.md): A third check of operations
 - [third-check-of-sql-writers.md](third-check-of-sql-writers.md): A third check of SQL writers
 - [third-check-of-the-core.md](third-check-of-the-core.md): A third check of the core
