@@ -6,7 +6,7 @@ An independent check ran `4e6de9a2` as real processes, and compared it with `02d
 
 - [A transaction misreads its own long texts](bugs/queries/own-long-text-misses-its-stand-in.md), since `aa30d05f`. The case broke in 2 runs of 2. Its control held, and so did three earlier builds.
 - [A replacement hides an outranked version from a large `DELETE`](bugs/writes/replacement-hides-an-outranked-version.md). The case broke in 2 runs of 2, and on `02dc40cf`. Its control held.
-- Since `a0799a46`, `pg_catalog.current_date` and the like are unknown columns. A view that `02dc40cf` stored with that spelling fails after the upgrade. It has no case.
+- Since `a0799a46`, `pg_catalog.current_date` and the like are unknown columns. A view that `02dc40cf` stored with that spelling fails after the upgrade. It has no case, and `84338172` mends it.
 
 ## What held
 
