@@ -179,6 +179,7 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [third-check-of-operations.md](third-check-of-operations.md): A third check of operations
 - [third-check-of-sql-writers.md](third-check-of-sql-writers.md): A third check of SQL writers
 - [third-check-of-the-core.md](third-check-of-the-core.md): A third check of the core
+- [third-check-of-the-last-mends.md](third-check-of-the-last-mends.md): A third check of the last mends
 - [tiles-of-topics.md](tiles-of-topics.md): Tiles of topics and of real values, and one proof for a block
 - [tiles.md](tiles.md): Series tiles
 - [time.md](time.md): Instants and wall-clock times

@@ -1451,3 +1451,12 @@ They left out `tenants`, `looks_far_back` and `lasting_views`. An earlier run wi
 | `fc4115ef` | 870002 | 22, six of them changes of release | Nothing broke, over 3,958 writes and 6,617 answers. |
 
 `upgrades/upgrade-changes-a-waiting-delete` holds on `fc4115ef`, with a build of `516628f`.
+
+## The seeds of the late erasures
+
+These ran on `ce4c0d7d`, at a load of 50 to 110.
+
+| seed | faults | outcome |
+| --- | --- | --- |
+| 810002, `--regions 2 --nodes 12` | 41 | Nothing broke, over 12,935 writes and 22,734 answers. |
+| 860238, `--secure --seconds 270` | 13 | Nothing broke, over 2,682 writes and 6,139 answers. |

@@ -4,6 +4,8 @@
 
 **Cause.** Without fingerprints, such copies were doubted like those under `set-aside`.
 
-**Fix.** A store that is in use has followed the ledger, so its list counts. One under `set-aside` may have other batches at the same snapshots, in the same amounts, and the ledger has only those amounts and the digest of the whole epoch. No rule can tell a true part from that, so the refusal stays there, and says what to do. A copy whose list a power loss has taken is still given up in such an epoch; the test at first met that in one run of five.
+**Fix.** A store that is in use has followed the ledger, so its list counts. One under `set-aside` may have other batches at the same snapshots, in the same amounts, and the ledger has only those amounts and the digest of the whole epoch. No rule can tell a true part from that, so the refusal stays there, and says what to do.
+
+**Open.** A copy whose list a power loss has taken is still given up in such an epoch. The test at first met that in one run of five. `905e77d1` took the power loss out of the test, which made it weaker, so no test shows this now.
 
 **Test.** `a_replaced_holder_gives_back_its_part_of_an_outlined_epoch`, which fails without the fix. The case tells the same story on processes, but held before the fix too.

@@ -119,7 +119,14 @@ impl Decoder {
         let present = &table.stored.spec;
         let place = |at| present.rules(at).place.unwrap_or(at);
         let renames = || table.stored.history.alterations.iter().flat_map(|it| &it.former_names);
-        // A name that is in use again, as after a migration by hand, takes its field back.
+        for (name, &at) in self.by_place.iter().zip(&self.first_positions) {
+            let has_followed = self.table.spec.columns.iter().all(|it| it.name != *name);
+            let namesake = present.columns.iter().position(|it| it.name == *name);
+            ensure!(
+                !has_followed || namesake.is_none_or(|it| place(it) == place(at)),
+                "a new column has the former name {name:?} of another; say which field is which with --columns"
+            );
+        }
         let present_name = |(name, &at): (&String, &usize)| {
             let is_renamed = present.columns.iter().all(|it| it.name != *name)
                 && renames().any(|it| (it.0, &it.1) == (at, name));
@@ -397,8 +404,13 @@ mod tests {
             former_retention: None,
         }));
         let record = ConsumerRecord::new("topic", 0, 0, None, Some("1,x".into()));
-        let rows = decoder.for_table(table).unwrap().read(&Schemas::new(), &[record]).unwrap();
+        let followed = decoder.for_table(table.clone()).unwrap();
+        let rows = followed.read(&Schemas::new(), &[record]).unwrap();
         assert_eq!(rows["remark"].as_string::<i32>().value(0), "x");
+
+        table.stored.spec.columns.push(decoder.table.spec.columns[1].clone());
+        table.spec = table.stored.spec.as_shown();
+        assert!(followed.for_table(table).is_err(), "either column may be meant");
     }
 
     /// The `note` of the row that one record gives, or why it is bad.

@@ -267,7 +267,10 @@ impl<'a> Load<'a> {
                 self.tally(&self.expired_rows, count);
             }
             Err(failure) if is_refusal(&failure, Code::Conflict) => {
-                ensure!(known.is_some(), "another load has just saved rows in place of {place}");
+                ensure!(
+                    known.is_some(),
+                    "another load has just saved rows in place of {place}, or the table refuses them: {failure}"
+                );
                 return Err(changed_in(place));
             }
             Err(failure) => return Err(failure).with_context(in_doubt),
