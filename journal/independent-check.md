@@ -1460,3 +1460,16 @@ These ran on `ce4c0d7d`, at a load of 50 to 110.
 | --- | --- | --- |
 | 810002, `--regions 2 --nodes 12` | 41 | Nothing broke, over 12,935 writes and 22,734 answers. |
 | 860238, `--secure --seconds 270` | 13 | Nothing broke, over 2,682 writes and 6,139 answers. |
+| 810005 | 39 | Nothing broke, over 11,139 writes and 19,523 answers. |
+
+## All cases, after the mends of rewrites and floors
+
+| build | run | outcome |
+| --- | --- | --- |
+| `dccd85e6` | 783 cases, at a load of up to 180 | Seven missed a time limit. Three of them were run again beside `fc4115ef`, and held on both. |
+| `4e6de9a2`, `481262d1` | `.ci/run` | Two tests failed in each. `905e77d1` changed both, and [one became weaker](bugs/known/released-copies-bar-a-give-up.md). The first run also listed two mended bugs as open. |
+| `910b70f0` | 860 cases, at a load of 30 to 70 | 859 held. The setup of `ledger/retired-workers-excuse-seeds` failed for an unknown cause, and it held twice afterwards. |
+| `910b70f0` | 15 cases of upgrades from `02dc40cf` | All held. |
+| `910b70f0` | `bench --scale small`, plain and `corrected` | Both count, with 0.147 and 0.261 MB/s. |
+| `910b70f0` | `bench --greedy 1 --seed 2812068348`, twice, on a busy machine | No node passed its memory. A batch waited too long beside 31 of 60 statements, and then beside 2. Beside the second run, `fc4115ef` failed for 2 as well. |
+| `a746dc17`, `45386e20` | `.ci/run` | Both passed. So did three more runs of the first one's Rust suite beside them. |

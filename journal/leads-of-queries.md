@@ -75,7 +75,7 @@ A name with a slash is a case, and has a file in `bugs/`.
 | `verify` calls an answer wrong if rows expire meanwhile. | Only read. The fetch is a 410 by now. | it exits with 3 |
 | `verify` of a table called `..` | A 404. | mended: operator/verify-cannot-name-a-table-of-dots |
 | Two indexes called `t_pkey` | A restore beside a renamed table. | open: operator/restore-doubles-a-keys-index |
-| Waiting `DELETE`s of two numberings | Not run: it needs `516628f` and `febcaf38`. | unknown |
+| Waiting `DELETE`s of two numberings | See [the leads of operations](leads-of-operations.md). Through `02dc40cf` instead, the rows that it had revived stayed. | mended where the folder still shows which release wrote it |
 | The upgrade moves a joined view's days. | Its script in `upgrades/`. | [now refused](bugs/operator/upgrade-moves-a-joined-views-days.md), since the zone was never stored |
 | The upgrade changes `time_bucket`, and makes some replays a 409. | Not run. Both changes are in `02dc40cf` already, so no upgrade from there meets them, and a stored text does not say which release wrote it. | an upgrade step from `febcaf38` |
 
