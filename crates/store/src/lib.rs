@@ -2,7 +2,8 @@
 //!
 //! Two kinds of fact meet here. A *copy* is a batch's bytes under the name of one attempt to save
 //! it; it may be the last in the world, so it is synced before it is acknowledged. An *entry* says
-//! that the ledger has committed some attempt; it can be had again, so it is written lazily. A
+//! that the ledger has committed some attempt. It can be had again while a manifest is left, so it is
+//! written lazily; but it is synced too, since without one it alone shows that its copy counts. A
 //! batch is held when both are here and agree, and a shard answers for a snapshot only when it has
 //! every entry up to it and holds every batch. A crash, an empty disk, an old disk and a flipped bit
 //! all come down to an entry or a copy that is missing, and are all mended alike.

@@ -313,7 +313,7 @@ impl Log {
         Ok(salvage)
     }
 
-    /// Appends records, and says where the copies lie. If there are any, all is synced.
+    /// Appends records, and says where the copies lie. All is synced, unless it only moves the cursor on.
     pub fn append(
         &mut self,
         host: &Host,
@@ -326,6 +326,7 @@ impl Log {
         };
         let file = self.files.last().expect("a file has been begun").clone();
         let (framing, mut out) = (Framing::new(&file.path, FORMAT), Vec::new());
+        let must_sync = !copies.is_empty() || listings.iter().any(|it| !it.batches.is_empty());
         for listing in listings {
             Record::Listing(listing).append(&mut out, framing, end);
         }
@@ -340,7 +341,7 @@ impl Log {
             if end == 0 {
                 host.sync_folder(&self.folder)?;
             }
-            if copies.is_empty() { Ok(()) } else { file.file.sync() }
+            if must_sync { file.file.sync() } else { Ok(()) }
         });
         if let Err(error) = written {
             // What was refused must not fill the disk, nor be found by the next incarnation. If

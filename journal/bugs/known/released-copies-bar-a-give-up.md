@@ -6,6 +6,6 @@
 
 **Fix.** A store that is in use has followed the ledger, so its list counts. One under `set-aside` may have other batches at the same snapshots, in the same amounts, and the ledger has only those amounts and the digest of the whole epoch. No rule can tell a true part from that, so the refusal stays there, and says what to do.
 
-**Open.** A copy whose list a power loss has taken is still given up in such an epoch. The test at first met that in one run of five. `905e77d1` took the power loss out of the test, which made it weaker, so no test shows this now.
+**Copies without a list.** In one run of five, the test met [a power loss that took the list](../replicas/power-loss-takes-a-copys-entry.md), which is mended. [A worker that dies before it writes the list](../replicas/unlisted-copy-of-an-outlined-epoch.md) is open.
 
 **Test.** `a_replaced_holder_gives_back_its_part_of_an_outlined_epoch`, which fails without the fix. The case tells the same story on processes, but held before the fix too.

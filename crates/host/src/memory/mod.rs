@@ -127,6 +127,11 @@ impl MemoryMachine {
         self.state.lock().volume.image()
     }
 
+    /// The same without anything that is not synced, as the worst power loss would leave it.
+    pub fn synced_image(&self) -> DiskImage {
+        self.state.lock().volume.synced_image()
+    }
+
     /// Kills the process and returns the next incarnation, on another disk: old, damaged or empty.
     pub fn restart_from(&self, image: DiskImage) -> Self {
         self.state.lock().volume = Volume::from_image(image);

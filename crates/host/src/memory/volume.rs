@@ -141,6 +141,12 @@ impl Volume {
         DiskImage { files: files.collect() }
     }
 
+    pub fn synced_image(&self) -> DiskImage {
+        let files =
+            self.durable_names.iter().map(|(path, it)| (path.clone(), it.lock().durable.clone()));
+        DiskImage { files: files.collect() }
+    }
+
     pub fn after_power_loss(mut self, chance: &mut SmallRng) -> Self {
         for renaming in self.unsynced.iter().filter(|_| chance.random()) {
             renaming.apply(&mut self.durable_names);

@@ -161,9 +161,7 @@ async fn a_replaced_holder_gives_back_its_part_of_an_outlined_epoch() {
     let mut cluster = Cluster::outlining(3).await;
     cluster.save(0..3).await;
     seconds(3).await;
-    // A power loss might take the list of these batches, which is not synced yet.
-    let disk = cluster.machine(3).image();
-    let former = cluster.kill(3).restart_from(disk);
+    let former = cluster.kill(3).restart();
     cluster.save(3..30).await;
     cluster.start(6, MemoryMachine::new(6)).await;
     seconds(LONG_ENOUGH).await;
@@ -179,6 +177,20 @@ async fn a_replaced_holder_gives_back_its_part_of_an_outlined_epoch() {
     for seq in 0..3 {
         assert_eq!(cluster.fetch(0, seq).await.unwrap().num_rows(), 1);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replaced_holder_gives_back_that_part_from_only_what_it_has_synced() {
+    let mut cluster = Cluster::outlining(3).await;
+    cluster.save(0..3).await;
+    seconds(3).await;
+    let disk = cluster.machine(3).synced_image();
+    let former = cluster.kill(3).restart_from(disk);
+    cluster.save(3..30).await;
+    cluster.start(6, MemoryMachine::new(6)).await;
+    seconds(LONG_ENOUGH).await;
+    give_up_beside(&mut cluster, former, 27).await;
+    cluster.assert_holds(3).await;
 }
 
 /// Of twenty batches, a replaced worker has only the copy of the first. It is still off.
