@@ -39,6 +39,12 @@ fn readings(meters: impl IntoIterator<Item = i64>, time: i64) -> Rows {
     meters.into_iter().map(|meter| (meter, time)).collect()
 }
 
+fn stream_of(rows: &RecordBatch) -> bytes::Bytes {
+    let mut body = StreamWriter::try_new(Vec::new(), rows.schema_ref()).unwrap();
+    body.write(rows).unwrap();
+    body.into_inner().unwrap().into()
+}
+
 pub fn spec(key: &[usize]) -> TableSpec {
     let mut spec = table_of("meter");
     let column_type = ColumnType::Timestamp;
@@ -89,10 +95,7 @@ impl Story {
         clause: Option<Clause>,
         rows: &Rows,
     ) -> Result<Receipt> {
-        let rows = self.arrow(rows);
-        let mut body = StreamWriter::try_new(Vec::new(), rows.schema_ref()).unwrap();
-        body.write(&rows).unwrap();
-        let (intake, body) = (self.cluster.intake(node), body.into_inner().unwrap().into());
+        let (intake, body) = (self.cluster.intake(node), stream_of(&self.arrow(rows)));
         intake.save_with("t", batch, clause.as_ref(), Format::Arrow, body).await
     }
 
@@ -458,12 +461,9 @@ async fn the_late_part_of_a_restored_batch_waits_for_a_lagging_resolver() {
         let rows = story.arrow(&readings(meters.clone().map(i64::from), 0));
         let rows = RecordBatch::try_from_iter(["0", "1"].into_iter().zip(rows.columns().to_vec()))
             .unwrap();
-        let mut body = StreamWriter::try_new(Vec::new(), rows.schema_ref()).unwrap();
-        body.write(&rows).unwrap();
         let positions = tallyfold_store::runs::encode(&Vec::from_iter(meters));
         let part = Some(Part { batch_digest: Digest::default(), batch_rows: 70_000, positions });
-        let body = body.into_inner().unwrap().into();
-        KeyedBatch { batch: id("b", 0), original: None, part, columns: 2, body }
+        KeyedBatch { batch: id("b", 0), original: None, part, columns: 2, body: stream_of(&rows) }
     };
     // These use up the room of large batches, and the next turn beyond it.
     for (seq, rows) in [(2, 250_000), (3, 100_000)] {
@@ -499,6 +499,20 @@ async fn a_lagging_resolver_has_a_flood_refused_and_lets_a_statement_wait() {
     let (table, intake) = (story.table(), story.cluster.intake(0));
     let staged = join_all((0..4).map(|_| intake.stage(&table, story.arrow(&rows)))).await;
     assert!(staged.iter().all(Result::is_ok));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_append_beside_a_lagging_resolver_is_refused_and_not_kept_waiting() {
+    let story = with_stuck_resolvers().await;
+    // These use up the room of large batches, and the next turn beyond it.
+    for seq in 2..4 {
+        story.save(0, id("a", seq), &readings(0..250_000, seq as i64)).await.unwrap();
+    }
+    let body = stream_of(&story.arrow(&readings(0..70_000, 0)));
+    let began = tokio::time::Instant::now();
+    let staged = story.cluster.intake(0).stage_stream(&story.table(), &body).await;
+    assert_eq!(staged.err().map(|it| it.code), Some(Code::Overloaded));
+    assert!(began.elapsed() < Duration::from_secs(15));
 }
 
 #[tokio::test(start_paused = true)]
