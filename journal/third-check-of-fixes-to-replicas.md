@@ -25,5 +25,5 @@ It ran on processes of dccd85e6, on a very busy machine. It found no wrong answe
 - After 9359c124, a retraction still sorts every version of its keys.
 - Eight batches with the same 400,000 keys took about 35 s of CPU on each replica, and kept readers out for 85 s.
 - Sorted elections beside expiry, pinned rows and lasting views.
-- A damaged `presumed-loss` file may hold up an inquiry for good.
-- A worker that has no partition in an old log is no longer awaited, though it may be the only witness.
+- A damaged `presumed-loss` file may hold up an inquiry for good. Refuted later: three nodes restarted with empty files, and with garbage, and became healthy. One that cannot be read at all makes its node count as silent, since it may be the only note of a loss. `accept-loss` ends that wait, but nothing names the file.
+- A worker that has no partition in an old log is no longer awaited, though it may be the only witness. [Confirmed later](bugs/ledger/replaced-witness-is-not-awaited.md).

@@ -45,7 +45,7 @@ Each of those began while nodes still ran that release. They were not traced fur
 
 - If a batch is given up whose rows an `UPDATE` had moved, those rows stay. By the code its retraction is then a 404, and the advice to send its rows under a new identity would double them.
 - By the code, a backup that outlasts an `accept-loss` may mix two histories, since nothing compares its own timeline at its end.
-- By the code, a resent part that is read under a former declaration passes later `CHECK`s too.
+- By the code, a resent part that is read under a former declaration passes later `CHECK`s too. Since the fix for retyped columns it gets a 409, as `operator/resent-part-meets-a-later-check` shows.
 - A node with an empty ledger says `the cluster has no workers`.
 - The runbook for a stolen root token does not say to revoke the tokens that it may have made.
 - After a restore, the repeated retraction of a batch that was removed and given up is a 404, where it was a 200.

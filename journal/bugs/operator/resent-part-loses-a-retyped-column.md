@@ -8,4 +8,6 @@
 
 **Still open.** A plain widening is refused too, since no record tells it from one with `USING`. The case is `operator/resent-part-is-refused-after-a-widening`.
 
+The record is not all that lacks. The digest of the batch's successor could prove that a plain cast gives the right values. But the rows must then be saved as a part of that successor, since fetches and later fills read only that. The search for later corrections dates a batch by its own first entry, which for a successor is the `ALTER TABLE`. So it would undo a correction from before that, if this had been lost whole and sent again first. That search, and the restore of resent parts, would both have to date a successor by its batch. This was only read, and not built.
+
 **Test.** The case, and `a_resent_part_is_refused_if_it_lacks_the_value_of_a_later_column`.

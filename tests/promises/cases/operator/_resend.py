@@ -5,9 +5,9 @@ from _commands import CONTROL, tool
 from lab import until
 
 
-def give_up(c):
-    _, said = tool(c, "cluster give-up", "--table", "t")
-    return "--confirm" in said and tool(c, "cluster give-up", "--table", "t", "--confirm", said.split()[-1])[0] == 0
+def give_up(c, table="t"):
+    _, said = tool(c, "cluster give-up", "--table", table)
+    return "--confirm" in said and tool(c, "cluster give-up", "--table", table, "--confirm", said.split()[-1])[0] == 0
 
 
 def resend_after_a_widening(c):

@@ -2,18 +2,14 @@
 CONTROL=1 only widens a column."""
 import shutil
 
-from _commands import CONTROL, tool
+from _commands import CONTROL
+from _resend import give_up
 from lab import Cluster, case, demand, until
 
 WIDEN = "ALTER kwh TYPE BIGINT"
 CHANGES = {"priced": ["ALTER price SET DEFAULT 40", WIDEN], "added": ["ADD fee INT", "ALTER fee SET DEFAULT 4"], "scaled": [f"{WIDEN} USING kwh * 1000"]}
 # It has a part in both partitions.
 BATCH = "meter,day,kwh\n" + "".join(f"{meter},2026-01-02,10\n" for meter in range(8))
-
-
-def give_up(c, table):
-    _, said = tool(c, "cluster give-up", "--table", table)
-    return "--confirm" in said and tool(c, "cluster give-up", "--table", table, "--confirm", said.split()[-1])[0] == 0
 
 
 @case
