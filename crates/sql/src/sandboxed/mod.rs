@@ -11,6 +11,7 @@ mod cursor;
 mod messages;
 mod pass;
 mod query;
+mod rows;
 mod service;
 
 use std::{
@@ -37,7 +38,8 @@ pub(crate) use self::messages::{read_batch, write_batch};
 pub use self::{
     messages::{Explanation, NamesRead, SideMetadata},
     pass::SandboxedPass,
-    query::{OwnRowSource, PlannedQuery, rows_within},
+    query::{OwnRowSource, PlannedQuery},
+    rows::rows_within,
     service::SqlService,
 };
 use crate::{Clock, Statement, Subject, System, Weight, error_of, quoted_name, syntax};

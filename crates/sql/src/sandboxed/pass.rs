@@ -9,7 +9,7 @@ use tallyfold_model::Result;
 use super::{
     Sandboxed, call,
     messages::{Request, write_rows},
-    query::{Input, Rows, rows_of},
+    rows::{Input, Rows, rows_of},
 };
 use crate::{WindowPass, stream::wire::encode_pass};
 

@@ -2,7 +2,6 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
-    ops::Range,
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
@@ -11,21 +10,19 @@ use arrow::{
     datatypes::{Schema, SchemaRef},
 };
 use bytes::Bytes;
-use futures::{
-    Stream, StreamExt, TryStreamExt,
-    stream::{self, BoxStream},
-};
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tallyfold_host::aside;
 use tallyfold_model::{ColumnType, Error, Result, Table, TableId};
 use tallyfold_sandbox::{Sandbox, Slot};
 
 use super::{
-    NumberedCatalog, Sandboxed, call, call_with,
+    NumberedCatalog, Sandboxed, call_with,
     messages::{
-        Explanation, NamesRead, Next, PIECE_BYTES, Piece, PlanMetadata, PlanRef, Reply, Request,
-        SideMetadata, Source, Supplied, read_rows, write_batch, write_rows,
+        Explanation, NamesRead, PlanMetadata, PlanRef, Reply, Request, SideMetadata, Source,
+        Supplied, read_rows, write_batch, write_rows,
     },
+    rows::{Input, Rows, is_in_memory, rows_of, rows_within},
 };
 use crate::{
     Absence, Caveat, FormerColumns, Fragment, JoinInput, JoinStatistics, OutputColumn, SideVersion,
@@ -34,8 +31,7 @@ use crate::{
     error_of,
     parameterized::{Parameter, bind},
     pipeline::{Picks, Pipeline},
-    session::BATCH_ROWS,
-    size::{take_piece, total_bytes},
+    size::total_bytes,
     weight, wire,
 };
 
@@ -44,8 +40,6 @@ const MOST_LISTED_KEYS: usize = 100;
 const MOST_LISTED_BYTES: usize = 4 << 10;
 /// A join whose small side has duplicates goes through two plans each time that it runs.
 const PLACEMENTS_KEPT: usize = 2;
-
-pub(super) type Rows = BoxStream<'static, Result<RecordBatch>>;
 
 /// Gives the rows that a transaction has added to a table.
 pub type OwnRowSource = Arc<dyn Fn(&Arc<Table>) -> Rows + Send + Sync>;
@@ -380,12 +374,7 @@ impl PlannedQuery {
         let mut inputs = Vec::from_iter(inputs.into_iter().map(Input::new));
         let mut at_hand = Vec::new();
         for input in inputs.iter_mut().take(self.fragments.len()) {
-            // Reading from a shuffle sets work going, which must wait until its rows are wanted.
-            at_hand.push(if is_in_memory(&input.rows) {
-                input.next().await?
-            } else {
-                Piece::default()
-            });
+            at_hand.push(input.at_hand().await?);
         }
         let stage = self.supplied.len();
         let request = Request::Finish { plan: self.plan.clone(), stage, inputs: at_hand };
@@ -399,103 +388,8 @@ impl PlannedQuery {
     }
 }
 
-/// The rows of a sandbox's first reply and of all later ones, for which it is fed from `inputs`.
-pub(super) fn rows_of(sandbox: Sandbox, inputs: Vec<Input>, reply: (Reply, Bytes)) -> Result<Rows> {
-    let (rows, rest) = Finishing { sandbox, inputs, wanted: None }.receive(reply)?;
-    let later = stream::try_unfold(rest, |rest| async move {
-        match rest {
-            Some(rest) => rest?.resume().await.map(Some),
-            None => Ok(None),
-        }
-    });
-    let batches = stream::iter([Ok(rows)]).chain(later);
-    Ok(batches.map_ok(|batches| stream::iter(batches).map(Ok)).try_flatten().boxed())
-}
-
-/// The rows at some positions. The work on the others ends as soon as the last of these has come.
-pub fn rows_within(rows: Rows, wanted: Range<usize>) -> Rows {
-    let next = async |(rows, wanted): (Option<Rows>, Range<usize>)| {
-        let Some(mut rows) = rows else { return Ok(None) };
-        let Some(batch) = rows.try_next().await? else { return Ok(None) };
-        let count = batch.num_rows();
-        let start = wanted.start.min(count);
-        let batch = batch.slice(start, wanted.end.min(count) - start);
-        let left = wanted.start - start..wanted.end.saturating_sub(count);
-        Ok(Some((batch, ((!left.is_empty()).then_some(rows), left))))
-    };
-    let batches = stream::try_unfold((Some(rows), wanted), next);
-    batches.try_filter(|batch| std::future::ready(batch.num_rows() > 0)).boxed()
-}
-
-fn is_in_memory(rows: &Rows) -> bool {
-    rows.size_hint().1.is_some()
-}
-
 async fn decoded(fragments: &[Bytes], catalog: &NumberedCatalog) -> Result<Vec<Fragment>> {
     let is_slow = Fragment::is_slow_to_decode(fragments.iter().map(Bytes::len).sum());
     let decoded = fragments.iter().map(|bytes| wire::decode(bytes, &catalog.catalog));
     aside(is_slow, async { decoded.collect() }).await
-}
-
-/// A stage whose rows have not all come.
-struct Finishing {
-    sandbox: Sandbox,
-    inputs: Vec<Input>,
-    /// The input whose next piece the sandbox waits for.
-    wanted: Option<usize>,
-}
-
-/// Some rows, and unless they are the last, what follows them.
-type Progress = (Vec<RecordBatch>, Option<Result<Finishing>>);
-
-impl Finishing {
-    fn receive(mut self, (reply, rows): (Reply, Bytes)) -> Result<Progress> {
-        let Reply::Rows(next) = reply else { return Err(Error::met_a_bug()) };
-        let (_, rows) = read_rows(rows)?;
-        self.wanted = match next {
-            Next::End => return Ok((rows, None)),
-            Next::Failed(error) => return Ok((rows, Some(Err(error)))),
-            Next::More => None,
-            Next::Input(at) => Some(at),
-        };
-        // The client and the workers may now take their time.
-        self.sandbox.detach();
-        Ok((rows, Some(Ok(self))))
-    }
-
-    async fn resume(mut self) -> Result<Progress> {
-        let piece = match self.wanted {
-            Some(at) => Some(self.inputs[at].next().await?),
-            None => None,
-        };
-        let reply = call(&mut self.sandbox, &Request::Resume(piece)).await?;
-        self.receive(reply)
-    }
-}
-
-/// A fragment's result, on its way to the sandbox.
-pub(super) struct Input {
-    rows: Rows,
-    /// Rows that did not fit the last piece.
-    left_over: Option<RecordBatch>,
-}
-
-impl Input {
-    pub(super) fn new(rows: Rows) -> Self {
-        Self { rows, left_over: None }
-    }
-
-    async fn next(&mut self) -> Result<Piece> {
-        let mut batch = match self.left_over.take() {
-            Some(batch) => batch,
-            None => match self.rows.try_next().await? {
-                Some(batch) => batch,
-                None => return Ok(Piece { rows: None, is_last: true }),
-            },
-        };
-        let piece = take_piece(&mut batch, BATCH_ROWS, PIECE_BYTES);
-        self.left_over = (batch.num_rows() > 0).then_some(batch);
-        let is_last = self.left_over.is_none() && self.rows.size_hint().1 == Some(0);
-        Ok(Piece { rows: Some(write_batch(&piece)?.into()), is_last })
-    }
 }
