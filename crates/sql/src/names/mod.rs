@@ -117,7 +117,7 @@ impl<'a> Names<'a> {
     /// DataFusion's plan for a query, not yet typed by our rules.
     pub(crate) fn plan(&self, mut query: Box<ast::Query>) -> Result<LogicalPlan> {
         if let Some(system) = self.system {
-            system::rewrite(&mut query, self.catalog, system)?;
+            system::rewrite(&mut query, self.catalog, system, &|table| self.columns_of(table))?;
         }
         if !self.catalog.schemas.is_empty() || self.catalog.search_path.is_some() {
             syntax::tell_namesakes_apart(&mut query, |parts| self.resolve(parts).ok())?;

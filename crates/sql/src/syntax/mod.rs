@@ -58,6 +58,7 @@ pub(crate) use outer_using::joined_columns;
 pub use print::sql_of;
 pub(crate) use rows::{LISTED_ROWS, fields};
 pub(crate) use schemas::{object_name, qualify, tell_namesakes_apart};
+pub(crate) use scope::{Tables, starred_names};
 pub(crate) use sources::visit_sources;
 use tallyfold_model::Error;
 pub(crate) use tokens::NOTHING;

@@ -257,6 +257,11 @@ impl<'a> Scope<'a> {
     }
 }
 
+/// [`Scope::of_stars`], with no query of a `WITH` in sight.
+pub(crate) fn starred_names(select: &Select, tables: Tables) -> Option<Vec<String>> {
+    Scope::new(tables).of_stars(select)
+}
+
 /// The table of a `FROM` that has this name, also within brackets.
 #[recursive::recursive]
 pub(super) fn table_called<'a>(from: &'a [TableWithJoins], name: &str) -> Option<&'a TableFactor> {

@@ -30,7 +30,7 @@ SELECT id AS oid, name AS conname, to_regnamespace(quote_ident(schema_name)) AS 
   false AS condeferred, true AS convalidated, relation AS conrelid, 0 AS contypid, id * kind AS conindid,
   0 AS conparentid, 0 AS confrelid, ' ' AS confupdtype, ' ' AS confdeltype, ' ' AS confmatchtype,
   true AS conislocal, 0 AS coninhcount, kind = 1 AS connoinherit, attributes AS conkey,
-  NULL::INT[] AS confkey, NULL::TEXT AS conbin
+  NULL::INT[] AS confkey, NULL::TEXT AS conbin, 'pg_constraint'::REGCLASS::INT AS tableoid
 FROM pg_catalog.keys WHERE kind <= 1;
 
 CREATE VIEW pg_index AS
@@ -47,7 +47,7 @@ SELECT schema_name AS schemaname, table_name AS tablename, name AS indexname,
   NULL::TEXT AS tablespace, pg_get_indexdef(id) AS indexdef
 FROM pg_catalog.keys WHERE kind >= 1;
 
-CREATE VIEW pg_am AS SELECT 403 AS oid, 'btree' AS amname, 'i' AS amtype;
+CREATE VIEW pg_am AS SELECT 403 AS oid, 'btree' AS amname, 'bthandler' AS amhandler, 'i' AS amtype;
 
 CREATE VIEW pg_attrdef AS
 SELECT 0 AS oid, relation AS adrelid, number AS adnum, default_value AS adbin
@@ -60,7 +60,8 @@ FROM pg_catalog.comments;
 
 -- A view's rule has that view's own id.
 CREATE VIEW pg_rewrite AS
-SELECT id AS oid, '_RETURN' AS rulename, id AS ev_class, '1' AS ev_type, 'O' AS ev_enabled, true AS is_instead
+SELECT id AS oid, '_RETURN' AS rulename, id AS ev_class, '1' AS ev_type, 'O' AS ev_enabled, true AS is_instead,
+  'pg_rewrite'::REGCLASS::INT AS tableoid
 FROM pg_catalog.relations WHERE definition <> '';
 
 CREATE VIEW pg_depend AS

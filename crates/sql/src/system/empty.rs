@@ -13,7 +13,7 @@ use datafusion::sql::sqlparser::ast::{
 use tallyfold_model::Catalog;
 
 use crate::{
-    syntax::{called, name_columns, name_of, number, parts_of},
+    syntax::{Tables, called, name_columns, name_of, number, parts_of, starred_names},
     walk::{WalkMut, walk_expressions_mut},
 };
 
@@ -51,7 +51,8 @@ pub(super) fn is_listed(name: &str) -> bool {
     names().any(|listed| listed == name.trim_start_matches("pg_catalog."))
 }
 
-pub(super) fn prune(query: &mut Query, catalog: &Catalog) {
+pub(super) fn prune(query: &mut Query, catalog: &Catalog, columns_of: Tables) {
+    let _ = query.walk_mut(&mut NameBesideStars(columns_of));
     let tables = || catalog.visible_tables().map(|table| &table.spec);
     let has_checks = tables().any(|table| !table.declared.checks.is_empty());
     let has_indexes = catalog.notes.values().any(|notes| !notes.indexes.is_empty());
@@ -239,8 +240,8 @@ fn null_columns_of(tables: &BTreeSet<String>, bare: &[&str], within: &mut impl W
 }
 
 /// Names a column now, while what it is named after is still there.
-fn name_every_column(items: &mut [SelectItem]) {
-    name_columns(items, None);
+fn name_every_column(items: &mut [SelectItem], starred: Option<&[String]>) {
+    name_columns(items, starred);
     for item in items {
         if let SelectItem::UnnamedExpr(expr) = item
             && let Some(alias) = match &*expr {
@@ -251,6 +252,23 @@ fn name_every_column(items: &mut [SelectItem]) {
         {
             *item = SelectItem::ExprWithAlias { alias: alias.clone(), expr: expr.clone() };
         }
+    }
+}
+
+/// Names the columns beside each `*` whose own are known. Beside any other, a column may repeat one of those,
+/// and so gets a name by which no outer query finds it.
+struct NameBesideStars<'a>(Tables<'a>);
+
+impl VisitorMut for NameBesideStars<'_> {
+    type Break = ();
+
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
+        if select.projection.len() > 1
+            && let Some(starred) = starred_names(select, self.0).filter(|it| !it.is_empty())
+        {
+            name_every_column(&mut select.projection, Some(&starred));
+        }
+        ControlFlow::Continue(())
     }
 }
 
@@ -356,7 +374,7 @@ impl VisitorMut for Pruner {
     }
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
-        name_every_column(&mut select.projection);
+        name_every_column(&mut select.projection, None);
         ControlFlow::Continue(())
     }
 

@@ -5,9 +5,10 @@
 //! same sandbox, and no function with which to reach a file:
 //!
 //! 1. `empty` takes out whatever reads a list of things that we never have, such as triggers.
-//! 2. `respell` writes out the catalog's own functions, casts and operators.
+//! 2. `arrays` and `respell` write out the catalog's own idioms, functions, casts and operators.
 //! 3. `tables` and `keys` give the rest their rows, through the views of `catalog.sql`.
 
+mod arrays;
 mod empty;
 pub(crate) mod identities;
 mod keys;
@@ -253,9 +254,11 @@ pub(crate) fn rewrite(
     query: &mut ast::Query,
     catalog: &tallyfold_model::Catalog,
     system: &System,
+    tables: syntax::Tables,
 ) -> Result<()> {
     identities::write_out(query)?;
-    empty::prune(query, catalog);
+    empty::prune(query, catalog, &|name| qualified(&parts_of(name)).and_then(|_| tables(name)));
+    arrays::write_out(query)?;
     respell::respell(query, catalog, system)?;
     syntax::check_tree(query)
 }
