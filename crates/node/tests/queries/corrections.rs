@@ -33,6 +33,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("only_an_erasure_of_the_same_times_conflicts", || erased_rival().boxed_local()),
     ("a_reload_waits_for_the_lock_of_a_rival", || reload().boxed_local()),
     ("a_slow_check_keeps_its_lock", || slow_check().boxed_local()),
+    ("a_merge_whose_source_reads_the_target_takes_no_other_row", || lateral().boxed_local()),
     ("wide_rows_are_not_listed", || wide_rows().boxed_local()),
     ("a_trim_of_expired_rows_is_no_rival", || trimmed().boxed_local()),
     ("an_update_brings_no_retracted_row_back", || retracted().boxed_local()),
@@ -58,6 +59,17 @@ async fn with_rows(columns: &str) -> Result<Cluster> {
 async fn expect(cluster: &Cluster, wanted: Value) -> Result<()> {
     let rows = cluster.ask("SELECT k, n FROM t WHERE k < 100 ORDER BY 1, 2", None).await?.rows;
     ensure!(json!(rows) == wanted, "{rows:?} is not {wanted}");
+    Ok(())
+}
+
+async fn lateral() -> Result<()> {
+    for source in ["LATERAL (SELECT t.n)", "unnest(ARRAY[t.n])"] {
+        let cluster = with_rows(PLAIN).await?;
+        cluster.ask("INSERT INTO t SELECT g, 0 FROM generate_series(3, 5000) g", None).await?;
+        let merge = format!("MERGE INTO t USING {source} s (m) ON m = 0 WHEN MATCHED THEN DELETE");
+        cluster.ask(&merge, None).await?;
+        expect(&cluster, json!([[1, 10], [2, 20]])).await?;
+    }
     Ok(())
 }
 

@@ -64,6 +64,9 @@ pub(super) fn draft(
         let action = action(&clause.action, &target)?;
         parts.extend(action.map(|(verb, assignments)| PartDraft { verb, assignments, from }));
     }
+    let conditions = merge.clauses.iter().filter_map(|it| it.predicate.clone()).chain([*merge.on]);
+    let texts = String::from_iter(parts.iter().map(|it| it.from.as_str()));
+    let tested_columns = target.columns_in(&Vec::from_iter(conditions), &merge.source, &texts);
     let returning = match merge.output {
         Some(OutputClause::Returning { select_items, .. }) => {
             let source = TableWithJoins { relation: merge.source, joins: Vec::new() };
@@ -74,9 +77,6 @@ pub(super) fn draft(
         }
         None => None,
     };
-    let conditions = merge.clauses.iter().filter_map(|it| it.predicate.clone()).chain([*merge.on]);
-    let texts = String::from_iter(parts.iter().map(|it| it.from.as_str()));
-    let tested_columns = target.columns_in(&Vec::from_iter(conditions), &texts);
     Ok(Draft {
         parts,
         is_joined: true,

@@ -106,17 +106,19 @@ impl<'a> Target<'a> {
         self.table.spec.columns.iter().map(move |it| format!("{alias}.{}", quoted_name(&it.name)))
     }
 
-    /// The columns that some conditions may read.
-    pub fn columns_in(&self, conditions: &impl Walk, text: &str) -> Vec<usize> {
+    /// The columns that some conditions, or the relations that are joined to it, may read.
+    pub fn columns_in(&self, conditions: &impl Walk, joined: &impl Walk, text: &str) -> Vec<usize> {
         let mut names = BTreeSet::new();
-        let _ = walk_expressions(conditions, |expr| {
+        let mut note = |expr: &Expr| {
             match expr {
                 Expr::Identifier(name) => names.extend([name_of(name)]),
                 Expr::CompoundIdentifier(parts) => names.extend(parts.iter().map(name_of)),
                 _ => {}
             }
             ControlFlow::<()>::Continue(())
-        });
+        };
+        let _ = walk_expressions(conditions, &mut note);
+        let _ = walk_expressions(joined, note);
         let columns = &self.table.spec.columns;
         let may_read_all = text.contains(".*");
         (0..columns.len()).filter(|&at| may_read_all || names.contains(&columns[at].name)).collect()

@@ -116,10 +116,7 @@ impl Search {
         let is_row_by_row = is_plain
             && walk_expressions(&returning, find_subquery).is_continue()
             && assignments.iter().all(|(_, it)| walk_expressions(it, find_subquery).is_continue());
-        let mut tested_columns = target.columns_in(&condition, &from);
-        tested_columns.extend(target.columns_in(&others, ""));
-        tested_columns.sort_unstable();
-        tested_columns.dedup();
+        let tested_columns = target.columns_in(&condition, &others, &from);
         let stars = [None].into_iter().chain(others.iter().map(Some));
         let returning = returning
             .map(|items| ReturningDraft::of(items, &target, &Vec::from_iter(stars), &from));
