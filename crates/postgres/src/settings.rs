@@ -97,7 +97,8 @@ impl Settings {
         let options = options(&parameters.remove("options").unwrap_or_default())?;
         let mut settings = Self { initial: values.clone(), values, hidden: Values::new() };
         for (name, value) in options.iter().map(|(name, value)| (name, value)).chain(&parameters) {
-            settings.set(&[name, "=", value])?;
+            let path = name.eq_ignore_ascii_case(SEARCH_PATH).then(|| with_folded_names(value));
+            settings.set(&[name, "=", path.as_ref().unwrap_or(value)])?;
         }
         settings.initial = settings.values.clone();
         Ok(settings)
@@ -331,6 +332,15 @@ fn search_path_in(values: &Values) -> Option<SearchPath> {
     Some(SearchPath { schemas: schemas.map(String::from).collect(), temporary: None })
 }
 
+/// A list of names, with those that have no quotes in lower case, as in a statement.
+fn with_folded_names(list: &str) -> String {
+    let fold = |name: &str| match name.trim().starts_with(['"', '\'']) {
+        true => name.to_owned(),
+        false => name.to_ascii_lowercase(),
+    };
+    Vec::from_iter(list.split(',').map(fold)).join(",")
+}
+
 /// The list that follows `SET search_path`, as it is kept and shown.
 fn search_path_named(words: &[&str]) -> Result<String> {
     let text = words.concat();
@@ -386,6 +396,15 @@ fn duration(text: &str) -> Option<Duration> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_quoted_schema_in_a_greeting_keeps_its_case() {
+        for (name, before) in [("options", "-c SEARCH_PATH="), (SEARCH_PATH, " ")] {
+            let greeting = [(name.into(), format!("{before}\"Big\",Staging"))];
+            let settings = Settings::new(greeting.into(), 1).unwrap();
+            assert_eq!(settings.values[SEARCH_PATH], "Big, staging");
+        }
+    }
 
     #[test]
     fn only_the_zone_in_a_greeting_of_jdbc_is_ignored() {
