@@ -36,5 +36,5 @@ None is listed for these fixes. `028e9b53` made two tests stricter, which had be
 - `unlisted_times` widens a retraction's search to all earlier times. It may then meet untraced updates of other batches, and give a needless 409.
 - A session that passes through an older gateway probably loses its first snapshot.
 - A driver that sends its machine's zone unasked, with `client_encoding` spelled `utf8`, now gets that zone. No such driver was run.
-- A write that reads the transaction's own long texts may store the wrong ones.
-- `3c7e27b1` and `d072f798` were only read.
+- A write that reads the transaction's own long texts may store the wrong ones. It does not since `bd2f95e1`: writes/write-stores-another-long-text.
+- `3c7e27b1` and `d072f798` were only read. The first now has a unit test in `query/src/worker/pins.rs`.

@@ -6,4 +6,4 @@
 
 **Fix.** An input's columns are those of its source, and the scan's projection picks among them.
 
-**Test.** The case, and `only_long_texts_that_nothing_is_computed_from_are_set_aside` in `end_to_end`.
+**Test.** The case, and `only_long_texts_that_nothing_is_computed_from_are_set_aside` in `end_to_end`. writes/write-stores-another-long-text shows that 13 kinds of write store the right texts since.

@@ -73,3 +73,62 @@ impl Worker {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tallyfold_host::{Host, MemoryMachine};
+    use tallyfold_ledger::{Config, Follower};
+    use tallyfold_model::{Member, NodeId, PartitionId, Roles, Span, Table, TableId, TableSpec};
+    use tallyfold_net::MemoryNetwork;
+    use tallyfold_store::{Store, StoreConfig};
+
+    use super::*;
+    use crate::{
+        Memory, QueryConfig,
+        messages::{Privacy, RowWatermark, Wording},
+    };
+
+    async fn worker_of(shard: Shard, span: Span) -> Arc<Worker> {
+        let roles = Roles { ledger: false, gateway: false, worker: true };
+        let me =
+            Member { id: NodeId(0), site: "s".into(), peer: "n:1".into(), roles, retiring: false };
+        let host = Host::new(MemoryMachine::new(0));
+        let net = MemoryNetwork::new(0).attach(&me, host.clone());
+        let follower =
+            Follower::start(Config::new(me, Vec::new()), host.clone(), net.clone()).await.unwrap();
+        let store = Store::open(host.clone(), StoreConfig::default()).await.unwrap();
+        let table = Table::new(shard.table, Snapshot::EMPTY, TableSpec::plain("t", Vec::new()));
+        store.verify_by(Box::new(move |_| Some(table.clone().into())));
+        store.follow(shard, span, &[]).unwrap();
+        let config = QueryConfig::default();
+        let memory = Memory::new(&config);
+        Worker::start(host, net, store, follower, Arc::default(), config, memory)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn no_pin_serves_a_call_that_knows_of_an_erasure_before_the_worker_does() {
+        let (table, partition, through) = (TableId(1), PartitionId(0), Snapshot(1));
+        let (shard, span) = (Shard { table, partition }, Span::through(through));
+        let worker = worker_of(shard, span).await;
+        let task = Task {
+            origin: Origin { gateway: NodeId(0), incarnation: [0; 8] },
+            serial: [0; 3],
+            may_cache: false,
+            table,
+            watermark: RowWatermark::default(),
+            erased: Snapshot::EMPTY,
+            fragment: Wording::Spelled(Default::default()),
+            privacy: Privacy::Alone,
+            extensions: Vec::new(),
+        };
+        let (query, watermark) = ((task.origin, task.serial), task.watermark);
+        let pin = PinShard { ticket: [0; 8], query, shard, through, batches: 0, watermark };
+        worker.pin_shard(pin).await.unwrap();
+        let piece = Piece { partition, span, batches: 0, listings: Vec::new(), wants_memo: false };
+        assert!(worker.reader_of(&task, &piece).await.unwrap().is_pinned());
+        let task = Task { erased: Snapshot(2), ..task };
+        assert!(!worker.reader_of(&task, &piece).await.is_ok_and(|it| it.is_pinned()));
+    }
+}
