@@ -47,8 +47,7 @@ pub(crate) fn create_table(
                 DataType::Null => "TEXT".into(),
                 _ if is_numeric(&own) => "NUMERIC".into(),
                 DataType::Decimal128(..) => type_name(&own),
-                // A query does not tell a `REAL` from a double, and a column of that type takes both.
-                DataType::Float64 => "REAL".into(),
+                DataType::Float32 => "REAL".into(),
                 _ => column.type_name(),
             });
             (
@@ -97,6 +96,9 @@ fn own_types(query: Box<ast::Query>, catalog: &Catalog, clock: Clock) -> Result<
     let plan = Names::new(catalog, None, Some(clock)).plan(query)?;
     let mut types = typing::typed_with_kinds(plan.clone(), Some(clock))?.1;
     for (at, own) in types.iter_mut().enumerate() {
+        if *own == DataType::Float64 && typing::may_be_real(&plan, at) {
+            *own = DataType::Float32;
+        }
         // The digits of a computed decimal fit this query's values, and would round those of later rows.
         let DataType::Decimal128(_, scale @ 0..) = *own else { continue };
         *own = match typing::declared_type(&plan, at) {

@@ -7,67 +7,25 @@
 //! give those more places.
 
 use arrow::datatypes::DataType;
-use datafusion::{
-    common::NullEquality,
-    logical_expr::{
-        Distinct, Expr, JoinConstraint, LogicalPlan, lit, utils::grouping_set_to_exprlist,
-    },
-};
+use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 
+use super::origins::{Origin, origins};
 use crate::{
     expand::call_of,
     syntax::{LABEL, PLUS_SIGN},
 };
 
 /// The declared type of the column at a position of a plan that is not yet typed, if it has one.
-#[recursive::recursive]
 pub(crate) fn declared_type(step: &LogicalPlan, at: usize) -> Option<DataType> {
-    match step {
-        LogicalPlan::TableScan(_) => Some(step.schema().field(at).data_type().clone()),
-        LogicalPlan::Projection(own) => of_value(&own.expr[at], Some(&own.input)),
-        LogicalPlan::Distinct(Distinct::On(own)) => {
-            of_value(&own.select_expr[at], Some(&own.input))
-        }
-        LogicalPlan::Aggregate(own) => {
-            let of_part = |part| of_value(part, Some(&own.input));
-            match (at + own.aggr_expr.len()).checked_sub(own.schema.fields().len()) {
-                Some(nth) => {
-                    let call = call_of(&own.aggr_expr[nth])
-                        .filter(|it| matches!(it.func.name(), "min" | "max"))?;
-                    of_part(call.params.args.first()?).filter(DataType::is_integer)
-                }
-                None => of_part(grouping_set_to_exprlist(&own.group_expr).ok()?.get(at)?),
+    shared(origins(step, at)?.into_iter().map(|origin| match origin {
+        Origin::Scanned(scan, at) => Some(scan.projected_schema.field(at).data_type().clone()),
+        Origin::Computed(value, input) => match call_of(value) {
+            Some(call) if matches!(call.func.name(), "min" | "max") => {
+                of_value(call.params.args.first()?, input).filter(DataType::is_integer)
             }
-        }
-        LogicalPlan::Values(own) => shared(own.values.iter().map(|row| match &row[at] {
-            // This cast is DataFusion's own.
-            Expr::Cast(cast) => of_value(&cast.expr, None),
-            value => of_value(value, None),
-        })),
-        LogicalPlan::Subquery(lateral) => declared_type(&lateral.subquery, at),
-        LogicalPlan::SubqueryAlias(named) => declared_type(&named.input, at),
-        LogicalPlan::RecursiveQuery(query) => declared_type(&query.static_term, at),
-        // `INTERSECT` and `EXCEPT` are such joins.
-        LogicalPlan::Join(join) if join.null_equality == NullEquality::NullEqualsNull => {
-            shared([&join.left, &join.right].into_iter().map(|side| declared_type(side, at)))
-        }
-        // A column of `USING` is both sides' at once.
-        LogicalPlan::Join(join)
-            if join.join_constraint == JoinConstraint::Using
-                && let column = Expr::from(step.schema().qualified_field(at))
-                && let Some((left, right)) =
-                    join.on.iter().find(|it| it.0 == column || it.1 == column) =>
-        {
-            shared(
-                [of_value(left, Some(&join.left)), of_value(right, Some(&join.right))].into_iter(),
-            )
-        }
-        LogicalPlan::Union(union) => shared(union.inputs.iter().map(|it| declared_type(it, at))),
-        _ => {
-            let column = Expr::from(step.schema().qualified_field(at));
-            step.inputs().into_iter().find_map(|input| of_value(&column, Some(input)))
-        }
-    }
+            _ => of_value(value, input),
+        },
+    }))
 }
 
 #[recursive::recursive]

@@ -196,6 +196,55 @@ fn a_binary_copy_takes_eight_bytes_for_a_double() {
 }
 
 #[test]
+fn a_column_that_a_query_makes_takes_a_binary_real_only_if_postgresql_has_one() {
+    let cluster = Cluster::start(1);
+    let setup = "CREATE TABLE a (n INT, r REAL, d FLOAT8); ALTER TABLE a DROP n; \
+        CREATE VIEW v AS SELECT * FROM a";
+    let [mut client, _] = two_clients(&cluster, setup);
+    let header = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0\0\x01\0\0\0\x04";
+    let data = [&header[..], &1.5_f32.to_be_bytes(), b"\xff\xff"].concat();
+    let reals = [
+        "r FROM v",
+        "d::real FROM a",
+        "NULL::real",
+        "-abs(r * r) + '1' FROM a",
+        "coalesce(sum(r), 0) FROM a",
+        "mode() WITHIN GROUP (ORDER BY r) FROM a",
+        "percentile_disc(0.5::float8) WITHIN GROUP (ORDER BY r) FROM a",
+        "lag(r) OVER (ORDER BY d) FROM a",
+        "CASE WHEN d > 0 THEN r END FROM a",
+        "(SELECT max(r) FROM a)",
+        "s FROM a, LATERAL (SELECT a.r AS s) AS own",
+        "r FROM a UNION SELECT 1",
+        "r FROM a GROUP BY d, r",
+        "v.r FROM a JOIN v USING (d)",
+        "* FROM (VALUES (1::real), (2)) AS given",
+        "(ARRAY[r])[1] FROM a",
+        "unnest(ARRAY[1::real])",
+    ];
+    let doubles = [
+        "d FROM v",
+        "r::float8 FROM a",
+        "r * 2 FROM a",
+        "r + d FROM a",
+        "sqrt(r) FROM a",
+        "avg(r) FROM a",
+        "sum(d) FROM a GROUP BY r",
+        "lag(d) OVER (ORDER BY r) FROM a",
+        "coalesce(r, d) FROM a",
+        "r FROM a UNION SELECT d FROM a",
+    ];
+    for (queries, heard) in [(&reals[..], "G C Z"), (&doubles, "G 22P04 Z")] {
+        for query in queries {
+            assert_eq!(client.ask(&format!("CREATE TABLE t AS SELECT {query}")), "C Z", "{query}");
+            client.say(b'Q', "COPY t FROM STDIN (FORMAT binary)\0").say(b'd', data.clone());
+            assert_eq!(client.say(b'c', "").hear(), heard, "{query}");
+            client.ask("DROP TABLE t PURGE");
+        }
+    }
+}
+
+#[test]
 fn a_catalog_query_that_is_not_understood_fails() {
     let cluster = Cluster::start(1);
     let setup = "CREATE TABLE t (k INT PRIMARY KEY DEFAULT 1); COMMENT ON TABLE t IS 'meters'; \

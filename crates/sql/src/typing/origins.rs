@@ -1,0 +1,74 @@
+//! Follows a column of a plan that is not yet typed through the steps that only hand it on.
+
+use datafusion::{
+    common::{Column, NullEquality},
+    logical_expr::{
+        Distinct, Expr, JoinConstraint, LogicalPlan, TableScan, utils::grouping_set_to_exprlist,
+    },
+};
+
+/// Where some of a column's values come from.
+pub(super) enum Origin<'a> {
+    /// The column of a scan at this position.
+    Scanned(&'a TableScan, usize),
+    /// An expression, with the step whose rows it reads.
+    Computed(&'a Expr, Option<&'a LogicalPlan>),
+}
+
+/// All those of the column at a position, if it can be followed.
+#[recursive::recursive]
+pub(super) fn origins(step: &LogicalPlan, at: usize) -> Option<Vec<Origin<'_>>> {
+    let computed = |value, input| Some(vec![Origin::Computed(value, Some(input))]);
+    let of_all_inputs = || {
+        let each = step.inputs().into_iter().map(|input| origins(input, at));
+        Some(each.collect::<Option<Vec<_>>>()?.into_iter().flatten().collect())
+    };
+    let among_last = |count: usize| (at + count).checked_sub(step.schema().fields().len());
+    match step {
+        LogicalPlan::TableScan(scan) => Some(vec![Origin::Scanned(scan, at)]),
+        LogicalPlan::Projection(own) => computed(&own.expr[at], &*own.input),
+        LogicalPlan::Distinct(Distinct::On(own)) => computed(&own.select_expr[at], &*own.input),
+        LogicalPlan::Aggregate(own) => match among_last(own.aggr_expr.len()) {
+            Some(nth) => computed(&own.aggr_expr[nth], &*own.input),
+            None => {
+                computed(*grouping_set_to_exprlist(&own.group_expr).ok()?.get(at)?, &*own.input)
+            }
+        },
+        LogicalPlan::Window(own) if let Some(nth) = among_last(own.window_expr.len()) => {
+            computed(&own.window_expr[nth], &*own.input)
+        }
+        LogicalPlan::Values(own) => {
+            let values = own.values.iter().map(|row| match &row[at] {
+                // This cast is DataFusion's own.
+                Expr::Cast(cast) => &cast.expr,
+                value => value,
+            });
+            Some(values.map(|value| Origin::Computed(value, None)).collect())
+        }
+        LogicalPlan::Subquery(lateral) => origins(&lateral.subquery, at),
+        LogicalPlan::SubqueryAlias(named) => origins(&named.input, at),
+        LogicalPlan::RecursiveQuery(query) => origins(&query.static_term, at),
+        // `INTERSECT` and `EXCEPT` are such joins.
+        LogicalPlan::Join(join) if join.null_equality == NullEquality::NullEqualsNull => {
+            of_all_inputs()
+        }
+        // A column of `USING` is both sides' at once.
+        LogicalPlan::Join(join)
+            if join.join_constraint == JoinConstraint::Using
+                && let column = Expr::from(step.schema().qualified_field(at))
+                && let Some((left, right)) =
+                    join.on.iter().find(|it| it.0 == column || it.1 == column) =>
+        {
+            Some(vec![
+                Origin::Computed(left, Some(&join.left)),
+                Origin::Computed(right, Some(&join.right)),
+            ])
+        }
+        LogicalPlan::Union(_) => of_all_inputs(),
+        _ => {
+            let column = Column::from(step.schema().qualified_field(at));
+            let mut inputs = step.inputs().into_iter();
+            inputs.find_map(|input| origins(input, input.schema().maybe_index_of_column(&column)?))
+        }
+    }
+}
