@@ -47,5 +47,5 @@ Three runs of the histories, one of the listings and three of the long producer 
 ## Leads
 
 - The tool of `02dc40cf` can back up a finalized cluster, and restores that, though the keyed batches are probably blanked. Replays then got a 400, with no control.
-- `59649904` spares only `NOT NULL`. A `CHECK (… IS NOT NULL)` on a filled column may still bar all retractions.
+- `59649904` spares only `NOT NULL`. A `CHECK (… IS NOT NULL)` on a filled column may still bar all retractions. [It did](bugs/operator/check-of-a-filled-column-bars-all-retractions.md).
 - A disk that is copied within the 30 s of an excuse was not tried, nor was load under kills, pauses and cuts.

@@ -168,8 +168,13 @@ impl Declared {
 impl Table {
     /// Whether an `ALTER TABLE` has moved the rows of a batch that was saved then to batches of its own.
     pub fn was_rewritten_since(&self, saved_at: Snapshot) -> bool {
-        let mut later = self.history.alterations.iter().filter(|it| it.snapshot >= saved_at);
-        self.spec.declared.last_filled.is_some_and(|at| later.any(|it| it.former_width <= at))
+        Some(saved_at) <= self.last_rewrite()
+    }
+
+    /// The snapshot of the last `ALTER TABLE` that has filled a column.
+    pub fn last_rewrite(&self) -> Option<Snapshot> {
+        let filled = self.spec.declared.last_filled?;
+        Some(self.history.alterations.iter().rfind(|it| it.former_width <= filled)?.snapshot)
     }
 
     /// Whether a column may have been added and filled since a snapshot, whose rows then lack its values.

@@ -4,6 +4,6 @@
 
 **Cause.** The search for superseded rows that break a constraint took the NULLs from before the fill for such.
 
-**Fix.** It leaves out the `NOT NULL` of columns that may have been filled. If `02dc40cf` made such a column `NOT NULL` only later, over a superseded NULL from after the fill, a retraction can still bring that back, as it could there.
+**Fix.** It [begins at the last fill](retraction-revives-a-filled-columns-null.md).
 
-**Test.** The case in `tests/promises/upgrades`, and backups/restore-bars-all-retractions. Only `02dc40cf` makes such a table, so no Rust test has one.
+**Test.** The case in `tests/promises/upgrades`, and backups/restore-bars-all-retractions.

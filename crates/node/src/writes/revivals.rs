@@ -2,9 +2,11 @@
 
 use std::{future::ready, sync::Arc, time::Duration};
 
-use futures::{FutureExt, StreamExt, TryStreamExt};
+use futures::TryStreamExt;
 use tallyfold_ledger::{Step, Transaction};
-use tallyfold_model::{Catalog, Code, Error, Result, Table, TableId, TemporarySchema, Version};
+use tallyfold_model::{
+    Catalog, Code, Error, Result, Snapshot, Table, TableId, TemporarySchema, Version,
+};
 use tallyfold_query::{Overlay, QueryRequest};
 use tallyfold_sql::{FIRST_FLAW, flaw_probes};
 use tokio::{
@@ -12,12 +14,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{
-    Lineage, RowsSoFar, Writes,
-    batchwise::{Group, cut_for_queries},
-    buffer::joined,
-    statement::Writer,
-};
+use super::{RowsSoFar, Writes};
 use crate::Front;
 
 const RETRY_PAUSE: Duration = Duration::from_secs(30);
@@ -67,12 +64,7 @@ impl Front {
         if transaction.as_ref().is_some_and(|it| it.applied_to(catalog.clone()).is_err()) {
             return Ok(true);
         }
-        // The rows from before a column was filled have NULL there, but no retraction brings those back.
-        let is_probed = |at: usize| {
-            table.spec.rules(at).is_required
-                && !table.was_filled_since(&table.spec.columns[at].name, table.created)
-        };
-        for probe in flaw_probes(&table.spec, is_probed, |_| true) {
+        for probe in flaw_probes(&table.spec, |at| table.spec.rules(at).is_required, |_| true) {
             let probe = QueryRequest {
                 timeout: Duration::MAX,
                 transaction: transaction.clone(),
@@ -99,53 +91,26 @@ impl Front {
         let Some(select) = select.filter(|_| self.net.versions().has(Version::V11)) else {
             return Ok(false);
         };
-        let overlay = Overlay::default().with_superseded();
+        let overlay =
+            Overlay::default().with_superseded().saved_after(self.replaced_through(table, part)?);
         let every_version = |_| Arc::new(RowsSoFar::new(writes, self).with_superseded()) as _;
         let own_rows = part.own_rows.as_ref().map(every_version);
         let probe = QueryRequest { overlay, own_rows, cache: false, ..part.part(select) };
-        Ok(self.finds_flaw(probe.clone()).await?
-            && !self.is_mended_by_successors(writes, table, probe).boxed().await?)
+        self.finds_flaw(probe).await
     }
 
-    /// Whether a flaw lies only in batches that have successors. Those lack the filled columns, and never
-    /// count again.
-    async fn is_mended_by_successors(
-        &self,
-        writes: &Writes,
-        id: TableId,
-        probe: QueryRequest,
-    ) -> Result<bool> {
+    /// The snapshot through which a fill has replaced all of a table's committed rows, as a query sees it. Those
+    /// lack the filled columns, and no retraction brings them back.
+    fn replaced_through(&self, id: TableId, query: &QueryRequest) -> Result<Snapshot> {
         let catalog = self.ledger.catalog();
-        let seen = probe.catalog(catalog.clone())?.tables.get(&id).cloned();
-        let seen = seen.filter(|it| it.spec.declared.last_filled.is_some());
-        let Some((table, committed)) = seen.zip(catalog.tables.get(&id)) else { return Ok(false) };
-        let mut draft = writes.clone();
-        let reader = Writer::new(self, &mut draft, &table, None, &probe);
-        let batches = match writes.successors(id).next() {
-            Some(_) => Some(Vec::new()),
-            None => self
-                .current_batches(committed, reader.snapshot(), |_| true)
-                .await?
-                .filter(|all| all.iter().any(|parts| parts[0].1.batch.succeeded().is_some())),
+        let seen = query.catalog(catalog.clone())?;
+        let Some((seen, committed)) = seen.tables.get(&id).zip(catalog.tables.get(&id)) else {
+            return Ok(Snapshot::EMPTY);
         };
-        let Some(batches) = batches else { return Ok(false) };
-        let saved =
-            reader.fetch_each(committed, batches).map_ok(|(_, rows)| (Lineage::INSERTED, rows));
-        let mut pieces = saved.chain(writes.pieces(&table, &self.intake, |_| true)).boxed().fuse();
-        let mut group = Group::default();
-        while !pieces.is_done() {
-            let some = group.add_or_end(pieces.try_next().await?);
-            for rows in cut_for_queries(&joined(&table.spec, some.iter().map(|(_, rows)| rows))?) {
-                let overlay = Overlay::default().replacing(&table, &rows?)?;
-                if self
-                    .finds_flaw(QueryRequest { overlay, own_rows: None, ..probe.clone() })
-                    .await?
-                {
-                    return Ok(false);
-                }
-            }
+        if committed.spec.declared.last_filled < seen.spec.declared.last_filled {
+            return Ok(Snapshot(u64::MAX));
         }
-        Ok(true)
+        Ok(committed.last_rewrite().map_or(Snapshot::EMPTY, Snapshot::previous))
     }
 
     async fn finds_flaw(&self, request: QueryRequest) -> Result<bool> {

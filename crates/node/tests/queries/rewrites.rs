@@ -7,6 +7,7 @@ use arrow::util::display::array_value_to_string;
 use futures::{FutureExt, TryStreamExt};
 use serde_json::{Value, json};
 use tallyfold_ingest::Permit;
+use tallyfold_ledger::{AlterTable, Step};
 use tallyfold_model::{BatchId, Code, Snapshot};
 use tokio::time::{Duration, sleep};
 
@@ -26,6 +27,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_successor_lies_beside_its_batch", || beside().boxed_local()),
     ("a_rewrite_keeps_no_late_version_of_a_deleted_key", || late_version().boxed_local()),
     ("a_later_check_streams_many_superseded_rows", || many_versions().boxed_local()),
+    ("only_a_null_from_after_a_fill_bars_retractions", || later_null().boxed_local()),
 ];
 
 const KEY: &str = ", PRIMARY KEY (k)";
@@ -136,6 +138,31 @@ async fn later_check() -> Result<()> {
     let cluster = with_batches(KEY).await?;
     Open::with(&cluster, &[RETYPE, "ALTER TABLE t ADD CHECK (n > 10)"]).await?.commit().await?;
     ensure!(retract(&cluster, 2).await == Some(Code::Conflict));
+    Ok(())
+}
+
+async fn later_null() -> Result<()> {
+    let cluster = with_batches(KEY).await?;
+    // A superseded row cannot take the type, so this gives no successors, like a fill before version 11.
+    cluster.ask("ALTER TABLE t ALTER n TYPE BIGINT USING 30 / (n - 1)", None).await?;
+    cluster.save("t", "p", 3, "k,v,n\n1,1,1").await?;
+    cluster.ask("ALTER TABLE t ADD CONSTRAINT given CHECK (n IS NOT NULL)", None).await?;
+    cluster.nth_front(0).bar_revivals_of_flaws(None, Duration::MAX).await;
+    ensure!(retract(&cluster, 3).await.is_none());
+
+    cluster.ask("ALTER TABLE t DROP CONSTRAINT given", None).await?;
+    cluster.save("t", "p", 4, "k,v,n\n1,1,").await?;
+    cluster.save("t", "p", 5, "k,v,n\n1,1,1").await?;
+    // Before version 11, `SET NOT NULL` was only this step.
+    cluster.ledger.newest().await?;
+    let table = cluster.ledger.catalog().table("t")?.clone();
+    let (mut spec, alterations) = (table.spec.clone(), table.history.alterations.len());
+    spec.change_rules(3, |it| it.is_required = true);
+    let alter =
+        AlterTable { id: table.id, alterations, spec, views: Vec::new(), only_renames: false };
+    cluster.ledger.transact(Step::AlterTable(alter).into()).await?;
+    cluster.nth_front(0).bar_revivals_of_flaws(None, Duration::MAX).await;
+    ensure!(retract(&cluster, 5).await == Some(Code::Conflict));
     Ok(())
 }
 

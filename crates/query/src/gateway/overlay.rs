@@ -9,7 +9,7 @@ use datafusion::{
     logical_expr::{Expr, ident, lit, utils::conjunction},
 };
 use tallyfold_model::{
-    Catalog, Predicate, Result, RetentionWatermark, Table, TableId, Uncommitted,
+    Catalog, Predicate, Result, RetentionWatermark, Snapshot, Table, TableId, Uncommitted,
 };
 use tallyfold_sql::{
     Fragment, Given, Planner, RowSet, among, encode_rows, lists_exclude_each_other,
@@ -25,6 +25,7 @@ pub struct Overlay {
     given: BTreeMap<TableId, Arc<Uncommitted>>,
     outlasting: Option<RetentionWatermark>,
     pub(super) has_superseded: bool,
+    pub(super) saved_after: Snapshot,
 }
 
 impl Overlay {
@@ -67,6 +68,11 @@ impl Overlay {
     /// Has a stream give superseded rows too. It needs version 11.
     pub fn with_superseded(self) -> Self {
         Self { has_superseded: true, ..self }
+    }
+
+    /// Has a stream leave out the batches through a snapshot.
+    pub fn saved_after(self, saved_after: Snapshot) -> Self {
+        Self { saved_after, ..self }
     }
 
     /// How workers are told to stream an encoded fragment.
@@ -137,6 +143,7 @@ impl Overlay {
             && self.given.is_empty()
             && self.outlasting.is_none()
             && !self.has_superseded
+            && self.saved_after == Snapshot::EMPTY
     }
 
     pub(super) fn catalog(&self, catalog: Arc<Catalog>) -> Arc<Catalog> {

@@ -123,6 +123,7 @@ async fn open_sources(
             extensions: Vec::new(),
         },
         snapshot: run.snapshot,
+        saved_after: run.overlay.saved_after,
         most_rows,
         page_bytes,
         _grant: grant,

@@ -45,6 +45,8 @@ pub struct Terms {
     pub stream: Arc<StreamPlan>,
     pub task: Task,
     pub snapshot: Snapshot,
+    /// The batches through this snapshot are left out.
+    pub saved_after: Snapshot,
     /// How many rows its reader wants at most.
     pub most_rows: usize,
     pub page_bytes: usize,
@@ -113,11 +115,12 @@ impl Source {
     pub fn new(terms: &Arc<Terms>, piece: &Piece, share: Share) -> Result<Self> {
         let table_rows = terms.gateway.tree.config.slice_bytes / FIRST_RANGE_ROW_BYTES;
         let table_rows = table_rows.min(terms.most_rows);
+        let after = terms.saved_after.min(piece.span.through);
         Ok(Self {
             terms: terms.clone(),
             piece: piece.clone(),
             share,
-            range: SnapshotRange::after(Snapshot::EMPTY, table_rows as u64, terms, piece)?,
+            range: SnapshotRange::after(after, table_rows as u64, terms, piece)?,
             task: terms.task.clone(),
             last_received: Arc::default(),
             cursor: None,
