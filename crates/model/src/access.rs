@@ -14,7 +14,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Code, Error, Limits, PUBLIC, Result, TemporarySchema, name_in};
+use crate::{BatchId, Catalog, Code, Error, Limits, PUBLIC, Result, TemporarySchema, name_in};
 
 /// One thing that a client may be allowed. The ledger stores these by position.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -127,6 +127,14 @@ impl Rights {
     /// Fails unless they have a right everywhere, or own the schema of this table or view.
     pub fn require_on(&self, right: Right, relation: &str) -> Result<()> {
         if self.owns(relation) { Ok(()) } else { self.require(right) }
+    }
+
+    /// Fails if a producer's offset is the counter of a serial column, unless they allow altering its table.
+    pub fn require_on_offset(&self, producer: &str, table: &str) -> Result<()> {
+        match producer.strip_prefix(BatchId::SERIAL_PREFIX).map(str::parse::<usize>) {
+            Some(Ok(_)) => self.require_on(Right::Admin, table),
+            _ => Ok(()),
+        }
     }
 
     /// Fails unless they have a right everywhere, or own some schema.

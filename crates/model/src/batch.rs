@@ -25,6 +25,9 @@ impl BatchId {
     /// that file's rows before the batch.
     pub const FILE_PREFIX: &str = "load~";
 
+    /// The counter of a `SERIAL` column is the offset of a producer with this name and then the column's position.
+    pub const SERIAL_PREFIX: &str = "serial~";
+
     /// The file that `load` has taken its rows from, if it has.
     pub fn loaded_file(&self) -> Option<&str> {
         let (file, _) = self.producer.rsplit_once('~')?;

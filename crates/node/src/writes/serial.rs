@@ -11,7 +11,7 @@ use arrow::{
     datatypes::{DataType, Int64Type},
 };
 use tallyfold_ledger::{Advance, Step};
-use tallyfold_model::{Code, Error, Result, Table, TableId};
+use tallyfold_model::{BatchId, Code, Error, Result, Table, TableId};
 
 use super::held::too_large;
 use crate::Front;
@@ -61,7 +61,7 @@ impl Front {
     }
 
     async fn take_numbers(&self, table: TableId, column: usize, count: u64) -> Result<Range<u64>> {
-        let producer = format!("serial~{column}");
+        let producer = format!("{}{column}", BatchId::SERIAL_PREFIX);
         // Only one of all who race for a counter wins, so a gateway's statements take turns.
         let turn = self.serial_turns.portion(Some(table.0.into()), 1);
         let _turn = turn.enter().await;
@@ -69,6 +69,11 @@ impl Front {
             self.ledger.newest().await?;
             let committed = self.gateway.committed_table(table)?;
             let from = self.ledger.offsets(table).get(&producer).map_or(0, |offset| offset.next);
+            if from.saturating_add(count) > i64::MAX as u64 {
+                let message =
+                    format!("a serial column of {:?} has no numbers left", committed.spec.name);
+                return Err(Error::new(Code::Overflow, message));
+            }
             let advance = Advance { table, producer: producer.clone(), from, to: from + count };
             let (name, alterations) =
                 (committed.spec.name.clone(), committed.history.alterations.len());

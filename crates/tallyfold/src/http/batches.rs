@@ -42,8 +42,15 @@ pub struct Conditions {
 }
 
 impl Conditions {
-    fn clause(&self, rights: &Rights, table: &str) -> Reply<Option<Clause>> {
+    fn clause(
+        &self,
+        rights: &Rights,
+        Name { table, producer, .. }: &Name,
+    ) -> Reply<Option<Clause>> {
         let Some(replaced) = &self.replaces else {
+            if self.from_offset.is_some() {
+                rights.require_on_offset(producer, table)?;
+            }
             return Ok(self.from_offset.map(Clause::FromOffset));
         };
         rights.require_on(Right::Remove, table)?;
@@ -70,7 +77,7 @@ pub async fn save(
         let name = name.map_err(|why| Failure::new(Code::BadRequest, why.body_text()))?;
         let conditions =
             conditions.map_err(|why| Failure::new(Code::BadRequest, why.body_text()))?;
-        let clause = conditions.0.clause(&rights, &name.table)?;
+        let clause = conditions.0.clause(&rights, &name)?;
         Ok((
             app.node.intake()?,
             name.0,

@@ -53,10 +53,12 @@ struct Move {
 
 pub async fn advance(
     State(app): Shared,
+    Extension(rights): Extension<Rights>,
     Path((table, producer)): Path<(String, String)>,
     request: Request,
 ) -> Reply<Json<Value>> {
     let Move { from, to } = app.uploads.json(request).await?;
+    rights.require_on_offset(&producer, &table)?;
     let advancing = app.node.front()?.advance(&table, producer, from..to);
     let otherwise = "the offset may or may not have moved; ask again";
     let snapshot = within(TIMEOUT, otherwise, advancing).await?;
@@ -83,6 +85,7 @@ pub async fn append_with_rejects(
 ) -> Reply<Json<Value>> {
     let WithRejects { from, to, rows_bytes, rejects_table, table_version } = asked;
     let upload = app.uploads.batch(request).await?;
+    rights.require_on_offset(&producer, &table)?;
     if rows_bytes > upload.bytes.len() {
         return Err(Error::new(Code::BadRequest, "rows_bytes is more than the body has").into());
     }

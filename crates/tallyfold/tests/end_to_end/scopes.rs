@@ -296,3 +296,18 @@ async fn the_owner_of_a_schema_cannot_keep_the_history_of_anothers_table_longer(
         assert_eq!(outcome.is_ok(), is_allowed, "{view}");
     }
 }
+
+#[tokio::test]
+async fn only_an_admin_moves_the_counter_of_a_serial_column() {
+    let cluster = Cluster::secure(1);
+    cluster.ask("CREATE TABLE t (id BIGSERIAL, n INT)").await;
+    let writer = cluster.bearer(0, Some(&cluster.token("create ann --rights write")));
+    assert_eq!(status(writer.advance("t", "serial~0", 0..9).await), 403);
+    assert_eq!(status(writer.advance("t", "serial~port", 0..9).await), 200);
+    assert_eq!(status(writer.put("t", "serial~0", 9, Format::Csv, "id\n0\n".into()).await), 200);
+
+    cluster.client(0).advance("t", "serial~0", 0..i64::MAX as u64 - 1).await.unwrap();
+    let insert = QueryRequest::new("INSERT INTO t (n) VALUES (1)");
+    writer.ask(&insert).await.unwrap();
+    assert_eq!(refusal(writer.ask(&insert).await).code, "overflow");
+}
