@@ -33,9 +33,9 @@ Three scripts failed by their own faults, and were mended: a bracket, a date wit
 ## Leads
 
 - Without `--columns`, a CSV consumer stops after a migration that moves a column to the end. Started again with the same flags, it saved `kwh` as `volts`. The documents allow it, but a supervisor would do so unasked.
-- A new token with a revoked one's name sees that one's sessions and logged statements.
-- A revoked token's idle sessions stay in `system.sessions`, and one still had its temporary table after 15 s.
-- A token that may only write can move the offset `serial~0` to its end, after which an `INSERT` that needs a number fails.
+- A new token with a revoked one's name sees that one's sessions and logged statements. [Mended](bugs/safety/token-sees-its-namesakes-statements.md).
+- A revoked token's idle sessions stay in `system.sessions`, and one still had its temporary table after 15 s. [Mended](bugs/safety/revoked-session-keeps-its-tables.md).
+- A token that may only write can move the offset `serial~0` to its end, after which an `INSERT` that needs a number fails. [Mended](bugs/safety/writer-uses-up-a-serial.md).
 - Under `--field kwh=r.kwh`, `{"r": null}` in JSON gives the column's default, and not NULL.
 - `load` reads the range `2026-01-05 10:00-10:15` as a time with an offset.
 - Django's `bulk_create` and `iterator` are refused, and so is `set_config`.

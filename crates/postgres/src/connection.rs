@@ -58,7 +58,12 @@ impl Connection {
         Self { link, reported_zone: session.settings.zone(), session }
     }
 
-    pub async fn run(mut self, closing: &CancellationToken, terminate: &CancellationToken) {
+    pub async fn run(
+        mut self,
+        closing: &CancellationToken,
+        terminate: &CancellationToken,
+        unlist: impl FnOnce(),
+    ) {
         let terminated =
             || Report::error("57P01", "terminating connection due to administrator command");
         let ending = terminate.run_until_cancelled(self.converse(closing)).await;
@@ -68,6 +73,7 @@ impl Connection {
                 // It lets go of all that it holds, and tells its client when that next listens.
                 let why = self.session.qualify(why.into());
                 drop(self.session);
+                unlist();
                 self.link.allowance = Allowance::default();
                 closing.run_until_cancelled(self.link.readable()).await;
                 Some(why)

@@ -103,9 +103,8 @@ impl Server {
         let Some(Ok(Some((link, session, registration)))) = visitor.stay(opening).await else {
             return;
         };
-        visitor
-            .stay(Connection::new(link, session).run(&self.closing, &registration.listed.terminate))
-            .await;
+        let (terminate, unlist) = (registration.listed.terminate.clone(), || drop(registration));
+        visitor.stay(Connection::new(link, session).run(&self.closing, &terminate, unlist)).await;
     }
 
     async fn open(
@@ -173,14 +172,15 @@ impl Server {
         let rights = (self.door.rights)(token.clone()).await?;
         let is_admin = rights.require(Right::Admin).is_ok();
         let names = ["user", "application_name"].map(|name| parameters.get(name));
-        let registration = self.registration((&rights, token.is_some()), names);
+        let bearer = token.as_ref().map_or_else(Bearer::default, |secret| {
+            let (door, token) = (self.door.clone(), token.clone());
+            Bearer::new(secret, move || (door.rights)(token.clone()))
+        });
+        let registration = self.registration((&rights, bearer.digest()), names);
         let (pid, secret) = registration.key;
         let settings = Settings::new(parameters, pid)?;
         let mut cancel = registration.cancel.clone();
-        if let Some(secret) = &token {
-            let (door, token) = (self.door.clone(), token.clone());
-            cancel.bearer = Bearer::new(secret, move || (door.rights)(token.clone()));
-        }
+        cancel.bearer = bearer;
         if !visitor.try_note_known(cancel.bearer.digest()) {
             let message = format!("this gateway has {MOST_SESSIONS} clients");
             return Err(Report::error("53300", message));
@@ -197,7 +197,7 @@ impl Server {
 
     fn registration(
         &self,
-        token: (&Rights, bool),
+        token: (&Rights, Option<u64>),
         names: [Option<&String>; 2],
     ) -> Registration<'_> {
         let cancel = Cancel::default();

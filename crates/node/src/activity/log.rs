@@ -12,7 +12,7 @@ use std::{
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tallyfold_host::note;
+use tallyfold_host::{Host, note};
 use tallyfold_model::NodeId;
 use tallyfold_query::{Stats, shape_of};
 use tallyfold_sql::without_constants;
@@ -36,6 +36,9 @@ pub struct Logged {
     started: i64,
     gateway: String,
     token: Option<Arc<str>>,
+    /// That of its token, unless an earlier release has logged it. It is neither sent nor shown.
+    #[serde(skip)]
+    digest: Option<u64>,
     protocol: String,
     query_id: Option<String>,
     outcome: String,
@@ -63,18 +66,26 @@ struct Rows {
     is_unsaved: bool,
 }
 
-/// A text's shape, the token, the protocol and the outcome.
-type Key = (u64, Option<Arc<str>>, &'static str, &'static str);
+/// A text's shape, the token's digest, the protocol and the outcome.
+type Key = (u64, Option<u64>, &'static str, &'static str);
+
+/// Both kinds of rows, and then the digests of all. An earlier release neither writes nor reads those.
+type Saved = ([VecDeque<Logged>; 2], Vec<Option<u64>>);
+
+fn load(host: &Host) -> Option<Saved> {
+    note::load(host, FILE).or_else(|| Some((note::load(host, FILE)?, Vec::new())))
+}
 
 impl QueryLog {
     pub(super) fn add(&self, gateway: NodeId, statement: &Statement, outcome: &'static str) {
         let (elapsed, cpu_time) = (statement.began.elapsed(), statement.work.cpu_time());
         let sql = beginning(&statement.sql, MOST_TEXT_BYTES);
-        let key = (shape_of(sql), statement.token.clone(), statement.protocol, outcome);
+        let key = (shape_of(sql), statement.digest, statement.protocol, outcome);
         let new_row = || Logged {
             started: statement.started_micros,
             gateway: gateway.to_string(),
             token: statement.token.clone(),
+            digest: statement.digest,
             protocol: statement.protocol.into(),
             query_id: statement.query_id(),
             outcome: outcome.into(),
@@ -109,7 +120,11 @@ impl QueryLog {
     pub fn newest(&self, viewer: &Viewer, most: usize) -> Vec<Logged> {
         let rows = self.0.lock();
         let of_kinds = [&rows.dear, &rows.summed].map(|rows| {
-            rows.iter().rev().filter(|row| viewer.sees(&row.token)).take(most / 2).cloned()
+            rows.iter()
+                .rev()
+                .filter(|row| viewer.sees(&row.token, row.digest))
+                .take(most / 2)
+                .cloned()
         });
         of_kinds.into_iter().flatten().collect()
     }
@@ -144,7 +159,8 @@ impl Activity {
     /// One that cannot be read is done without.
     pub async fn keep_log_on_disk(&self) {
         let (host, activity) = (self.0.host.clone(), self.clone());
-        if let Some((dear, summed)) = self.0.host.io(move || note::load(&host, FILE)).await {
+        if let Some(([mut dear, mut summed], digests)) = self.0.host.io(move || load(&host)).await {
+            dear.iter_mut().chain(&mut summed).zip(digests).for_each(|(row, it)| row.digest = it);
             *self.0.log.0.lock() = Rows { dear, summed, ..Rows::default() };
         }
         self.0.host.spawn(async move {
@@ -157,15 +173,16 @@ impl Activity {
 
     /// Writes the log to the disk, if it has changed. A failure costs only its newest rows.
     pub async fn save_log(&self) {
-        let kinds = {
+        let saved: Saved = {
             let mut rows = self.0.log.0.lock();
             if !std::mem::take(&mut rows.is_unsaved) {
                 return;
             }
-            (rows.dear.clone(), rows.summed.clone())
+            let digests = rows.dear.iter().chain(&rows.summed).map(|row| row.digest);
+            ([rows.dear.clone(), rows.summed.clone()], digests.collect())
         };
         let host = self.0.host.clone();
-        if let Err(error) = self.0.host.io(move || note::save(&host, FILE, &kinds)).await {
+        if let Err(error) = self.0.host.io(move || note::save(&host, FILE, &saved)).await {
             tracing::warn!(%error, "the log of queries cannot be saved");
         }
     }

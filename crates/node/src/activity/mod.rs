@@ -18,7 +18,8 @@ use std::{
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyfold_host::{Class, Host, Place, Queue, Work};
-use tallyfold_model::{Code, Error, NodeId, Result, Right, Rights};
+use tallyfold_model::{Code, Error, NodeId, Result, Right, Rights, Version};
+use tallyfold_net::Net;
 use tallyfold_query::{QueryRequest, StatementLine, Stats};
 use tokio::{
     sync::SetOnce,
@@ -62,11 +63,15 @@ struct Shared {
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Viewer {
     Admin,
+    /// Before version 11, a token is known only by its name.
     Token(Option<Arc<str>>),
+    /// Its name, and the [digest](crate::Bearer::digest) that tells it from revoked tokens of that name.
+    TokenWithDigest(Option<Arc<str>>, u64),
 }
 
 struct Session {
     row: SessionRow,
+    digest: Option<u64>,
     cancel: Box<dyn Fn() + Send + Sync>,
     terminate: CancellationToken,
 }
@@ -76,6 +81,7 @@ struct Statement {
     /// That of its session, if it has one.
     pid: Option<i32>,
     token: Option<Arc<str>>,
+    digest: Option<u64>,
     protocol: &'static str,
     sql: Box<str>,
     started_micros: i64,
@@ -150,14 +156,19 @@ pub struct Listing {
 }
 
 impl Viewer {
-    pub fn of(rights: &Rights) -> Self {
-        rights.require(Right::Admin).map_or_else(|_| Self::Token(rights.holder()), |()| Self::Admin)
+    pub fn of(request: &QueryRequest, net: &Net) -> Self {
+        match request.token.filter(|_| net.versions().has(Version::V11)) {
+            _ if request.rights.require(Right::Admin).is_ok() => Self::Admin,
+            Some(digest) => Self::TokenWithDigest(request.rights.holder(), digest),
+            None => Self::Token(request.rights.holder()),
+        }
     }
 
-    fn sees(&self, token: &Option<Arc<str>>) -> bool {
+    fn sees(&self, token: &Option<Arc<str>>, digest: Option<u64>) -> bool {
         match self {
             Self::Admin => true,
-            Self::Token(own) => own == token,
+            Self::Token(name) => name == token,
+            Self::TokenWithDigest(name, own) => name == token && digest.is_none_or(|it| it == *own),
         }
     }
 }
@@ -185,7 +196,7 @@ impl Activity {
     /// Lists a session. `cancel` stops whatever it is running at that moment.
     pub fn open_session(
         &self,
-        (rights, has_token): (&Rights, bool),
+        (rights, digest): (&Rights, Option<u64>),
         [user_name, application_name]: [Option<&String>; 2],
         cancel: impl Fn() + Send + Sync + 'static,
     ) -> ListedSession {
@@ -193,13 +204,14 @@ impl Activity {
         let row = SessionRow {
             pid,
             gateway: self.0.gateway.to_string(),
-            token: token_name(rights, has_token),
+            token: token_name(rights, digest.is_some()),
             protocol: "postgres".into(),
             user_name: user_name.map(|name| beginning(name, 64).into()),
             application_name: application_name.map(|name| beginning(name, 64).into()),
             started: self.0.host.wall_clock_micros(),
         };
-        let session = Session { row, cancel: Box::new(cancel), terminate: terminate.clone() };
+        let session =
+            Session { row, digest, cancel: Box::new(cancel), terminate: terminate.clone() };
         self.0.sessions.lock().insert(pid, session);
         ListedSession { activity: self.clone(), pid, terminate }
     }
@@ -214,6 +226,7 @@ impl Activity {
             number: self.next_pid(),
             pid: caller.pid,
             token: token_name(&request.rights, request.token.is_some()),
+            digest: request.token,
             protocol: caller.protocol,
             sql: beginning(&request.sql, MOST_TEXT_BYTES).into(),
             started_micros: self.0.host.wall_clock_micros(),
@@ -247,7 +260,7 @@ impl Activity {
     /// Cancels what a session runs, or ends the session. Says whether it is here, and is the viewer's.
     fn signal(&self, viewer: &Viewer, pid: i32, terminates: bool) -> bool {
         if let Some(session) =
-            self.0.sessions.lock().get(&pid).filter(|it| viewer.sees(&it.row.token))
+            self.0.sessions.lock().get(&pid).filter(|it| viewer.sees(&it.row.token, it.digest))
         {
             if terminates {
                 session.terminate.cancel()
@@ -257,7 +270,8 @@ impl Activity {
             return true;
         }
         let statements = self.0.statements.lock();
-        let alone = statements.get(&pid).filter(|it| it.pid.is_none() && viewer.sees(&it.token));
+        let alone =
+            statements.get(&pid).filter(|it| it.pid.is_none() && viewer.sees(&it.token, it.digest));
         let message = "the statement was stopped by pg_cancel_backend or pg_terminate_backend";
         alone.inspect(|it| it.stop.stop(Error::new(Code::Cancelled, message))).is_some()
     }
@@ -271,10 +285,10 @@ impl Activity {
 
     fn rows(&self, viewer: &Viewer) -> (Vec<SessionRow>, Vec<QueryRow>) {
         let gateway = self.0.gateway;
-        let mut sessions = Vec::from_iter(self.0.sessions.lock().values().map(|it| it.row.clone()));
+        let seen = |it: &Session| viewer.sees(&it.row.token, it.digest).then(|| it.row.clone());
+        let mut sessions = Vec::from_iter(self.0.sessions.lock().values().filter_map(seen));
         let mut statements = Vec::from_iter(self.0.statements.lock().values().cloned());
-        sessions.retain(|session| viewer.sees(&session.token));
-        statements.retain(|statement| viewer.sees(&statement.token));
+        statements.retain(|statement| viewer.sees(&statement.token, statement.digest));
         let alone = statements.iter().filter(|statement| statement.pid.is_none());
         sessions.extend(alone.map(|statement| statement.as_session(gateway)));
         (sessions, statements.iter().map(|statement| statement.row(gateway)).collect())
@@ -400,7 +414,7 @@ mod tests {
     #[tokio::test]
     async fn no_gateway_gives_out_the_process_id_of_a_living_session() {
         let gateways = [0, 1].map(|id| Activity::new(NodeId(id), Host::new(MemoryMachine::new(0))));
-        let open = |at: &Activity| at.open_session((&Rights::ALL, false), [None, None], || ());
+        let open = |at: &Activity| at.open_session((&Rights::ALL, None), [None, None], || ());
         let living = open(&gateways[0]);
         for gateway in &gateways {
             assert!((0..=1 << SESSION_BITS).all(|_| open(gateway).pid != living.pid));

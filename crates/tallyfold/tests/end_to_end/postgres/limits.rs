@@ -58,6 +58,8 @@ async fn an_idle_session_of_a_revoked_token_lets_go_of_what_it_holds() {
     assert_eq!(watcher.ask(RUNNING), "T 2 C Z");
     cluster.token("revoke stolen");
     eventually("its cursor is closed", || watcher.ask(RUNNING) == "T 1 C Z");
+    let listed = "SELECT count(*) FROM system.sessions WHERE token = 'stolen'";
+    eventually("it is no longer listed", || watcher.ask(listed) == "T 0 C Z");
     assert_eq!(stolen.ask("SHOW as_of"), "28P01");
 }
 

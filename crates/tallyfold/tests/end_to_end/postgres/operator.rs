@@ -66,6 +66,20 @@ async fn only_an_admin_sees_or_stops_the_statement_of_another_token() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_token_sees_no_statement_of_an_earlier_one_with_its_name() {
+    let cluster = Cluster::secure(1);
+    let first = cluster.token("create ann --rights read");
+    Client::secure(&cluster, &first).0.ask("SELECT 1 AS mine");
+    cluster.token("revoke ann");
+    let second = cluster.token("create ann --rights read");
+    Client::secure(&cluster, &second).0.ask("SELECT 1 AS mine");
+    let calls = "SELECT sum(calls) FROM system.query_log WHERE sql LIKE '%AS mine'";
+    assert_eq!(Client::secure(&cluster, &second).0.ask(calls), "T 1 C Z");
+    cluster.local.command(&["down"]).and_then(|()| cluster.local.up()).unwrap();
+    assert_eq!(Client::secure(&cluster, &second).0.ask(calls), "T 1 C Z");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_token_is_held_to_its_limits() {
     let cluster = Cluster::secure(3);
     let token = |options: &str| cluster.token(&format!("create {options} --rights read"));
