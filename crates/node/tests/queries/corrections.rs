@@ -38,6 +38,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_trim_of_expired_rows_is_no_rival", || trimmed().boxed_local()),
     ("an_update_brings_no_retracted_row_back", || retracted().boxed_local()),
     ("a_transaction_hides_no_later_batch_from_itself", || later_match().boxed_local()),
+    ("a_transaction_hides_no_later_correction_from_itself", || later_version().boxed_local()),
     ("counters_and_live_batches_all_get_through", || busy().boxed_local()),
     ("a_gateway_that_dies_with_a_lock_holds_batches_up_briefly", || dead_holder().boxed_local()),
     ("commits_get_their_lock_in_the_order_of_asking", || in_order().boxed_local()),
@@ -254,6 +255,21 @@ async fn later_match() -> Result<()> {
     cluster.save("t", "p", 2, "k,n\n1,11").await?;
     let reading = open.run("SELECT * FROM t").await;
     ensure!(reading.is_err_and(|error| error.code == Code::SerializationFailure));
+    Ok(())
+}
+
+async fn later_version() -> Result<()> {
+    for ours in ["DELETE FROM t WHERE k = 1", "TRUNCATE t", "ALTER TABLE t ADD q INT DEFAULT 1"] {
+        let cluster = with_rows(KEYED).await?;
+        let mut open = Open::with(&cluster, &[ours]).await?;
+        if ours.starts_with("DELETE") {
+            cluster.save("t", "p", 1, "k,n\n2,21\n3,30").await?;
+        }
+        open.run("SELECT * FROM t").await?;
+        cluster.save("t", "p", 2, "k,n\n1,11").await?;
+        let reading = open.run("SELECT * FROM t").await;
+        ensure!(reading.is_err_and(|error| error.code == Code::SerializationFailure), "{ours}");
+    }
     Ok(())
 }
 

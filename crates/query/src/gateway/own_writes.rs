@@ -121,6 +121,19 @@ impl Gateway {
         self.committed(request, table, overlay, at, "*").await
     }
 
+    /// Whether an overlay leaves any row that was saved during a span, and counts at its end.
+    async fn has_rows_saved_in(
+        &self,
+        request: &QueryRequest,
+        table: &Table,
+        overlay: Overlay,
+        span: Span,
+    ) -> Result<bool> {
+        let overlay = overlay.saved_after(span.after);
+        let rows = self.committed(request, table, overlay, span.through, "true").await?;
+        rows.try_any(|rows| std::future::ready(rows.num_rows() > 0)).await
+    }
+
     /// Boxed, since a statement that reads its own writes calls it.
     fn committed<'a>(
         &'a self,
@@ -216,11 +229,41 @@ impl Statement<'_> {
             let matching = Overlay::default().matching(&gateway, &committed, predicate)?;
             let count = |at| gateway.count(request, &committed, matching.clone(), at);
             let (then, now) = try_join(count(*through), count(newest)).await?;
-            if then != now || self.gateway.ledger.has_retracted(table.id, times, span)? {
+            // A correction leaves the count as it is.
+            if then != now
+                || self.gateway.ledger.has_retracted(table.id, times, span)?
+                || gateway.has_rows_saved_in(request, &committed, matching, span).await?
+            {
                 return Err(
                     Footprint { table: table.clone(), region: Region::ALL }.changed_meanwhile()
                 );
             }
+        }
+        Ok(())
+    }
+
+    /// Fails if a table that the transaction has truncated or rewritten has gained rows since. A client's query
+    /// would lack them. A write is left to its commit, which fails too.
+    async fn require_no_later_rows(
+        &self,
+        transaction: &Transaction,
+        table: &Arc<Table>,
+    ) -> Result<()> {
+        let (gateway, request) = (Gateway(self.gateway.clone()), self.request);
+        let committed = gateway.committed_table(table.id).ok();
+        let Some(committed) = committed.filter(|_| !request.is_part) else { return Ok(()) };
+        let is_rewritten = committed.spec.declared.last_filled < table.spec.declared.last_filled;
+        let replaced_at = transaction.steps().iter().find_map(|step| match *step {
+            Step::Truncate { id, since, .. } if id == table.id => since,
+            Step::Unchanged { id, since, .. } if id == table.id && is_rewritten => Some(since),
+            _ => None,
+        });
+        let through = request.pinned.unwrap_or_else(|| self.newest());
+        if let Some(span) = replaced_at.map(|after| Span { after, through })
+            && !gateway.has_same_rows(table, TimeSpan::ALL, span)
+            && gateway.has_rows_saved_in(request, &committed, Overlay::default(), span).await?
+        {
+            return Err(Footprint { table: table.clone(), region: Region::ALL }.changed_meanwhile());
         }
         Ok(())
     }
@@ -243,6 +286,7 @@ impl Statement<'_> {
             let table = &self.catalog.tables[&id].clone();
             // A look back shows that snapshot's rows, with NULL in the columns that were added since.
             let transaction = if request.as_of.is_some() { &unwritten } else { transaction };
+            self.require_no_later_rows(transaction, table).await?;
             let is_truncated = self.has_emptied(transaction, table)?;
             if !is_truncated {
                 self.hide_deleted(transaction, table).await?;
