@@ -17,7 +17,7 @@ Two earlier guesses were wrong. One was that every cache would have to learn of 
 - A transaction that leaves a table's watermark within its new retention makes a *floor* of it, which holds for the batches through that snapshot. The watermark begins again from nothing.
 - Whatever asks whether a saved batch has expired goes by `watermark_of` its snapshot. An epoch ends at a floor, so outlines need no snapshots. Where rows expire one by one, a block that has batches from both sides is read once for each.
 - Losses forget the amounts that had expired. An erasure takes the expired rows off the disks, since no later `DELETE` could tell that they are there.
-- The ledger notes up to eight ranges of seqs for each of 65,536 producers of a table. A batch below the highest floor gets a 410 if its identity was in those when the watermark was lowered. A loaded file goes by the positions of its rows.
+- The ledger notes up to eight ranges of seqs for each of 65,536 producers of a table. A batch below a floor gets a 410 if its identity was in those when [that floor](bugs/ledger/resend-drops-an-unexpired-row.md) was made. A loaded file goes by the positions of its rows.
 
 ## What is still refused
 
@@ -25,11 +25,10 @@ In each of these a row might count twice, and the cluster has not kept enough to
 
 - **A keyed table** keeps its watermark. Take a key whose row has expired into a view, and a key that never had one: the cluster is the same in both, once the claim is released. A late row must count in the second, and in the first it would be a second row for its key, or an older version than the one that counted (P61).
 - **The times from before an upgrade or a restore.** `02dc40cf` kept no identities of expired batches, and a backup has only the floor. It could carry the ranges, but does not yet. An `INSERT` is taken all the same. Where rows expire one by one, `load` leaves such rows out of even a new file and reports them as too old, as on `02dc40cf`. If the backup itself had the floor, a batch of `load` with rows on both sides gets a 409.
-- **Beyond those bounds**, the nearest ranges become one, and a further producer's times count as unknown.
+- **Beyond those bounds**, the nearest ranges become one, and a further producer's times count as unknown. Beyond 16 ever lower floors, the oldest two count as one.
 - **Where rows expire one by one, the replacement of an earlier batch**, if it has rows below the floor.
-- **Some rows of a [late batch that is resent after a second floor](bugs/ledger/resend-drops-an-unexpired-row.md).**
 - **The transaction that lengthens the retention**, since its batches share the floor's snapshot.
 
 ## Cost
 
-Each commit to a table without a key updates one entry of a map in the ledger's state, which has up to 65,536 of them, and a second map after a lowering. A lowering has the table's rollups, dictionaries and caches made again, as a loss does, sets off one round of erasure, and makes a running backup move on to a newer snapshot. It needs version 11.
+Each commit to a table without a key updates one entry of a map in the ledger's state, which has up to 65,536 of them, and a copy of that map for each floor that is higher than all later ones. A lowering has the table's rollups, dictionaries and caches made again, as a loss does, sets off one round of erasure, and makes a running backup move on to a newer snapshot. It needs version 11.

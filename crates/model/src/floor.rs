@@ -3,7 +3,7 @@
 //! The former watermark stays as a *floor* under the batches that had been saved by then, and later batches
 //! may lie below it. So whether a batch has expired goes by its snapshot as well as its times.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
@@ -68,6 +68,12 @@ impl Table {
     /// All that has ever expired lay below this.
     pub fn highest_watermark(&self) -> RetentionWatermark {
         self.watermark_of(Snapshot::EMPTY)
+    }
+
+    /// The watermarks that hold for some of its earlier batches and lie above its own, from the lowest up.
+    pub fn higher_watermarks(&self) -> BTreeSet<RetentionWatermark> {
+        let held = self.floors().map(|floor| self.watermark_of(floor.through));
+        held.filter(|&it| self.watermark < it).collect()
     }
 
     /// Whether some floor holds for the batches of one snapshot, and not for those of a later one.

@@ -2,12 +2,15 @@
 //!
 //! No floor hides the rows of a batch that is saved now, so those are left out. The rest gets a
 //! [digest](Digest::of_remains) under which the whole batch is still a duplicate.
+//!
+//! Only the ledger knows which floors came after the batch, and it refuses any row below those. So the
+//! floors are tried from the lowest up.
 
 use std::sync::Arc;
 
-use arrow::compute::filter_record_batch;
+use arrow::{array::ArrayRef, compute::filter_record_batch};
 use tallyfold_codec::Reader;
-use tallyfold_model::{Digest, Error, Result, Table};
+use tallyfold_model::{Code, Digest, Error, Result, RetentionWatermark, Table};
 
 use super::{Receipt, Shared, write::Parcel};
 use crate::copies;
@@ -18,12 +21,28 @@ impl Shared {
         &self,
         table: &Arc<Table>,
         whole: &Parcel,
-        refusal: Error,
+        mut refusal: Error,
     ) -> Result<Receipt> {
-        let floor = table.highest_watermark();
-        let is_cut = whole.begins_below(floor) && !floor.is_above(whole.zone_map.times);
-        let times =
-            whole.times.clone().filter(|_| is_cut && table.watermark < floor).ok_or(refusal)?;
+        let Some(times) = &whole.times else { return Err(refusal) };
+        for floor in table.higher_watermarks() {
+            if !whole.begins_below(floor) || floor.is_above(whole.zone_map.times) {
+                continue;
+            }
+            match self.write_above(floor, table, whole, times.clone()).await {
+                Err(again) if again.code == Code::Expired => refusal = again,
+                outcome => return outcome,
+            }
+        }
+        Err(refusal)
+    }
+
+    async fn write_above(
+        &self,
+        floor: RetentionWatermark,
+        table: &Arc<Table>,
+        whole: &Parcel,
+        times: ArrayRef,
+    ) -> Result<Receipt> {
         let (own, batch, copy) = (table.clone(), whole.batch.clone(), whole.copy.clone());
         let cut = move || {
             let rows = copies::read(&own.spec, Reader::new(&copy))?;

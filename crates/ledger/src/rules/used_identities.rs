@@ -15,15 +15,15 @@ use xxhash_rust::xxh3::xxh3_64;
 
 const MOST_PRODUCERS: usize = 1 << 16;
 const MOST_RANGES: usize = 8;
+const MOST_FLOORS: usize = 16;
 
 /// The identities under which one table has had batches with times. Cheap to clone.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct UsedIdentities {
     all: Seqs,
-    /// The same, when the watermark was last lowered.
-    earlier: Seqs,
-    /// The highest floor, which may be one of the table that this one was restored from.
-    floor: RetentionWatermark,
+    /// Each floor that is higher than all later ones, oldest first, with the identities from before it. The first
+    /// may be one of the table that this one was restored from.
+    floors: Vec<(RetentionWatermark, Seqs)>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -58,23 +58,40 @@ impl UsedIdentities {
 
     /// Notes that the batches so far have expired if they lie below a watermark, which no longer keeps them out.
     pub fn note_floor(&mut self, floor: RetentionWatermark) {
-        (self.earlier, self.floor) = (self.all.clone(), self.floor.max(floor));
+        self.floors.retain(|&(earlier, _)| floor < earlier);
+        self.floors.push((floor, self.all.clone()));
+        if self.floors.len() > MOST_FLOORS {
+            let (highest, _) = self.floors.remove(0);
+            self.floors[0].0 = highest;
+        }
     }
 
     /// The highest of those watermarks.
     pub fn floor(&self) -> RetentionWatermark {
-        self.floor
+        self.floors.first().map_or(RetentionWatermark::NONE, |&(floor, _)| floor)
     }
 
-    /// Whether a batch may have been saved before, and have lost a row of this time below the highest floor.
+    /// Whether a batch may have been saved before, and have lost a row of this time below a floor.
     pub fn may_have_expired(&self, batch: &BatchId, rows: u32, time: i64) -> bool {
-        let Seqs { by_producer, unlisted_below } = &self.earlier;
+        self.floor_over(batch, rows, time).is_some()
+    }
+
+    /// The highest such floor.
+    pub fn floor_over(&self, batch: &BatchId, rows: u32, time: i64) -> Option<RetentionWatermark> {
+        let mut higher = self.floors.iter().take_while(|(floor, _)| time < floor.0);
+        higher.find(|(_, earlier)| earlier.may_have(batch, rows, time)).map(|&(floor, _)| floor)
+    }
+}
+
+impl Seqs {
+    fn may_have(&self, batch: &BatchId, rows: u32, time: i64) -> bool {
+        let Self { by_producer, unlisted_below } = self;
         let is_listed = || {
             let (producer, seqs) = seqs_of(batch, rows);
             let mut ranges = by_producer.get(&producer).into_iter().flatten();
             ranges.any(|range| range.start() <= seqs.end() && seqs.start() <= range.end())
         };
-        time < self.floor.0 && (time < unlisted_below.0 || batch.is_of_statement() || is_listed())
+        time < unlisted_below.0 || batch.is_of_statement() || is_listed()
     }
 }
 

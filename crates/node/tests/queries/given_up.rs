@@ -50,6 +50,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_retraction_names_the_first_truncation", || truncations().boxed_local()),
     ("a_keyed_delete_bars_the_retry_of_a_batch_that_it_could_not_see", || unseen().boxed_local()),
     ("a_batch_that_a_floor_has_cut_is_sent_again", || under_a_floor().boxed_local()),
+    ("a_resent_batch_is_cut_only_by_later_floors", || between_floors().boxed_local()),
 ];
 
 const OPEN: Setup = Setup {
@@ -665,4 +666,32 @@ async fn under_a_floor() -> Result<()> {
     let replaced = scene.save_with(2, Clause::Replaces(batch(1)), csv.into()).await;
     ensure!(replaced.is_err_and(|error| error.to_string().contains("leave such rows out")));
     scene.expect([1]).await
+}
+
+async fn between_floors() -> Result<()> {
+    let mut scene = Scene(Cluster::start(&OPEN).await);
+    scene.run("CREATE TABLE t (n INT, ts DATE) WITH (time_column = 'ts', expiry = 'row')").await?;
+    let csv = |seq| format!("n,ts\n{seq}0,2024-01-01\n{seq}1,2026-06-01\n{seq}2,2026-12-31");
+    for (seq, shorter) in [(1, "30 days"), (2, "365 days")] {
+        scene.0.save("t", "p", seq, &csv(seq)).await?;
+        for retention in [shorter, "forever"] {
+            scene.run(&format!("ALTER TABLE t SET (retention = '{retention}')")).await?;
+            settle().await;
+        }
+    }
+    scene.0.save("t", "p", 3, &csv(3)).await?;
+    let rows = async |scene: &Scene| {
+        anyhow::Ok(json!(scene.0.ask("SELECT n FROM t ORDER BY n", None).await?.rows.concat()))
+    };
+    let before = rows(&scene).await?;
+    ensure!(before == json!([12, 21, 22, 30, 31, 32]), "{before}");
+    scene.destroy_rows().await;
+    scene.give_up(3).await?;
+    for seq in 1..=3 {
+        let receipt = scene.0.save("t", "p", seq, &csv(seq)).await?;
+        ensure!(u64::from(receipt.expired_rows) == 3 - seq, "{seq}: {receipt:?}");
+        ensure!(scene.0.save("t", "p", seq, &csv(seq)).await?.duplicate);
+    }
+    ensure!(rows(&scene).await? == before);
+    Ok(())
 }

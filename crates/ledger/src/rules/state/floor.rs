@@ -77,11 +77,9 @@ impl State {
         // A batch may have been given up after its older rows had expired, and a file may be cut anew.
         let may_be_cut = table.spec.expires_by_row()
             && (table.real_losses().next().is_some() || batch.loaded_file().is_some());
-        if !used.may_have_expired(
-            batch,
-            commit.rows,
-            if may_be_cut { times.first } else { times.last },
-        ) {
+        // What remains of a loaded batch does not show how far into its file that reached.
+        let rows = if commit.digest.is_of_remains() { u32::MAX } else { commit.rows };
+        if !used.may_have_expired(batch, rows, if may_be_cut { times.first } else { times.last }) {
             return Ok(());
         }
         let message = format!(
@@ -98,9 +96,9 @@ impl State {
         let id = commit.shard.table;
         // Only its identity tells, since a restore or a resend gives a batch other times and a new snapshot.
         if self.definitions.table(id).is_some_and(|it| it.spec.expires_by_row())
-            && let Some((floor, times)) = self.floor(id).zip(commit.zone_map.times)
+            && let Some(times) = self.floor(id).and(commit.zone_map.times)
             && let Some(used) = self.extension.used_identities.get(&id)
-            && used.may_have_expired(&replaced.batch, replaced.rows, times.first)
+            && let Some(floor) = used.floor_over(&replaced.batch, replaced.rows, times.first)
         {
             let end = chrono::DateTime::from_timestamp_micros(floor.0).unwrap_or_default();
             let message = format!(
