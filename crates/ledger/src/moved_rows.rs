@@ -59,6 +59,8 @@ pub(crate) struct MovedRows<'a> {
     searched: Snapshot,
     /// The other batches that count and have rows of the same origin.
     found: BTreeMap<BatchId, Retraction>,
+    /// When such a batch was last retracted.
+    pub last_retracted: Option<Snapshot>,
     has_met_untraced_rows: bool,
 }
 
@@ -71,6 +73,7 @@ impl<'a> MovedRows<'a> {
             times: batch.zone_map.times,
             searched: Snapshot::EMPTY,
             found: BTreeMap::new(),
+            last_retracted: None,
             has_met_untraced_rows: false,
         }
     }
@@ -102,6 +105,11 @@ impl<'a> MovedRows<'a> {
         }
         self.searched = self.searched.max(through);
         Ok(())
+    }
+
+    /// Whether the search has met another batch that counts and has rows of the same origin.
+    pub fn has_found_any(&self) -> bool {
+        !self.found.is_empty()
     }
 
     /// Whether its rows may have outlived a truncation and all later ones. Before version 11, that is how an
@@ -140,9 +148,9 @@ impl<'a> MovedRows<'a> {
                     }
                     self.times = self.times.zip(entry.zone_map.times).map(|(a, b)| a.hull(b));
                     let truncated = node.state(|state| state.removals.last_truncation(table));
-                    if truncated <= entry.snapshot
-                        && node.find_tombstone(table, &entry.batch).await.is_none()
-                    {
+                    if let Some(tombstone) = node.find_tombstone(table, &entry.batch).await {
+                        self.last_retracted = self.last_retracted.max(Some(tombstone.snapshot));
+                    } else if truncated <= entry.snapshot {
                         let (batch, tombstone) = (entry.batch.clone(), Tombstone::of(entry, None));
                         self.found.insert(batch, Retraction { shard, tombstone });
                     }

@@ -62,6 +62,7 @@ enum Fate {
     Counts(Entry, Vec<Retraction>),
     Retracted(Tombstone),
     Truncated(Entry, Snapshot),
+    GivenUp(Entry),
     Unknown,
 }
 
@@ -70,7 +71,7 @@ impl Fate {
         match self {
             Self::Counts(first, _) => Some(first.snapshot),
             Self::Retracted(tombstone) => Some(tombstone.saved_at),
-            Self::Truncated(..) | Self::Unknown => None,
+            Self::Truncated(..) | Self::GivenUp(_) | Self::Unknown => None,
         }
     }
 }
@@ -174,7 +175,20 @@ impl TableRemovals {
                         false => Ok(snapshot),
                     };
                 }
-                (Fate::Unknown, _) => return Err(unknown(batch)),
+                // An update may have moved some of its rows to a partition that was not lost.
+                (Fate::GivenUp(lost), Requester::Client) => {
+                    let mut moved = MovedRows::new(&self.node, self.table, &lost);
+                    Box::pin(moved.search(Ledger(self.node.clone()).applied())).await?;
+                    if !moved.has_found_any() {
+                        return moved.last_retracted.ok_or_else(|| unknown(batch));
+                    }
+                    let done =
+                        Box::pin(self.submit_with_moved_rows(&lost, Vec::new(), Command::Retract));
+                    if let Done::Changed(snapshot) = done.await?? {
+                        return Ok(snapshot);
+                    }
+                }
+                (Fate::GivenUp(_) | Fate::Unknown, _) => return Err(unknown(batch)),
             }
         }
     }
@@ -216,7 +230,9 @@ impl TableRemovals {
                     return self.node.verdict_beside(&parts, &saved).await;
                 }
                 // The replaced batch has expired since, and its tombstone with it.
-                (Some(saved), Fate::Unknown) if is_fresh && self.may_have_forgotten() => {
+                (Some(saved), Fate::GivenUp(_) | Fate::Unknown)
+                    if is_fresh && self.may_have_forgotten() =>
+                {
                     return self.node.verdict_beside(&parts, &saved).await;
                 }
                 // The same, and its identity has been used again.
@@ -225,7 +241,7 @@ impl TableRemovals {
                 {
                     return self.node.verdict_beside(&parts, &saved).await;
                 }
-                (_, Fate::Unknown) => unknown(replaced),
+                (_, Fate::GivenUp(_) | Fate::Unknown) => unknown(replaced),
                 (Some(_), _) => conflict(format!(
                     "batch {batch} is already saved, and not in the place of {replaced}"
                 )),
@@ -342,9 +358,13 @@ impl TableRemovals {
         }
         let parts = node.find_parts(*table, batch).await?;
         let Some((_, first)) = parts.first() else {
-            let lost = node.find_given_up(*table, batch).await?;
-            let truncated = |entry| self.truncation_of(&entry).map(|at| Fate::Truncated(entry, at));
-            return Ok(lost.and_then(truncated).unwrap_or(Fate::Unknown));
+            let Some(lost) = node.find_given_up(*table, batch).await? else {
+                return Ok(Fate::Unknown);
+            };
+            return Ok(match self.truncation_of(&lost) {
+                Some(snapshot) => Fate::Truncated(lost, snapshot),
+                None => Fate::GivenUp(lost),
+            });
         };
         if let Some(snapshot) = self.truncation_of(first) {
             return Ok(Fate::Truncated(first.clone(), snapshot));
@@ -417,7 +437,7 @@ impl TableRemovals {
             // It may have lost its rows to a rival's retraction, or to its expiry.
             Some(None) => Ok(match self.fate(&batch.batch, None).await? {
                 Fate::Counts(..) if is_keyed => Err(fixed_by_alter(&batch.batch)),
-                Fate::Counts(..) => Err(updated(&batch.batch)),
+                Fate::Counts(..) | Fate::GivenUp(_) => Err(updated(&batch.batch)),
                 _ => Ok(Done::CheckAgain),
             }),
             Some(Some(others)) => {

@@ -51,6 +51,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_keyed_delete_bars_the_retry_of_a_batch_that_it_could_not_see", || unseen().boxed_local()),
     ("a_batch_that_a_floor_has_cut_is_sent_again", || under_a_floor().boxed_local()),
     ("a_resent_batch_is_cut_only_by_later_floors", || between_floors().boxed_local()),
+    ("a_retraction_takes_the_updated_rows_of_a_given_up_batch", || moved_away().boxed_local()),
 ];
 
 const OPEN: Setup = Setup {
@@ -693,5 +694,34 @@ async fn between_floors() -> Result<()> {
         ensure!(scene.0.save("t", "p", seq, &csv(seq)).await?.duplicate);
     }
     ensure!(rows(&scene).await? == before);
+    Ok(())
+}
+
+async fn moved_away() -> Result<()> {
+    const TWO_PARTITIONS: Setup = Setup { nodes: 6, ..OPEN };
+    let mut scene = Scene(Cluster::start(&TWO_PARTITIONS).await);
+    scene.run("CREATE TABLE t (n INT) WITH (placement = 'scattered')").await?;
+    scene.fill(0..16).await?;
+    scene.run("UPDATE t SET n = n + 100").await?;
+    let places = scene.0.partitions_of("t").await?;
+    let first_place = |seq| places[&("p".to_owned(), seq)];
+    let moved = places.iter().find(|&(&(_, seq), &place)| place != first_place(seq));
+    let seq = moved.expect("some row has changed its partition").0.1;
+    let lost = first_place(seq);
+    settle().await;
+    let shard = format!("shards/{}-{lost}", scene.0.ledger.catalog().table("t")?.id.0);
+    (0..6).for_each(|node| scene.0.kill(NodeId(node)));
+    for node in 0..6 {
+        let mut disk = scene.0.machines[node as usize].image();
+        disk.files.retain(|path, _| !path.starts_with(&shard));
+        scene.0.restart_from(NodeId(node), disk).await;
+    }
+    settle().await;
+    scene.give_up(places.values().filter(|&&place| place == lost).count() as u64).await?;
+    let sought = format!("SELECT n FROM t WHERE n % 100 = {seq}");
+    ensure!(scene.0.ask(&sought, None).await?.rows.len() == 1);
+    ensure!(scene.retract(seq).await? == scene.retract(seq).await?);
+    ensure!(scene.save(seq).await.is_err_and(|error| error.code == Code::Conflict));
+    ensure!(scene.0.ask(&sought, None).await?.rows.is_empty());
     Ok(())
 }
