@@ -24,7 +24,7 @@ use crate::{connect, shell::show::count};
 const PART_TIMEOUT: Duration = tallyfold_backup::LONGEST_PART.saturating_mul(4);
 /// An erasure, a loss, a correction or an expiry ends a snapshot's backup. The next try keeps all that it did not change.
 const MOST_SNAPSHOTS: usize = 10;
-/// A pass is repeated if a file has been damaged during it.
+/// A pass is repeated if a file has been damaged during it, or the cluster has forgotten its snapshot.
 const MOST_PASSES: usize = 3;
 const HOLD_TIMEOUT: Duration = Duration::from_secs(3);
 const HOLD_RENEWAL: Duration = Duration::from_secs(1);
@@ -118,6 +118,13 @@ impl Backup {
             // A restore may have begun meanwhile.
             let present = self.admin.inventory().await?;
             self.require_no_restore(&present.manifest)?;
+            // Its snapshot's number has then been given out again, so the parts may be of two histories.
+            if present.may_have_forgotten(&manifest) {
+                let flaw = format!("the cluster has forgotten snapshot {}", manifest.snapshot);
+                ensure!(passes.next().is_some(), "{flaw}; run this again");
+                eprintln!("{flaw}; going on with its present one");
+                continue;
+            }
             manifest.note_written_under(present.active_version);
             if let Some(StoredManifest { manifest: previous, .. }) = &self.previous
                 && present.may_have_lost(previous)

@@ -535,3 +535,25 @@ async fn a_backup_finishes_though_its_snapshot_is_outlined_meanwhile() {
     drop_and_restore(&cluster, folder.path()).await;
     assert_eq!(cluster.rows("SELECT count(*) FROM t WHERE n < 9").await, json!([[3]]));
 }
+
+#[tokio::test]
+async fn a_backup_begins_anew_if_the_cluster_forgets_its_snapshot() {
+    let (cluster, folder) = small(1, &[]).await;
+    let (gateway, mut inventories) = (cluster.node(0).http, 0);
+    // The backup's snapshot is from a timeline that the cluster no longer has, in which the table had another name.
+    let url = forging_relay(gateway, move |request, reply| {
+        let is_inventory = request.starts_with("GET /v1/backup ");
+        inventories += u32::from(is_inventory);
+        if is_inventory && inventories == 2 {
+            let body = text(reply).split_once("\r\n\r\n").unwrap().1.to_owned();
+            let mut inventory: serde_json::Value = serde_json::from_str(&body).unwrap();
+            inventory["manifest"]["timeline"][0] = json!(u32::MAX);
+            inventory["manifest"]["tables"][0]["spec"]["name"] = json!("forgotten");
+            *reply = format!("HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{inventory}").into();
+        }
+        true
+    });
+    succeeds(cluster.command(&["backup", "--url", &url, "--to"]).arg(folder.path()));
+    drop_and_restore(&cluster, folder.path()).await;
+    assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[3]]));
+}
