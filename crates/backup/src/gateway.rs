@@ -171,6 +171,21 @@ impl Backups {
         }
     }
 
+    /// Fails if a backup needs version 11. The command of the release before would leave that out of its manifest.
+    pub async fn require_earlier_format(&self) -> Result<()> {
+        if !self.net.versions().has(Version::V11) {
+            return Ok(());
+        }
+        let Inventory { mut manifest, active_version, .. } = self.inventory().await?;
+        manifest.note_written_under(active_version);
+        if manifest.since() >= Version::V11 {
+            let message = "this `tallyfold backup` is of an earlier release, and would leave out some of \
+                what the cluster holds: upgrade it";
+            return Err(Error::new(Code::Unsupported, message));
+        }
+        Ok(())
+    }
+
     async fn inventory_of_head(&self) -> Result<Inventory> {
         let head = self.ledger.head();
         self.ledger.reached(head.snapshot).await;

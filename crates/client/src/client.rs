@@ -34,6 +34,9 @@ pub struct Client {
 }
 
 impl Client {
+    /// A header of each [post](Self::post). Commands from before version 11 do not send it.
+    pub const RELEASE_HEADER: &str = "tallyfold-release";
+
     /// A client of the open node at `address`: a URL, or `host:port`. See also [`Credentials`].
     pub fn new(address: &str) -> Self {
         Credentials::default().client(address)
@@ -313,7 +316,8 @@ impl Client {
 
     /// Posts JSON to any other resource.
     pub async fn post(&self, path: &str, body: &impl Serialize) -> Result<Bytes, Failure> {
-        self.send(self.http.post(format!("{}{path}", self.url)).json(body)).await
+        let request = self.http.post(format!("{}{path}", self.url));
+        self.send(request.header(Self::RELEASE_HEADER, env!("CARGO_PKG_VERSION")).json(body)).await
     }
 
     async fn send(&self, request: RequestBuilder) -> Result<Bytes, Failure> {

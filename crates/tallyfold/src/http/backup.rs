@@ -10,6 +10,7 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tallyfold_backup::{Inventory, LostRows, PartReply, RestoredDeclaration};
+use tallyfold_client::Client;
 use tallyfold_ingest::{KeyedBatch, Original, Restored};
 use tallyfold_ledger::IdentitySet;
 use tallyfold_model::{BatchId, Code, Error, RetentionWatermark};
@@ -24,7 +25,12 @@ pub async fn inventory(State(app): Shared) -> Reply<Json<Inventory>> {
 }
 
 pub async fn write_part(State(app): Shared, request: Request) -> Reply<Json<PartReply>> {
-    let writing = app.node.front()?.backups.write_part(app.uploads.json(request).await?);
+    let is_of_earlier_command = !request.headers().contains_key(Client::RELEASE_HEADER);
+    let (backups, request) = (&app.node.front()?.backups, app.uploads.json(request).await?);
+    if is_of_earlier_command {
+        within(TIMEOUT, Error::NO_LEDGER, backups.require_earlier_format()).await?;
+    }
+    let writing = backups.write_part(request);
     Ok(Json(within(PART_TIMEOUT, "no worker has written the part", writing).await?))
 }
 

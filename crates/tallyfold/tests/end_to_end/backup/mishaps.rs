@@ -4,6 +4,7 @@ use std::{fs, path::Path, process::Command};
 
 use nix::sys::signal::Signal;
 use serde_json::json;
+use tallyfold_backup::{Inventory, Location, PartRequest};
 use tallyfold_client::{Format, QueryRequest};
 use tempfile::TempDir;
 
@@ -556,4 +557,30 @@ async fn a_backup_begins_anew_if_the_cluster_forgets_its_snapshot() {
     succeeds(cluster.command(&["backup", "--url", &url, "--to"]).arg(folder.path()));
     drop_and_restore(&cluster, folder.path()).await;
     assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[3]]));
+}
+
+#[tokio::test]
+async fn a_command_of_the_release_before_gets_no_part_of_a_backup_that_needs_this_one() {
+    let (cluster, folder) = small(1, &[]).await;
+    let inventory = cluster.client(0).get("/v1/backup").await.unwrap();
+    let inventory: Inventory = serde_json::from_slice(&inventory).unwrap();
+    let part = PartRequest {
+        location: Location::of_argument(folder.path().to_str().unwrap()).unwrap(),
+        snapshot: inventory.manifest.snapshot,
+        table_name: "t".into(),
+        shard: inventory.shards[0].shard,
+        after: Default::default(),
+        existing: Vec::new(),
+        generation: 1,
+    };
+    let part = json!(part).to_string();
+    let head = "POST /v1/backup/parts HTTP/1.1\r\nhost: localhost\r\ncontent-length";
+    let request = format!("{head}: {}\r\n\r\n{part}", part.len());
+    assert_eq!(raw(cluster.node(0).http, &request, false).0, 200);
+
+    cluster.ask("CREATE TABLE keyed (k INT PRIMARY KEY, v INT)").await;
+    cluster.ask("ALTER TABLE keyed DROP COLUMN v").await;
+    let (status, reply) = raw(cluster.node(0).http, &request, false);
+    assert!(status == 400 && reply.to_string().contains("upgrade it"), "{reply}");
+    back_up(&cluster, folder.path());
 }
