@@ -69,7 +69,7 @@ pub use rules::{
     Offsets, Outcome, Parts, Placed, RemainingKeys, Route, ShardStatus, Spared, Staged, Step,
     Takings, TestedBy, Transaction, UPGRADE_NOTE, conflict, retired, too_old,
 };
-pub use rules::{CheckedWrites, ClusterVersion, WriteSet};
+pub use rules::{CROWDED_AT_ONE_IN, CheckedWrites, ClusterVersion, WriteSet};
 pub use scheduling_lag::is_slow_beside;
 pub use sealing::{
     FindUnlisted, FirstSaved, Inventory, Lost, Quarantined, TakeInventory, UnlistedCopy,

@@ -20,7 +20,7 @@ use std::{collections::BTreeMap, time::Duration};
 use futures::future::{join, join_all};
 use serde::{Deserialize, Serialize};
 use tallyfold_host::{Host, Watchdog, rest};
-use tallyfold_ledger::{Arrival, ErasureStep, Ledger};
+use tallyfold_ledger::{Arrival, CROWDED_AT_ONE_IN, ErasureStep, Ledger};
 use tallyfold_model::{
     Error, Layout, NodeId, Removals, Result, Roles, Snapshot, Span, Table, TableId, Version,
 };
@@ -34,8 +34,6 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const NARROWING_TIMEOUT: Duration = Duration::from_secs(3);
 const STEP_TIMEOUT: Duration = Duration::from_secs(8);
-/// A round begins early once the deletions take one part in so many of what the ledger allows.
-const CROWDED_AT_ONE_IN: usize = 4;
 
 /// Asks a node that keeps the ledger to [hold back](Ledger::hold_for_backup) erasure and expiry.
 #[derive(Serialize, Deserialize)]

@@ -93,7 +93,7 @@ pub(crate) use records::MemoryDirectory;
 pub use records::{Directory, Record, Recorded, Records};
 pub use refusals::{conflict, too_old};
 pub(crate) use refusals::{dropped, overtaken};
-pub use removals::{ErasureStep, RemovalHistory, Takings, TestedBy};
+pub use removals::{CROWDED_AT_ONE_IN, ErasureStep, RemovalHistory, Takings, TestedBy};
 pub use staged::{Staged, taken};
 pub use state::{Extension, FoldedExpiry, State};
 pub use step::{CountedRows, FIRST_PENDING_ID, Step};

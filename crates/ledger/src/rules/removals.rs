@@ -21,6 +21,8 @@ use super::{
 const MOST_DELETIONS: usize = 1024;
 /// Every replica of the ledger has them in memory, and a worker that starts is sent its own in one page.
 const MOST_PREDICATE_BYTES: usize = 4 << 20;
+/// An erasure begins early once the deletions take one part in so many of what the ledger allows.
+pub const CROWDED_AT_ONE_IN: usize = 4;
 /// Deletions that only an absent holder has yet to erase slow down no scan, so far more of those may wait.
 const MOST_DELETIONS_IN_ALL: usize = 64 * MOST_DELETIONS;
 const MOST_PREDICATE_BYTES_IN_ALL: usize = 4 * MOST_PREDICATE_BYTES;

@@ -30,6 +30,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_write_does_not_follow_a_rename", || renamed().boxed_local()),
     ("an_insert_takes_no_identity_that_is_taken", || identities().boxed_local()),
     ("too_many_deletions_are_refused_for_certain", || too_many().boxed_local()),
+    ("a_few_waiting_deletions_stop_no_transaction", || few_and_many().boxed_local()),
     ("a_fetch_after_a_delete_does_not_write_out_added_columns", || added_columns().boxed_local()),
     ("a_refusal_is_certain_while_other_requests_are_resent", || beside_resends().boxed_local()),
     ("a_retraction_takes_the_updated_rows_of_its_batch", || updated_batches().boxed_local()),
@@ -372,6 +373,16 @@ async fn too_many() -> Result<()> {
     let refusals = join_all(commits).await.into_iter().filter_map(Result::err);
     let codes = Vec::from_iter(refusals.map(|error| error.code));
     ensure!(codes == [Code::Overloaded], "{codes:?}");
+    Ok(())
+}
+
+async fn few_and_many() -> Result<()> {
+    let cluster = with_rows("1,1").await?;
+    for removals in [250, 800] {
+        Open::with(&cluster, &vec!["TRUNCATE t"; removals]).await?.commit().await?;
+    }
+    catch_up().await;
+    cluster.ask("TRUNCATE t", None).await?;
     Ok(())
 }
 

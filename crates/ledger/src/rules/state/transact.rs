@@ -14,6 +14,7 @@ use crate::rules::{
     records::{Record, Records},
     refusals::{conflict, too_old},
     remade_views::pass_names_to_remade_views,
+    removals::{CROWDED_AT_ONE_IN, has_capacity_for},
     staged::{Staged, taken, unusable},
     step::{CountedRows, FIRST_PENDING_ID, Step},
 };
@@ -45,6 +46,9 @@ impl State {
             draft.extension.cascaded_views.follow(at, before, after);
             pass_names_to_remade_views(steps, before, after);
             draft.lower_watermarks(at, before, now_micros)?;
+        }
+        if draft.is_extended() {
+            draft.require_room_for_deletions(self)?;
         }
         draft.definitions.note_ddl(at, &self.definitions.catalog);
         for (shard, record) in draft.count_staged(at, staged.commits)? {
@@ -429,10 +433,33 @@ impl State {
             // No record is left of this removal, which covers the batches that were lost before a restore.
             Arc::make_mut(kept).insert_lost();
         }
-        let message = "too many deletions from this table await their erasure; try again soon";
-        (self.has_capacity_for(table, 1)
-            && (!self.is_extended() || self.removals.fits_a_page(table)))
-        .then_some(())
-        .ok_or_else(|| Error::new(Code::Overloaded, message))
+        // From version 11 on, a transaction's deletions are judged together.
+        (self.is_extended() || self.has_capacity_for(table, 1))
+            .then_some(())
+            .ok_or_else(too_many_deletions)
     }
+
+    /// Fails if a transaction has left a table too many deletions. Earlier ones count only if they are enough to
+    /// hurry their erasure, since no room would be made otherwise.
+    fn require_room_for_deletions(&self, before: &Self) -> Result<()> {
+        for (&table, removals) in &self.removals.by_table {
+            let earlier = before.removals.of(table).map_or(0, |it| it.deletions.len());
+            let has_room = || {
+                self.has_capacity_for(table, 1)
+                    || before.has_capacity_for(table, CROWDED_AT_ONE_IN)
+                        && has_capacity_for(&removals.deletions, before.last_removal(table), 1)
+            };
+            if earlier < removals.deletions.len()
+                && !(has_room() && self.removals.fits_a_page(table))
+            {
+                return Err(too_many_deletions());
+            }
+        }
+        Ok(())
+    }
+}
+
+fn too_many_deletions() -> Error {
+    let message = "too many deletions from this table await their erasure; try again soon";
+    Error::new(Code::Overloaded, message)
 }

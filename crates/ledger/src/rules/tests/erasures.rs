@@ -121,3 +121,19 @@ fn a_waiting_trim_is_not_taken_for_a_delete() {
     });
     assert_eq!(matched, [false, true]);
 }
+
+#[test]
+fn deletions_that_are_too_few_to_hurry_their_erasure_stop_no_transaction() {
+    for (version, waiting, fits) in
+        [(Version::V11, 256, true), (Version::V11, 257, false), (Version::FIRST, 256, false)]
+    {
+        let (mut story, id) = (Story::new(), TableId(0));
+        story.state.membership.version = ClusterVersion::at(version);
+        story.commit(1, 0, 7);
+        let predicate = Some(Predicate::new(Vec::new(), ZoneMap::EVERYTHING));
+        let deletions = vec![Step::Delete { id, name: "t".into(), predicate }; 1024];
+        story.change(transact(&deletions[..waiting])).unwrap();
+        assert_eq!(story.change(transact(&deletions)).is_ok(), fits);
+        assert_eq!(story.change(transact(&deletions[..1])).is_ok(), !fits);
+    }
+}
