@@ -62,6 +62,8 @@ pub(crate) struct MovedRows<'a> {
     /// When such a batch was last retracted.
     pub last_retracted: Option<Snapshot>,
     has_met_untraced_rows: bool,
+    /// The snapshot of the last listed batch that was saved with such rows, however often they had moved on.
+    last_with_untraced_rows: Option<Snapshot>,
 }
 
 impl<'a> MovedRows<'a> {
@@ -75,6 +77,7 @@ impl<'a> MovedRows<'a> {
             found: BTreeMap::new(),
             last_retracted: None,
             has_met_untraced_rows: false,
+            last_with_untraced_rows: None,
         }
     }
 
@@ -129,6 +132,15 @@ impl<'a> MovedRows<'a> {
         Ok(false)
     }
 
+    /// The same for a truncation before the batch's backup. A restore keeps no order, so any batch may have them.
+    pub async fn may_outlive_restore(mut self) -> Result<bool> {
+        let (node, table) = (self.node, self.table);
+        // This is read first, so that the listing has the batches which came with it.
+        let truncated = node.state(|state| state.removals.last_truncation(table));
+        self.list(Span::through(Ledger(node.clone()).applied().max(truncated))).await?;
+        Ok(Some(truncated) <= self.last_with_untraced_rows)
+    }
+
     async fn list(&mut self, span: Span) -> Result<()> {
         let (node, table) = (self.node, self.table);
         let origin = RowOrigin::of(self.batch);
@@ -143,6 +155,10 @@ impl<'a> MovedRows<'a> {
                 unread.after = page.iter().map(|it| it.snapshot).max().unwrap_or(unread.through);
                 for entry in page.into_iter().filter(|it| it.batch != self.batch.batch) {
                     self.has_met_untraced_rows |= entry.batch.may_hide_origins();
+                    if entry.rows > 0 && entry.batch.origin_of_its_rows().may_hide_others() {
+                        self.last_with_untraced_rows =
+                            self.last_with_untraced_rows.max(Some(entry.snapshot));
+                    }
                     if !entry.batch.has_rows_of(&origin) {
                         continue;
                     }

@@ -23,8 +23,11 @@ use crate::{
 };
 
 /// The batches of one shard that have been retracted or truncated by some snapshot.
+#[derive(Default)]
 pub struct RemovedBatches {
     truncated: Snapshot,
+    /// Whether that truncation may have been an update of all rows.
+    may_be_updated: bool,
     /// Each with its [`Tombstone::replacement`].
     retracted: BTreeMap<Attempt, Option<NonZeroU64>>,
 }
@@ -42,7 +45,8 @@ impl RemovedBatches {
 
     /// The [`Tombstone::replacement`] of one of them as a backup spells it, with 0 for none.
     pub fn replacement_of(&self, batch: &Entry) -> Option<u64> {
-        let replacement = self.retracted.get(&batch.attempt).copied().flatten();
+        let of_truncated = (!self.may_be_updated).then_some(Tombstone::NO_REPLACEMENT);
+        let replacement = self.retracted.get(&batch.attempt).copied().unwrap_or(of_truncated);
         self.has(batch).then(|| replacement.map_or(0, NonZeroU64::get))
     }
 }
@@ -149,8 +153,10 @@ impl TableRemovals {
     async fn retract_for(&self, batch: &BatchId, requester: Requester) -> Result<Snapshot> {
         check_producer(&batch.producer)?;
         self.node.linearizable_read(Lane::Regular).await?;
-        let replacement =
-            if let Requester::Restore { replacement } = requester { replacement } else { None };
+        let replacement = match requester {
+            Requester::Client => Some(Tombstone::NO_REPLACEMENT),
+            Requester::Restore { replacement } => replacement,
+        };
         loop {
             match (self.fate(batch, replacement).await?, requester) {
                 (Fate::Counts(first, parts), Requester::Client) => {
@@ -166,6 +172,11 @@ impl TableRemovals {
                     }
                     let now = Ledger(self.node.clone()).applied();
                     self.submit_as_of(now, None, parts, Command::Retract).await?;
+                }
+                (Fate::Retracted(tombstone), Requester::Client)
+                    if Box::pin(self.may_outlive_restore(&tombstone)).await? =>
+                {
+                    return Err(updated(batch));
                 }
                 (Fate::Retracted(tombstone), _) => return Ok(tombstone.snapshot),
                 (Fate::Truncated(first, snapshot), _) => {
@@ -190,6 +201,19 @@ impl TableRemovals {
                 }
                 (Fate::GivenUp(_) | Fate::Unknown, _) => return Err(unknown(batch)),
             }
+        }
+    }
+
+    /// Whether a restore has left this tombstone for a batch whose rows may count on in others.
+    async fn may_outlive_restore(&self, tombstone: &Tombstone) -> Result<bool> {
+        if replacement_in(tombstone).is_some() || self.node.is_keyed(self.table) {
+            return Ok(false);
+        }
+        match self.node.find(self.table, &tombstone.batch).await? {
+            Some((_, batch)) if batch.digest.is_of_remains() => {
+                MovedRows::new(&self.node, self.table, &batch).may_outlive_restore().await
+            }
+            _ => Ok(false),
         }
     }
 
@@ -274,13 +298,14 @@ impl TableRemovals {
 
     /// Those of a partition's batches in a span that have been removed by its end.
     pub async fn batches(&self, partition: PartitionId, span: Span) -> Result<RemovedBatches> {
-        let mut removed = RemovedBatches { truncated: Snapshot::EMPTY, retracted: BTreeMap::new() };
+        let mut removed = RemovedBatches::default();
         let Some(removals) = self.state() else { return Ok(removed) };
         removed.truncated = removals.last_truncation(span.through);
+        removed.may_be_updated = removed.truncated <= self.node.state(|it| it.moves_noted_after());
         let shard = Shard { table: self.table, partition };
         let read = move |view: &Arc<View>| {
             view.tombstones(shard, span)
-                .map(|it| it.map(|it| (it.attempt, it.replacement)))
+                .map(|it| it.map(|it| (it.attempt, replacement_in(&it))))
                 .collect()
         };
         removed.retracted = self.node.read_at_length(span.through, read).await?;
@@ -473,6 +498,11 @@ impl TableRemovals {
         self.node.reached(at).await;
         answers.pop().ok_or_else(Error::met_a_bug)?
     }
+}
+
+/// A tombstone's replacement. One that has rows was not left by a restore, so those are gone.
+fn replacement_in(tombstone: &Tombstone) -> Option<NonZeroU64> {
+    tombstone.replacement.or((tombstone.rows > 0).then_some(Tombstone::NO_REPLACEMENT))
 }
 
 fn hash_of(batch: &BatchId) -> NonZeroU64 {

@@ -35,6 +35,14 @@ impl RowOrigin {
         }
     }
 
+    /// Whether such rows may have been in some unknown batch before.
+    pub fn may_hide_others(&self) -> bool {
+        match self {
+            Self::Batch(first, _) => first.may_hide_origins(),
+            Self::Untraced => true,
+        }
+    }
+
     /// The identity of a batch of such rows. `writer` is a gateway's or the loader's, and must not use a number
     /// twice for one origin.
     pub fn identity(&self, writer: &str, number: u64) -> BatchId {

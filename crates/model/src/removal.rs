@@ -36,11 +36,15 @@ pub struct Tombstone {
     pub rows: u32,
     /// The times that they spanned.
     pub times: Option<TimeSpan>,
-    /// A hash of the identity of the batch that has taken its place, if one has.
+    /// A hash of the identity of the batch that has taken its place, if one has, or [`Self::NO_REPLACEMENT`].
     pub replacement: Option<NonZeroU64>,
 }
 
 impl Tombstone {
+    /// The replacement of a batch whose rows are known to be gone. In a backup, a batch without any may also be
+    /// one that an update from before version 11 has truncated, and whose rows count on in other batches.
+    pub const NO_REPLACEMENT: NonZeroU64 = NonZeroU64::MIN;
+
     /// The tombstone of a batch. The ledger sets its snapshot when it records it.
     pub fn of(entry: Entry, replacement: Option<NonZeroU64>) -> Self {
         let Entry { batch, snapshot, attempt, rows, zone_map: ZoneMap { times, .. }, .. } = entry;

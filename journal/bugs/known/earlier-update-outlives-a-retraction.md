@@ -6,7 +6,7 @@
 
 **Fix.** It is a 409 if the batch has lost rows, and a statement from before version 11 both removed rows at its times and added some. After a restore, any batch of such a statement counts, which its producer's name tells. No more can be done: an `UPDATE` left the very records that a `DELETE` and an `INSERT` in one transaction leave, and the retraction must take the rows of the first and spare those of the second.
 
-Two things escape that. A backup of `02dc40cf` lists a batch whose rows were all updated as removed, like a retracted one. And until `finalize`, an update may commit between the check and the retraction, since the ledger's rules must stay those of the older release.
+A batch that a backup lists as removed has [a fix of its own](../backups/restored-update-outlives-a-retraction.md). One thing escapes both: until `finalize`, an update may commit between the check and the retraction, since the ledger's rules must stay those of the older release.
 
 **Test.** The case, upgrades/earlier-insert-bars-later-retractions for a false refusal that an independent check found in the first fix, and `a_batch_of_a_release_without_notes_may_hide_origins` in `tallyfold-model`.
 

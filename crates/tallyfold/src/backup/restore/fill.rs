@@ -7,7 +7,7 @@ use tallyfold_backup::{
 };
 use tallyfold_client::{Client, Failure};
 use tallyfold_ledger::IdentitySet;
-use tallyfold_model::{Code, RetentionWatermark};
+use tallyfold_model::{Code, RetentionWatermark, Tombstone};
 use tokio::task::spawn_blocking;
 
 use super::{Restore, TIMEOUT, is_on_the_way_to};
@@ -151,8 +151,15 @@ impl Restore {
         let first_width = table.former_columns.first().map_or(usize::MAX, Vec::len);
         let spec = table.spec.clone();
         let decoding = spawn_blocking(move || -> Result<()> {
+            // A truncation takes all earlier batches too.
+            let mut may_be_truncated = true;
             for batch in PartReader::new(contents)? {
-                let (record, rows) = batch?;
+                let (mut record, rows) = batch?;
+                match record.original.as_mut().and_then(|it| it.replacement.as_mut()) {
+                    None => may_be_truncated = false,
+                    Some(none @ 0) if !may_be_truncated => *none = Tombstone::NO_REPLACEMENT.get(),
+                    Some(_) => {}
+                }
                 let batch = Batch::new(record, rows, &spec, first_width)?;
                 if sender.blocking_send(batch).is_err() {
                     break;
