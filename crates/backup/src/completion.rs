@@ -230,6 +230,7 @@ mod tests {
             schemas: Vec::new(),
             series: None,
             has_blanked_keyed_rows: false,
+            has_all_bars: false,
             timeline: None,
             etags: ETags::new(),
             notes: Default::default(),

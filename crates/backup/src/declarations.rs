@@ -29,6 +29,8 @@ pub enum RestoredDeclaration {
     Floor(String, RetentionWatermark),
     /// A table's rules. It has all its columns by now.
     Rules(String, Arc<Declared>),
+    /// The same from a backup that may lack the table's [bar](crate::Manifest::has_all_bars) on retractions.
+    EarlierRules(String, Arc<Declared>),
     /// A comment or an index, and the [name](Catalog::noted_id) of what it is on.
     Note(String, Note),
 }
@@ -82,7 +84,8 @@ pub(crate) async fn restore(ledger: &Ledger, restored: RestoredDeclaration) -> R
         RestoredDeclaration::Floor(name, floor) => {
             Some(Step::InheritFloor(catalog.table(&name)?.id, floor))
         }
-        RestoredDeclaration::Rules(name, declared) => {
+        RestoredDeclaration::Rules(name, declared)
+        | RestoredDeclaration::EarlierRules(name, declared) => {
             let table = catalog.table(&name)?;
             alteration(table, TableSpec { declared, ..table.spec.clone() })
         }

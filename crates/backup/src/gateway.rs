@@ -229,13 +229,14 @@ impl Backups {
         };
         let mut plain_views = Vec::from_iter(&catalog.plain_views);
         plain_views.sort_by_key(|(_, plain)| plain.id);
-        let timelines = head.timelines();
+        let (timelines, active_version) = (head.timelines(), self.ledger.version().active);
         let manifest = Manifest {
             cluster: self.ledger.cluster_id().await,
             snapshot: head.snapshot,
             generation: 0,
             series: None,
             has_blanked_keyed_rows: false,
+            has_all_bars: Some(Version::V11) <= active_version,
             timeline: timelines.clone().into_iter().max_by_key(|&(_, end)| end),
             etags: Default::default(),
             tables,
@@ -259,7 +260,6 @@ impl Backups {
         let counted = lost.filter(|it| it.counted_amount(RetentionWatermark::NONE).batches > 0);
         let last_give_up = counted.map(|lost| lost.snapshot).max();
         let accepted_losses = head.accepted_losses() as usize;
-        let active_version = self.ledger.version().active;
         Ok(Inventory { manifest, shards, timelines, active_version, accepted_losses, last_give_up })
     }
 

@@ -43,6 +43,9 @@ pub struct Manifest {
     /// Whether keyed batches may lack the values of dropped columns, which the release before cannot restore.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_blanked_keyed_rows: bool,
+    /// Whether each table that needs a [bar](TableManifest::retractions_barred) has one, as from version 11 on.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_all_bars: bool,
     /// The tables.
     pub tables: Vec<TableManifest>,
     /// The materialized views.

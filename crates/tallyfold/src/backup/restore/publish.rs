@@ -65,13 +65,13 @@ impl Restore {
         for schema in &self.manifest.schemas {
             self.declare(RestoredDeclaration::Schema(schema.clone())).await?;
         }
+        let rules = match self.manifest.has_all_bars {
+            true => RestoredDeclaration::Rules,
+            false => RestoredDeclaration::EarlierRules,
+        };
         for table in tables.iter().filter(|table| table.states_of.is_none()) {
             let temporary = self.temporary_name(table);
-            self.declare(RestoredDeclaration::Rules(
-                temporary.clone(),
-                table.spec.declared.clone(),
-            ))
-            .await?;
+            self.declare(rules(temporary.clone(), table.spec.declared.clone())).await?;
             let name = tallyfold_sql::full_name(&table.spec.name);
             self.execute(&format!("ALTER TABLE {temporary} RENAME TO {name}")).await?;
         }

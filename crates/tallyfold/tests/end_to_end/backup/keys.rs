@@ -151,3 +151,15 @@ async fn parts_that_were_given_up_and_sent_again_are_restored() {
     drop_and_restore(&cluster, folder.path()).await;
     assert_eq!(cluster.rows("SELECT * FROM t ORDER BY 1, 2").await, rows);
 }
+
+#[tokio::test]
+async fn a_check_that_is_not_valid_bars_no_retraction_after_a_restore() {
+    let (cluster, folder) = (Cluster::start(1), TempDir::new().unwrap());
+    cluster.ask("CREATE TABLE t (k INT PRIMARY KEY, n INT)").await;
+    cluster.put(0, 1, "k,n\n1,-5\n").await.unwrap();
+    cluster.ask("ALTER TABLE t ADD CHECK (n >= 0) NOT VALID").await;
+    cluster.put(0, 2, "k,n\n1,5\n").await.unwrap();
+    back_up(&cluster, folder.path());
+    drop_and_restore(&cluster, folder.path()).await;
+    assert_eq!(send(&cluster, "DELETE", "2", "").0, 200);
+}
