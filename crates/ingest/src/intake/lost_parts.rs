@@ -48,7 +48,11 @@ impl Shared {
             return Ok(receipt);
         }
         let saved_at = saved().map(|entry| entry.snapshot).fold(beside, Snapshot::min);
-        self.require_fit(table, replay, saved_at).await?;
+        if let Err(misfit) = self.require_fit(table, replay, saved_at).await {
+            let has_lost =
+                Box::pin(self.ledger.may_have_lost_rows(table.id, &replay.batch, saved_at));
+            return if has_lost.await? { Err(misfit) } else { Ok(receipt) };
+        }
         let mut copier = Copier::new(self, table, replay, Transfer::Produced).await?;
         copier.rest = Some(Rest { rows, beside });
         self.copy_and_commit(copier, None, None).await

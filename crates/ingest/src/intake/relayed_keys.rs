@@ -56,6 +56,15 @@ impl Request for ClaimKeysAt {
     const SINCE: Version = Version::V11;
 }
 
+#[derive(Serialize, Deserialize)]
+struct MayHaveLostRows(TableId, BatchId, Snapshot);
+
+impl Request for MayHaveLostRows {
+    type Reply = bool;
+    const METHOD: Method = Method { id: 219, purpose: Purpose::Ledger, cancellable: true };
+    const SINCE: Version = Version::V11;
+}
+
 /// Answers the workers, on a gateway.
 pub fn serve(net: &Net, ledger: &Ledger) {
     net.serve_with(ledger.clone(), |ledger, _, ClaimKeysAt(table, claim)| async move {
@@ -73,6 +82,10 @@ pub fn serve(net: &Net, ledger: &Ledger) {
     net.serve_with(ledger.clone(), |ledger, _, FindParts(table, batch)| async move {
         ledger.newest().await?;
         ledger.find_parts(table, &batch).await
+    });
+    net.serve_with(ledger.clone(), |ledger, _, MayHaveLostRows(table, batch, at)| async move {
+        ledger.newest().await?;
+        ledger.may_have_lost_rows(table, &batch, at).await
     });
 }
 
@@ -104,6 +117,22 @@ impl LedgerClient {
         match self {
             Self::Gateway { ledger, .. } => ledger.hand_over(table, keys).await,
             Self::Worker(worker) => worker.relay.call(&HandOverKeys(table, keys)).await,
+        }
+    }
+
+    /// A worker cannot ask before version 11, and then says yes.
+    pub async fn may_have_lost_rows(
+        &self,
+        table: TableId,
+        batch: &BatchId,
+        saved_at: Snapshot,
+    ) -> Result<bool> {
+        match self {
+            Self::Gateway { ledger, .. } => ledger.may_have_lost_rows(table, batch, saved_at).await,
+            Self::Worker(worker) if worker.relay.net.versions().has(MayHaveLostRows::SINCE) => {
+                worker.relay.call(&MayHaveLostRows(table, batch.clone(), saved_at)).await
+            }
+            Self::Worker(_) => Ok(true),
         }
     }
 

@@ -183,6 +183,17 @@ impl Ledger {
         self.0.find_parts(table, batch).await
     }
 
+    /// Whether a keyed batch counts, and some part of it may have been given up. A restored batch lacks the rows
+    /// that had been removed, without having lost any.
+    pub async fn may_have_lost_rows(
+        &self,
+        table: TableId,
+        batch: &BatchId,
+        saved_at: Snapshot,
+    ) -> Result<bool> {
+        self.0.may_have_lost_rows(table, batch, saved_at).await
+    }
+
     /// The first batches of a span, in order and through the end of some snapshot: about `limit`, or
     /// those of one sealed epoch, for which its partition is asked. None only if the span has none.
     pub async fn entries(&self, shard: Shard, span: Span, limit: usize) -> Result<Vec<Entry>> {

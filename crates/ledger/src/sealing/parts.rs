@@ -88,11 +88,9 @@ impl Node {
             if let Err(taken) =
                 self.read_view(self.furthest(), |it| it.require_untouched(&parts, first))
             {
-                // A restored batch lacks the rows that had been deleted, without having lost any.
-                let has_lost = self.find_given_up(table, batch).await?.is_some()
-                    || self
-                        .read_view(self.furthest(), |it| it.may_have_lost_a_part(table, batch))?;
-                return if has_lost || taken.code.is_retryable() {
+                return if self.may_have_lost_rows(table, batch, first).await?
+                    || taken.code.is_retryable()
+                {
                     Err(taken)
                 } else {
                     Ok(Outcome::Duplicate(first))
@@ -106,6 +104,18 @@ impl Node {
                 other => return Err(unexpected(other)),
             }
         }
+    }
+
+    /// See [`crate::Ledger::may_have_lost_rows`].
+    pub async fn may_have_lost_rows(
+        &self,
+        table: TableId,
+        batch: &BatchId,
+        saved_at: Snapshot,
+    ) -> Result<bool> {
+        Ok(!self.is_removed_whole(table, batch, saved_at).await
+            && (self.find_given_up(table, batch).await?.is_some()
+                || self.read_view(self.furthest(), |it| it.may_have_lost_a_part(table, batch))?))
     }
 
     async fn is_removed_whole(&self, table: TableId, batch: &BatchId, saved_at: Snapshot) -> bool {

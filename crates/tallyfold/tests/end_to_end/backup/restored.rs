@@ -9,7 +9,7 @@ use tempfile::TempDir;
 use super::{
     back_up,
     mishaps::{drop_and_restore, small, while_stopped},
-    restore,
+    restore, send,
 };
 use crate::harness::{Cluster, eventually, refusal, spells_out};
 
@@ -199,5 +199,25 @@ async fn a_backup_lacks_a_dropped_column_and_its_batch_is_a_duplicate_all_the_sa
             assert_eq!(refusal(cluster.put(0, 1, "n\n1\n2\n").await).status, 409);
             assert_eq!(cluster.ask("SELECT * FROM t ORDER BY 1").await.rows, rows);
         }
+    }
+}
+
+#[tokio::test]
+async fn removed_rows_do_not_pass_for_given_up_ones_after_a_restore() {
+    let (cluster, folder) = (Cluster::start(1), TempDir::new().unwrap());
+    cluster.ask("CREATE TABLE t (n INT PRIMARY KEY)").await;
+    cluster.put(0, 1, "n\n9\n").await.unwrap();
+    give_up(&cluster, "1");
+    let batches = [(2, "n\n1\n2\n"), (3, "n\n3\n")];
+    for (seq, csv) in batches {
+        cluster.put(0, seq, csv).await.unwrap();
+    }
+    cluster.ask("DELETE FROM t WHERE n = 2").await;
+    assert_eq!(send(&cluster, "DELETE", "3", "").0, 200);
+    cluster.ask("ALTER TABLE t ADD tariff INT DEFAULT 1").await;
+    back_up(&cluster, folder.path());
+    drop_and_restore(&cluster, folder.path()).await;
+    for (seq, csv) in batches {
+        assert!(cluster.put(0, seq, csv).await.unwrap().duplicate);
     }
 }
