@@ -107,6 +107,7 @@ impl<Read: FnMut(PartFile) -> Result<Bytes>> MergedBatches<Read> {
             original: original.map(|original| Original { last_time, ..original }),
             within: is_partial.then_some((*position, part)),
             removed_rows: NonZeroUsize::new(removed_rows.sum()),
+            has_all_rows: false,
         };
         Ok(Some((record, Placed::merged(&self.table.arrow_schema(), placed)?)))
     }

@@ -51,6 +51,10 @@ pub struct BatchRecord {
     /// been trimmed from one which has lost a part.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub removed_rows: Option<NonZeroUsize>,
+    /// Without a key, whether it has an original for another reason than a removal in the cluster that was backed
+    /// up, such as a dropped column. The manifest keeps the identities of those that had lost rows before.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_all_rows: bool,
 }
 
 /// Makes a part's file in memory.
@@ -232,6 +236,7 @@ mod tests {
             let batch = BatchId { producer: "p".into(), seq };
             let record = BatchRecord {
                 removed_rows: None,
+                has_all_rows: false,
                 batch,
                 rows: rows.num_rows(),
                 original: None,

@@ -314,8 +314,8 @@ impl Files {
         self.remains.push(task.remains(self.remains.len(), rows));
         // A batch outlasts its rows if a statement has rewritten them, or a restore has kept its identity.
         let ends_with_its_rows = entry.zone_map.times.map(|it| it.last) == task.last_time(rows);
-        let is_intact = !original.is_removed()
-            && rows.count() == entry.rows as usize
+        let has_all_rows = !original.is_removed() && rows.count() == entry.rows as usize;
+        let is_intact = has_all_rows
             && !rows.are_blanked
             && ends_with_its_rows
             && (task.table.is_keyed() || !entry.digest.is_of_remains());
@@ -331,6 +331,7 @@ impl Files {
                 original: (!is_intact).then_some(*original),
                 within: task.table.is_keyed().then(|| (Position::of(entry), part())),
                 removed_rows,
+                has_all_rows: has_all_rows && !is_intact && !task.table.is_keyed(),
             }
         };
         if let Some(superseded) = rows.superseded.as_ref().filter(|it| !it.positions.is_empty()) {

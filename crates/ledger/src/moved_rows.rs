@@ -194,7 +194,13 @@ impl<'a> MovedRows<'a> {
             for batch in self.found.keys().chain([&self.batch.batch]) {
                 rows += self.rows_left_in(batch).await?;
             }
-            if rows < self.batch.rows || self.batch.digest.is_of_remains() {
+            // A restore keeps the identity of each batch that had lost rows, and not just values.
+            let was_trimmed = self.node.state(|state| {
+                state.kept_taken.get(&self.table).is_some_and(|kept| kept.has(&self.batch.batch))
+            });
+            if rows < self.batch.rows
+                || self.batch.digest.is_of_remains() && (are_mixed || was_trimmed)
+            {
                 return Ok(None);
             }
         }

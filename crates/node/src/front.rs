@@ -101,6 +101,7 @@ impl Front {
         batch: &BatchId,
         columns: usize,
         original: Option<Original>,
+        has_all_rows: bool,
         body: Bytes,
     ) -> Result<Receipt> {
         let receipt = self.intake.restore(table, batch, columns, original, body).await?;
@@ -110,7 +111,7 @@ impl Front {
                 .removals(table)
                 .retract_as_replaced(batch, NonZeroU64::new(replacement))
                 .await?;
-        } else if original.is_some() {
+        } else if original.is_some() && !has_all_rows {
             let mut trimmed = IdentitySet::default();
             trimmed.insert(batch);
             self.ledger.keep_taken(self.ledger.catalog().table(table)?.id, trimmed).await?;

@@ -46,8 +46,11 @@ pub struct RestoredBatch {
     pub batch: BatchId,
     /// How many of the table's columns the body has.
     pub columns: usize,
-    /// Present if the batch has lost rows.
+    /// Present if the batch has lost rows or values.
     pub original: Option<Original>,
+    /// See [`tallyfold_backup::BatchRecord::has_all_rows`].
+    #[serde(default)]
+    pub has_all_rows: bool,
 }
 
 #[derive(Deserialize)]
@@ -112,10 +115,17 @@ pub async fn restore_batch(
     request: Request,
 ) -> Reply<Json<Value>> {
     let upload = app.restored_uploads.batch(request).await?;
-    let RestoredBatch { table, batch, columns, original } = serde_json::from_str(&described.batch)
-        .map_err(|why| Error::new(Code::BadRequest, format!("batch: {why}")))?;
-    let restoring =
-        app.node.front()?.restore(&table, &batch, columns, original, upload.bytes.clone());
+    let RestoredBatch { table, batch, columns, original, has_all_rows } =
+        serde_json::from_str(&described.batch)
+            .map_err(|why| Error::new(Code::BadRequest, format!("batch: {why}")))?;
+    let restoring = app.node.front()?.restore(
+        &table,
+        &batch,
+        columns,
+        original,
+        has_all_rows,
+        upload.bytes.clone(),
+    );
     let receipt =
         within(TIMEOUT, "the batch may or may not be saved; send it again", restoring).await?;
     Ok(acknowledgement(receipt))

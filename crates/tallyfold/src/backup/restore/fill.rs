@@ -183,9 +183,14 @@ impl Restore {
 
     async fn save_batch(&self, table: &TableManifest, batch: &Batch) -> Result<()> {
         let Batch { ref record, columns, ref body, .. } = *batch;
-        let BatchRecord { batch: id, original, .. } = record.clone();
-        let described =
-            RestoredBatch { table: self.temporary_name(table), batch: id, columns, original };
+        let BatchRecord { batch: id, original, has_all_rows, .. } = record.clone();
+        let described = RestoredBatch {
+            table: self.temporary_name(table),
+            batch: id,
+            columns,
+            original,
+            has_all_rows,
+        };
         let described = &serde_json::to_string(&described)?;
         let restore = |to: Client| async move {
             to.with_timeout(TIMEOUT).restore(described, body.clone()).await

@@ -42,3 +42,23 @@ async fn no_retraction_is_confirmed_of_a_batch_whose_rows_an_earlier_release_has
         assert_eq!([1, 2, 3, 4].map(retract), [status, 200, 200, 200]);
     }
 }
+
+#[tokio::test]
+async fn an_earlier_statement_bars_no_retraction_of_a_batch_that_has_lost_only_a_column() {
+    let cluster = Cluster::start(1);
+    let first = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/end_to_end/backup/updated");
+    restore(&cluster, &first).unwrap();
+    cluster.ask("ALTER TABLE t ADD note TEXT").await;
+    for seq in 4..7 {
+        cluster.put(0, seq, &format!("n,note\n{seq},a\n0,b\n")).await.unwrap();
+    }
+    cluster.ask("DELETE FROM t WHERE n = 6").await;
+    cluster.ask("ALTER TABLE t DROP note").await;
+    for whole in ["4", "5"] {
+        let second = TempDir::new().unwrap();
+        back_up(&cluster, second.path());
+        cluster.ask("DROP TABLE t PURGE").await;
+        restore(&cluster, second.path()).unwrap();
+        assert_eq!([whole, "6"].map(|seq| send(&cluster, "DELETE", seq, "").0), [200, 409]);
+    }
+}
