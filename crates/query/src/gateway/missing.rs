@@ -29,7 +29,8 @@ impl Run<'_> {
     /// Whether a session may have been shown rows that now lie in a shard.
     fn may_have_seen(&self, session: &Session, shard: Shard) -> Result<bool> {
         let (ledger, covered) = (&self.gateway.ledger, session.covered(shard.partition));
-        let has_batch_in = |span| ledger.zone_maps(shard, span, 1).map(|it| !it.is_empty());
+        let has_batch_of = |shard, span| ledger.zone_maps(shard, span, 1).map(|it| !it.is_empty());
+        let has_batch_in = |span| has_batch_of(shard, span);
         // An `UPDATE` or an `ALTER` removes rows and saves them anew, perhaps in another partition.
         let after = session.blind_since(shard.partition);
         let rewrites_of = |table| {
@@ -45,10 +46,16 @@ impl Run<'_> {
         let Some(source) = self.catalog.tables[&shard.table].state_source() else {
             return Ok(false);
         };
-        let has_folded =
-            |saved_by| ledger.has_expired_batch(Shard { table: source.table, ..shard }, saved_by);
-        Ok(has_folded(covered)
-            || rewrites_of(source.table).is_some_and(|it| has_folded(it.through))
+        let rows = Shard { table: source.table, ..shard };
+        // A batch that has not expired may then have left states, which outlast even its removal.
+        let expires_by_row =
+            self.catalog.tables.get(&source.table).is_some_and(|it| it.spec.expires_by_row());
+        let has_folded = |saved_by| -> Result<bool> {
+            Ok(ledger.has_expired_batch(rows, saved_by)
+                || expires_by_row && has_batch_of(rows, Span::through(saved_by))?)
+        };
+        Ok(has_folded(covered)?
+            || rewrites_of(source.table).map_or(Ok(false), |it| has_folded(it.through))?
                 && has_batch_in(Span { after, through: self.snapshot })?)
     }
 

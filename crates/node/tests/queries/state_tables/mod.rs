@@ -51,6 +51,9 @@ pub const STORIES: &[(&str, Story)] = &[
     ("rows_stay_while_their_view_would_lose_them", || retentions::unkeepable().boxed_local()),
     ("groups_that_are_folded_too_old_expire_at_once", || retentions::born_old().boxed_local()),
     ("a_session_keeps_the_rows_that_were_folded", || retentions::in_session().boxed_local()),
+    ("a_session_keeps_what_a_removed_batch_has_left", || {
+        retentions::partly_folded_in_session().boxed_local()
+    }),
     ("a_group_beyond_the_memory_is_folded_in_parts", || retentions::large_group().boxed_local()),
     ("an_erasure_reaches_an_abandoned_fold", || retentions::abandoned().boxed_local()),
     ("rows_expire_from_the_disks_that_they_have_filled", || retentions::filled().boxed_local()),

@@ -121,10 +121,32 @@ pub async fn born_old() -> Result<()> {
 pub async fn in_session() -> Result<()> {
     let twins = Twins::start(&SETUP, "", METERS).await?;
     twins.fill().await?;
+    session_outlasts(&twins, twins.expire_to(0)).await
+}
+
+pub async fn partly_folded_in_session() -> Result<()> {
+    let twins = Twins::start(&SETUP, KEY, METERS).await?;
+    for meter in 0..6 {
+        let rows =
+            [-30, 600].map(|time| format!("district-{meter},{meter},{},1,230,1\n", at(time)));
+        twins.save(&format!("c{meter}"), 0, &rows.concat()).await?;
+    }
+    let remove_the_rest = async {
+        twins.expire_to(6).await?;
+        twins.ask("TRUNCATE t").await?;
+        // The batches are erased meanwhile.
+        sleep(Duration::from_secs(20)).await;
+        Ok(())
+    };
+    session_outlasts(&twins, remove_the_rest).await
+}
+
+/// A session that has read the view before a change gets no answer without one of its partitions afterwards.
+async fn session_outlasts(twins: &Twins, change: impl Future<Output = Result<()>>) -> Result<()> {
     let (cluster, total) = (&twins.cluster, || QueryRequest::new("SELECT sum(n) FROM v"));
     let session = cluster.nth_front(0).ask(total(), Caller::plain("test")).await?.0.session;
     let (used, layout) = (cluster.partitions_of("t").await?, cluster.layout());
-    twins.expire_to(0).await?;
+    change.await?;
     let mut used = used.values().map(|id| &layout.partitions[id]);
     let apart =
         used.find(|it| it.holders().all(|node| node.0 > 2)).context("all are on gateways")?;
