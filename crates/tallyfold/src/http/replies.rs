@@ -2,7 +2,8 @@
 //!
 //! A response counts from when it is ready until its last byte has left for the socket. One that finds no
 //! space is refused, and the clients that have stopped reading are then sent away. Only reads and
-//! refusals are held to this, since a 429 must not hide a change. No token but an admin's gets over half.
+//! refusals are held to this, since a 429 must not hide a change. No token but an admin's gets over half,
+//! and all such together get three quarters.
 
 use std::{
     collections::BTreeMap,
@@ -62,7 +63,7 @@ impl Replies {
 
     /// What is larger than a token's share, or than the budget, is given all of it.
     fn claim(&self, bytes: usize, token: Option<u64>) -> Result<Reservation> {
-        let half = self.budget.portion(token, self.budget.total_bytes() / 2);
+        let half = self.budget.ration(token, self.budget.total_bytes() / 2);
         let is_only_its_own_fault = || half.portion_bytes() + bytes > half.total_bytes();
         half.try_reserve(bytes)
             .ok_or_else(|| self.refuse(token.filter(|_| is_only_its_own_fault())))
@@ -184,13 +185,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn one_token_cannot_take_all_the_space() {
+    fn limited_tokens_cannot_take_all_the_space() {
         let replies = Replies::within(&Budget::new(usize::MAX), 128 << 20);
         let fill =
             |token| Vec::from_iter(std::iter::from_fn(|| replies.claim(1 << 20, token).ok()));
         let space_mib = |token| fill(token).len();
         let greedy = fill(Some(1));
-        assert_eq!([greedy.len(), space_mib(Some(2)), space_mib(None)], [4; 3]);
+        assert_eq!([greedy.len(), space_mib(Some(2)), space_mib(None)], [4, 2, 4]);
         drop(greedy);
         assert_eq!([space_mib(Some(1)), space_mib(None)], [4, 8]);
         assert!(replies.claim(1 << 30, Some(1)).is_ok());
