@@ -3,6 +3,8 @@
 //! It is free, so that its producer can send the batch again, unless a removal may have touched that
 //! batch. The ledger knows of every removal, but the batch's own record may have been lost with its
 //! manifest. The identity filter then still tells that there was one, and about when.
+//!
+//! Nor is it free if the rows count on in a successor, or if an `ALTER TABLE` may give them other values.
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -92,8 +94,8 @@ impl Node {
         Ok(last)
     }
 
-    /// Fails with `Conflict` if saving the batch might bring removed rows back, and nothing can show
-    /// that it is a duplicate either.
+    /// Fails with `Conflict` if saving the batch might bring removed rows back or change their values, and
+    /// nothing can show that it is a duplicate either.
     pub async fn after_loss(&self, parts: &Parts) -> Result<AfterLoss> {
         let (table, batch) = (parts.table(), parts.batch());
         if !self.has_losses(table) && !self.is_orphaned(table, batch)? {
@@ -109,7 +111,34 @@ impl Node {
             let verdict = retracted.map(|entry| AfterLoss::Decided(parts.verdict_beside(&entry)));
             return verdict.ok_or_else(|| stays_taken(batch));
         }
-        self.read_view(self.furthest(), |view| view.after_loss(parts, lost.as_ref()))
+        let lost = lost.as_ref();
+        let Some(successor) = self.last_successor(parts, lost)? else {
+            return self.read_view(self.furthest(), |view| view.after_loss(parts, lost, None));
+        };
+        let counting = Box::pin(self.find_parts(table, &successor)).await?;
+        let counting = || counting.iter().map(|(_, entry)| entry);
+        if counting().any(|it| it.part.is_none()) || Entry::are_whole(counting()) {
+            let is_sent = |it: &Entry| it.batch_digest().is_replayed_by(parts.batch_digest());
+            let replayed = lost.filter(|it| is_sent(it) || counting().any(is_sent));
+            let verdict = replayed.map(|it| AfterLoss::Decided(Outcome::Duplicate(it.snapshot)));
+            let message = format!("batch {batch} is saved, and its rows count as {successor}");
+            return verdict.ok_or_else(|| Error::new(Code::Conflict, message));
+        }
+        let rewritten = Box::pin(self.find_given_up(table, &successor)).await?;
+        self.read_view(self.furthest(), |view| view.after_loss(parts, lost, rewritten.as_ref()))
+    }
+
+    /// The identity that the table's last rewrite would have given a batch, if that may have been given up.
+    fn last_successor(&self, parts: &Parts, lost: Option<&Entry>) -> Result<Option<BatchId>> {
+        let (id, batch) = (parts.table(), parts.batch());
+        self.read_view(self.furthest(), |view| {
+            let table = view.head.state.definitions.table(id);
+            let Some(filled) = table.and_then(|it| it.spec.declared.last_filled) else {
+                return Ok(None);
+            };
+            let may_be_lost = lost.is_some() || view.lost_record(id, batch)?.is_some();
+            Ok(may_be_lost.then(|| batch.successor(filled)))
+        })
     }
 
     /// Whether an identity that no batch has was that of a sealed one, whose seq a migration could not find.
@@ -127,8 +156,14 @@ impl Node {
 }
 
 impl View {
-    /// See [`Node::after_loss`]. The batch has no tombstone that can be found.
-    fn after_loss(&self, parts: &Parts, lost: Option<&Entry>) -> Result<AfterLoss> {
+    /// See [`Node::after_loss`]. The batch has no tombstone that can be found. `rewritten` is the record of
+    /// its last successor, which has been given up too.
+    fn after_loss(
+        &self,
+        parts: &Parts,
+        lost: Option<&Entry>,
+        rewritten: Option<&Entry>,
+    ) -> Result<AfterLoss> {
         let (state, table, batch) = (&self.head.state, parts.table(), parts.batch());
 
         if let Some(lost) =
@@ -151,9 +186,50 @@ impl View {
         };
         if may_be_removed || state.kept_taken.get(&table).is_some_and(|kept| kept.has(batch)) {
             return Err(stays_taken(batch));
+        } else if self.may_get_other_values(parts, lost, rewritten)? {
+            let message = format!(
+                "batch {batch} was saved and has been given up, but the table's columns have changed \
+                 since; send its rows under another identity, with the values that they should have now"
+            );
+            return Err(Error::new(Code::Conflict, message));
         }
         let is_same = lost.is_some_and(|lost| lost.batch_digest() == parts.batch_digest());
         Ok(if is_same { AfterLoss::SentAgain } else { AfterLoss::New })
+    }
+
+    /// Whether a given-up batch's bytes may mean something else by now, and no digest shows that they do not.
+    fn may_get_other_values(
+        &self,
+        parts: &Parts,
+        lost: Option<&Entry>,
+        rewritten: Option<&Entry>,
+    ) -> Result<bool> {
+        let Some(table) = self.head.state.definitions.table(parts.table()) else {
+            return Ok(false);
+        };
+        let has_passed_a_name = |since| {
+            table.history.has_renamed_since(since)
+                && table.spec.shown().iter().any(|(_, it)| table.had_other_column(&it.name, since))
+        };
+        let Some(lost) = lost else {
+            let saved_by = self.lost_record(table.id, parts.batch())?;
+            return Ok(
+                saved_by.is_some_and(|at| table.was_rewritten_since(at) || has_passed_a_name(at))
+            );
+        };
+        let is_sent = |it: &Entry| it.batch_digest().is_replayed_by(parts.batch_digest());
+        if table.was_rewritten_since(lost.snapshot) {
+            return Ok(!rewritten.is_some_and(is_sent));
+        }
+        let may_have_new_defaults = !table.spec.declared.former_defaults.is_empty()
+            && lost.snapshot < table.history.last_altered();
+        Ok(!is_sent(lost) && (may_have_new_defaults || has_passed_a_name(lost.snapshot)))
+    }
+
+    /// If a record with this identity may have been lost with its manifest, a snapshot by which it was made.
+    fn lost_record(&self, table: TableId, batch: &BatchId) -> Result<Option<Snapshot>> {
+        let places = self.identities(table).look_up(batch)?.into_iter();
+        Ok(places.filter(|&it| self.may_be_lost(table, it)).map(|it| it.span.through).max())
     }
 
     /// Fails if a removal may have taken some of the given-up rows of a batch with this snapshot.
@@ -233,8 +309,7 @@ impl View {
 
     /// Whether a batch may have had a part that was given up, though no record of that is left.
     pub(super) fn may_have_lost_a_part(&self, table: TableId, batch: &BatchId) -> Result<bool> {
-        let places = self.identities(table).look_up(batch)?;
-        Ok(places.into_iter().any(|place| self.may_be_lost(table, place))
+        Ok(self.lost_record(table, batch)?.is_some()
             || self.head.state.kept_taken.get(&table).is_some_and(|kept| kept.has_as_lost(batch)))
     }
 

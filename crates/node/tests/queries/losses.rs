@@ -31,6 +31,9 @@ pub const STORIES: &[(&str, Story)] = &[
     ("batches_that_are_given_up_are_a_change", || open_read().boxed_local()),
     ("a_truncation_overtakes_a_give_up", || overtaken(true).boxed_local()),
     ("a_retraction_overtakes_a_give_up", || overtaken(false).boxed_local()),
+    ("a_resent_batch_gets_its_former_values_or_is_refused", || altered().boxed_local()),
+    ("so_does_one_whose_record_is_lost", || altered_without_records().boxed_local()),
+    ("a_given_up_batch_whose_successor_counts_is_a_duplicate", || succeeded().boxed_local()),
 ];
 
 /// So many nodes that the replicas of one partition are no gateways.
@@ -49,6 +52,7 @@ const SEALING: Setup = Setup {
         it.query.summaries = SummaryConfig::EAGER;
     },
 };
+const ALONE: Setup = Setup { name: "alone", nodes: 1, sites: 1, tune: |_| {} };
 const SUMS: &str = "SELECT count(*), sum(n), count(DISTINCT n) FROM t";
 
 /// A scattered table, in which each batch has its seq as its one row.
@@ -481,5 +485,79 @@ async fn outlined() -> Result<()> {
         let march = "SELECT count(*) FROM u WHERE day >= '2026-03-01'";
         ensure!(scene.cluster.ask(march, Some(then)).await?.rows == [[0]]);
     }
+    Ok(())
+}
+
+/// The only node gets back the shards of an older disk, and what it then lacks of `t` is given up.
+async fn lose_all_but(cluster: &mut Cluster, mut kept: DiskImage) -> Result<()> {
+    let mut disk = cluster.machines[0].image();
+    disk.files.retain(|path, _| !path.starts_with("shards/"));
+    disk.files.extend(kept.files.extract_if(.., |path, _| path.starts_with("shards/")));
+    cluster.restart_from(NodeId(0), disk).await;
+    sleep(Duration::from_secs(20)).await;
+    let (table, lost) = cluster.controller().lost("t").await?;
+    cluster.controller().give_up("t", lost[0].loss.counted_amount(table.watermark).batches).await?;
+    catch_up().await;
+    Ok(())
+}
+
+async fn altered() -> Result<()> {
+    let changes: [(&[&str], bool); 7] = [
+        (&["ADD tariff INT DEFAULT 1"], true),
+        (&["ADD tariff INT", "ALTER n SET DEFAULT 2"], true),
+        (&["ALTER n TYPE BIGINT USING n * 1000"], false),
+        (&["ADD tariff INT DEFAULT 1", "ALTER tariff SET DEFAULT 2"], false),
+        (&["ADD tariff INT DEFAULT 1", "ALTER tariff DROP DEFAULT"], false),
+        (&["ALTER price SET DEFAULT 40"], false),
+        (&["RENAME n TO estimate", "ADD n INT"], false),
+    ];
+    for (changes, is_taken) in changes {
+        let mut cluster = Cluster::start(&ALONE).await;
+        let create = "CREATE TABLE t (meter INT PRIMARY KEY, n INT, price INT DEFAULT 30)";
+        cluster.ask(create, None).await?;
+        cluster.save("t", "p", 1, "meter,n\n1,7").await?;
+        for change in changes {
+            cluster.ask(&format!("ALTER TABLE t {change}"), None).await?;
+        }
+        let before = cluster.ask("SELECT * FROM t", None).await?.rows;
+        lose_all_but(&mut cluster, DiskImage::default()).await?;
+        let refusal = cluster.save("t", "p", 1, "meter,n\n1,7").await.err().map(|it| it.code);
+        let rows = cluster.ask("SELECT * FROM t", None).await?.rows;
+        let due = if is_taken { (None, before) } else { (Some(Code::Conflict), Vec::new()) };
+        ensure!((refusal, &rows) == (due.0, &due.1), "after {changes:?}: {refusal:?}, {rows:?}");
+    }
+    Ok(())
+}
+
+async fn altered_without_records() -> Result<()> {
+    let mut scene = Scene::start().await?;
+    scene.save(0..120).await?;
+    sleep(Duration::from_secs(30)).await;
+    for change in ["RENAME n TO estimate", "ADD n INT"] {
+        scene.cluster.ask(&format!("ALTER TABLE t {change}"), None).await?;
+    }
+    scene.wipe_partition().await;
+    scene.give_up_all().await?;
+    for seq in 0..120 {
+        let saved = scene.cluster.save("t", "p", seq, &format!("n\n{seq}")).await;
+        ensure!(saved.map_or_else(|it| it.code == Code::Conflict, |it| it.duplicate), "{seq}");
+    }
+    Ok(())
+}
+
+async fn succeeded() -> Result<()> {
+    const FLUSHING: Setup = Setup { nodes: 1, sites: 1, ..SEALING };
+    let mut cluster = Cluster::start(&FLUSHING).await;
+    cluster.ask("CREATE TABLE t (n INT)", None).await?;
+    for seq in 0..4 {
+        cluster.save("t", "p", seq, &format!("n\n{seq}")).await?;
+    }
+    sleep(Duration::from_secs(20)).await;
+    cluster.ask("ALTER TABLE t ADD quality INT DEFAULT 1", None).await?;
+    let mut disk = cluster.machines[0].image();
+    disk.files.retain(|path, _| !is_first_segment(path));
+    lose_all_but(&mut cluster, disk).await?;
+    ensure!(cluster.save("t", "p", 0, "n\n0").await?.duplicate);
+    ensure!(json!(cluster.ask(SUMS, None).await?.rows) == json!([[4, 6, 4]]));
     Ok(())
 }

@@ -1,0 +1,34 @@
+"""P40, P49, P61, D89: once a keyed table's rewritten batches are given up, no row counts with a value that it never had.
+
+A column gets a new type, and every replica loses what it has stored since. The producer then sends its batches again.
+CONTROL=1 rewrites the rows by an UPDATE instead.
+"""
+import shutil
+
+from _replicas import CONTROL, answer, give_up, put
+from lab import Cluster, case, demand
+
+BATCHES = [f"meter,kwh\n{meter},10\n" for meter in range(4)]
+
+
+@case
+def _():
+    with Cluster(3) as c:
+        c.sql("CREATE TABLE t (meter INT PRIMARY KEY, kwh INT NOT NULL)")
+        for seq, csv in enumerate(BATCHES):
+            c.save("t", "p", seq, csv)
+        assert c.healthy()
+        c.cli("down")
+        for node in c.nodes:
+            shutil.copytree(c.data(node) / "shards", c.folder / f"{node}.old")
+        c.cli("up")
+        c.sql("UPDATE t SET kwh = 11" if CONTROL else "ALTER TABLE t ALTER kwh TYPE BIGINT")
+        c.kill(*c.nodes)
+        for node in c.nodes:
+            shutil.rmtree(c.data(node) / "shards")
+            shutil.copytree(c.folder / f"{node}.old", c.data(node) / "shards")
+        c.start(*c.nodes)
+        assert give_up(c, "t")
+        replies = [put(c, "t", f"p/{seq}", csv) for seq, csv in enumerate(BATCHES)]
+        rows = answer(c, "SELECT * FROM t ORDER BY 1")[1]["rows"]
+        demand(all(kwh is not None for _, kwh in rows), f"a NOT NULL column gives {rows}, and a resend got {replies[0]}")
