@@ -8,6 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyfold_host::Reservation;
+use tallyfold_ledger::too_old;
 use tallyfold_model::{BatchId, Code, Digest, Entry, Error, Result, Table, TimeSpan, ZoneMap};
 
 use super::{Intake, Receipt, write::Parcel};
@@ -62,6 +63,12 @@ impl Intake {
             self.pack_restored(&table, batch, columns, original, &body).await?;
         if let Some(original) = original {
             parcel.digest = Digest::of_remains(original.digest_prefix, parcel.digest);
+        }
+        // An earlier run may have kept its identity taken, and that refusal would come first.
+        if table.limit.is_above(parcel.zone_map.times)
+            && self.0.ledger.find(table.id, batch).await?.is_none()
+        {
+            return Err(too_old(&table));
         }
         self.0.write(&table, &parcel, None, permit).await
     }

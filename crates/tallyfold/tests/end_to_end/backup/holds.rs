@@ -14,7 +14,7 @@ use super::{back_up, files, mishaps::small, restore, run};
 use crate::{harness::Cluster, relay::relay};
 
 /// Runs a restore that ends once the cluster has carried out a statement with these words.
-fn interrupt(cluster: &Cluster, folder: &Path, words: &'static str) {
+pub(super) fn interrupt(cluster: &Cluster, folder: &Path, words: &'static str) {
     let url = relay(cluster.node(0).http, move |request| !request.contains(words));
     let mut command = cluster.command(&["restore", "--url", &url, "--from"]);
     assert!(!command.arg(folder).output().unwrap().status.success());

@@ -8,10 +8,11 @@ use tempfile::TempDir;
 
 use super::{
     back_up,
+    holds::interrupt,
     mishaps::{drop_and_restore, small, while_stopped},
     restore, send,
 };
-use crate::harness::{Cluster, eventually, refusal, spells_out};
+use crate::harness::{Cluster, eventually, refusal, spells_out, text};
 
 fn give_up(cluster: &Cluster, batches: &str) {
     while_stopped(cluster, |data| fs::remove_dir_all(data.join("shards")).unwrap());
@@ -220,4 +221,26 @@ async fn removed_rows_do_not_pass_for_given_up_ones_after_a_restore() {
     for (seq, csv) in batches {
         assert!(cluster.put(0, seq, csv).await.unwrap().duplicate);
     }
+}
+
+#[tokio::test]
+async fn an_interrupted_restore_is_finished_though_a_trimmed_batch_has_expired() {
+    let (cluster, folder) = (Cluster::start(1), TempDir::new().unwrap());
+    cluster.ask("CREATE TABLE t (day DATE) WITH (time_column = 'day')").await;
+    cluster.put(0, 1, "day\n2020-01-01\n").await.unwrap();
+    give_up(&cluster, "1");
+    cluster.put(0, 2, "day\n2020-01-01\n2020-01-02\n").await.unwrap();
+    cluster.ask("DELETE FROM t WHERE day = '2020-01-01'").await;
+    cluster.ask("INSERT INTO t VALUES (current_date)").await;
+    back_up(&cluster, folder.path());
+    cluster.ask("DROP TABLE t PURGE").await;
+    interrupt(&cluster, folder.path(), "OR REPLACE VIEW");
+    let filled = &cluster.client(0).tables().await.unwrap()[0].name;
+    cluster.ask(&format!("ALTER TABLE {filled} SET (retention = '30 days')")).await;
+    let count = ["sql", "--format=csv", "-c", &format!("SELECT count(*) FROM {filled}")];
+    eventually("it has expired", || {
+        text(&cluster.run(&count, b"").stdout).lines().last() == Some("1")
+    });
+    restore(&cluster, folder.path()).unwrap();
+    assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[1]]));
 }
