@@ -171,6 +171,10 @@ impl View {
         {
             return Ok(AfterLoss::Decided(parts.verdict_beside(lost)));
         }
+        // A mark of `load` has no row to bring back.
+        if parts.rows() == 0 && batch.producer.starts_with(BatchId::FILE_PREFIX) {
+            return Ok(AfterLoss::New);
+        }
         let may_be_removed = match lost {
             Some(lost) if lost.part.is_some() => {
                 self.may_be_removed(table, lost.snapshot, &parts.zone_map())
