@@ -43,7 +43,7 @@ function shapeOf({ columns, rows }) {
   const nameOf = (row) =>
     labels
       .filter((at) => at !== time)
-      .map((at) => text(row[at]))
+      .map((at) => text(row[at], columns[at].type))
       .join(" · ");
   return {
     keyOf: keyOf(width),

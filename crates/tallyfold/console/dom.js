@@ -29,11 +29,14 @@ export function bytes(number) {
   return `${+(number / 1000 ** power).toPrecision(3)} ${["B", "kB", "MB", "GB", "TB", "PB"][power]}`;
 }
 
-/** Any value of an answer. */
-export function text(value) {
+/** Any value of an answer. Only the name of its type has the fields of a record in their order. */
+export function text(value, type) {
   if (value === null) return "NULL";
-  if (Array.isArray(value)) return `[${value.map(text).join(", ")}]`;
-  return typeof value === "object" ? `(${Object.values(value).map(text).join(", ")})` : `${value}`;
+  if (Array.isArray(value)) return `[${value.map((item) => text(item, type)).join(", ")}]`;
+  if (typeof value !== "object") return `${value}`;
+  const words = type.split(/[ (]/);
+  const names = Object.keys(value).sort((one, other) => words.indexOf(one) - words.indexOf(other));
+  return `(${names.map((name) => text(value[name], type)).join(", ")})`;
 }
 
 export const isNumeric = (column) => /^(INT|BIGINT|DECIMAL\(.*\)|DOUBLE PRECISION)$/.test(column.type);

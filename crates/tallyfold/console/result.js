@@ -83,7 +83,7 @@ function table({ columns, rows }) {
       html("small", { class: column.exact ? "" : "estimate" }, promise(column)),
     );
   const cell = (value, at) =>
-    html("td", { class: value === null ? `${kinds[at]} quiet` : kinds[at] }, text(value));
+    html("td", { class: value === null ? `${kinds[at]} quiet` : kinds[at] }, text(value, columns[at].type));
   return html(
     "table",
     {},

@@ -102,6 +102,14 @@ test("an analyst's visit", async (t) => {
     assert.ok(await page.isHidden("#answer"));
   });
 
+  await t.test("the fields of a record keep their order", async () => {
+    await ask("SELECT approx_top_k(kwh, 1), ROW(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11) FROM t WHERE kwh = 71");
+    assert.deepEqual(await page.locator("#rows td").allTextContents(), [
+      "[(71, 40)]",
+      "(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11)",
+    ]);
+  });
+
   await t.test("the bands hold the true values", async () => {
     await ask(
       "SELECT ts, approx_count_distinct(id), approx_quantile(abs(kwh), 0.505) AS q FROM t GROUP BY 1",
