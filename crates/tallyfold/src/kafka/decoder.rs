@@ -119,19 +119,20 @@ impl Decoder {
         let present = &table.stored.spec;
         let place = |at| present.rules(at).place.unwrap_or(at);
         let renames = || table.stored.history.alterations.iter().flat_map(|it| &it.former_names);
+        let heir = |at| present.shown().into_iter().find(|it| place(it.0) == place(at));
         for (name, &at) in self.by_place.iter().zip(&self.first_positions) {
             let has_followed = self.table.spec.columns.iter().all(|it| it.name != *name);
+            let is_replaced = !has_followed && heir(at).is_none();
             let namesake = present.columns.iter().position(|it| it.name == *name);
             ensure!(
-                !has_followed || namesake.is_none_or(|it| place(it) == place(at)),
+                is_replaced || namesake.is_none_or(|it| place(it) == place(at)),
                 "a new column has the former name {name:?} of another; say which field is which with --columns"
             );
         }
         let present_name = |(name, &at): (&String, &usize)| {
             let is_renamed = present.columns.iter().all(|it| it.name != *name)
                 && renames().any(|it| (it.0, &it.1) == (at, name));
-            let heir = || present.shown().into_iter().find(|it| place(it.0) == place(at));
-            is_renamed.then(heir).flatten().map_or(name, |it| &it.1.name).clone()
+            heir(at).filter(|_| is_renamed).map_or(name, |it| &it.1.name).clone()
         };
         let names =
             Vec::from_iter(self.by_place.iter().zip(&self.first_positions).map(present_name));
@@ -410,7 +411,8 @@ mod tests {
 
         table.stored.spec.columns.push(decoder.table.spec.columns[1].clone());
         table.spec = table.stored.spec.as_shown();
-        assert!(followed.for_table(table).is_err(), "either column may be meant");
+        assert!(followed.for_table(table.clone()).is_err(), "either column may be meant");
+        assert!(decoder.for_table(table).is_err(), "also if no record came between");
     }
 
     /// The `note` of the row that one record gives, or why it is bad.
