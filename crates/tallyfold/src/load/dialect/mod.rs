@@ -120,8 +120,8 @@ impl Dialect {
             Content::Parquet(file) => {
                 let respells = args.decimal_comma || !args.null_words.is_empty();
                 ensure!(
-                    !respells && !args.times.is_given(),
-                    "Parquet states its values; --decimal-comma, --null, --time-format and --zone are for text"
+                    !respells && !args.times.is_given() && !args.times.counts_eastwards(),
+                    "Parquet states its values; --decimal-comma, --null, --time-format, --utc-plus east and --zone are for text"
                 );
                 dialect.format = Format::Parquet;
                 dialect.parquet_names = parquet::names(file, table)?;

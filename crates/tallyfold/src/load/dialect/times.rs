@@ -71,6 +71,11 @@ impl Args {
     pub fn is_given(&self) -> bool {
         !self.formats.is_empty() || self.zone.is_some()
     }
+
+    /// Whether `UTC+2` is to mean the opposite of what it does in a batch.
+    pub fn counts_eastwards(&self) -> bool {
+        matches!(self.utc_plus, Some(Side::East))
+    }
 }
 
 /// How one file's dates and times are read.
