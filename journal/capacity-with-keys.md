@@ -16,3 +16,8 @@ The lower rates had `--readings-per-s` and `--history-hours 2`. Each row is one 
 
 No answer was wrong in any run. At the two higher rates the machine has no cores left, and the first failures were requests that the client never sent, since too many were unanswered. No request to `fc4115ef` took over 23 s.
 Even the lowest rate misses the benchmark's 250 ms. To carry more is speed work.
+
+## After the overload
+
+`tests/promises/benchmarks/overload-ends.py` ran twice on `7b64829c`, on such a machine: three minutes at 2,000,000 readings a second, and then none. In the last minute 71% and 72% of the writes failed, and no answer was wrong.
+Both times, one second after the load's last request had ended, every gateway said `healthy`, saved a row in a new keyed table and summed all readings by district (P44). The longest write took 17 s, and the longest Q1 22 s.
