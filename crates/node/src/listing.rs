@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::Serialize;
-use tallyfold_ledger::RemovedBatches;
+use tallyfold_ledger::{IdentitySet, RemovedBatches};
 use tallyfold_model::{
     Attempt, Code, Digest, Entry, Error, PartitionId, Result, Shard, Snapshot, Span, TableId,
 };
@@ -154,6 +154,13 @@ impl Front {
                 Ok(Some((names.of_page(page).await?, (pages, names))))
             });
         Ok((through, renamed))
+    }
+
+    /// What is known of the identities that a table lists no more, since their batches have been given up.
+    pub async fn given_up_identities(&self, table: &str) -> Result<IdentitySet> {
+        self.ledger.newest().await?;
+        let id = self.ledger.catalog().table(table)?.id;
+        self.ledger.identities_kept_taken(id).await
     }
 
     /// The next batches of some shards, through the end of some snapshot, if they have any.

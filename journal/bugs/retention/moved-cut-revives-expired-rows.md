@@ -4,6 +4,6 @@
 
 **Cause.** `load` marks only irregular cuts, and the regular ones move with a wide table's width. The expired rows then share a batch with young ones, which is taken whole.
 
-**Fix.** `load` marks every cut in a table with a column of times, which costs one more commit for each batch. Earlier releases left no such marks, so their loads can still meet this. The ledger could refuse a batch that overlaps rows which it has noted, but `load` would pass over it as too old and lose the young rows.
+**Fix.** `load` marks every cut in a table with a column of times, which costs one more commit for each batch. Earlier releases left no such marks. So a file that was begun before is also cut wherever a former width had its regular places. The ledger could refuse a batch that overlaps rows which it has noted, but `load` would pass over it as too old and lose the young rows.
 
-**Test.** The case, and `expired_rows_stay_away_when_new_columns_move_the_cuts`.
+**Test.** The case, `upgrades/moved-cut-revives-earlier-rows`, and the two tests `expired_rows_stay_away_when_…`.

@@ -110,7 +110,9 @@ fn authorize(rights: &Rights, method: &Method, route: &str, table: &str) -> Resu
         ("GET", "/v1/tables" | "/v1/tables/{table}/batches" | "/v1/tables/{table}/offsets") => {
             Ok(())
         }
-        ("PUT", BATCH) | ("POST" | "PUT", "/v1/tables/{table}/offsets/{producer}") => {
+        ("PUT", BATCH)
+        | ("GET", "/v1/tables/{table}/given-up")
+        | ("POST" | "PUT", "/v1/tables/{table}/offsets/{producer}") => {
             rights.require_on(Right::Write, table)
         }
         ("DELETE", BATCH) => rights.require_on(Right::Remove, table),

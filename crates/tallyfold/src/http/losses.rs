@@ -8,6 +8,8 @@ use axum::{
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
+use tallyfold_ledger::IdentitySet;
+use tallyfold_model::Error;
 use tallyfold_node::json;
 
 use super::{Reply, Shared, within};
@@ -20,6 +22,11 @@ pub async fn list(State(app): Shared, Path(table): Path<String>) -> Reply<Json<V
     let (table, lost) =
         within(TIMEOUT, TOO_SLOW, app.node.front()?.controller.lost(&table)).await?;
     Ok(Json(json!({"lost": Value::from_iter(lost.iter().map(|it| json::lost(&table, it)))})))
+}
+
+pub async fn identities(State(app): Shared, Path(table): Path<String>) -> Reply<Json<IdentitySet>> {
+    let listing = app.node.front()?.given_up_identities(&table);
+    Ok(Json(within(TIMEOUT, Error::NO_LEDGER, listing).await?))
 }
 
 #[derive(Deserialize)]

@@ -136,6 +136,7 @@ pub fn router(
             "/v1/tables/{table}/offsets/{producer}",
             post(offsets::advance).put(offsets::append_with_rejects),
         )
+        .route("/v1/tables/{table}/given-up", get(losses::identities))
         .route("/v1/tables/{table}/lost", get(losses::list))
         .route("/v1/tables/{table}/lost/give-up", post(losses::give_up))
         .route("/v1/backup", get(backup::inventory))

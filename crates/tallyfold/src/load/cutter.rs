@@ -10,12 +10,17 @@
 //! A last line without its line break may be half of one. It is a batch of its own, so that it alone
 //! can be replaced once the line has grown.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::{
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::Arc,
+};
 
 use anyhow::{Result, bail};
+use tallyfold_model::Table;
 
 use super::{
-    identity::{Record, Span, changed},
+    given_up::GivenUp,
+    identity::{Record, Source, Span, changed},
     piece::{Piece, Rows},
 };
 
@@ -56,14 +61,37 @@ impl Filling {
 pub struct Cutter {
     rows: Box<dyn Rows>,
     saved: Record,
+    /// What the table has lost, and which of its files this is.
+    pub given_up: Option<(Arc<GivenUp>, Source)>,
     position: u64,
     filling: Filling,
+    former_fillings: Vec<Filling>,
     has_ended: bool,
 }
 
 impl Cutter {
     pub fn new(rows: Box<dyn Rows>, columns: usize, saved: Record) -> Self {
-        Self { rows, saved, position: 0, filling: Filling::new(columns), has_ended: false }
+        Self {
+            rows,
+            saved,
+            given_up: None,
+            position: 0,
+            filling: Filling::new(columns),
+            former_fillings: Vec::new(),
+            has_ended: false,
+        }
+    }
+
+    /// Also cuts a begun file wherever the table's former widths had regular places. An earlier release
+    /// marked none of those, so nothing else tells where its last batch ended once that has expired.
+    pub fn heed_former_widths(&mut self, table: &Table) {
+        let narrowest = table.history.alterations.iter().map(|it| it.former_width).min();
+        if let Some(narrowest) = narrowest
+            && self.saved.is_claimed
+        {
+            let widths = widest_alike(narrowest)..=widest_alike(table.spec.columns.len());
+            self.former_fillings = widths.map(Filling::new).collect();
+        }
     }
 
     fn cut(&mut self) -> Result<Option<(Piece, bool)>> {
@@ -82,8 +110,13 @@ impl Cutter {
         while let Some(bytes) = self.rows.advance()? {
             self.position += 1;
             let is_full = self.filling.is_filled_by(bytes);
+            let mut was_cut =
+                self.given_up.as_ref().is_some_and(|(it, file)| it.has_edge(file, self.position));
+            for filling in &mut self.former_fillings {
+                was_cut |= filling.is_filled_by(bytes) && is_new;
+            }
             if Some(self.position) == end
-                || (is_full && self.position >= least_end)
+                || ((is_full || was_cut) && self.position >= least_end)
                 || (is_new && self.rows.is_at_open_line()?)
             {
                 return Ok(Some((self.rows.take(start..self.position)?, is_full)));

@@ -14,6 +14,7 @@ mod cutter;
 mod dialect;
 mod folders;
 mod forgotten;
+mod given_up;
 mod guess;
 mod half_line;
 mod identity;
@@ -41,6 +42,7 @@ pub use self::{
 };
 use self::{
     forgotten::Forgotten,
+    given_up::GivenUp,
     identity::{Saved, Source},
     input::Input,
     send::Load,
@@ -96,6 +98,7 @@ pub async fn run(mut args: Args) -> Result<()> {
     let mut saved = Saved::list(&connection, &table.spec.name).await?;
     let loader = Loader {
         forgotten: Forgotten::of(&connection, &table).await?.filter(|_| !args.never_loaded),
+        given_up: GivenUp::of(&connection, &table).await?.map(Arc::new),
         table,
         gateways: connection.gateways(),
         jobs: args.jobs.into(),
@@ -123,6 +126,7 @@ pub async fn run(mut args: Args) -> Result<()> {
 struct Loader {
     table: Arc<KnownTable>,
     forgotten: Option<Forgotten>,
+    given_up: Option<Arc<GivenUp>>,
     gateways: Gateways,
     jobs: usize,
     alias: Option<String>,

@@ -111,7 +111,11 @@ impl<'a> Load<'a> {
         let (sender, mut receiver) = tokio::sync::mpsc::channel(self.loader.jobs);
         let table = self.loader.table.clone();
         let known = self.known.clone();
-        let cutter = Cutter::new(rows, table.spec.columns.len(), self.known.clone());
+        let mut cutter = Cutter::new(rows, table.spec.columns.len(), self.known.clone());
+        cutter.given_up = self.loader.given_up.clone().map(|it| (it, self.source.clone()));
+        if table.has_times {
+            cutter.heed_former_widths(&table.stored);
+        }
         let runtime = tokio::runtime::Handle::current();
         // Not one of the runtime's threads, which would be awaited even if standard input never ends.
         std::thread::spawn(move || {

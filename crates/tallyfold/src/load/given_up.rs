@@ -1,0 +1,35 @@
+//! Where a file's given-up batches began and ended.
+//!
+//! The table lists them no more, nor the marks that were lost with them. The ledger judges a batch that
+//! is sent again by its identity, so one that reached over such an edge could bring removed or expired rows back.
+
+use anyhow::{Context, Result};
+use tallyfold_client::{Failure, table_path};
+use tallyfold_ledger::IdentitySet;
+
+use super::identity::{LISTING_TIMEOUT, Source};
+use crate::connect::{Connection, KnownTable};
+
+/// The identities of one table's given-up batches.
+pub struct GivenUp(IdentitySet);
+
+impl GivenUp {
+    /// Nothing if the table has lost no batch, or if the gateway is of a release that cannot tell which.
+    pub async fn of(connection: &Connection, table: &KnownTable) -> Result<Option<Self>> {
+        let path = table_path(&table.spec.name, "given-up");
+        let listing = connection.request(async |to| {
+            match to.with_timeout(LISTING_TIMEOUT).get(&path).await {
+                Err(Failure::Refused(it)) if it.status == 404 => Ok(None),
+                outcome => outcome.map(Some),
+            }
+        });
+        let body = listing.await.context("listing the given-up batches")?;
+        let set = body.map(|it| serde_json::from_slice::<IdentitySet>(&it)).transpose()?;
+        Ok(set.filter(|it| !it.is_empty()).map(Self))
+    }
+
+    /// Whether a batch of this file began or ended after so many rows.
+    pub fn has_edge(&self, source: &Source, rows_before: u64) -> bool {
+        [source.batch(rows_before), source.cut(rows_before)].iter().any(|it| self.0.has_as_lost(it))
+    }
+}
