@@ -267,7 +267,7 @@ impl Backups {
     pub async fn restore_watermark(&self, name: &str, watermark: RetentionWatermark) -> Result<()> {
         self.ledger.newest().await?;
         let table = self.ledger.catalog().table(name)?.clone();
-        if table.watermark < watermark {
+        if watermark != RetentionWatermark::NONE {
             let step = Step::InheritWatermark { id: table.id, name: name.into(), watermark };
             self.ledger.transact(step.into()).await?;
         }

@@ -287,6 +287,10 @@ impl State {
         mut table: Table,
         watermark: RetentionWatermark,
     ) -> Result<()> {
+        // The table's own expiry may have passed it, and knows only the batches that the table has had.
+        if self.is_extended() {
+            self.used_identities(table.id).note_unknown(watermark);
+        }
         if watermark <= table.watermark {
             return Ok(());
         }
@@ -308,9 +312,6 @@ impl State {
             let unchanged = Alteration::between(&table.spec, &table.spec, at, watermark);
             let alteration = Alteration { former_retention: Some(Duration::ZERO), ..unchanged };
             table.history.alterations.push(Arc::new(alteration));
-        }
-        if self.is_extended() {
-            self.used_identities(table.id).note_unknown(watermark);
         }
         table.watermark = watermark;
         table.limit = table.limit.max(watermark);

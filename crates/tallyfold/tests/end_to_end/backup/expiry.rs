@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::{
-    harness::{Cluster, eventually, text},
+    harness::{Cluster, eventually, refusal, text},
     relay::forging_relay,
 };
 
@@ -74,4 +74,22 @@ async fn an_updated_row_lasts_as_long_as_its_first_batch_through_any_number_of_r
         super::restore(&cluster, folder.path()).unwrap();
         assert_eq!(cluster.rows("SELECT n FROM t ORDER BY n").await, json!([[2], [3]]));
     }
+}
+
+#[tokio::test]
+async fn a_batch_that_a_restore_has_left_out_stays_out_though_a_younger_one_has_expired_first() {
+    let cluster = Cluster::start(1);
+    cluster.ask("CREATE TABLE t (day DATE) WITH (time_column = 'day')").await;
+    cluster.put(0, 2, "day\n2020-01-01\n").await.unwrap();
+    cluster.ask("ALTER TABLE t SET (retention = '30 days')").await;
+    let count = ["sql", "--format=csv", "-c", "SELECT count(*) FROM t"];
+    eventually("it has expired", || {
+        text(&cluster.run(&count, b"").stdout).lines().last() == Some("0")
+    });
+    // This is the last step of a restore that has left out a batch from before 1970.
+    let state = json!({"table": "t", "floor": 0, "losses": [], "kept_taken": {}, "offsets": []});
+    cluster.client(0).post("/v1/restore/table", &state).await.unwrap();
+    cluster.ask("ALTER TABLE t SET (retention = 'forever')").await;
+    assert_eq!(refusal(cluster.put(0, 1, "day\n1969-12-31\n").await).status, 410);
+    cluster.put(0, 3, "day\n2019-01-01\n").await.unwrap();
 }
