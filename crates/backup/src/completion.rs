@@ -231,6 +231,7 @@ mod tests {
             series: None,
             has_blanked_keyed_rows: false,
             has_all_bars: false,
+            predates_updates: false,
             timeline: None,
             etags: ETags::new(),
             notes: Default::default(),

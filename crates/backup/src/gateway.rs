@@ -236,6 +236,7 @@ impl Backups {
             generation: 0,
             series: None,
             has_blanked_keyed_rows: false,
+            predates_updates: false,
             has_all_bars: Some(Version::V11) <= active_version,
             timeline: timelines.clone().into_iter().max_by_key(|&(_, end)| end),
             etags: Default::default(),

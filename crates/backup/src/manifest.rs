@@ -46,6 +46,9 @@ pub struct Manifest {
     /// Whether each table that needs a [bar](TableManifest::retractions_barred) has one, as from version 11 on.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_all_bars: bool,
+    /// Whether it was read from format 1 or 2, whose releases had no `UPDATE`.
+    #[serde(skip)]
+    pub predates_updates: bool,
     /// The tables.
     pub tables: Vec<TableManifest>,
     /// The materialized views.
@@ -265,6 +268,7 @@ impl Manifest {
             return Err(Error::corrupt("it is damaged: its checksum does not match"));
         }
         let mut manifest: Self = serde_json::from_str(backup.get()).map_err(damaged)?;
+        manifest.predates_updates = format <= 2;
         for table in &mut manifest.tables {
             if format <= 2 && table.spec.time_column.is_some() {
                 table.offsets.insert(OLD_BACKUP_NOTE.into(), 1);

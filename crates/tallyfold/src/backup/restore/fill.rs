@@ -149,16 +149,14 @@ impl Restore {
         let contents = self.source.read_part(&table.spec.name, file).await?;
         let (sender, mut receiver) = tokio::sync::mpsc::channel(1);
         let first_width = table.former_columns.first().map_or(usize::MAX, Vec::len);
-        let spec = table.spec.clone();
+        let (spec, predates_updates) = (table.spec.clone(), self.manifest.predates_updates);
         let decoding = spawn_blocking(move || -> Result<()> {
-            // A truncation takes all earlier batches too.
-            let mut may_be_truncated = true;
             for batch in PartReader::new(contents)? {
                 let (mut record, rows) = batch?;
-                match record.original.as_mut().and_then(|it| it.replacement.as_mut()) {
-                    None => may_be_truncated = false,
-                    Some(none @ 0) if !may_be_truncated => *none = Tombstone::NO_REPLACEMENT.get(),
-                    Some(_) => {}
+                if let Some(original) = record.original.as_mut().filter(|_| predates_updates)
+                    && original.replacement == Some(0)
+                {
+                    original.replacement = Some(Tombstone::NO_REPLACEMENT.get());
                 }
                 let batch = Batch::new(record, rows, &spec, first_width)?;
                 if sender.blocking_send(batch).is_err() {

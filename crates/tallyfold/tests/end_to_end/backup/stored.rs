@@ -24,6 +24,7 @@ async fn states_with_a_long_name_a_far_date_and_one_identity_are_restored() {
 }
 
 /// `02dc40cf` saved `p/1`, updated all rows, deleted most, saved `p/2` and `p/3`, and retracted the last.
+/// Its place does not tell that one from an updated batch, since an earlier restore may have changed the order.
 #[tokio::test]
 async fn no_retraction_is_confirmed_of_a_batch_whose_rows_an_earlier_release_has_updated() {
     let cluster = Cluster::start(1);
@@ -31,15 +32,15 @@ async fn no_retraction_is_confirmed_of_a_batch_whose_rows_an_earlier_release_has
     let retract = |seq: u64| send(&cluster, "DELETE", &seq.to_string(), "").0;
     restore(&cluster, &first).unwrap();
     cluster.put(0, 4, "n\n4\n").await.unwrap();
-    assert_eq!([1, 2, 3, 4].map(retract), [409, 200, 200, 200]);
+    assert_eq!([1, 2, 3, 4].map(retract), [409, 200, 409, 200]);
     for (change, status) in [("UPDATE t SET n = n + 1", 409), ("TRUNCATE t", 200)] {
         cluster.ask(change).await;
-        assert_eq!([1, 2, 3, 4].map(retract), [status, 200, 200, 200]);
+        assert_eq!([1, 2, 3, 4].map(retract), [status, 200, status, 200]);
         let second = TempDir::new().unwrap();
         back_up(&cluster, second.path());
         cluster.ask("DROP TABLE t PURGE").await;
         restore(&cluster, second.path()).unwrap();
-        assert_eq!([1, 2, 3, 4].map(retract), [status, 200, 200, 200]);
+        assert_eq!([1, 2, 3, 4].map(retract), [status, 200, status, 200]);
     }
 }
 
