@@ -27,10 +27,11 @@ pub enum RestoredDeclaration {
     NoRetractions(String),
     /// A table's [former floor](crate::TableManifest::former_floor). It has all its batches by now.
     Floor(String, RetentionWatermark),
-    /// A table's rules. It has all its columns by now.
+    /// A table's rules. It has all its columns by now, and is searched for superseded rows that break them. The
+    /// command of the release before sends only this.
     Rules(String, Arc<Declared>),
-    /// The same from a backup that may lack the table's [bar](crate::Manifest::has_all_bars) on retractions.
-    EarlierRules(String, Arc<Declared>),
+    /// The same from a backup that has [all its bars](crate::Manifest::has_all_bars), so nothing is searched.
+    CheckedRules(String, Arc<Declared>),
     /// A comment or an index, and the [name](Catalog::noted_id) of what it is on.
     Note(String, Note),
 }
@@ -85,7 +86,7 @@ pub(crate) async fn restore(ledger: &Ledger, restored: RestoredDeclaration) -> R
             Some(Step::InheritFloor(catalog.table(&name)?.id, floor))
         }
         RestoredDeclaration::Rules(name, declared)
-        | RestoredDeclaration::EarlierRules(name, declared) => {
+        | RestoredDeclaration::CheckedRules(name, declared) => {
             let table = catalog.table(&name)?;
             alteration(table, TableSpec { declared, ..table.spec.clone() })
         }

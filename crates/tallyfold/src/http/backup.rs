@@ -96,7 +96,7 @@ pub async fn restore_declaration(State(app): Shared, request: Request) -> Reply<
     let (front, restored) =
         (app.node.front()?, app.uploads.json::<RestoredDeclaration>(request).await?);
     within(TIMEOUT, Error::NO_LEDGER, front.backups.restore_declaration(restored.clone())).await?;
-    if let RestoredDeclaration::EarlierRules(table, _) = restored {
+    if let RestoredDeclaration::Rules(table, _) = restored {
         let id = app.node.ledger()?.catalog().table(&table)?.id;
         front.bar_revivals_of_flaws(Some(id), TIMEOUT / 6).await;
     }

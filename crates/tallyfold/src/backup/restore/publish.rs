@@ -66,8 +66,8 @@ impl Restore {
             self.declare(RestoredDeclaration::Schema(schema.clone())).await?;
         }
         let rules = match self.manifest.has_all_bars {
-            true => RestoredDeclaration::Rules,
-            false => RestoredDeclaration::EarlierRules,
+            true => RestoredDeclaration::CheckedRules,
+            false => RestoredDeclaration::Rules,
         };
         for table in tables.iter().filter(|table| table.states_of.is_none()) {
             let temporary = self.temporary_name(table);

@@ -163,3 +163,18 @@ async fn a_check_that_is_not_valid_bars_no_retraction_after_a_restore() {
     drop_and_restore(&cluster, folder.path()).await;
     assert_eq!(send(&cluster, "DELETE", "2", "").0, 200);
 }
+
+#[tokio::test]
+async fn the_rules_that_an_earlier_restore_declares_bar_the_revival_of_a_flaw() {
+    let cluster = Cluster::start(1);
+    cluster.ask("CREATE TABLE t (k INT PRIMARY KEY, n INT)").await;
+    cluster.put(0, 1, "k,n\n1,-5\n").await.unwrap();
+    cluster.put(0, 2, "k,n\n1,5\n").await.unwrap();
+    cluster.ask("ALTER TABLE t ADD CHECK (n >= 0) NOT VALID").await;
+    let inventory = cluster.client(0).get("/v1/backup").await.unwrap();
+    let inventory: serde_json::Value = serde_json::from_slice(&inventory).unwrap();
+    let declared = &inventory["manifest"]["tables"][0]["spec"]["declared"];
+    let rules = serde_json::json!({"rules": ["t", declared]});
+    cluster.client(0).post("/v1/restore/declaration", &rules).await.unwrap();
+    assert_eq!(send(&cluster, "DELETE", "2", "").0, 409);
+}
