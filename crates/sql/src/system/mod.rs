@@ -5,7 +5,7 @@
 //! same sandbox, and no function with which to reach a file:
 //!
 //! 1. `empty` takes out whatever reads a list of things that we never have, such as triggers.
-//! 2. `arrays` and `respell` write out the catalog's own idioms, functions, casts and operators.
+//! 2. `arrays`, `subscripts` and `respell` write out the catalog's own idioms, functions, casts and operators.
 //! 3. `tables` and `keys` give the rest their rows, through the views of `catalog.sql`.
 
 mod arrays;
@@ -17,6 +17,7 @@ mod privileges;
 mod relations;
 mod respell;
 mod signals;
+mod subscripts;
 mod tables;
 
 use std::{
@@ -259,6 +260,7 @@ pub(crate) fn rewrite(
     identities::write_out(query)?;
     empty::prune(query, catalog, &|name| qualified(&parts_of(name)).and_then(|_| tables(name)));
     arrays::write_out(query)?;
+    subscripts::rebase(query)?;
     respell::respell(query, catalog, system)?;
     syntax::check_tree(query)
 }

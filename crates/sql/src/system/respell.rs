@@ -142,18 +142,6 @@ fn may_round(list: &Expr, items: &ast::ArrayElemTypeDef) -> bool {
         && list.elem.iter().any(|it| it.to_string().parse::<i16>().is_err())
 }
 
-/// Whether the text names one of the lists of an index, whose first subscript is 0.
-fn counts_from_zero(list: &str) -> bool {
-    ["indkey", "indoption"].iter().any(|it| list.to_lowercase().ends_with(it))
-}
-
-/// The texts of the list and the subscript in `i.indkey[0]`.
-fn element_of_index(element: &Expr) -> Option<(String, String)> {
-    let text = sql_of(element);
-    let (list, index) = text.strip_suffix(']')?.split_once('[')?;
-    (counts_from_zero(list) && !index.contains(':')).then(|| (list.into(), format!("({index})")))
-}
-
 fn names_function(expr: &Expr) -> bool {
     let column = match expr {
         Expr::Identifier(name) => Some(name),
@@ -206,11 +194,6 @@ impl Respeller<'_> {
                         && ["user", "session_user"].contains(&&*name_of(name)) =>
             {
                 self.call(&name_of(name), &[])?.unwrap_or(expr)
-            }
-            Expr::CompoundFieldAccess { .. }
-                if let Some((list, index)) = element_of_index(&expr) =>
-            {
-                self.written("($1)[$2 + 1]", &[list, index])?
             }
             Expr::Subquery(mut lookup) => {
                 aggregate_lookup(&mut lookup);
@@ -275,9 +258,6 @@ impl Respeller<'_> {
             let value = found.map_or("NULL::TEXT".into(), |(_, value)| quoted(value));
             return self.written(&value, &[]).map(Some);
         }
-        let is_lowered = ["generate_subscripts", "array_upper"].contains(&name)
-            && arguments.first().is_some_and(|list| counts_from_zero(&sql_of(list)));
-        let shift = if is_lowered { " - 1" } else { "" };
         let mut arguments: Vec<_> =
             arguments.iter().map(|it| format!("({})", sql_of(it))).collect();
         if name.ends_with("_privilege") {
@@ -300,10 +280,7 @@ impl Respeller<'_> {
                 .written(&format!("ARRAY[{}]", Vec::from_iter(all.map(quoted)).join(", ")), &[])
                 .map(Some);
         }
-        FUNCTIONS
-            .get(name)
-            .map(|body| self.written(&format!("({body}{shift})"), &arguments))
-            .transpose()
+        FUNCTIONS.get(name).map(|body| self.written(&format!("({body})"), &arguments)).transpose()
     }
 
     fn written(&mut self, template: &str, arguments: &[String]) -> Result<Expr> {
