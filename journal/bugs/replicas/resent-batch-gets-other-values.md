@@ -10,6 +10,6 @@
 
 **Cost.** A keyed batch is refused after a plain widening too, as its parts and a batch without a key already were. Its successor still has the dropped column, so the digests differ. So it is after any fill that made no successors, and, if its record is lost, after any fill or passed name.
 
-**Not covered.** Without the batch's record, a changed default goes unnoticed, and so does a change within the span to which the identity filter dates it. A restored table does not know when the batch was saved.
+**Not covered.** Without the batch's record, a changed default goes unnoticed. A restored table does not know when the batch was saved.
 
 **Test.** The case, `a_resent_batch_gets_its_former_values_or_is_refused` and `so_does_one_whose_record_is_lost`.

@@ -52,22 +52,7 @@ impl Ledger {
         if let Some((_, entry)) = node.seek(after, id, batch).await? {
             return Ok(Some(FirstSaved::of(&entry)));
         }
-        let before = node.read_view(node.furthest(), |view| {
-            let Some(table) = view.head.state.definitions.table(id) else { return Ok(None) };
-            let hits = view.identities(id).look_up(batch)?.into_iter();
-            let beginnings = hits.flat_map(|Whereabouts { partition, span }| {
-                let is_there =
-                    move |it: &&Arc<LostBatches>| partition.is_none_or(|id| id == it.partition);
-                let lost = table.lost_batches().filter(is_there).flat_map(|loss| {
-                    let singles = loss.singles.keys().map(|&(at, _)| Span::only(at));
-                    loss.spans.iter().copied().chain(singles)
-                });
-                let overlapping =
-                    lost.filter(move |it| it.after < span.through && span.after < it.through);
-                overlapping.map(move |it| it.after.max(span.after))
-            });
-            Ok(beginnings.min())
-        })?;
+        let before = node.read_view(node.furthest(), |view| view.lost_record(id, batch))?;
         // A restored table knows only that it was lost, unless it has other parts of it.
         let is_inherited =
             node.state(|it| it.kept_taken.get(&id).is_some_and(|kept| kept.has_as_lost(batch)));
@@ -216,9 +201,9 @@ impl View {
                 && table.spec.shown().iter().any(|(_, it)| table.had_other_column(&it.name, since))
         };
         let Some(lost) = lost else {
-            let saved_by = self.lost_record(table.id, parts.batch())?;
+            let earliest = self.lost_record(table.id, parts.batch())?.map(|it| Snapshot(it.0 + 1));
             return Ok(
-                saved_by.is_some_and(|at| table.was_rewritten_since(at) || has_passed_a_name(at))
+                earliest.is_some_and(|at| table.was_rewritten_since(at) || has_passed_a_name(at))
             );
         };
         let is_sent = |it: &Entry| it.batch_digest().is_replayed_by(parts.batch_digest());
@@ -230,10 +215,22 @@ impl View {
         Ok(!is_sent(lost) && (may_have_new_defaults || has_passed_a_name(lost.snapshot)))
     }
 
-    /// If a record with this identity may have been lost with its manifest, a snapshot by which it was made.
-    fn lost_record(&self, table: TableId, batch: &BatchId) -> Result<Option<Snapshot>> {
-        let places = self.identities(table).look_up(batch)?.into_iter();
-        Ok(places.filter(|&it| self.may_be_lost(table, it)).map(|it| it.span.through).max())
+    /// If a sealed batch with this identity may have been given up, a snapshot after which it was saved.
+    fn lost_record(&self, id: TableId, batch: &BatchId) -> Result<Option<Snapshot>> {
+        let Some(table) = self.head.state.definitions.table(id) else { return Ok(None) };
+        let hits = self.identities(id).look_up(batch)?.into_iter();
+        let beginnings = hits.flat_map(|Whereabouts { partition, span }| {
+            let is_there =
+                move |it: &&Arc<LostBatches>| partition.is_none_or(|id| id == it.partition);
+            let lost = table.lost_batches().filter(is_there).flat_map(|loss| {
+                let singles = loss.singles.keys().map(|&(at, _)| Span::only(at));
+                loss.spans.iter().copied().chain(singles)
+            });
+            let overlapping =
+                lost.filter(move |it| it.after < span.through && span.after < it.through);
+            overlapping.map(move |it| it.after.max(span.after))
+        });
+        Ok(beginnings.min())
     }
 
     /// Fails if a removal may have taken some of the given-up rows of a batch with this snapshot.

@@ -537,6 +537,8 @@ async fn altered_without_records() -> Result<()> {
     for change in ["RENAME n TO estimate", "ADD n INT"] {
         scene.cluster.ask(&format!("ALTER TABLE t {change}"), None).await?;
     }
+    scene.save(120..240).await?;
+    sleep(Duration::from_secs(30)).await;
     scene.wipe_partition().await;
     scene.give_up_all().await?;
     for seq in 0..120 {
