@@ -79,7 +79,9 @@ impl State {
             && (table.real_losses().next().is_some() || batch.loaded_file().is_some());
         // What remains of a loaded batch does not show how far into its file that reached.
         let rows = if commit.digest.is_of_remains() { u32::MAX } else { commit.rows };
-        if !used.may_have_expired(batch, rows, if may_be_cut { times.first } else { times.last }) {
+        // The watermark hides older rows in any batch.
+        let oldest = times.first.max(table.watermark.0);
+        if !used.may_have_expired(batch, rows, if may_be_cut { oldest } else { times.last }) {
             return Ok(());
         }
         let message = format!(

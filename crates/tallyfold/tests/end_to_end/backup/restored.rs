@@ -244,3 +244,29 @@ async fn an_interrupted_restore_is_finished_though_a_trimmed_batch_has_expired()
     restore(&cluster, folder.path()).unwrap();
     assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[1]]));
 }
+
+/// Shortens the retention of `t`, and waits until one row is left.
+async fn expire_all_but_one(cluster: &Cluster) {
+    cluster.ask("ALTER TABLE t SET (retention = '30 days')").await;
+    let count = ["sql", "--format=csv", "-c", "SELECT count(*) FROM t"];
+    eventually("they have expired", || {
+        text(&cluster.run(&count, b"").stdout).lines().last() == Some("1")
+    });
+}
+
+#[tokio::test]
+async fn a_floor_that_expiry_has_passed_bars_no_given_up_batch() {
+    let cluster = Cluster::start(1);
+    cluster.ask("CREATE TABLE t (day DATE) WITH (time_column = 'day', expiry = 'row')").await;
+    let csv = format!("day\n2020-01-01\n{}\n", chrono::Utc::now().date_naive());
+    cluster.put(0, 1, &csv).await.unwrap();
+    expire_all_but_one(&cluster).await;
+    cluster.ask("ALTER TABLE t SET (retention = 'forever')").await;
+    cluster.put(0, 2, "day\n2020-01-01\n").await.unwrap();
+    expire_all_but_one(&cluster).await;
+    give_up(&cluster, "1");
+    assert!(!cluster.put(0, 1, &csv).await.unwrap().duplicate);
+    assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[1]]));
+    cluster.ask("ALTER TABLE t SET (retention = 'forever')").await;
+    assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[1]]));
+}
