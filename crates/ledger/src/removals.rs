@@ -410,6 +410,7 @@ impl TableRemovals {
         let table = self.node.state(|state| state.definitions.table(self.table).cloned());
         table.is_some_and(|table| {
             table.highest_watermark() != RetentionWatermark::NONE
+                || self.node.state(|state| state.floor(self.table)).is_some()
                 || table.real_losses().any(|it| !it.is_of_unknown_size())
         })
     }

@@ -270,3 +270,19 @@ async fn a_floor_that_expiry_has_passed_bars_no_given_up_batch() {
     cluster.ask("ALTER TABLE t SET (retention = 'forever')").await;
     assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[1]]));
 }
+
+#[tokio::test]
+async fn a_replacement_is_a_duplicate_under_an_inherited_floor() {
+    let (cluster, folder) = (Cluster::start(1), TempDir::new().unwrap());
+    cluster.ask("CREATE TABLE t (day DATE) WITH (time_column = 'day')").await;
+    cluster.put(0, 1, "day\n2020-01-01\n").await.unwrap();
+    let csv = format!("day\n{}\n", chrono::Utc::now().date_naive());
+    let replace = || send(&cluster, "PUT", "2?replaces=p/1", &csv).1;
+    assert_eq!(replace()["duplicate"], false);
+    cluster.put(0, 3, "day\n2020-01-01\n").await.unwrap();
+    expire_all_but_one(&cluster).await;
+    cluster.ask("ALTER TABLE t SET (retention = 'forever')").await;
+    back_up(&cluster, folder.path());
+    drop_and_restore(&cluster, folder.path()).await;
+    assert_eq!(replace()["duplicate"], true);
+}
