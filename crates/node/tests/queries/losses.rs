@@ -34,7 +34,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_resent_batch_gets_its_former_values_or_is_refused", || altered().boxed_local()),
     ("so_does_one_whose_record_is_lost", || altered_without_records().boxed_local()),
     ("a_given_up_batch_whose_successor_counts_is_a_duplicate", || succeeded().boxed_local()),
-    ("a_deletion_bars_no_mark_of_load", || marked().boxed_local()),
+    ("a_deletion_bars_no_mark_of_a_surviving_file", || marked().boxed_local()),
 ];
 
 /// So many nodes that the replicas of one partition are no gateways.
@@ -567,14 +567,15 @@ async fn succeeded() -> Result<()> {
 
 async fn marked() -> Result<()> {
     let mut cluster = Cluster::start(&ALONE).await;
-    let producer = format!("{}file", BatchId::FILE_PREFIX);
     cluster.ask("CREATE TABLE t (n INT)", None).await?;
-    cluster.save("t", &producer, 0, "n\n1\n2").await?;
-    cluster.save("t", &producer, 1, "n\n").await?;
+    cluster.save("t", "load~kept~0", 0, "n\n1\n2").await?;
+    let disk = cluster.machines[0].image();
+    for producer in ["load~kept~cuts", "load~lost~cuts"] {
+        cluster.save("t", producer, 2, "n\n").await?;
+    }
     cluster.ask("DELETE FROM t WHERE n = 1", None).await?;
-    cluster.ask("ALTER TABLE t ADD quality INT DEFAULT 1", None).await?;
-    lose_all_but(&mut cluster, DiskImage::default()).await?;
-    cluster.save("t", &producer, 1, "n\n").await?;
-    ensure!(cluster.save("t", &producer, 0, "n\n1\n2").await.is_err());
+    lose_all_but(&mut cluster, disk).await?;
+    ensure!(!cluster.save("t", "load~kept~cuts", 2, "n\n").await?.duplicate);
+    ensure!(cluster.save("t", "load~lost~cuts", 2, "n\n").await.is_err());
     Ok(())
 }
