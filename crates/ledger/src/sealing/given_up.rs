@@ -169,7 +169,10 @@ impl View {
         }
         let may_be_removed = match lost {
             Some(lost) if lost.part.is_some() => {
-                self.may_be_removed(table, lost.snapshot, &parts.zone_map())
+                // Only the very same rows tell what the other parts have spanned.
+                let is_replay = lost.batch_digest().is_replayed_by(parts.batch_digest());
+                let rows = if is_replay { parts.zone_map() } else { ZoneMap::EVERYTHING };
+                self.may_be_removed(table, lost.snapshot, &rows)
                     || self.may_have_outlived_retraction(table, Span::only(lost.snapshot))
             }
             Some(lost) => self.may_be_removed(table, lost.snapshot, &lost.zone_map),

@@ -34,6 +34,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_resent_batch_gets_its_former_values_or_is_refused", || altered().boxed_local()),
     ("so_does_one_whose_record_is_lost", || altered_without_records().boxed_local()),
     ("a_given_up_batch_whose_successor_counts_is_a_duplicate", || succeeded().boxed_local()),
+    ("the_head_of_a_lost_batch_does_not_pass_its_deletion", || beheaded().boxed_local()),
     ("a_deletion_bars_no_mark_of_a_surviving_file", || marked().boxed_local()),
 ];
 
@@ -577,5 +578,19 @@ async fn marked() -> Result<()> {
     lose_all_but(&mut cluster, disk).await?;
     ensure!(!cluster.save("t", "load~kept~cuts", 2, "n\n").await?.duplicate);
     ensure!(cluster.save("t", "load~lost~cuts", 2, "n\n").await.is_err());
+    Ok(())
+}
+
+async fn beheaded() -> Result<()> {
+    let mut cluster = Cluster::start(&ALONE).await;
+    let create = "CREATE TABLE t (m INT, ts TIMESTAMP, PRIMARY KEY (m, ts)) \
+                  WITH (time_column = 'ts', retention = '35 days')";
+    cluster.ask(create, None).await?;
+    // The expired row makes the others a part.
+    cluster.save("t", "p", 0, "m,ts\n1,2020-01-01\n1,2026-12-30\n1,2026-12-31").await?;
+    cluster.ask("DELETE FROM t WHERE ts >= '2026-12-31'", None).await?;
+    lose_all_but(&mut cluster, DiskImage::default()).await?;
+    let head = cluster.save("t", "p", 0, "m,ts\n1,2026-12-30").await;
+    ensure!(head.as_ref().is_err_and(|it| it.code == Code::Conflict), "{head:?}");
     Ok(())
 }
