@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use arrow::{array::ArrayRef, compute::filter_record_batch};
 use tallyfold_codec::Reader;
+use tallyfold_ledger::Clause;
 use tallyfold_model::{Code, Digest, Error, Result, RetentionWatermark, Table};
 
 use super::{Receipt, Shared, write::Parcel};
@@ -21,6 +22,7 @@ impl Shared {
         &self,
         table: &Arc<Table>,
         whole: &Parcel,
+        clause: Option<&Clause>,
         mut refusal: Error,
     ) -> Result<Receipt> {
         let Some(times) = &whole.times else { return Err(refusal) };
@@ -28,7 +30,7 @@ impl Shared {
             if !whole.begins_below(floor) || floor.is_above(whole.zone_map.times) {
                 continue;
             }
-            match self.write_above(floor, table, whole, times.clone()).await {
+            match self.write_above(floor, table, whole, clause, times.clone()).await {
                 Err(again) if again.code == Code::Expired => refusal = again,
                 outcome => return outcome,
             }
@@ -41,6 +43,7 @@ impl Shared {
         floor: RetentionWatermark,
         table: &Arc<Table>,
         whole: &Parcel,
+        clause: Option<&Clause>,
         times: ArrayRef,
     ) -> Result<Receipt> {
         let (own, batch, copy) = (table.clone(), whole.batch.clone(), whole.copy.clone());
@@ -52,7 +55,7 @@ impl Shared {
         let mut rest = self.host.bulk_of(whole.heap_bytes(), cut).await?;
         rest.digest = Digest::of_remains(whole.digest.prefix(), rest.digest);
         let permit = self.window.admit(table.id, &rest.batch.producer)?;
-        let receipt = self.write(table, &rest, None, permit).await?;
+        let receipt = self.write(table, &rest, clause, permit).await?;
         Ok(Receipt { rows: whole.rows, expired_rows: whole.rows - rest.rows, ..receipt })
     }
 }

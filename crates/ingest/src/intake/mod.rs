@@ -391,8 +391,10 @@ impl Intake {
         let receipt = match saved {
             None if table.watermark.is_above(parcel.zone_map.times) => return Err(too_old(table)),
             None => match self.0.write(table, &parcel, clause, permit).await {
-                Err(refusal) if refusal.code == Code::Expired && clause.is_none() => {
-                    Box::pin(self.0.write_above_floor(table, &parcel, refusal)).await?
+                Err(refusal)
+                    if refusal.code == Code::Expired && (clause.is_none() || is_replacement) =>
+                {
+                    Box::pin(self.0.write_above_floor(table, &parcel, clause, refusal)).await?
                 }
                 outcome => outcome?,
             },

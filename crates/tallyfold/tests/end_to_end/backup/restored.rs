@@ -286,3 +286,21 @@ async fn a_replacement_is_a_duplicate_under_an_inherited_floor() {
     drop_and_restore(&cluster, folder.path()).await;
     assert_eq!(replace()["duplicate"], true);
 }
+
+#[tokio::test]
+async fn a_given_up_replacement_is_cut_at_its_floor() {
+    let cluster = Cluster::start(1);
+    cluster.ask("CREATE TABLE t (day DATE) WITH (time_column = 'day', expiry = 'row')").await;
+    let csv = format!("day\n2020-01-01\n{}\n", chrono::Utc::now().date_naive());
+    cluster.put(0, 1, &csv).await.unwrap();
+    let replace = || send(&cluster, "PUT", "2?replaces=p/1", &csv).1;
+    assert_eq!(replace()["duplicate"], false);
+    expire_all_but_one(&cluster).await;
+    cluster.ask("ALTER TABLE t SET (retention = 'forever')").await;
+    give_up(&cluster, "1");
+    for is_duplicate in [false, true] {
+        let reply = replace();
+        assert_eq!(reply["duplicate"], is_duplicate, "{reply}");
+    }
+    assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[1]]));
+}
