@@ -11,3 +11,5 @@
 **Test.** The case, and `limited_tokens_cannot_take_all_the_space` in `http/replies.rs`.
 
 **Cost.** Limited tokens share three quarters of that memory.
+
+An independent check measured the price: with 512 MiB of memory, while one limited token has 20 slow exports, another's read of a row of 5 MiB gets a 429.

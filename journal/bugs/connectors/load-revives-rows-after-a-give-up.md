@@ -6,6 +6,8 @@
 
 **Fix.** `load` asks for the given-up identities, and cuts wherever one of the file's began or ended. Each batch then meets the ledger's own rule. Listing the given-up records would not do, since a sealed record is lost with its manifest, and only its hash is left.
 
+The first version sent a line that had grown under its replaced half's identity, which stopped the file for good. An independent check found that (`load-stops-at-a-given-up-grown-line`). It now goes under the identity that was given up.
+
 **Cost.** One more request in each run, and two hashes for each row in a table that has lost batches. A gateway of `02dc40cf` cannot tell, so the old behaviour stays behind one.
 
 **Open.** A file whose last line lacked its line break stops with "has changed" if the mark of that line is given up. No row is lost or doubled, and there is no case.

@@ -4,6 +4,8 @@
 
 **Cause.** `load` marks only irregular cuts, and the regular ones move with a wide table's width. The expired rows then share a batch with young ones, which is taken whole.
 
-**Fix.** `load` marks every cut in a table with a column of times, which costs one more commit for each batch. Earlier releases left no such marks. So a file that was begun before is also cut wherever a former width had its regular places. The ledger could refuse a batch that overlaps rows which it has noted, but `load` would pass over it as too old and lose the young rows.
+**Fix.** `load` marks every cut in a table with a column of times, which costs one more commit for each batch. Earlier releases left no such marks, so their loads can still meet this. The ledger could refuse a batch that overlaps rows which it has noted, but `load` would pass over it as too old and lose the young rows.
 
-**Test.** The case, `upgrades/moved-cut-revives-earlier-rows`, and the two tests `expired_rows_stay_away_when_…`.
+**Tried and undone.** `ea25efd6` also cut a begun file wherever a former width had its regular places, which mended the earlier releases' loads. An independent check showed that two overlapping runs then cut differently. The batch on which they should have collided was too old and took no identity, so 10,000 young rows counted twice. That is worse than this bug.
+
+**Test.** The case, and `expired_rows_stay_away_when_new_columns_move_the_cuts`. `upgrades/moved-cut-revives-earlier-rows` is expected to fail. `connectors/two-loads-double-rows-of-a-widened-table`, `two-loads-of-a-widened-table-collide` and `load-splits-a-given-up-batch` broke the attempt.

@@ -16,7 +16,6 @@ use std::{
 };
 
 use anyhow::{Result, bail};
-use tallyfold_model::Table;
 
 use super::{
     given_up::GivenUp,
@@ -65,7 +64,6 @@ pub struct Cutter {
     pub given_up: Option<(Arc<GivenUp>, Source)>,
     position: u64,
     filling: Filling,
-    former_fillings: Vec<Filling>,
     has_ended: bool,
 }
 
@@ -77,20 +75,7 @@ impl Cutter {
             given_up: None,
             position: 0,
             filling: Filling::new(columns),
-            former_fillings: Vec::new(),
             has_ended: false,
-        }
-    }
-
-    /// Also cuts a begun file wherever the table's former widths had regular places. An earlier release
-    /// marked none of those, so nothing else tells where its last batch ended once that has expired.
-    pub fn heed_former_widths(&mut self, table: &Table) {
-        let narrowest = table.history.alterations.iter().map(|it| it.former_width).min();
-        if let Some(narrowest) = narrowest
-            && self.saved.is_claimed
-        {
-            let widths = widest_alike(narrowest)..=widest_alike(table.spec.columns.len());
-            self.former_fillings = widths.map(Filling::new).collect();
         }
     }
 
@@ -110,11 +95,12 @@ impl Cutter {
         while let Some(bytes) = self.rows.advance()? {
             self.position += 1;
             let is_full = self.filling.is_filled_by(bytes);
-            let mut was_cut =
-                self.given_up.as_ref().is_some_and(|(it, file)| it.has_edge(file, self.position));
-            for filling in &mut self.former_fillings {
-                was_cut |= filling.is_filled_by(bytes) && is_new;
-            }
+            let was_cut = self.given_up.as_ref().is_some_and(|(lost, file)| {
+                let line = self.position - 1;
+                lost.has_edge(file, self.position)
+                    || lost.has_open_line(file, line, bytes)
+                    || lost.has_edge(file, line) && !self.saved.halves(line).is_empty()
+            });
             if Some(self.position) == end
                 || ((is_full || was_cut) && self.position >= least_end)
                 || (is_new && self.rows.is_at_open_line()?)

@@ -6,8 +6,12 @@
 use anyhow::{Context, Result};
 use tallyfold_client::{Failure, table_path};
 use tallyfold_ledger::IdentitySet;
+use tallyfold_model::BatchId;
 
-use super::identity::{LISTING_TIMEOUT, Source};
+use super::{
+    identity::{LISTING_TIMEOUT, Source},
+    piece::Batch,
+};
 use crate::connect::{Connection, KnownTable};
 
 /// The identities of one table's given-up batches.
@@ -26,6 +30,20 @@ impl GivenUp {
         let body = listing.await.context("listing the given-up batches")?;
         let set = body.map(|it| serde_json::from_slice::<IdentitySet>(&it)).transpose()?;
         Ok(set.filter(|it| !it.is_empty()).map(Self))
+    }
+
+    /// The given-up identity under which a lone line had last replaced its own half, which keeps the usual one.
+    pub fn grown_line(&self, source: &Source, line: &Batch) -> Option<BatchId> {
+        let lengths = (1..=line.piece_bytes).rev().take_while(|_| line.values.num_rows() == 1);
+        lengths
+            .map(|bytes| source.grown_line(line.rows.start, bytes))
+            .find(|it| self.0.has_as_lost(it))
+    }
+
+    /// Whether the line after so many rows was a batch of its own. It has so many bytes by now.
+    pub fn has_open_line(&self, source: &Source, rows_before: u64, bytes: usize) -> bool {
+        self.0.has_as_lost(&source.batch(rows_before))
+            && (1..=bytes).any(|half| self.0.has_as_lost(&source.open_line(rows_before, half)))
     }
 
     /// Whether a batch of this file began or ended after so many rows.

@@ -164,8 +164,6 @@ pub struct Record {
     pub open_lines: BTreeMap<u64, Vec<usize>>,
     /// The last snapshot at which SQL has written rows to the table.
     pub last_statement: u64,
-    /// Whether an earlier run has begun it.
-    pub is_claimed: bool,
 }
 
 impl Record {
@@ -341,8 +339,7 @@ impl Saved {
 
     pub fn record(&self, source: &Source) -> Record {
         let record = self.files.get(source).cloned().unwrap_or_default();
-        let is_claimed = self.claims.contains_key(source);
-        Record { last_statement: self.last_statement, is_claimed, ..record }
+        Record { last_statement: self.last_statement, ..record }
     }
 
     /// Those to which a batch's rows have been moved, oldest first.

@@ -63,6 +63,8 @@ pub struct Batch {
     lines: Vec<u64>,
     /// The length of its last line, if that lacks its line break.
     pub open_bytes: Option<usize>,
+    /// The length of the piece that it was read from.
+    pub piece_bytes: usize,
 }
 
 impl Batch {
@@ -76,7 +78,14 @@ impl Batch {
             let (first, count) = ((rows.start - self.rows.start) as usize, rows.clone().count());
             let lines = self.lines.iter().skip(first).take(count).copied().collect();
             let values = self.values.slice(first, count);
-            Self { rows, place: self.place.clone(), values, lines, open_bytes }
+            Self {
+                rows,
+                place: self.place.clone(),
+                values,
+                lines,
+                open_bytes,
+                piece_bytes: self.piece_bytes,
+            }
         };
         (part(self.rows.start..middle, None), Some(part(middle..self.rows.end, self.open_bytes)))
     }
@@ -137,7 +146,14 @@ impl Piece {
         let counted = self.rows.end - self.rows.start;
         ensure!(values.num_rows() as u64 == counted, "{place} cannot be cut into rows");
         let open_bytes = self.ends_in_open_line().then(|| self.body.len() - self.last_row_at);
-        Ok(Batch { rows: self.rows.clone(), place, values, open_bytes, lines: self.lines.clone() })
+        Ok(Batch {
+            rows: self.rows.clone(),
+            place,
+            values,
+            open_bytes,
+            piece_bytes: self.body.len(),
+            lines: self.lines.clone(),
+        })
     }
 
     pub fn read(&self, table: &TableSpec) -> Result<RecordBatch> {

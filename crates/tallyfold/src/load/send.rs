@@ -113,9 +113,6 @@ impl<'a> Load<'a> {
         let known = self.known.clone();
         let mut cutter = Cutter::new(rows, table.spec.columns.len(), self.known.clone());
         cutter.given_up = self.loader.given_up.clone().map(|it| (it, self.source.clone()));
-        if table.has_times {
-            cutter.heed_former_widths(&table.stored);
-        }
         let runtime = tokio::runtime::Handle::current();
         // Not one of the runtime's threads, which would be awaited even if standard input never ends.
         std::thread::spawn(move || {
@@ -206,7 +203,7 @@ impl<'a> Load<'a> {
     async fn save(&self, ready: &Ready) -> Result<Span> {
         let Ready { batch: Batch { rows, place, values, .. }, standing, .. } = ready;
         let known = self.span_of(ready);
-        let mut batch = known.map_or_else(|| self.source.batch(rows.start), |it| it.batch.clone());
+        let mut batch = known.map_or_else(|| self.identity_of(&ready.batch), |it| it.batch.clone());
         let (mut replaced, mut supersedes) = (None, false);
         if let (&Standing::Grown(bytes), Some(half)) = (standing, known) {
             match self.find_half(&ready.batch, half).await? {
@@ -280,6 +277,12 @@ impl<'a> Load<'a> {
             Err(failure) => return Err(failure).with_context(in_doubt),
         }
         Ok(Span { batch, end: rows.end, digest, snapshot: self.snapshot(), is_removed })
+    }
+
+    /// That of a batch which the table does not list.
+    fn identity_of(&self, batch: &Batch) -> BatchId {
+        let grown = self.loader.given_up.as_ref().and_then(|it| it.grown_line(&self.source, batch));
+        grown.unwrap_or_else(|| self.source.batch(batch.rows.start))
     }
 
     /// What has become of the half of a line that has grown.

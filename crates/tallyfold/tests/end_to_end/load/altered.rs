@@ -114,15 +114,6 @@ async fn a_file_with_decimal_commas_is_known_after_its_column_is_renamed() {
 
 #[tokio::test]
 async fn expired_rows_stay_away_when_new_columns_move_the_cuts() {
-    load_after_the_cut_has_moved(true).await;
-}
-
-#[tokio::test]
-async fn expired_rows_stay_away_when_an_unmarked_cut_has_moved() {
-    load_after_the_cut_has_moved(false).await;
-}
-
-async fn load_after_the_cut_has_moved(is_marked: bool) {
     let cluster = Cluster::start(1);
     let old = format!("day\n{}", "2020-01-01\n".repeat(BATCH as usize));
     load(&cluster, "a", old.as_bytes(), &["--time-column=day"]).unwrap();
@@ -133,14 +124,7 @@ async fn load_after_the_cut_has_moved(is_marked: bool) {
     });
     let added = Vec::from_iter((0..16).map(|n| format!("ADD c{n} INT")));
     cluster.ask(&format!("ALTER TABLE t {}", added.join(", "))).await;
-    let url = crate::relay::forging_relay(cluster.node(0).http, move |request, reply| {
-        if !is_marked && request.contains("identities") {
-            let listing = String::from_utf8_lossy(reply);
-            *reply = listing.replace(&format!("\"seq\":{BATCH}"), "\"seq\":    0").into();
-        }
-        true
-    });
-    load(&cluster, "a", format!("{old}9999-01-01\n").as_bytes(), &["--url", &url]).unwrap();
+    load(&cluster, "a", format!("{old}9999-01-01\n").as_bytes(), &[]).unwrap();
     assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[1]]));
 }
 

@@ -10,7 +10,7 @@ use crate::harness::{Cluster, eventually, text};
 #[tokio::test]
 async fn a_file_that_is_loaded_after_a_give_up_brings_no_retracted_row_back() {
     let cluster = Cluster::start(1);
-    for file in ["n\n1\n", "n\n1\n2\n", "n\n1\n2\n3\n"] {
+    for file in ["n\n1\n", "n\n1\n2\n", "n\n1\n2\n3", "n\n1\n2\n34\n"] {
         load(&cluster, "a.csv", file.as_bytes(), &[]).unwrap();
     }
     let batches = cluster.client(0).all_batches("t").await.unwrap();
@@ -33,6 +33,6 @@ async fn a_file_that_is_loaded_after_a_give_up_brings_no_retracted_row_back() {
         count.is_some_and(|(_, count)| give_up(&["--confirm", count]).status.success())
     });
 
-    load(&cluster, "a.csv", b"n\n1\n2\n3\n", &[]).unwrap();
-    assert_eq!(cluster.rows("SELECT n FROM t ORDER BY 1").await, json!([[1], [3]]));
+    load(&cluster, "a.csv", b"n\n1\n2\n34\n5\n", &[]).unwrap();
+    assert_eq!(cluster.rows("SELECT n FROM t ORDER BY 1").await, json!([[1], [5], [34]]));
 }
