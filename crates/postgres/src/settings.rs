@@ -327,6 +327,7 @@ fn request(values: &Values, sql: &str) -> Result<QueryRequest> {
 
 fn search_path_in(values: &Values) -> Option<SearchPath> {
     let listed = Some(&values[SEARCH_PATH]).filter(|path| *path != PUBLIC)?.split(", ");
+    let listed = listed.map(|it| it.trim_matches('"'));
     let schemas =
         listed.map(|it| if it == "$user" { &values["session_authorization"] } else { it });
     Some(SearchPath { schemas: schemas.map(String::from).collect(), temporary: None })
@@ -345,12 +346,15 @@ fn with_folded_names(list: &str) -> String {
 fn search_path_named(words: &[&str]) -> Result<String> {
     let text = words.concat();
     let schemas = Vec::from_iter(text.split(',').map(|it| it.trim().trim_matches(['"', '\''])));
+    let is_plain = |it: char| matches!(it, 'a'..='z' | '0'..='9' | '_' | '$');
+    let quoted =
+        |it: &&str| if it.chars().all(is_plain) { it.to_string() } else { format!("\"{it}\"") };
     match schemas.iter().find(|it| ["system", "information_schema"].contains(it)) {
         Some(schema) => Err(Report::error(
             "0A000",
             format!("{schema} is never searched; write it before each name"),
         )),
-        None => Ok(schemas.join(", ")),
+        None => Ok(Vec::from_iter(schemas.iter().map(quoted)).join(", ")),
     }
 }
 
@@ -402,7 +406,8 @@ mod tests {
         for (name, before) in [("options", "-c SEARCH_PATH="), (SEARCH_PATH, " ")] {
             let greeting = [(name.into(), format!("{before}\"Big\",Staging"))];
             let settings = Settings::new(greeting.into(), 1).unwrap();
-            assert_eq!(settings.values[SEARCH_PATH], "Big, staging");
+            assert_eq!(settings.values[SEARCH_PATH], "\"Big\", staging");
+            assert_eq!(search_path_in(&settings.values).unwrap().schemas, ["Big", "staging"]);
         }
     }
 
