@@ -6,8 +6,11 @@
 
 **Cause.** A batch without rows has no times, so every removal seemed to have touched it, and its identity stayed taken.
 
-**Fix.** A mark of `load` is saved again, since it has no row to bring back, if its file's first batch is not lost. Otherwise the 409 stays.
+**Fix.** `load` knows the given-up identities, and goes on if that of a cut stays taken.
 
-**A regression.** At first every mark was freed. An independent check showed that the `load` of `02dc40cf` then sent a wholly given-up file as one batch, with a deleted row. Its case is `upgrades/earlier-load-revives-a-deleted-row`. By the code, that command may still join later batches that were given up.
+**Tried and undone.** At first the ledger freed every mark. An independent check showed that the `load` of `02dc40cf` then sent a wholly given-up file as one batch, with a deleted row (`upgrades/earlier-load-revives-a-deleted-row`).
+Next it freed them only while the file's first batch counted. That command then still joined the later batches, and a file whose first batch had expired stayed stopped. So the ledger refuses as it did.
 
-**Test.** The case, and `a_deletion_bars_no_mark_of_a_surviving_file`.
+**Open.** If all of a file's batches and marks are given up after a removal, its claim gets that 409.
+
+**Test.** The case, `load-stops-at-a-mark-of-an-expired-beginning`, `a_given_up_mark_stops_no_file_after_another_rows_deletion` and `given_up_marks_stop_an_earlier_load_after_a_deletion`.

@@ -97,17 +97,6 @@ impl Node {
             return verdict.ok_or_else(|| stays_taken(batch));
         }
         let lost = lost.as_ref();
-        // A mark of `load` has no row to bring back. But its refusal is all that keeps an earlier `load` from
-        // sending a whole file under the identity of its given-up first batch.
-        if let Some(file) = batch.loaded_file().filter(|_| parts.rows() == 0)
-            && let first = (BatchId { producer: format!("{file}~0"), seq: 0 })
-            && self
-                .read_view(self.furthest(), |view| view.after_loss(parts, lost, None))
-                .is_err_and(|it| it.code == Code::Conflict)
-            && Box::pin(self.find(table, &first)).await?.is_some()
-        {
-            return Ok(AfterLoss::New);
-        }
         let Some(successor) = self.last_successor(parts, lost)? else {
             return self.read_view(self.furthest(), |view| view.after_loss(parts, lost, None));
         };

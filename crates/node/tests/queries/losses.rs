@@ -35,7 +35,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("so_does_one_whose_record_is_lost", || altered_without_records().boxed_local()),
     ("a_given_up_batch_whose_successor_counts_is_a_duplicate", || succeeded().boxed_local()),
     ("the_head_of_a_lost_batch_does_not_pass_its_deletion", || beheaded().boxed_local()),
-    ("a_deletion_bars_no_mark_of_a_surviving_file", || marked().boxed_local()),
+    ("given_up_marks_stop_an_earlier_load_after_a_deletion", || marked().boxed_local()),
 ];
 
 /// So many nodes that the replicas of one partition are no gateways.
@@ -576,7 +576,7 @@ async fn marked() -> Result<()> {
     }
     cluster.ask("DELETE FROM t WHERE n = 1", None).await?;
     lose_all_but(&mut cluster, disk).await?;
-    ensure!(!cluster.save("t", "load~kept~cuts", 2, "n\n").await?.duplicate);
+    ensure!(cluster.save("t", "load~kept~cuts", 2, "n\n").await.is_err());
     ensure!(cluster.save("t", "load~lost~cuts", 2, "n\n").await.is_err());
     Ok(())
 }

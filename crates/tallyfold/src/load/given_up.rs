@@ -32,22 +32,24 @@ impl GivenUp {
         Ok(set.filter(|it| !it.is_empty()).map(Self))
     }
 
+    pub fn has(&self, batch: &BatchId) -> bool {
+        self.0.has_as_lost(batch)
+    }
+
     /// The given-up identity under which a lone line had last replaced its own half, which keeps the usual one.
     pub fn grown_line(&self, source: &Source, line: &Batch) -> Option<BatchId> {
         let lengths = (1..=line.piece_bytes).rev().take_while(|_| line.values.num_rows() == 1);
-        lengths
-            .map(|bytes| source.grown_line(line.rows.start, bytes))
-            .find(|it| self.0.has_as_lost(it))
+        lengths.map(|bytes| source.grown_line(line.rows.start, bytes)).find(|it| self.has(it))
     }
 
     /// Whether the line after so many rows was a batch of its own. It has so many bytes by now.
     pub fn has_open_line(&self, source: &Source, rows_before: u64, bytes: usize) -> bool {
-        self.0.has_as_lost(&source.batch(rows_before))
-            && (1..=bytes).any(|half| self.0.has_as_lost(&source.open_line(rows_before, half)))
+        self.has(&source.batch(rows_before))
+            && (1..=bytes).any(|half| self.has(&source.open_line(rows_before, half)))
     }
 
     /// Whether a batch of this file began or ended after so many rows.
     pub fn has_edge(&self, source: &Source, rows_before: u64) -> bool {
-        [source.batch(rows_before), source.cut(rows_before)].iter().any(|it| self.0.has_as_lost(it))
+        [source.batch(rows_before), source.cut(rows_before)].iter().any(|it| self.has(it))
     }
 }

@@ -344,7 +344,16 @@ impl<'a> Load<'a> {
     async fn mark_end(&self, ready: &Ready) -> Result<()> {
         let Batch { rows, open_bytes, .. } = &ready.batch;
         if self.loader.table.has_times && !self.known.cuts.contains(&rows.end) {
-            self.loader.mark(&self.source.cut(rows.end)).await?;
+            let cut = self.source.cut(rows.end);
+            // A given-up identity that stays taken marks the cut just as well.
+            let stays_taken = |error: &anyhow::Error| {
+                error.downcast_ref().is_some_and(|it| is_refusal(it, Code::Conflict))
+                    && self.loader.given_up.as_ref().is_some_and(|it| it.has(&cut))
+            };
+            self.loader
+                .mark(&cut)
+                .await
+                .or_else(|it| if stays_taken(&it) { Ok(()) } else { Err(it) })?;
         }
         let is_new = self.span_of(ready).is_none() || matches!(ready.standing, Standing::Grown(_));
         match open_bytes.filter(|_| is_new && rows.end - rows.start == 1) {
