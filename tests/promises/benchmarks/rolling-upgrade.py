@@ -2,6 +2,7 @@
 used and a node can go back. Afterwards the new message and command are in use, and the old binary is refused.
 
 NEXT is a binary of a tree that ../upgrades/_next_release.py has changed; .ci/nightly builds one.
+With REAL_RELEASE=1 it is a real later release, which lacks that message and command.
 No load balancer is in the way. A client whose connection is refused has sent nothing, and turns to another node. Any other error counts.
 """
 import asyncio
@@ -14,7 +15,7 @@ from _load import DASHBOARDS, ad_hoc, clock, demand, stress
 import lab
 
 OLD, NEXT = lab.BINARY, os.path.abspath(os.environ["NEXT"])
-NOVELTIES = "received the new message", "applied the new command"
+NOVELTIES = () if os.environ.get("REAL_RELEASE") else ("received the new message", "applied the new command")
 
 
 @stress(hours=6)
