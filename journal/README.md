@@ -180,6 +180,13 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [third-check-of-sql-writers.md](third-check-of-sql-writers.md): A third check of SQL writers
 - [third-check-of-the-core.md](third-check-of-the-core.md): A third check of the core
 - [third-check-of-the-last-mends.md](third-check-of-the-last-mends.md): A third check of the last mends
+- [fourth-check-of-clients.md](fourth-check-of-clients.md): A fourth check of clients
+- [fourth-check-of-fixes-to-give-ups.md](fourth-check-of-fixes-to-give-ups.md): Fourth check of the fixes to give-ups
+- [fourth-check-of-fixes-to-restores.md](fourth-check-of-fixes-to-restores.md): Fourth check of the fixes to restores
+- [fourth-check-of-fixes-to-writes.md](fourth-check-of-fixes-to-writes.md): Fourth check: the fixes to writes
+- [fourth-check-of-operations.md](fourth-check-of-operations.md): A fourth check of operations
+- [fourth-check-of-the-core.md](fourth-check-of-the-core.md): Fourth check of the core
+- [fourth-check-of-the-record.md](fourth-check-of-the-record.md): Fourth check of the record
 - [tiles-of-topics.md](tiles-of-topics.md): Tiles of topics and of real values, and one proof for a block
 - [tiles.md](tiles.md): Series tiles
 - [time.md](time.md): Instants and wall-clock times

@@ -131,3 +131,33 @@ The two ran in turn on an otherwise idle machine of 32 AMD EPYC cores: `tallyfol
 | p99 of Q5 | 104, 108, 110 | 103, 110, 101 |
 
 The gain in CPU is within the older commit's own range. The slowest write is slower in all three pairs, which was not traced.
+
+## From 02dc40cf to 34ed2d0c
+
+The two ran in turn, three times each, on an otherwise idle machine of 32 AMD EPYC cores: `tallyfold bench --scale small --phases everything --seconds 20 --seed 77001`, and the same with `--variant corrected`. These are all the runs. No request failed, and no answer was wrong.
+Plain latencies here were over twice those of the last table for both builds, so compare only within a row.
+
+| | plain, `02dc40cf` | plain, `34ed2d0c` | corrected, `02dc40cf` | corrected, `34ed2d0c` |
+| --- | --- | --- | --- | --- |
+| all bytes, KB/s | 152.1, 152.9, 151.9 | 152.5, 153.1, 153.0 | 913, 803, 771 | 395, 385, 347 |
+| of those between sites | 103.6, 103.6, 103.6 | 103.7, 104.3, 104.0 | 166, 161, 160 | 204, 184, 185 |
+| cores in use | 1.23, 1.35, 1.28 | 1.34, 1.36, 1.42 | 3.82, 3.31, 3.27 | 2.46, 2.34, 2.30 |
+| memory of the mean node, MB | 140, 139, 139 | 151, 148, 148 | 185, 187, 187 | 190, 192, 192 |
+| a stored row, B | 1.81, 1.81, 1.80 | 1.82, 1.81, 1.84 | 2.56, 2.10, 2.14 | 2.15, 2.19, 2.12 |
+| p99 of writes, ms | 132, 139, 133 | 140, 136, 140 | 166, 177, 186 | **308, 281, 292** |
+| p99 of the slowest dashboard | 120, 123, 121 | 123, 124, 124 | 227, 236, 227 | 148, 170, 150 |
+| p99 of Q5 | 161, 167, 137 | 149, 143, 150 | 257, 220, 198 | 205, 182, 180 |
+| runs that count | 3 | 3 | 3 | **0** |
+
+By the medians, the plain load takes 6% more CPU and 6% more memory. With corrections the bytes are halved and dashboards are faster, but **a write's p99 is 65% longer, and misses the benchmark's 250 ms in all three runs**. That was not traced.
+
+### Changes of format, protocol and availability
+
+[CHANGELOG.md](../CHANGELOG.md) has each one's upgrade step, and each file in [bugs/](bugs) its own cost.
+
+| kind | change |
+| --- | --- |
+| format | Backups have format 5 if they hold what `02dc40cf` cannot read, and that release's `backup` is then refused. The ledger keeps its index and checkpoint twice, and has new state after `finalize`. Segments that differ between replicas get more parity. Rewrites save a batch for each batch that they read. |
+| protocol | Version 11 has all new messages, commands and rules, and there is no way back after `finalize`. `load` asks for a table's given-up identities, and marks every cut. Posts name their release in a header. |
+| availability | A give-up needs every worker. A cluster with one member that does not vote waits for it after a power loss, and a majority of empty voters waits for `accept-loss`. `healthy` waits until a worker has read its files. Writers get a 429 while a partition's corrections are behind. More resent batches and retractions get a 409, and more transactions 40001, where they gave wrong rows. |
+| disk | A single voter syncs twice for each commit, and a busy shard once more a second. Rewrites take about twice as long. |
