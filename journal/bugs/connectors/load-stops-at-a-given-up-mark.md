@@ -13,4 +13,4 @@ Next it freed them only while the file's first batch counted. That command then 
 
 **Open.** If all of a file's batches and marks are given up after a removal, its claim gets that 409.
 
-**Test.** The case, `load-stops-at-a-mark-of-an-expired-beginning`, `a_given_up_mark_stops_no_file_after_another_rows_deletion` and `given_up_marks_stop_an_earlier_load_after_a_deletion`.
+**Test.** The case, `load-stops-at-a-mark-of-an-expired-beginning`, `a_given_up_mark_stops_no_file_after_another_rows_deletion` and `given_up_marks_stop_an_earlier_load_after_a_deletion`. `connectors/load-stops-at-a-given-up-claim` shows what is open, and is expected to fail.

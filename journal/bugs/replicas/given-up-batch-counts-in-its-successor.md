@@ -10,4 +10,4 @@
 
 **Still open.** Answers [name such a batch as given up](rewritten-rows-are-given-up-twice.md), its fetch is a 404, and listings show the successor's own identity. Rows that an `UPDATE` has moved still get the old advice, which leaves it to the producer to know which rows should count.
 
-**Test.** The case, and `a_given_up_batch_whose_successor_counts_is_a_duplicate`.
+**Test.** The case, and `a_given_up_batch_whose_successor_counts_is_a_duplicate`. `replicas/advised-resend-doubles-updated-rows` shows what is open, and is expected to fail.

@@ -12,4 +12,4 @@
 
 **Not covered.** Without the batch's record, a changed default goes unnoticed. A restored table does not know when the batch was saved.
 
-**Test.** The case, `a_resent_batch_gets_its_former_values_or_is_refused` and `so_does_one_whose_record_is_lost`.
+**Test.** The case, `a_resent_batch_gets_its_former_values_or_is_refused` and `so_does_one_whose_record_is_lost`. `replicas/restored-table-gives-a-resent-batch-other-values` shows what is open, and is expected to fail.

@@ -1,0 +1,11 @@
+# connectors/load-forgets-a-file-that-began-as-one-line
+
+**Found by** an independent check of the last mends.
+
+**Showed.** A file was first loaded with one row and no line break. It grew, a later row was deleted, and all its batches were given up. `load` then exits with 0, and the deleted row counts again (P28, P56). `02dc40cf` does the same.
+
+**Cause.** Such a file has an identity of its own, which `Saved::source` in `load/identity.rs` finds only by a listed first batch. It does not ask the given-up identities, so the file gets another.
+
+**Fix.** Open.
+
+**Test.** The case, which is expected to fail.
