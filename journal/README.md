@@ -186,6 +186,7 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [fourth-check-of-fixes-to-writes.md](fourth-check-of-fixes-to-writes.md): Fourth check: the fixes to writes
 - [fourth-check-of-operations.md](fourth-check-of-operations.md): A fourth check of operations
 - [fourth-check-of-the-core.md](fourth-check-of-the-core.md): Fourth check of the core
+- [fourth-check-of-the-last-mends.md](fourth-check-of-the-last-mends.md): Fourth check of the last mends
 - [fourth-check-of-the-record.md](fourth-check-of-the-record.md): Fourth check of the record
 - [tiles-of-topics.md](tiles-of-topics.md): Tiles of topics and of real values, and one proof for a block
 - [tiles.md](tiles.md): Series tiles

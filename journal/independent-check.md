@@ -1473,3 +1473,5 @@ These ran on `ce4c0d7d`, at a load of 50 to 110.
 | `910b70f0` | `bench --scale small`, plain and `corrected` | Both count, with 0.147 and 0.261 MB/s. |
 | `910b70f0` | `bench --greedy 1 --seed 2812068348`, twice, on a busy machine | No node passed its memory. A batch waited too long beside 31 of 60 statements, and then beside 2. Beside the second run, `fc4115ef` failed for 2 as well. |
 | `a746dc17`, `45386e20` | `.ci/run` | Both passed. So did three more runs of the first one's Rust suite beside them. |
+
+## The final runs
