@@ -1475,3 +1475,21 @@ These ran on `ce4c0d7d`, at a load of 50 to 110.
 | `a746dc17`, `45386e20` | `.ci/run` | Both passed. So did three more runs of the first one's Rust suite beside them. |
 
 ## The final runs
+
+These ran on a release build of `253bddc9`, side by side, at a load of up to 300. Only `34ed2d0c` changed the product afterwards, for given-up marks of `load`. Its eight cases held on it, and `.ci/run` passed on `9bcec180`.
+
+| run | outcome |
+| --- | --- |
+| 903 cases | 902 held. **`pairs/erasure-outlasts-a-short-deadline` took 3.2 s of its 3**, and was not run again. |
+| 25 cases of upgrades; 13 runs on folders and backups of the four releases | All held. |
+| histories 990001 and 990005 (two regions), 990006 (secure), and 990004, 990008 and 990010 (power losses) | Nothing broke. |
+| histories 990002 (secure) and 990003 | **P20**, once in each: a look back got a 410, though no removal reached its districts. It is not traced, and has no case. |
+| history 990007 | BROKEN: P20 (kinds of break: 1) |
+| history 990009, on six nodes | BROKEN: P20 (kinds of break: 1) |
+| history 990011, an upgrade from `02dc40cf`, without tenants, lasting views and far looks back | **P26**, four times, while every node ran the old release. **P31**: four retractions before `finalize` got the changelog's 409. No row was lost and no answer was wrong. |
+| `benchmarks/rolling-upgrade.py` from `02dc40cf` | It finalized, and then **failed** for want of log lines that only a test build has. So failed requests and waits were not judged. It now takes `REAL_RELEASE=1`, which has not run. |
+| `bench --faults`, seeds 990030 and 990031, for 925 s; `--differential 600`, seed 990020 | Every promise was kept, over 53,951 answers. |
+| the simulation, 250 seeds of a kind, from 520,000 past its first | 0 of 3000 failed. |
+| `cargo run --release -- demo` in a new clone | It ran, and `verify` agreed. |
+
+[`connectors/load-stops-at-a-taken-open-mark`](bugs/connectors/load-stops-at-a-taken-open-mark.md) came back with `34ed2d0c`.
