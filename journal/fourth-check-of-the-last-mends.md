@@ -16,6 +16,7 @@ No node was paused or cut off, and none was killed during a load.
 - [A file that began as one line without its break gets a deleted row back after a give-up](bugs/connectors/load-forgets-a-file-that-began-as-one-line.md).
 - [Such a file is refused once its first row has expired](bugs/connectors/load-stops-when-a-lone-first-line-expires.md).
 - [`load` stops if the mark of half a line is given up](bugs/connectors/load-stops-at-a-given-up-open-line.md).
+- [After a deletion, it also stops if that line is given up too](bugs/connectors/load-stops-at-a-taken-open-mark.md). `34ed2d0c` brought this back.
 - [A slice that is called `indkey` counts from 0](bugs/clients/slice-of-a-key-counts-from-zero.md).
 
 Three known bugs got cases that are expected to fail: `replicas/restored-table-gives-a-resent-batch-other-values`, `replicas/advised-resend-doubles-updated-rows` and `connectors/load-stops-at-a-given-up-claim`. The first shows with a passed name, and did not with a retyped column.
