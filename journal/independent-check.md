@@ -1483,9 +1483,7 @@ These ran on a release build of `253bddc9`, side by side, at a load of up to 300
 | 903 cases | 902 held. **`pairs/erasure-outlasts-a-short-deadline` took 3.2 s of its 3**, and was not run again. |
 | 25 cases of upgrades; 13 runs on folders and backups of the four releases | All held. |
 | histories 990001 and 990005 (two regions), 990006 (secure), and 990004, 990008 and 990010 (power losses) | Nothing broke. |
-| histories 990002 (secure) and 990003 | **P20**, once in each: a look back got a 410, though no removal reached its districts. It is not traced, and has no case. |
-| history 990007 | BROKEN: P20 (kinds of break: 1) |
-| history 990009, on six nodes | BROKEN: P20 (kinds of break: 1) |
+| histories 990002 (secure), 990003, 990007 and 990009 (six nodes) | **P20**, seven times in all: a look back got a 410, though no removal reached its districts. It is not traced and has no case. It may be a regression, since a history on `1694706f` held. |
 | history 990011, an upgrade from `02dc40cf`, without tenants, lasting views and far looks back | **P26**, four times, while every node ran the old release. **P31**: four retractions before `finalize` got the changelog's 409. No row was lost and no answer was wrong. |
 | `benchmarks/rolling-upgrade.py` from `02dc40cf` | It finalized, and then **failed** for want of log lines that only a test build has. So failed requests and waits were not judged. It now takes `REAL_RELEASE=1`, which has not run. |
 | `bench --faults`, seeds 990030 and 990031, for 925 s; `--differential 600`, seed 990020 | Every promise was kept, over 53,951 answers. |
