@@ -19,6 +19,8 @@ impl Version {
     pub const FIRST: Self = Self(10);
     /// The first that changes what some commands do, and adds a section to the ledger's state.
     pub const V11: Self = Self(11);
+    /// The first whose ledger stores its state with tagged fields.
+    pub const V12: Self = Self(12);
 }
 
 impl fmt::Display for Version {
@@ -38,7 +40,7 @@ pub struct VersionRange {
 
 impl VersionRange {
     /// Those of this binary.
-    pub const SUPPORTED: Self = Self { oldest: Version::FIRST, newest: Version::V11 };
+    pub const SUPPORTED: Self = Self { oldest: Version::FIRST, newest: Version::V12 };
 
     /// Fails, with advice for the operator, unless such a binary can run where a version is active.
     pub fn require(self, active: Version) -> Result<()> {
