@@ -66,8 +66,8 @@ pub use removals::{RemovedBatches, TableRemovals};
 pub use rules::{
     Advance, AlterTable, Claim, Clause, Commit, CountedRows, Dependencies, Epoch, ErasureStep,
     Fences, Gap, GapDetail, HandOver, HomeRequest, KeyChange, KeySearch, OLD_BACKUP_NOTE, Offset,
-    Offsets, Outcome, Parts, Placed, RemainingKeys, Route, ShardStatus, Spared, Staged, Step,
-    Takings, TestedBy, Transaction, UPGRADE_NOTE, conflict, retired, too_old,
+    Offsets, Outcome, Parts, Placed, Premises, RemainingKeys, Route, ShardStatus, Spared, Staged,
+    Step, Takings, TestedBy, Transaction, UPGRADE_NOTE, conflict, retired, too_old,
 };
 pub use rules::{CROWDED_AT_ONE_IN, CheckedWrites, ClusterVersion, WriteSet};
 pub use scheduling_lag::is_slow_beside;

@@ -8,7 +8,7 @@ use std::{borrow::Cow, collections::BTreeMap, ops::Range, sync::Arc, time::Durat
 use arrow::array::{ArrayRef, RecordBatch};
 use bytes::Bytes;
 use futures::future::join_all;
-use tallyfold_ledger::{Clause, Commit, Outcome, Parts, Route};
+use tallyfold_ledger::{Clause, Commit, Outcome, Parts, Premises, Route};
 use tallyfold_model::{
     Attempt, BatchId, ClusterKey, Code, Digest, Error, Partition, PartitionId, Result,
     RetentionWatermark, RowKeys, Shard, Snapshot, Table, WriterId, ZoneMap,
@@ -286,8 +286,7 @@ impl<'a> Copier<'a> {
             return Err(Error::unavailable("this node had not heard of them"));
         };
         let shard = Shard { table: table.id, partition: id };
-        let hiding = self.latest.hides_rows_since(parcel.zone_map.times);
-        let epoch = self.epoch_for_commit(partition, hiding)?;
+        let epoch = self.premises(partition, parcel)?.epoch();
 
         let since = epoch.max(table.created);
         let slot = self.slot.filter(|_| tries == 0);
@@ -318,18 +317,21 @@ impl<'a> Copier<'a> {
         })
     }
 
-    /// See [`Commit::epoch`]. The partition must have been looked up before the call, so that its
-    /// epoch cannot vouch for an `ALTER` that the batch was read without.
-    fn epoch_for_commit(&self, partition: &Partition, hiding: Snapshot) -> Result<Snapshot> {
+    /// The partition must have been looked up before the call, so that its epoch cannot vouch for an
+    /// `ALTER` that the batch was read without.
+    fn premises(&self, partition: &Partition, parcel: &Parcel) -> Result<Premises> {
         if self.transfer == Transfer::Staged {
-            return Ok(partition.epoch);
+            return Ok(Premises::of_staged(partition));
         }
-        let altered = self.table.history.last_altered();
+        let declaration = self.table.history.last_altered();
         match self.intake.ledger.catalog().tables.get(&self.table.id) {
-            Some(now) if now.history.last_altered() != altered => {
+            Some(now) if now.history.last_altered() != declaration => {
                 Err(Error::new(Code::SerializationFailure, "the table has been altered meanwhile"))
             }
-            _ => Ok(partition.epoch.max(altered).max(hiding)),
+            _ => Ok(Premises {
+                declaration,
+                ..Premises::of_batch(partition, &self.latest, parcel.zone_map.times)
+            }),
         }
     }
 

@@ -3,16 +3,17 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Attempt, BatchId, Digest, Entry, Part, Shard, Snapshot, TableId, ZoneMap};
+use tallyfold_model::{
+    Attempt, BatchId, Digest, Entry, Part, Partition, Shard, Snapshot, Table, TableId, TimeSpan,
+    ZoneMap,
+};
 
 /// A request that a batch or a part of one count, made once enough replicas have it on disk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Commit {
     /// Where the copies are.
     pub shard: Shard,
-    /// The partition's own `epoch` when its replicas were chosen. For a single batch, it is the
-    /// snapshot of the table's last `ALTER` before the batch was read, if that is later, or the one
-    /// since which the table [hides](tallyfold_model::Table::hides_rows_since) some of its rows.
+    /// The [`Premises::epoch`] under which the copies were made.
     pub epoch: Snapshot,
     /// The batch's identity.
     pub batch: BatchId,
@@ -26,6 +27,36 @@ pub struct Commit {
     pub zone_map: ZoneMap,
     /// Present in a keyed table.
     pub route: Option<Route>,
+}
+
+/// What some copies rest on, each as the snapshot at which it last changed.
+#[derive(Clone, Copy, Default)]
+pub struct Premises {
+    /// The replicas of their partition.
+    pub replicas: Snapshot,
+    /// The declaration by which their rows were read.
+    pub declaration: Snapshot,
+    /// Which of their rows the table [hides](Table::hides_rows_since), as their receipt will say.
+    pub hidden_rows: Snapshot,
+}
+
+impl Premises {
+    /// Those of a producer's batch with these times.
+    pub fn of_batch(partition: &Partition, table: &Table, times: Option<TimeSpan>) -> Self {
+        let (declaration, hidden_rows) =
+            (table.history.last_altered(), table.hides_rows_since(times));
+        Self { replicas: partition.epoch, declaration, hidden_rows }
+    }
+
+    /// Those of a transaction's batch, whose steps answer for the table.
+    pub fn of_staged(partition: &Partition) -> Self {
+        Self { replicas: partition.epoch, ..Self::default() }
+    }
+
+    /// The one number that stands for them all in a commit. Any later change of one is later than all three.
+    pub fn epoch(self) -> Snapshot {
+        self.replicas.max(self.declaration).max(self.hidden_rows)
+    }
 }
 
 /// Why some rows of a keyed table belong in their shard. See [`super::Ownership`].

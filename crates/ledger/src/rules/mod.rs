@@ -74,7 +74,7 @@ pub(crate) use clock::TOLERANCE_MICROS;
 pub use clock::{Anchor, Clock, Timekeeper};
 pub(crate) use command::unexpected;
 pub use command::{Change, Command, Done, LossTtlBuckets, Retraction, Split};
-pub use commit::{Clause, Commit, Outcome, Parts, Route};
+pub use commit::{Clause, Commit, Outcome, Parts, Premises, Route};
 pub use dependencies::Dependencies;
 pub use epochs::{Closing, Epoch, Resealing, Sealing, Seals, TableSeals};
 pub use fences::{Fences, Spared};

@@ -6,14 +6,17 @@ use tallyfold_model::{
     BatchId, Code, Entry, Error, KeySet, Result, Shard, Snapshot, Span, Table, TableId,
 };
 
-use super::State;
+use super::{
+    State,
+    admit::{Sender, Verdict},
+};
 use crate::rules::{
     command::Done,
     commit::{Commit, Outcome, Parts},
     future_rows::FutureRows,
     homes::{HomeRequest, Placed, Stream},
     records::{Record, Records},
-    refusals::{dropped, too_old},
+    refusals::dropped,
 };
 
 impl State {
@@ -39,46 +42,23 @@ impl State {
         {
             return Ok(Ok(Done::CheckAgain));
         }
-        let zone_map = parts.zone_map();
-        if table.limit.is_above(zone_map.times) {
-            return Ok(Err(too_old(&table)));
-        }
-        if let Err(refusal) = self.require_unexpired(&table, &parts.first) {
-            return Ok(Err(refusal));
-        }
-        if let Some(refusal) = parts.iter().find_map(|commit| self.refusal_of(at, &table, commit)) {
-            return Ok(Ok(Done::Commit(refusal)));
+        let refused = |outcome| Ok(Ok(Done::Commit(outcome)));
+        match self.admit(at, &table, &parts, Sender::Producer) {
+            Verdict::Admitted => {}
+            Verdict::Expired(refusal) => return Ok(Err(refusal)),
+            Verdict::Fenced => return refused(Outcome::Fenced),
+            Verdict::Void | Verdict::Stale | Verdict::Unrouted => return refused(Outcome::Stale),
+            Verdict::Misrouted => return refused(Outcome::Misrouted(at)),
         }
         if parts.iter().any(|commit| self.turns_away(at, commit)) {
             return Ok(Ok(Done::CheckAgain));
         }
         let largest = parts.iter().max_by_key(|commit| commit.rows).unwrap_or(&parts.first);
-        self.count_for_home(largest, &zone_map.keys, parts.rows());
+        self.count_for_home(largest, &parts.zone_map().keys, parts.rows());
         for commit in std::iter::once(parts.first).chain(parts.others) {
             records.add(commit.shard, self.count_batch(at, &table, commit));
         }
         Ok(Ok(Done::Commit(Outcome::Saved(at))))
-    }
-
-    /// Why some copies cannot count, whatever their identity is.
-    fn refusal_of(&self, at: Snapshot, table: &Table, commit: &Commit) -> Option<Outcome> {
-        let partition = self.membership.layout.partitions.get(&commit.shard.partition);
-        let changed =
-            table.history.last_altered().max(table.hides_rows_since(commit.zone_map.times));
-        let epoch = partition.map(|now| now.epoch.max(changed));
-        // Its sender must leave those rows out, so that its reply can say how many they are.
-        let has_expired_rows = table.is_keyed()
-            && commit.zone_map.times.is_some_and(|times| times.first < table.limit.0);
-        if !self.fences.admits(commit.attempt) {
-            Some(Outcome::Fenced)
-        } else if epoch != Some(commit.epoch)
-            || table.is_keyed() != commit.route.is_some()
-            || has_expired_rows
-        {
-            Some(Outcome::Stale)
-        } else {
-            self.ownership.is_misrouted(commit).then_some(Outcome::Misrouted(at))
-        }
     }
 
     /// Whether some parts are to join a batch that has been retracted or truncated.

@@ -1,5 +1,6 @@
 //! The whole state, and the rules that change several of its parts in one step.
 
+pub(super) mod admit;
 mod apply;
 mod commit;
 mod erase;

@@ -3,16 +3,19 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tallyfold_model::{
-    Code, Declaration, Error, Predicate, Result, RetentionWatermark, Shard, Snapshot, Table,
-    TableId, ViewId,
+    Code, Declaration, Error, Predicate, Result, RetentionWatermark, Shard, Snapshot, TableId,
+    ViewId,
 };
 
-use super::State;
+use super::{
+    State,
+    admit::{Sender, Verdict},
+};
 use crate::rules::{
     alter::AlterTable,
     commit::Commit,
     records::{Record, Records},
-    refusals::{conflict, too_old},
+    refusals::conflict,
     remade_views::pass_names_to_remade_views,
     removals::{CROWDED_AT_ONE_IN, has_capacity_for},
     staged::{Staged, taken, unusable},
@@ -375,43 +378,18 @@ impl State {
             else {
                 continue;
             };
-            let watermark = table.watermark_of(at);
-            // A row that never counts would be missing from the views that outlive their rows.
-            let has_expired_rows = table.spec.expires_by_row()
-                && commit
-                    .zone_map
-                    .times
-                    .is_some_and(|it| it.first < watermark.0 || it.last < table.limit.0);
-            // Rows are staged before a retention that their own transaction declares has a limit.
-            let has_rows_below_new_limit = self.is_extended()
-                && table.is_keyed()
-                && (table.history.last_altered() == at || !table.was_visible_at(at.previous()))
-                && commit.zone_map.times.is_some_and(|it| it.first < table.limit.0);
-            let refusal =
-                || too_old(&Table { limit: table.limit.max(watermark), ..Table::clone(&table) });
-            // The floor that this snapshot leaves would hide rows that the new retention keeps.
-            let has_new_floor = table.watermark < watermark;
-            if has_rows_below_new_limit
-                || has_expired_rows && (has_new_floor || self.has_state_tables(table.id))
-            {
-                return Err(refusal());
-            } else if table.limit.max(watermark).is_above(commit.zone_map.times) {
-                // The rows of a keyed table expire one by one, and so spoil no others.
-                if table.is_keyed() {
-                    continue;
+            let parts = commit.into();
+            match self.admit(at, &table, &parts, Sender::Transaction) {
+                Verdict::Admitted => {}
+                Verdict::Void => continue,
+                Verdict::Expired(refusal) => return Err(refusal),
+                Verdict::Fenced => return Err(unusable("its gateway was taken for dead")),
+                Verdict::Stale => return Err(unusable("a partition has moved to other workers")),
+                Verdict::Unrouted | Verdict::Misrouted => {
+                    return Err(unusable("a key has moved to another partition"));
                 }
-                return Err(refusal());
             }
-            if !self.fences.admits(commit.attempt) {
-                return Err(unusable("its gateway was taken for dead"));
-            }
-            let partition = self.membership.layout.partitions.get(&commit.shard.partition);
-            if partition.is_none_or(|partition| partition.epoch != commit.epoch) {
-                return Err(unusable("a partition has moved to other workers"));
-            }
-            if table.is_keyed() != commit.route.is_some() || self.ownership.is_misrouted(&commit) {
-                return Err(unusable("a key has moved to another partition"));
-            }
+            let commit = parts.first;
             self.count_for_home(&commit, &commit.zone_map.keys, commit.rows);
             records.push((commit.shard, self.count_batch(at, &table, commit)));
         }

@@ -1,6 +1,7 @@
 //! Batches that come twice, late, or beside a statement.
 
 use super::*;
+use crate::rules::state::admit::{Sender, Verdict};
 
 #[test]
 fn a_batch_does_not_share_a_snapshot_with_an_earlier_statement_on_its_keys() {
@@ -77,4 +78,47 @@ fn a_batch_that_was_read_before_an_alter_is_stale() {
     assert_eq!(story.commit(1, 2, 7), Outcome::Duplicate(saved));
     let rival = story.change(transact(&[Step::AlterTable(rename)]));
     assert_eq!(rival.unwrap_err().code, Code::SerializationFailure);
+}
+
+/// Table 1 has a key, table 2 has none, and the retention of both ends at the time 100.
+#[test]
+fn a_producer_and_a_transaction_differ_only_over_rows_that_have_expired() {
+    let mut story = Story::new();
+    let column = Column { name: "ts".into(), column_type: ColumnType::Timestamp, nullable: false };
+    let timed =
+        |name| TableSpec { time_column: Some(0), columns: vec![column.clone()], ..spec(name) };
+    let key = PrimaryKey { name: "key".into(), columns: vec![0], version_column: None };
+    let specs = [TableSpec { primary_key: Some(key), ..timed("keyed") }, timed("plain")];
+    story.change(transact(&specs.map(Step::CreateTable))).unwrap();
+    for table in story.state.definitions.catalog_mut(story.at).tables.values_mut() {
+        std::sync::Arc::make_mut(table).limit = RetentionWatermark(100);
+    }
+    story.apply(Command::Keys(TableId(1), KeyChange::Fence(PartitionId(0)))).unwrap();
+    let routed_at =
+        |last_cession| Some(Route { last_cession, newest_unreserved: None, part: None });
+    let (now, at) = (story.at, Snapshot(story.at.0 + 1));
+    let batch = |table, first, last| Commit {
+        shard: Shard { table: TableId(table), partition: PartitionId(0) },
+        zone_map: ZoneMap { times: Some(TimeSpan { first, last }), ..ZoneMap::default() },
+        route: routed_at(now).filter(|_| table == 1),
+        ..commit(1, 0, 7)
+    };
+    let verdicts = |commit: Commit| {
+        let table = story.state.definitions.table(commit.shard.table).unwrap();
+        [Sender::Producer, Sender::Transaction]
+            .map(|sender| story.state.admit(at, table, &commit.clone().into(), sender))
+    };
+    use Verdict::*;
+    let fresh = || batch(1, 100, 100);
+    assert_eq!(verdicts(fresh()), [Admitted, Admitted]);
+    assert_eq!(verdicts(Commit { attempt: attempt(9, 0), ..fresh() }), [Fenced, Fenced]);
+    assert_eq!(verdicts(Commit { epoch: now, ..fresh() }), [Stale, Stale]);
+    assert_eq!(verdicts(Commit { route: None, ..fresh() }), [Unrouted, Unrouted]);
+    let early = Commit { route: routed_at(now.previous()), ..fresh() };
+    assert_eq!(verdicts(early), [Misrouted, Misrouted]);
+
+    assert_eq!(verdicts(batch(1, 99, 100)), [Stale, Admitted]);
+    assert!(matches!(verdicts(batch(1, 0, 99)), [Expired(_), Void]));
+    assert_eq!(verdicts(batch(2, 99, 100)), [Admitted, Admitted]);
+    assert!(matches!(verdicts(batch(2, 0, 99)), [Expired(_), Expired(_)]));
 }
