@@ -1,15 +1,17 @@
 """Mixes every kind of write to one table with ALTER, restarts, growth, erasure and restores, and compares answers with PostgreSQL (P17, P61).
 
-    tests/promises/run tests/promises/keys.py [--seed 1] [--seconds 120] [--shape meter_time]
+    tests/promises/run tests/promises/keys.py [--seed 1] [--seconds 120 | --steps N] [--shape meter_time] [--plant]
 
 A plain model says which rows count. PostgreSQL holds those rows, says what each statement does to them, and gives the right answers.
 The same queries are asked after every step, so that caches and views have to follow the changes. It exits with 1 if any answer differs.
+A seed always takes the same steps. With --plant the cluster alone is changed, and it exits with 1 unless that is noticed.
 """
 import argparse
 import csv
 import datetime
 import decimal
 import io
+import math
 import random
 import subprocess
 import sys
@@ -62,8 +64,9 @@ QUERIES = VIEWS + [
     "SELECT m, ts, kwh FROM t ORDER BY ts DESC, m, kwh LIMIT 7",
     "SELECT * FROM t",
 ]
+# An automatic ANALYZE of these two tables may deadlock with their TRUNCATE.
 AUDIT = """
-CREATE TABLE audit (statement TIMESTAMPTZ, old t, new t);
+CREATE TABLE audit (statement TIMESTAMPTZ, old t, new t) WITH (autovacuum_enabled = off);
 CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO audit VALUES (statement_timestamp(), OLD, NEW); RETURN NULL; END $$;
 CREATE TRIGGER note AFTER INSERT OR UPDATE OR DELETE ON t FOR EACH ROW EXECUTE FUNCTION note();
 """
@@ -79,11 +82,12 @@ class Run:
         self.key, options = SHAPES[shape]
         self.is_versioned = "version_column" in options
         self.batches, self.sent, self.past = {}, {}, []
+        self.last_removal = -1  # the place in `past` of the last snapshot that may have had rows which are removed now
         self.seq = self.tick = self.shift = self.differences = self.answers = 0
         self.gateways = [cluster.pg(f"n{n}") for n in range(3)]
         columns = ", ".join(f"{name} {kind}" for name, kind in COLUMNS.items()) + (f", PRIMARY KEY ({', '.join(self.key)})" if self.key else "")
         cluster.sql(f"CREATE TABLE t ({columns}) WITH ({options})")
-        reference.execute(f"CREATE TABLE t ({columns}); {AUDIT}")
+        reference.execute(f"SET statement_timeout = 0; CREATE TABLE t ({columns}) WITH (autovacuum_enabled = off); {AUDIT}")
         for side in (self.gateways[0], reference):
             side.execute("CREATE TABLE c (m BIGINT, segment TEXT)")
             side.execute(f"INSERT INTO c SELECT {FIRST_METER} + n, 's' || n % 4 FROM generate_series(0, 400, 3) n")
@@ -124,8 +128,13 @@ class Run:
         path = f"{self.seq}?replaces={replaces[0]}/{replaces[1]}" if replaces else self.seq
         self.c.save("t", producer, path, text.getvalue(), node=f"n{self.random.randrange(3)}")
         self.batches[producer, self.seq], self.sent[producer, self.seq] = rows, text.getvalue()
-        self.batches.pop(replaces, None)
+        if replaces:
+            self.remove(replaces)
         return f"{producer}/{path}, {len(rows)} rows"
+
+    def remove(self, identity):
+        del self.batches[identity]
+        self.last_removal = len(self.past) - 1
 
     def some_batch(self):
         return self.random.choice([identity for identity in self.batches if identity in self.sent] or [None])
@@ -150,10 +159,10 @@ class Run:
     def replacement(self):
         return self.corrections(self.some_batch())
 
-    def retraction(self):
-        if identity := self.some_batch():
+    def retraction(self, identity=None):
+        if identity := identity or self.some_batch():
             self.c.insist("DELETE", f"/v1/tables/t/batches/{identity[0]}/{identity[1]}")
-            del self.batches[identity]
+            self.remove(identity)
         return identity
 
     def replay(self):
@@ -198,10 +207,16 @@ class Run:
             self.compare(sql, answer(gateway, sql), answer(self.pg, sql))
         changes = self.pg.execute("SELECT statement, (old).*, (new).* FROM audit ORDER BY 1").fetchall()
         for statement in dict.fromkeys(change[0] for change in changes):
-            pairs = [(change[1:9], change[9:]) for change in changes if change[0] == statement]
-            gone = {self.key_of(old) for old, new in pairs if not self.key or self.key_of(old) != self.key_of(new)}
-            self.batches = {identity: [row for row in rows if self.key_of(row) not in gone] for identity, rows in self.batches.items()}
-            self.batches[statement] = [new for _, new in pairs if new[0] is not None]
+            self.apply(statement, [(change[1:9], change[9:]) for change in changes if change[0] == statement])
+
+    def apply(self, statement, pairs):
+        """Each pair has a row before and after a statement, with NULLs where there is none. Without a key, an updated row stays its batch's."""
+        gone = {self.key_of(old) for old, new in pairs if old[0] is not None and (not self.key or self.key_of(old) != self.key_of(new))}
+        updated = {old: new for old, new in pairs if not self.key and None not in (old[0], new[0])}
+        self.batches = {identity: [updated.get(row, row) for row in rows if row in updated or self.key_of(row) not in gone] for identity, rows in self.batches.items()}
+        self.batches[statement] = [new for old, new in pairs if new[0] is not None and old not in updated]
+        if gone:
+            self.last_removal = len(self.past) - 1
 
     def view(self):
         number = self.random.randrange(len(VIEWS))
@@ -235,7 +250,7 @@ class Run:
         self.tool("backup", "--to", folder)
         self.c.sql("DROP TABLE t, c PURGE")
         self.tool("restore", "--from", folder)
-        self.past.clear()
+        self.past, self.last_removal = [], -1
 
     def tool(self, verb, *args):
         done = subprocess.run([BINARY, verb, "--url", f"http://{self.c.nodes['n0']['http']}", *args], capture_output=True, text=True)
@@ -268,30 +283,57 @@ class Run:
             self.compare(sql, answer(self.gateways[self.random.choice([0, 0, 0, 1])], sql), answer(self.pg, sql))
         sql = self.random.choice(QUERIES[:10])
         self.past.append((self.c.insist("POST", "/v1/query", {"sql": "SELECT count(*) FROM t"})["snapshot"], sql, answer(self.pg, sql)))
-        snapshot, sql, due = self.random.choice(self.past[-12:])
+        snapshot, sql, due = self.past[place := self.random.choice(range(len(self.past))[-12:])]
         self.gateways[0].execute(f"SET as_of = {snapshot}")
         got = answer(self.gateways[0], sql)
         self.gateways[0].execute("RESET as_of")
-        if not (isinstance(got, psycopg.Error) and "eras" in str(got)):
+        if not (isinstance(got, psycopg.Error) and "eras" in str(got) and place <= self.last_removal):
             self.compare(f"as of {snapshot}: {sql}", got, due)
+
+    def plant(self):
+        """Whether a true history passes, and each of the errors that the cluster alone is then given is noticed."""
+        self.readings()
+        self.mirror()
+        (identity, rows), *_ = self.batches.items()
+        self.both([f"UPDATE t SET q = 'edited' WHERE m = {rows[0][0]}"])
+        self.retraction(identity)
+        self.check()
+        is_sound, kept = not self.differences, next(row for row in self.winners() if row[4] is not None and row[0] != rows[0][0])
+        one_row = f"m = {kept[0]} AND ts = '{kept[3]}'"
+        errors = {
+            "a reading is off by a watt hour": (f"UPDATE t SET kwh = kwh + 0.001 WHERE {one_row}", f"UPDATE t SET kwh = kwh - 0.001 WHERE {one_row}"),
+            "a row counts that no batch has": (f"INSERT INTO t (m, name, d, ts, q) VALUES ({rows[1][0]}, '{rows[1][1]}', '{rows[1][2]}', '2026-02-01', 'edited') ON CONFLICT DO NOTHING", "SELECT 1"),
+        }
+        for what, (harm, mend) in errors.items():
+            before = self.differences
+            self.c.sql(harm), self.check(), self.c.sql(mend)
+            self.past.pop()
+            print(f"{what}: {'caught' if self.differences > before else 'MISSED'}")
+            is_sound &= self.differences > before
+        return is_sound
 
 
 def main():
     parser = argparse.ArgumentParser()
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=int, default=120)
+    parser.add_argument("--steps", type=int, help="in place of --seconds, so that a slow machine does the same as a fast one")
+    parser.add_argument("--plant", action="store_true")
     parser.add_argument("--shape", choices=SHAPES, default="meter_time")
     args = parser.parse_args()
     with postgres() as reference, Cluster(9, epoch_batches=16, erase_within_ms=[20_000, 86_400_000][args.seed % 2]) as cluster:
-        run, deadline, steps = Run(cluster, reference, args.seed, args.shape), time.monotonic() + args.seconds, 0
+        run, deadline, steps = Run(cluster, reference, args.seed, args.shape), math.inf if args.steps else time.monotonic() + args.seconds, 0
+        if args.plant:
+            sys.exit(not run.plant())
         weights = {run.readings: 8, run.move: 2, run.corrections: 12, run.replacement: 4, run.retraction: 6, run.replay: 2, run.write: 16, run.transaction: 8,
                    run.view: 3, run.alter: 2, run.restart: 1.5, run.growth: 0.7, run.restore: 1, run.verify: 2}
         step = run.readings
-        while time.monotonic() < deadline and run.differences < 6:
+        while time.monotonic() < deadline and steps != args.steps and run.differences < 6:
             print(steps, step.__name__)
             print("   ", step())
             run.check()
             step, steps = run.random.choices(list(weights), list(weights.values()))[0], steps + 1
+        run.compare("all rows", *(answer(side, "SELECT * FROM t") for side in (run.gateways[2], reference)))
         print(*cluster.panics(), f"{run.differences} of {run.answers} answers differ, in {steps} steps on {len(cluster.state()['partitions'])} partitions", sep="\n")
         sys.exit(bool(run.differences or cluster.panics()))
 

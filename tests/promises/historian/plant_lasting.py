@@ -1,12 +1,14 @@
 """The errors that plant.py plants in views with a retention, in looks far back and in regions. Each is listed with the promise that it breaks."""
 from .judge.keys import AT
 from .judge.lasting import Table
-from .judge.retracing import looks_back, may_bar, removals_of
+from .judge.retracing import doubts_of, looks_back, may_bar, removals_of
 from .judge.world import NEVER
 from .keyed import METERS_OF_A_COHORT
 from .lasting import LASTING_TABLES
 from .plant_keys import first
 from .rows import SECOND
+
+BEFORE_ALL_ROWS = [["ts", "<=", 0]]
 
 
 def last_reading(table, source="fine", is_restored=False):
@@ -94,10 +96,41 @@ def refused(answer):
     return [answer | {"status": 410, "code": "expired", "message": "planted"}]
 
 
+def possible_removals(world, table):
+    return removals_of(world, table) + [removal for _, removal in doubts_of(world, table)]
+
+
 def any_erasure_bars_a_look_back(world):
-    removals = removals_of(world, "archived")
+    removals = possible_removals(world, "archived")
     return refused(first(answer for answer in world.succeeded("answer") if answer["table"] == "archived" and "as_of" in answer
                          and may_bar(removals, answer["as_of"], []) and not may_bar(removals, answer["as_of"], answer["query"]["where"])))
+
+
+def a_deletion_in_doubt_bars_any_look_back(world):
+    [look] = any_erasure_bars_a_look_back(world)
+    lost = first(deletion for deletion in world.succeeded("deletion") if deletion["table"] == "archived")
+    del lost["snapshot"]
+    return [look, lost | {"status": 0, "code": "no_reply", "where": BEFORE_ALL_ROWS}]
+
+
+def a_deletion_bars_snapshots_before_its_rows(world):
+    """That is what an erasure does if it begins without knowing which rows were taken."""
+    removals, look = possible_removals(world, "archived"), first(reversed(looks_back(world, "archived")))
+    spans = ([condition for condition in deletion.statement["where"] if condition[0] == "ts"] for deletion in world.deletions["archived"] if deletion.snapshot < world.seen.before(look["end"]))
+    snapshot = min(answer["as_of"] for answer in looks_back(world, "archived"))
+    return refused(look | {"as_of": snapshot, "query": look["query"] | {"where": next(where for where in spans if not may_bar(removals, snapshot, where))}})
+
+
+def a_keyed_deletion_bars_all_times(world):
+    deletion = first(deletion for deletion in world.succeeded("keyed_deletion") if deletion["table"] != "registry" and len(deletion["where"]) == 1)
+    look = first(answer for answer in reversed(world.succeeded("keyed_answer")) if answer["table"] == deletion["table"])
+    return refused(look | {"as_of": deletion["snapshot"] - 1, "asked": {"where": BEFORE_ALL_ROWS}})
+
+
+def a_deletion_amid_faults_bars_all_times(world):
+    deletion = first(deletion for deletion in world.succeeded("lasting_deletion") if len(deletion["where"]) == 1)
+    look = first(answer for answer in reversed(world.succeeded("lasting_answer")) if answer["table"] == deletion["table"] and answer["source"] == "table" and answer["node"] != "backup")
+    return refused(look | {"as_of": deletion["snapshot"] - 1, "where": BEFORE_ALL_ROWS})
 
 
 def any_erasure_bars_a_keyed_look_back(world):
@@ -145,10 +178,11 @@ def a_partition_spans_regions(world):
 PLANTS_OF_LASTING_VIEWS = [
     (an_expired_row_is_not_folded, 64), (a_row_is_folded_twice, 64), (a_superseded_row_is_folded, 64), (a_removed_row_is_folded, 64), (an_erased_group_returns, 64),
     (a_removal_reaches_an_expired_row, 64), (merged_states_count_a_meter_twice, 64), (a_late_row_is_dropped_in_silence, 64), (a_query_of_the_table_sees_history, 33),
-    (any_expiry_bars_a_look_back, 20), (a_delete_counts_a_row_that_the_view_keeps, 28), (a_restore_loses_history, 54), (a_restore_folds_a_row_again, 54),
+    (any_expiry_bars_a_look_back, 20), (a_deletion_amid_faults_bars_all_times, 20), (a_delete_counts_a_row_that_the_view_keeps, 28), (a_restore_loses_history, 54), (a_restore_folds_a_row_again, 54),
 ]
 PLANTS_OF_LOOKS_BACK = [
     (any_erasure_bars_a_look_back, 20), (any_erasure_bars_a_keyed_look_back, 20), (a_look_back_lacks_erased_rows, 20),
+    (a_deletion_in_doubt_bars_any_look_back, 20), (a_deletion_bars_snapshots_before_its_rows, 20), (a_keyed_deletion_bars_all_times, 20),
     (any_expired_batch_bars_a_look_back, 20), (a_time_gets_a_later_snapshot, 20), (a_time_gets_a_stale_snapshot, 20),
 ]
 PLANTS_OF_REGIONS = [(a_partition_spans_regions, 48)]

@@ -43,7 +43,7 @@ class Table:
         self.versions = collections.defaultdict(lambda: collections.defaultdict(list))  # by meter and key
         self.hazy = {}                                                                  # meter: the first snapshot at which its rows cannot be known
         self.counts = {}                                                                # what each deletion should have counted
-        self.removals = [Removal(0, event.get("snapshot", NEVER), self.reach_of(event["where"])) for event in self.events["deletion"] if "snapshot" in event or has_unknown_outcome(event)]
+        self.removals = [removal for event in self.events["deletion"] if "snapshot" in event or has_unknown_outcome(event) for removal in self.removal_by(event)]
         self.confirmed = HighWater((event["end"], event["snapshot"]) for kind in ("save", "retraction", "write", "deletion") for event in self.succeeded(kind))
         self.add_batches(less)
         for write in self.succeeded("write"):
@@ -64,6 +64,13 @@ class Table:
     def reach_of(self, where):
         """The removed rows' rivals agree with them only in the key."""
         return [condition for condition in where if condition[0] in (KEYS[self.name] or COLUMNS)]
+
+    def removal_by(self, deletion):
+        """It reaches only the times of the rows that had been sent for its keys. If there are none, the list is empty."""
+        where, end = self.reach_of(deletion["where"]), deletion["end"] if "snapshot" in deletion else NEVER
+        sent = [row for event in self.events["batch"] + self.events["write"] if event["start"] < end for row in ([event["row"]] if "row" in event else event["rows"])]
+        times = [row[AT["ts"]] for row in sent if row[0] == deletion["meter"] and matches(row, where)]
+        return [Removal(0, deletion.get("snapshot", NEVER), where + self.reach_of(hull_of(times)))] if times else []
 
     def key_of(self, row):
         return tuple(row[AT[column]] for column in KEYS[self.name] or ("b", "i"))

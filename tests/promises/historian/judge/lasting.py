@@ -62,7 +62,6 @@ class Table:
         self.events = {kind: [event for event in world.events[f"lasting_{kind}"] if event["table"] == name] for kind in KINDS}
         self.rows = {batch["seq"]: batch["rows"] for batch in self.events["batch"]}
         self.lot_column = "b" if name == "by_batch" else "ts"
-        self.faults = world.events["fault"]
         self.lots = {}
         self.retracted = {}  # by `i`. Without a key, an updated row is still its batch's.
         self.taken = {}  # by deletion: how many rows it takes from each lot that has not expired
@@ -123,20 +122,17 @@ class Table:
         expired = [version for lot in self.lots.values() if lot.due_s() <= answer["end"] and lot.ends[-1] >= lot.last_change(snapshot) for version in lot.versions]
         if answer["source"] != "table":
             return bool(removals) or reaches([version.row for version in expired], times) and any(version.born > snapshot for version in expired)
-        return reaches([version.row for version in expired], times) or any(self.may_reach(removal, times, answer) for removal in removals)
+        return reaches([version.row for version in expired], times) or any(self.may_reach(removal, times) for removal in removals)
 
     def latest_snapshot_of(self, removal):
         if not has_unknown_outcome(removal):
             return removal.get("snapshot", 0)
         return self.retracted[self.rows[removal["seq"]][0][AT["i"]]] if "seq" in removal else NEVER
 
-    def may_reach(self, removal, times, answer):
-        """Under faults, nobody may be there to tell which rows a DELETE took."""
+    def may_reach(self, removal, times):
         if "seq" in removal:
             return reaches(self.rows[removal["seq"]], times)
-        if any(removal["start"] < fault["end"] and fault["start"] < answer["end"] for fault in self.faults):
-            return can_be_met(removal.get("where", []) + times)
-        return reaches([row for rows in self.rows.values() for row in rows if row[0] == removal["meter"]], times)
+        return reaches([row for rows in self.rows.values() for row in rows if row[0] == removal["meter"] and matches(row, removal.get("where", []))], times)
 
 
 def reaches(rows, times):

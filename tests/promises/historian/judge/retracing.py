@@ -1,8 +1,11 @@
 """Rules for looks far back. Their answers are recomputed like any other; here it is the refusals, and the snapshots that stand for times."""
 import collections
 
+import numpy as np
+
 from ..queries import tables_of
 from ..rows import DISTRICT_SHARES, columns_of
+from .oracle import matches
 from .world import NEVER, is_whole_census
 
 MOST_REMOVALS = 512  # Beyond that, neighbouring ones are remembered as one.
@@ -29,27 +32,58 @@ def may_bar(removals, snapshot, where):
     return len(removals) > MOST_REMOVALS or any(removal.born <= snapshot < removal.died and can_be_met(removal.where + where) for removal in removals)
 
 
+def possible_rows(world, table):
+    """Those that were saved, and those of the batches whose fate is unknown."""
+    parts = [world.rows[table]]
+    for event, tag in world.unsettled[table]:
+        if all(life.born == NEVER for life in world.lives_of_tag[tag]):
+            size = world.batches[tag]["size"]
+            parts.append(columns_of(world.batches[tag]) | {"born": np.full(size, world.seen.before(event["start"])), "died": np.full(size, NEVER)})
+    return {name: np.concatenate([part[name] for part in parts]) for name in parts[-1]}
+
+
+def retraction_of(batch, born, died):
+    columns = columns_of(batch)
+    return Removal(born, died, [*hull_of(columns["ts"].tolist()), ["district", "IN", columns["district"].tolist()]])
+
+
+def deletion_of(table, rows, where, earliest, latest):
+    """A DELETE between two snapshots reaches only the rows that it can have taken, whatever faults there were. If there are none, the list is empty.
+
+    Their districts are remembered while other rows have those (sql.md, Looking back).
+    """
+    if where is None:
+        return [Removal(0, latest, [])]
+    taken = matches(rows, where) & (rows["born"] < latest) & (earliest <= rows["died"])
+    if not taken.any():
+        return []
+    districts, staying = (set(rows["district"][chosen].tolist()) for chosen in (taken, ~taken & (rows["born"] < earliest) & (rows["died"] == NEVER)))
+    is_remembered = table != "fleeting" and districts <= staying
+    return [Removal(int(rows["born"][taken].min()), latest, where + hull_of(rows["ts"][taken].tolist()) + [["district", "IN", districts]] * is_remembered)]
+
+
 def removals_of(world, table):
-    """A DELETE reaches as far as its condition allows: under faults, nobody may be there to tell which rows it took."""
-    removals = [Removal(0, deletion.snapshot, deletion.statement["where"] or []) for deletion in world.deletions[table]]
-    for life in world.lives_of_table[table]:
-        if life.died != NEVER:
-            columns = columns_of(life.batch)
-            removals.append(Removal(life.born, life.died, [*hull_of(columns["ts"].tolist()), ["district", "IN", columns["district"].tolist()]]))
-    return removals
+    rows = possible_rows(world, table)
+    removals = [retraction_of(life.batch, life.born, life.died) for life in world.lives_of_table[table] if life.died != NEVER]
+    return removals + [removal for deletion in world.deletions[table] for removal in deletion_of(table, rows, deletion.statement["where"], deletion.snapshot, deletion.snapshot)]
 
 
-def doubts_of(world, table, before=NEVER):
-    return [Removal(0, NEVER, event["where"] or []) for event in world.events["deletion"]
-            if event["table"] == table and event["start"] < before and event.get("code") in ("no_reply", "in_doubt")]
+def doubts_of(world, table):
+    """The removals whose outcome is unknown, each with the time at which it was sent. They excuse only the refusals that they reach."""
+    rows = possible_rows(world, table)
+    doubts = [(event["start"], retraction_of(life.batch, life.born, NEVER)) for event, tag in world.unsettled[table] for life in world.lives_of_tag[tag] if life.died == NEVER]
+    return doubts + [(doubt["start"], removal) for doubt in world.doubts[table] for removal in deletion_of(table, rows, doubt["where"], world.seen.before(doubt["start"]), NEVER)]
+
+
+def made_before(world, removals, doubts, time):
+    return [removal for removal in removals if removal.died <= world.seen.before(time + SURELY_ERASED_S)] + [removal for start, removal in doubts if start < time]
 
 
 def looks_back(world, table):
     """Those at this table alone whose refusals can be judged."""
     destroyed = min((fault["start"] for fault in world.events["fault"] if fault["name"] == "destroy"), default=NEVER)
     upgraded = max((world.seen.before(fault["end"]) for fault in world.events["fault"] if fault["name"] == "upgrade"), default=0)  # Earlier releases kept no gaps.
-    return [event for event in world.events["answer"]
-            if event.get("as_of", 0) > upgraded and tables_of(event["query"]) == [table] and event["end"] <= destroyed and not world.is_hazy(table, NEVER - 1)]
+    return [event for event in world.events["answer"] if event.get("as_of", 0) > upgraded and tables_of(event["query"]) == [table] and event["end"] <= destroyed]
 
 
 def expiries(world, verdict):
@@ -57,12 +91,12 @@ def expiries(world, verdict):
     censuses = sorted((answer["snapshot"], {row[0] for row in answer["rows"]}) for answer in world.succeeded("answer") if answer["complete"] and is_whole_census(answer["query"], "fleeting"))
     ends = [(life.batch, next((snapshot for snapshot, tags in censuses if snapshot >= life.born and life.batch["tag"] not in tags), NEVER)) for life in world.lives_of_table["fleeting"]]
     ends += [(world.batches[tag], NEVER) for tag in world.loose]
-    removals = removals_of(world, "fleeting")
+    removals, doubts = removals_of(world, "fleeting"), doubts_of(world, "fleeting")
     for event in looks_back(world, "fleeting"):
         if event.get("status") == 410:
             gone = [batch for batch, end in ends if end > event["as_of"] and world.may_have_expired(batch["tag"], event["end"])]
             expiry = [Removal(0, NEVER, hull_of([batch["newest"] - span for batch in gone for span in (0, batch["span"])]))] if gone else []
-            made = [removal for removal in removals if removal.died <= world.seen.before(event["end"] + SURELY_ERASED_S)] + doubts_of(world, "fleeting", event["end"])
+            made = made_before(world, removals, doubts, event["end"])
             verdict.check([20, 33], may_bar(made + expiry, event["as_of"], event["query"]["where"]), event, "a look back was refused though no expiry or removal reaches its times")
 
 
@@ -72,10 +106,9 @@ def refusals(world, verdict):
         removals, doubts = removals_of(world, table), doubts_of(world, table)
         for event in looks_back(world, table):
             if event.get("status") == 410:
-                made = [removal for removal in removals if removal.died <= world.seen.before(event["end"] + SURELY_ERASED_S)]
-                where = event["query"]["where"]
-                reach = "districts" if may_bar(made + doubts, event["as_of"], [condition for condition in where if condition[0] == "ts"]) else "times"
-                verdict.check([20], may_bar(made + doubts, event["as_of"], where), event, f"a look back was refused though no removal reaches its {reach}")
+                made, where = made_before(world, removals, doubts, event["end"]), event["query"]["where"]
+                reach = "districts" if may_bar(made, event["as_of"], [condition for condition in where if condition[0] == "ts"]) else "times"
+                verdict.check([20], may_bar(made, event["as_of"], where), event, f"a look back was refused though no removal reaches its {reach}")
             elif event.get("status") == 200:
                 erased = world.seen.before(event["start"] - erasure_s)
                 verdict.notes["answers looked past an erasure"] += any(event["as_of"] < removal.died <= erased for removal in removals)
