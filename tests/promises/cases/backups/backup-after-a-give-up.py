@@ -2,6 +2,7 @@
 
 CONTROL=1 gives nothing up, so that the second backup cannot finish.
 """
+# Nightly: a busy machine can miss one of its deadlines.
 import shutil
 
 from _backups import CONTROL, must, tool

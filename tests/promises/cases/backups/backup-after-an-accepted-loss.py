@@ -1,5 +1,6 @@
 """P1, D67: after `accept-loss`, a backup does not replace one that has the forgotten batches. It is refused while the
 snapshots are behind, but they catch up. CONTROL=1 backs up before they have."""
+# Nightly: it takes longer than a few seconds.
 import shutil
 import signal
 import time

@@ -1,5 +1,6 @@
 """P53, P54: a backup during which the ledger forgets its snapshot has the rows and the offsets of one history.
 CONTROL=1 begins it after `accept-loss`."""
+# Nightly: it takes longer than a few seconds.
 import shutil
 import signal
 import subprocess

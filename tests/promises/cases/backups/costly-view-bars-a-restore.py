@@ -1,4 +1,5 @@
 """P54: a view that was only just cheap enough to plan is restored. CONTROL=1 stops at a cheap one."""
+# Nightly: it takes longer than a few seconds.
 from _backups import CONTROL, must, tool
 from lab import Cluster, case, demand
 

@@ -2,6 +2,7 @@
 
 That batch had lost a row to a DELETE, or with DROP=1 a column, and its epoch is sealed. CONTROL=1 takes nothing from it.
 """
+# Nightly: it takes longer than a few seconds.
 import os
 import subprocess
 import time

@@ -1,5 +1,6 @@
 """P1, P49, P64: rows are backed up and then expire into a view, whose states are lost and given up. The next backup
 keeps the last copy of that history. CONTROL=1 backs up after the expiry."""
+# Nightly: a busy machine can miss one of its deadlines.
 import shutil
 
 from _backups import CONTROL, must, tool

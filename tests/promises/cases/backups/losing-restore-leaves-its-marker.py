@@ -1,5 +1,6 @@
 """P53, P54: of two restores at once, one stalls before some request while the other runs to its end. Whichever request
 that is, the cluster then has just the restored table, and can be backed up. CONTROL=1 runs no second restore."""
+# Nightly: it takes longer than a few seconds.
 import itertools
 
 from _backups import CONTROL, must, relay, tool

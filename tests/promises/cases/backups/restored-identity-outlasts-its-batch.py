@@ -2,6 +2,7 @@
 
 Its epoch is sealed and has younger batches. CONTROL=1 deletes no row.
 """
+# Nightly: a busy machine can miss one of its deadlines.
 import time
 
 from _backups import CONTROL, must

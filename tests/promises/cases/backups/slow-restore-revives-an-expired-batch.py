@@ -2,6 +2,7 @@
 
 A second batch expires while the restore runs. CONTROL=1 lets the restore end before that.
 """
+# Nightly: it takes longer than a few seconds.
 import time
 
 from _backups import CONTROL, must, relay

@@ -1,5 +1,6 @@
 """P4, P54: sealed keyed batches are given up and sent again, and each loses a row to a DELETE. Their replays are
 duplicates, also after a restore. CONTROL=1 gives nothing up."""
+# Nightly: it takes longer than a few seconds.
 import shutil
 import time
 

@@ -1,4 +1,5 @@
 """P34, P35, D15: `CASCADE` drops only what reads the table. A view that a rival has pointed at another table is there in either order."""
+# Nightly: it takes longer than a few seconds.
 import psycopg
 
 from _race import races

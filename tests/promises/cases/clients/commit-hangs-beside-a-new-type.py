@@ -1,4 +1,5 @@
 """D60: a transaction that has lost to a rival's ALTER TABLE gets 40001, also at a gateway that has yet to hear of that."""
+# Nightly: it takes longer than a few seconds.
 import time
 
 import psycopg

@@ -1,4 +1,5 @@
 """P36: a write whose outcome is unknown is called so. After any other error it never takes effect."""
+# Nightly: it needs a browser.
 import time
 
 from _console import CONTROL, Console

@@ -1,4 +1,5 @@
 """D22: rows that an estimate has picked or ordered carry a caveat, also in the console."""
+# Nightly: it needs a browser.
 from _console import CONTROL, Console
 from lab import Cluster, case, demand
 

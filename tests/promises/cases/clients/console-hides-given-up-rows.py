@@ -1,4 +1,5 @@
 """P49, B5: every answer over given-up batches names them, also in the console."""
+# Nightly: it needs a browser.
 import re
 import shutil
 

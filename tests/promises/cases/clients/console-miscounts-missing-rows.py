@@ -1,4 +1,5 @@
 """P27: a partial answer says what it lacks, also in the console, and also if the gateway knows only `rows_at_most`."""
+# Nightly: it needs a browser.
 from _console import CONTROL, Console
 from lab import Cluster, case, demand
 

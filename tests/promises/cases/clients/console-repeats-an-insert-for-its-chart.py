@@ -1,4 +1,5 @@
 """P35: an INSERT in the console adds its rows once, also if it returns an estimate that the console draws."""
+# Nightly: it needs a browser.
 from _console import CONTROL, Console
 from lab import Cluster, case, demand, until
 

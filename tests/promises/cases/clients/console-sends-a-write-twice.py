@@ -1,4 +1,5 @@
 """P35, P36: a write that is run once in the console counts once, also if the connection breaks as its answer comes."""
+# Nightly: it needs a browser.
 import socket
 import threading
 

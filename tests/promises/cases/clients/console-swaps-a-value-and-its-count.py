@@ -1,5 +1,6 @@
 """sql.md: `approx_top_k` gives pairs of (value, count), and the console shows them in that order, as psql does.
 CONTROL=1 has the gateway make the text."""
+# Nightly: it needs a browser.
 from _console import CONTROL, Console
 from lab import Cluster, case, demand
 

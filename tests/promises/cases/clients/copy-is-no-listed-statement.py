@@ -1,4 +1,5 @@
 """D72, D63: a `COPY FROM` is a statement. It counts against its token's `max_concurrent`, and `system.queries` lists it."""
+# Nightly: a busy machine can miss one of its deadlines.
 import contextlib
 import os
 

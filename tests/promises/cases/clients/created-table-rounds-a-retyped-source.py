@@ -1,4 +1,5 @@
 """P21, P34: `CREATE TABLE AS` holds its query's values from before or after a rival's `ALTER TABLE`, and no others."""
+# Nightly: it takes longer than a few seconds.
 from decimal import Decimal
 
 from _race import races

@@ -1,4 +1,5 @@
 """P21, P34: `CREATE TABLE AS SELECT *` puts each value under its own name, also if a rival swaps in a rebuilt source, as dbt does."""
+# Nightly: it takes longer than a few seconds.
 from _race import races
 from lab import Cluster, case, demand
 

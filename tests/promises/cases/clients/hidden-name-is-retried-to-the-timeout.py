@@ -1,4 +1,5 @@
 """D71, P36: a name that a hidden view has taken is refused at once. It is not sent to the ledger until the timeout, and then called in doubt."""
+# Nightly: a busy machine can miss one of its deadlines.
 import os
 
 from lab import Cluster, case, demand

@@ -1,4 +1,5 @@
 """P21, P34, P40: an `INSERT` finds its columns and those of its query under one catalog."""
+# Nightly: it takes longer than a few seconds.
 from _race import races
 from lab import Cluster, case, demand
 

@@ -1,5 +1,6 @@
 """CHANGELOG.md: limited tokens together leave a part of each share to admins, so also of the memory for responses.
 Four tokens export a table over slow links, and an admin asks for 2 MB of rows. CONTROL=1 has one token export."""
+# Nightly: it takes longer than a few seconds.
 import contextlib
 import json
 import time

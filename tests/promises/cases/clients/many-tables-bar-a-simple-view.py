@@ -1,4 +1,5 @@
 """D27: a simple materialized view can be made while the catalog is within its limits. Dropped tables stay in it for a day."""
+# Nightly: it takes longer than a few seconds.
 import os
 
 import psycopg

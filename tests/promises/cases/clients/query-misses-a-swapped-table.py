@@ -1,4 +1,5 @@
 """P34: a transaction purges a table and gives its name to another, in one snapshot. So a query always finds one of the two."""
+# Nightly: it takes longer than a few seconds.
 import psycopg
 
 from _race import races

@@ -1,4 +1,5 @@
 """P21: rows come in the types that the client was told, also if their statement ran again after a rival's `ALTER TABLE`."""
+# Nightly: it takes longer than a few seconds.
 import os
 import threading
 

@@ -1,4 +1,5 @@
 """D10, D60: beside a rival's `ALTER TABLE`, a sound `UPDATE` works or gets 40001, which a client retries."""
+# Nightly: it takes longer than a few seconds.
 import psycopg
 
 from _race import races

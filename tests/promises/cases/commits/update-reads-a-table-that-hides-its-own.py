@@ -1,4 +1,5 @@
 """P21: an UPDATE writes no rows of a table that a rival has just put earlier on its path."""
+# Nightly: it is a race.
 import contextlib
 from concurrent.futures import ThreadPoolExecutor
 

@@ -1,5 +1,6 @@
 """A transaction may make 1,024 removals, also while some wait that are too few to hurry their erasure.
 CONTROL=1 has none wait."""
+# Nightly: it takes longer than a few seconds.
 import os
 
 import psycopg

@@ -1,5 +1,6 @@
 """P55, D50, D51: without --ignore-extra-fields, a record with a field that fills no column is bad, also if that field is nested.
 CONTROL=1 has the same fields at the top."""
+# Nightly: it needs a Kafka broker.
 import json
 
 from _connectors import CONTROL, count

@@ -1,5 +1,6 @@
 """A running consumer's CSV fields go to the columns that the table had at its start, also if no record comes between
 a column's rename and the adding of its namesake. CONTROL=1 gives the new column another name."""
+# Nightly: it needs a Kafka broker.
 from _connectors import CONTROL, count
 from _kafka import Kafka
 from lab import Cluster, case, demand, until

@@ -2,6 +2,7 @@
 
 CONTROL=1 puts them on the type, where they belong.
 """
+# Nightly: it needs a Kafka broker.
 from _connectors import CONTROL, registry
 from _kafka import Kafka
 from lab import Cluster, case, demand

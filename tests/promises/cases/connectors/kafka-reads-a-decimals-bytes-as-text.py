@@ -1,4 +1,5 @@
 """D50, P55: Kafka Connect's decimal in Avro is saved with its value, or is a dead letter."""
+# Nightly: it needs a Kafka broker.
 from _connectors import CONTROL, registry
 from _kafka import Kafka
 from lab import Cluster, case, demand

@@ -1,4 +1,5 @@
 """P55: a record on which a view with a retention fails is saved or becomes a dead letter, and later records are saved."""
+# Nightly: it needs a Kafka broker.
 from _connectors import CONTROL
 from _kafka import Kafka
 from lab import Cluster, case, demand

@@ -1,5 +1,6 @@
 """P55, D49: the consumer goes on in a compacted topic whose leader has copied the log anew, as after a new disk. Kafka has lost nothing.
 CONTROL=1 restarts that broker with its old log."""
+# Nightly: it needs a Kafka broker.
 import os
 import pathlib
 import shutil

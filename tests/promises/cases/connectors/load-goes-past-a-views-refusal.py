@@ -1,5 +1,6 @@
 """P56, D43: a row on which a lasting view's query fails stops `load`, which goes on once that row is deleted.
 CONTROL=1 has a CHECK refuse the row instead."""
+# Nightly: it takes longer than a few seconds.
 import time
 
 from _connectors import CONTROL, ago, count, tool, write

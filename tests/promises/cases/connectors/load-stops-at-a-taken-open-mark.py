@@ -1,5 +1,6 @@
 """P56, D45: a file's last line has no line break, and is given up with its mark. Loading the file again brings it back, though
 the table has had a DELETE of another row. CONTROL=1 deletes nothing."""
+# Nightly: it takes longer than a few seconds.
 from _connectors import CONTROL, must, tool
 from _losses import batch, lose
 from lab import Cluster, case, demand

@@ -1,5 +1,6 @@
 """P3, P56: two loads of one file at once count no row twice. The file begins with rows beyond the retention, and the table
 has had a 17th column added. The first load is paused while the second runs. CONTROL=1 creates the table that wide."""
+# Nightly: it is a race.
 import signal
 import subprocess
 

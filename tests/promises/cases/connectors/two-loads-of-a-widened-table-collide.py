@@ -1,4 +1,5 @@
 """P56: two loads of one file at once both succeed, also if the table has gained columns beyond 16. CONTROL=1 creates it that wide."""
+# Nightly: it is a race.
 from concurrent.futures import ThreadPoolExecutor
 
 from _connectors import CONTROL, count, tool, write

@@ -1,5 +1,6 @@
 """P44, P48: a retirement does not leave a cluster without a gateway while the others are dead. A refusal is accepted, and
 so is a node that stays. CONTROL=1 leaves the other gateways alive."""
+# Nightly: it takes longer than a few seconds.
 from _fleet import CONTROL, tool
 from lab import Cluster, case, demand, until
 

@@ -2,6 +2,7 @@
 
 The two must reach the ledger in one entry, so its leader stutters. CONTROL=1 sends each batch before its UPDATE.
 """
+# Nightly: it takes longer than a few seconds.
 import concurrent.futures
 import os
 import random

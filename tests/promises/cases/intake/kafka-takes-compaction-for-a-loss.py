@@ -1,5 +1,6 @@
 """D49, D53: the consumer stops only where records are lost. Compaction loses none, also if it has been turned off since.
 CONTROL=1 leaves it on."""
+# Nightly: it needs a Kafka broker.
 from _intake import CONTROL, count, full_kafka
 from _kafka import CLIENT, TopicPartition
 from confluent_kafka import Consumer

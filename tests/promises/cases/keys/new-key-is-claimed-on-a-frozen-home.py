@@ -4,6 +4,7 @@ with keys that it owns get a 503".
 Two replicas of a collector's home are frozen. It then sends a meter that nobody owns, which must be saved. So must new keys of a
 table without times. CONTROL=1 freezes only one.
 """
+# Nightly: a busy machine can miss one of its deadlines.
 import os
 import time
 

@@ -1,4 +1,5 @@
 """P51, X23: idle connections take no node past 1.25 times its memory. CONTROL=1 opens only ten."""
+# Nightly: the peak of its memory varies with the timing.
 import os
 import pathlib
 import re

@@ -1,5 +1,6 @@
 """P1, P4, P54: the retry of a sealed keyed batch that has lost one part either saves that part or is refused, also in a
 restored table, and after a `DELETE`. CONTROL=1 leaves out the restore and the `DELETE`."""
+# Nightly: it takes longer than a few seconds.
 import subprocess
 
 from lab import BINARY, Cluster, case, demand

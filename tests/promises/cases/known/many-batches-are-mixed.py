@@ -1,4 +1,5 @@
 """P28, P40: a batch can be retracted after an ALTER TABLE, however many others its table has. CONTROL=1 has a hundred."""
+# Nightly: it takes longer than a few seconds.
 from concurrent.futures import ThreadPoolExecutor
 
 from lab import Cluster, case, demand

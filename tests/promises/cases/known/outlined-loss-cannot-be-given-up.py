@@ -1,5 +1,6 @@
 """P44, P49: beyond `detailed_batches`, an epoch loses its manifest and only some of its batches. Those can be given up,
 and the others are served. CONTROL=1 leaves the epoch detailed."""
+# Nightly: it takes longer than a few seconds.
 import shutil
 import time
 

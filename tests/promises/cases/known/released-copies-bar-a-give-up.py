@@ -1,5 +1,6 @@
 """P44, P49: beyond `detailed_batches`, an epoch loses its manifest, and only a replaced holder has some of its batches.
 The rest can be given up, and those come back. CONTROL=1 leaves the epoch detailed."""
+# Nightly: it takes longer than a few seconds.
 import time
 
 from lab import Cluster, case, demand, until

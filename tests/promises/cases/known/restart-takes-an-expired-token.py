@@ -1,4 +1,5 @@
 """P47, P59: from its first request on, a gateway with a wrong clock refuses just the tokens that have expired."""
+# Nightly: a busy machine can miss one of its deadlines.
 import time
 
 from _known import at, settled

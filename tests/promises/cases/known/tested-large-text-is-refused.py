@@ -1,4 +1,5 @@
 """P37: rows of 15 MB can be picked by LIKE in a transaction that wrote to their table. CONTROL=1 writes nothing."""
+# Nightly: it takes longer than a few seconds.
 import psycopg
 
 from lab import Broken, Cluster, case

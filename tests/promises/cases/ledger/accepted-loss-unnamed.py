@@ -1,4 +1,5 @@
 """P26, P49: once the loss of forgotten entries is accepted, answers that lack their batches say so, also after a restore."""
+# Nightly: it takes longer than a few seconds.
 import os
 import subprocess
 import time

@@ -3,6 +3,7 @@
 Its folder still has the rows, so no erasure is called done until it has returned and erased them.
 CONTROL=1 retires the dead worker.
 """
+# Nightly: it takes longer than a few seconds.
 import concurrent.futures
 import os
 

@@ -2,6 +2,7 @@
 
 CONTROL=1 lets no batch expire.
 """
+# Nightly: a busy machine can miss one of its deadlines.
 from lab import Cluster, case, demand, until
 from _ledger import CONTROL, at, count, put
 

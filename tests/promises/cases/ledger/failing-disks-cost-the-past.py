@@ -1,4 +1,5 @@
 """P20, P42, P49: disks that fail for some seconds cost no batch, not even a retracted one that only a look back needs."""
+# Nightly: it takes longer than a few seconds.
 import time
 
 from historian.record import Record

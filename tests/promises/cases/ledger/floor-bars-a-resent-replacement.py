@@ -2,6 +2,7 @@
 
 CONTROL=1 sends it again without `?replaces`.
 """
+# Nightly: a busy machine can miss one of its deadlines.
 from _ledger import CONTROL, at, count, destroy_rows, give_up, put
 from lab import Cluster, case, demand, until
 

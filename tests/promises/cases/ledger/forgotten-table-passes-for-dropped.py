@@ -3,6 +3,7 @@
 All voters go back to before the table while the worker is away. They give its id to another table, and purge that. The worker
 then returns without its `witness`. CONTROL=1 leaves it that file.
 """
+# Nightly: it takes longer than a few seconds.
 import time
 
 from lab import Cluster, case, demand, until

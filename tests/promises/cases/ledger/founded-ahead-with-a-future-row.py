@@ -1,4 +1,5 @@
 """P33, P47: no jump of the clocks expires a batch early, though the cluster was founded while they were ahead, and has a row from as far ahead."""
+# Nightly: it takes longer than a few seconds.
 import time
 
 from lab import Cluster, case, demand

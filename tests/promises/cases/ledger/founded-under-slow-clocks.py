@@ -1,4 +1,5 @@
 """P33: a cluster that was founded under slow clocks says that its retention is late, and batches expire in time once an operator has set it."""
+# Nightly: a busy machine can miss one of its deadlines.
 import os
 from unittest import mock
 

@@ -2,6 +2,7 @@
 
 Another table, without a retention, has one row of a far future. CONTROL=1 leaves that row out.
 """
+# Nightly: a busy machine can miss one of its deadlines.
 import os
 from unittest import mock
 

@@ -1,5 +1,6 @@
 """A retraction takes a batch's rows with it even if an UPDATE has moved them to another partition, and the batch has
 since been given up. CONTROL=1 loses nothing."""
+# Nightly: a busy machine can miss one of its deadlines.
 import shutil
 
 from _ledger import CONTROL, count, give_up, put

@@ -2,6 +2,7 @@
 
 CONTROL=1 starts the node on a true clock.
 """
+# Nightly: a busy machine can miss one of its deadlines.
 import subprocess
 import time
 

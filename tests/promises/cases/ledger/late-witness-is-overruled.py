@@ -3,6 +3,7 @@
 Two voters are put back from older copies and the third had lagged. The two other nodes, which saw the later batches, are
 paused. To refuse is fine. CONTROL=1 leaves them running.
 """
+# Nightly: it takes longer than a few seconds.
 from lab import Cluster, case
 from _ledger import CONTROL, copy_of, fill, never_fewer, put_back, try_start
 

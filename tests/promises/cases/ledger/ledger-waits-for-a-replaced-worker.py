@@ -1,5 +1,6 @@
 """P44: the only worker without a vote dies, and its partitions go to others. After a later crash of all voters, the
 cluster returns by itself. CONTROL=1 starts that worker too."""
+# Nightly: a busy machine can miss one of its deadlines.
 import os
 
 from lab import Cluster, case, demand, until

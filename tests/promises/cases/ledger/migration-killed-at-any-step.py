@@ -2,6 +2,7 @@
 
 Every node is killed at its nth change to the disk, and the others with the first. EVERY=1 tries each n.
 """
+# Nightly: it takes longer than a few seconds.
 
 import contextlib
 import itertools

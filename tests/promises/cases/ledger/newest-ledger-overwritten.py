@@ -3,6 +3,7 @@
 The voters are put back from older copies, and the gateway n3 keeps its folder, whose `ledger` has every entry. That is then
 put on a voter, as "When the ledger has forgotten" says. CONTROL=1 takes a copy from before the nodes were started.
 """
+# Nightly: it takes longer than a few seconds.
 import pathlib
 import shutil
 import sys

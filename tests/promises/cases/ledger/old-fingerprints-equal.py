@@ -2,6 +2,7 @@
 
 It has the fingerprint of the segment that replaced it, and 100 erased rows. CONTROL=1 puts nothing back.
 """
+# Nightly: a busy machine can miss one of its deadlines.
 
 import shutil
 

@@ -3,6 +3,7 @@
 The migration stops. Once an operator has it go on, all batches are listed, and no retry counts twice.
 CONTROL=1 removes no manifest.
 """
+# Nightly: a busy machine can miss one of its deadlines.
 
 import shutil
 

@@ -2,6 +2,7 @@
 
 Nothing is lost, and the dead one may return. CONTROL=1 lets the first be away for 5 s only, and needs no operator.
 """
+# Nightly: it takes longer than a few seconds.
 import subprocess
 import time
 

@@ -2,6 +2,7 @@
 
 Once that is accepted, a table without erasures comes back, and the row that this ledger has erased does not.
 """
+# Nightly: a busy machine can miss one of its deadlines.
 
 import time
 

@@ -1,5 +1,6 @@
 """D89, P6, P9: a given-up batch that is sent again gets its unexpired rows back, though the retention has grown and
 expiry has since passed that floor. CONTROL=1 does not shorten the retention again."""
+# Nightly: a busy machine can miss one of its deadlines.
 from _ledger import CONTROL, at, count, destroy_rows, give_up, put
 from lab import Cluster, case, demand, until
 

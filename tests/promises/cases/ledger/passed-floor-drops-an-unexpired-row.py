@@ -1,5 +1,6 @@
 """D89, P9: a given-up batch that is sent again keeps the rows that never expired. It came between two floors, and expiry
 has since passed the lower one. CONTROL=1 leaves out that last expiry."""
+# Nightly: a busy machine can miss one of its deadlines.
 from _ledger import CONTROL, at, count, destroy_rows, give_up, put
 from lab import Cluster, case, demand, until
 

@@ -2,6 +2,7 @@
 
 Where it waits, it says for whom and answers nothing. Nothing is lost. CONTROL=1 leaves no node dead.
 """
+# Nightly: it takes longer than a few seconds.
 import subprocess
 import time
 

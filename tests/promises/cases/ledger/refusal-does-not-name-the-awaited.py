@@ -1,5 +1,6 @@
 """D85: while two of three voters wait for the third, a query's refusal names it, though one of the two has kept running.
 CONTROL=1 restarts both."""
+# Nightly: a busy machine can miss one of its deadlines.
 from _ledger import CONTROL
 from lab import Cluster, case, demand, until
 

@@ -2,6 +2,7 @@
 
 CONTROL=1 has it grow once.
 """
+# Nightly: a busy machine can miss one of its deadlines.
 from _ledger import CONTROL, at, count, destroy_rows, give_up, put
 from lab import Cluster, case, demand, until
 

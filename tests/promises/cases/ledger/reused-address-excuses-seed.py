@@ -2,6 +2,7 @@
 
 Its seeds name the two later voters, and all other nodes are down while it starts. CONTROL=1 gives them addresses of their own.
 """
+# Nightly: it takes longer than a few seconds.
 import pathlib
 import sys
 

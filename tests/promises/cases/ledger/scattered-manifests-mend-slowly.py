@@ -2,6 +2,7 @@
 
 Every second one is damaged. CONTROL=1 damages as many in a row.
 """
+# Nightly: it takes longer than a few seconds.
 from lab import Cluster, case, demand, until
 from _ledger import CONTROL, await_seal, fill, flip, listing, manifests
 

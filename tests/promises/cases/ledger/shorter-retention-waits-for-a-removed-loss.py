@@ -2,6 +2,7 @@
 
 CONTROL=1 gives nothing up.
 """
+# Nightly: a busy machine can miss one of its deadlines.
 import time
 
 from lab import Cluster, case, demand, until

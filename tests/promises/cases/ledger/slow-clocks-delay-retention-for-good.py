@@ -1,4 +1,5 @@
 """P33: once the clocks are right again, batches expire in time, though the clocks were behind for some seconds while the cluster was idle."""
+# Nightly: it takes longer than a few seconds.
 import time
 
 from lab import Cluster, case, demand, until

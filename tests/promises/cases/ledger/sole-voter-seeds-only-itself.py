@@ -2,6 +2,7 @@
 
 The later voters are paused while it starts, so nobody can tell it of them. CONTROL=1 gives it the usual seeds.
 """
+# Nightly: a busy machine can miss one of its deadlines.
 from lab import Cluster, case, until
 from _ledger import CONTROL, copy_of, count, fill, never_fewer, put_back, try_start
 

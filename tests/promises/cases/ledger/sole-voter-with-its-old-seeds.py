@@ -2,6 +2,7 @@
 
 Its seeds name nobody else, so only the later voters can tell it of themselves. CONTROL=1 leaves it its present seeds.
 """
+# Nightly: it takes longer than a few seconds.
 from lab import Cluster, case, demand, until
 from _ledger import CONTROL, copy_of, count, fill, never_fewer, put_back, start_with
 

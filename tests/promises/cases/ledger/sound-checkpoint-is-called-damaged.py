@@ -1,4 +1,5 @@
 """A cluster that has had no fault logs no damage. There is no trigger to leave out."""
+# Nightly: it takes longer than a few seconds.
 from lab import Cluster, case, demand, until
 
 

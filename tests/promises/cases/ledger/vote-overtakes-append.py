@@ -3,6 +3,7 @@
 The followers' syncs of their logs are held back, and those of their votes are not. Just after the record has reached them they stop
 hearing the leader, which still hears one of them. CONTROL=1 holds back the syncs of the votes too.
 """
+# Nightly: it takes longer than a few seconds.
 import concurrent.futures
 import re
 import subprocess

@@ -2,6 +2,7 @@
 
 Four of the six voters are back, which is a quorum. CONTROL=1 starts one node of that site too, and then nobody waits.
 """
+# Nightly: it takes longer than a few seconds.
 from lab import Cluster, case, demand, until
 from _ledger import CONTROL, count, fill
 

@@ -2,6 +2,7 @@
 
 All five nodes are killed, and the two that do not vote stay away.
 """
+# Nightly: it takes longer than a few seconds.
 from lab import Cluster, case, demand, until
 from _ledger import count, fill, try_start
 

@@ -1,5 +1,6 @@
 """D85: `accept-loss` says so when it has accepted a loss, although its gateway must then stop. One worker is paused, so
 that the leader takes a while to tell it. CONTROL=1 pauses none."""
+# Nightly: it takes longer than a few seconds.
 import shutil
 import time
 

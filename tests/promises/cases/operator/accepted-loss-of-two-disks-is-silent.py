@@ -1,5 +1,6 @@
 """D86, X41: a real loss under `accept-loss` appears in `given_up`. Two of three nodes lose their disks while the third
 is stopped, and the operator starts one of them on an empty folder, as the runbook says. CONTROL=1 spares that disk."""
+# Nightly: it takes longer than a few seconds.
 from _commands import CONTROL, tool
 from lab import Cluster, case, demand, until
 

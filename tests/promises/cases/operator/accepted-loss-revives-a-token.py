@@ -1,5 +1,6 @@
 """P59: a revoked token stays refused after the ledger has forgotten its revocation, and cannot accept that loss itself.
 CONTROL=1 revokes it before the ledger is copied."""
+# Nightly: it takes longer than a few seconds.
 import shutil
 import subprocess
 import time

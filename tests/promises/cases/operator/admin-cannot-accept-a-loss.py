@@ -1,5 +1,6 @@
 """D85: "The commands here need an admin's token", so one ends the wait of a ledger whose site is gone after a power loss.
 CONTROL=1 gives the root token."""
+# Nightly: it takes longer than a few seconds.
 import subprocess
 
 from _commands import CONTROL, tool

@@ -1,5 +1,6 @@
 """D86, X41: two of three nodes lose their disks while the third is stopped. `accept-loss` is interrupted once the voters
 have gone on, and all of them crash. No answer lacks the lost batch without naming a loss. CONTROL=1 lets it finish."""
+# Nightly: it takes longer than a few seconds.
 import subprocess
 import time
 

@@ -1,6 +1,7 @@
 """D85, P43: a ledger that says `is damaged, and no other replica has what it lacks` goes on after `accept-loss`, as the
 runbook says. One bit of a single node's checkpoint is flipped; NODES=3 flips another bit on each of three voters.
 CONTROL=1 flips none."""
+# Nightly: it takes longer than a few seconds.
 import os
 import signal
 import subprocess

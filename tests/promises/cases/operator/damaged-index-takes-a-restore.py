@@ -1,5 +1,6 @@
 """P43: a bit flips in each file of the ledger's index on every replica, of one node and of three. The cluster goes on by
 itself with all its batches. CONTROL=1 flips none."""
+# Nightly: it takes longer than a few seconds.
 import signal
 import time
 

@@ -1,5 +1,6 @@
 """D85: after a power loss that destroys three voters of five, the runbook starts one of them on an empty folder, and
 `accept-loss` ends the wait. The two survivors are promoted workers. CONTROL=1 has a founder among them."""
+# Nightly: it takes longer than a few seconds.
 from _commands import CONTROL, tool
 from lab import Cluster, case, demand, until
 

@@ -2,6 +2,7 @@
 
 CONTROL=1 gives it the promoted voters as seeds.
 """
+# Nightly: it takes longer than a few seconds.
 import json
 import re
 import subprocess

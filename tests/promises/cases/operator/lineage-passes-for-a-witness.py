@@ -1,5 +1,6 @@
 """B1, P43, D86: one voter loses its disk, another all but its shards, and the third has missed a batch. No answer lacks
 that batch without naming a loss. CONTROL=1 takes the shards too."""
+# Nightly: it takes longer than a few seconds.
 import shutil
 import time
 

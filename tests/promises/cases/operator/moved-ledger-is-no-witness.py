@@ -1,5 +1,6 @@
 """P44: one voter loses its disk. Another, which had been down, has its `ledger` moved away, and keeps its high-water
 mark. The third has everything, so the cluster goes on by itself. CONTROL=1 moves nothing."""
+# Nightly: a busy machine can miss one of its deadlines.
 import shutil
 import time
 

@@ -1,5 +1,6 @@
 """D85, P44: the runbook that puts the newest `ledger` on one voter, and moves every other away, loses nothing. That voter
 is a promoted worker. CONTROL=1 takes a founder."""
+# Nightly: it is a race.
 import shutil
 
 from _commands import CONTROL, tool

@@ -1,5 +1,6 @@
 """P8, P40, D39: the given-up part of a keyed batch comes back with the values that its rows had, or is refused.
 CONTROL=1 only widens a column."""
+# Nightly: it takes longer than a few seconds.
 import shutil
 
 from _commands import CONTROL

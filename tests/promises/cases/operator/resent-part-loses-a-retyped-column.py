@@ -1,5 +1,6 @@
 """P1, P40, D89: the given-up part of a keyed batch has its values when it is sent again, though a column has been
 widened since the batch was first saved. CONTROL=1 widens none."""
+# Nightly: it takes longer than a few seconds.
 from _resend import resend_after_a_widening
 from lab import Cluster, case, demand
 

@@ -1,5 +1,6 @@
 """D1, D14: the given-up part of a keyed batch is held to a later `CHECK` when it is sent again, also if it is read
 under its former names. CONTROL=1 adds one that it passes."""
+# Nightly: it takes longer than a few seconds.
 import shutil
 
 from _commands import CONTROL

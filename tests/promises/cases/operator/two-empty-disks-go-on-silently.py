@@ -1,5 +1,6 @@
 """P43, D86: two of three nodes start on empty folders, and the third has missed a batch. No answer lacks that batch
 without naming a loss, and `accept-loss` gets the cluster going. CONTROL=1 spares one of the two disks."""
+# Nightly: it takes longer than a few seconds.
 from _commands import CONTROL, tool
 from lab import Cluster, case, demand, until
 

@@ -1,5 +1,6 @@
 """B1, P43, D86: two voters lose all but their shards, and the third has missed a batch. No answer lacks that batch
 without naming a loss. CONTROL=1 leaves their high-water marks."""
+# Nightly: it takes longer than a few seconds.
 import shutil
 import subprocess
 import time

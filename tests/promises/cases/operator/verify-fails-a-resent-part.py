@@ -1,5 +1,6 @@
 """P57: `verify` accepts a right answer over a keyed table whose given-up parts were sent again, as the runbook advises.
 CONTROL=1 sends nothing again."""
+# Nightly: it takes longer than a few seconds.
 import shutil
 
 from _commands import CONTROL, tool

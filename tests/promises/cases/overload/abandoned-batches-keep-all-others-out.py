@@ -4,6 +4,7 @@ After a large `UPDATE`, sixteen producers send batches of 400,000 rows, and go o
 same keys. Some batch must be saved in any 30 seconds in which queries are answered at once.
 CONTROL=1 has them send the refused batch again.
 """
+# Nightly: it takes longer than a few seconds.
 import itertools
 import time
 

@@ -3,6 +3,7 @@
 Four producers send 24 million readings, and then correct each once. Each stops at its first refusal.
 CONTROL=1 sends new readings in place of the corrections.
 """
+# Nightly: it takes longer than a few seconds.
 import time
 
 import numpy as np

@@ -1,5 +1,6 @@
 """New readings go first and wait two seconds at most (operations.md), also in batches of 10,000 rows while one producer
 sends large corrections. Ten seconds are allowed. CONTROL=1 sends no corrections. It needs a release build."""
+# Nightly: it takes longer than a few seconds.
 import itertools
 import os
 import threading

@@ -3,6 +3,7 @@
 Each producer heeds a 429. The corrector comes back at once, and the collector after a second. Thirty seconds are allowed.
 CONTROL=1 sends no corrections.
 """
+# Nightly: it takes longer than a few seconds.
 import time
 
 import numpy as np

@@ -3,6 +3,7 @@
 Each round restates 40,000 meters in one batch, and is followed by a query. The last ten may take three times the CPU of
 rounds 10 to 19. CONTROL=1 has 30,000 meters, which one search can find on a node of 1 GiB.
 """
+# Nightly: it takes longer than a few seconds.
 import os
 import pathlib
 import time

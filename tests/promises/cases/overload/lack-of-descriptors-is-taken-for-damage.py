@@ -2,6 +2,7 @@
 
 CONTROL=1 leaves its limit alone.
 """
+# Nightly: it takes longer than a few seconds.
 import random
 import resource
 import time

@@ -3,6 +3,7 @@
 One producer corrects 400,000 rows again and again, and heeds every 429. A collector sends ten new readings every two seconds.
 CONTROL=1 leaves out the corrections.
 """
+# Nightly: it takes longer than a few seconds.
 import time
 
 import numpy as np

@@ -2,6 +2,7 @@
 
 It may take the node five times the CPU of the statements themselves. CONTROL=1 leaves out the primary key.
 """
+# Nightly: it takes longer than a few seconds.
 import os
 import pathlib
 

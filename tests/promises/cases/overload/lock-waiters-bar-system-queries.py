@@ -1,4 +1,5 @@
 """P51: an operator can look for the holder of an advisory lock, however many wait for that."""
+# Nightly: it takes longer than a few seconds.
 from lab import Cluster, case, demand
 
 

@@ -2,6 +2,7 @@
 
 CONTROL=1 commits the other client's UPDATE first.
 """
+# Nightly: it takes longer than a few seconds.
 import psycopg
 
 from lab import Cluster, case, demand

@@ -3,6 +3,7 @@ is behind, and serves again soon after the load has ended.
 
 Producers send new meters, new rounds and corrections as fast as they can, beside dashboards. CONTROL=1 has a few of each.
 """
+# Nightly: it takes longer than a few seconds.
 import collections
 import os
 import time

@@ -2,6 +2,7 @@
 
 CONTROL=1 has few tables.
 """
+# Nightly: it takes longer than a few seconds.
 import os
 import random
 import time

@@ -2,6 +2,7 @@
 
 Most of a district then lies in one partition, so finished groups are opened one by one, and samples are abridged.
 """
+# Nightly: it takes longer than a few seconds.
 import concurrent.futures
 import random
 

@@ -1,4 +1,5 @@
 """P33, P61, P64: a DELETE also erases a table's expired rows, which changes no answer, be it cached, from a view or a look back."""
+# Nightly: it takes longer than a few seconds.
 import concurrent.futures
 import datetime
 import random

@@ -1,4 +1,5 @@
 """P32: while removals keep coming and nodes restart, no folder has a value once `erased_through` has reached its removal."""
+# Nightly: it takes longer than a few seconds.
 import random
 import subprocess
 import time

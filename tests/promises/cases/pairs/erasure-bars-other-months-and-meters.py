@@ -1,4 +1,5 @@
 """P20: a look back is a 410 only if an erasure has removed what it needs."""
+# Nightly: it takes longer than a few seconds.
 from _pairs import await_erasures
 
 from lab import Cluster, case, demand

@@ -1,4 +1,5 @@
 """P32: with all members up, a removal is erased within `erase_within_ms`, also if that is only three seconds and an earlier round is under way."""
+# Nightly: a busy machine can miss one of its deadlines.
 import time
 
 from _pairs import await_erasures

@@ -1,4 +1,5 @@
 """P40, P41, P54, P64: whatever is done to the catalog, or is refused, a view keeps its history, takes in the rows that expire later, and is restored so."""
+# Nightly: it takes longer than a few seconds.
 import subprocess
 
 from _pairs import await_rows, expect, hours_ago

@@ -1,4 +1,5 @@
 """P13, P18, P19: windows, sorts and joins of many rows to many agree with DuckDB, over long series with late, repeated, corrected and deleted rows."""
+# Nightly: it takes longer than a few seconds.
 import collections
 import os
 import random

@@ -1,4 +1,5 @@
 """P20: whatever has been corrected, removed and erased since, a look back at some meters gives what it gave at the time, or a 410."""
+# Nightly: it takes longer than a few seconds.
 import collections
 import concurrent.futures
 import random

@@ -1,4 +1,5 @@
 """P27: `rows` in a partial answer's `missing` is what the answer lacks, also in a keyed table. A mere bound is called `rows_at_most`."""
+# Nightly: a busy machine can miss one of its deadlines.
 from lab import Cluster, case, demand
 
 

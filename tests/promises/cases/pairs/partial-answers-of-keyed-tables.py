@@ -1,5 +1,6 @@
 """P26, P27, P61, P62: with one partition dark, a keyed table's answers have only rows that count, agree with each other, and say what they lack.
 missing-counts-superseded-rows.py checks the number of those rows."""
+# Nightly: it takes longer than a few seconds.
 import collections
 
 from _pairs import Readings, answer_to, hours_ago

@@ -1,4 +1,5 @@
 """P17, P26, P37, P39: a query that names a meter gives what one gives that hides the name in an expression, also in transactions and in partial answers."""
+# Nightly: it takes longer than a few seconds.
 import concurrent.futures
 import random
 

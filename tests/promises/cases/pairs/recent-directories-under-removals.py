@@ -1,4 +1,5 @@
 """P13, P17, P20: after meters have moved, windows that a directory of recent rows serves stay right under late rows, removals, erasure, expiry, faults and looks back."""
+# Nightly: it takes longer than a few seconds.
 import collections
 
 from _pairs import Readings, answer_to, await_erasures, await_rows, expect, hours_ago

@@ -1,4 +1,5 @@
 """P1, P64: with `expiry = 'row'`, each confirmed row is in the view that outlives it, unless its batch's reply counts it in `expired_rows`."""
+# Nightly: it takes longer than a few seconds.
 import datetime
 import itertools
 import time

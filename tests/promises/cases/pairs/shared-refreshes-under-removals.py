@@ -1,4 +1,5 @@
 """P2, P16, P17: gateways that share the refreshes of busy dashboards answer rightly through corrections, removals, erasure, renames and the loss of any of them."""
+# Nightly: it takes longer than a few seconds.
 import bisect
 import collections
 import threading

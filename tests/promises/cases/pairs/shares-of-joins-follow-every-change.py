@@ -1,4 +1,5 @@
 """P17, P18, P20: a join to a table that is too large to travel stays right through each kind of change to it, through erasure and faults, and in looks back."""
+# Nightly: it takes longer than a few seconds.
 import random
 
 from _pairs import SEED, answer_to, await_erasures, expect

@@ -3,6 +3,7 @@
 An earlier erasure puts the retraction's snapshot into a segment. It is a race, so many tables take part.
 CONTROL=1 restarts no worker.
 """
+# Nightly: it takes longer than a few seconds.
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor

@@ -2,6 +2,7 @@
 
 Its snapshot lies between the DELETE and its COMMIT. CONTROL=1 keeps the details of all batches.
 """
+# Nightly: it takes longer than a few seconds.
 import os
 import time
 

@@ -1,4 +1,5 @@
 """P1, P64: a confirmed correction is in the view that outlives its row, also if the row expired just then."""
+# Nightly: it takes longer than a few seconds.
 import datetime
 import time
 from concurrent.futures import ThreadPoolExecutor

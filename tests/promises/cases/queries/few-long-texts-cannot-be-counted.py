@@ -1,4 +1,5 @@
 """sql.md: a distinct count has no limit, also if its values are few and long. CONTROL=1 makes them short."""
+# Nightly: it takes longer than a few seconds.
 from _queries import CONTROL, MIB, save
 from lab import Cluster, case, demand
 

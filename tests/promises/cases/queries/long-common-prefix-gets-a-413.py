@@ -1,4 +1,5 @@
 """sql.md: there may be any number of groups, since they spill. These share their first 1,100 bytes, and with CONTROL=1 their first 100."""
+# Nightly: it takes longer than a few seconds.
 from _queries import CONTROL, MIB, save
 from lab import Cluster, case, demand
 

@@ -2,6 +2,7 @@
 
 One meter in 200 has the text, so a sample of the groups would seldom see it. CONTROL=1 makes the text short.
 """
+# Nightly: the peak of its memory varies with the timing.
 import numpy as np
 
 from _queries import CONTROL, MIB, Watch, save

@@ -2,6 +2,7 @@
 
 CONTROL=1 opens no cursor.
 """
+# Nightly: it takes longer than a few seconds.
 import contextlib
 from concurrent.futures import ThreadPoolExecutor
 

@@ -1,4 +1,5 @@
 """A gateway that hears no other voter sends a query away only if the query has not itself asked to wait."""
+# Nightly: it takes longer than a few seconds.
 import time
 
 import psycopg

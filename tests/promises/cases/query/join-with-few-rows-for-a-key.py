@@ -1,5 +1,6 @@
 """docs/sql.md: a table that is too large to travel can be joined by equal keys, and each partition then fetches the rows of its own keys.
 Here each meter has two readings, and a partition needs 13 MB of the customers' 52, where it may hold 48 MiB."""
+# Nightly: it takes longer than a few seconds.
 from lab import Cluster, case, demand
 
 

@@ -1,4 +1,5 @@
 """A query that makes 300 texts of each row keeps every node within its memory, although a few of the rows are long."""
+# Nightly: the peak of its memory varies with the timing.
 import pathlib
 import re
 from concurrent.futures import ThreadPoolExecutor

@@ -1,4 +1,5 @@
 """P27 (X31): a partial answer whose LIMIT or DISTINCT ON has taken a row that the complete answer has not, says so."""
+# Nightly: a busy machine can miss one of its deadlines.
 from lab import Cluster, case, demand
 from _setup import CONTROL, Two, csv
 

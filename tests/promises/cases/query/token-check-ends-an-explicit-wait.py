@@ -1,4 +1,5 @@
 """P26: at a gateway that hears no other voter, a query that asks to wait does so until its timeout, whichever token it has."""
+# Nightly: it takes longer than a few seconds.
 import time
 
 from lab import Cluster, case, demand

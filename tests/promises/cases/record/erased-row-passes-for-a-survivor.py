@@ -2,6 +2,7 @@
 
 With CONTROL=1 the DELETE has a subquery, so that no survivor is sought.
 """
+# Nightly: it takes longer than a few seconds.
 import concurrent.futures
 import time
 

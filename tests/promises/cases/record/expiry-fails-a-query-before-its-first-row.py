@@ -2,6 +2,7 @@
 
 A batch expires each second under counts over joins, copies and updates. CONTROL=1 keeps the rows for an hour.
 """
+# Nightly: it takes longer than a few seconds.
 import collections
 import itertools
 import threading

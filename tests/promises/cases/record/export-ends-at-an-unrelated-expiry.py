@@ -2,6 +2,7 @@
 
 A cursor exports the newest rows, while an older batch that it does not ask for expires. CONTROL=1 saves no such batch.
 """
+# Nightly: it takes longer than a few seconds.
 import psycopg
 
 from _common import CONTROL, at

@@ -2,6 +2,7 @@
 
 It reads the table twice, and the first reading takes seconds. CONTROL=1 asks only for rows that are not expiring.
 """
+# Nightly: it takes longer than a few seconds.
 import itertools
 import threading
 import time

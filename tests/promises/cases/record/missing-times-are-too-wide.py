@@ -1,4 +1,5 @@
 """P27: the `times` that a partial look back lacks are those of its snapshot's batches. CONTROL=1 saves no later one."""
+# Nightly: a busy machine can miss one of its deadlines.
 from _common import CONTROL, listing, partial, replicas
 from lab import Cluster, case, demand
 

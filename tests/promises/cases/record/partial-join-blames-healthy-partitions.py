@@ -1,4 +1,5 @@
 """P27: with one partition of three dead, a partial join of two large tables lacks only that one. CONTROL=1 asks without the join."""
+# Nightly: it takes longer than a few seconds.
 from _common import CONTROL, partial, replicas
 from lab import Cluster, case, demand
 

@@ -2,6 +2,7 @@
 
 That is how the differential fuzzer recomputes one. CONTROL=1 lets no row expire.
 """
+# Nightly: it takes longer than a few seconds.
 from _common import CONTROL, at, listing, partial, replicas
 from lab import Cluster, case, demand, until
 

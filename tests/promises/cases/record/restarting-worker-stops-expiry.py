@@ -3,6 +3,7 @@
 The views are slow on purpose, so that a fold takes longer than the worker stays up.
 CONTROL=1 kills the worker once and leaves it down.
 """
+# Nightly: it takes longer than a few seconds.
 import datetime
 import os
 import time

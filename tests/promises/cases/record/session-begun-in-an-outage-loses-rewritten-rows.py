@@ -2,6 +2,7 @@
 
 CONTROL=1 leaves that question out.
 """
+# Nightly: a busy machine can miss one of its deadlines.
 from _common import CONTROL, listing, partial, replicas
 from lab import Cluster, case, demand
 

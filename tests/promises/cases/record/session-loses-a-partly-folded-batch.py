@@ -2,6 +2,7 @@
 
 CONTROL=1 leaves out the TRUNCATE, so that the batch is still there to show what the session has seen.
 """
+# Nightly: a busy machine can miss one of its deadlines.
 import datetime
 import os
 

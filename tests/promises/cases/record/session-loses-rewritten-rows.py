@@ -2,6 +2,7 @@
 
 CONTROL=1 rewrites no row.
 """
+# Nightly: a busy machine can miss one of its deadlines.
 from _common import CONTROL, listing, partial, replicas
 from lab import Cluster, case, demand
 

@@ -3,6 +3,7 @@
 n1 misses two of 20 batches, and comes back after a meter's `DELETE`. Once all is healthy, n0 loses 16 KB among the first rows,
 n1 16 KB among the last, and n2 its disk. CONTROL=1 leaves out the `DELETE`.
 """
+# Nightly: it takes longer than a few seconds.
 import random
 import time
 

@@ -3,6 +3,7 @@
 One meter was erased from 20 batches long ago. The ledgers forget only the erasure of another meter, which was in a 21st.
 The operator follows the runbook to its end. CONTROL=1 leaves out the first erasure.
 """
+# Nightly: it takes longer than a few seconds.
 import shutil
 import time
 

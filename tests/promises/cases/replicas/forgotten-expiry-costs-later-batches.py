@@ -2,6 +2,7 @@
 
 The expiry deletes an epoch's manifest and one of the two segments with its batches. CONTROL=1 has the ledger forget only an INSERT.
 """
+# Nightly: it takes longer than a few seconds.
 import datetime
 import random
 import shutil

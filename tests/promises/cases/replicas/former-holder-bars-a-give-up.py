@@ -2,6 +2,7 @@
 
 It dies in the middle of an epoch. The present holders later lose the shard with its manifests. CONTROL=1 leaves them the manifests.
 """
+# Nightly: it takes longer than a few seconds.
 import time
 
 from lab import Cluster, case, demand, until

@@ -2,6 +2,7 @@
 
 A producer sends until three small disks are full. All its rows are due within 40 s. CONTROL=1 gives the view no retention.
 """
+# Nightly: it takes longer than a few seconds.
 import datetime
 import itertools
 import random

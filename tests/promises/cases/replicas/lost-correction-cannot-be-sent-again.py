@@ -2,6 +2,7 @@
 
 CONTROL=1 loses them before they are sealed.
 """
+# Nightly: it takes longer than a few seconds.
 from lab import Cluster, case, demand
 from _replicas import CONTROL, answer, await_seal, give_up, put, remove
 

@@ -3,6 +3,7 @@
 A `readmit` file is left in a sound folder. After a restart, all replicas get back their segments from before an erasure.
 CONTROL=1 leaves no such file.
 """
+# Nightly: it takes longer than a few seconds.
 import time
 
 from lab import Cluster, case, demand, until

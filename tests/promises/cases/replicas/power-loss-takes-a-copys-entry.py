@@ -1,5 +1,6 @@
 """P1, P49: a worker loses power some seconds after a batch, and is replaced. Beyond `detailed_batches`, its copy
 still comes back when the holders have lost theirs. CONTROL=1 only kills it."""
+# Nightly: it takes longer than a few seconds.
 import time
 
 from lab import case

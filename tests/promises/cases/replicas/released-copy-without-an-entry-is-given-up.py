@@ -3,6 +3,7 @@
 A worker dies just after it has saved a batch, and is replaced. The holders then lose their rows and manifests, and it starts again.
 CONTROL=1 lets it write the entry first.
 """
+# Nightly: it takes longer than a few seconds.
 import time
 
 from lab import Cluster, case, demand, until

@@ -2,6 +2,7 @@
 
 CONTROL=1 loses nothing.
 """
+# Nightly: a busy machine can miss one of its deadlines.
 from lab import Cluster, case, demand, until
 from _replicas import CONTROL, await_seal, files, flushed, give_up, is_erased, noise, put
 

@@ -3,6 +3,7 @@
 Its record is lost with its manifest, and its producer has gone on sending after the ALTER TABLE.
 CONTROL=1 has the producer's batches sealed before the ALTER TABLE, and none after it.
 """
+# Nightly: it takes longer than a few seconds.
 from _replicas import CONTROL, await_seal, give_up, put, remove
 from lab import Cluster, case, demand
 

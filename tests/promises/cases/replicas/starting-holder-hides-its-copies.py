@@ -2,6 +2,7 @@
 
 CONTROL=1 asks for the lost batches only five seconds after that start.
 """
+# Nightly: it takes longer than a few seconds.
 import threading
 import time
 

@@ -3,6 +3,7 @@
 The workers have 256 MiB, 512 MiB and 1 GiB, and so blocks of different sizes. n0 has lost 64 KB among the first rows,
 n1 64 KB a little further on, and n2 its disk. CONTROL=1 gives all the same memory.
 """
+# Nightly: it takes longer than a few seconds.
 import json
 import time
 

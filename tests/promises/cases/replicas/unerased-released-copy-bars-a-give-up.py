@@ -3,6 +3,7 @@
 A worker dies between a batch's copy and its entry, and is replaced. A row of that batch is erased. The holders then lose
 their rows, with MANIFESTS=keep not their manifests, and the worker starts again. CONTROL=1 lets it write the entry first.
 """
+# Nightly: it takes longer than a few seconds.
 import os
 import time
 

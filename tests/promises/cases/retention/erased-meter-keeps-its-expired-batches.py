@@ -2,6 +2,7 @@
 
 A former customer is deleted from a table, and from its lasting view. CONTROL=1 gives the old batch a young row of another meter.
 """
+# Nightly: a busy machine can miss one of its deadlines.
 import contextlib
 import datetime
 import os

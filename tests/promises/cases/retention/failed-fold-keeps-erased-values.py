@@ -2,6 +2,7 @@
 
 Two replicas are down when a customer's row falls due, and it is deleted meanwhile. CONTROL=1 deletes it before it is due.
 """
+# Nightly: it takes longer than a few seconds.
 import time
 
 from lab import Cluster, case, demand, until

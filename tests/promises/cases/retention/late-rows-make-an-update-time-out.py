@@ -2,6 +2,7 @@
 
 CONTROL=1 has no late readings.
 """
+# Nightly: it takes longer than a few seconds.
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor

@@ -2,6 +2,7 @@
 
 CONTROL=1 gives the table a tenth of the rows.
 """
+# Nightly: it takes longer than a few seconds.
 import time
 
 from lab import Cluster, case, demand, until

@@ -1,4 +1,5 @@
 """D10, D14: a column with a default can be added to twelve years of daily rows."""
+# Nightly: it takes longer than a few seconds.
 from concurrent.futures import ThreadPoolExecutor
 
 from _retention import CONTROL, ago

@@ -1,4 +1,5 @@
 """sql.md: a stream breaks off only if rows within its times go, and a longer retention takes none. CONTROL=1 keeps the short retention."""
+# Nightly: it takes longer than a few seconds.
 import psycopg
 from _retention import CONTROL, ago, shorten
 from lab import Cluster, case, demand

@@ -2,6 +2,7 @@
 
 CONTROL=1 adds the column without a default.
 """
+# Nightly: it takes longer than a few seconds.
 from lab import Cluster, case, demand, until
 from _retention import CONTROL, ago
 

@@ -2,6 +2,7 @@
 
 CONTROL=1 reads it once.
 """
+# Nightly: a busy machine can miss one of its deadlines.
 from _retention import CONTROL, ago
 
 from lab import Cluster, case, demand, until

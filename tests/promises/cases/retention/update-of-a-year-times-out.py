@@ -1,4 +1,5 @@
 """D10, D14: a year of daily batches can be updated within the default timeout, also if the table has a retention."""
+# Nightly: it takes longer than a few seconds.
 import time
 from concurrent.futures import ThreadPoolExecutor
 

@@ -2,6 +2,7 @@
 
 CONTROL=1 gives the table no retention.
 """
+# Nightly: it takes longer than a few seconds.
 from concurrent.futures import ThreadPoolExecutor
 
 from _retention import CONTROL, ago

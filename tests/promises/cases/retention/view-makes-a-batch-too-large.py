@@ -1,4 +1,5 @@
 """P6: a batch within the limit of size is not refused because a view's expression makes long texts of its rows."""
+# Nightly: it takes longer than a few seconds.
 from _retention import CONTROL
 
 from lab import Cluster, case, demand

@@ -1,4 +1,5 @@
 """P51, X26: clients that fill several budgets at once must not take a small node past its memory."""
+# Nightly: the peak of its memory varies with the timing.
 import contextlib
 import io
 import json

@@ -1,4 +1,5 @@
 """P51, X26: wide tables are refused before they take a node past its memory, and can still be used and dropped."""
+# Nightly: the peak of its memory varies with the timing.
 from _safety import Watch
 from lab import Cluster, case, demand
 

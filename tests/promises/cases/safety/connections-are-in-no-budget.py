@@ -1,4 +1,5 @@
 """P45, X26: connections that never finish their headers must not take a small node past its memory."""
+# Nightly: the peak of its memory varies with the timing.
 import resource
 import socket
 import time

@@ -1,4 +1,5 @@
 """P51, X26: idle sessions that keep to the limit on cursors must not take a gateway past its memory."""
+# Nightly: the peak of its memory varies with the timing.
 import contextlib
 from concurrent.futures import ThreadPoolExecutor
 

@@ -1,4 +1,5 @@
 """P45, P51: fetching a batch from before ADD COLUMN must keep a node within its memory, also after a DELETE."""
+# Nightly: the peak of its memory varies with the timing.
 import http.client
 
 from _safety import CONTROL, Watch

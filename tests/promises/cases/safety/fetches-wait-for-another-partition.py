@@ -1,4 +1,5 @@
 """P46: a batch whose replicas all answer can be fetched while other clients ask for one that is out of reach."""
+# Nightly: a busy machine can miss one of its deadlines.
 import json
 import threading
 import time

@@ -2,6 +2,7 @@
 
 CONTROL=1 makes the constant short.
 """
+# Nightly: the peak of its memory varies with the timing.
 from concurrent.futures import ThreadPoolExecutor
 
 from _safety import CONTROL, MIB, Watch

@@ -1,4 +1,5 @@
 """A token is held to its bytes moved and its statements at once, and the log of queries says what it has cost."""
+# Nightly: a busy machine can miss one of its deadlines.
 import json
 
 from lab import Cluster, case, demand

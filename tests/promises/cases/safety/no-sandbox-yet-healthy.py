@@ -1,4 +1,5 @@
 """P44: a cluster that can answer no query says why, in its status and in its log, and is not called healthy."""
+# Nightly: it takes longer than a few seconds.
 import os
 import pathlib
 import resource

@@ -1,4 +1,5 @@
 """P46, X40: a token that may read no table must not be able to stop a gateway's saving."""
+# Nightly: it takes longer than a few seconds.
 import resource
 import socket
 from concurrent.futures import ThreadPoolExecutor

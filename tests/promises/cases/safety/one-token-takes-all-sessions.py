@@ -1,4 +1,5 @@
 """P46, X40: a token that may read no table must not be able to keep others from PostgreSQL's port."""
+# Nightly: it takes longer than a few seconds.
 import resource
 
 import psycopg

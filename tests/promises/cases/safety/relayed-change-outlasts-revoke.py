@@ -2,6 +2,7 @@
 
 The gateway is frozen amid many such requests. CONTROL=1 lets them end first.
 """
+# Nightly: it takes longer than a few seconds.
 import concurrent.futures
 import time
 

@@ -1,4 +1,5 @@
 """P59, D3: the idle session of a revoked token ends, and its temporary table goes. CONTROL=1 has its client close it."""
+# Nightly: a busy machine can miss one of its deadlines.
 from _safety import CONTROL, token
 
 from lab import Cluster, case, demand, until

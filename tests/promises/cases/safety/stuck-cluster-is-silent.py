@@ -1,4 +1,5 @@
 """P44, P50: a cluster that is stuck says why, in its status and in its log, and is not called healthy."""
+# Nightly: it takes longer than a few seconds.
 from lab import Cluster, case, demand, until
 
 

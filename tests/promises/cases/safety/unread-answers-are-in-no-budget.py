@@ -1,4 +1,5 @@
 """P51, X26: clients that do not read their answers must not take a gateway past its memory."""
+# Nightly: it takes longer than a few seconds.
 import json
 import resource
 import socket

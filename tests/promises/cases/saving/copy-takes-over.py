@@ -3,6 +3,7 @@
 Its seeds name only the new addresses. The node that was copied is then restarted, and meanwhile the table is dropped through the copy.
 The copy may refuse to run or to answer. CONTROL=1 restarts no node.
 """
+# Nightly: it takes longer than a few seconds.
 import shutil
 
 from _saving import CONTROL, answer, start_by_hand

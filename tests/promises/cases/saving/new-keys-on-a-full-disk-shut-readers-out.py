@@ -2,6 +2,7 @@
 
 A node with 3.5 million text keys starts without that list. CONTROL=1 leaves the disk its space.
 """
+# Nightly: it takes longer than a few seconds.
 import os
 import shutil
 

@@ -2,6 +2,7 @@
 
 `has_moved` is set for one start, as the documents say. CONTROL=1 sets it for the second too.
 """
+# Nightly: a busy machine can miss one of its deadlines.
 import shutil
 
 from _saving import CONTROL, answer, start_by_hand

@@ -1,5 +1,6 @@
 """A producer's rows lie in the region where its first batch arrived: when it sends elsewhere later, when its partition is down,
 and after a repair. A region's last three workers cannot retire, and a node cannot move its site to another region."""
+# Nightly: a busy machine can miss one of its deadlines.
 import subprocess
 
 from lab import BINARY, Cluster, case, demand, until

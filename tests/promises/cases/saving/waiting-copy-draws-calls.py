@@ -1,4 +1,5 @@
 """A copy of a voter's folder that runs at another address waits, and keeps no gateway from reaching the true voter."""
+# Nightly: a busy machine can miss one of its deadlines.
 import shutil
 import time
 

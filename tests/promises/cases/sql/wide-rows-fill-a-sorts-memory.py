@@ -1,4 +1,5 @@
 """sql.md: a sort spills, also if most of its rows have 2,000 bytes. CONTROL=1 gives them 200."""
+# Nightly: it takes longer than a few seconds.
 import os
 
 from lab import Cluster, case, demand

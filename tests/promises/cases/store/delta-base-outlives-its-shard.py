@@ -1,4 +1,5 @@
 """P32: a worker that is killed just after it has removed a shard keeps none of that shard's values."""
+# Nightly: it is a race.
 import itertools
 
 from _disk import Faults, holding, restart

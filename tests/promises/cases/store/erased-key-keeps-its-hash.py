@@ -2,6 +2,7 @@
 
 The batches keep their identities (P4, P5, P31), and the values that remain are still found.
 """
+# Nightly: it draws its data by chance.
 import os
 import time
 

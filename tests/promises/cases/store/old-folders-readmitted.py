@@ -1,4 +1,5 @@
 """P1, P43, X15: if every replica is put back from before an erasure, the steps in operations.md bring back all that the copies have."""
+# Nightly: it takes longer than a few seconds.
 import shutil
 
 from _disk import answer, csv, erased, flushed, noise

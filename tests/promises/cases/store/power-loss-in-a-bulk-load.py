@@ -2,6 +2,7 @@
 
 No node passes 1.25 times the least `memory_bytes` while it recovers, answers from that log and flushes it.
 """
+# Nightly: it takes longer than a few seconds.
 import concurrent.futures
 import io
 import itertools

@@ -1,4 +1,5 @@
 """P44, P50: a segment that can no longer be opened is replaced, although no query asks for it."""
+# Nightly: it takes longer than a few seconds.
 from _disk import csv, files, flushed, noise
 from lab import Cluster, case, demand, until
 

@@ -1,4 +1,5 @@
 """P13, P43: a value that is wrong on one replica, under a good checksum, is in no answer, not even before that replica's audit."""
+# Nightly: it takes longer than a few seconds.
 import os
 
 from _disk import answer, flushed

@@ -2,6 +2,7 @@
 
 A relay slows the backup as a large cluster would. CONTROL=1 gives the table a retention under which nothing expires.
 """
+# Nightly: a busy machine can miss one of its deadlines.
 import datetime
 import json
 import re

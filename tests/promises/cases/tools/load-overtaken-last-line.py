@@ -1,4 +1,5 @@
 """P56: of two loads of a growing file, the one that is overtaken does not save its unended last line a second time."""
+# Nightly: it is a race.
 import itertools
 import time
 

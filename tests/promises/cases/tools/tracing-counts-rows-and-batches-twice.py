@@ -2,6 +2,7 @@
 
 CONTROL=1 has half as many batches.
 """
+# Nightly: it takes longer than a few seconds.
 import concurrent.futures
 
 from _tools import CONTROL

@@ -1,4 +1,5 @@
 """P8: a healthy cluster serves a batch, also at the moment when an erasure begins. It is a race, so a run may miss it."""
+# Nightly: it takes longer than a few seconds.
 import concurrent.futures
 import time
 

@@ -5,6 +5,7 @@
 Each goes to both, alone or within a transaction with savepoints, as a simple or a prepared statement. Its tag, its SQLSTATE and the
 rows that it returns must agree, and so must its table afterwards. One table has no key, and has equal rows, NULLs, NaN and both zeros.
 """
+# Nightly: it takes longer than a few seconds.
 import random
 import sys
 

@@ -1,4 +1,5 @@
 """One statement corrects or removes 100,000 readings: by a list, by a subquery or by a join, with a key or without."""
+# Nightly: it takes longer than a few seconds.
 import datetime
 import random
 import time

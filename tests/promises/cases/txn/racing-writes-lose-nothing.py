@@ -1,4 +1,5 @@
 """P63: racing clients lose no update and insert no key twice, writes to different rows do not conflict, and live batches starve nobody."""
+# Nightly: it takes longer than a few seconds.
 import collections
 import concurrent.futures
 import itertools

@@ -1,4 +1,5 @@
 """A temporary table and an advisory lock belong to one session, and go with it, even if its gateway is killed."""
+# Nightly: it takes longer than a few seconds.
 import concurrent.futures
 
 from differ import answer

@@ -1,4 +1,5 @@
 """`as_of` takes a time over HTTP, in SET and in `verify`, and names a snapshot that held at most a minute before."""
+# Nightly: it takes longer than a few seconds.
 import subprocess
 import time
 from datetime import datetime, timezone

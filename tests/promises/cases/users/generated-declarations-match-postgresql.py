@@ -2,6 +2,7 @@
 
 A statement must fail in both or in neither, unless it is refused here as unsupported. SEED and ROUNDS choose the histories.
 """
+# Nightly: it takes longer than a few seconds.
 import collections
 import os
 import random

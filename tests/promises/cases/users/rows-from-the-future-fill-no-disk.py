@@ -1,4 +1,5 @@
 """P33: with expiry by row, a row that is years ahead keeps no other on the disk, and the status names its producer."""
+# Nightly: it takes longer than a few seconds.
 import datetime
 import random
 

@@ -1,4 +1,5 @@
 """P64: after its rows have expired amid kills, a view equals a recomputation, can be merged, and is as safe as a batch."""
+# Nightly: it takes longer than a few seconds.
 import datetime
 import random
 import statistics

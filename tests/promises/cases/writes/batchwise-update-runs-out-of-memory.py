@@ -1,5 +1,6 @@
 """D10: a large UPDATE works in bounded memory, if it gives narrow rows a long text, and if a batch's long rows lie side by side.
 CONTROL=1 has short texts."""
+# Nightly: it takes longer than a few seconds.
 import os
 
 from lab import Cluster, case, demand

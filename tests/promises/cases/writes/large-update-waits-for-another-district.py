@@ -1,4 +1,5 @@
 """D10: a large UPDATE of one district needs only that district's partition. CONTROL=1 stops no node."""
+# Nightly: a busy machine can miss one of its deadlines.
 import json
 import os
 
