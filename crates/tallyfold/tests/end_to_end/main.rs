@@ -28,5 +28,6 @@ mod security;
 mod shell;
 mod slow_nodes;
 mod upgrade;
+mod upgrade_from_version_11;
 mod upgrade_mishaps;
 mod verify;

@@ -17,10 +17,10 @@ use crate::{
 /// The `write.py` in each of its folders `golden-*` says what that holds.
 pub const GOLDEN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/end_to_end");
 /// Its deletions must go on waiting, and its dropped tables stay, whenever this test runs.
-const SETTINGS: [&str; 2] = ["epoch_batches=4", "erase_within_ms=3153600000000"];
+pub const SETTINGS: [&str; 2] = ["epoch_batches=4", "erase_within_ms=3153600000000"];
 
 /// A request's method, path and body, and its reply's status and body.
-type Exchange = (String, String, String, u16, String);
+pub type Exchange = (String, String, String, u16, String);
 
 /// The values of a reply, less what differs from one asking to the next.
 fn essence(body: &str) -> Vec<Value> {
@@ -53,28 +53,32 @@ pub fn crashed_cluster() -> Cluster {
     stopped_on_all(&folders, &[SETTINGS[0], SETTINGS[1], "has_moved=true"])
 }
 
-fn exchanges(golden: &str) -> Vec<Exchange> {
-    serde_json::from_slice(&fs::read(format!("{GOLDEN}/{golden}/replies.json")).unwrap()).unwrap()
+pub fn exchanges(golden: &str, file: &str) -> Vec<Exchange> {
+    serde_json::from_slice(&fs::read(format!("{GOLDEN}/{golden}/{file}.json")).unwrap()).unwrap()
+}
+
+/// Sends the request of an exchange again, and gives the status and the body of the reply.
+pub fn repeat(cluster: &Cluster, (method, path, body, ..): &Exchange) -> (u16, String) {
+    let headers = format!("content-type: text/csv\r\ncontent-length: {}", body.len());
+    let request = format!("{method} {path} HTTP/1.1\r\nhost: 127.0.0.1\r\n{headers}\r\n\r\n{body}");
+    raw_text(cluster.node(0).http, &request, false)
 }
 
 #[track_caller]
 pub fn assert_same_replies(cluster: &Cluster, golden: &str) {
-    for (method, path, body, status, reply) in &exchanges(golden) {
-        let headers = format!("content-type: text/csv\r\ncontent-length: {}", body.len());
-        let request =
-            format!("{method} {path} HTTP/1.1\r\nhost: 127.0.0.1\r\n{headers}\r\n\r\n{body}");
-        let (given_status, given) = raw_text(cluster.node(0).http, &request, false);
+    for exchange @ (_, path, body, status, reply) in &exchanges(golden, "replies") {
+        let (given_status, given) = repeat(cluster, exchange);
         let expected = match golden == "golden-3" && body.contains("as_of") {
             // The table was altered since, which under format 3 may have given it its name.
             true => (404, vec!["unknown_table".into()]),
             false => (*status, essence(reply)),
         };
-        assert_eq!((given_status, essence(&given)), expected, "{request}\n{given}");
+        assert_eq!((given_status, essence(&given)), expected, "{path} {body}\n{given}");
     }
 }
 
 /// Starts a cluster twice, and checks all that it has each time.
-async fn assert_opens_whole(cluster: &Cluster, golden: &str, sum_of_dropped: u32) {
+pub async fn assert_opens_whole(cluster: &Cluster, golden: &str, sum_of_dropped: u32) {
     for dropped in ["dropped1", "dropped2"] {
         cluster.local.up().unwrap();
         assert_same_replies(cluster, golden);
@@ -121,7 +125,7 @@ async fn a_backup_of_that_cluster_gives_the_same_answers() {
     let cluster = Cluster::start(1);
     let restore = cluster.run(&["restore", "--from", &format!("{GOLDEN}/golden-5/backup")], b"");
     assert!(restore.status.success(), "{}", text(&restore.stderr));
-    for (method, _, body, _, reply) in exchanges("golden-5") {
+    for (method, _, body, _, reply) in exchanges("golden-5", "replies") {
         if method == "POST" && !body.contains("as_of") {
             let [asked, reply] =
                 [body, reply].map(|it| serde_json::from_str::<Value>(&it).unwrap());
