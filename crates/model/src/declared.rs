@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 use crate::{Catalog, Column, Snapshot, Table, TableSpec, Version, without_seed};
 
@@ -44,38 +44,6 @@ pub struct ColumnRules {
     /// Whether it was declared a `DOUBLE PRECISION` and not a `REAL`, which is stored alike. It needs version 11.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_double: bool,
-}
-
-/// The rules as the ledger stores them, by position. The layout of version 10 has no place for `is_double`, so
-/// that is a second bit in the byte of `is_time`.
-type PackedRules = (Option<ColumnDefault>, bool, u8, bool, Option<usize>);
-
-impl Serialize for ColumnRules {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if serializer.is_human_readable() {
-            return Self::serialize(self, serializer);
-        }
-        let kind = u8::from(self.is_time) | u8::from(self.is_double) << 1;
-        (&self.default, self.is_required, kind, self.is_dropped, self.place).serialize(serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for ColumnRules {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        if deserializer.is_human_readable() {
-            return Self::deserialize(deserializer);
-        }
-        let (default, is_required, kind, is_dropped, place) =
-            PackedRules::deserialize(deserializer)?;
-        Ok(Self {
-            default,
-            is_required,
-            is_time: kind & 1 != 0,
-            is_dropped,
-            place,
-            is_double: kind & 2 != 0,
-        })
-    }
 }
 
 /// A `DEFAULT`.

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use parking_lot::RwLock;
-use tallyfold_model::{Error, Result};
+use tallyfold_model::{Error, Result, encoding};
 
 use crate::{
     Request,
@@ -29,12 +29,12 @@ impl Losses {
     pub fn encode<R: Request>(&self, request: &R) -> Result<Bytes> {
         match self.count::<R>()? {
             0 => encode(request),
-            count => encode(&(request, TAG, count)),
+            count => Ok([encode(request)?, encode(&(TAG, count))?].concat().into()),
         }
     }
 
     pub fn decode<R: Request>(&self, bytes: &[u8]) -> Result<R> {
-        let (request, count) = match postcard::take_from_bytes(bytes) {
+        let (request, count) = match encoding::take(bytes) {
             Ok((request, [])) => (request, 0),
             Ok((request, rest)) if rest.starts_with(&TAG) => (request, decode(&rest[TAG.len()..])?),
             _ => return decode(bytes),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
-use tallyfold_model::{Code, Error, Result, Version};
+use tallyfold_model::{Code, Error, Result, Version, encoding};
 use tokio::time::Instant;
 
 /// The most that a request or a reply may take, once encoded.
@@ -109,8 +109,7 @@ pub trait Request: Serialize + DeserializeOwned + Send + 'static {
 }
 
 pub(crate) fn encode(message: &impl Serialize) -> Result<Bytes> {
-    let bytes = postcard::to_stdvec(message)
-        .map_err(|error| Error::new(Code::Internal, format!("cannot encode a message: {error}")))?;
+    let bytes = encoding::encode(message)?;
     if bytes.len() > MAX_MESSAGE_BYTES {
         let message = format!("a message of {} bytes is too large to send", bytes.len());
         return Err(Error::new(Code::TooLarge, message));
@@ -119,10 +118,10 @@ pub(crate) fn encode(message: &impl Serialize) -> Result<Bytes> {
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    match postcard::take_from_bytes(bytes) {
+    match encoding::take(bytes) {
         Ok((message, [])) => Ok(message),
         Ok(_) => Err(Error::corrupt("a message has bytes after its end")),
-        Err(error) => Err(Error::corrupt(format!("a message cannot be read: {error}"))),
+        Err(error) => Err(Error::corrupt(format!("a message cannot be read: {}", error.message))),
     }
 }
 

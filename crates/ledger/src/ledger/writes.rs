@@ -2,7 +2,7 @@
 
 use tallyfold_model::{
     Attempt, Catalog, Code, Error, PartitionId, RESTORING, Result, Snapshot, TableId, TableSpec,
-    WriterId,
+    Version, WriterId,
 };
 
 use super::Ledger;
@@ -121,15 +121,16 @@ impl Ledger {
     ) -> Result<Snapshot> {
         let guards = transaction.steps().iter().filter_map(Step::guard);
         let mut steps = Vec::from_iter(guards);
-        let is_extended = self.0.state(|state| state.is_extended());
-        for step in transaction.steps() {
-            steps.push(step.clone());
-            steps.extend(step.addendum().filter(|_| is_extended));
+        let has_tags = self.0.cluster.net.versions().has(Version::V12);
+        for mut step in transaction.steps().iter().cloned() {
+            let addendum = if has_tags { None } else { step.take_addendum() };
+            steps.push(step);
+            steps.extend(addendum);
         }
         if steps.iter().any(Step::declares) {
             steps.extend(self.catalog_bytes().map(Step::CatalogWithin));
         }
-        if self.is_held_for_backup() && steps.iter().any(Step::may_purge) && is_extended {
+        if self.is_held_for_backup() && steps.iter().any(Step::may_purge) {
             steps.push(Step::KeepPurged);
         }
         for step in &steps {

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use tallyfold_model::{
     Amount, Attempt, Code, Error, Layout, Loss, NodeId, RetentionWatermark, Shard, Snapshot,
     TableId, TableSpec, Tombstone, Version, WriterId,
+    encoding::{Tagged, positional_bytes},
 };
 
 use super::{
@@ -102,6 +103,8 @@ pub enum Command {
         losses: LossTtlBuckets,
         removed: LossTtlBuckets,
     },
+    /// Any other command, which then has tags. See [`Self::into_logged`].
+    Tagged(Tagged<Box<Command>>),
 }
 
 /// A command that would do harm if it took effect twice.
@@ -184,6 +187,32 @@ pub(crate) fn unexpected(done: Done) -> Error {
 }
 
 impl Command {
+    /// The form in which it is sent and logged. From version 12 on, only frequent commands go by position. Before
+    /// then, one that cannot go by position is tagged too, and so [needs](Self::since) that version.
+    pub(crate) fn into_logged(self, has_version_12: bool) -> Self {
+        match has_version_12 && !self.is_frequent() || positional_bytes(&self).is_none() {
+            true => Self::Tagged(Tagged(self.into())),
+            false => self,
+        }
+    }
+
+    pub(super) fn untagged(self) -> Self {
+        if let Self::Tagged(Tagged(command)) = self { *command } else { self }
+    }
+
+    /// Whether it comes with batches or with the clock, so that its bytes count.
+    fn is_frequent(&self) -> bool {
+        match self {
+            Self::Once { change: Change::Transact { steps, .. }, .. } => {
+                steps.iter().all(Step::comes_with_rows)
+            }
+            Self::Claim(..) | Self::Keys(..) | Self::Advance(_) | Self::KeepTaken(..) => true,
+            Self::Close(_) | Self::Seal(..) | Self::FenceAround(..) => true,
+            Self::Lock(..) | Self::RenewLock(..) | Self::Unlock(_) => true,
+            other => other.may_add_batches() || other.is_idle(),
+        }
+    }
+
     pub(super) fn may_add_batches(&self) -> bool {
         matches!(
             self,

@@ -25,40 +25,20 @@ struct Writer {
 }
 
 /// The attempts below a fence that are still under way, and so are excepted from it.
-///
-/// Version 10 lays this out as the list of the staged serials. Any slow runs follow in the same list, after a
-/// number that is no serial.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "Vec<u64>", into = "Vec<u64>")]
+#[serde(remote = "Self")]
 pub struct Spared {
     /// The serials of the batches of open transactions.
     pub staged: BTreeSet<u64>,
     /// Runs of other attempts, such as a worker's lease or the states of a fold: the first serial of each,
-    /// and how many it has. There are none before version 11.
+    /// and how many it has.
     pub slow: BTreeMap<u64, u64>,
 }
 
 impl Spared {
-    const END_OF_STAGED: u64 = u64::MAX;
-
     fn has(&self, serial: u64) -> bool {
         let run = self.slow.range(..=serial).next_back();
         self.staged.contains(&serial) || run.is_some_and(|(first, &count)| serial - first < count)
-    }
-}
-
-impl From<Vec<u64>> for Spared {
-    fn from(numbers: Vec<u64>) -> Self {
-        let mut numbers = numbers.into_iter();
-        let staged = numbers.by_ref().take_while(|&it| it != Self::END_OF_STAGED).collect();
-        Self { staged, slow: std::iter::from_fn(|| numbers.next().zip(numbers.next())).collect() }
-    }
-}
-
-impl From<Spared> for Vec<u64> {
-    fn from(Spared { staged, slow }: Spared) -> Self {
-        let end = (!slow.is_empty()).then_some(Spared::END_OF_STAGED);
-        staged.into_iter().chain(end).chain(slow.into_iter().flat_map(<[u64; 2]>::from)).collect()
     }
 }
 

@@ -29,8 +29,8 @@ pub struct Gap {
     pub last_removed: Snapshot,
     /// What they span.
     pub rows: ZoneMap,
-    /// It is stored apart, since the layout of version 10 has no place for it.
-    #[serde(skip)]
+    /// What narrows it.
+    #[serde(with = "tallyfold_model::since_v12::or_skipped")]
     pub detail: GapDetail,
 }
 

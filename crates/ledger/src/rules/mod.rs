@@ -62,6 +62,7 @@ mod timeline_ids;
 mod tokens;
 mod transaction;
 mod used_identities;
+mod version_11;
 mod versions;
 mod voter_set;
 

@@ -197,7 +197,7 @@ pub enum Step {
         /// The rows lay within these times.
         times: TimeSpan,
     },
-    /// Carries the [`CountedRows::tested_by`] of the step just before it. It needs version 11.
+    /// Carries the [`CountedRows::tested_by`] of the step just before it. Only version 11 sends it.
     NoteCriterion(TableId, TestedBy),
     /// Has the rows erased that have expired in batches which have not. A `DELETE` cannot see them, so it cannot
     /// tell whether it matches some. It needs version 11.
@@ -230,7 +230,7 @@ pub struct CountedRows {
     /// The snapshot of the count. Later batches keep their rows.
     pub through: Snapshot,
     /// Known if its `WHERE` goes by more than a range of times, and does not tell single times apart.
-    #[serde(skip)]
+    #[serde(default, with = "tallyfold_model::since_v12")]
     pub tested_by: Option<TestedBy>,
 }
 
@@ -278,10 +278,17 @@ impl Step {
         }
     }
 
-    /// The step that must follow it, if it has something that its own layout has no place for.
-    pub(crate) fn addendum(&self) -> Option<Self> {
-        let Self::DeleteCounted(CountedRows { id, tested_by, .. }) = self else { return None };
-        Some(Self::NoteCriterion(*id, tested_by.clone()?))
+    /// Whether a transaction that only adds rows may have it.
+    pub(super) fn comes_with_rows(&self) -> bool {
+        matches!(
+            self,
+            Self::Insert { .. }
+                | Self::Advance { .. }
+                | Self::Checked(_)
+                | Self::NoLoss { .. }
+                | Self::Unchanged { .. }
+                | Self::SameNames { .. }
+        )
     }
 
     /// Whether it needs space in the catalog. `DROP` and `UNDROP` never do.

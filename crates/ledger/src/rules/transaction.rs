@@ -26,6 +26,7 @@ use super::{
     state::State,
     step::{CountedRows, FIRST_PENDING_ID, Step},
 };
+use crate::storage::encoded_bytes;
 
 /// Each statement of a transaction replays the steps before it.
 const MOST_STEPS: usize = 1024;
@@ -62,15 +63,12 @@ impl Transaction {
 
     /// About the memory that its steps take.
     pub fn bytes(&self) -> usize {
-        *self.bytes.get_or_init(|| {
-            postcard::to_stdvec(&self.steps).expect("steps are plain data").len()
-                + size_of_val(&self.steps[..])
-        })
+        *self.bytes.get_or_init(|| encoded_bytes(&self.steps) + size_of_val(&self.steps[..]))
     }
 
     /// Adds a step, unless the transaction would grow too large.
     pub fn push(&mut self, step: Step) -> Result<()> {
-        let bytes = postcard::to_stdvec(&(&self.steps, &step)).expect("steps are plain data").len();
+        let bytes = encoded_bytes(&(&self.steps, &step));
         let counted = self.steps.iter().filter(|it| !matches!(it, Step::SameDependencies(_)));
         if counted.count() >= MOST_STEPS || bytes > MOST_BYTES {
             let limit = format!("{MOST_STEPS} changes, of {} MiB in all", MOST_BYTES >> 20);

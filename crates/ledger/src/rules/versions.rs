@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Code, Error, Layout, NodeId, Result, Version, ViewChange};
+use tallyfold_model::{Code, Error, Layout, NodeId, Result, Version, ViewChange, encoding::Tagged};
 
 use super::{
     claims::KeyChange,
@@ -82,6 +82,7 @@ impl Command {
     /// one has to say. A new variant of a type further inside needs an arm of its own too.
     pub fn since(&self) -> Version {
         match self {
+            Self::Tagged(Tagged(command)) => command.since().max(Version::V12),
             Self::Once { change, .. } => change.since(),
             Self::CommitWith { clause, .. } => clause.since(),
             Self::Erase(_, step) => step.since(),

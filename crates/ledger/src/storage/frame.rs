@@ -1,5 +1,5 @@
 //! A value on disk: its length, a checksum of the length, a checksum of the body, and the body,
-//! which is a format number and then postcard. The length has a checksum of its own so that a
+//! which is a format number and then the [encoded](encoding) value. The length has a checksum of its own so that a
 //! reader can find the next frame after a damaged one.
 //!
 //! That search passes over bytes that clients chose, which may look like a frame. So in a file of many
@@ -11,7 +11,7 @@ use bytes::Bytes;
 use crc32c::crc32c;
 use serde::{Serialize, de::DeserializeOwned};
 use tallyfold_host::Host;
-use tallyfold_model::{Code, Error, Result};
+use tallyfold_model::{Code, Error, Result, encoding};
 
 /// Only the crate `migrate` reads the earlier ones.
 pub const FORMAT: u8 = 5;
@@ -32,17 +32,17 @@ impl Salt {
 }
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("the ledger's types all have a known length")
+    encoding::encode(value).expect("the ledger's types are plain data")
 }
 
 pub(crate) fn encoded_bytes(value: &impl Serialize) -> usize {
-    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
-        .expect("the ledger's types all have a known length")
+    encoding::encoded_bytes(value).expect("the ledger's types are plain data")
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    postcard::from_bytes(bytes)
-        .map_err(|error| Error::corrupt(format!("a ledger record cannot be read: {error}")))
+    let unreadable =
+        |it: Error| Error::corrupt(format!("a ledger record cannot be read: {}", it.message));
+    Ok(encoding::take(bytes).map_err(unreadable)?.0)
 }
 
 pub fn seal(value: &impl Serialize) -> Vec<u8> {
@@ -50,14 +50,14 @@ pub fn seal(value: &impl Serialize) -> Vec<u8> {
 }
 
 pub(super) fn seal_salted(value: &impl Serialize, salt: Salt) -> Vec<u8> {
-    let body = encode(&(FORMAT, value));
+    let body = [vec![FORMAT], encode(value)].concat();
     let length = u32::try_from(body.len()).expect("a frame is under 4 GiB").to_le_bytes();
     [&length[..], &salt.length_sum(&length), &salt.body_sum(&body), &body].concat()
 }
 
 /// The value in a frame whose checksum is true. If it cannot be read, another version wrote it.
 pub fn value<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
-    match postcard::take_from_bytes(body) {
+    match encoding::take(body) {
         Ok((value, [])) => Ok(value),
         _ => Err(unknown_layout()),
     }

@@ -16,7 +16,7 @@ use openraft::EntryPayload;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyfold_host::Host;
-use tallyfold_model::{Code, PartitionId, Result, Snapshot};
+use tallyfold_model::{Code, PartitionId, Result, Snapshot, Version, encoding::positional_bytes};
 
 use super::{
     Index, decode,
@@ -209,6 +209,11 @@ impl Replica {
         if view.head.snapshot() < *saved {
             return Ok(());
         }
+        debug_assert!(
+            view.head.state.membership.version.has(Version::V12)
+                || positional_bytes(&view.head).is_some(),
+            "a rule has filled a field of version 12 before that is active"
+        );
         view.index.sync_through(view.head.snapshot())?;
         let head = frame::seal(&(view.generation, &view.head));
         self.head_paths_of(view).try_for_each(|path| self.host.replace(&path, &head))?;

@@ -2,7 +2,7 @@
 
 use std::{cell::Cell, sync::atomic::Ordering::SeqCst, time::Duration};
 
-use tallyfold_model::{Code, Error, Result, Snapshot, TokenHash};
+use tallyfold_model::{Code, Error, Result, Snapshot, TokenHash, Version};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{Lane, Reply, overloaded};
@@ -88,12 +88,15 @@ impl Node {
     }
 
     async fn submit_in(&self, lane: Lane, commands: Vec<Command>) -> Result<Reply> {
+        let versions = self.cluster.net.versions();
+        let logged = |command: Command| command.into_logged(versions.has(Version::V12));
+        let commands = Vec::from_iter(commands.into_iter().map(logged));
         if encoded_bytes(&commands) > LARGEST_REQUEST_BYTES {
             let message = format!("the ledger takes up to {LARGEST_REQUEST_BYTES} bytes at once");
             return Err(Error::new(Code::TooLarge, message));
         }
         if let Some(needed) = commands.iter().map(Command::since).max() {
-            self.cluster.net.versions().require(needed)?;
+            versions.require(needed)?;
         }
         let _waiting = self.ticks.waiting.try_acquire().map_err(|_| overloaded())?;
         loop {

@@ -145,7 +145,9 @@ impl Command {
             Self::TimelineId(id) => rules::Command::TimelineId(id),
             Self::Appeal(appeal) => rules::Command::Appeal(appeal),
             Self::FenceAround(attempt, spared) => {
-                rules::Command::FenceAround(attempt, spared.into())
+                let spared =
+                    rules::Spared { staged: spared.into_iter().collect(), slow: [].into() };
+                rules::Command::FenceAround(attempt, spared)
             }
             Self::KeepTaken(table, identities) => rules::Command::KeepTaken(table, identities),
             Self::Split(split) => {

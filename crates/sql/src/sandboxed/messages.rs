@@ -14,7 +14,7 @@ use arrow::{
 };
 use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Catalog, Code, Error, Result, Rights, TableId};
+use tallyfold_model::{Catalog, Code, Error, Result, Rights, TableId, encoding};
 use tallyfold_summary::{hash_seed, set_hash_seed};
 
 use crate::{
@@ -222,11 +222,11 @@ pub(super) enum Next {
 impl Request {
     /// Each carries the seed of sketches, since a sandbox may start before its node has learned it.
     pub(super) fn encode(&self) -> Bytes {
-        postcard::to_stdvec(&(hash_seed(), self)).expect("a request is plain data").into()
+        encoding::encode(&(hash_seed(), self)).expect("a request is plain data").into()
     }
 
     pub(super) fn decode(bytes: &[u8]) -> Result<Self> {
-        let (seed, request) = postcard::from_bytes(bytes).map_err(malformed)?;
+        let ((seed, request), _) = encoding::take(bytes).map_err(malformed)?;
         set_hash_seed(seed);
         Ok(request)
     }
@@ -245,12 +245,12 @@ impl Request {
 impl Reply {
     /// The rows, then the reply, then the length of the rows.
     pub(super) fn encode(outcome: Result<(Self, Vec<u8>)>) -> Bytes {
-        let (reply, rows) = match outcome {
+        let (reply, mut bytes) = match outcome {
             Ok((reply, rows)) => (Ok(reply), rows),
             Err(error) => (Err(error), Vec::new()),
         };
-        let length = rows.len() as u64;
-        let mut bytes = postcard::to_extend(&reply, rows).expect("a reply is plain data");
+        let length = bytes.len() as u64;
+        bytes.extend(encoding::encode(&reply).expect("a reply is plain data"));
         bytes.put_u64(length);
         bytes.into()
     }
@@ -258,7 +258,7 @@ impl Reply {
     pub(super) fn decode(mut bytes: Bytes) -> Result<(Self, Bytes)> {
         let length = bytes.split_off(bytes.len() - size_of::<u64>()).get_u64();
         let rows = bytes.split_to(length as usize);
-        let reply: Result<Self> = postcard::from_bytes(&bytes).map_err(malformed)?;
+        let (reply, _): (Result<Self>, _) = encoding::take(&bytes).map_err(malformed)?;
         Ok((reply?, rows))
     }
 }

@@ -23,9 +23,10 @@ impl State {
     pub fn apply_entry(
         &mut self,
         at: Snapshot,
-        mut commands: Vec<Command>,
+        commands: Vec<Command>,
         records: &mut impl Records,
     ) -> Result<Vec<Result<Done>>> {
+        let mut commands = Vec::from_iter(commands.into_iter().map(Command::untagged));
         if let Some(last) = commands.iter().position(|command| command.ends_entry(&self.tokens)) {
             commands.truncate(last + 1);
         }
@@ -60,6 +61,7 @@ impl State {
             self.note_change(at);
         }
         match command {
+            Command::Tagged(_) => return self.apply(at, command.untagged(), records),
             Command::TimelineId(_) | Command::UnlessRevokedSince(_) => {}
             Command::Appeal(appeal) => {
                 let was_stopped = self.timeline_ids.check().is_err();

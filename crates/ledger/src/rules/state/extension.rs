@@ -1,26 +1,14 @@
-//! The section of the state that version 11 has added, and the layout of the state as a whole.
-//!
-//! The state is stored and sent by position. Until version 11 is active, an older binary must be able to
-//! read it, so the [`Extension`] is neither filled nor written. Afterwards it follows the other fields,
-//! and a reader knows that from the version among them. Last comes the [`GapDetail`] of each gap.
+//! The section of the state that version 11 has added. It is empty while a log of version 10 is replayed.
 
-use std::{collections::BTreeMap, fmt, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
-use serde::{
-    Deserialize, Deserializer, Serialize, Serializer,
-    de::{Error, SeqAccess, Visitor},
-    ser::SerializeTuple,
-};
+use serde::{Deserialize, Serialize};
 use tallyfold_model::{Snapshot, TableId, Version};
 
 use super::State;
 use crate::rules::{
-    cascaded_views::CascadedViews,
-    expiries::Expiries,
-    gaps::{GapDetail, Gaps},
-    moments::Idleness,
-    removals::WaitingDeletions,
-    used_identities::UsedIdentities,
+    cascaded_views::CascadedViews, expiries::Expiries, gaps::Gaps, moments::Idleness,
+    removals::WaitingDeletions, used_identities::UsedIdentities,
 };
 
 /// What the ledger keeps only once version 11 is active. A rule must not change it before then.
@@ -66,53 +54,5 @@ impl State {
             self.find_future_rows(table.id);
             self.note_unknown_identities(table);
         }
-    }
-}
-
-/// The fields of version 10.
-#[derive(Serialize)]
-struct BaseRef<'a>(#[serde(with = "State")] &'a State);
-
-#[derive(Deserialize)]
-struct Base(#[serde(with = "State")] State);
-
-impl Serialize for State {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut sections = serializer.serialize_tuple(1 + 2 * usize::from(self.is_extended()))?;
-        sections.serialize_element(&BaseRef(self))?;
-        if self.is_extended() {
-            sections.serialize_element(&self.extension)?;
-            let details = self.removals.gaps.values().flat_map(|gaps| gaps.details());
-            sections.serialize_element(&Vec::from_iter(details))?;
-        }
-        sections.end()
-    }
-}
-
-impl<'de> Deserialize<'de> for State {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(3, Sections)
-    }
-}
-
-struct Sections;
-
-impl<'de> Visitor<'de> for Sections {
-    type Value = State;
-
-    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("the sections of the ledger's state")
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(self, mut sections: A) -> Result<State, A::Error> {
-        let missing = |nth| A::Error::invalid_length(nth, &self);
-        let Base(mut state) = sections.next_element()?.ok_or_else(|| missing(0))?;
-        if state.is_extended() {
-            state.extension = sections.next_element()?.ok_or_else(|| missing(1))?;
-            let details: Vec<GapDetail> = sections.next_element()?.ok_or_else(|| missing(2))?;
-            let gaps = state.removals.gaps.values_mut().map(Arc::make_mut);
-            gaps.flat_map(Gaps::details_mut).zip(details).for_each(|(place, it)| *place = it);
-        }
-        Ok(state)
     }
 }

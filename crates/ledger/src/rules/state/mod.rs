@@ -68,8 +68,8 @@ pub struct State {
     pub last_discard: Snapshot,
     /// The last snapshot at which TTL buckets were [split](super::Split).
     pub last_split: Snapshot,
-    /// Stored after the other fields, and only once its version is active.
-    #[serde(skip)]
+    /// What version 11 has added.
+    #[serde(with = "tallyfold_model::since_v12::or_skipped")]
     pub extension: Extension,
 }
 

@@ -223,7 +223,12 @@ impl State {
                     self.delete(at, id, predicate.map(|it| (it, at.previous())))?;
                 }
                 Step::DeleteCounted(CountedRows {
-                    id, name, predicate, are_all, through, ..
+                    id,
+                    name,
+                    predicate,
+                    are_all,
+                    through,
+                    tested_by,
                 }) => {
                     let id = self.definitions.require_visible(TableId(resolve(id.0)), &name)?.id;
                     // A truncation would end the batches, whose moved rows can still be retracted.
@@ -232,6 +237,9 @@ impl State {
                     let truncates =
                         are_all && !self.has_batches_after(id, through) && !steps.iter().any(moves);
                     self.delete(at, id, (!truncates).then_some((predicate, through)))?;
+                    if let Some(tested) = tested_by {
+                        self.note_criterion(at, id, tested);
+                    }
                 }
                 Step::Truncate { id, name, .. } => {
                     let id = self.definitions.require_visible(TableId(resolve(id.0)), &name)?.id;

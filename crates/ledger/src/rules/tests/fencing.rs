@@ -2,11 +2,15 @@
 
 use super::*;
 
+fn staged(serials: &[u64]) -> Spared {
+    Spared { staged: serials.iter().copied().collect(), ..Spared::default() }
+}
+
 #[test]
 fn a_spared_attempt_may_commit_until_a_fence_no_longer_spares_it() {
     let mut story = Story::new();
     let mut fence = |serial, spared: &[u64]| {
-        let spared = spared.to_vec().into();
+        let spared = staged(spared);
         story.apply(Command::FenceAround(attempt(1, serial), spared)).unwrap();
         Vec::from_iter((0..7).filter(|&serial| !story.state.fences.covers(attempt(1, serial))))
     };
@@ -30,8 +34,8 @@ fn a_fence_spares_all_of_a_slow_run_once_version_11_is_active() {
         Vec::from_iter((0..7).filter(|&serial| !fences.covers(attempt(1, serial))))
     };
     assert_eq!(unfenced_after(command.clone()), [1, 3, 4, 6]);
-    assert_eq!(unfenced_after(Command::FenceAround(attempt(1, 3), vec![1].into())), [1, 3, 4, 6]);
-    assert_eq!(unfenced_after(Command::FenceAround(attempt(1, 6), vec![1].into())), [1, 6]);
+    assert_eq!(unfenced_after(Command::FenceAround(attempt(1, 3), staged(&[1]))), [1, 3, 4, 6]);
+    assert_eq!(unfenced_after(Command::FenceAround(attempt(1, 6), staged(&[1]))), [1, 6]);
     assert_eq!(unfenced_after(command), [1, 6], "a late command changes nothing");
 }
 

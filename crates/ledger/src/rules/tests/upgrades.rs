@@ -1,6 +1,7 @@
 //! State that an earlier version has left.
 
 use super::*;
+use crate::storage::{decode, encode};
 
 #[test]
 fn the_state_has_its_extension_only_once_version_11_is_active() {
@@ -77,4 +78,48 @@ fn the_first_anchor_keeps_no_purged_table() {
     let first = Anchor { basis: None, steady_micros, wall_micros, latest_wall_micros, offsets };
     story.apply(Command::Anchor(first)).unwrap();
     assert!(story.state.definitions.catalog.tables[&id].is_due_for_purge(0));
+}
+
+fn has_tags(value: &impl serde::Serialize) -> bool {
+    encode(value).windows(4).any(|it| it == b"\xa2id\x00")
+}
+
+#[test]
+fn a_state_has_tags_from_version_12_on_and_keeps_what_a_deletion_went_by() {
+    let (mut story, id) = (Story::new(), TableId(0));
+    story.state.membership.version = ClusterVersion::at(Version::V11);
+    assert!(!has_tags(&story.state));
+    story.state.membership.version = ClusterVersion::at(Version::V12);
+    story.commit(1, 0, 7);
+    let (criterion, at) = (Criterion { columns: vec![0], times: None }, story.at);
+    let delete = Step::DeleteCounted(CountedRows {
+        id,
+        name: "t".into(),
+        predicate: Predicate::new(Vec::new(), ZoneMap::EVERYTHING),
+        are_all: false,
+        through: at,
+        tested_by: Some(TestedBy { criterion: criterion.clone(), at }),
+    });
+    let delete = story.command(transact(&[delete]));
+    assert_eq!(delete.clone().into_logged(false).since(), Version::V12);
+    let erase = [ErasureStep::Schedule(0), ErasureStep::Begin(Snapshot(at.0 + 1))];
+    for command in [delete].into_iter().chain(erase.map(|step| Command::Erase(id, step))) {
+        story.apply(decode(&encode(&command.into_logged(true))).unwrap()).unwrap();
+        assert!(has_tags(&story.state));
+        story.state = decode(&encode(&story.state)).unwrap();
+    }
+    let criteria = story.state.removals.gaps_of(id, at).map(|gap| gap.detail.criterion.clone());
+    assert_eq!(Vec::from_iter(criteria), [Some(criterion)]);
+}
+
+#[test]
+fn only_rare_commands_get_tags_and_only_from_version_12_on() {
+    let story = Story::new();
+    let drop = story.command(transact(&[drop_table(TableId(0))]));
+    assert!(has_tags(&drop.clone().into_logged(true)));
+    assert_eq!(encode(&drop.clone().into_logged(false)), encode(&drop));
+    let insert = Step::Insert { id: TableId(0), name: "t".into(), tightenings: 0 };
+    for frequent in [unchecked(commit(1, 0, 7)), story.command(transact(&[insert]))] {
+        assert_eq!(encode(&frequent.clone().into_logged(true)), encode(&frequent));
+    }
 }

@@ -92,5 +92,5 @@ impl Request for Ping {
 
 /// Equal only for the same columns, retention watermark and losses.
 fn digest_of(table: &Table) -> u128 {
-    xxh3_128(&postcard::to_stdvec(table).expect("a table is plain data"))
+    xxh3_128(&tallyfold_model::encoding::encode(table).expect("a table is plain data"))
 }
