@@ -49,6 +49,9 @@ pub struct Refusal {
     pub status: u16,
     /// Such as `would_go_backwards`.
     pub code: String,
+    /// Tells a few errors from the others with their code, such as `refused_by_view`.
+    #[serde(default)]
+    pub reason: Option<String>,
     /// For people.
     pub message: String,
     /// Whether to try again.

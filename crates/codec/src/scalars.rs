@@ -1,6 +1,6 @@
 //! The writer and the reader, and the single values that all else is built from.
 
-use tallyfold_model::{Error, Result};
+use tallyfold_model::{Error, Reason, Result};
 
 use crate::LARGEST_COLUMN_BYTES;
 
@@ -194,8 +194,9 @@ impl<'a> Reader<'a> {
     }
 
     /// That refusal.
-    pub fn over_limit(limit_bytes: usize) -> Error {
+    fn over_limit(limit_bytes: usize) -> Error {
         Error::corrupt(format!("a column claims to be over {limit_bytes} bytes"))
+            .because(Reason::OverLimit)
     }
 
     fn long_varint(&mut self) -> Result<u64> {

@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tallyfold_model::{Code, Error, Result};
+use tallyfold_model::{Code, Error, Reason, Result};
 use tokio::{sync::watch, time::sleep};
 
 use crate::{
@@ -127,5 +127,5 @@ fn pid_of(id: u64) -> i32 {
 
 fn too_many() -> Error {
     let message = format!("the cluster may hold {MOST_ADVISORY_LOCKS} advisory locks at once");
-    Error::new(Code::Overloaded, message)
+    Error::new(Code::Overloaded, message).because(Reason::TooManyLocks)
 }

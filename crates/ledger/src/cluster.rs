@@ -19,7 +19,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tallyfold_host::Host;
-use tallyfold_model::{Code, Error, Layout, Member, NodeId, Result, Version, VersionRange};
+use tallyfold_model::{Code, Error, Layout, Member, NodeId, Reason, Result, Version, VersionRange};
 use tallyfold_net::{Linger, Method, Net, Purpose, Request, Versions};
 use tokio::{
     sync::{Mutex as AsyncMutex, SetOnce},
@@ -427,7 +427,7 @@ impl Cluster {
         });
         for replica in replicas {
             match self.join_through(replica.id, slack).await {
-                Err(error) if error != given_up(self.me.id) => {}
+                Err(error) if !error.is(Reason::SawLostEntries(self.me.id)) => {}
                 outcome => return outcome,
             }
         }

@@ -12,7 +12,7 @@ use std::{io, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tallyfold_host::{File, Host};
-use tallyfold_model::{Code, Error, NodeId, Result};
+use tallyfold_model::{Code, Error, NodeId, Reason, Result};
 use tallyfold_net::Net;
 use tokio::{
     sync::{SetOnce, watch},
@@ -60,13 +60,16 @@ pub enum Outdated {
 pub(crate) fn given_up(high_water_mark: NodeId) -> Error {
     let message = "it has seen entries of the ledger whose loss has been accepted; \
                    start it again, and it sets its data aside and takes back what still counts";
-    Error::new(Code::Expired, message).at(high_water_mark)
+    Error::new(Code::Expired, message)
+        .because(Reason::SawLostEntries(high_water_mark))
+        .at(high_water_mark)
 }
 
 /// What the ledger tells a worker whose rows are newer than the ledger itself, though its
 /// high-water mark is not.
 pub(crate) fn rows_are_ahead() -> Error {
     Error::unavailable("the worker has followed the ledger beyond its end")
+        .because(Reason::RowsAreAhead)
 }
 
 pub(crate) struct HighWaterMark {

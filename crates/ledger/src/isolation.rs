@@ -14,7 +14,7 @@
 use std::{future::ready, sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
-use tallyfold_model::{Error, NodeId};
+use tallyfold_model::{Error, NodeId, Reason};
 use tokio::time::{Instant, sleep};
 
 use crate::{Ledger, cluster::Hello, node::Node};
@@ -98,7 +98,7 @@ async fn probe(ledger: Ledger) {
 async fn hears(node: &Node, nodes: &[NodeId], wanted: usize) -> bool {
     let ask = |&to: &NodeId| {
         let call = node.cluster.net.call(to, &Hello(None), node.stretched(SILENCE));
-        call.map(|answer| answer.err().is_none_or(|why| tallyfold_net::is_refusal_to_connect(&why)))
+        call.map(|answer| answer.err().is_none_or(|why| why.is(Reason::ConnectionRefused)))
     };
     let answers = FuturesUnordered::from_iter(nodes.iter().map(ask));
     answers.filter(|&is_heard| ready(is_heard)).take(wanted).count().await == wanted

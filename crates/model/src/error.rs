@@ -2,29 +2,42 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::reason::{BareError, Reason};
+
 /// The result of anything that a client may come to hear about.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// What went wrong: a code for programs and a message for people.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{message}")]
+#[serde(from = "BareError")]
 pub struct Error {
     /// The kind of failure.
     pub code: Code,
     /// Names the place: the row and column, the word, the node.
     pub message: String,
+    /// Given where a SQLSTATE or a retry needs more than the code. It travels in a [`crate::WholeError`].
+    #[serde(skip)]
+    pub reason: Option<Reason>,
 }
 
 impl Error {
-    /// What a read-only transaction is told if it tries to write.
-    pub const READ_ONLY: &str = "cannot execute this statement in a read-only transaction";
-
     /// What a client is told when its gateway cannot learn the newest snapshot.
     pub const NO_LEDGER: &str = "no majority of the ledger answered this gateway in time";
 
     /// An error of the given kind.
     pub fn new(code: Code, message: impl Into<String>) -> Self {
-        Self { code, message: message.into() }
+        Self { code, message: message.into(), reason: None }
+    }
+
+    /// The same error, with its reason.
+    pub fn because(self, reason: Reason) -> Self {
+        Self { reason: Some(reason), ..self }
+    }
+
+    /// Whether it has this reason.
+    pub fn is(&self, reason: Reason) -> bool {
+        self.reason == Some(reason)
     }
 
     /// Bytes from a disk or a socket are not what was written.
@@ -70,7 +83,7 @@ impl Error {
 
     /// Puts the place before the message.
     pub fn at(self, place: impl std::fmt::Display) -> Self {
-        Self::new(self.code, format!("{place}: {}", self.message))
+        Self { message: format!("{place}: {}", self.message), ..self }
     }
 
     /// What a log may say of it. A log outlives the erasure of rows, so it gets the message only if

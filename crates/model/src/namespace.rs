@@ -9,7 +9,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Code, Error, NodeId, Result};
+use crate::{Catalog, Code, Error, NodeId, Reason, Result};
 
 /// The name of the one database.
 pub const DATABASE: &str = "tallyfold";
@@ -188,7 +188,8 @@ impl Catalog {
             (None, _) => match self.listed_schemas().first() {
                 Some(schema) => Ok(name_in(schema, name)),
                 None => {
-                    refusal(Code::UnknownTable, "there is no schema in search_path to create in")
+                    let message = "there is no schema in search_path to create in";
+                    Err(Error::new(Code::UnknownTable, message).because(Reason::UnknownSchema))
                 }
             },
         }
@@ -221,4 +222,5 @@ impl Catalog {
 /// The error for a schema that does not exist.
 pub fn unknown_schema(schema: &str) -> Error {
     Error::new(Code::UnknownTable, format!("there is no schema {schema:?}"))
+        .because(Reason::UnknownSchema)
 }

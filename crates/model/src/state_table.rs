@@ -14,8 +14,8 @@ use arrow::array::RecordBatch;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Catalog, Code, Error, HiddenReason, Result, RetentionWatermark, Table, TableId, TableSpec,
-    TimeSpan, View,
+    Catalog, Code, Error, HiddenReason, Reason, Result, RetentionWatermark, Table, TableId,
+    TableSpec, TimeSpan, View,
 };
 
 /// In the name of a state table's column of distinct counts, the seed of their hash follows this.
@@ -53,11 +53,6 @@ pub struct StateSource {
     pub retention: Option<Duration>,
     /// Whether the view has been dropped. Rows are still folded, so that it can be brought back whole.
     pub is_dropped: bool,
-}
-
-impl StateSource {
-    /// The words by which a client knows a row that a view has refused. Its table's declaration does not show that.
-    pub const REFUSAL: &str = "in the view";
 }
 
 /// A change to a view with a state table. The ledger's log stores these by position.
@@ -177,7 +172,8 @@ impl Table {
 
     /// How this state table's view refuses a new row of its table.
     pub fn refusal_of_row(&self, why: impl Display) -> Error {
-        Error::new(Code::BadRow, format!("{} {:?}: {why}", StateSource::REFUSAL, self.spec.name))
+        Error::new(Code::BadRow, format!("in the view {:?}: {why}", self.spec.name))
+            .because(Reason::RefusedByView)
     }
 
     /// For a state table with a retention, how much earlier than its rows a group's time may be. That is the

@@ -18,7 +18,7 @@ mod versions;
 pub use lobby::{Lobby, Visitor};
 pub use memory::{MemoryNetwork, Weather};
 pub use meter::{KernelCounts, Traffic};
-pub use net::{Net, is_refusal_to_connect};
+pub use net::Net;
 pub use request::{Linger, MAX_MESSAGE_BYTES, Method, Purpose, Request};
 pub use tcp::{PeerTls, crypto, listen};
 pub use versions::Versions;

@@ -16,7 +16,7 @@ use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tallyfold_host::Host;
-use tallyfold_model::{Error, Member, NodeId, Result};
+use tallyfold_model::{Error, Member, NodeId, Reason, Result};
 use tokio::{sync::mpsc, time::timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -286,7 +286,9 @@ impl Transport for Plug {
             let callee = callee
                 .filter(|incarnation| to.node.is_none_or(|node| node == incarnation.endpoint.id))
                 .filter(|_| !self.incarnation.has_ended())
-                .ok_or_else(|| Error::unavailable("connection refused"))?;
+                .ok_or_else(|| {
+                    Error::unavailable("connection refused").because(Reason::ConnectionRefused)
+                })?;
             if let Err(error) =
                 self.incarnation.endpoint.check_cluster(callee.endpoint.cluster_id.get().copied())
             {

@@ -20,7 +20,7 @@ use crate::{
     Method, Purpose, Request, Traffic, Versions,
     endpoint::{Destination, Endpoint, Transport},
     losses::Losses,
-    request::{Letter, decode, encode, refusal},
+    request::{Letter, Outcome, decode_reply, encode, refusal, refusal_with_reason},
 };
 
 /// How long a failed call is held against a node that is not heard from again.
@@ -110,7 +110,7 @@ impl Net {
         F: Future<Output = Result<R::Reply>> + Send + 'static,
     {
         let last_queried = self.last_queried.clone();
-        let losses = self.losses.clone();
+        let (losses, versions, me) = (self.losses.clone(), self.watch_versions(), self.me());
         self.endpoint.register(
             R::METHOD,
             Arc::new(move |from, body| {
@@ -120,13 +120,15 @@ impl Net {
                 let work = losses
                     .decode(&body)
                     .map(|request: R| (request.linger(), handler(from, request)));
+                let knows_reasons = from == me || versions.borrow().has(Version::V12);
+                let refusal = if knows_reasons { refusal_with_reason } else { refusal };
                 Box::pin(async move {
                     let reply = async {
                         let (linger, work) = work?;
-                        let reply = work.await;
-                        let is_pressing = reply.as_ref().map_or(true, R::is_pressing);
-                        let linger = if is_pressing { Duration::ZERO } else { linger.reply };
-                        Ok(Letter { linger, ..Letter::of(encode(&reply)?) })
+                        let reply = work.await?;
+                        let linger =
+                            if R::is_pressing(&reply) { Duration::ZERO } else { linger.reply };
+                        Ok(Letter { linger, ..Letter::of(encode(&Outcome::Done(&reply))?) })
                     };
                     if R::METHOD.purpose != Purpose::Query {
                         return reply.await.unwrap_or_else(refusal);
@@ -162,7 +164,7 @@ impl Net {
         async move {
             let body = body?;
             if to == net.me() {
-                return decode(&within(timeout, to, net.call_self(R::METHOD, body)).await?)?;
+                return decode_reply(&within(timeout, to, net.call_self(R::METHOD, body)).await?);
             }
             let address = net.endpoint.addresses.read().get(&to).cloned();
             let address =
@@ -175,7 +177,7 @@ impl Net {
                 Ok(_) => drop(net.last_failures.lock().remove(&to)),
                 Err(_) => net.suspect(to),
             }
-            decode(&reply?)?
+            decode_reply(&reply?)
         }
     }
 
@@ -217,7 +219,9 @@ impl Net {
         async move {
             let to = Destination { address: address.clone(), node: None };
             let request = Letter::of(body?);
-            decode(&within(timeout, address, net.transport.call(to, R::METHOD, request)).await?)?
+            decode_reply(
+                &within(timeout, address, net.transport.call(to, R::METHOD, request)).await?,
+            )
         }
     }
 
@@ -269,12 +273,6 @@ impl Net {
         self.endpoint.host.spawn(async move { drop(done.send(work.await.body)) });
         reply.await.map_err(|_| Error::unavailable("this node is stopping"))
     }
-}
-
-/// Whether a call has failed because the node's machine is within reach, and nothing listens there.
-pub fn is_refusal_to_connect(error: &Error) -> bool {
-    let words = std::io::ErrorKind::ConnectionRefused.to_string();
-    error.code == Code::Unavailable && error.message.to_lowercase().contains(&words)
 }
 
 async fn within(

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::{Serialize, de::DeserializeOwned};
-use tallyfold_model::{Code, Error, Result, Version, encoding};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tallyfold_model::{Code, Error, Result, Version, WholeError, encoding};
 use tokio::time::Instant;
 
 /// The most that a request or a reply may take, once encoded.
@@ -125,7 +125,28 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     }
 }
 
-/// An error as the reply to any request: replies are `Result`s, whose `Err`s all look alike.
+/// A reply as it travels. Its errors look alike whatever the request was.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Outcome<T> {
+    Done(T),
+    Refused(Error),
+    /// It needs version 12.
+    RefusedWithReason(WholeError),
+}
+
+pub(crate) fn decode_reply<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    match decode(bytes)? {
+        Outcome::Done(reply) => Ok(reply),
+        Outcome::Refused(error) => Err(error),
+        Outcome::RefusedWithReason(error) => Err(error.into()),
+    }
+}
+
+/// An error as the reply to any request, from a node of any version.
 pub(crate) fn refusal(error: Error) -> Letter {
-    Letter::of(encode(&Err::<(), _>(error)).unwrap_or_default())
+    Letter::of(encode(&Outcome::<()>::Refused(error)).unwrap_or_default())
+}
+
+pub(crate) fn refusal_with_reason(error: Error) -> Letter {
+    Letter::of(encode(&Outcome::<()>::RefusedWithReason(error.into())).unwrap_or_default())
 }

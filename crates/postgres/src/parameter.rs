@@ -3,7 +3,7 @@
 use bytes::Buf;
 use chrono::DateTime;
 use pgwire::api::Type;
-use tallyfold_model::{Code, Error, Result, TimeSpan};
+use tallyfold_model::{Code, Error, Reason, Result, TimeSpan};
 use tallyfold_sql::{elements, quoted};
 
 use crate::value::{EPOCH_MICROS, NEGATIVE};
@@ -109,6 +109,7 @@ fn no_such_type(oid: u32) -> Error {
 
 fn invalid(what: &str) -> Error {
     Error::new(Code::BadValue, format!("the value is not a valid {what}"))
+        .because(Reason::InvalidValue)
 }
 
 fn plain_constant(oid: u32, text: Option<String>) -> Result<String> {

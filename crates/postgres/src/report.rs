@@ -4,7 +4,7 @@ use pgwire::messages::{
     PgWireBackendMessage as Backend,
     response::{ErrorResponse, NoticeResponse},
 };
-use tallyfold_model::{Code, Error};
+use tallyfold_model::{Code, Error, Reason};
 
 pub type Result<T, E = Report> = std::result::Result<T, E>;
 
@@ -94,57 +94,65 @@ fn shortened(message: String) -> String {
 }
 
 impl From<Error> for Report {
-    fn from(Error { code, message }: Error) -> Self {
-        let says = |words| message.contains(words);
-        let state = match code {
-            Code::BadSql if says("there is no column") => "42703",
-            Code::BadSql if says("there is no function") => "42883",
-            Code::BadSql if says("must be in GROUP BY") => "42803",
-            Code::BadSql if says("but its value is") => "42804",
-            Code::BadSql if says("each row needs one value") => "42803",
-            Code::BadSql if says("does not name the PRIMARY KEY") => "42P10",
-            Code::BadSql => "42601",
-            Code::BadValue if says("cannot affect a row a second time") => "21000",
-            Code::BadValue if says("cannot be lowered") => "23514",
-            Code::BadValue if says("division by zero") => "22012",
-            Code::BadValue if says("is not a valid") => "22P02",
-            Code::BadRow if says("breaks the CHECK") => "23514",
-            Code::BadRow if says("NOT NULL") => "23502",
-            Code::BadRow if says("does not fit the type") => "22P02",
-            Code::BadRow if says("not UTF-8") => "22021",
-            Code::BadRow => "22P04",
-            Code::BadValue => "22000",
-            Code::BadRequest => "22023",
-            Code::Overflow => "22003",
-            Code::Unsupported => "0A000",
-            Code::UnknownTable if says("there is no schema") => "3F000",
-            Code::UnknownTable if says("there is no index") => "42704",
-            Code::UnknownTable => "42P01",
-            Code::UnknownBatch => "42704",
-            Code::AlreadyExists if says("the column") => "42701",
-            Code::AlreadyExists if says("the schema") => "42P06",
-            Code::AlreadyExists if says("the constraint") => "42710",
-            Code::AlreadyExists => "42P07",
-            Code::Conflict => "23505",
-            Code::Expired => "72000",
-            Code::TooLarge => "54000",
-            Code::Unauthenticated => "28P01",
-            Code::Forbidden if says(Error::READ_ONLY) => "25006",
-            Code::Forbidden => "42501",
-            Code::WouldGoBackwards | Code::SerializationFailure => "40001",
-            Code::InDoubt => "08007",
-            Code::Overloaded if says("advisory locks") => "53200",
-            Code::Overloaded => "53000",
-            Code::Unavailable => "58000",
-            Code::Timeout | Code::Cancelled => "57014",
-            Code::Disk => "58030",
-            Code::Corrupt => "XX001",
-            Code::Internal => {
-                tracing::error!("a statement met a bug, which only its client was told of");
-                "XX000"
-            }
-        };
-        Self::error(state, message)
+    fn from(Error { code, message, reason }: Error) -> Self {
+        Self::error(
+            reason.and_then(state_of_reason).unwrap_or_else(|| state_of_code(code)),
+            message,
+        )
+    }
+}
+
+fn state_of_reason(reason: Reason) -> Option<&'static str> {
+    Some(match reason {
+        Reason::UnknownColumn => "42703",
+        Reason::UnknownFunction => "42883",
+        Reason::UnknownSchema => "3F000",
+        Reason::UnknownIndex => "42704",
+        Reason::DuplicateColumn => "42701",
+        Reason::DuplicateSchema => "42P06",
+        Reason::DuplicateConstraint => "42710",
+        Reason::Grouping => "42803",
+        Reason::TypeMismatch => "42804",
+        Reason::NotTheKey => "42P10",
+        Reason::RowMatchedTwice => "21000",
+        Reason::BrokenCheck => "23514",
+        Reason::NullRefused => "23502",
+        Reason::DivisionByZero => "22012",
+        Reason::InvalidValue => "22P02",
+        Reason::NotUtf8 => "22021",
+        Reason::ReadOnly => "25006",
+        Reason::TooManyLocks => "53200",
+        _ => return None,
+    })
+}
+
+fn state_of_code(code: Code) -> &'static str {
+    match code {
+        Code::BadSql => "42601",
+        Code::BadRow => "22P04",
+        Code::BadValue => "22000",
+        Code::BadRequest => "22023",
+        Code::Overflow => "22003",
+        Code::Unsupported => "0A000",
+        Code::UnknownTable => "42P01",
+        Code::UnknownBatch => "42704",
+        Code::AlreadyExists => "42P07",
+        Code::Conflict => "23505",
+        Code::Expired => "72000",
+        Code::TooLarge => "54000",
+        Code::Unauthenticated => "28P01",
+        Code::Forbidden => "42501",
+        Code::WouldGoBackwards | Code::SerializationFailure => "40001",
+        Code::InDoubt => "08007",
+        Code::Overloaded => "53000",
+        Code::Unavailable => "58000",
+        Code::Timeout | Code::Cancelled => "57014",
+        Code::Disk => "58030",
+        Code::Corrupt => "XX001",
+        Code::Internal => {
+            tracing::error!("a statement met a bug, which only its client was told of");
+            "XX000"
+        }
     }
 }
 
@@ -184,7 +192,8 @@ mod tests {
     #[test]
     fn a_long_value_is_not_quoted_whole() {
         let message = format!("\"{}\" is not a valid INT", "€".repeat(1 << 20));
-        let Report { state, message, .. } = Error::new(Code::BadValue, message).into();
+        let Report { state, message, .. } =
+            Error::new(Code::BadValue, message).because(Reason::InvalidValue).into();
         assert!(state == "22P02" && message.len() < 20_000);
         assert!(message.starts_with("\"€") && message.ends_with("€\" is not a valid INT"));
     }

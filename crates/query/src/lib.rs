@@ -47,8 +47,8 @@ mod worker;
 pub use error::HIDDEN_BUGS;
 pub use gateway::{
     Answer, CachedRows, CommitSent, EncodedRows, Gateway, Missing, OnUnreachable, Overlay, OwnRows,
-    QueryRequest, ReadSet, RefreshSharing, Stats, authorize_step, check_renames, overtaken_write,
-    redefined, shape_of,
+    QueryRequest, ReadSet, RefreshSharing, Stats, authorize_step, check_renames, redefined,
+    shape_of,
 };
 pub use log::{QueryId, StatementLine};
 pub use memory::Memory;

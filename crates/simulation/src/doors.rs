@@ -154,7 +154,7 @@ impl Gateways for World {
 }
 
 /// The checker tells only these statuses apart.
-fn refusal(Error { code, message }: Error) -> Failure {
+fn refusal(Error { code, message, .. }: Error) -> Failure {
     let status = match code {
         Code::Conflict => 409,
         Code::Overloaded => 429,
@@ -163,5 +163,5 @@ fn refusal(Error { code, message }: Error) -> Failure {
         _ => 400,
     };
     let (code, retryable) = (code.name().into(), code.is_retryable());
-    Failure::Refused(Refusal { status, code, message, retryable })
+    Failure::Refused(Refusal { status, code, reason: None, message, retryable })
 }

@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, ops::Range};
 
 use datafusion::sql::sqlparser::tokenizer::Token;
-use tallyfold_model::{Code, Error, Result};
+use tallyfold_model::{Code, Error, Reason, Result};
 
 use crate::{quoted_name, text::tokens};
 
@@ -92,7 +92,8 @@ impl ColumnChoice {
     pub fn among(&self, columns: &[&str]) -> Result<Vec<bool>> {
         let Self::Named(names) = self else { return Ok(vec![true; columns.len()]) };
         match names.iter().find(|name| !columns.contains(&name.as_str())) {
-            Some(name) => Err(bad(format!("there is no column \"{name}\" in this COPY"))),
+            Some(name) => Err(bad(format!("there is no column \"{name}\" in this COPY"))
+                .because(Reason::UnknownColumn)),
             None => Ok(columns.iter().map(|column| names.iter().any(|it| it == column)).collect()),
         }
     }

@@ -11,14 +11,14 @@ use datafusion::{
     },
 };
 use tallyfold_model::{
-    Catalog, ColumnType, Expiry, OnCommit, Placement, TableSpec, TemporarySchema,
+    Catalog, ColumnType, Expiry, OnCommit, Placement, Reason, TableSpec, TemporarySchema,
 };
 
 use crate::{
     Clock, Fragment,
     cut::cut,
     declare::columns::{CONSTRAINTS, Draft},
-    error::{bad_sql, carry, suggestion, unsupported},
+    error::{bad_sql, bad_sql_for, carry, suggestion, unsupported},
     expand::call_of,
     primary_key, scalar,
     syntax::{name_of, parts_of},
@@ -155,7 +155,10 @@ pub(crate) fn unknown_column<'a>(
     name: &str,
     known: impl Iterator<Item = &'a str>,
 ) -> datafusion::error::DataFusionError {
-    bad_sql(format!("there is no column \"{name}\"{}", suggestion(name, known)))
+    bad_sql_for(
+        Reason::UnknownColumn,
+        format!("there is no column \"{name}\"{}", suggestion(name, known)),
+    )
 }
 
 pub(crate) fn key_and_value(option: &SqlOption) -> Result<(String, String)> {
@@ -180,7 +183,10 @@ pub(crate) fn set_option(spec: &mut TableSpec, key: &str, value: &str) -> Result
             .position(|name| name == value)
             .or_else(|| names().position(|name| name == value.to_lowercase()));
         let at = at.ok_or_else(|| {
-            bad_sql(format!("{key}: there is no column \"{value}\"{}", suggestion(value, names())))
+            bad_sql_for(
+                Reason::UnknownColumn,
+                format!("{key}: there is no column \"{value}\"{}", suggestion(value, names())),
+            )
         })?;
         Ok::<_, datafusion::error::DataFusionError>((at, spec.columns[at].column_type))
     };

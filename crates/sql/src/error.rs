@@ -7,7 +7,7 @@ use std::error::Error as _;
 
 use arrow::error::ArrowError;
 use datafusion::{common::SchemaError, error::DataFusionError};
-use tallyfold_model::{Code, Error};
+use tallyfold_model::{Code, Error, Reason};
 
 /// One of our errors, dressed to pass through DataFusion.
 pub(crate) fn carry(error: Error) -> DataFusionError {
@@ -18,6 +18,11 @@ pub(crate) fn bad_sql(message: impl Into<String>) -> DataFusionError {
     carry(Error::new(Code::BadSql, message))
 }
 
+/// Wrong SQL for which PostgreSQL has a SQLSTATE of its own.
+pub(crate) fn bad_sql_for(reason: Reason, message: impl Into<String>) -> DataFusionError {
+    carry(Error::new(Code::BadSql, message).because(reason))
+}
+
 pub(crate) fn unsupported(message: impl Into<String>) -> DataFusionError {
     carry(Error::new(Code::Unsupported, message))
 }
@@ -25,6 +30,12 @@ pub(crate) fn unsupported(message: impl Into<String>) -> DataFusionError {
 /// An expression failed on a value. Kernels speak Arrow's error type.
 pub(crate) fn bad_value(message: impl Into<String>) -> ArrowError {
     ArrowError::ExternalError(Box::new(Error::new(Code::BadValue, message)))
+}
+
+/// A text is no value of the type that it is read as.
+pub(crate) fn invalid_value(message: impl Into<String>) -> ArrowError {
+    let error = Error::new(Code::BadValue, message).because(Reason::InvalidValue);
+    ArrowError::ExternalError(Box::new(error))
 }
 
 /// A value does not fit the SQL type with this name.
@@ -53,8 +64,8 @@ pub fn error_of(error: DataFusionError) -> Error {
     }
     match error.find_root() {
         DataFusionError::ArrowError(error, _) => of_arrow(error),
-        DataFusionError::SchemaError(error, _) => Error::new(Code::BadSql, of_schema(error)),
-        DataFusionError::Plan(message) => Error::new(Code::BadSql, of_plan(message)),
+        DataFusionError::SchemaError(error, _) => of_schema(error),
+        DataFusionError::Plan(message) => of_plan(message),
         DataFusionError::SQL(error, _) => Error::new(Code::BadSql, error.to_string()),
         DataFusionError::NotImplemented(message) => {
             // What follows a brace is a dump of the syntax tree.
@@ -79,7 +90,9 @@ pub fn error_of(error: DataFusionError) -> Error {
 fn of_arrow(error: &ArrowError) -> Error {
     match error {
         ArrowError::IoError(_, error) => Error::new(Code::Disk, error.to_string()),
-        ArrowError::DivideByZero => Error::new(Code::BadValue, "division by zero"),
+        ArrowError::DivideByZero => {
+            Error::new(Code::BadValue, "division by zero").because(Reason::DivisionByZero)
+        }
         ArrowError::ArithmeticOverflow(message) => Error::new(Code::Overflow, message),
         ArrowError::OffsetOverflowError(_) => Error::new(Code::Overflow, "too much text"),
         ArrowError::CastError(message)
@@ -90,32 +103,39 @@ fn of_arrow(error: &ArrowError) -> Error {
     }
 }
 
-fn of_schema(error: &SchemaError) -> String {
+fn of_schema(error: &SchemaError) -> Error {
+    let bad = |message| Error::new(Code::BadSql, message);
     match error {
         SchemaError::FieldNotFound { field, valid_fields } => {
             let name = &field.name;
             let known = || valid_fields.iter().map(|column| column.name.as_str());
             match &field.relation {
                 Some(table) if known().any(|other| other == name) => {
-                    format!("there is no \"{table}\" here with a column \"{name}\"")
+                    bad(format!("there is no \"{table}\" here with a column \"{name}\""))
                 }
-                _ => format!("there is no column \"{name}\"{}", suggestion(name, known())),
+                _ => bad(format!("there is no column \"{name}\"{}", suggestion(name, known())))
+                    .because(Reason::UnknownColumn),
             }
         }
         SchemaError::AmbiguousReference { field } => {
-            format!("the column \"{}\" could mean more than one thing", field.name)
+            bad(format!("the column \"{}\" could mean more than one thing", field.name))
         }
-        other => other.to_string(),
+        other => bad(other.to_string()),
     }
 }
 
-fn of_plan(message: &str) -> String {
+/// DataFusion tells these errors apart only by their words.
+fn of_plan(message: &str) -> Error {
     let ungrouped = message.split_once("column \"").and_then(|(_, rest)| {
         let (column, _) = rest.split_once("\" must appear in the GROUP BY")?;
         column.rsplit('.').next()
     });
     match ungrouped {
-        Some(name) => format!("the column \"{name}\" must be in GROUP BY or inside an aggregate"),
-        None => message.lines().next().unwrap_or_default().to_owned(),
+        Some(name) => {
+            let message =
+                format!("the column \"{name}\" must be in GROUP BY or inside an aggregate");
+            Error::new(Code::BadSql, message).because(Reason::Grouping)
+        }
+        None => Error::new(Code::BadSql, message.lines().next().unwrap_or_default()),
     }
 }

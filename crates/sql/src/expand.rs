@@ -18,8 +18,9 @@ use datafusion::{
     },
     prelude::{Column, ident},
 };
+use tallyfold_model::Reason;
 
-use crate::{error::bad_sql, statistic_of, typing::renamed};
+use crate::{error::bad_sql_for, statistic_of, typing::renamed};
 
 pub(crate) fn expand(plan: LogicalPlan) -> Result<LogicalPlan> {
     let expanded = plan.transform_up_with_subqueries(|node| {
@@ -91,7 +92,10 @@ fn one_set(aggregate: &Aggregate, set: &[Expr], names: &DFSchema) -> Result<Logi
             let mut left_out = 0;
             for key in &call.params.args {
                 if !all_keys.iter().any(|&known| known.clone().unalias() == *key) {
-                    return Err(bad_sql("the arguments of \"grouping\" must be in GROUP BY"));
+                    return Err(bad_sql_for(
+                        Reason::Grouping,
+                        "the arguments of \"grouping\" must be in GROUP BY",
+                    ));
                 }
                 left_out = left_out << 1 | i32::from(position(key).is_none());
             }

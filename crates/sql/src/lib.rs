@@ -115,8 +115,8 @@ pub use joins::{InputSize, JoinInput, JoinLimits, JoinSite, JoinStatistics};
 pub use layout::stored_rows;
 pub use listed::{among, lists_exclude_each_other};
 pub use lookup::{
-    SideBuilder, SidePool, SideStore, SideUse, SideVersion, SmallSide, is_several_matches,
-    looked_up_bytes, may_match_several, sides_of,
+    SideBuilder, SidePool, SideStore, SideUse, SideVersion, SmallSide, looked_up_bytes,
+    may_match_several, sides_of,
 };
 pub use names::table_of;
 pub use parts::{ExpressionParts, affine_columns};

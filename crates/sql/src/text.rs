@@ -273,7 +273,7 @@ pub fn locate(error: Error, planned: &str, original: &str) -> (Error, Option<usi
         let (column, message) = rest.split_once(": ")?;
         let earlier = original.split_inclusive('\n').take(line.parse::<usize>().ok()? - 1);
         let before = earlier.flat_map(str::chars).count() + column.parse::<usize>().ok()? - 1;
-        Some((Error::new(error.code, message), Some(before)))
+        Some((Error { message: message.into(), ..*error }, Some(before)))
     };
     match split(&error) {
         Some((bare, _)) if planned != original => {

@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow};
 use tallyfold_client::{Client, Credentials, Failure, Gateways, Table, TableColumn};
-use tallyfold_model::{Code, Column, ColumnType, Snapshot, TableId, TableSpec};
+use tallyfold_model::{Code, Column, ColumnType, Reason, Snapshot, TableId, TableSpec};
 
 pub const USUAL_URL: &str = "http://127.0.0.1:7001";
 pub const IN_DOUBT: &str = "The statement may or may not take effect. Look before you repeat it.";
@@ -115,6 +115,12 @@ async fn may_be_own_fault(gateway: &Client, failure: &Failure) -> bool {
 /// Whether the cluster has refused a request for this reason.
 pub fn is_refusal(failure: &Failure, code: Code) -> bool {
     matches!(failure, Failure::Refused(refusal) if refusal.code == code.name())
+}
+
+/// Whether a node has refused a request for one of the reasons that it names.
+pub fn is_refusal_for(failure: &Failure, reason: Reason) -> bool {
+    let name = reason.name().expect("clients are told of this reason");
+    matches!(failure, Failure::Refused(refusal) if refusal.reason.as_deref() == Some(name))
 }
 
 /// What a tool knows of a table whose rows it reads by itself.

@@ -13,7 +13,7 @@ use futures::future::{FutureExt, OptionFuture, join};
 use tallyfold_host::{Host, LocalMachine, MOST_ASIDE, job, limit_of_a_use};
 use tallyfold_ledger::Storage;
 use tallyfold_migrate::Migration;
-use tallyfold_model::{Member, NodeId};
+use tallyfold_model::{Member, NodeId, Reason};
 use tallyfold_net::Net;
 use tallyfold_node::{Config, Front, Node};
 use tallyfold_postgres::Door;
@@ -156,7 +156,7 @@ async fn serve(settings: &Settings) -> Result<()> {
         () = untethered(settings.tether.clone()) => return Ok(()),
         why = node.refused() => {
             node.outdated().map(|outdated| quarantine::leave_note(&host, outdated)).transpose()?;
-            if why == tallyfold_ledger::retired(me.id) && node.front().is_ok() {
+            if why.is(Reason::Retired(me.id)) && node.front().is_ok() {
                 draining.cancel();
                 sleep(RETIRED_LINGER).await;
             } else if node.outdated().is_some() && node.ledger().is_ok() {

@@ -229,7 +229,7 @@ impl From<Report> for Failure {
             other => (400, other),
         };
         let retryable = matches!(status, 429 | 503);
-        Self::Refused(Refusal { status, code: code.into(), message, retryable })
+        Self::Refused(Refusal { status, code: code.into(), reason: None, message, retryable })
     }
 }
 

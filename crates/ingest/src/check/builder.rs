@@ -6,7 +6,7 @@ use arrow::array::{
     ArrayBuilder, ArrayRef, BooleanBuilder, Date32Builder, Decimal128Builder, Float64Builder,
     Int32Builder, Int64Builder, StringBuilder, TimestampMicrosecondBuilder,
 };
-use tallyfold_model::{Column, ColumnDefault, ColumnRules, ColumnType, Error, Result};
+use tallyfold_model::{Column, ColumnDefault, ColumnRules, ColumnType, Error, Reason, Result};
 
 use super::{Budget, bad, not_utf8, place_of, text};
 
@@ -148,9 +148,13 @@ impl<'a> ColumnBuilder<'a> {
 
 pub(super) fn misfit(column: &Column, value: &str) -> Error {
     let value = text::quoted(value);
-    bad(format_args!("{value} does not fit the type {}", column.column_type)).at(place_of(column))
+    bad(format_args!("{value} does not fit the type {}", column.column_type))
+        .because(Reason::InvalidValue)
+        .at(place_of(column))
 }
 
 pub(super) fn null_refused(column: &Column) -> Error {
-    bad("the value is NULL, and the column is NOT NULL").at(place_of(column))
+    bad("the value is NULL, and the column is NOT NULL")
+        .because(Reason::NullRefused)
+        .at(place_of(column))
 }

@@ -31,7 +31,7 @@ use std::{
 use arrow::array::{ArrayRef, RecordBatch};
 use bytes::Bytes;
 use tallyfold_host::job;
-use tallyfold_model::{Code, Column, ColumnDefault, Error, Result, TableSpec};
+use tallyfold_model::{Code, Column, ColumnDefault, Error, Reason, Result, TableSpec};
 
 use self::{arrays::Values, parquet::Int96};
 pub use self::{
@@ -200,13 +200,17 @@ impl<'a> Matcher<'a> {
         self.named.fill(false);
         for &at in &absent {
             let refusal = match self.table.rules(at).default {
-                None if !self.table.takes_null(at) => "it is missing, and is NOT NULL",
+                None if !self.table.takes_null(at) => {
+                    bad("it is missing, and is NOT NULL").because(Reason::NullRefused)
+                }
                 Some(ColumnDefault::Timed(_) | ColumnDefault::Serial | ColumnDefault::Identity) => {
-                    "it is missing, and its default is no constant, so a retry would have other rows"
+                    bad(
+                        "it is missing, and its default is no constant, so a retry would have other rows",
+                    )
                 }
                 _ => continue,
             };
-            return Err(bad(refusal).at(place_of(&self.table.columns[at])));
+            return Err(refusal.at(place_of(&self.table.columns[at])));
         }
         Ok(absent)
     }
@@ -217,7 +221,7 @@ fn bad(what: impl Display) -> Error {
 }
 
 fn not_utf8() -> Error {
-    bad("the value is not UTF-8")
+    bad("the value is not UTF-8").because(Reason::NotUtf8)
 }
 
 /// The body, up to the first byte that is not UTF-8.

@@ -4,7 +4,7 @@ use std::{fmt, sync::Arc};
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringArray};
 use tallyfold_model::{
-    Catalog, Error, Result, Table, TableSpec,
+    Catalog, Error, Reason, Result, Table, TableSpec,
     time::{clock_text, parse_time},
 };
 
@@ -47,8 +47,10 @@ pub(super) fn finish(
         }
         if rules.is_time {
             let stored = |(row, value): (usize, Option<&str>)| {
-                let misfit =
-                    |it| bad(format_args!("{} does not fit the type TIME", text::quoted(it)));
+                let misfit = |it| {
+                    bad(format_args!("{} does not fit the type TIME", text::quoted(it)))
+                        .because(Reason::InvalidValue)
+                };
                 let time = value.map(|it| {
                     parse_time(it.trim_ascii()).map(clock_text).ok_or_else(|| misfit(it))
                 });

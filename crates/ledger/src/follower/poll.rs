@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
-use tallyfold_model::{Code, Error, Layout, Member, NodeId, Result, Snapshot, Span};
+use tallyfold_model::{Code, Error, Layout, Member, NodeId, Reason, Result, Snapshot, Span};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Cursor, Follower, Inner, Known, Progress, REPLY_TIMEOUT, Update};
@@ -49,10 +49,10 @@ impl Follower {
                         return Ok(update);
                     }
                     Ok(None) => silent = Some(source),
-                    Err(error) if error == given_up(cluster.me.id) => {
+                    Err(error) if error.is(Reason::SawLostEntries(cluster.me.id)) => {
                         cluster.stop_as(Outdated::Rows)
                     }
-                    Err(error) if error == rows_are_ahead() => {
+                    Err(error) if error.is(Reason::RowsAreAhead) => {
                         let followed = self.followed(cursor);
                         cluster
                             .high_water_mark

@@ -7,7 +7,9 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use tallyfold_host::rest;
-use tallyfold_model::{Code, Error, Member, NodeId, PartitionId, Regions, Result, Snapshot};
+use tallyfold_model::{
+    Code, Error, Member, NodeId, PartitionId, Reason, Regions, Result, Snapshot,
+};
 
 use super::Ledger;
 use crate::{
@@ -202,7 +204,7 @@ pub(super) async fn stay_a_member(node: Arc<Node>) {
                     "give this node seeds, or it founds another cluster if it loses its disk"
                 );
             }
-            if outcome == Err(given_up(node.config.me.id)) {
+            if outcome.as_ref().is_err_and(|it| it.is(Reason::SawLostEntries(node.config.me.id))) {
                 let seen = node.cluster.high_water_mark.seen();
                 node.cluster.stop_as(match node.state(|state| state.timeline_ids.find(seen)) {
                     Finding::Held => Outdated::RowsAndLedger,

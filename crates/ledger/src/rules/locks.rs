@@ -12,7 +12,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Code, Error, Snapshot, TableId, TimeSpan};
+use tallyfold_model::{Code, Error, Reason, Snapshot, TableId, TimeSpan};
 
 /// Every batch's commit looks through them all.
 const MOST_LOCKS: usize = 256;
@@ -94,6 +94,7 @@ impl CheckedWrites {
     /// The ledger's refusal if others have written since the check. The gateway then takes a lock.
     pub fn overtaken() -> Error {
         Error::new(Code::SerializationFailure, "others keep writing to the same rows")
+            .because(Reason::RivalWrites)
     }
 }
 

@@ -4,7 +4,8 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Code, Error, Layout, Member, NodeId, Partition, PartitionId, Result, Roles, Snapshot, Version,
+    Code, Error, Layout, Member, NodeId, Partition, PartitionId, Reason, Result, Roles, Snapshot,
+    Version,
 };
 
 use super::{amendment::Stamps, versions::ClusterVersion, voter_set::FEWEST_SAFE_VOTERS};
@@ -61,10 +62,8 @@ pub enum MembershipChange {
 
 /// What a node is told that has left for good.
 pub fn retired(id: NodeId) -> Error {
-    Error::new(
-        Code::AlreadyExists,
-        format!("{id} has been retired, and can join only under a new id"),
-    )
+    let message = format!("{id} has been retired, and can join only under a new id");
+    Error::new(Code::AlreadyExists, message).because(Reason::Retired(id))
 }
 
 impl Membership {

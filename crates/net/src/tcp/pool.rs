@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tallyfold_host::Budget;
-use tallyfold_model::{Error, NodeId, Result};
+use tallyfold_model::{Error, NodeId, Reason, Result};
 use tokio::{
     net::{TcpListener, TcpStream},
     time::{Instant, sleep, timeout},
@@ -358,10 +358,12 @@ impl Pool {
         if links.is_empty() {
             all_links.remove(&connection.peer);
         }
-        connection.session.lock().end(Error::unavailable(match why.kind() {
-            io::ErrorKind::UnexpectedEof => "the connection was closed".into(),
-            _ => why.to_string(),
-        }));
+        let error = Error::unavailable(why.to_string());
+        connection.session.lock().end(match why.kind() {
+            io::ErrorKind::UnexpectedEof => Error::unavailable("the connection was closed"),
+            io::ErrorKind::ConnectionRefused => error.because(Reason::ConnectionRefused),
+            _ => error,
+        });
     }
 }
 

@@ -1,4 +1,4 @@
-use tallyfold_model::Code;
+use tallyfold_model::{Code, Error, Reason, Version};
 use tallyfold_net::{MemoryNetwork, Weather};
 use tokio::time::Instant;
 
@@ -89,4 +89,17 @@ async fn a_panic_stops_the_node_unless_it_is_a_querys() {
     }
     assert!(net.call(net.me(), &Poison::<false>, LONG).await.is_err());
     tokio::time::timeout(LONG, host.stopped()).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_error_keeps_its_reason_once_every_node_can_read_that() {
+    let network = MemoryNetwork::new(0);
+    let caller = network.attach(&member(0, "a"), host());
+    let callee = network.attach(&member(1, "b"), host());
+    caller.learn(&member(1, "b"));
+    callee.serve(async |_, Wait| Err(Error::new(Code::BadValue, "").because(Reason::NotUtf8)));
+    let reason = async |net: &Net| net.call(NodeId(1), &Wait, LONG).await.unwrap_err().reason;
+    assert_eq!((reason(&caller).await, reason(&callee).await), (None, Some(Reason::NotUtf8)));
+    callee.activate(Version::V12);
+    assert_eq!(reason(&caller).await, Some(Reason::NotUtf8));
 }

@@ -4,8 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use tallyfold_ingest::CopiedRows;
-use tallyfold_ledger::{CheckedWrites, Lock, Staged, Step, conflict};
-use tallyfold_model::{Catalog, Code, Result, Snapshot, Table};
+use tallyfold_ledger::{Lock, Staged, Step, conflict};
+use tallyfold_model::{Catalog, Code, Reason, Result, Snapshot, Table};
 use tallyfold_query::{QueryRequest, authorize_step, check_renames};
 
 use super::{PendingRows, Writes, reads::Reads, validation::Validation};
@@ -70,7 +70,7 @@ impl Front {
                     validation.note_committed();
                     return Ok(snapshot);
                 }
-                Err(error) if error == CheckedWrites::overtaken() => validation.note_refused(),
+                Err(error) if error.is(Reason::RivalWrites) => validation.note_refused(),
                 Err(error) if error.code == Code::SerializationFailure => {
                     validation.note_refused();
                     if !before(deadline, self.stage_all(writes)).await? {

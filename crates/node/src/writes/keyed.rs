@@ -14,7 +14,7 @@ use arrow::{
 };
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use hashbrown::{HashMap, HashSet};
-use tallyfold_model::{Catalog, Code, Error, PrimaryKey, Result, Snapshot};
+use tallyfold_model::{Catalog, Code, Error, PrimaryKey, Reason, Result, Snapshot};
 use tallyfold_query::Overlay;
 use tallyfold_sql::{Given, InsertSource, OnConflict, Part, RowSet, Verb, batch_bytes, row_hashes};
 
@@ -304,7 +304,7 @@ impl Writer<'_> {
         let (name, of) = (&self.table.spec.columns[at].name, self.written_key(key, old, row));
         let message =
             format!("the version {name:?} cannot be lowered for {of}; DELETE the row first");
-        Err(Error::new(Code::BadValue, message))
+        Err(Error::new(Code::BadValue, message).because(Reason::BrokenCheck))
     }
 
     /// Such as `(meter_id, ts)=(7, 2026-01-01T00:00:00)`.

@@ -44,7 +44,9 @@ use arrow::array::{AsArray, RecordBatch};
 use futures::{FutureExt, TryStreamExt};
 use tallyfold_ingest::{CopiedRows, Provenance, StagedBatch};
 use tallyfold_ledger::{AdvisoryLock, AlterTable, Step, Transaction, WriteSet};
-use tallyfold_model::{Code, Error, Result, Snapshot, Span, Table, TableId, TimeSpan, Version};
+use tallyfold_model::{
+    Code, Error, Reason, Result, Snapshot, Span, Table, TableId, TimeSpan, Version,
+};
 use tallyfold_query::{Answer, QueryRequest, redefined};
 use tallyfold_sql::{Verb, with_statement_time};
 use tokio::time::Instant;
@@ -366,7 +368,9 @@ impl Front {
 async fn require_no_flaw(answer: &mut Answer) -> Result<()> {
     while let Some(rows) = answer.rows.try_next().await? {
         if let Some(flaw) = rows.column(0).as_string::<i32>().iter().flatten().next() {
-            return Err(Error::new(Code::BadRow, flaw));
+            let is_check = rows.column(1).as_boolean().value(0);
+            let reason = if is_check { Reason::BrokenCheck } else { Reason::NullRefused };
+            return Err(Error::new(Code::BadRow, flaw).because(reason));
         }
     }
     (answer.columns, answer.cached, answer.is_read) = (Vec::new(), None, false);

@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use tallyfold_ledger::{Lock, WriteSet};
-use tallyfold_model::{Code, Error, Result};
-use tallyfold_query::{Answer, QueryRequest, overtaken_write, redefined};
+use tallyfold_model::{Code, Error, Reason, Result};
+use tallyfold_query::{Answer, QueryRequest};
 use tallyfold_sql::{Verb, Write};
 use tokio::time::{Instant, sleep};
 
@@ -52,7 +52,7 @@ impl Front {
                 Err(ref error @ Error { code: Code::SerializationFailure, .. })
                     if request.pinned.is_none()
                         && Instant::now() < deadline
-                        && ([redefined(), overtaken_write()].contains(error)
+                        && (is_outdated(error)
                             || is_compound
                                 && writes.steps.applied_to(self.ledger.catalog()).is_err()) =>
                 {
@@ -89,7 +89,7 @@ impl Front {
             }
             match outcome {
                 Err(ref error @ Error { code: Code::SerializationFailure, .. })
-                    if (may_repeat || [redefined(), overtaken_write()].contains(error))
+                    if (may_repeat || is_outdated(error))
                         && request.pinned.is_none()
                         && Instant::now() < deadline => {}
                 outcome => return outcome.map(|()| answer),
@@ -133,4 +133,9 @@ fn is_compound(answer: &Answer) -> bool {
 /// Whether the gateway has left anything for its caller to do.
 fn has_changes(answer: &Answer) -> bool {
     answer.write.is_some() || answer.uncommitted.is_some() || !answer.parts.is_empty()
+}
+
+/// Whether a statement has failed only because the catalog or its rows changed while it was read.
+fn is_outdated(error: &Error) -> bool {
+    error.is(Reason::Redefined) || error.is(Reason::OvertakenWrite)
 }

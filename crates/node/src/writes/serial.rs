@@ -11,7 +11,7 @@ use arrow::{
     datatypes::{DataType, Int64Type},
 };
 use tallyfold_ledger::{Advance, Step};
-use tallyfold_model::{BatchId, Code, Error, Result, Table, TableId};
+use tallyfold_model::{BatchId, Code, Error, Reason, Result, Table, TableId};
 
 use super::held::too_large;
 use crate::Front;
@@ -37,6 +37,7 @@ impl Front {
                     let given = cast_with_options(&given, &DataType::Int64, &strict);
                     let given = given.map_err(|_| {
                         Error::new(Code::BadRow, format!("column {name:?} is NOT NULL"))
+                            .because(Reason::NullRefused)
                     })?;
                     let mut taken =
                         self.take_numbers(id, at, lacking as u64).await?.map(|it| it as i64 + 1);

@@ -11,7 +11,7 @@ use hashbrown::HashMap;
 use tallyfold_host::aside;
 use tallyfold_ingest::{CheckEvaluator, conform};
 use tallyfold_ledger::{Transaction, conflict};
-use tallyfold_model::{Code, Error, Result, Snapshot, Table};
+use tallyfold_model::{Code, Error, Reason, Result, Snapshot, Table};
 use tallyfold_query::{Answer, Overlay, QueryRequest};
 use tallyfold_sql::{
     Given, InsertSource, OnConflict, OutputColumn, Part, Returning, RowSet, Verb, Write,
@@ -465,4 +465,5 @@ fn converted<'a>(
 pub(super) fn second_time(statement: &str) -> Error {
     let advice = "no two rows of its source may have the same match";
     Error::new(Code::BadValue, format!("{statement} cannot affect a row a second time; {advice}"))
+        .because(Reason::RowMatchedTwice)
 }

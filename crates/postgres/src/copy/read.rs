@@ -16,7 +16,7 @@ use arrow::{
 };
 use bytes::{Buf, BytesMut};
 use tallyfold_model::{
-    Code, Column, ColumnRules, ColumnType, Error, Result, TableSpec,
+    Code, Column, ColumnRules, ColumnType, Error, Reason, Result, TableSpec,
     time::{DAY, Zone, clock_text, parse_instant_in},
 };
 use tallyfold_sql::{CopyFormat, CopyHeader, CopyOptions};
@@ -215,7 +215,8 @@ impl RowReader {
                     if (is_written || !self.rules.get(name).is_some_and(|it| it.is_time))
                         && value.contains(&0) =>
                 {
-                    return Err(malformed("a zero byte is not UTF-8 that a text may hold"));
+                    return Err(malformed("a zero byte is not UTF-8 that a text may hold")
+                        .because(Reason::NotUtf8));
                 }
                 ColumnType::Timestamp
                     if is_written && let Some(time) = as_in_sql(value, &self.zone) =>

@@ -20,9 +20,7 @@ use super::{
     run::Run,
     validity::{Footprint, ReadPoint},
 };
-use crate::{
-    error::log_hidden, plan::Plan, stream::Rows, tree::cut_off, tuning::gateway::BRIEF_VALUES,
-};
+use crate::{error::log_hidden, plan::Plan, stream::Rows, tuning::gateway::BRIEF_VALUES};
 
 /// Why a step has no rows to give.
 #[derive(Clone, Debug)]
@@ -370,7 +368,7 @@ impl<'a> Execution<'a, '_, '_> {
         if unreached.is_empty() {
             return Err(Stop::GaveUp);
         }
-        unreached.retain(|(_, why)| *why != cut_off());
+        unreached.retain(|(_, why)| !why.is(tallyfold_model::Reason::NotAwaited));
         if unreached.is_empty() { Ok(()) } else { Err(Stop::Unreachable(unreached)) }
     }
 }

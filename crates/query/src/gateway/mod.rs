@@ -50,7 +50,6 @@ pub use self::access::{authorize_step, check_renames};
 pub use self::cache::RefreshSharing;
 pub use self::names::redefined;
 pub use self::overlay::Overlay;
-pub use self::overtaken::overtaken_write;
 pub use self::own_writes::OwnRows;
 pub use self::progress::{CommitSent, ReadSet};
 pub use self::request::{Answer, Missing, OnUnreachable, QueryRequest, Stats};

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use tallyfold_model::{Catalog, Code, Error, Result, Snapshot, Table};
+use tallyfold_model::{Catalog, Code, Error, Reason, Result, Snapshot, Table};
 use tallyfold_sql::{FormerColumns, NamesRead, PlannedQuery};
 
 use super::{QueryRequest, Shared};
@@ -20,14 +20,14 @@ impl Shared {
 /// What ends a statement that can be answered neither at its catalog's snapshots nor at a later one.
 /// No client sees it, since the statement begins again.
 pub fn plan_again() -> Error {
-    Error::unavailable("the catalog has changed under this statement")
+    Error::unavailable("the catalog has changed under this statement").because(Reason::PlanAgain)
 }
 
 /// What ends a statement of which one part has met other definitions than an earlier part. It may begin again.
 pub fn redefined() -> Error {
     let message =
         "another transaction has changed a table or view while this statement was planned";
-    Error::new(Code::SerializationFailure, message)
+    Error::new(Code::SerializationFailure, message).because(Reason::Redefined)
 }
 
 /// Fails if a part of a statement reads names that have been redefined since that statement was planned.

@@ -4,7 +4,7 @@
 //! the query can therefore begin again. After that only its reader can, and is told so by a retryable error.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tallyfold_model::{Code, Error, Result};
+use tallyfold_model::{Code, Error, Reason, Result};
 
 use super::QueryRequest;
 use crate::stream::Rows;
@@ -17,8 +17,8 @@ pub(super) fn rows_gone() -> Error {
 }
 
 /// The failure of a write that was reading such a stream. It has changed nothing, and may read again.
-pub fn overtaken_write() -> Error {
-    Error::new(Code::SerializationFailure, MESSAGE)
+fn overtaken_write() -> Error {
+    Error::new(Code::SerializationFailure, MESSAGE).because(Reason::OvertakenWrite)
 }
 
 /// A worker's refusal of a directory comes too late for a stream that has begun. Another query may do without it.

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use tallyfold_host::{Queue, Work};
 use tallyfold_ledger::{Dependencies, Step, Transaction};
 use tallyfold_model::{
-    Catalog, Code, Error, PartitionId, Result, Right, Rights, SearchPath, Snapshot, Table, ZoneMap,
-    time::SessionZone,
+    Catalog, Code, Error, PartitionId, Reason, Result, Right, Rights, SearchPath, Snapshot, Table,
+    ZoneMap, time::SessionZone,
 };
 use tallyfold_sql::{Caveat, NamesRead, OutputColumn, Write};
 use tokio::time::Instant;
@@ -154,7 +154,8 @@ impl QueryRequest {
 
     /// Fails if it is part of a read-only transaction.
     pub fn require_writable(&self) -> Result<()> {
-        let refusal = || Error::new(Code::Forbidden, Error::READ_ONLY);
+        let message = "cannot execute this statement in a read-only transaction";
+        let refusal = || Error::new(Code::Forbidden, message).because(Reason::ReadOnly);
         (!self.is_read_only).then_some(()).ok_or_else(refusal)
     }
 

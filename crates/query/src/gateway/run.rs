@@ -4,17 +4,19 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use tallyfold_host::aside;
 use tallyfold_ledger::{ShardStatus, Transaction};
-use tallyfold_model::{Catalog, Code, Error, PartitionId, Result, Snapshot, Table, TableId};
+use tallyfold_model::{
+    Catalog, Code, Error, PartitionId, Reason, Result, Snapshot, Table, TableId,
+};
 use tallyfold_sql::{
     Accuracy, Caveat, Fragment, JoinSite, JoinStatistics, OutputColumn, PlannedQuery, Shape,
-    Weight, is_several_matches, may_match_several,
+    Weight, may_match_several,
 };
 use tokio::time::{Instant, timeout_at};
 
 use super::{
     Answer, Missing, OnUnreachable, Overlay, QueryRequest, Shared, Stats,
     admitter::Admitter,
-    joins::{PlannedSide, holding, join_statistics, sides_are_outdated, small_side, stored_side},
+    joins::{PlannedSide, holding, join_statistics, small_side, stored_side},
     later_folds::LaterFolds,
     overtaken::for_reader,
     pins::Pins,
@@ -160,7 +162,7 @@ impl<'a> Run<'a> {
         let mut outcome = self.stages(&guessed).await;
         // A table that was taken for a list of keys, and is none, may also be too large to fetch.
         let may_be_swapped =
-            |error: &Error| is_several_matches(error) || error.code == Code::TooLarge;
+            |error: &Error| error.is(Reason::SeveralMatches) || error.code == Code::TooLarge;
         if statistics.site.is_none() && outcome.as_ref().is_err_and(may_be_swapped) {
             let by_size = query.with_statistics(at(JoinSite::AtTheLarger)).await?;
             if by_size.join_steps() != guessed.join_steps() {
@@ -168,7 +170,7 @@ impl<'a> Run<'a> {
             }
         }
         match outcome {
-            Err(error) if is_several_matches(&error) => {
+            Err(error) if error.is(Reason::SeveralMatches) => {
                 self.stages(&query.with_statistics(at(JoinSite::Gateway)).await?).await
             }
             outcome => outcome,
@@ -184,7 +186,7 @@ impl<'a> Run<'a> {
         loop {
             match self.each_stage(query).await {
                 Ok(_) if !self.left_out.is_disjoint(&self.counted) => {}
-                Err(error) if error == sides_are_outdated() => {}
+                Err(error) if error.is(Reason::OutdatedSides) => {}
                 outcome => return outcome,
             }
         }

@@ -7,7 +7,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tallyfold_host::{Class, Place, Work};
 use tallyfold_ledger::Transaction;
-use tallyfold_model::{Catalog, Code, Error, Result, Snapshot, Version};
+use tallyfold_model::{Catalog, Code, Error, Reason, Result, Snapshot, Version};
 use tallyfold_sql::{Clock, LONG_TEXT_BYTES, Planned, PlannedQuery};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -15,7 +15,7 @@ use super::{
     Answer, Gateway, OnUnreachable, Overlay, QueryRequest, Shared, Stats,
     access::{authorize, authorize_query, check_renames},
     admitter::Admitter,
-    names::{check_bindings, check_names, check_part, plan_again, redefined},
+    names::{check_bindings, check_names, check_part, redefined},
     run::Run,
     session::Session,
 };
@@ -49,13 +49,13 @@ impl Gateway {
                     Err(Error { code: Code::UnknownTable, .. })
                         if !self.0.has_no_ddl_after(last_ddl) && Instant::now() < deadline => {}
                     // Only the statement of which this is a part can begin again.
-                    Err(error) if error == redefined() => return Err(error),
+                    Err(error) if error.is(Reason::Redefined) => return Err(error),
                     // A change that commits by itself has lost to a rival, and is planned again.
                     Err(Error { code: Code::SerializationFailure, .. })
                         if request.transaction.is_none()
                             && request.pinned.is_none()
                             && Instant::now() < deadline => {}
-                    Err(error) if error == plan_again() && Instant::now() < deadline => {}
+                    Err(error) if error.is(Reason::PlanAgain) && Instant::now() < deadline => {}
                     // A replica also restarts when nothing is amiss, to take another lease.
                     Err(Error { code: Code::Unavailable, .. })
                         if self.0.ledger.is_restarting() && Instant::now() < deadline =>

@@ -13,9 +13,8 @@ use std::{collections::BTreeSet, sync::Arc};
 use bytes::Bytes;
 use futures::FutureExt;
 use serde::Serialize;
-use tallyfold_codec::Reader;
 use tallyfold_host::Host;
-use tallyfold_model::{Code, Error, Layout, NodeId, PartitionId, Result, Shard, Snapshot};
+use tallyfold_model::{Code, Error, Layout, NodeId, PartitionId, Reason, Result, Shard, Snapshot};
 use tallyfold_net::Net;
 use tokio_util::sync::CancellationToken;
 
@@ -104,9 +103,8 @@ impl Tree {
             };
             let merged = replies.during(self.host.compute_unless(is_brief, merge)).await;
             // Texts that compress well may pass a worker's allowance, and still be too much to decode.
-            let is_large =
-                |error: &Error| *error == Reader::over_limit(self.config.groups_budget_bytes);
-            partial = merged.map_err(|it| if is_large(&it) { too_many_groups() } else { it })?;
+            partial = merged
+                .map_err(|it| if it.is(Reason::OverLimit) { too_many_groups() } else { it })?;
         }
         Ok(replies.finish(partial))
     }
@@ -192,7 +190,7 @@ impl Tree {
 }
 
 pub fn cut_off() -> Error {
-    Error::new(Code::Timeout, "it was not waited for")
+    Error::new(Code::Timeout, "it was not waited for").because(Reason::NotAwaited)
 }
 
 fn probe_of(task: &Task, piece: &Piece) -> Probe {

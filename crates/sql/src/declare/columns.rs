@@ -12,7 +12,9 @@ use datafusion::{
     error::Result,
     sql::sqlparser::ast::{self, AlterColumnOperation, ColumnOption, DataType as Written},
 };
-use tallyfold_model::{Code, Column, ColumnDefault, ColumnRules, ColumnType, Error, TableSpec};
+use tallyfold_model::{
+    Code, Column, ColumnDefault, ColumnRules, ColumnType, Error, Reason, TableSpec,
+};
 
 use super::rules;
 use crate::{
@@ -151,10 +153,11 @@ impl Draft {
         };
         let name = match check.name.as_ref().map(name_of) {
             Some(name) if is_taken(&name) => {
-                return Err(carry(Error::new(
+                let taken = Error::new(
                     Code::AlreadyExists,
                     format!("the constraint {name:?} already exists"),
-                )));
+                );
+                return Err(carry(taken.because(Reason::DuplicateConstraint)));
             }
             Some(name) => checked_name(&name)?,
             None => {
@@ -377,16 +380,20 @@ impl Draft {
     fn unused(&self, name: &ast::Ident) -> Result<String> {
         let name = checked_name(&name_of(name))?;
         match self.spec.columns.iter().any(|column| column.name == name) {
-            true => Err(carry(Error::new(
-                Code::AlreadyExists,
-                format!("the column \"{name}\" already exists"),
-            ))),
+            true => {
+                let taken = Error::new(
+                    Code::AlreadyExists,
+                    format!("the column \"{name}\" already exists"),
+                );
+                Err(carry(taken.because(Reason::DuplicateColumn)))
+            }
             false => Ok(name),
         }
     }
 }
 
-/// For some columns' `NOT NULL` and some `CHECK`s, a query that says what is wrong if a row breaks it.
+/// For some columns' `NOT NULL` and some `CHECK`s, a query that says what is wrong if a row breaks it,
+/// and whether it is a `CHECK`.
 pub fn flaw_probes(
     spec: &TableSpec,
     has_column: impl Fn(usize) -> bool,
@@ -398,15 +405,16 @@ pub fn flaw_probes(
         (
             format!("{} cannot be NOT NULL: a row has NULL there", name(at)),
             format!("{} IS NULL", name(at)),
+            false,
         )
     });
     let checks = spec.declared.checks.iter().filter(|(name, _)| has_check(name));
     let checks = checks.map(|(name, condition)| {
-        (format!("a row breaks the CHECK {name:?}"), format!("NOT ({condition})"))
+        (format!("a row breaks the CHECK {name:?}"), format!("NOT ({condition})"), true)
     });
     let rows = format!("{}.{}", quoted_name(STORED), quoted_name(&spec.name));
-    let probe = |(flaw, condition): (String, String)| {
-        format!("SELECT {} FROM {rows} WHERE {condition}{FIRST_FLAW}", quoted(&flaw))
+    let probe = |(flaw, condition, is_check): (String, String, bool)| {
+        format!("SELECT {}, {is_check} FROM {rows} WHERE {condition}{FIRST_FLAW}", quoted(&flaw))
     };
     nulls.chain(checks).map(probe).collect()
 }

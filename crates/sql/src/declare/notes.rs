@@ -4,7 +4,7 @@ use datafusion::{
     error::Result,
     sql::sqlparser::ast::{self, CommentObject, ObjectName, ObjectType},
 };
-use tallyfold_model::{Catalog, Code, Declaration, Error, Index, Note, Right, name_in};
+use tallyfold_model::{Catalog, Code, Declaration, Error, Index, Note, Reason, Right, name_in};
 
 use crate::{
     Clock, Statement,
@@ -114,7 +114,10 @@ pub(super) fn drop_index(
             noted(relation.into(), Note::Index(name[schema.len()..].into(), None), catalog)
         }
         None if if_exists => Ok(Statement::Nothing),
-        None => Err(carry(Error::new(Code::UnknownTable, format!("there is no index {name:?}")))),
+        None => Err(carry(
+            Error::new(Code::UnknownTable, format!("there is no index {name:?}"))
+                .because(Reason::UnknownIndex),
+        )),
     }
 }
 

@@ -17,7 +17,7 @@ use datafusion::{
 };
 use parking_lot::Mutex;
 use tallyfold_model::{
-    Catalog, Code, ColumnDefault, ColumnType, Error, Snapshot, Table, TableId, TableSpec,
+    Catalog, Code, ColumnDefault, ColumnType, Error, Reason, Snapshot, Table, TableId, TableSpec,
 };
 
 use crate::{
@@ -254,10 +254,8 @@ impl Planner {
                 _ => error,
             })?;
             if let Some(row) = breaches[0].as_boolean().iter().position(|it| it == Some(true)) {
-                return Err(Error::new(
-                    Code::BadRow,
-                    format!("row {} breaks the CHECK {name:?}", row + 1),
-                ));
+                let message = format!("row {} breaks the CHECK {name:?}", row + 1);
+                return Err(Error::new(Code::BadRow, message).because(Reason::BrokenCheck));
             }
         }
         Ok(())

@@ -1,7 +1,7 @@
 //! `CREATE SCHEMA` and `DROP SCHEMA`.
 
 use datafusion::{error::Result, sql::sqlparser::ast::ObjectName};
-use tallyfold_model::{Catalog, Code, Declaration, Error, PUBLIC, unknown_schema};
+use tallyfold_model::{Catalog, Code, Declaration, Error, PUBLIC, Reason, unknown_schema};
 
 use crate::{
     Statement, compound,
@@ -18,7 +18,8 @@ pub(super) fn create(
 ) -> Result<Statement> {
     let name = checked_name(&parts_of(name).join("."))?;
     if catalog.has_schema(&name) || ["system", "information_schema"].contains(&&*name) {
-        let taken = Error::new(Code::AlreadyExists, format!("the schema {name:?} already exists"));
+        let taken = Error::new(Code::AlreadyExists, format!("the schema {name:?} already exists"))
+            .because(Reason::DuplicateSchema);
         return if if_not_exists { Ok(Statement::Nothing) } else { Err(carry(taken)) };
     }
     if name.starts_with("pg_") || name.contains('.') {

@@ -16,7 +16,9 @@ use datafusion::{
     sql::sqlparser::ast::{self, Expr, SetExpr},
 };
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Catalog, Code, Column, ColumnDefault, Error, Table, time::SessionZone};
+use tallyfold_model::{
+    Catalog, Code, Column, ColumnDefault, Error, Reason, Table, time::SessionZone,
+};
 
 pub(crate) use self::uncommitted::{is_own_rows, with_slots_for_own_rows, with_uncommitted};
 pub use self::{
@@ -27,7 +29,7 @@ use crate::{
     Clock, OutputColumn, Planner,
     ddl::column_position,
     declare::rules::{default_sql, type_in_casts},
-    error::{bad_sql, carry},
+    error::{bad_sql, bad_sql_for, carry},
     error_of,
     sandboxed::{read_batch, write_batch},
     scalar,
@@ -336,10 +338,10 @@ pub(crate) fn check_assignable(from: &DataType, column: &Column) -> Result<()> {
         || is_time(from) && is_time(&to);
     is_assignable.then_some(()).ok_or_else(|| {
         let Column { name, column_type, .. } = column;
-        bad_sql(format!(
-            "\"{name}\" has the type {column_type}, but its value is {}",
-            type_name(from)
-        ))
+        bad_sql_for(
+            Reason::TypeMismatch,
+            format!("\"{name}\" has the type {column_type}, but its value is {}", type_name(from)),
+        )
     })
 }
 

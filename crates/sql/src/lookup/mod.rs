@@ -36,7 +36,7 @@ use datafusion::{
         ColumnarValue, Expr, LogicalPlan, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
     },
 };
-use tallyfold_model::{Code, Error};
+use tallyfold_model::{Code, Error, Reason};
 
 pub(crate) use self::column::MOST_TAKEN_BYTES;
 pub(crate) use self::probe::Probes;
@@ -51,11 +51,7 @@ use crate::{Fragment, error_of, scalar, types::canonical};
 /// it as the sign to join by itself, so a client hears it only of a subquery.
 pub(crate) fn several_matches() -> Error {
     Error::new(Code::BadValue, "a subquery that stands for a value has several rows for some row")
-}
-
-/// Whether a query has failed since a lookup met a row with more than one match.
-pub fn is_several_matches(error: &Error) -> bool {
-    error.message.ends_with(&several_matches().message)
+        .because(Reason::SeveralMatches)
 }
 
 fn failed(error: ArrowError) -> Error {

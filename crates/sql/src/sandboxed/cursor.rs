@@ -78,7 +78,7 @@ impl Cursor {
         tokio::select! {
             biased;
             batch = self.rows.next() => {
-                batch.ok_or(Next::End)?.map_err(|error| Next::Failed(error_of(error)))
+                batch.ok_or(Next::End)?.map_err(|error| Next::Failed(error_of(error).into()))
             }
             Some((at, waiting)) = self.needs.recv() => {
                 self.waiting = Some(waiting);

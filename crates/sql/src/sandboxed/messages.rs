@@ -14,7 +14,7 @@ use arrow::{
 };
 use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Catalog, Code, Error, Result, Rights, TableId, encoding};
+use tallyfold_model::{Catalog, Code, Error, Result, Rights, TableId, WholeError, encoding};
 use tallyfold_summary::{hash_seed, set_hash_seed};
 
 use crate::{
@@ -216,7 +216,7 @@ pub(super) enum Next {
     /// It needs the next piece of this input.
     Input(usize),
     End,
-    Failed(Error),
+    Failed(WholeError),
 }
 
 impl Request {
@@ -247,7 +247,7 @@ impl Reply {
     pub(super) fn encode(outcome: Result<(Self, Vec<u8>)>) -> Bytes {
         let (reply, mut bytes) = match outcome {
             Ok((reply, rows)) => (Ok(reply), rows),
-            Err(error) => (Err(error), Vec::new()),
+            Err(error) => (Err(WholeError::from(error)), Vec::new()),
         };
         let length = bytes.len() as u64;
         bytes.extend(encoding::encode(&reply).expect("a reply is plain data"));
@@ -258,7 +258,8 @@ impl Reply {
     pub(super) fn decode(mut bytes: Bytes) -> Result<(Self, Bytes)> {
         let length = bytes.split_off(bytes.len() - size_of::<u64>()).get_u64();
         let rows = bytes.split_to(length as usize);
-        let (reply, _): (Result<Self>, _) = encoding::take(&bytes).map_err(malformed)?;
+        let (reply, _): (Result<Self, WholeError>, _) =
+            encoding::take(&bytes).map_err(malformed)?;
         Ok((reply?, rows))
     }
 }

@@ -68,7 +68,7 @@ impl Finishing {
         let (_, rows) = read_rows(rows)?;
         self.wanted = match next {
             Next::End => return Ok((rows, None)),
-            Next::Failed(error) => return Ok((rows, Some(Err(error)))),
+            Next::Failed(error) => return Ok((rows, Some(Err(error.into())))),
             Next::More => None,
             Next::Input(at) => Some(at),
         };

@@ -8,7 +8,7 @@ use arrow::{
 use base64::{Engine, engine::general_purpose::STANDARD as BASE64};
 
 use super::{Builtin, Evaluated, takes};
-use crate::error::bad_value;
+use crate::error::{bad_value, invalid_value};
 
 /// A full line of base64 holds this many bytes, and is followed by a newline.
 const BASE64_LINE_BYTES: usize = 57;
@@ -83,7 +83,8 @@ fn decode(text: &str, format: &str) -> Evaluated<Vec<u8>> {
         "escape" => unescaped(text.as_bytes()),
         _ => return Err(unknown_format(format)),
     };
-    bytes.ok_or_else(|| bad_value(format!("\"{text}\" is not a valid BYTEA in {format} format")))
+    bytes
+        .ok_or_else(|| invalid_value(format!("\"{text}\" is not a valid BYTEA in {format} format")))
 }
 
 fn unescaped(mut rest: &[u8]) -> Option<Vec<u8>> {

@@ -18,7 +18,7 @@ use super::{
     rescale, takes, time::interval,
 };
 use crate::{
-    error::{bad_value, overflow},
+    error::{invalid_value, overflow},
     types::{self, INTERVAL, TIME, TIMESTAMP, digits, is_wall_clock, type_name},
 };
 
@@ -198,7 +198,7 @@ fn parse(texts: &StringArray, to: &DataType) -> Evaluated {
         DataType::Float64 => parse_each::<Float64Type>(texts, to, to, parse_double),
         // Arrow would skip any of Unicode's spaces.
         DataType::Boolean if let Some(text) = texts.iter().flatten().find(|it| !it.is_ascii()) => {
-            Err(bad_value(format!("\"{text}\" is not a valid BOOLEAN")))
+            Err(invalid_value(format!("\"{text}\" is not a valid BOOLEAN")))
         }
         DataType::Binary => {
             let values = texts.iter().map(|text| text.map(bytes::read).transpose());
@@ -245,7 +245,7 @@ pub(super) fn parse_each<R: ArrowPrimitiveType>(
     read: impl Fn(&str) -> Option<R::Native>,
 ) -> Evaluated {
     let read = |text: &str| {
-        let refuse = || bad_value(format!("\"{text}\" is not a valid {}", type_name(wanted)));
+        let refuse = || invalid_value(format!("\"{text}\" is not a valid {}", type_name(wanted)));
         read(text.trim_ascii()).ok_or_else(refuse)
     };
     let values = texts.iter().map(|text| text.map(read).transpose());

@@ -11,7 +11,10 @@ use arrow::{
 };
 
 use super::{Builtin, Call, Evaluated, takes};
-use crate::{error::bad_value, quoted_name};
+use crate::{
+    error::{bad_value, invalid_value},
+    quoted_name,
+};
 
 /// The keywords of PostgreSQL 15 that cannot be a name everywhere.
 const RESERVED: &str = "all analyse analyze and any array as asc asymmetric authorization \
@@ -82,7 +85,7 @@ pub(crate) fn quote_ident(name: &str) -> String {
 
 /// The parts of a name such as `Public."My table"`.
 fn parse_ident(text: &str) -> Evaluated<Vec<String>> {
-    let invalid = || bad_value(format!("\"{text}\" is not a valid name"));
+    let invalid = || invalid_value(format!("\"{text}\" is not a valid name"));
     let (mut parts, mut rest) = (Vec::new(), text);
     loop {
         let (part, after) = first_part(rest.trim_ascii_start()).ok_or_else(invalid)?;

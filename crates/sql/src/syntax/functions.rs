@@ -4,10 +4,11 @@ use datafusion::{
     error::Result,
     sql::sqlparser::ast::{self, FunctionArg, FunctionArgExpr, FunctionArguments},
 };
+use tallyfold_model::Reason;
 
 use super::{casts::cast, expressions::is_untyped, parts_of};
 use crate::{
-    error::{bad_sql, suggestion, unsupported},
+    error::{bad_sql_for, suggestion, unsupported},
     names::FUNCTIONS,
 };
 
@@ -35,7 +36,7 @@ pub(super) fn checked(mut function: ast::Function) -> Result<ast::Function> {
         Err(unsupported(format!("\"{name}\" is refused, since no one could repeat the answer")))
     } else {
         let hint = suggestion(&name, FUNCTIONS.names());
-        Err(bad_sql(format!("there is no function \"{name}\"{hint}")))
+        Err(bad_sql_for(Reason::UnknownFunction, format!("there is no function \"{name}\"{hint}")))
     }
 }
 

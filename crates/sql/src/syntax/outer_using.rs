@@ -12,6 +12,7 @@ use datafusion::{
         Value, VisitorMut,
     },
 };
+use tallyfold_model::Reason;
 
 use super::{
     ambiguity::ambiguous,
@@ -21,7 +22,7 @@ use super::{
     scope::{Scope, Tables, output_name},
 };
 use crate::{
-    error::{bad_sql, unsupported},
+    error::{bad_sql_for, unsupported},
     walk::WalkMut,
     write::visit_outside_subqueries,
 };
@@ -218,7 +219,10 @@ fn substitute(part: &mut impl WalkMut, columns: &Columns) {
 fn take(side: &mut Columns, name: &str) -> Result<Expr> {
     match &Vec::from_iter(side.extract_if(.., |it| it.0 == name))[..] {
         [(_, value)] => Ok(value.clone()),
-        [] => Err(bad_sql(format!("there is no column \"{name}\" on both sides of the join"))),
+        [] => Err(bad_sql_for(
+            Reason::UnknownColumn,
+            format!("there is no column \"{name}\" on both sides of the join"),
+        )),
         _ => Err(ambiguous(name)),
     }
 }

@@ -7,7 +7,7 @@ use datafusion::{
     sql::sqlparser::ast::{self, ConflictTarget, OnConflictAction, OnInsert, TableObject},
 };
 use serde::{Deserialize, Serialize};
-use tallyfold_model::Catalog;
+use tallyfold_model::{Catalog, Reason};
 
 use super::{
     Draft, Given, Part, Verb,
@@ -18,7 +18,7 @@ use super::{
 use crate::{
     Clock, Planner,
     ddl::column_position,
-    error::{bad_sql, unsupported},
+    error::{bad_sql, bad_sql_for, unsupported},
     primary_key::listed_names,
     quoted_name,
     syntax::{self, name_of, parts_of, sql_of},
@@ -107,7 +107,10 @@ fn on_conflict(clause: ast::OnConflict, target: &Target) -> Result<OnConflict<Pa
         && !is_primary_key(named, target)?
     {
         let name = &target.table.spec.name;
-        return Err(bad_sql(format!("ON \"CONFLICT\" does not name the PRIMARY KEY of {name:?}")));
+        return Err(bad_sql_for(
+            Reason::NotTheKey,
+            format!("ON \"CONFLICT\" does not name the PRIMARY KEY of {name:?}"),
+        ));
     }
     let OnConflictAction::DoUpdate(update) = clause.action else {
         return Ok(OnConflict::DoNothing);

@@ -7,13 +7,13 @@ use datafusion::{
     error::Result,
     sql::sqlparser::ast::{self, AssignmentTarget, Expr, Ident, TableFactor, VisitorMut},
 };
-use tallyfold_model::{ANY_SCHEMA, Catalog, Column, PUBLIC, Table};
+use tallyfold_model::{ANY_SCHEMA, Catalog, Column, PUBLIC, Reason, Table};
 
 use super::{Part, Verb, given::extra_name, table_to_write};
 use crate::{
     Clock, Planner, Values,
     ddl::{column_position, relation_name},
-    error::{bad_sql, carry, unsupported},
+    error::{bad_sql, bad_sql_for, carry, unsupported},
     insert::{default_of, is_default, type_parameter},
     layout, quoted_name,
     state_tables::internal_name,
@@ -273,9 +273,10 @@ pub(crate) fn require_one_for_each_row(value: &mut Expr) -> Result<()> {
         }
     });
     refused.map_or(Ok(()), |name| {
-        Err(bad_sql(format!(
-            "\"{name}\" is not allowed here, since each row needs one value of its own"
-        )))
+        Err(bad_sql_for(
+            Reason::Grouping,
+            format!("\"{name}\" is not allowed here, since each row needs one value of its own"),
+        ))
     })
 }
 

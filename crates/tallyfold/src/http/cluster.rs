@@ -10,7 +10,7 @@ use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tallyfold_ingest::ClusterStatus;
-use tallyfold_model::{Code, Error, Member, Regions};
+use tallyfold_model::{Code, Error, Member, Reason, Regions};
 
 use super::{Reply, Shared, TIMEOUT, within};
 use crate::settings::default_region;
@@ -128,7 +128,7 @@ pub async fn retire(State(app): Shared, Path(id): Path<String>) -> Reply<Json<Va
         tokio::select! {
             biased;
             // The ledger does not send a node the entry that removes it, but refuses it from then on.
-            true = async { app.node.refused().await == tallyfold_ledger::retired(node) } => Ok(None),
+            true = async { app.node.refused().await.is(Reason::Retired(node)) } => Ok(None),
             awaited = front.retire(node) => awaited,
         }
     };

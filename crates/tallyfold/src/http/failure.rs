@@ -6,7 +6,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use serde_json::json;
-use tallyfold_model::{Code, Error};
+use tallyfold_model::{Code, Error, Reason};
 
 /// Every queue that refuses has given out further places by then.
 const RETRY_AFTER_S: &str = "1";
@@ -57,12 +57,15 @@ impl From<Error> for Failure {
 
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
-        let Error { code, message } = self.error;
+        let Error { code, message, reason } = self.error;
         if code == Code::Internal {
             tracing::error!("a request failed: {message}");
         }
-        let error =
+        let mut error =
             json!({"code": code.name(), "message": message, "retryable": code.is_retryable()});
+        if let Some(reason) = reason.and_then(Reason::name) {
+            error["reason"] = reason.into();
+        }
         let challenge =
             (code == Code::Unauthenticated).then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
         let pause = (code == Code::Overloaded).then_some([(header::RETRY_AFTER, RETRY_AFTER_S)]);

@@ -8,7 +8,7 @@ use futures::{StreamExt, stream};
 use krafka::ConsumerRecord;
 use parking_lot::Mutex;
 use tallyfold_client::{Failure, arrow_stream};
-use tallyfold_model::{Code, StateSource};
+use tallyfold_model::{Code, Reason};
 use tokio::{sync::mpsc, time::sleep};
 
 use super::{
@@ -22,7 +22,7 @@ use super::{
     scan::may_have_records,
     topic::Topic,
 };
-use crate::connect::is_refusal;
+use crate::connect::{is_refusal, is_refusal_for};
 
 const PARTITIONS_AT_ONCE: usize = 64;
 /// A batch has fewer if the cluster finds it too large.
@@ -202,8 +202,7 @@ impl Writer {
             let has_rows = rows.num_rows() > 0;
             let is_expired = is_refusal(&failure, Code::Expired);
             let is_too_large = is_refusal(&failure, Code::TooLarge);
-            let is_refused_by_view = is_refusal(&failure, Code::BadRow)
-                && failure.to_string().contains(StateSource::REFUSAL);
+            let is_refused_by_view = is_refusal_for(&failure, Reason::RefusedByView);
             if is_expired && !rejects.is_empty() && self.restamp(&mut form).await? {
                 continue;
             } else if is_expired && has_rows && rejects.is_empty() {

@@ -8,6 +8,7 @@ mod limits;
 mod operator;
 mod rivals;
 mod sessions;
+mod sqlstates;
 mod statements;
 mod stored_values;
 mod transactions;

@@ -13,5 +13,5 @@ pub use self::{
     pages::serve_page,
     sides::{SideVersions, holding, small_side},
     statistics::join_statistics,
-    stored::{PlannedSide, locate, note_fetched, sides_are_outdated, stored_side},
+    stored::{PlannedSide, locate, note_fetched, stored_side},
 };

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::Schema;
 use futures::future::join_all;
-use tallyfold_model::{Error, NodeId, PartitionId, Result, Shard, Snapshot, Span};
+use tallyfold_model::{Error, NodeId, PartitionId, Reason, Result, Shard, Snapshot, Span};
 use tallyfold_sql::{
     Fragment, PlannedQuery, RowStream, Shape, SideMetadata, SideVersion, sides_of,
 };
@@ -54,8 +54,9 @@ impl PlannedSide {
 }
 
 /// Has a query's stages run again, since its stored sides name partitions that it now does without.
-pub fn sides_are_outdated() -> Error {
+fn sides_are_outdated() -> Error {
     Error::unavailable("a partition with rows of a join's side is out of reach")
+        .because(Reason::OutdatedSides)
 }
 
 impl Run<'_> {

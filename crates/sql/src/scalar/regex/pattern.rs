@@ -14,7 +14,10 @@ use regex_syntax::{
 };
 
 use super::translate::translate;
-use crate::{error::bad_value, scalar::Evaluated};
+use crate::{
+    error::{bad_value, invalid_value},
+    scalar::Evaluated,
+};
 
 /// What a function needs to know about a match.
 #[derive(Clone, Copy, PartialEq)]
@@ -34,7 +37,7 @@ pub(super) struct Pattern {
 
 impl Pattern {
     pub(super) fn new(pattern: &str, ignores_case: bool, detail: Detail) -> Evaluated<Self> {
-        let invalid = || bad_value(format!("'{pattern}' is not a valid regular expression"));
+        let invalid = || invalid_value(format!("'{pattern}' is not a valid regular expression"));
         let mut parser = ParserBuilder::new().dot_matches_new_line(true).build();
         let tree = parser.parse(&translate(pattern, ignores_case)?).map_err(|_| invalid())?;
         let compile = |kind| {

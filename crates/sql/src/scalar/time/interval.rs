@@ -8,7 +8,7 @@ use super::{
     unit,
 };
 use crate::{
-    error::{bad_value, overflow},
+    error::{invalid_value, overflow},
     scalar::Evaluated,
 };
 
@@ -80,7 +80,7 @@ pub(crate) fn parse(text: &str) -> Option<Interval> {
 /// An interval's text in whole months, days and microseconds, which Arrow reads as we do.
 pub(crate) fn plain(text: &str) -> Evaluated<String> {
     let Interval { months, days, nanoseconds } =
-        parse(text).ok_or_else(|| bad_value(format!("\"{text}\" is not a valid INTERVAL")))?;
+        parse(text).ok_or_else(|| invalid_value(format!("\"{text}\" is not a valid INTERVAL")))?;
     Ok(format!("{months} months {days} days {} microseconds", nanoseconds / 1000))
 }
 

@@ -17,7 +17,7 @@ use super::{
     interval, text,
 };
 use crate::{
-    error::bad_value,
+    error::{bad_value, invalid_value},
     scalar::{Builtin, Call, Evaluated, format, takes},
     types::{INTERVAL, TIMESTAMP},
 };
@@ -30,7 +30,7 @@ pub(in crate::scalar) const BUILTINS: &[Builtin] = &[
         kernel: |call| {
             by_row_in_zone::<TimestampMicrosecondArray, _>(call, 0, |zone, row| {
                 let text = call.text(1, row);
-                let invalid = || bad_value(format!("\"{text}\" is not a valid TIMESTAMP"));
+                let invalid = || invalid_value(format!("\"{text}\" is not a valid TIMESTAMP"));
                 parse_instant_in(text.trim_ascii(), zone).ok_or_else(invalid)
             })
         },

@@ -99,7 +99,7 @@ impl Corrected {
 
 fn refusal(status: u16, code: &str) -> Failure {
     let (code, message) = (code.into(), String::new());
-    Failure::Refused(Refusal { status, code, message, retryable: status == 503 })
+    Failure::Refused(Refusal { status, code, reason: None, message, retryable: status == 503 })
 }
 
 impl Sham {
@@ -229,7 +229,13 @@ impl Gateways for Arc<Sham> {
         let dark_since = *self.dark_since.lock();
         if dark_since.is_some_and(|since| self.sends_away(gateway, &asked, since)) {
             let (code, message) = ("unavailable".into(), NO_LEDGER.into());
-            return Err(Failure::Refused(Refusal { status: 503, code, message, retryable: true }));
+            return Err(Failure::Refused(Refusal {
+                status: 503,
+                code,
+                reason: None,
+                message,
+                retryable: true,
+            }));
         }
         let is_dark = dark_since.is_some();
         match asked.on_unreachable.or(Some(OnUnreachable::Wait)).filter(|_| is_dark) {

@@ -169,8 +169,13 @@ mod tests {
         let [first, second, third] =
             [0, 1, 2].map(|number| Transfer { number, parts: 2, extra: Some(Extra::Table) });
         let refusal = |code: &str| {
-            let refusal =
-                Refusal { status: 503, code: code.into(), message: String::new(), retryable: true };
+            let refusal = Refusal {
+                status: 503,
+                code: code.into(),
+                reason: None,
+                message: String::new(),
+                retryable: true,
+            };
             Err(Failure::Refused(refusal))
         };
         let read = |at, transfers: &[Transfer]| {
