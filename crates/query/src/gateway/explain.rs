@@ -11,7 +11,6 @@ use tokio::time::timeout_at;
 
 use super::{
     Answer, QueryRequest, Shared, Stats,
-    directory::Directory,
     execute::{Actual, Stop},
     joins::join_statistics,
     planner::{self, FragmentPlan, Step},
@@ -207,28 +206,13 @@ fn rollup(gateway: &Shared, catalog: &Catalog, plan: &Plan) -> String {
 fn window_places(plan: &Plan, scope: &Scope) -> String {
     let proofs = scope.directories.iter().map(|directory| {
         let name = &plan.table.spec.columns[directory.subject.column].name;
-        format!("where each {name} lives, {}", exceptions(directory))
+        format!("where each {name} lives, {}", directory.exceptions())
     });
     match scope.directories.len() {
         _ if scope.asked.len() <= 1 => "on the one partition that has all the rows".into(),
         0 => "at the gateway, since no key is known to lie in one partition".into(),
         _ => Vec::from_iter(proofs).join("; "),
     }
-}
-
-/// What a directory does not prove.
-fn exceptions(directory: &Directory) -> String {
-    let exceptions = match directory.register.lock().counts() {
-        (0, _) if directory.is_by_claims() => "since each key has one owner at a time".into(),
-        (_, strays) if directory.is_by_claims() => {
-            format!("but for the {strays} that changed hands")
-        }
-        (0, _) => "after a census".into(),
-        (values, strays) => {
-            format!("but for {strays} of {values} values that are in several partitions")
-        }
-    };
-    exceptions + directory.subject.since.map_or("", |_| " (by a directory of recent rows)")
 }
 
 fn locality(plan: &Arc<Plan>, scope: &Scope) -> String {
@@ -244,7 +228,7 @@ fn locality(plan: &Arc<Plan>, scope: &Scope) -> String {
             .iter()
             .any(|key| identifying_column(key, spec) == Some(directory.subject.column));
         let what = if is_key { format!("groups by {name}") } else { format!("counts of {name}") };
-        format!("{what}, {}", exceptions(directory))
+        format!("{what}, {}", directory.exceptions())
     });
     Some(proofs.collect::<Vec<_>>().join("; "))
         .filter(|it| !it.is_empty())

@@ -25,9 +25,8 @@ use tokio_util::sync::CancellationToken;
 
 use super::{
     Shared, Stats,
-    directory::Directory,
+    directory::{Directory, Holders},
     execute::{Attempt, Stop},
-    lookups::Holders,
     pins::Pins,
     scope::{Held, Scope, Widening},
     survivors::Survivors,

@@ -17,7 +17,10 @@ use tallyfold_ledger::{ShardStatus, Transaction};
 use tallyfold_model::{PartitionId, Result, Shard, Snapshot, Table, TableId};
 use tallyfold_sql::{Fragment, PlannedQuery};
 
-use super::{Missing, Shared, lookups::Holders, run::Run, session::Session, shuffle::Lease};
+use super::{
+    Missing, Shared, directory::Holders, lookups::NamedKeys, run::Run, session::Session,
+    shuffle::Lease,
+};
 use crate::{
     messages::{PinShard, RowWatermark},
     stream::Rows,
@@ -55,7 +58,7 @@ impl Pins {
         self.tables.get(&table.id).map_or_else(|| gateway.shards(table, at), |it| Ok(it.0.clone()))
     }
 
-    /// See [`Holders::of`].
+    /// See [`super::Directories::holders`].
     pub fn holders(
         &self,
         gateway: &Shared,
@@ -66,7 +69,7 @@ impl Pins {
         if self.has(table) {
             Ok(Holders::Any)
         } else {
-            Holders::of(gateway, table, fragment, shards)
+            gateway.directories.holders(table, &NamedKeys::of(fragment, table), shards)
         }
     }
 

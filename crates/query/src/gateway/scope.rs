@@ -9,7 +9,12 @@ use std::{
 use tallyfold_ledger::ShardStatus;
 use tallyfold_model::{Code, Error, PartitionId, Result, Snapshot, Span, TimeSpan};
 
-use super::{Shared, Stats, directory::Directory, lookups::Holders, pins::Pins, run::Run};
+use super::{
+    Shared, Stats,
+    directory::{Directory, Holders},
+    pins::Pins,
+    run::Run,
+};
 use crate::{
     messages::{Listing, Piece, Privacy, Proof},
     plan::Plan,

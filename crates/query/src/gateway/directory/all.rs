@@ -9,11 +9,13 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tallyfold_host::{Budget, Host};
 use tallyfold_ledger::{Ledger, ShardStatus};
-use tallyfold_model::{Code, Error, Placement, Result, Snapshot, Table, TableId};
+use tallyfold_model::{Code, Error, Result, Snapshot, Table, TableId};
 use tallyfold_summary::Kind;
 use tokio::time::Instant;
 
-use super::{Directory, Setback, Subject, recent::Tries, run::RunStore, total_rows};
+use super::{
+    Directory, Setback, Subject, basis::basis_of, recent::Tries, run::RunStore, total_rows,
+};
 use crate::{
     fingerprint::{self, Fingerprinting},
     fold::identifying_column,
@@ -90,11 +92,6 @@ pub(super) fn may_be_stored(ledger: &Ledger, table: TableId) -> bool {
     ledger.removals(table).erasing() == Snapshot::EMPTY
 }
 
-/// Whether the ledger lets each value of a column have rows only in the partitions that own it.
-fn is_claimed(table: &Table, column: usize) -> bool {
-    table.spec.series_key().is_some_and(|key| key == [column])
-}
-
 impl Directories {
     pub fn new(host: Host, ledger: Ledger, budget_bytes: usize) -> Self {
         let memory = host.memory().child(0, budget_bytes);
@@ -119,7 +116,7 @@ impl Directories {
         let keys = keys
             .filter_map(|key| identifying_column(key, &table.spec))
             .chain(partitioning.map(|&(column, _)| column));
-        let is_free = |it| Some(it) == table.spec.cluster_by || is_claimed(table, it);
+        let is_free = |it| basis_of(table, it).is_free(table, it);
         let keys = keys.map(|column| (column, is_broad || is_free(column)));
         // A sketch is smaller than a directory refresh, so only a rollup's standing need pays for
         // one.
@@ -143,7 +140,7 @@ impl Directories {
         may_make: bool,
     ) -> Option<Arc<Directory>> {
         let Kept { by_column, made, .. } = &mut *self.kept.lock();
-        let (last_correction, is_by_claims) = (table.last_correction(), is_claimed(table, column));
+        let last_correction = table.last_correction();
         let is_void = |slot: &Slot| {
             slot.directory().is_some_and(|it| it.subject.last_correction < last_correction)
         };
@@ -155,15 +152,13 @@ impl Directories {
             Some(Slot::InUse(_)) => return None,
             Some(Slot::GivenUp(_, retry)) if !retry.is_due(shards) => return None,
             _ if !may_make => return None,
-            _ if !is_by_claims && table.spec.placement == Placement::Scattered => return None,
             slot => {
+                let basis = basis_of(table, column);
                 let subject = Subject {
                     table: table.id,
                     column,
-                    fingerprinting: match is_by_claims {
-                        true => Fingerprinting::Claims,
-                        false => Fingerprinting::Wide,
-                    },
+                    basis,
+                    fingerprinting: basis.fingerprinting(table)?,
                     is_cluster_by: Some(column) == table.spec.cluster_by,
                     last_correction,
                     is_trial: false,

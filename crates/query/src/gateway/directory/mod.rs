@@ -11,10 +11,14 @@
 //! of those and asks again. Each value crosses the network once, and takes about four bytes of a `run` on
 //! disk, which is `stored` for the next start. Only strays take memory. A directory can always be made again.
 //!
-//! The ledger's claims are such a directory already, of a keyed table's series key. A register of that
-//! column lists only the keys that have been handed over, and no worker is among its `sources`.
+//! That is a `census`. The ledger's `claims` are such a directory already, of a keyed table's series key. Each is
+//! a `basis`, and only they know how they differ.
 
 mod all;
+mod basis;
+mod census;
+mod claims;
+mod holders;
 pub mod maintenance;
 mod merge;
 mod recent;
@@ -24,18 +28,15 @@ mod run;
 mod sources;
 mod stored;
 
-use std::{
-    collections::BTreeSet,
-    sync::{Arc, OnceLock, atomic::AtomicBool},
-};
+use std::sync::{Arc, OnceLock, atomic::AtomicBool};
 
 use parking_lot::Mutex;
 use tallyfold_ledger::ShardStatus;
-use tallyfold_model::{ClusterKey, Code, Error, PartitionId, Snapshot, TableId};
+use tallyfold_model::{Code, Error, PartitionId, Snapshot, TableId};
 use tokio::sync::OnceCell;
 
-pub use self::all::Directories;
-use self::{register::Register, run::RunStore, sources::Inbox, stored::Manifest};
+pub use self::{all::Directories, census::is_routed_by_census, holders::Holders};
+use self::{basis::Basis, register::Register, run::RunStore, sources::Inbox, stored::Manifest};
 use crate::fingerprint::Fingerprinting;
 
 /// What a directory lists.
@@ -43,6 +44,7 @@ use crate::fingerprint::Fingerprinting;
 pub struct Subject {
     table: TableId,
     pub column: usize,
+    basis: &'static dyn Basis,
     pub fingerprinting: Fingerprinting,
     /// The ledger's zone maps list the values of that column, while they are few.
     is_cluster_by: bool,
@@ -95,36 +97,16 @@ impl Directory {
         })
     }
 
-    /// Whether the ledger's claims prove every value private that the register does not have.
-    pub fn is_by_claims(&self) -> bool {
-        self.subject.fingerprinting == Fingerprinting::Claims
-    }
-
     /// Whether a partition has never registered, so that asking it first would be wasted.
     pub fn lacks(&self, partition: PartitionId) -> bool {
         self.register.lock().registered(partition) == Snapshot::EMPTY
     }
 
-    /// Those of some shards that may have one of some values, unless the directory cannot be read. It must
-    /// not be by claims.
-    pub fn holders<'a>(
-        &self,
-        values: impl Iterator<Item = &'a ClusterKey>,
-        shards: &[ShardStatus],
-    ) -> Option<BTreeSet<PartitionId>> {
-        let (runs, mut holders) = {
-            let register = self.register.lock();
-            let behind = shards.iter().filter(|it| register.registered(it.partition) < it.changed);
-            (register.runs(), BTreeSet::from_iter(behind.map(|shard| shard.partition)))
-        };
-        let sought = BTreeSet::from_iter(values.map(|it| self.subject.fingerprinting.of_key(it)));
-        let mut found = Vec::new();
-        for mut cursor in runs.iter().map(|run| run.cursor()) {
-            let search = sought.iter().try_for_each(|&it| cursor.take(it, &mut found));
-            search.map_err(|error| self.fail(&error)).ok()?;
-        }
-        holders.extend(found.into_iter().map(|(_, partition)| partition));
-        Some(holders)
+    /// What `EXPLAIN` says that it does not prove.
+    pub fn exceptions(&self) -> String {
+        let Subject { basis, since, .. } = self.subject;
+        basis.exceptions(&self.register.lock())
+            + since.map_or("", |_| " (by a directory of recent rows)")
     }
 
     /// Takes note of an error with its runs, and gives the one that has it [given up](Directories::give_up).

@@ -28,10 +28,9 @@ pub struct Tries {
 impl Directory {
     /// Whether a recent directory might spare much. If this is one, whether it has failed to.
     pub fn has_many_strays(&self) -> bool {
-        let (values, strays) = self.register.lock().counts();
-        // A directory by claims does not know how many keys are private.
-        (self.is_by_claims() || strays * MANY_STRAYS_ONE_IN > values)
-            && strays > self.subject.tolerated_strays
+        let (Subject { basis, tolerated_strays, .. }, register) =
+            (self.subject, self.register.lock());
+        basis.are_many_astray(&register) && register.counts().1 > tolerated_strays
     }
 }
 

@@ -108,8 +108,7 @@ impl Directory {
             let merged = merge(&directory.runs, &old, &new)?;
             let mut register = directory.register.lock();
             register.take_in(std::mem::take(&mut inbox.arrivals.lock()), merged);
-            let pays =
-                directory.is_by_claims() || register.is_worthwhile(directory.subject.is_trial);
+            let pays = directory.subject.basis.is_worthwhile(&directory.subject, &register);
             drop(register);
             let pays = pays && (directory.subject.since.is_none() || !directory.has_many_strays());
             pays.then_some(inbox).ok_or_else(not_worthwhile)

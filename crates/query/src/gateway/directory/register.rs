@@ -20,8 +20,8 @@ pub struct Register {
     holders: BTreeMap<PartitionId, Holder>,
     values: u64,
     strays: u64,
-    /// In a directory by claims, it has all keys that were handed over through this snapshot.
-    pub(super) hand_overs: Snapshot,
+    /// It has all that the ledger tells of its table as a whole, through this snapshot.
+    pub(super) ledger_read: Snapshot,
     strays_memory: Reservation,
 }
 
@@ -58,8 +58,8 @@ impl From<Stray> for u64 {
 pub struct Arrivals {
     pub runs: Vec<Arc<Run>>,
     pub reports: BTreeMap<PartitionId, Report>,
-    /// See [`Register::hand_overs`].
-    pub hand_overs: Snapshot,
+    /// See [`Register::ledger_read`].
+    pub ledger_read: Snapshot,
 }
 
 /// The end of what a partition has told.
@@ -75,8 +75,8 @@ pub struct Report {
 
 impl Register {
     pub(super) fn new(strays_memory: Reservation) -> Self {
-        let (runs, holders, values, strays, hand_overs) = Default::default();
-        Self { runs, holders, values, strays, hand_overs, strays_memory }
+        let (runs, holders, values, strays, ledger_read) = Default::default();
+        Self { runs, holders, values, strays, ledger_read, strays_memory }
     }
 
     /// Takes in some arrivals, given the merge of their runs into its own.
@@ -84,7 +84,7 @@ impl Register {
         self.runs = merged.runs;
         self.values += merged.new_values;
         self.strays += merged.new_strays;
-        self.hand_overs = self.hand_overs.max(arrivals.hand_overs);
+        self.ledger_read = self.ledger_read.max(arrivals.ledger_read);
         for (partition, gain) in merged.gains {
             let Holder { values, strays, .. } = self.holders.entry(partition).or_default();
             *values += gain.values;

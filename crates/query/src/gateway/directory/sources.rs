@@ -6,10 +6,12 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tallyfold_codec::PlacedKey;
 use tallyfold_ledger::{Ledger, ShardStatus};
-use tallyfold_model::{Error, KeySet, PartitionId, Result, Shard, Snapshot, Span, TableId};
+use tallyfold_model::{Error, PartitionId, Result, Shard, Snapshot, Span, TableId};
 
 use super::{
-    Directory, Setback, Subject, not_worthwhile,
+    Directory, Setback, Subject,
+    basis::Told,
+    not_worthwhile,
     register::{Arrivals, Report},
     run::Run,
 };
@@ -72,23 +74,16 @@ impl Sources<'_> {
         inbox: &Inbox,
         shards: Vec<ShardStatus>,
     ) -> Result<()> {
-        let Subject { table, fingerprinting, since, .. } = directory.subject;
-        let (mut keys, mut hand_overs) = (Vec::new(), directory.register.lock().hand_overs);
-        if directory.is_by_claims() {
-            (keys, hand_overs) = self.ledger.handed_over(table, hand_overs, since).await?;
-        }
-        let mut reports = Vec::new();
-        for ShardStatus { partition, changed, zone_map, .. } in shards {
-            let listed =
-                if directory.is_by_claims() { KeySet::default() } else { zone_map.keys.clone() };
-            let values = listed.values().into_iter().flatten();
-            keys.extend(values.map(|value| (fingerprinting.of_key(value), partition)));
-            reports.push((partition, Report { through: changed, held: None, listed }));
-        }
+        let (subject, after) = (&directory.subject, directory.register.lock().ledger_read);
+        let Told { keys, listed, through } =
+            subject.basis.read_ledger(subject, self.ledger, after, &shards).await?;
         directory.receive(inbox, keys.len() as u64, || Ok(keys)).await?;
+        let report = |(shard, listed): (ShardStatus, _)| {
+            (shard.partition, Report { through: shard.changed, held: None, listed })
+        };
         let mut arrivals = inbox.arrivals.lock();
-        arrivals.reports.extend(reports);
-        arrivals.hand_overs = hand_overs;
+        arrivals.reports.extend(shards.into_iter().zip(listed).map(report));
+        arrivals.ledger_read = through;
         Ok(())
     }
 
@@ -173,21 +168,17 @@ impl Sources<'_> {
 impl Directory {
     /// Whether a shard can register without a message.
     pub fn is_told_by_ledger(&self, shard: &ShardStatus) -> bool {
-        self.is_by_claims() || self.subject.is_cluster_by && shard.zone_map.keys != KeySet::Any
+        self.subject.basis.is_told_by_ledger(&self.subject, shard)
     }
 
     /// Registers those of some shards of which the ledger shows at a glance that they have nothing new.
     pub(super) fn pass_over_unchanged(&self, ledger: &Ledger, shards: &[ShardStatus]) {
-        let last_hand_over = self.is_by_claims().then(|| ledger.last_hand_over(self.subject.table));
+        let is_unchanged = self.subject.basis.unchanged(&self.subject, ledger);
         let mut register = self.register.lock();
-        for shard @ ShardStatus { partition, changed, zone_map, .. } in shards {
-            let is_unchanged = || match last_hand_over {
-                Some(last) => last.is_some_and(|last| last <= register.hand_overs),
-                None => register.has_listed(*partition, &zone_map.keys),
-            };
+        for shard @ ShardStatus { partition, changed, .. } in shards {
             if self.is_told_by_ledger(shard)
                 && register.registered(*partition) < *changed
-                && is_unchanged()
+                && is_unchanged(&register, shard)
             {
                 register.pass_over(*partition, *changed);
             }

@@ -75,7 +75,7 @@ impl Directory {
 
     /// Writes a checkpoint, if that would spare a restart anything. One task calls this.
     pub(super) async fn save(&self) -> Result<()> {
-        let is_kept = !self.is_by_claims() && self.subject.since.is_none();
+        let is_kept = self.subject.basis.is_worth_storing() && self.subject.since.is_none();
         let Some(stored) = self.stored.get().filter(|_| is_kept) else {
             return Ok(());
         };

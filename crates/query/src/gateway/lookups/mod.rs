@@ -12,7 +12,6 @@ use datafusion::scalar::ScalarValue;
 use tallyfold_model::Table;
 use tallyfold_sql::Fragment;
 
-pub use self::routing::Holders;
 use self::{plans::Plans, traffic::Traffic};
 use crate::region::values_passing;
 
@@ -25,8 +24,8 @@ pub struct Lookups {
 
 /// A column of which a filter names the only values that pass.
 pub struct NamedKeys {
-    column: usize,
-    values: Vec<ScalarValue>,
+    pub column: usize,
+    pub values: Vec<ScalarValue>,
 }
 
 impl NamedKeys {

@@ -31,7 +31,7 @@ pub use self::{
 };
 use super::{
     cache::{CachedPartial, Compiled, CompiledFragments, Definition, Key},
-    lookups::Holders,
+    directory::Holders,
 };
 use crate::{RoundsConfig, plan::Plan, region::Region};
 

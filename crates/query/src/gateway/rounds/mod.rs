@@ -14,9 +14,9 @@ use tallyfold_model::{Code, Error};
 
 use self::{narrowing::Brackets, thresholds::Candidates};
 use super::{
+    directory::Holders,
     execute::{Attempt, Stop},
     gathering::{Fanout, Gathering},
-    lookups::Holders,
 };
 use crate::{
     plan::{GroupPlan, Plan},
