@@ -223,3 +223,19 @@ impl Slots {
         Ok(self.file.insert(self.host.io(open).await?).clone())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{CheckedWrites, retired};
+
+    #[test]
+    fn the_errors_that_nodes_act_on_are_known_in_the_layout_of_version_11() {
+        let node = NodeId(7);
+        for error in [given_up(node), retired(node), rows_are_ahead(), CheckedWrites::overtaken()] {
+            let sent = postcard::to_stdvec(&error).unwrap();
+            assert_eq!(sent, postcard::to_stdvec(&(error.code, &error.message)).unwrap());
+            assert_eq!(postcard::from_bytes::<Error>(&sent).unwrap(), error);
+        }
+    }
+}

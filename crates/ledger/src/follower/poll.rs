@@ -10,7 +10,6 @@ use super::{Cursor, Follower, Inner, Known, Progress, REPLY_TIMEOUT, Update};
 use crate::{
     Outdated,
     feed::{Follow, HOLD, Page, held},
-    high_water_mark::{given_up, rows_are_ahead},
     tails::{COMPARISON_TIMEOUT, Compare, Tail},
 };
 

@@ -16,7 +16,6 @@ use crate::{
     Outdated,
     cluster::{Card, ClusterId, Hello, Introduce},
     consensus,
-    high_water_mark::given_up,
     node::Node,
     rules::{Change, Command, Finding, MembershipChange, founding_layout},
 };

@@ -270,3 +270,14 @@ pub fn may_match_several(fragment: &Fragment) -> bool {
     let mut calls = lookups_in(&fragment.filter).into_iter().filter_map(Lookup::of);
     calls.any(|(lookup, _)| matches!(lookup.output, Output::ExactlyOne | Output::AtMostOne))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn several_matches_are_known_in_the_layout_of_version_11() {
+        let sent = postcard::to_stdvec(&several_matches()).unwrap();
+        assert_eq!(postcard::from_bytes::<Error>(&sent).unwrap(), several_matches());
+    }
+}
