@@ -99,6 +99,7 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [national-fleet.md](national-fleet.md): The regional and the national scale
 - [numerics.md](numerics.md): Computing with means in decimals
 - [one-beat-for-a-batch.md](one-beat-for-a-batch.md): One beat for a batch: fewer packets, and fewer wake-ups
+- [one-interface-to-directories.md](one-interface-to-directories.md): Queries see both key directories through one interface
 - [other-workloads.md](other-workloads.md): Workloads that are not ours
 - [overload.md](overload.md): Why 600 nodes on one machine collapsed
 - [packing-once.md](packing-once.md): Saving with less CPU: waves, one proof, and a bulk load that is packed once
@@ -117,6 +118,7 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [postgres-wire.md](postgres-wire.md): The PostgreSQL wire
 - [processes.md](processes.md): A thousand processes on one machine, and none left behind
 - [real-traffic.md](real-traffic.md): Real traffic and a national fleet in the benchmark
+- [reasons-of-errors.md](reasons-of-errors.md): An error has a reason, and no program reads its words
 - [regions.md](regions.md): Regions
 - [removals.md](removals.md): Removing batches and rows
 - [repair.md](repair.md): Keeping three copies

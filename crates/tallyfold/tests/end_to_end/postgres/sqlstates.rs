@@ -24,7 +24,7 @@ async fn a_sqlstate_goes_by_the_cause_and_not_by_the_words() {
         ("INSERT INTO t VALUES (3, 'division by zero', NULL)", "22P02"),
         ("INSERT INTO t VALUES (3, NULL, NULL)", "23502"),
         ("INSERT INTO t VALUES (3, 9, NULL)", "23514"),
-        ("INSERT INTO t VALUES (3, DATE '2026-01-01', NULL)", "42804"),
+        ("INSERT INTO t SELECT 3, current_date, NULL", "42804"),
         ("INSERT INTO t VALUES (3, 1, NULL) ON CONFLICT (n) DO NOTHING", "42P10"),
         (
             "INSERT INTO t VALUES (1, 1, ''), (1, 2, '') ON CONFLICT (k) DO UPDATE SET n = 3",
