@@ -9,8 +9,9 @@ use serde_json::{json, value::RawValue};
 use tallyfold_model::{ColumnType, TableSpec};
 
 use super::{
+    changes::check_is_no_deletion,
     logical::{self, Logical},
-    mapping::{EpochUnit, Mapping, Source},
+    mapping::{EpochUnit, Mapping, Source, has_no_fields},
 };
 use crate::load::members;
 
@@ -100,10 +101,14 @@ impl Rewriter<'_> {
         let root = &self.mapping.root;
         let row = within(payload, root)?.filter(|row| row.get() != "null");
         let row = Object::of(row.ok_or_else(|| format!("it has no row at {:?}", root.join(".")))?)?;
+        let fields = row.0.iter().map(|(name, _)| name.as_str());
+        let columns = self.mapping.columns(self.table, fields)?;
+        check_is_no_deletion(
+            &columns,
+            |mark, values| matches!(row.at(mark), Ok(Some(it)) if values.contains(&it.get().trim_matches('"'))),
+        )?;
         let mut members = Vec::new();
-        for (column, source) in
-            self.mapping.columns(self.table, row.0.iter().map(|(name, _)| name.as_str()))?
-        {
+        for (column, source) in columns {
             let value = match source {
                 Source::Kafka(attribute) => json!(attribute.text(record)?).to_string().into(),
                 Source::Path(path) => {
@@ -135,7 +140,8 @@ fn within<'a>(value: &'a RawValue, path: &[String]) -> Result<Option<&'a RawValu
         [] => Ok(Some(value)),
         _ if value.get() == "null" => Ok(None),
         [first, rest @ ..] => {
-            Object::of(value)?.get(first)?.map_or(Ok(None), |it| within(it, rest))
+            let outer = Object::of(value).map_err(|_| has_no_fields(first))?;
+            outer.get(first)?.map_or(Ok(None), |it| within(it, rest))
         }
     }
 }

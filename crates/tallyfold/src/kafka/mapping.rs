@@ -36,6 +36,15 @@ pub enum Source {
     Kafka(Attribute),
 }
 
+impl Source {
+    pub fn path(&self) -> Option<&[String]> {
+        match self {
+            Self::Path(path) => Some(path),
+            Self::Kafka(_) => None,
+        }
+    }
+}
+
 /// What Kafka knows of a record beside its value.
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum Attribute {
@@ -151,6 +160,11 @@ impl Mapping {
             None => Ok(()),
         }
     }
+}
+
+/// Why a path cannot go on to the field with this name.
+pub fn has_no_fields(name: &str) -> String {
+    format!("the field {name:?} is sought in an array, a map or a plain value, which has no fields")
 }
 
 fn fills_no_column(field: &str) -> String {

@@ -16,6 +16,7 @@
 //! the work; Protobuf; and a record's headers as columns.
 
 mod avro;
+mod changes;
 mod cluster;
 mod dead_letters;
 mod decoder;

@@ -31,7 +31,7 @@ const STALL: Duration = Duration::from_secs(15);
 pub enum Fate {
     Saved,
     DeadLetter,
-    /// It has no value, as a tombstone has not.
+    /// It has no value, and is no tombstone for a keyed table.
     Empty,
     /// It was older than the table's retention.
     Expired,

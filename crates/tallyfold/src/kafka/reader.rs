@@ -69,13 +69,13 @@ pub struct Args {
     pub stop_at_end: bool,
 }
 
-/// A range of one partition's log, with those of its records that have a value.
+/// A range of one partition's log, with its records.
 #[derive(Default)]
 pub struct Chunk {
     pub partition: Partition,
     pub offsets: Range<u64>,
     pub records: Vec<ConsumerRecord>,
-    /// The leader epoch of its last record, with or without a value.
+    /// The leader epoch of its last record.
     pub epoch: Option<u64>,
     /// That of the last record that has been read, here or in an earlier chunk.
     pub fingerprint: Fingerprint,
@@ -258,10 +258,7 @@ impl Reader {
         chunk.extend_to(record.offset as u64, &self.topic)?;
         chunk.offsets.end += 1;
         chunk.epoch = record.leader_epoch.and_then(|epoch| epoch.try_into().ok());
-        match has_value(&record) {
-            true => chunk.records.push(record),
-            false => self.progress.count(Fate::Empty, 1),
-        }
+        chunk.records.push(record);
         Ok(())
     }
 

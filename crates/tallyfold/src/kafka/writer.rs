@@ -169,7 +169,7 @@ impl Writer {
     async fn save_cut(&self, cut: &Cut) -> Result<Next> {
         let decoder = self.decoder.lock().clone();
         let records = cut.positions.len();
-        let Some(Decoded { mut rows, mut rejects }) =
+        let Some(Decoded { mut rows, mut rejects, empty }) =
             decoder.clone().decode(cut.all.clone(), cut.positions.clone()).await?
         else {
             return Ok(Next::CutAtMost(records / 2));
@@ -188,12 +188,13 @@ impl Writer {
             }
             let failure = match self.commit(cut, &decoder, &rows, &rejects, form).await? {
                 Ok(Appended::Saved(expired_rows)) => {
-                    let good = records - rejects.len();
+                    let good = records - empty - rejects.len();
                     // The cluster counts rows, of which a record nearly always has one.
                     let expired = if has_expired { good } else { good.min(expired_rows as usize) };
                     self.progress.count(Fate::Saved, good - expired);
                     self.progress.count(Fate::Expired, expired);
                     self.progress.count(Fate::DeadLetter, rejects.len());
+                    self.progress.count(Fate::Empty, empty);
                     return Ok(Next::GoOnFrom(cut.offsets.end));
                 }
                 Ok(Appended::Overtaken) => return self.catch_up(cut).await,

@@ -1,5 +1,5 @@
 """P55, P61, P64: a consumer that is killed again and again, as nodes are, leaves each key's last good record in a keyed table of a schema,
-through mapped fields, a default, a check and a dropped column. A view keeps those rows once they have expired."""
+through mapped fields, a default, a check and a dropped column. Each tombstone is a dead letter. A view keeps those rows once they have expired."""
 import json
 import random
 import time
@@ -35,6 +35,7 @@ def _():
                     if row["wh"] >= 0:
                         due[row["device"]["id"], row["ts"]] = [row.get("quality", "actual"), row["wh"]]
                 kafka.send(*records, None, partition=partition)
+                bad += 1
             c.kill(victim := f"n{turn % 6}")
             time.sleep(chance.random())
             for consumer in consumers:

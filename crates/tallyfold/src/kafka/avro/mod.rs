@@ -21,8 +21,9 @@ use tallyfold_model::{ColumnType, TableSpec};
 
 use self::shape::Shape;
 use super::{
+    changes::check_is_no_deletion,
     logical::{Logical, decimal},
-    mapping::{Mapping, Source},
+    mapping::{Mapping, Source, has_no_fields},
 };
 
 /// The id of a value's schema, and the rest of that value.
@@ -77,21 +78,28 @@ pub fn rows(
         }
     }
     let values = decoder.flush().map_err(bad_avro)?.ok_or("it has no value")?;
-    let rows = within(Arc::new(StructArray::from(values)), &mapping.root)
+    let rows = within(Arc::new(StructArray::from(values)), &mapping.root)?
         .filter(|it| it.null_count() == 0);
     let fields = rows.as_ref().and_then(|it| it.as_struct_opt()).map(StructArray::column_names);
     let (rows, fields) = rows
         .as_ref()
         .zip(fields)
         .ok_or_else(|| format!("it has no row at {:?}", mapping.root.join(".")))?;
+    let sources = mapping.columns(table, fields.into_iter())?;
+    check_is_no_deletion(&sources, |mark, values| {
+        let marks = within(rows.clone(), mark).ok().flatten();
+        marks.and_then(|it| cast(&it, &DataType::Utf8).ok()).is_some_and(|texts| {
+            texts.as_string::<i32>().iter().flatten().any(|it| values.contains(&it))
+        })
+    })?;
     let mut columns = Vec::new();
-    for (column, source) in mapping.columns(table, fields.into_iter())? {
+    for (column, source) in sources {
         let values: ArrayRef = match source {
             Source::Kafka(attribute) => Arc::new(
                 records.iter().map(|it| attribute.text(it)).collect::<Result<StringArray, _>>()?,
             ),
             Source::Path(path) => {
-                let Some(values) = within(rows.clone(), &path) else {
+                let Some(values) = within(rows.clone(), &path)? else {
                     mapping.check_is_left_out(&path, |outer| names_at(rows.clone(), outer))?;
                     continue;
                 };
@@ -106,21 +114,25 @@ pub fn rows(
     RecordBatch::try_from_iter_with_nullable(columns).map_err(bad_avro)
 }
 
-/// The field at the end of a path, which is NULL wherever one on the way is.
-fn within(values: ArrayRef, path: &[String]) -> Option<ArrayRef> {
-    path.iter().try_fold(values, |outer, name| {
-        let inner = outer.as_struct_opt()?.column_by_name(name)?;
-        if outer.null_count() == 0 {
-            Some(inner.clone())
-        } else {
-            nullif(inner, &is_null(&outer).ok()?).ok()
+/// The field at the end of a path, unless the schema lacks it. It is NULL wherever one on the way is.
+fn within(outer: ArrayRef, path: &[String]) -> Result<Option<ArrayRef>, String> {
+    let Some((name, rest)) = path.split_first() else { return Ok(Some(outer)) };
+    if outer.data_type().is_null() {
+        return Ok(None);
+    }
+    let fields = outer.as_struct_opt().ok_or_else(|| has_no_fields(name))?;
+    match fields.column_by_name(name) {
+        None => Ok(None),
+        Some(inner) if outer.null_count() == 0 => within(inner.clone(), rest),
+        Some(inner) => {
+            within(is_null(&outer).and_then(|it| nullif(inner, &it)).map_err(bad_avro)?, rest)
         }
-    })
+    }
 }
 
 /// The names in the record at a path, if there is one.
 fn names_at(values: ArrayRef, path: &[String]) -> Option<Vec<String>> {
-    let inner = within(values, path)?;
+    let inner = within(values, path).ok()??;
     Some(inner.as_struct_opt()?.column_names().into_iter().map(String::from).collect())
 }
 

@@ -21,9 +21,10 @@ use tallyfold_sql::Planner;
 use tokio::task::spawn_blocking;
 
 use super::{
-    avro,
+    avro, changes,
     json::Rewriter,
     mapping::Mapping,
+    reader::has_value,
     registry::{Registry, Schemas},
 };
 use crate::connect::KnownTable;
@@ -64,6 +65,8 @@ pub struct Decoder {
 pub struct Decoded {
     pub rows: RecordBatch,
     pub rejects: Vec<Reject>,
+    /// How many records were passed over, since they have no value.
+    pub empty: usize,
 }
 
 /// A record that gives no rows, because some part of it does not fit the table.
@@ -154,8 +157,7 @@ impl Decoder {
         Ok(self)
     }
 
-    /// Decodes some of these records, each of which must have a value. Gives nothing if their rows together would
-    /// take too much memory.
+    /// Decodes some of these records. Gives nothing if their rows together would take too much memory.
     pub async fn decode(
         self: Arc<Self>,
         all: Arc<Vec<ConsumerRecord>>,
@@ -171,8 +173,22 @@ impl Decoder {
 
     fn decode_by(&self, schemas: &Schemas, records: &[ConsumerRecord]) -> Result<Option<Decoded>> {
         let mut rejects = Vec::new();
-        let rows = self.rows_of(schemas, records, &mut rejects)?;
-        Ok(rows.map(|rows| Decoded { rows, rejects }))
+        let mut valued = Cow::Borrowed(records);
+        if !records.iter().all(has_value) {
+            valued = records.iter().filter(|it| has_value(it)).cloned().collect();
+        }
+        if self.table.key.is_some() {
+            let reject =
+                |it: &ConsumerRecord| Reject { record: it.clone(), why: changes::TOMBSTONE.into() };
+            rejects.extend(records.iter().filter(|it| it.value.is_none()).map(reject));
+        }
+        let empty = records.len() - valued.len() - rejects.len();
+        let rows = match valued.is_empty() {
+            true => Some(RecordBatch::new_empty(self.table.spec.arrow_schema())),
+            false => self.rows_of(schemas, &valued, &mut rejects)?,
+        };
+        rejects.sort_by_key(|it| it.record.offset);
+        Ok(rows.map(|rows| Decoded { rows, rejects, empty }))
     }
 
     fn rows_of(
@@ -214,6 +230,7 @@ impl Decoder {
         };
         // A library may answer a malformed record with a panic.
         let rows = catch_unwind(AssertUnwindSafe(read)).map_err(|_| "it is malformed")??;
+        changes::check_values_are_given(&rows)?;
         self.planner
             .check_rows(&self.table.spec, &rows)
             .map(|()| rows)
@@ -316,194 +333,4 @@ fn reason(Error { message, .. }: Error, is_one_line: bool) -> String {
 }
 
 #[cfg(test)]
-mod tests {
-    use arrow::{array::AsArray, datatypes::Int32Type};
-    use tallyfold_model::{Column, ColumnType};
-
-    use super::*;
-
-    fn decoder(format: RecordFormat, columns: Option<Vec<String>>) -> Result<Decoder> {
-        let n = Column { name: "n".into(), column_type: ColumnType::Int, nullable: false };
-        let note = Column { name: "note".into(), column_type: ColumnType::Text, nullable: true };
-        let spec = TableSpec::plain("t", vec![n, note]);
-        Decoder::new(KnownTable::plain(spec), format, columns, Mapping::default(), None)
-    }
-
-    /// Decodes the values with every length of batch, and expects the same rows and rejects of each.
-    fn check_every_cut(format: RecordFormat, values: &[&str], numbers: &[i32], bad: &[i64]) {
-        let decoder = decoder(format, None).unwrap();
-        let record = |(offset, value): (i64, &&str)| {
-            ConsumerRecord::new("topic", 0, offset, None, Some(value.to_string().into()))
-        };
-        let records = Vec::from_iter((0..).zip(values).map(record));
-        for length in 1..=records.len() {
-            let mut saved: Vec<i32> = Vec::new();
-            let mut rejected = Vec::new();
-            for batch in records.chunks(length) {
-                let Decoded { rows, rejects } =
-                    decoder.decode_by(&Schemas::new(), batch).unwrap().unwrap();
-                saved.extend(rows.column(0).as_primitive::<Int32Type>().values());
-                rejected.extend(rejects.iter().map(|reject| reject.record.offset));
-            }
-            assert_eq!((&saved[..], &rejected[..]), (numbers, bad), "in batches of {length}");
-        }
-    }
-
-    #[test]
-    fn a_json_record_is_judged_by_itself() {
-        let values = [
-            "{\"n\": 1}",
-            "{\"n\":",
-            "2}",
-            "{\n  \"n\": 3\n}\n",
-            "{\"n\": 4}\n{\"n\": 5}",
-            "{\"n\": 6}\n{\"n\": null}",
-            "{\"n\": 7, \"note\": \"raw\nbreak\"}",
-            " ",
-            "{\"n\": 8}\r\n",
-            "[{\"n\": 9},\n {\"n\":\n 10}]",
-            "[{\"n\": 11}, 12]",
-            "[]",
-        ];
-        check_every_cut(RecordFormat::Json, &values, &[1, 3, 4, 5, 8, 9, 10], &[1, 2, 5, 6, 10]);
-    }
-
-    #[test]
-    fn an_open_quote_does_not_reach_into_the_next_record() {
-        let values = ["1,\"open", "2,shut\"", "3,\"a\nb\"", "4,\n5,\n", "6", "7,\"x\"\r\n"];
-        check_every_cut(RecordFormat::Csv, &values, &[2, 3, 4, 5, 7], &[0, 4]);
-    }
-
-    #[test]
-    fn fields_that_go_by_place_do_not_follow_names_that_are_swapped() {
-        for columns in [None, Some(vec!["n".into(), "note".into()])] {
-            let are_named = columns.is_some();
-            let decoder = decoder(RecordFormat::Csv, columns).unwrap();
-            let mut spec = decoder.table.spec.clone();
-            spec.columns[0].name = "note".into();
-            spec.columns[1].name = "n".into();
-            let swapped = KnownTable::plain(spec);
-            assert_eq!(decoder.for_table(swapped).is_ok(), are_named);
-        }
-    }
-
-    #[test]
-    fn fields_that_go_by_place_follow_a_renamed_and_retyped_column() {
-        let decoder = decoder(RecordFormat::Csv, None).unwrap();
-        let mut spec = decoder.table.spec.clone();
-        spec.columns.push(Column { name: "remark".into(), ..spec.columns[1].clone() });
-        spec.columns[1].name = ".dropped.1".into();
-        spec.change_rules(1, |it| it.is_dropped = true);
-        spec.change_rules(2, |it| it.place = Some(1));
-        let mut table = KnownTable::plain(spec);
-        assert!(decoder.for_table(table.clone()).is_err(), "another table has taken the name");
-        table.stored.history.alterations.push(Arc::new(tallyfold_model::Alteration {
-            snapshot: tallyfold_model::Snapshot(1),
-            watermark: table.stored.watermark,
-            former_width: 2,
-            former_names: vec![(1, "note".into())],
-            former_retention: None,
-        }));
-        let record = ConsumerRecord::new("topic", 0, 0, None, Some("1,x".into()));
-        let followed = decoder.for_table(table.clone()).unwrap();
-        let rows = followed.read(&Schemas::new(), &[record]).unwrap();
-        assert_eq!(rows["remark"].as_string::<i32>().value(0), "x");
-
-        table.stored.spec.columns.push(decoder.table.spec.columns[1].clone());
-        table.spec = table.stored.spec.as_shown();
-        assert!(followed.for_table(table.clone()).is_err(), "either column may be meant");
-        assert!(decoder.for_table(table).is_err(), "also if no record came between");
-    }
-
-    /// The `note` of the row that one record gives, or why it is bad.
-    fn note_of(format: RecordFormat, schemas: &Schemas, value: Vec<u8>) -> Result<String, String> {
-        let record = ConsumerRecord::new("topic", 0, 0, None, Some(value.into()));
-        let rows = decoder(format, None).unwrap().read(schemas, &[record])?;
-        Ok(rows.column(1).as_string::<i32>().value(0).into())
-    }
-
-    #[test]
-    fn an_avro_value_is_read_as_its_schema_says_or_is_bad() {
-        let read = |kind: &str, value: &[u8]| {
-            let fields =
-                format!(r#"{{"name": "n", "type": "int"}}, {{"name": "note", "type": {kind}}}"#);
-            let schema = format!(r#"{{"type": "record", "name": "R", "fields": [{fields}]}}"#);
-            let schemas = Schemas::from([(1, avro::Schema::new(1, schema).into())]);
-            note_of(RecordFormat::Avro, &schemas, [b"\0\0\0\0\x01\x02", value].concat())
-        };
-        let serial = r#"{"type": "fixed", "name": "S", "size": 16}"#;
-        assert_eq!(read(serial, b"1ESY116000012345").unwrap(), "1ESY116000012345");
-        let uuid = serial.replace('}', r#", "logicalType": "uuid"}"#);
-        assert_eq!(read(&uuid, &[0; 16]).unwrap(), uuid::Uuid::nil().to_string());
-        let day = r#"["null", {"type": "int", "connect.name": "io.debezium.time.Date"}]"#;
-        assert_eq!(read(day, b"\x02\x04").unwrap(), "1970-01-03");
-        assert!(read(day, b"\x0a\x04").unwrap_err().contains("not one value"));
-        let decimal = r#"{"type": "record", "name": "io.debezium.data.VariableScaleDecimal",
-            "fields": [{"name": "scale", "type": "int"}, {"name": "value", "type": "bytes"}]}"#;
-        assert_eq!(read(decimal, b"\x04\x04\x30\x39").unwrap(), "123.45");
-        assert!(read(r#"["null", "R"]"#, b"\0").unwrap_err().contains("refers to itself"));
-    }
-
-    #[test]
-    fn a_nested_field_under_another_name_makes_its_record_bad() {
-        let schema = r#"{"type": "record", "name": "R", "fields": [{"name": "n", "type": "int"},
-            {"name": "a", "type": {"type": "record", "name": "A", "fields": [{"name": "c", "type": "int"}]}}]}"#;
-        let schemas = Schemas::from([(1, avro::Schema::new(1, schema.into()).into())]);
-        let refusal = |format, value: &'static [u8], ignore_extra_fields| {
-            let fields = vec![super::super::mapping::field_named("note=a.b.text").unwrap()];
-            let mapping = Mapping { fields, ignore_extra_fields, ..Mapping::default() };
-            let table = decoder(format, None).unwrap().table;
-            let record = ConsumerRecord::new("topic", 0, 0, None, Some(value.into()));
-            Decoder::new(table, format, None, mapping, None)
-                .unwrap()
-                .read(&schemas, &[record])
-                .err()
-        };
-        for (format, value, field) in [
-            (RecordFormat::Json, &br#"{"n": 1, "a": {"b": {"Text": "x"}}}"#[..], "a.b.Text"),
-            (RecordFormat::Json, br#"{"n": 1, "a": {"c": {"text": "x"}}}"#, "a.c"),
-            (RecordFormat::Avro, b"\0\0\0\0\x01\x02\x02", "a.c"),
-        ] {
-            assert!(refusal(format, value, false).unwrap().contains(field));
-            assert_eq!(refusal(format, value, true), None);
-        }
-        for sound in [
-            r#"{"n": 1}"#,
-            r#"{"n": 1, "a": {"b": null}}"#,
-            r#"{"n": 1, "a": {"b": null, "c": 2}}"#,
-            r#"{"n": 1, "a": {"b": {}, "c": 2}}"#,
-            r#"{"n": 1, "a": {"b": {"text": "x", "unit": "kWh"}}}"#,
-        ] {
-            assert_eq!(refusal(RecordFormat::Json, sound.as_bytes(), false), None, "{sound}");
-        }
-    }
-
-    #[test]
-    fn connects_logical_types_are_spelled_as_in_a_batch() {
-        let read = |name: &str, value: &str| {
-            let field =
-                format!(r#"{{"field": "note", "name": "{name}", "parameters": {{"scale": "3"}}}}"#);
-            let record = format!(
-                r#"{{"schema": {{"fields": [{field}]}}, "payload": {{"n": 1, "note": {value}}}}}"#
-            );
-            note_of(RecordFormat::Connect, &Schemas::new(), record.into())
-        };
-        for (name, value, expected) in [
-            ("io.debezium.data.VariableScaleDecimal", r#"{"scale": 2, "value": "MDk="}"#, "123.45"),
-            ("org.apache.kafka.connect.data.Decimal", r#""+w==""#, "-0.005"),
-            ("io.debezium.time.Date", "2932896", "9999-12-31"),
-            ("io.debezium.time.Timestamp", "253402300799000", "9999-12-31T23:59:59Z"),
-        ] {
-            assert_eq!(read(name, value).unwrap(), expected);
-        }
-        assert!(read("", r#""a", "note": "b""#).unwrap_err().contains("twice"));
-    }
-
-    #[test]
-    fn columns_that_no_record_could_satisfy_are_refused_at_once() {
-        for columns in ["note", "n,nothing"] {
-            let columns = columns.split(',').map(String::from).collect();
-            assert!(decoder(RecordFormat::Csv, Some(columns)).is_err());
-        }
-    }
-}
+mod tests;
