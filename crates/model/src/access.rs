@@ -49,8 +49,11 @@ impl fmt::Display for Right {
     }
 }
 
-/// The names of the only tables that a token may use. Cheap to clone.
+/// The names of the only tables that a token may use, where `s.*` names all of a schema. Cheap to clone.
 pub type TableScope = Arc<BTreeSet<String>>;
+
+/// What follows the name of a schema in a [`TableScope`].
+const ALL_OF_SCHEMA: &str = ".*";
 
 /// All that a client is allowed. Cheap to clone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,10 +89,9 @@ impl Rights {
     pub fn new(rights: &[Right], tables: Option<BTreeSet<String>>) -> Result<Self> {
         let refuse = |why| Err(Error::new(Code::BadRequest, why));
         match &tables {
-            Some(tables) if tables.is_empty() => refuse("name at least one table, or no list"),
             // An admin can rename a table, or issue itself another token.
             Some(_) if rights.contains(&Right::Admin) => {
-                refuse("the right to admin cannot be limited to tables")
+                refuse("the right to admin cannot be limited to tables or schemas")
             }
             _ => {
                 let bits = rights.iter().fold(0, |bits, right| bits | right.bit());
@@ -112,9 +114,14 @@ impl Rights {
 
     /// The same without each schema that cannot be made, since names in `public` begin as its own would.
     pub fn under(mut self, catalog: &Catalog) -> Self {
-        let is_barred = |schema: &String| catalog.public_relation_within(schema).is_some();
-        if let Some(owned) = self.schemas.as_mut().filter(|owned| owned.iter().any(is_barred)) {
-            Arc::make_mut(owned).retain(|schema| !is_barred(schema));
+        for (names, ending) in [(&mut self.schemas, ""), (&mut self.scope, ALL_OF_SCHEMA)] {
+            let is_barred = |name: &String| {
+                let schema = name.strip_suffix(ending).filter(|it| *it != PUBLIC);
+                schema.is_some_and(|it| catalog.public_relation_within(it).is_some())
+            };
+            if let Some(names) = names.as_mut().filter(|names| names.iter().any(is_barred)) {
+                Arc::make_mut(names).retain(|name| !is_barred(name));
+            }
         }
         self
     }
@@ -148,7 +155,16 @@ impl Rights {
     }
 
     fn reaches(&self, relation: &str) -> bool {
-        self.scope().is_none_or(|scope| scope.contains(relation)) || self.owns(relation)
+        let Some(scope) = self.scope() else { return true };
+        let schema = match relation.split_once('.') {
+            Some((PUBLIC, _)) => None,
+            Some((schema, _)) => Some(schema),
+            // A restore fills the tables of every schema under names in `public`.
+            None => Some(PUBLIC).filter(|_| !is_being_restored(relation)),
+        };
+        scope.contains(relation)
+            || self.owns(relation)
+            || schema.is_some_and(|it| scope.contains(&format!("{it}{ALL_OF_SCHEMA}")))
     }
 
     /// The same within some limits.
@@ -238,7 +254,7 @@ impl Rights {
         let relations = visible.relation_ids();
         let mut schemas = catalog.schemas.clone();
         schemas.retain(|schema, _| {
-            self.owns(&name_in(schema, ""))
+            self.reaches(&name_in(schema, ""))
                 || relations.keys().any(|it| catalog.split(it).0 == schema)
         });
         let ids = relations.values().chain(schemas.values());

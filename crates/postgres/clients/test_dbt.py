@@ -26,7 +26,7 @@ class Dbt(unittest.TestCase):
         with open(cluster.dir + "/certs/root.token") as file:
             root = file.read().strip()
         made = [BINARY, "token", "--url", "https://" + cluster.nodes[0]["http"], "--ca", cluster.dir + "/certs/ca.pem", "--token", root]
-        token = subprocess.check_output([*made, "create", "dbt", "--rights=read", "--schemas=marts,history"], text=True)
+        token = subprocess.check_output([*made, "create", "dbt", "--rights=read", "--tables=public.*", "--schemas=marts,history"], text=True)
         port = cluster.nodes[0]["pg"].split(":")[1]
         self.environment = os.environ | {"PGPORT": port, "PGPASSWORD": token.strip(), "DO_NOT_TRACK": "1"}
         self.admin = self.enterContext(psycopg.connect(cluster.url, password=root, autocommit=True))

@@ -12,6 +12,9 @@ use serde_json::json;
 use tallyfold_client::{Credentials, escaped};
 use tallyfold_model::{Code, Error, Limits, Priority, Right, Rights, Token};
 
+/// The name that stands for every table.
+const ALL_TABLES: &str = "*";
+
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -33,10 +36,11 @@ enum Action {
         #[arg(long, required = true, value_delimiter = ',')]
         #[arg(value_parser = ["read", "write", "remove", "admin"])]
         rights: Vec<String>,
-        /// The only tables that it may use, with their views [default: all]
+        /// The only tables that it may use, with their views; 'raw.*' is all of a schema, and '*' all
+        /// [default: all, or none with --schemas]
         #[arg(long, value_delimiter = ',')]
         tables: Option<Vec<String>>,
-        /// The schemas in which it may do everything, as a tool such as dbt must
+        /// The schemas in which it may do everything, as a tool such as dbt must; elsewhere it has only --tables
         #[arg(long, value_delimiter = ',')]
         schemas: Option<Vec<String>>,
         /// When it stops working, such as 2027-06-30T00:00:00Z [default: never]
@@ -99,6 +103,7 @@ pub struct DescribedToken {
 impl From<&Token> for DescribedToken {
     fn from(Token { name, rights }: &Token) -> Self {
         let tables = rights.scope().map(|scope| BTreeSet::clone(scope));
+        let tables = tables.or_else(|| rights.schemas().map(|_| [ALL_TABLES.into()].into()));
         let Limits { expires_micros, priority, max_concurrent, max_time_ms, max_bytes_moved } =
             rights.limits();
         let expires = expires_micros.and_then(DateTime::from_timestamp_micros);
@@ -128,7 +133,16 @@ impl TryFrom<DescribedToken> for Token {
             max_time_ms,
             max_bytes_moved,
         };
-        let rights = Rights::new(&described.rights, described.tables)?.within(limits);
+        let has_schemas = described.schemas.as_ref().is_some_and(|it| !it.is_empty());
+        let tables = described.tables.or(described.schemas.as_ref().map(|_| BTreeSet::new()));
+        if !has_schemas && tables.as_ref().is_some_and(BTreeSet::is_empty) {
+            return Err(Error::new(
+                Code::BadRequest,
+                "name at least one table or schema, or no list",
+            ));
+        }
+        let tables = tables.filter(|it| !it.contains(ALL_TABLES));
+        let rights = Rights::new(&described.rights, tables)?.within(limits);
         let rights = rights.owning(described.schemas.into_iter().flatten())?;
         Ok(Self { name: described.name, rights })
     }
@@ -145,7 +159,8 @@ impl DescribedToken {
     /// Its fields, with tabs between them. Each limit is `name=value`.
     fn line(&self) -> String {
         let rights = Vec::from_iter(self.rights.iter().map(Right::to_string)).join(",");
-        let tables = self.tables.clone().map(|tables| Vec::from_iter(tables).join(","));
+        let tables = self.tables.clone().filter(|it| !it.is_empty());
+        let tables = tables.map(|tables| Vec::from_iter(tables).join(","));
         let schemas =
             self.schemas.clone().map(|it| format!("schemas={}", Vec::from_iter(it).join(",")));
         let all = json!(self);
@@ -174,6 +189,8 @@ pub async fn run(args: Args) -> Result<()> {
             max_time_ms,
             max_bytes_moved,
         } => {
+            // A gateway of version 11 would take a missing list for all tables, and refuses an empty one.
+            let tables = tables.or(schemas.as_ref().map(|_| Vec::new()));
             let token = json!({
                 "name": name, "rights": rights, "tables": tables, "schemas": schemas,
                 "expires": expires, "priority": priority, "max_concurrent": max_concurrent,

@@ -191,14 +191,15 @@ async fn a_token_has_the_privileges_whose_statements_it_may_run() {
         cluster.ask(sql).await;
     }
     for grants in [
-        "read --schemas s",
+        "read --tables k,v --schemas s",
+        "read --tables * --schemas s",
         "read,write",
         "read,remove",
         "write",
         "remove",
         "read --tables s.t,k,v",
     ] {
-        let name = grants.replace([' ', ',', '.'], "-");
+        let name = grants.replace([' ', ',', '.', '*'], "-");
         let token = cluster.token(&format!("create {name} --rights {grants}"));
         let client = cluster.bearer(0, Some(&token));
         for (question, trial) in [
@@ -234,6 +235,40 @@ async fn the_owner_of_a_schema_may_do_everything_with_its_batches() {
         cluster.client(0).put(table, "p", 0, Format::Csv, "n\n1\n".into()).await.unwrap();
         assert_eq!(owner.retract(table, "p", 0).await.is_ok(), is_allowed, "{table}");
     }
+}
+
+#[tokio::test]
+async fn the_owner_of_a_schema_reads_only_what_else_it_names() {
+    let cluster = Cluster::secure(1);
+    cluster.ask("CREATE SCHEMA s").await;
+    cluster.ask("CREATE SCHEMA raw").await;
+    let tables = ["s.t", "raw.t", "t", r#""sales.2026""#, "restoring_0123abcd_1"];
+    for table in tables {
+        cluster.ask(&format!("CREATE TABLE {table} (n INT)")).await;
+    }
+    for (nth, (named, reached)) in [
+        ("", &tables[..1]),
+        (" --tables raw.*,sales.*", &tables[..2]),
+        (" --tables raw.t,public.*", &tables[..3]),
+        (" --tables *", &tables[..]),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let token = cluster.token(&format!("create t{nth} --rights read,write --schemas s{named}"));
+        let client = cluster.bearer(0, Some(&token));
+        for table in tables {
+            for sql in
+                [format!("SELECT count(*) FROM {table}"), format!("INSERT INTO {table} VALUES (1)")]
+            {
+                let works = client.ask(&QueryRequest::new(&sql)).await.is_ok();
+                assert_eq!(works, reached.contains(&table), "{named}: {sql}");
+            }
+        }
+    }
+    let listed = cluster.token("list");
+    assert!(listed.starts_with("t0\tread,write\tschemas=s\n"), "{listed}");
+    assert!(listed.ends_with("t3\tread,write\t*\tschemas=s"), "{listed}");
 }
 
 #[tokio::test]
@@ -282,7 +317,8 @@ async fn views_stay_out_of_the_reach_of_other_tokens() {
 async fn the_owner_of_a_schema_cannot_keep_the_history_of_anothers_table_longer() {
     let cluster = Cluster::secure(1);
     cluster.ask("CREATE SCHEMA s").await;
-    let owner = cluster.bearer(0, Some(&cluster.token("create dbt --rights read --schemas s")));
+    let token = cluster.token("create dbt --rights read --tables t --schemas s");
+    let owner = cluster.bearer(0, Some(&token));
     for (table, view, is_allowed) in [("s.t", "s.own", true), ("t", "s.other", false)] {
         let days = format!("SELECT date_trunc('day', ts) AS day, count(*) FROM {table} GROUP BY 1");
         cluster

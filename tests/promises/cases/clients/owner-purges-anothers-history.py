@@ -7,7 +7,7 @@ from lab import Cluster, case, demand, until
 @case
 def _():
     with Cluster(3, "--secure") as c:
-        token = c.insist("POST", "/v1/tokens", {"name": "dbt", "rights": ["read"], "schemas": ["staging"]})["token"]
+        token = c.insist("POST", "/v1/tokens", {"name": "dbt", "rights": ["read"], "tables": ["*"], "schemas": ["staging"]})["token"]
         c.sql("CREATE SCHEMA staging")
         c.sql("CREATE TABLE staging.sales (ts TIMESTAMP, amount INT) WITH (time_column = 'ts', retention = '35 days')")
         c.sql("CREATE MATERIALIZED VIEW public.revenue WITH (retention = '10 years') AS SELECT date_trunc('day', ts) AS day, sum(amount) AS amount FROM staging.sales GROUP BY 1")

@@ -8,7 +8,7 @@ VIEW = "CREATE MATERIALIZED VIEW models.kept WITH (retention = '1 year') AS SELE
 def _():
     with Cluster(1, "--secure") as c:
         c.sql("CREATE SCHEMA models")
-        token = c.insist("POST", "/v1/tokens", {"name": "analyst", "rights": ["read"], "schemas": ["models"]})["token"]
+        token = c.insist("POST", "/v1/tokens", {"name": "analyst", "rights": ["read"], "tables": ["*"], "schemas": ["models"]})["token"]
         for table, due in ("t", 403), ("models.t", 200):
             c.sql(f"CREATE TABLE {table} (ts TIMESTAMP) WITH (time_column = 'ts', retention = '2 days')")
             answer = c.ask(VIEW.format(table), token=token)
