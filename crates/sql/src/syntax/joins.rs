@@ -57,7 +57,7 @@ fn has_sharing_subquery(select: &Select) -> bool {
 }
 
 /// How an inner or a left join matches rows.
-pub(super) fn constraint(join: &Join) -> Option<&JoinConstraint> {
+pub(crate) fn constraint(join: &Join) -> Option<&JoinConstraint> {
     use JoinOperator::{Inner, Join as Plain, Left, LeftOuter};
     match &join.join_operator {
         Plain(by) | Inner(by) | Left(by) | LeftOuter(by) => Some(by),

@@ -52,13 +52,14 @@ use datafusion::{
 pub(crate) use dialect::spell_out;
 pub(crate) use expressions::{call, number};
 pub(crate) use intervals::check_units;
+pub(crate) use joins::constraint;
 pub(crate) use labels::{LABEL, PLUS_SIGN};
 pub(crate) use limits::{check_text, check_tree};
 pub(crate) use outer_using::joined_columns;
 pub use print::sql_of;
 pub(crate) use rows::{LISTED_ROWS, fields};
 pub(crate) use schemas::{object_name, qualify, tell_namesakes_apart};
-pub(crate) use scope::{Tables, starred_names};
+pub(crate) use scope::{Tables, output_name, starred_names};
 pub(crate) use sources::visit_sources;
 use tallyfold_model::Error;
 pub(crate) use tokens::NOTHING;

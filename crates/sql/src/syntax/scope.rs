@@ -285,7 +285,7 @@ fn listed_names(alias: &TableAlias) -> Option<Vec<String>> {
     (!alias.columns.is_empty()).then(|| names.collect())
 }
 
-pub(super) fn output_name(item: &SelectItem) -> Option<String> {
+pub(crate) fn output_name(item: &SelectItem) -> Option<String> {
     match item {
         SelectItem::ExprWithAlias { alias: name, .. }
         | SelectItem::UnnamedExpr(Expr::Identifier(name)) => Some(name_of(name)),

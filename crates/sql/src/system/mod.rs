@@ -17,6 +17,7 @@ mod privileges;
 mod relations;
 mod respell;
 mod signals;
+mod starts;
 mod subscripts;
 mod tables;
 
@@ -260,7 +261,7 @@ pub(crate) fn rewrite(
     identities::write_out(query)?;
     empty::prune(query, catalog, &|name| qualified(&parts_of(name)).and_then(|_| tables(name)));
     arrays::write_out(query)?;
-    subscripts::rebase(query)?;
+    subscripts::rebase(query, tables)?;
     respell::respell(query, catalog, system)?;
     syntax::check_tree(query)
 }

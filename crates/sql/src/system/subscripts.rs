@@ -1,95 +1,62 @@
 //! Counts the columns of an index from 0, as PostgreSQL's `int2vector` does.
 //!
 //! Every array here begins at 1. So a subscript of such a list is raised, and `generate_subscripts` and `array_upper`
-//! of it are lowered. The two must agree however the list is spelt, and so it is followed through its aliases.
+//! of it are lowered. [`Sight`] knows which lists those are, however they have been renamed.
 
-use std::{collections::BTreeMap, ops::ControlFlow};
+use std::ops::ControlFlow;
 
 use datafusion::{
-    error::Result,
+    error::{DataFusionError, Result},
     sql::sqlparser::ast::{
-        AccessExpr, BinaryOperator, DataType, Expr, FunctionArguments, Ident, Query, SelectItem,
-        SetExpr, Subscript, TableAlias, TableFactor, Visitor,
+        AccessExpr, BinaryOperator, Expr, Query, Select, SetExpr, Subscript, VisitorMut,
     },
 };
 
+use super::starts::{Sight, called};
 use crate::{
-    error::unsupported,
-    syntax::{flow, name_of, number, parts_of, plain_arguments},
-    walk::{Walk, walk_expressions_mut},
+    syntax::{Tables, flow, number},
+    walk::{WalkMut, walk_expressions},
 };
 
-/// Where a list may begin, as a set of the next two bits. It is empty for a value that is not known to be a list.
-type Starts = u8;
-const AT_ZERO: Starts = 1;
-const AT_ONE: Starts = 2;
-
 /// Must run once, and after every output column has been given its name.
-pub(super) fn rebase(query: &mut Query) -> Result<()> {
-    let own = [("indkey", AT_ZERO), ("indoption", AT_ZERO), ("conkey", AT_ONE)];
-    let mut lists = Lists(own.map(|(name, starts)| (name.into(), starts)).into());
-    // The columns that a `WITH` lists are known only after the first walk has passed their readers.
-    for _ in 0..2 {
-        let _ = query.walk(&mut lists);
+pub(super) fn rebase(query: &mut Query, tables: Tables) -> Result<()> {
+    let search = walk_expressions(query, |expr| {
+        match matches!(expr, Expr::CompoundFieldAccess { .. }) || counted_list(expr).is_some() {
+            true => ControlFlow::Break(()),
+            false => ControlFlow::Continue(()),
+        }
+    });
+    // To find a view's columns, it has to be planned.
+    if search.is_continue() {
+        return Ok(());
     }
-    walk_expressions_mut(query, |expr| flow(lists.rebase(expr))).break_value().map_or(Ok(()), Err)
+    query.walk_mut(&mut Rebaser(vec![Sight::new(tables)])).break_value().map_or(Ok(()), Err)
 }
 
-/// Where the lists begin that go by each name, anywhere in the query.
-struct Lists(BTreeMap<String, Starts>);
+/// What is in sight in each query and `SELECT` around a place, the innermost last.
+struct Rebaser<'a>(Vec<Sight<'a>>);
 
-impl Lists {
-    fn starts(&self, list: &Expr) -> Starts {
-        let any = |all: Vec<&Expr>| all.into_iter().fold(0, |so_far, it| so_far | self.starts(it));
-        let named = |name: &Ident| self.0.get(&name_of(name)).copied().unwrap_or(0);
-        match list {
-            Expr::Identifier(name) => named(name),
-            Expr::CompoundIdentifier(parts) => parts.last().map_or(0, named),
-            Expr::Nested(inner) | Expr::Cast { expr: inner, data_type: DataType::Array(_), .. } => {
-                self.starts(inner)
-            }
-            Expr::Subquery(query) => {
-                any(branches(&query.body).concat().into_iter().map(|it| it.1).collect())
-            }
-            Expr::Case { conditions, else_result, .. } => {
-                any(conditions.iter().map(|it| &it.result).chain(else_result.as_deref()).collect())
-            }
-            Expr::Array(_) => AT_ONE,
-            _ => match called(list) {
-                Some((name, values)) if name == "coalesce" => any(values),
-                Some((name, _)) if name == "array_agg" || name == "string_to_array" => AT_ONE,
-                _ => 0,
-            },
-        }
+impl<'a> Rebaser<'a> {
+    fn sight(&self) -> &Sight<'a> {
+        self.0.last().expect("the outermost is never left")
     }
 
-    fn begins_at_zero(&self, list: &Expr) -> Result<bool> {
-        match self.starts(list) {
-            AT_ZERO => Ok(true),
-            0 | AT_ONE => Ok(false),
-            _ => Err(unsupported(format!(
-                "{list} may be the columns of an index, which are counted from 0, or another array; \
-                 give them different names"
-            ))),
-        }
+    fn leave(&mut self) -> ControlFlow<DataFusionError> {
+        self.0.pop();
+        ControlFlow::Continue(())
     }
 
     fn rebase(&self, expr: &mut Expr) -> Result<()> {
-        if let Some((name, values)) = called(expr) {
-            if let ("generate_subscripts" | "array_upper", [list, ..]) = (&*name, &values[..])
-                && self.begins_at_zero(list)?
-            {
+        if let Some(list) = counted_list(expr) {
+            if self.sight().begins_at_zero(list)? {
                 shift(expr, BinaryOperator::Minus);
             }
-        } else if let Expr::CompoundFieldAccess { root, access_chain } = expr {
-            let (list, subscript) = match &mut access_chain[..] {
-                [AccessExpr::Subscript(subscript)] => (&**root, subscript),
-                [.., AccessExpr::Dot(list), AccessExpr::Subscript(subscript)] => {
-                    (&*list, subscript)
-                }
-                _ => return Ok(()),
-            };
-            if self.begins_at_zero(list)? {
+        } else if let Expr::CompoundFieldAccess { root, access_chain } = expr
+            && let Some((AccessExpr::Subscript(subscript), before)) = access_chain.split_last_mut()
+        {
+            let list =
+                Expr::CompoundFieldAccess { root: root.clone(), access_chain: before.into() };
+            if self.sight().begins_at_zero(&list)? {
                 let raise = |position| shift(position, BinaryOperator::Plus);
                 match subscript {
                     Subscript::Index { index } => raise(index),
@@ -101,67 +68,43 @@ impl Lists {
         }
         Ok(())
     }
-
-    fn note(&mut self, names: Vec<&Ident>, query: &Query) {
-        for columns in branches(&query.body) {
-            for (name, (_, value)) in names.iter().zip(columns) {
-                let starts = self.starts(value);
-                *self.0.entry(name_of(name)).or_default() |= starts;
-            }
-        }
-    }
-
-    fn note_listed(&mut self, alias: &TableAlias, query: &Query) {
-        self.note(alias.columns.iter().map(|it| &it.name).collect(), query);
-    }
 }
 
-impl Visitor for Lists {
-    type Break = ();
+impl VisitorMut for Rebaser<'_> {
+    type Break = DataFusionError;
 
-    fn post_visit_query(&mut self, query: &Query) -> ControlFlow<()> {
-        for named in query.with.iter().flat_map(|with| &with.cte_tables) {
-            self.note_listed(&named.alias, &named.query);
-        }
-        let first = branches(&query.body).into_iter().next().unwrap_or_default();
-        self.note(first.into_iter().map(|it| it.0).collect(), query);
+    /// Its `ORDER BY` is visited outside its `SELECT`, and reads the same rows.
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Self::Break> {
+        let sight = self.sight().with_queries_of(query);
+        self.0.push(match &*query.body {
+            SetExpr::Select(select) if query.order_by.is_some() => sight.with_rows_of(select),
+            _ => sight,
+        });
         ControlFlow::Continue(())
     }
 
-    fn post_visit_table_factor(&mut self, from: &TableFactor) -> ControlFlow<()> {
-        if let TableFactor::Derived { subquery, alias: Some(alias), .. } = from {
-            self.note_listed(alias, subquery);
-        }
+    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Self::Break> {
+        self.leave()
+    }
+
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Self::Break> {
+        self.0.push(self.sight().with_rows_of(select));
         ControlFlow::Continue(())
     }
-}
 
-/// For each `SELECT` of a query, the name and the value of each column that is no `*`.
-#[recursive::recursive]
-fn branches(body: &SetExpr) -> Vec<Vec<(&Ident, &Expr)>> {
-    match body {
-        SetExpr::Select(select) => {
-            let named = select.projection.iter().filter_map(|item| match item {
-                SelectItem::ExprWithAlias { expr, alias } => Some((alias, expr)),
-                _ => None,
-            });
-            vec![named.collect()]
-        }
-        SetExpr::Query(query) => branches(&query.body),
-        SetExpr::SetOperation { left, right, .. } => {
-            let mut all = branches(left);
-            all.extend(branches(right));
-            all
-        }
-        _ => Vec::new(),
+    fn post_visit_select(&mut self, _: &mut Select) -> ControlFlow<Self::Break> {
+        self.leave()
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
+        flow(self.rebase(expr))
     }
 }
 
-/// The name and the arguments of a call.
-fn called(expr: &Expr) -> Option<(String, Vec<&Expr>)> {
-    let Expr::Function(call) = expr else { return None };
-    let FunctionArguments::List(list) = &call.args else { return None };
-    Some((parts_of(&call.name).pop()?, plain_arguments(&list.args)?))
+/// The list of a call that gives positions in it.
+fn counted_list(expr: &Expr) -> Option<&Expr> {
+    let (name, values) = called(expr)?;
+    values.first().copied().filter(|_| name == "generate_subscripts" || name == "array_upper")
 }
 
 fn shift(position: &mut Expr, op: BinaryOperator) {
