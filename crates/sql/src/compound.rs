@@ -96,7 +96,7 @@ fn own_types(query: Box<ast::Query>, catalog: &Catalog, clock: Clock) -> Result<
     let plan = Names::new(catalog, None, Some(clock)).plan(query)?;
     let mut types = typing::typed_with_kinds(plan.clone(), Some(clock))?.1;
     for (at, own) in types.iter_mut().enumerate() {
-        if *own == DataType::Float64 && typing::may_be_real(&plan, at) {
+        if *own == DataType::Float64 && typing::is_real(&plan, at) {
             *own = DataType::Float32;
         }
         // The digits of a computed decimal fit this query's values, and would round those of later rows.

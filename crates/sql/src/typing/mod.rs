@@ -49,7 +49,7 @@ use expr::is_quoted;
 pub(crate) use expr::{PROPERTIES, Typer, compile, fold, guarded_logic, may_fail};
 pub(crate) use interval_aggregates::OF_INTERVALS;
 pub(crate) use numeric::is_costly;
-pub(crate) use reals::may_be_real;
+pub(crate) use reals::is_real;
 use tallyfold_model::time::SessionZone;
 pub(crate) use time::{are_wall_clock, reads_clock};
 pub(crate) use window::by_order as windows_by_order;

@@ -7,6 +7,55 @@ use datafusion::{
     },
 };
 
+use crate::syntax::LABEL;
+
+/// The functions whose result has the type of their first argument, or of its items, or is an array of that.
+pub(super) const FIRST_HANDED_ON: [&str; 18] = [
+    LABEL,
+    "abs",
+    "nullif",
+    "min",
+    "max",
+    "sum",
+    "mode",
+    "percentile_disc",
+    "arg_min",
+    "arg_max",
+    "lag",
+    "lead",
+    "first_value",
+    "last_value",
+    "nth_value",
+    "array_agg",
+    "array_element",
+    "array_slice",
+];
+/// Those whose result has the type that all their arguments share.
+pub(super) const CHOOSING: [&str; 6] =
+    ["coalesce", "greatest", "least", "make_array", "array_cat", "||"];
+
+/// The name and the arguments of a call of any kind of function.
+pub(super) fn call_in(value: &Expr) -> Option<(&str, &[Expr])> {
+    match value {
+        Expr::ScalarFunction(call) => Some((call.name(), &call.args)),
+        Expr::AggregateFunction(call) => Some((call.func.name(), &call.params.args)),
+        Expr::WindowFunction(call) => Some((call.fun.name(), &call.params.args)),
+        _ => None,
+    }
+}
+
+/// The results of a `CASE`, or what an alias names.
+pub(super) fn alternatives(value: &Expr) -> Vec<&Expr> {
+    match value {
+        Expr::Alias(alias) => vec![&alias.expr],
+        Expr::Case(case) => {
+            let results = case.when_then_expr.iter().map(|(_, result)| result);
+            results.chain(&case.else_expr).map(AsRef::as_ref).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
 /// Where some of a column's values come from.
 pub(super) enum Origin<'a> {
     /// The column of a scan at this position.
@@ -45,6 +94,7 @@ pub(super) fn origins(step: &LogicalPlan, at: usize) -> Option<Vec<Origin<'_>>> 
             });
             Some(values.map(|value| Origin::Computed(value, None)).collect())
         }
+        LogicalPlan::Unnest(own) => origins(&own.input, *own.dependency_indices.get(at)?),
         LogicalPlan::Subquery(lateral) => origins(&lateral.subquery, at),
         LogicalPlan::SubqueryAlias(named) => origins(&named.input, at),
         LogicalPlan::RecursiveQuery(query) => origins(&query.static_term, at),

@@ -1,13 +1,16 @@
 //! Which of a query's doubles PostgreSQL would call a `REAL`. Typing does not tell the two apart.
+//!
+//! A value that is not known to be one counts as a `DOUBLE PRECISION`. A binary `COPY` then refuses four bytes for
+//! it, where it would take any four for a `REAL`.
 
 use arrow::datatypes::DataType;
 use datafusion::{
-    common::ScalarValue,
+    common::{Column, ScalarValue, tree_node::TreeNodeRecursion},
     logical_expr::{Expr, LogicalPlan, TableScan},
 };
 
-use super::origins::{Origin, origins};
-use crate::{syntax::LABEL, table_of};
+use super::origins::{CHOOSING, FIRST_HANDED_ON, Origin, alternatives, call_in, origins};
+use crate::{table_of, types::holds};
 
 /// Of several alternatives, PostgreSQL takes the greatest.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -18,73 +21,80 @@ enum Float {
     Double,
 }
 
-/// Whether the column at a position of a plan that is not yet typed may be a `REAL`.
-pub(crate) fn may_be_real(step: &LogicalPlan, at: usize) -> bool {
-    of_column(step, at) == Float::Real
+/// The whole plan, in which a lateral subquery's outer columns are sought.
+type Root<'a> = Option<&'a LogicalPlan>;
+
+/// Whether the column at a position of a plan that is not yet typed is a `REAL`.
+pub(crate) fn is_real(step: &LogicalPlan, at: usize) -> bool {
+    of_column(step, at, Some(step)) == Float::Real
 }
 
-fn of_column(step: &LogicalPlan, at: usize) -> Float {
-    let Some(origins) = origins(step, at) else { return Float::Real };
+fn of_column(step: &LogicalPlan, at: usize, root: Root) -> Float {
+    let Some(origins) = origins(step, at) else { return Float::Double };
     let each = origins.into_iter().map(|origin| match origin {
         Origin::Scanned(scan, at) => of_scanned(scan, at),
-        Origin::Computed(value, input) => of_value(value, input),
+        Origin::Computed(value, input) => of_value(value, input, root),
     });
     each.max().unwrap_or_default()
 }
 
 fn of_scanned(scan: &TableScan, at: usize) -> Float {
     match scan.projected_schema.field(at).data_type() {
-        DataType::Float64 if table_of(scan).is_some_and(|it| it.spec.rules(at).is_double) => {
-            Float::Double
+        DataType::Float64 if table_of(scan).is_some_and(|it| !it.spec.rules(at).is_double) => {
+            Float::Real
         }
-        DataType::Float64 => Float::Real,
+        DataType::Float64 => Float::Double,
         _ => Float::Neither,
     }
+}
+
+/// Any step that has a column of that name may be the one that is meant.
+fn of_outer(column: &Column, root: Root) -> Option<Float> {
+    let mut found = None;
+    let search = root?.apply_with_subqueries(|step| {
+        let at = step.schema().maybe_index_of_column(column);
+        found = found.max(at.map(|at| of_column(step, at, None)));
+        Ok(TreeNodeRecursion::Continue)
+    });
+    search.ok().and(found)
 }
 
 /// An array counts as its items do.
 #[recursive::recursive]
-fn of_value(value: &Expr, input: Option<&LogicalPlan>) -> Float {
+fn of_value(value: &Expr, input: Option<&LogicalPlan>, root: Root) -> Float {
     match value {
-        Expr::Alias(alias) => of_value(&alias.expr, input),
         Expr::Column(column) => input
-            .and_then(|it| Some(of_column(it, it.schema().maybe_index_of_column(column)?)))
-            .unwrap_or(Float::Real),
-        Expr::OuterReferenceColumn(..) => Float::Real,
-        Expr::Cast(cast) if *cast.field.data_type() == DataType::Float64 => Float::Double,
-        Expr::ScalarSubquery(inner) => of_column(&inner.subquery, 0),
-        Expr::Case(case) => {
-            let results =
-                case.when_then_expr.iter().map(|(_, result)| result).chain(&case.else_expr);
-            results.map(|it| of_value(it, input)).max().unwrap_or_default()
-        }
-        Expr::ScalarFunction(call) => of_call(call.name(), &call.args, input),
-        Expr::AggregateFunction(call) => of_call(call.func.name(), &call.params.args, input),
-        Expr::WindowFunction(call) => of_call(call.fun.name(), &call.params.args, input),
-        _ => Float::Neither,
+            .and_then(|it| Some(of_column(it, it.schema().maybe_index_of_column(column)?, root)))
+            .unwrap_or(Float::Double),
+        Expr::OuterReferenceColumn(_, column) => of_outer(column, root).unwrap_or(Float::Double),
+        Expr::Cast(cast) if holds(cast.field.data_type(), DataType::is_floating) => Float::Double,
+        Expr::ScalarSubquery(inner) => of_column(&inner.subquery, 0, root),
+        _ if let Some((name, arguments)) = call_in(value) => of_call(name, arguments, input, root),
+        _ => alternatives(value)
+            .into_iter()
+            .map(|it| of_value(it, input, root))
+            .max()
+            .unwrap_or_default(),
     }
 }
 
-fn of_call(name: &str, arguments: &[Expr], input: Option<&LogicalPlan>) -> Float {
-    let mut each = arguments.iter().map(|it| of_value(it, input));
+fn of_call(name: &str, arguments: &[Expr], input: Option<&LogicalPlan>, root: Root) -> Float {
+    let mut each = arguments.iter().map(|it| of_value(it, input, root));
     let found = match name {
         "float4" => Some(Float::Real),
         "cast" => each.next_back(),
-        "coalesce" | "greatest" | "least" | "make_array" | "array_cat" | "||" => each.max(),
-        LABEL | "abs" | "nullif" | "min" | "max" | "sum" | "mode" | "percentile_disc" | "lag"
-        | "lead" | "first_value" | "last_value" | "nth_value" | "array_agg" | "array_element"
-        | "array_slice" => each.next(),
+        _ if CHOOSING.contains(&name) => each.max(),
+        _ if FIRST_HANDED_ON.contains(&name) => each.next(),
         "+" | "-" | "*" | "/" => {
             // A sign has become a product with -1, and a quoted constant takes the type that it meets.
-            let keeps_real = |operand: &Expr| match operand.as_literal() {
-                Some(ScalarValue::Int64(Some(-1)) | ScalarValue::Utf8(_) | ScalarValue::Null) => {
-                    true
-                }
-                _ => of_value(operand, input) == Float::Real,
+            let has_own_type = |operand: &&Expr| {
+                use ScalarValue::{Int64, Null, Utf8};
+                !matches!(operand.as_literal(), Some(Int64(Some(-1)) | Utf8(_) | Null))
             };
-            arguments.iter().all(keeps_real).then_some(Float::Real)
+            let each = arguments.iter().filter(has_own_type).map(|it| of_value(it, input, root));
+            each.reduce(|one, other| if one == other { one } else { Float::Double })
         }
-        _ => None,
+        _ => Some(Float::Double),
     };
     found.unwrap_or_default()
 }

@@ -233,6 +233,12 @@ fn a_column_that_a_query_makes_takes_a_binary_real_only_if_postgresql_has_one() 
         "lag(d) OVER (ORDER BY r) FROM a",
         "coalesce(r, d) FROM a",
         "r FROM a UNION SELECT d FROM a",
+        "coalesce(r, d * 2) FROM a",
+        "CASE WHEN d > 0 THEN r ELSE r * 1000 END FROM a",
+        "r FROM a UNION ALL SELECT sqrt(d) FROM a",
+        "greatest(r, pi()) FROM a",
+        "unnest(ARRAY[d]) FROM a",
+        "s FROM a, LATERAL (SELECT a.d AS s) AS own",
     ];
     for (queries, heard) in [(&reals[..], "G C Z"), (&doubles, "G 22P04 Z")] {
         for query in queries {
