@@ -132,6 +132,13 @@ impl Fragment {
         };
         self.filter.iter_mut().chain(shaped).collect()
     }
+
+    /// Gives it the buckets of time that a node of version 11 derives from the same text.
+    pub fn keep_to_version_11(&mut self) {
+        for value in self.expressions_mut() {
+            *value = crate::typing::with_bare_buckets(value);
+        }
+    }
 }
 
 /// An expression over a table's rows as a key, under which values that SQL calls equal are equal.

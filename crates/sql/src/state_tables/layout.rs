@@ -89,7 +89,8 @@ impl Layout {
             matches!(key.get_type(&now), Ok(DataType::Timestamp(..) | DataType::Date32))
         };
         let buckets = keys.iter().enumerate().filter(|(_, key)| is_time(key));
-        let finest = buckets.filter_map(|(at, key)| Some((bucket_width(key, time)?, at))).min();
+        let width = |key: &Expr| bucket_width(&typing::with_bare_buckets(key), time);
+        let finest = buckets.filter_map(|(at, key)| Some((width(key)?, at))).min();
         // Without a bucket of time, the states of each step expire by their newest row.
         let (bucket, time_column) = finest.unwrap_or_else(|| {
             let newest = Measure { statistic: Statistic::Max, argument: ident(time) };

@@ -29,6 +29,7 @@ mod zone;
 use std::{cell::Cell, sync::Arc};
 
 use arrow::datatypes::{DataType, Field};
+pub(crate) use bucket::with_bare_buckets;
 use datafusion::{
     common::{
         DFSchema, DFSchemaRef, ExprSchema, NullEquality, ScalarValue,

@@ -99,7 +99,7 @@ fn start_of(
     let wall_clock = in_range(zone.wall_clock_at(instant))?;
     let start = shift(buckets.start(shift(wall_clock, offset, -1)?)?, offset, 1)?;
     match in_range(zone.instant_of(start))? {
-        // The clocks will show that time again, and no bucket begins after its rows.
+        // The clocks will show that time again, or have skipped it. Typing joins the two parts of such a bucket.
         later if later > instant => Ok(instant - (wall_clock - start)),
         begun => Ok(begun),
     }
