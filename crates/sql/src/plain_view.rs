@@ -94,7 +94,9 @@ pub(crate) fn create(
         *replaced = Arc::new(PlainView::new(ViewId(0), &*select));
     }
     let names = Names::of_view(&with_view, Some(clock));
-    let plan = typing::typed(names.plan(syntax::parse_query(&select)?)?, Some(clock))?;
+    let plan = names.plan(syntax::parse_query(&select)?)?;
+    typing::check_conversions(&plan)?;
+    let plan = typing::typed(plan, Some(clock))?;
     let fields = plan.schema().fields();
     check_view_in_zone(&select, catalog, clock, create.materialized)?;
 

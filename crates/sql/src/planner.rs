@@ -258,6 +258,7 @@ impl Planner {
     fn query(&self, select: Box<ast::Query>, names: &Names) -> datafusion::error::Result<Query> {
         let is_repeatable = ties::is_repeatable(&select);
         let plan = names.plan(select)?;
+        typing::check_conversions(&plan)?;
         let readings = Readings::of(&plan, &names.evaluated.take(), names.clock)?;
         let (typed, sql_types) = typing::typed_with_kinds(plan, names.clock)?;
         let mut query = Query::new(

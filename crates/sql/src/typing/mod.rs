@@ -8,6 +8,7 @@ mod arrays;
 mod bucket;
 mod calls;
 mod compare;
+mod conversions;
 mod declared;
 mod erase;
 mod expr;
@@ -30,6 +31,7 @@ use std::{cell::Cell, sync::Arc};
 
 use arrow::datatypes::{DataType, Field};
 pub(crate) use bucket::with_bare_buckets;
+pub(crate) use conversions::check_conversions;
 use datafusion::{
     common::{
         DFSchema, DFSchemaRef, ExprSchema, NullEquality, ScalarValue,
