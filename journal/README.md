@@ -13,6 +13,7 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [baseline.md](baseline.md): The baseline
 - [batch-formats.md](batch-formats.md): What each format of a batch costs
 - [benchmark.md](benchmark.md): Measuring bytes, and checking every answer
+- [buckets-across-changes.md](buckets-across-changes.md): Buckets across a change of the clocks
 - [buckets.md](buckets.md): Backups to a bucket that falters
 - [bugs-found.md](bugs-found.md): Bugs found
 - [build-times.md](build-times.md): Where the build and CI spent their time
