@@ -16,6 +16,9 @@ memory_gib=$(awk '/^MemTotal/ {print int($2 / 1048576)}' /proc/meminfo)
 slots=$((cores / 8 < memory_gib / 12 ? cores / 8 : memory_gib / 12))
 slots=$((slots > 1 ? slots : 1))
 
+# The shapes of key that tests/promises/keys.py knows.
+key_shapes=(meter_time no_version text_key clustered_key meter_only scattered time_only no_key)
+
 # step NAME [VARIABLE=VALUE...] COMMAND...: runs the command, and prints its whole log once it has ended.
 step() {
     local name=$1 began=$SECONDS status=0 outcome=passed
@@ -27,7 +30,7 @@ step() {
     if ((status)); then outcome=FAILED; else rm "$logs/$name.failed"; fi
     {
         flock 9
-        printf '%-16s %s %5d s\n' "$name" $outcome $((SECONDS - began)) >&9
+        printf '%-22s %s %5d s\n' "$name" $outcome $((SECONDS - began)) >&9
         echo "=== ${SECONDS}s: $name $outcome"
         cat "$logs/$name.log"
     } 9>>"$logs/summary"

@@ -20,6 +20,7 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [busy-replicas.md](busy-replicas.md): A scan goes where there is room
 - [caches.md](caches.md): What can change each cache
 - [capacity-with-keys.md](capacity-with-keys.md): What a keyed table carries
+- [cases-in-ci.md](cases-in-ci.md): Which cases CI runs
 - [checkers-without-excuses.md](checkers-without-excuses.md): Checkers that excuse no wrong answer
 - [checking-migrations.md](checking-migrations.md): A history check for migrations, and its excuses
 - [checking.md](checking.md): Reading what clients send

@@ -18,7 +18,7 @@
 | command, after `tests/promises/run` | result on `bb7305f1` |
 | --- | --- |
 | `history.py --judge FILE --plant`, on a record of seed 990009 | Four new errors were caught, and **the earlier judge missed all four**: a `DELETE` in doubt bars any look back; one bars the snapshots before its rows; a keyed one bars all times; so does one amid faults, under a lasting view. |
-| `cases/record/_judge.py FILE --plant`, on a record of seed 61017 | A wrong cached lookup, and a fetch without the rows that have expired since, were each caught at three places of three. An error for which a record has no place used to print "0 of 0", and now says so. |
+| `cases/record/_judge.py FILE --plant`, on records of `_record.py 61017 120` and `32 110 kill tables=2` | A wrong cached lookup, a fetch without the rows that have expired since, and a session that loses a view's history were each caught at three places of three. An error for which a record has no place used to print "0 of 0", and now says so. |
 | `keys.py --plant`, in four shapes | A watt hour too many and a row too many were caught. |
 | `PLANT=1`, `cases/record/_main_job.py 2 90` | An error of 2 was caught in each of ten shapes of query. |
 

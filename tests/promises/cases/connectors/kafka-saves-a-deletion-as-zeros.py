@@ -2,6 +2,7 @@
 
 CONTROL=1 sends no deletion.
 """
+# Nightly: it needs a Kafka broker.
 from _connectors import CONTROL, count
 from _kafka import Kafka
 from lab import Cluster, case, demand

@@ -2,6 +2,7 @@
 
 CONTROL=1 makes the field a record, in place of an array of one.
 """
+# Nightly: it needs a Kafka broker.
 from _connectors import CONTROL, registry
 from _kafka import Kafka
 from lab import Cluster, case, demand

@@ -1,5 +1,6 @@
 """P55, P61, P64: a consumer that is killed again and again, as nodes are, leaves each key's last good record in a keyed table of a schema,
 through mapped fields, a default, a check and a dropped column. Each tombstone is a dead letter. A view keeps those rows once they have expired."""
+# Nightly: it needs a Kafka broker.
 import json
 import random
 import time
