@@ -2,7 +2,10 @@
 //!
 //! [`crate::rules`] says how owners change, and [`crate::storage`] how they are kept.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 use tallyfold_codec::PlacedKey;
@@ -12,7 +15,7 @@ use tallyfold_model::{
 
 use crate::{
     Claim, Commit, HandOver, KeySearch, Ledger,
-    rules::{Command, KeyChange, dropped},
+    rules::{Command, Finding, KeyChange, LogPosition, dropped},
     storage::View,
 };
 
@@ -27,6 +30,15 @@ pub struct Claimed {
     pub owners: Vec<Owners>,
     /// For each of those partitions, a cession through which the owners are up to date.
     pub last_cessions: BTreeMap<PartitionId, Snapshot>,
+}
+
+/// As much of the answer to a [`Claim`] as takes no command.
+#[derive(Default, Serialize, Deserialize)]
+pub struct LookedUp {
+    /// The answer for all keys but the unmet ones.
+    pub claimed: Claimed,
+    /// The places in the request of the keys that are new, are in doubt or need a reservation, in order.
+    pub unmet: Vec<u32>,
 }
 
 /// What a shard has given up between two of its cessions.
@@ -105,6 +117,13 @@ impl Ledger {
         Ok(owners.map(|(owners, &time)| Some(owners?.at(time))).collect())
     }
 
+    /// Answers a claim as far as that changes nothing, so it needs no homes.
+    pub async fn look_up_keys(&self, table: TableId, claim: Claim) -> Result<LookedUp> {
+        let claim = Arc::new(claim);
+        let read = move |view: &Arc<View>| Ok(view.look_up(table, &claim)?.0);
+        self.0.read_at_length(self.0.furthest(), read).await
+    }
+
     /// The owners of some keys. Only those that have none yet take a command.
     pub async fn claim_keys(&self, table: TableId, claim: Claim) -> Result<Claimed> {
         if claim.homes.is_empty() {
@@ -141,6 +160,23 @@ impl Ledger {
             Ok(Ceded { through: ownership.last_cession(shard), keys })
         };
         self.0.read_at_length(through, read).await
+    }
+
+    /// The position in the log that vouches for all that this replica has told so far.
+    pub fn log_position(&self) -> LogPosition {
+        self.0.state(|state| state.timeline_ids.newest())
+    }
+
+    /// Whether the ledger still has some positions at which owners were looked up. If so, it takes no later
+    /// command of this replica without them, since every tick shows the replica's high-water mark.
+    pub async fn holds(&self, looked_up: &BTreeSet<LogPosition>) -> Result<bool> {
+        let are_held = || {
+            self.0.state(|state| {
+                looked_up.iter().all(|&it| state.timeline_ids.find(it) == Finding::Held)
+            })
+        };
+        // Another replica may have answered the look-up, and been ahead of this one.
+        Ok(are_held() || self.newest().await.map(|_| are_held())?)
     }
 
     /// Whether this replica knows that the ledger would refuse a commit for the owners of its rows.
@@ -195,29 +231,36 @@ impl Ledger {
 impl View {
     /// The answer to a claim, or else the part of it that would change something.
     fn claimed(&self, table: TableId, claim: &Claim) -> Result<Result<Claimed, KeyChange>> {
+        let (LookedUp { claimed, unmet }, are_new) = self.look_up(table, claim)?;
+        if unmet.is_empty() {
+            return Ok(Ok(claimed));
+        }
+        let keys = unmet.into_iter().map(|nth| claim.keys[nth as usize]).collect();
+        let unmet = Claim { keys, ..claim.clone() };
+        Ok(Err(match are_new {
+            true => KeyChange::ClaimNew(unmet, self.head.snapshot()),
+            false => KeyChange::Claim(unmet),
+        }))
+    }
+
+    /// It also says whether all the unmet keys are new.
+    fn look_up(&self, table: TableId, claim: &Claim) -> Result<(LookedUp, bool)> {
         let mut claimed = Claimed::default();
         let (mut unmet, mut are_new) = (Vec::new(), true);
-        for (&key, owners) in claim.keys.iter().zip(self.owners(table, &claim.keys)?) {
+        for ((nth, &key), owners) in (0..).zip(&claim.keys).zip(self.owners(table, &claim.keys)?) {
             let is_new = owners.is_none();
             match owners.filter(|it| claim.applied_to(key, Some(it.clone())).as_ref() == Some(it)) {
                 Some(owners) => claimed.owners.push(owners),
                 None => {
-                    unmet.push(key);
+                    unmet.push(nth);
                     are_new &= is_new;
                 }
             }
-        }
-        if !unmet.is_empty() {
-            let unmet = Claim { keys: unmet, ..claim.clone() };
-            return Ok(Err(match are_new {
-                true => KeyChange::ClaimNew(unmet, self.head.snapshot()),
-                false => KeyChange::Claim(unmet),
-            }));
         }
         for (_, partition) in claimed.owners.iter().flat_map(Owners::tenures) {
             let last = || self.head.state.ownership.last_cession(Shard { table, partition });
             claimed.last_cessions.entry(partition).or_insert_with(last);
         }
-        Ok(Ok(claimed))
+        Ok((LookedUp { claimed, unmet }, are_new))
     }
 }

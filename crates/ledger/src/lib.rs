@@ -54,7 +54,7 @@ mod version_marker;
 pub use advisory::{AdvisoryLock, AdvisoryLocks};
 pub use beat::{Arrival, Beat, RelativeBeat};
 pub use config::{Config, Storage};
-pub use directory::{Ceded, Claimed};
+pub use directory::{Ceded, Claimed, LookedUp};
 pub use expiry::{ExpiringRows, Expiry, FoldedPart};
 pub use follower::{Cursor, Follower, Progress, Update};
 pub use head::LedgerHead;
@@ -69,7 +69,7 @@ pub use rules::{
     Offsets, Outcome, Parts, Placed, Premises, RemainingKeys, Route, ShardStatus, Spared, Staged,
     Step, Takings, TestedBy, Transaction, UPGRADE_NOTE, conflict, retired, too_old,
 };
-pub use rules::{CROWDED_AT_ONE_IN, CheckedWrites, ClusterVersion, WriteSet};
+pub use rules::{CROWDED_AT_ONE_IN, CheckedWrites, ClusterVersion, LogPosition, WriteSet};
 pub use scheduling_lag::is_slow_beside;
 pub use sealing::{
     FindUnlisted, FirstSaved, Inventory, Lost, Quarantined, TakeInventory, UnlistedCopy,

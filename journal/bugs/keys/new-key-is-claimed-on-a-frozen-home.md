@@ -10,4 +10,4 @@
 
 **Test.** The case, and `no_new_key_is_dealt_to_a_partition_that_has_just_fallen_silent`.
 
-**Cost.** A round trip and three small calls for each such partition, for every batch with keys that its node has no owner for. A cluster of one partition is spared that.
+**Cost.** A round trip and three small calls for each such partition, for every batch with [keys that prove to be new](../../look-ups-of-owners.md). A cluster of one partition is spared that.

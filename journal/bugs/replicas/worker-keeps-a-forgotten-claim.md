@@ -6,8 +6,8 @@
 
 **Cause.** The reply to a claim did not move the worker's high-water mark.
 
-**Fix.** The reply names a snapshot, and the worker waits for its feed to reach that. Taking a log position from the reply itself would be unsound, since only the feed checks that the ledger has the former one.
+**Fix.** In version 11 the reply names a snapshot, and the worker waits for its feed to reach that. From version 12 on [the commit names the reply's position in the log](../../look-ups-of-owners.md), and the worker remembers the owners only once its feed covers that.
 
-**Test.** `a_worker_keeps_no_claim_that_the_ledger_has_forgotten`.
+**Test.** The case, and `a_worker_keeps_no_claim_that_the_ledger_has_forgotten`.
 
-**Cost.** A batch with new keys waits for one page of the feed at a plain worker. It needs version 11.
+**Cost.** Under 10 bytes in the commit of a batch that has looked keys up.

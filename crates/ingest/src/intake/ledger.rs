@@ -1,8 +1,10 @@
 //! All that saving a batch needs from the ledger, whichever kind of node it is saved on.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
-use tallyfold_ledger::{Beat, Clause, Commit, HomeRequest, Ledger, Outcome, Parts, Placed};
+use tallyfold_ledger::{
+    Beat, Clause, Commit, HomeRequest, Ledger, LogPosition, Outcome, Parts, Placed,
+};
 use tallyfold_model::{
     Attempt, BatchId, Catalog, Entry, Error, KeySet, Layout, NodeId, PartitionId, Result, Snapshot,
     TableId,
@@ -105,18 +107,20 @@ impl LedgerClient {
         }
     }
 
+    /// The batch is stale if the ledger lacks one of the `provisional` positions, of which a gateway has none.
     pub async fn commit(
         &self,
         net: &Net,
         parts: Parts,
         clause: Option<Clause>,
+        provisional: BTreeSet<LogPosition>,
         timing: CommitTiming,
     ) -> Result<Outcome> {
         match self {
             Self::Gateway { ledger, .. } => {
                 timing.arrival.scope(Box::pin(resent::commit(net, ledger, parts, clause))).await
             }
-            Self::Worker(worker) => worker.commit(parts, clause, timing).await,
+            Self::Worker(worker) => worker.commit(parts, clause, provisional, timing).await,
         }
     }
 

@@ -3,14 +3,19 @@
 //! Nobody tells a node when a key changes hands. The cache knows through which cession it is right about
 //! each partition, and a commit says so. If the ledger refuses that commit, the node asks which keys the
 //! partition has given up since, and forgets those. So the cache may be as stale as it likes.
+//!
+//! It must not be ahead of the ledger, though. So it takes no [provisional](super::relayed_keys) owners,
+//! and it notes each provisional list of ceded keys until that is settled.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use hashbrown::HashTable;
 use rustc_hash::FxHashMap;
-use tallyfold_ledger::{Ceded, Claimed};
+use tallyfold_ledger::{Ceded, Claimed, LogPosition};
 use tallyfold_model::{Catalog, KeyFingerprint, Owners, PartitionId, Shard, Snapshot, TableId};
 use tokio::time::Instant;
+
+use super::relayed_keys::Told;
 
 /// Producers report in turn, so a full cache turns new keys away rather than evict the next that it
 /// needs. After this long it begins again, since its keys may have gone elsewhere.
@@ -31,6 +36,8 @@ pub struct KnownOwners {
     others: FxHashMap<KeyFingerprint, Owners>,
     /// All keys of a partition are up to date through this cession of it.
     pub last_cessions: Arc<BTreeMap<PartitionId, Snapshot>>,
+    /// The positions in the log on which a partition's last cession rests, each with the one before it.
+    provisional: Vec<(PartitionId, LogPosition, Snapshot)>,
 }
 
 /// A fingerprint in the high bits, and the partition that has all its times in the low ones.
@@ -65,6 +72,11 @@ impl KnownOwners {
         }
         let owners = self.others.get(&key)?;
         (!is_ahead || Some(time) <= owners.reserved_through()).then(|| owners.at(time))
+    }
+
+    /// The positions in the log that a commit to each partition must name.
+    pub fn provisional(&self) -> impl Iterator<Item = (PartitionId, LogPosition)> {
+        self.provisional.iter().map(|&(partition, position, _)| (partition, position))
     }
 
     fn forget(&mut self, key: KeyFingerprint) {
@@ -123,7 +135,13 @@ impl OwnerCache {
     }
 
     /// Forgets what a shard has given up after one of its cessions.
-    pub fn forget(&mut self, Shard { table, partition }: Shard, after: Snapshot, ceded: Ceded) {
+    pub fn forget(
+        &mut self,
+        Shard { table, partition }: Shard,
+        after: Snapshot,
+        told: Told<Ceded>,
+    ) {
+        let Told { answer: ceded, provisional } = told;
         let Some(known) = self.tables.get_mut(&table) else { return };
         let Some(keys) = ceded.keys else {
             known.sole.retain(|sole| sole.partition() != partition);
@@ -135,7 +153,20 @@ impl OwnerCache {
         // An answer that has come meanwhile may be older than the list begins.
         let last = Arc::make_mut(&mut known.last_cessions).get_mut(&partition);
         if let Some(last) = last.filter(|last| after <= **last) {
+            known.provisional.extend(provisional.map(|position| (partition, position, *last)));
             *last = ceded.through.max(*last);
+        }
+    }
+
+    /// Keeps or takes back the provisional lists of a position in the log. The keys that they named stay
+    /// forgotten, which does no harm.
+    pub fn settle(&mut self, table: TableId, position: LogPosition, is_confirmed: bool) {
+        let Some(known) = self.tables.get_mut(&table) else { return };
+        for (partition, _, before) in known.provisional.extract_if(.., |it| it.1 == position) {
+            if !is_confirmed {
+                let last = Arc::make_mut(&mut known.last_cessions).entry(partition);
+                last.and_modify(|last| *last = before.min(*last));
+            }
         }
     }
 }

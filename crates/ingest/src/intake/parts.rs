@@ -91,6 +91,7 @@ impl<'a> Copier<'a> {
             // The clock has moved on, so a time that was reserved then need not have been now.
             route.newest_unreserved = route.newest_unreserved.map(|_| share.newest_unreserved);
         }
+        self.shares = shares;
         Ok(true)
     }
 
@@ -107,7 +108,14 @@ impl<'a> Copier<'a> {
         if rows.is_empty() {
             // It rests on no claim, so no cession concerns it.
             let (partition, last_cession) = (self.place()?, Snapshot(u64::MAX));
-            return Ok(vec![Share { partition, last_cession, rows, newest_unreserved: i64::MIN }]);
+            let (newest_unreserved, provisional) = (i64::MIN, Vec::new());
+            return Ok(vec![Share {
+                partition,
+                last_cession,
+                rows,
+                newest_unreserved,
+                provisional,
+            }]);
         }
         intake.route(table, keys, rows, || self.homes_of_new_keys()).await
     }

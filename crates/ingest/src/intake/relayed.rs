@@ -5,6 +5,7 @@
 //! calls: if it is wrong, one batch goes to another partition, or a replay is copied in vain.
 
 use std::{
+    collections::BTreeSet,
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -12,12 +13,12 @@ use std::{
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyfold_ledger::{
-    Arrival, Beat, Clause, HomeRequest, Ledger, Outcome, Parts, Placed, RelativeBeat,
+    Arrival, Beat, Clause, HomeRequest, Ledger, LogPosition, Outcome, Parts, Placed, RelativeBeat,
     unless_revoked,
 };
 use tallyfold_model::{
     Attempt, BatchId, Entry, KeySet, NodeId, PartitionId, Result, Shard, Snapshot, TableId,
-    TokenHash,
+    TokenHash, Version,
 };
 use tallyfold_net::{Linger, Method, Net, Purpose, Request};
 use tokio::time::{Instant, timeout};
@@ -89,6 +90,10 @@ struct RelayCommit {
     leaves: Option<Instant>,
 }
 
+/// A commit with the positions in the log of the [provisional](super::relayed_keys) answers that it rests on.
+#[derive(Serialize, Deserialize)]
+struct RelayProvisional(RelayCommit, BTreeSet<LogPosition>);
+
 #[derive(Serialize, Deserialize)]
 struct Committed {
     outcome: Outcome,
@@ -138,13 +143,29 @@ impl Request for RelayCommit {
     }
 }
 
+impl Request for RelayProvisional {
+    type Reply = Committed;
+    const METHOD: Method = method(177);
+    const SINCE: Version = Version::V12;
+
+    fn linger(&self) -> Linger {
+        self.0.linger()
+    }
+}
+
 /// Answers the workers, on a gateway.
 pub fn serve(net: &Net, ledger: &Ledger, writer: &Arc<Writer>) {
-    net.serve_with((net.clone(), ledger.clone()), |(net, ledger), worker, request: RelayCommit| {
-        unless_revoked(
-            request.token,
-            request.arrival.scope(relay_commit(net, ledger, worker, request)),
-        )
+    fn relay(
+        (net, ledger): (Net, Ledger),
+        worker: NodeId,
+        request: RelayProvisional,
+    ) -> impl Future<Output = Result<Committed>> {
+        let RelayCommit { token, arrival, .. } = request.0;
+        unless_revoked(token, arrival.scope(relay_commit(net, ledger, worker, request)))
+    }
+    net.serve_with((net.clone(), ledger.clone()), relay);
+    net.serve_with((net.clone(), ledger.clone()), |state, worker, request: RelayCommit| {
+        relay(state, worker, RelayProvisional(request, BTreeSet::new()))
     });
     net.serve_with(writer.clone(), |writer, worker, TakeLease(count)| writer.lease(worker, count));
     net.serve_with(ledger.clone(), |ledger, _, Newest| async move {
@@ -166,9 +187,9 @@ async fn relay_commit(
     net: Net,
     ledger: Ledger,
     worker: NodeId,
-    request: RelayCommit,
+    request: RelayProvisional,
 ) -> Result<Committed> {
-    let RelayCommit { parts, clause, .. } = request;
+    let RelayProvisional(RelayCommit { parts, clause, .. }, provisional) = request;
     let arrived = Instant::now();
     let table = parts.table();
     let producer = parts.batch().producer.clone();
@@ -181,7 +202,10 @@ async fn relay_commit(
         // The worker may have guessed the home. A stream that has none must still claim one.
         ledger.home(table, request).await?;
     }
-    let outcome = resent::commit(&net, &ledger, parts, clause).await?;
+    let outcome = match ledger.holds(&provisional).await? {
+        true => resent::commit(&net, &ledger, parts, clause).await?,
+        false => Outcome::Stale,
+    };
     let beat = ledger.beat().map(|beat| beat.relative_to(arrived));
     let pooled = || ledger.known_home(table, request).filter(|it| it.is_pooled && !is_unclear);
     let home = ledger.home_of_producer(table, &producer).or_else(|| Some(pooled()?.partition));
@@ -300,6 +324,7 @@ impl Relayed {
         &self,
         parts: Parts,
         clause: Option<Clause>,
+        mut provisional: BTreeSet<LogPosition>,
         timing: CommitTiming,
     ) -> Result<Outcome> {
         let may_linger = self.relay.net.is_being_queried();
@@ -312,7 +337,13 @@ impl Relayed {
             token: token(),
             leaves: Some(leaves),
         };
-        let Committed { outcome, home, beat } = self.relay.change(&request).await?;
+        provisional.retain(|&position| !self.relay.follower.covers(position));
+        let named = RelayProvisional(request, provisional);
+        let Committed { outcome, home, beat } = match named.1.is_empty() {
+            true => self.relay.change(&named.0).await?,
+            false => self.relay.change(&named).await?,
+        };
+        let request = named.0;
         *self.beat.lock() = beat.map(|beat| (beat.seen_from(leaves), leaves));
         let (table, zone_map) = (request.parts.table(), request.parts.zone_map());
         let batch = request.parts.first.batch;

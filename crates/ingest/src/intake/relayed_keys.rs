@@ -1,9 +1,13 @@
 //! The key directory as an intake uses it. A worker asks a gateway, which has a replica of the ledger.
+//!
+//! A ledger whose voters have gone back to older disks may forget what a worker was told. The worker's
+//! high-water mark shows that only once its feed has come as far. Until then an answer is *provisional*: a
+//! commit that rests on it names its position in the log, and is refused if the ledger lacks that.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tallyfold_ledger::{Ceded, Claim, Claimed, HandOver, Ledger};
+use tallyfold_ledger::{Ceded, Claim, Claimed, HandOver, Ledger, LogPosition, LookedUp};
 use tallyfold_model::{
     BatchId, Entry, Error, PartitionId, Result, Shard, Snapshot, TableId, Version,
 };
@@ -11,11 +15,9 @@ use tallyfold_net::{Method, Net, Purpose, Request};
 use tokio::time::timeout;
 
 use super::ledger::LedgerClient;
+use crate::Relay;
 
 const FEED_TIMEOUT: Duration = Duration::from_secs(5);
-
-#[derive(Serialize, Deserialize)]
-struct ClaimKeys(TableId, Claim);
 
 #[derive(Serialize, Deserialize)]
 struct ListCeded {
@@ -40,13 +42,12 @@ macro_rules! requests {
 }
 
 requests! {
-    ClaimKeys => Claimed, 170;
     ListCeded => Ceded, 171;
     HandOverKeys => Option<Snapshot>, 172;
     FindParts => Vec<(PartitionId, Entry)>, 173;
 }
 
-/// A [`ClaimKeys`] whose reply also names a snapshot that has the claims.
+/// The claim of version 11, whose reply names a snapshot that has it.
 #[derive(Serialize, Deserialize)]
 struct ClaimKeysAt(TableId, Claim);
 
@@ -54,6 +55,44 @@ impl Request for ClaimKeysAt {
     type Reply = (Claimed, Snapshot);
     const METHOD: Method = Method { id: 214, purpose: Purpose::Ledger, cancellable: true };
     const SINCE: Version = Version::V11;
+}
+
+/// An answer of the key directory.
+pub struct Told<T> {
+    pub answer: T,
+    /// Where the ledger stood, if the answer is provisional.
+    pub provisional: Option<LogPosition>,
+}
+
+impl<T> Told<T> {
+    fn for_good(answer: T) -> Self {
+        Self { answer, provisional: None }
+    }
+}
+
+/// What is to be done about keys whose claim would change the directory.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Unmet {
+    List,
+    Claim,
+}
+
+#[derive(Serialize, Deserialize)]
+struct LookUpKeys(TableId, Claim, Unmet);
+
+impl Request for LookUpKeys {
+    type Reply = (LookedUp, LogPosition);
+    const METHOD: Method = Method { id: 175, purpose: Purpose::Ledger, cancellable: true };
+    const SINCE: Version = Version::V12;
+}
+
+#[derive(Serialize, Deserialize)]
+struct ListCededAt(ListCeded);
+
+impl Request for ListCededAt {
+    type Reply = (Ceded, LogPosition);
+    const METHOD: Method = Method { id: 176, purpose: Purpose::Ledger, cancellable: true };
+    const SINCE: Version = Version::V12;
 }
 
 #[derive(Serialize, Deserialize)]
@@ -67,11 +106,17 @@ impl Request for MayHaveLostRows {
 
 /// Answers the workers, on a gateway.
 pub fn serve(net: &Net, ledger: &Ledger) {
+    net.serve_with(ledger.clone(), |ledger, _, LookUpKeys(table, claim, unmet)| async move {
+        Ok((look_up(&ledger, table, claim, unmet).await?, ledger.log_position()))
+    });
+    net.serve_with(ledger.clone(), |ledger, _, ListCededAt(list)| async move {
+        let ceded = ledger.ceded(list.shard, list.after, list.through).await?;
+        // The feed has most often passed the last cession, and nothing later bears on the list.
+        let position = ledger.log_position().at_most(ceded.through);
+        Ok((ceded, position))
+    });
     net.serve_with(ledger.clone(), |ledger, _, ClaimKeysAt(table, claim)| async move {
         Ok((ledger.claim_keys(table, claim).await?, ledger.head().snapshot))
-    });
-    net.serve_with(ledger.clone(), |ledger, _, ClaimKeys(table, claim)| async move {
-        ledger.claim_keys(table, claim).await
     });
     net.serve_with(ledger.clone(), |ledger, _, ListCeded { shard, after, through }| async move {
         ledger.ceded(shard, after, through).await
@@ -89,28 +134,90 @@ pub fn serve(net: &Net, ledger: &Ledger) {
     });
 }
 
-/// The methods are those of [`Ledger`].
+async fn look_up(ledger: &Ledger, table: TableId, claim: Claim, unmet: Unmet) -> Result<LookedUp> {
+    Ok(match unmet {
+        Unmet::List => ledger.look_up_keys(table, claim).await?,
+        Unmet::Claim => all_met(ledger.claim_keys(table, claim).await?),
+    })
+}
+
+fn all_met(claimed: Claimed) -> LookedUp {
+    LookedUp { claimed, unmet: Vec::new() }
+}
+
+impl Relay {
+    /// The answer to a request whose reply names a position in the log.
+    async fn told<T, R: Request<Reply = (T, LogPosition)> + Sync>(
+        &self,
+        request: &R,
+    ) -> Result<Told<T>> {
+        let (answer, position) = self.call(request).await?;
+        Ok(Told { answer, provisional: Some(position).filter(|&it| !self.follower.covers(it)) })
+    }
+
+    /// Before version 12 a gateway cannot just look keys up, and a commit can name no position in the log. So
+    /// the worker waits for its feed.
+    async fn look_up_in_version_11(
+        &self,
+        table: TableId,
+        claim: Claim,
+        unmet: Unmet,
+    ) -> Result<LookedUp> {
+        if unmet == Unmet::List {
+            let unmet = (0..claim.keys.len() as u32).collect();
+            return Ok(LookedUp { claimed: Claimed::default(), unmet });
+        }
+        let (claimed, at) = self.call(&ClaimKeysAt(table, claim)).await?;
+        let fed = timeout(FEED_TIMEOUT, self.follower.reached(at)).await;
+        fed.map(|()| all_met(claimed))
+            .map_err(|_| Error::unavailable("this worker is behind the ledger"))
+    }
+}
+
+/// The methods without a comment are those of [`Ledger`].
 impl LedgerClient {
-    pub async fn claim_keys(&self, table: TableId, claim: Claim) -> Result<Claimed> {
+    /// The owners of some keys.
+    pub async fn look_up(
+        &self,
+        table: TableId,
+        claim: Claim,
+        unmet: Unmet,
+    ) -> Result<Told<LookedUp>> {
         match self {
-            Self::Gateway { ledger, .. } => ledger.claim_keys(table, claim).await,
-            // The worker will remember the owners. Should the ledger forget them, only the worker's
-            // high-water mark can show that, so the feed must have moved it past them first.
-            Self::Worker(worker) if worker.relay.net.versions().has(ClaimKeysAt::SINCE) => {
-                let (claimed, at) = worker.relay.call(&ClaimKeysAt(table, claim)).await?;
-                let fed = timeout(FEED_TIMEOUT, worker.relay.follower.reached(at)).await;
-                fed.map(|()| claimed)
-                    .map_err(|_| Error::unavailable("this worker is behind the ledger"))
+            Self::Gateway { ledger, .. } => {
+                look_up(ledger, table, claim, unmet).await.map(Told::for_good)
             }
-            Self::Worker(worker) => worker.relay.call(&ClaimKeys(table, claim)).await,
+            Self::Worker(worker) if worker.relay.net.versions().has(LookUpKeys::SINCE) => {
+                worker.relay.told(&LookUpKeys(table, claim, unmet)).await
+            }
+            Self::Worker(worker) => {
+                worker.relay.look_up_in_version_11(table, claim, unmet).await.map(Told::for_good)
+            }
         }
     }
 
-    pub async fn ceded(&self, shard: Shard, after: Snapshot, through: Snapshot) -> Result<Ceded> {
+    pub async fn ceded(
+        &self,
+        shard: Shard,
+        after: Snapshot,
+        through: Snapshot,
+    ) -> Result<Told<Ceded>> {
+        let list = ListCeded { shard, after, through };
         match self {
-            Self::Gateway { ledger, .. } => ledger.ceded(shard, after, through).await,
-            Self::Worker(worker) => worker.relay.call(&ListCeded { shard, after, through }).await,
+            Self::Gateway { ledger, .. } => {
+                ledger.ceded(shard, after, through).await.map(Told::for_good)
+            }
+            Self::Worker(worker) if worker.relay.net.versions().has(ListCededAt::SINCE) => {
+                worker.relay.told(&ListCededAt(list)).await
+            }
+            Self::Worker(worker) => worker.relay.call(&list).await.map(Told::for_good),
         }
+    }
+
+    /// Whether the feed soon confirms the provisional answers of a position in the log.
+    pub async fn confirms(&self, position: LogPosition) -> bool {
+        let Self::Worker(worker) = self else { return true };
+        timeout(FEED_TIMEOUT, worker.relay.follower.comes_to_cover(position)).await == Ok(true)
     }
 
     pub async fn hand_over(&self, table: TableId, keys: HandOver) -> Result<Option<Snapshot>> {

@@ -1,7 +1,7 @@
 //! Which partition each row of a keyed table goes to: the owner of its key at its time.
 //!
 //! The usual batch has only keys that are in the [cache](super::owner_cache), and takes no message.
-//! The others are claimed first, for the producer's home if they are new.
+//! The others are looked up first, and claimed for the producer's home if they are new.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -13,12 +13,16 @@ use futures::{
     future::{join_all, try_join_all},
     stream,
 };
-use tallyfold_ledger::Claim;
+use tallyfold_ledger::{Claim, Claimed, LogPosition, LookedUp};
 use tallyfold_model::{
     Error, KeyFingerprint, Owners, PartitionId, Result, RowKeys, Shard, Snapshot, Table, TableId,
 };
 
-use super::{Shared, owner_cache::include};
+use super::{
+    Shared,
+    owner_cache::include,
+    relayed_keys::{Told, Unmet},
+};
 
 /// A row that is further ahead of this node's clock has its time reserved for its key.
 const AHEAD_MICROS: i64 = 600_000_000;
@@ -40,6 +44,8 @@ pub struct Share {
     pub rows: Vec<u32>,
     /// The newest of their times that is not reserved.
     pub newest_unreserved: i64,
+    /// The positions in the log of the [provisional](super::relayed_keys) answers that it rests on.
+    pub provisional: Vec<LogPosition>,
 }
 
 /// The shares of a batch as far as they are known.
@@ -49,6 +55,8 @@ struct Routing {
     horizon: i64,
     shares: BTreeMap<PartitionId, Share>,
     last_cessions: Arc<BTreeMap<PartitionId, Snapshot>>,
+    /// See [`Share::provisional`].
+    provisional: Vec<(PartitionId, LogPosition)>,
     /// The rows that are in no share yet.
     unknown: Vec<u32>,
 }
@@ -72,6 +80,7 @@ impl Routing {
                     last_cession: Snapshot::EMPTY,
                     rows: Vec::new(),
                     newest_unreserved: i64::MIN,
+                    provisional: Vec::new(),
                 }),
             };
             own.rows.push(row);
@@ -107,7 +116,8 @@ impl Routing {
         let finish = |mut share: Share| {
             share.rows.sort();
             let last_cession = *self.last_cessions.get(&share.partition).ok_or_else(unknown)?;
-            Ok(Share { last_cession, ..share })
+            let own = self.provisional.iter().filter(|it| it.0 == share.partition);
+            Ok(Share { last_cession, provisional: own.map(|it| it.1).collect(), ..share })
         };
         match self.unknown.is_empty() {
             true => self.shares.into_values().map(finish).collect(),
@@ -132,43 +142,98 @@ impl Shared {
             horizon,
             shares: BTreeMap::new(),
             last_cessions: Arc::default(),
+            provisional: Vec::new(),
             unknown: rows,
         };
         let from_cache = move || {
             if let Some(known) = cache.read().of(id) {
                 routing.last_cessions = known.last_cessions.clone();
+                routing.provisional.extend(known.provisional());
                 routing.assign(|key, time| known.owner(key, time, horizon < time));
             }
             routing
         };
         let mut routing = self.work_on(count, from_cache).await;
-        if routing.unknown.is_empty() {
-            return routing.finish();
+        // Only new keys need a home, and so a probe. For very many, that costs less than to ask twice.
+        let has_choice = || self.ledger.layout().partitions.len() > 1;
+        if (1..=KEYS_IN_A_COMMAND).contains(&routing.unknown.len()) && has_choice() {
+            routing = self.ask(id, routing, Vec::new(), Unmet::List).await?;
         }
+        if !routing.unknown.is_empty() {
+            let homes =
+                if has_choice() { self.answering_homes(&routing, homes).await } else { homes() };
+            routing = self.ask(id, routing, homes, Unmet::Claim).await?;
+        }
+        self.work_on(count, || routing.finish()).await
+    }
 
-        let homes = self.answering_homes(&routing, homes).await;
-        let listing = move || (routing.claims(&homes), routing);
-        let claims;
-        (claims, routing) = self.work_on(count, listing).await;
+    /// Assigns the unknown rows as far as the ledger names their owners.
+    async fn ask(
+        &self,
+        table: TableId,
+        routing: Routing,
+        homes: Vec<PartitionId>,
+        unmet: Unmet,
+    ) -> Result<Routing> {
+        let count = routing.unknown.len();
+        let (claims, mut routing) =
+            self.work_on(count, move || (routing.claims(&homes), routing)).await;
         let asked = Vec::from_iter(claims.into_iter().map(|claim| async move {
-            let keys = claim.keys.clone();
-            let answer = self.ledger.claim_keys(id, claim).await?;
-            self.owners.write().learn(&self.ledger.catalog(), id, &keys, &answer);
-            Result::<_>::Ok((keys, answer))
+            let keys = (0..).zip(claim.keys.clone());
+            let Told { answer: LookedUp { claimed, unmet }, provisional } =
+                self.ledger.look_up(table, claim, unmet).await?;
+            let met = keys.filter(|(nth, _)| unmet.binary_search(nth).is_err());
+            let answer = Arc::new((Vec::from_iter(met.map(|(_, key)| key)), claimed));
+            self.remember(table, answer.clone(), provisional);
+            Result::<_>::Ok((answer, provisional))
         }));
         let answers: Vec<_> = stream::iter(asked).buffered(CLAIMS_AT_ONCE).try_collect().await?;
         let from_answers = move || {
-            let mut all = Vec::<(KeyFingerprint, Owners)>::new();
-            for (keys, answer) in answers {
-                include(Arc::make_mut(&mut routing.last_cessions), &answer);
-                all.extend(keys.into_iter().zip(answer.owners));
+            let mut all = Vec::<(KeyFingerprint, &Owners)>::new();
+            for (answer, provisional) in &answers {
+                let (keys, claimed) = &**answer;
+                include(Arc::make_mut(&mut routing.last_cessions), claimed);
+                let partitions = claimed.last_cessions.keys();
+                routing
+                    .provisional
+                    .extend(partitions.filter_map(|&it| Some((it, (*provisional)?))));
+                all.extend(keys.iter().copied().zip(&claimed.owners));
             }
             routing.assign(|key, time| {
                 Some(all[all.binary_search_by_key(&key, |&(key, _)| key).ok()?].1.at(time))
             });
-            routing.finish()
+            routing
         };
-        self.work_on(count, from_answers).await
+        Ok(self.work_on(count, from_answers).await)
+    }
+
+    /// Puts the owners of some keys in the cache, as soon as they are not provisional.
+    fn remember(
+        &self,
+        table: TableId,
+        answer: Arc<(Vec<KeyFingerprint>, Claimed)>,
+        provisional: Option<LogPosition>,
+    ) {
+        self.once_settled(provisional, move |intake, is_confirmed| {
+            if is_confirmed {
+                intake.owners.write().learn(&intake.ledger.catalog(), table, &answer.0, &answer.1);
+            }
+        });
+    }
+
+    /// Tells a function whether the feed has confirmed an answer: at once, unless that is provisional.
+    fn once_settled(
+        &self,
+        provisional: Option<LogPosition>,
+        then: impl FnOnce(&Self, bool) + Send + 'static,
+    ) {
+        let Some(position) = provisional else { return then(self, true) };
+        if let Some(intake) = self.this.upgrade() {
+            self.host.spawn(async move {
+                let is_confirmed = intake.ledger.confirms(position).await;
+                then(&intake, is_confirmed);
+            });
+        }
     }
 
     /// The homes for a batch's new keys. A key stays with its owner, so one that was dealt to a partition
@@ -179,9 +244,6 @@ impl Shared {
         choose: impl Fn() -> Vec<PartitionId>,
     ) -> Vec<PartitionId> {
         let mut homes = choose();
-        if self.ledger.layout().partitions.len() == 1 {
-            return homes;
-        }
         for _ in 0..CHOICES_OF_HOMES {
             let keys = routing.unknown.iter().map(|&row| routing.keys.fingerprints[row as usize]);
             let mut takers = BTreeSet::new();
@@ -214,7 +276,13 @@ impl Shared {
             let (shard, after) = (Shard { table, partition }, *known.get(&partition)?);
             Some(async move {
                 let ceded = self.ledger.ceded(shard, after, through).await?;
+                let provisional = ceded.provisional;
                 self.owners.write().forget(shard, after, ceded);
+                self.once_settled(provisional, move |intake, is_confirmed| {
+                    if let Some(position) = provisional {
+                        intake.owners.write().settle(table, position, is_confirmed);
+                    }
+                });
                 Result::<_>::Ok(())
             })
         });

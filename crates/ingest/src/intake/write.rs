@@ -384,10 +384,10 @@ impl Shared {
         }
         loop {
             let timing = departure.copied();
-            match self
-                .ledger
-                .commit(&self.net, copies.parts.clone(), clause.cloned(), timing)
-                .await?
+            let provisional =
+                copier.shares.iter().flat_map(|it| &it.provisional).copied().collect();
+            let parts = copies.parts.clone();
+            match self.ledger.commit(&self.net, parts, clause.cloned(), provisional, timing).await?
             {
                 Outcome::Saved(snapshot) => {
                     copies.attempts.iter().for_each(OpenAttempt::committed);
@@ -441,7 +441,7 @@ impl Shared {
         };
         match self
             .ledger
-            .commit(&self.net, commit.into(), clause.cloned(), CommitTiming::unplanned())
+            .commit(&self.net, commit.into(), clause.cloned(), [].into(), CommitTiming::unplanned())
             .await?
         {
             Outcome::Duplicate(snapshot) => Ok(Receipt::new(snapshot, parcel, true)),

@@ -1,5 +1,7 @@
 //! Every version of a key lies in one partition, and a batch in parts is still one batch.
 
+mod look_ups;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,

@@ -27,7 +27,7 @@ use crate::{
     high_water_mark::{AskWorker, LossAccepted},
     known_digests::KnownDigests,
     lineage::Lineage,
-    rules::{Finding, TimelineHistory},
+    rules::{Finding, LogPosition, TimelineHistory},
     sealing::Archive,
     tails::Tail,
 };
@@ -267,6 +267,22 @@ impl Follower {
                 return;
             }
             self.expect(snapshot);
+            fed.await;
+        }
+    }
+
+    /// Whether this worker's high-water mark would show it if the ledger forgot a log position.
+    pub fn covers(&self, position: LogPosition) -> bool {
+        self.0.cluster.high_water_mark.seen().covers(position)
+    }
+
+    /// The same once the feed has come as far, which it does not hurry.
+    pub async fn comes_to_cover(&self, position: LogPosition) -> bool {
+        loop {
+            let fed = self.0.fed.notified();
+            if position <= self.0.cluster.high_water_mark.seen() {
+                return self.covers(position);
+            }
             fed.await;
         }
     }

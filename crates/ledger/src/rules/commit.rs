@@ -109,7 +109,7 @@ pub enum Outcome {
     /// The identity is taken by other rows.
     Conflict,
     /// The partition's replicas have changed since the copies were written, or the table has, or some
-    /// of a keyed table's rows have expired.
+    /// of a keyed table's rows have expired, or the ledger has forgotten who was said to own them.
     Stale,
     /// The attempt was given up for dead, and its copies may be gone.
     Fenced,

@@ -49,6 +49,17 @@ impl LogPosition {
         self == self.beyond_all()
     }
 
+    /// Whether every ledger that holds it surely holds another too. To be later is not enough, since a
+    /// ledger that has gone back grows past the same snapshots on another timeline.
+    pub fn covers(self, other: Self) -> bool {
+        self.timeline_id == other.timeline_id && other.snapshot <= self.snapshot
+    }
+
+    /// One that vouches for the same history, but for none of it after a snapshot.
+    pub fn at_most(self, snapshot: Snapshot) -> Self {
+        Self { snapshot: snapshot.min(self.snapshot), ..self }
+    }
+
     /// The snapshot through which a ledger that holds it surely has the same history.
     pub fn vouched(self) -> Snapshot {
         if self.timeline_id == TimelineId::UNKNOWN { Snapshot::EMPTY } else { self.snapshot }

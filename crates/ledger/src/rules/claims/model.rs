@@ -3,7 +3,7 @@
 //! Two partitions may own the key. Senders route a row by whatever they have once been told, however
 //! long ago, and their commits arrive at any later time. Meanwhile the key is handed over, its rows are
 //! erased, and its claim is released by a leader whose commands are just as late. A row has one of three
-//! times, of which the last is ahead of the clock.
+//! times, of which the last is ahead of the clock. Once, the ledger may forget a claim that it has answered.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,7 +11,7 @@ use stateright::{Checker, HasDiscoveries, Model, Property};
 use tallyfold_model::*;
 
 use super::{Claim, HandOver, KeyChange, Ownership};
-use crate::rules::{Commit, MemoryDirectory, Route};
+use crate::rules::{Commit, Finding, MemoryDirectory, Route, TimelineHistory, TimelineId};
 
 const KEY: KeyFingerprint = KeyFingerprint(7);
 const HOUR: i64 = 3_600_000_000;
@@ -34,12 +34,16 @@ enum Rules {
     NoFence,
     /// They are vacated with no second look at the rows.
     NoSecondSearch,
+    /// A commit's position in the log passes for held once the log is as long.
+    NoTimelines,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Action {
     /// A sender claims the key for a partition, and routes a row with this time.
     Route(PartitionId, i64),
+    /// The same, and the ledger then goes back to before the claim.
+    RouteAndForget(PartitionId, i64),
     /// The commit of the nth routed row arrives.
     Commit(usize),
     HandOver(PartitionId),
@@ -58,13 +62,22 @@ enum Release {
     StillAbsent(PartitionId, Snapshot),
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Routed {
+    time: i64,
+    partition: PartitionId,
+    last_cession: Snapshot,
+    /// The snapshot of its claim, if the ledger has forgotten that.
+    forgotten: Option<Snapshot>,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct World {
     at: Snapshot,
     ownership: Ownership,
     directory: MemoryDirectory,
-    /// Each has its time, its partition, and the last cession that its sender knew.
-    routed: BTreeSet<(i64, PartitionId, Snapshot)>,
+    routed: BTreeSet<Routed>,
+    has_forgotten: bool,
     sent: u8,
     stored: BTreeSet<(i64, PartitionId)>,
     release: Release,
@@ -89,7 +102,7 @@ impl World {
         self.ownership.apply(self.at, &table(), change, &mut self.directory).unwrap();
     }
 
-    fn route(&mut self, home: PartitionId, time: i64, rules: Rules) {
+    fn route(&mut self, home: PartitionId, time: i64, rules: Rules) -> Routed {
         let is_reserved = time == AHEAD && rules != Rules::NoReservation;
         let reservations = BTreeMap::from_iter(is_reserved.then_some((KEY, time)));
         let claim = Claim { keys: vec![KEY], reservations, homes: vec![home] };
@@ -98,16 +111,36 @@ impl World {
             self.change(KeyChange::Claim(claim));
         }
         let partition = self.directory[&KEY].at(time);
-        self.routed.insert((time, partition, self.ownership.last_cession(shard(partition))));
+        let last_cession = self.ownership.last_cession(shard(partition));
+        Routed { time, partition, last_cession, forgotten: None }
+    }
+
+    fn send(&mut self, row: Routed) {
+        self.routed.insert(row);
         self.sent += 1;
     }
 
-    fn commit(
-        &mut self,
-        row @ (time, partition, last_cession): (i64, PartitionId, Snapshot),
-        rules: Rules,
-    ) {
+    /// Whether the ledger takes the position of a forgotten claim for its own.
+    fn holds(&self, claimed_at: Snapshot, rules: Rules) -> bool {
+        let mut history = TimelineHistory::default();
+        history.extend(claimed_at.previous(), Some(TimelineId::drawn(1)));
+        let mut forgotten = history.clone();
+        forgotten.extend(claimed_at, None);
+        if claimed_at <= self.at {
+            history.extend(self.at, Some(TimelineId::drawn(2)));
+        }
+        match rules {
+            Rules::NoTimelines => forgotten.newest().snapshot <= history.newest().snapshot,
+            _ => history.find(forgotten.newest()) == Finding::Held,
+        }
+    }
+
+    fn commit(&mut self, row: Routed, rules: Rules) {
         self.routed.remove(&row);
+        let Routed { time, partition, last_cession, forgotten } = row;
+        if forgotten.is_some_and(|claimed_at| !self.holds(claimed_at, rules)) {
+            return;
+        }
         let newest_unreserved = (time == AHEAD).then_some(i64::MIN);
         let commit = Commit {
             shard: shard(partition),
@@ -174,7 +207,9 @@ impl Model for Rules {
         actions.push(Action::Erase);
         for partition in PARTITIONS.into_iter().filter(|_| world.at < LAST) {
             let times = TIMES.into_iter().filter(|_| world.sent < MOST_ROWS_SENT);
-            actions.extend(times.map(|time| Action::Route(partition, time)));
+            actions.extend(times.clone().map(|time| Action::Route(partition, time)));
+            let times = times.filter(|_| !world.has_forgotten);
+            actions.extend(times.map(|time| Action::RouteAndForget(partition, time)));
             actions.extend([Action::HandOver(partition), Action::Release(partition)]);
         }
     }
@@ -182,7 +217,17 @@ impl Model for Rules {
     fn next_state(&self, world: &World, action: Action) -> Option<World> {
         let mut next = world.clone();
         match action {
-            Action::Route(home, time) => next.route(home, time, *self),
+            Action::Route(home, time) => {
+                let row = next.route(home, time, *self);
+                next.send(row);
+            }
+            Action::RouteAndForget(home, time) => {
+                let mut lost = world.clone();
+                let row = lost.route(home, time, *self);
+                (world.at < lost.at).then_some(())?;
+                next.send(Routed { forgotten: Some(lost.at), ..row });
+                next.has_forgotten = true;
+            }
             Action::Commit(nth) => next.commit(*world.routed.iter().nth(nth)?, *self),
             Action::HandOver(to) => {
                 next.change(KeyChange::HandOver(HandOver {
@@ -233,7 +278,7 @@ fn no_row_ever_lies_apart_from_its_other_versions() {
 #[test]
 fn each_rule_is_needed() {
     use Rules::*;
-    for rules in [NoCessionCheck, NoReservation, NoFence, NoSecondSearch] {
+    for rules in [NoCessionCheck, NoReservation, NoFence, NoSecondSearch, NoTimelines] {
         assert!(search(rules).discovery(AT_ITS_OWNER).is_some(), "{rules:?}");
     }
 }
