@@ -17,7 +17,7 @@ use arrow::{
 use bytes::{Buf, BytesMut};
 use tallyfold_model::{
     Code, Column, ColumnRules, ColumnType, Error, Reason, Result, TableSpec,
-    time::{DAY, Zone, clock_text, parse_instant_in},
+    time::{DAY, Source, Written, Zone, clock_text, parse_instant_in},
 };
 use tallyfold_sql::{CopyFormat, CopyHeader, CopyOptions};
 
@@ -223,6 +223,14 @@ impl RowReader {
                 {
                     builder.append_value(time);
                 }
+                ColumnType::Timestamp | ColumnType::Date
+                    if is_written && let Some(time) = only_in_batches(value) =>
+                {
+                    let why = format!("{time:?} does not fit the type {column_type}");
+                    return Err(malformed(why)
+                        .because(Reason::InvalidValue)
+                        .at(format_args!("column {name:?}")));
+                }
                 _ => builder.append_value(value),
             }
         }
@@ -336,6 +344,13 @@ fn as_in_sql(written: &[u8], zone: &Zone) -> Option<String> {
     Some(chrono::DateTime::from_timestamp_micros(micros)?.to_rfc3339())
 }
 
+/// A time that SQL refuses and a batch would take, such as one whose offset has 23 hours.
+fn only_in_batches(written: &[u8]) -> Option<&str> {
+    let time = str::from_utf8(written).ok()?.trim_ascii();
+    let fits = |source| Written::parse(time, source).is_some();
+    (!fits(Source::Sql) && fits(Source::Batch)).then_some(time)
+}
+
 #[cfg(test)]
 mod tests {
     use arrow::array::AsArray;
@@ -403,6 +418,20 @@ mod tests {
                 let error = read(options, bytes, piece).unwrap_err();
                 assert!(error.message.ends_with(message), "{error}");
             }
+        }
+    }
+
+    #[test]
+    fn a_time_that_sql_refuses_is_not_left_to_a_batch() {
+        for column_type in [ColumnType::Timestamp, ColumnType::Date] {
+            let read = |row: &str| {
+                let options = CopyStatement::parse("COPY t FROM STDIN")?.options;
+                let column = Column { name: "at".into(), column_type, nullable: true };
+                let mut reader = RowReader::new(options, vec![column])?;
+                reader.push(row.as_bytes()).and_then(|()| reader.take(true))
+            };
+            assert!(read("2024-05-17 00:00-15:00\n").is_ok());
+            assert!(read("2024-05-17 00:00-23:00\n").unwrap_err().message.contains("does not fit"));
         }
     }
 
