@@ -3,15 +3,22 @@
 use std::{
     fs::File,
     io::{self, BufRead, BufReader, Cursor, Read, Seek, SeekFrom},
+    sync::Arc,
 };
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use encoding_rs::{Encoding, UTF_8};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use flate2::read::MultiGzDecoder;
 use indicatif::ProgressBar;
 
-use super::dialect::{self, sample::SAMPLE_BYTES};
+use super::{
+    dialect::{Dialect, sample::SAMPLE_BYTES},
+    footer::WithoutFooter,
+    parquet::Parquet,
+    piece::Rows,
+    text::Text,
+};
 
 /// How much of a text is read ahead, from which its columns' types can be guessed. Of a pipe, which may
 /// be slow, no more is read than is needed.
@@ -27,6 +34,24 @@ pub enum Format {
     Parquet,
 }
 
+#[derive(Clone, Copy, Default, clap::Args)]
+#[group(skip)]
+pub struct Args {
+    /// The files' format [default: by their first bytes]
+    #[arg(long, value_enum)]
+    format: Option<Format>,
+    /// Such as windows-1252 [default: UTF-8, or UTF-16 after a byte-order mark]
+    #[arg(long, value_name = "NAME", value_parser = encoding_named)]
+    encoding: Option<&'static Encoding>,
+    /// How many lines, such as totals, stand below the table [default: none, but refuse a total]
+    #[arg(long, value_name = "LINES")]
+    pub skip_last_lines: Option<u16>,
+}
+
+fn encoding_named(name: &str) -> Result<&'static Encoding, &'static str> {
+    Encoding::for_label_no_replacement(name.as_bytes()).ok_or("there is no such encoding")
+}
+
 pub enum Content {
     Text {
         format: Format,
@@ -40,7 +65,7 @@ pub enum Content {
 
 impl Content {
     /// `progress` counts the bytes that are read, before they are unpacked.
-    pub fn of(mut file: File, args: &dialect::Args, progress: &ProgressBar) -> Result<Self> {
+    pub fn of(mut file: File, args: &Args, progress: &ProgressBar) -> Result<Self> {
         let metadata = file.metadata()?;
         if metadata.is_file() {
             progress.set_length(metadata.len());
@@ -64,6 +89,7 @@ impl Content {
             (opening, rest) = split(unpack(Box::new(packed))?)?;
         }
         if args.format.map_or(opening.starts_with(b"PAR1"), |it| it == Format::Parquet) {
+            ensure!(args.skip_last_lines.unwrap_or(0) == 0, "--skip-last-lines is for text");
             // Parquet is read from its end.
             let can_seek = metadata.is_file() && unpacker.is_none();
             let file = if can_seek { file } else { spool(Cursor::new(opening).chain(rest))? };
@@ -79,10 +105,24 @@ impl Content {
             let text = DecodeReaderBytesBuilder::new().encoding(encoding).build(bytes);
             (opening, rest) = split(Box::new(text))?;
         }
+        if let Some(lines @ 1..) = args.skip_last_lines {
+            let text = BufReader::new(Cursor::new(opening).chain(rest));
+            (opening, rest) = split(Box::new(WithoutFooter::new(text, lines.into())))?;
+        }
         let unmarked = opening.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&opening);
         let is_json = unmarked.trim_ascii_start().starts_with(b"{");
         let format = args.format.unwrap_or(if is_json { Format::Ndjson } else { Format::Csv });
         Ok(Self::Text { format, encoding, opening, rest })
+    }
+
+    /// `progress` counts the rows of Parquet.
+    pub fn rows(self, dialect: Arc<Dialect>, progress: ProgressBar) -> Result<Box<dyn Rows>> {
+        Ok(match self {
+            Self::Text { opening, rest, .. } => {
+                Box::new(Text::new(BufReader::new(Cursor::new(opening).chain(rest)), dialect)?)
+            }
+            Self::Parquet(file) => Box::new(Parquet::new(&file, dialect, progress)?),
+        })
     }
 
     /// Reads all of a text's [`OPENING_BYTES`].

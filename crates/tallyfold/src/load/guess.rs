@@ -15,6 +15,7 @@ use super::{
         Dialect, is_null_word, members,
         numbers::{is_address, may_be_number},
         sample::{self, Cell, SampledColumn},
+        shapes::advice_for,
         times::{begins_year_first, may_be_time},
     },
     parquet,
@@ -82,7 +83,14 @@ pub fn require_numbers(piece: &Piece) -> Result<()> {
             // The piece's own check names a malformed row.
             while reader.read(&mut fields).unwrap_or(false) {
                 for (&column, field) in columns.iter().zip(&fields) {
-                    require(line, column, field.as_deref().unwrap_or("").trim_ascii(), false)?;
+                    require(
+                        line,
+                        column,
+                        piece.dialect.without_unit(
+                            layout.unguarded(field.as_deref().unwrap_or("")).trim_ascii(),
+                        ),
+                        false,
+                    )?;
                 }
                 line = piece.places.start + reader.lines_read();
             }
@@ -104,7 +112,8 @@ fn stated(data_type: &DataType) -> Result<ColumnType> {
     use DataType::*;
     Ok(match data_type {
         Int8 | Int16 | UInt8 | UInt16 => ColumnType::Int,
-        UInt32 => ColumnType::BigInt,
+        UInt32 | Duration(_) => ColumnType::BigInt,
+        Date64 => ColumnType::Date,
         UInt64 => UNSIGNED,
         Float16 | Float32 => ColumnType::Double,
         Null | Binary => ColumnType::Text,
@@ -139,10 +148,24 @@ fn of_column(
         let is_number = dialect.format == Format::Csv && may_be_number(word);
         !matches!(guess, ColumnType::Text | ColumnType::Boolean) || is_number || may_be_time(word)
     };
-    if cells.iter().any(|cell| !cell.is_json && is_code(cell.text.trim_ascii()))
-        || 2 * typed().filter(is_value).count() < cells.len()
-    {
+    if cells.iter().any(|cell| !cell.is_json && is_code(cell.text.trim_ascii())) {
         return Ok(ColumnType::Text);
+    }
+    let values = typed().filter(is_value).count();
+    if 2 * values < cells.len() {
+        let others = typed().filter(|it| !is_value(it));
+        let mut advised =
+            others.filter_map(|(it, _)| Some((it, advice_for(it.text.trim_ascii(), name)?)));
+        return match advised.next() {
+            Some((Cell { line, text, .. }, advice))
+                if 2 * (values + 1 + advised.count()) > cells.len() =>
+            {
+                bail!(
+                    "line {line}: {text:?} looks like {advice}.\nIf the column is text, add --type '{name}=TEXT'"
+                )
+            }
+            _ => Ok(ColumnType::Text),
+        };
     }
     let is_text = typed().find(|(_, it)| **it == ColumnType::Text);
     let odd = is_text.or_else(|| typed().find(|(_, it)| wider(**it, types[0]) == ColumnType::Text));
@@ -151,7 +174,7 @@ fn of_column(
         || {
             format!(
                 "{:?} would make text of what looks like numbers or times. Mend it, or say how it is \
-                 meant with --null, --decimal-comma, --decimal-point or --time-format",
+                 meant with --null, --decimal-comma, --decimal-point, --unit, --time-format or --skip-last-lines",
                 odd.text.chars().take(60).collect::<String>()
             )
         },
@@ -168,7 +191,9 @@ fn of_cell(cell: &Cell, column: &str, dialect: &Dialect) -> Result<ColumnType> {
         _ => ColumnType::Text,
     };
     match guess {
-        ColumnType::Text => Ok(of_time(&dialect.times.respell(word, ColumnType::Date)?)),
+        ColumnType::Text => {
+            Ok(of_time(&dialect.times.respell(word, column, ColumnType::Date, &|| Ok(None))?))
+        }
         guess => Ok(guess),
     }
 }

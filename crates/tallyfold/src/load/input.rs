@@ -2,7 +2,7 @@
 
 use std::{
     fs::File,
-    io::{self, BufReader, Cursor, IsTerminal, Read},
+    io::{self, BufReader, Cursor, IsTerminal, Read, Seek},
     os::fd::AsFd,
     path::{Path, PathBuf},
     sync::Arc,
@@ -19,8 +19,11 @@ use super::{
     folders,
     parquet::{Parquet, require_whole},
     piece::Rows,
+    repeated_hour::RepeatedHours,
+    reread::Reread,
     text::Text,
 };
+use crate::connect::KnownTable;
 
 /// The name of all that comes through standard input.
 pub const STDIN: &str = "stdin";
@@ -33,6 +36,8 @@ pub struct Input {
     pub name: String,
     /// A pipe has none.
     path: Option<PathBuf>,
+    /// The file and where in it the content begins, unless it is a pipe.
+    file: Option<(File, u64)>,
     pub content: Content,
     pub dialect: Arc<Dialect>,
     /// Counts the bytes read from a text, before they are unpacked.
@@ -76,13 +81,18 @@ impl Input {
             (File::open(path), path)
         };
         let (shown, progress) = (path.display().to_string(), ProgressBar::hidden());
-        let content = file.map_err(Into::into).and_then(|file| Content::of(file, args, &progress));
-        let content = content.with_context(|| format!("cannot read {shown}"))?;
+        let read = || -> Result<_> {
+            let mut file = file?;
+            let start = file.metadata()?.is_file().then(|| file.stream_position()).transpose()?;
+            let kept = Some(file.try_clone()?).zip(start);
+            Ok((Content::of(file, &args.content, &progress)?, kept))
+        };
+        let (content, file) = read().with_context(|| format!("cannot read {shown}"))?;
         if let Content::Parquet(file) = &content {
             require_whole(file).with_context(|| shown.clone())?;
         }
         let name = path.file_name().unwrap_or_default().to_string_lossy().into();
-        Ok(Self { shown, name, path: own_path, content, dialect: Arc::default(), progress })
+        Ok(Self { shown, name, path: own_path, file, content, dialect: Arc::default(), progress })
     }
 
     /// The same file with what has been added since it was opened.
@@ -106,6 +116,23 @@ impl Input {
     pub fn find_dialect(&mut self, args: &dialect::Args, table: Option<&TableSpec>) -> Result<()> {
         let dialect = Dialect::of(&self.content, self.path.as_deref(), args, table);
         self.dialect = Arc::new(dialect.with_context(|| self.shown.clone())?);
+        Ok(())
+    }
+
+    /// Lets its order settle the hours that its zone repeats, if it has such a zone.
+    pub fn allow_repeated_hours(
+        &mut self,
+        args: &dialect::Args,
+        table: &Arc<KnownTable>,
+    ) -> Result<()> {
+        let times = &self.dialect.times;
+        let zone = times.zone().map(|(_, zone)| zone).filter(|it| it.to_fixed_offset().is_err());
+        if let Some(zone) = zone {
+            let file = Reread::of(&mut self.content, self.file.take(), args.content)?;
+            let hours =
+                RepeatedHours::new(zone.clone(), times.repeated_hour(), table.clone(), file);
+            self.dialect.repeated_hours.get_or_init(|| hours);
+        }
         Ok(())
     }
 
@@ -154,14 +181,7 @@ impl Input {
     /// The rows, and a bar that shows how far they have been read.
     pub fn rows(self) -> Result<(Box<dyn Rows>, ProgressBar)> {
         let progress = self.progress;
-        let rows: Box<dyn Rows> = match self.content {
-            Content::Text { opening, rest, .. } => {
-                Box::new(Text::new(BufReader::new(Cursor::new(opening).chain(rest)), self.dialect)?)
-            }
-            Content::Parquet(file) => {
-                Box::new(Parquet::new(&file, self.dialect, progress.clone())?)
-            }
-        };
+        let rows = self.content.rows(self.dialect, progress.clone())?;
         let template = if progress.length().is_some() { BAR } else { "{spinner} {prefix} {msg}" };
         progress.set_style(ProgressStyle::with_template(template)?);
         progress.set_prefix(self.shown);

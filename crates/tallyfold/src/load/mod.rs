@@ -13,19 +13,25 @@ mod create;
 mod cutter;
 mod dialect;
 mod folders;
+mod footer;
 mod forgotten;
 mod given_up;
 mod guess;
 mod half_line;
 mod identity;
 mod input;
+mod meanings;
 mod parquet;
 mod piece;
 mod ready;
 mod recognition;
+mod repeated_hour;
+mod repeated_keys;
+mod reread;
 mod send;
 mod stub;
 mod text;
+mod totals;
 
 use std::{cell::RefCell, collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
 
@@ -46,6 +52,7 @@ use self::{
     identity::{Saved, Source},
     input::Input,
     send::Load,
+    totals::Totals,
 };
 use crate::connect::{self, Connection, KnownTable};
 
@@ -113,6 +120,7 @@ pub async fn run(mut args: Args) -> Result<()> {
     for input in [first].into_iter().chain(others) {
         let mut input = input?;
         input.find_dialect(&args.dialect, Some(&loader.table.spec))?;
+        input.allow_repeated_hours(&args.dialect, &loader.table)?;
         input.read_first_batch(&loader.table.spec)?;
         let (shown, dialect) = (input.shown.clone(), input.dialect.clone());
         let summary = loader.load(input, &mut saved).await;
@@ -152,11 +160,12 @@ impl Loader {
             self.claim(&input, &source, &first_row, saved).await?;
         }
         let given = input.dialect.given_columns(&self.table.stored.spec);
+        let totals = input.dialect.may_have_totals.then(Totals::default);
         let (rows, progress) = input.rows()?;
         progress.set_draw_target(ProgressDrawTarget::stderr());
         progress.enable_steady_tick(Duration::from_millis(100));
         let load = Load::new(self, source.clone(), saved.record(&source), given, progress.clone());
-        let outcome = load.send_all(rows, saved.record_mut(&source)).await;
+        let outcome = load.send_all(rows, totals, saved.record_mut(&source)).await;
         progress.finish_and_clear();
         let summary = load.summary();
         if let Err(error) = outcome {

@@ -2,7 +2,7 @@
 
 use std::{fs::File, ops::Range, panic::catch_unwind, sync::Arc};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use arrow::{
     array::{ArrayRef, AsArray, RecordBatch, RecordBatchReader, StringArray},
     datatypes::{DataType, Field, FieldRef, Schema, TimeUnit, TimestampMicrosecondType},
@@ -24,7 +24,11 @@ use tallyfold_model::TableSpec;
 use uuid::Uuid;
 
 use super::{
-    dialect::{Dialect, INDEX, column_named},
+    dialect::{
+        Dialect, INDEX, column_named,
+        sample::{Cell, SampledColumn},
+    },
+    meanings::{as_meant, meant_type, noted_schema},
     piece::{Piece, Rows, arrow_stream},
 };
 
@@ -78,17 +82,36 @@ fn unstored_index(metadata: &FileMetaData) -> Option<String> {
     notes["index_columns"].as_array()?.iter().find_map(|index| Some(index["name"].as_str()?.into()))
 }
 
-/// The columns of a file that are loaded, under the table's names. A UUID is text.
+/// The columns of a file that are loaded, under the table's names and as they are meant. A UUID is text.
 pub fn schema(file: &File, dialect: &Dialect) -> Result<Schema> {
     let opened = open(file)?;
     let stored = opened.parquet_schema().root_schema().get_fields();
     let columns = opened.schema().fields().iter().zip(stored).zip(&dialect.parquet_names);
-    let fields = columns.filter_map(|((field, stored), name)| {
+    let (noted, mut fields) = (noted_schema(opened.metadata().file_metadata())?, Vec::new());
+    for ((field, stored), name) in columns {
+        let Some(name) = name else { continue };
         let is_uuid = stored.get_basic_info().logical_type_ref() == Some(&LogicalType::Uuid);
-        let data_type = if is_uuid { DataType::Utf8 } else { field.data_type().clone() };
-        Some(Field::new(name.as_ref()?, data_type, true))
+        let stored = if is_uuid { &DataType::Utf8 } else { field.data_type() };
+        let meant =
+            meant_type(stored, noted.field_with_name(field.name()).ok(), dialect.duration_unit);
+        fields.push(Field::new(name, meant.with_context(|| format!("column {name:?}"))?, true));
+    }
+    Ok(Schema::new(fields))
+}
+
+/// The first values of each column of text that is loaded.
+pub fn sample(file: &File, dialect: &Dialect) -> Result<Vec<SampledColumn>> {
+    const ROWS: usize = 4096;
+    let Some(rows) = open(file)?.with_batch_size(ROWS).build()?.next().transpose()? else {
+        return Ok(Vec::new());
+    };
+    let columns = rows.columns().iter().zip(&dialect.parquet_names).filter_map(|(values, name)| {
+        let texts = (1..).zip(values.as_string_opt::<i32>()?);
+        let cells =
+            texts.filter_map(|(line, it)| Some(Cell { line, text: it?.into(), is_json: false }));
+        Some(SampledColumn { name: name.clone()?, cells: cells.collect(), is_open: false })
     });
-    Ok(Schema::new(Vec::from_iter(fields)))
+    Ok(columns.collect())
 }
 
 /// Reads a file through, so that no row is saved of one that has lost some. A page that is passed
@@ -97,6 +120,7 @@ pub fn require_whole(file: &File) -> Result<()> {
     let read = || {
         let opened = open(file)?;
         require_one_parquet_file(file, opened.metadata())?;
+        noted_schema(opened.metadata().file_metadata())?;
         let groups = opened.metadata().row_groups().iter();
         let stated: i128 = groups.map(|group| i128::from(group.num_rows())).sum();
         let mut rows = 0;
@@ -190,7 +214,9 @@ impl Parquet {
                     let texts = uuids.iter().map(|bytes| bytes.map(spell).transpose());
                     Arc::new(texts.collect::<Result<StringArray, _>>()?)
                 }
-                _ => column.clone(),
+                _ if column.data_type() == field.data_type() => column.clone(),
+                _ => as_meant(column, field.data_type(), self.dialect.duration_unit)
+                    .with_context(|| format!("column {:?}", field.name()))?,
             };
             columns.push((field.name(), column, true));
         }

@@ -12,7 +12,10 @@ use tallyfold_ingest::Format;
 use tallyfold_model::TableSpec;
 use tallyfold_sql::Planner;
 
-use super::dialect::{Dialect, times::may_have_named_offset};
+use super::{
+    dialect::{Dialect, may_differ_from_batch},
+    repeated_hour::HourAt,
+};
 
 const UNPACKED_BYTES: usize = 256 << 20;
 
@@ -157,6 +160,13 @@ impl Piece {
     }
 
     pub fn read(&self, table: &TableSpec) -> Result<RecordBatch> {
+        self.read_with(table, &|place, column| match self.dialect.repeated_hours.get() {
+            Some(hours) => hours.hour_at(&self.dialect, place, column),
+            None => Ok(None),
+        })
+    }
+
+    pub fn read_with(&self, table: &TableSpec, hour_at: HourAt) -> Result<RecordBatch> {
         let check = |body: &Bytes| {
             tallyfold_ingest::check(table, self.format, body, UNPACKED_BYTES)
                 .map_err(|error| anyhow!(self.relocate(&error.message).unwrap_or(error.message)))
@@ -164,15 +174,16 @@ impl Piece {
         let rewrite = match self.format {
             Format::Csv => Dialect::rewrite_csv,
             Format::Ndjson => Dialect::rewrite_json,
+            _ if self.dialect.has_open_times => Dialect::rewrite_arrow,
             _ => return check(&self.body),
         };
         if !self.dialect.overrides_batches()
-            && !may_have_named_offset(&self.body)
+            && !may_differ_from_batch(&self.body)
             && let Ok(rows) = check(&self.body)
         {
             return Ok(rows);
         }
-        rewrite(&self.dialect, &self.body[self.header_bytes..], self.places.start, table)
+        rewrite(&self.dialect, &self.body[self.header_bytes..], self.places.start, table, hour_at)
             .and_then(|body| check(&body.into()))
             .map_err(with_advice)
     }
@@ -208,7 +219,7 @@ fn with_advice(refusal: anyhow::Error) -> anyhow::Error {
         ("does not fit the type BOOLEAN", "--null says what stands for no value."),
         (
             "does not fit the type",
-            "--decimal-comma or --decimal-point says how numbers are written, and --null what stands for none.",
+            "--decimal-comma or --decimal-point says how numbers are written, --unit what stands beside them, and --null what stands for none.",
         ),
     ];
     let message = format!("{refusal:#}");

@@ -1,7 +1,7 @@
 //! One file on its way into the table.
 
 use std::{
-    cell::{Cell, OnceCell},
+    cell::{Cell, OnceCell, RefCell},
     mem::replace,
     pin::pin,
     time::Duration,
@@ -22,6 +22,8 @@ use super::{
     identity::{LISTING_TIMEOUT, Record, Saved, Source, Span, changed, in_doubt},
     piece::{Batch, Rows},
     ready::{Ready, Standing},
+    repeated_keys::{Counting, RepeatedKeys},
+    totals::Totals,
 };
 use crate::{connect::is_refusal, shell::show::count};
 
@@ -37,6 +39,9 @@ pub struct Load<'a> {
     progress: ProgressBar,
     new_rows: Cell<u64>,
     old_rows: Cell<u64>,
+    /// Until the end, when it says how many of the new rows have only replaced others of the file.
+    keys: RefCell<Option<RepeatedKeys>>,
+    replacing_rows: Cell<u64>,
     /// Those of batches that have been retracted or truncated since they were loaded.
     removed_rows: Cell<u64>,
     /// Those that lie beyond the table's retention.
@@ -64,6 +69,8 @@ impl<'a> Load<'a> {
             progress,
             new_rows: Cell::new(0),
             old_rows: Cell::new(0),
+            keys: RefCell::new(RepeatedKeys::of(&loader.table)),
+            replacing_rows: Cell::new(0),
             removed_rows: Cell::new(0),
             expired_rows: Cell::new(0),
             grown_rows: Cell::new(0),
@@ -73,11 +80,34 @@ impl<'a> Load<'a> {
     }
 
     /// Notes in `saved` what it has saved, also if it then fails.
-    pub async fn send_all(&self, rows: Box<dyn Rows>, saved: &mut Record) -> Result<()> {
+    pub async fn send_all(
+        &self,
+        rows: Box<dyn Rows>,
+        totals: Option<Totals>,
+        saved: &mut Record,
+    ) -> Result<()> {
+        let outcome = self.send_known_first(rows, totals, saved).await;
+        if let Some(keys) = self.keys.take() {
+            let repeats = keys.count().context("its repeated keys cannot be counted")?;
+            self.new_rows.update(|rows| rows.saturating_sub(repeats));
+            self.replacing_rows.set(repeats);
+        }
+        outcome
+    }
+
+    async fn send_known_first(
+        &self,
+        rows: Box<dyn Rows>,
+        mut totals: Option<Totals>,
+        saved: &mut Record,
+    ) -> Result<()> {
         let known = &self.known.spans;
         let last_known = known.last_key_value().map_or(0, |(&start, _)| start);
         let batches = self.batches(rows).map(|ready| {
             let ready = ready?;
+            if let Some(totals) = &mut totals {
+                totals.check(&ready.batch, matches!(ready.standing, Standing::Replay(_)))?;
+            }
             if let Some(forgotten) = &self.loader.forgotten
                 && !known.contains_key(&ready.batch.rows.start)
             {
@@ -259,6 +289,12 @@ impl<'a> Load<'a> {
                     _ => &self.new_rows,
                 };
                 self.tally(tally, count.saturating_sub(expired_rows));
+                if let Some(keys) =
+                    self.keys.borrow().as_ref().filter(|_| !(duplicate && is_removed))
+                {
+                    let are_new = std::ptr::eq(tally, &self.new_rows);
+                    keys.note(Counting { values: values.clone(), are_new, expired_rows });
+                }
             }
             Err(failure) if is_refusal(&failure, Code::Expired) => {
                 // Half a line may lack its time, and must not outlive the whole one.
@@ -394,6 +430,7 @@ impl<'a> Load<'a> {
         let mut summary = format!("{added} added to {}", self.loader.table.spec.name);
         for (rows, fate) in [
             (&self.grown_rows, "saved before as half a line, and replaced"),
+            (&self.replacing_rows, "put in place of the file's earlier rows with the same key"),
             (&self.old_rows, "there already"),
             (&self.expired_rows, "too old"),
             (&self.removed_rows, "loaded before and removed (--as NAME adds them again)"),

@@ -3,6 +3,7 @@
 mod again;
 mod altered;
 mod dialects;
+mod exports;
 mod given_up;
 
 use std::{io::Write, ops::Range, process::Stdio, sync::Arc};
@@ -183,7 +184,7 @@ async fn every_format_is_known_by_its_bytes_and_can_make_a_table() {
     let one = |n: i64| parquet(Arc::new(Int64Array::from(vec![n])));
     says(load(&cluster, "two", &[one(-1), one(-2)].concat(), &[]).unwrap_err(), "joined");
     let words = parquet(Arc::new(StringArray::from(vec!["1", "two"])));
-    says(load(&cluster, "east.parquet", &words, &["--utc-plus", "east"]).unwrap_err(), "for text");
+    says(load(&cluster, "comma.parquet", &words, &["--decimal-comma"]).unwrap_err(), "for text");
     says(load(&cluster, "w", &words, &[]).unwrap_err(), "w: row 2: column \"n\"");
 }
 

@@ -54,7 +54,11 @@ pub fn header_line(rows: &[Record], most_titles: usize) -> Result<Option<u64>> {
         return Ok(None);
     }
     let above_data = table.iter().take_while(|row| !is_data(row)).take(most_titles + 1);
-    match Vec::from_iter(above_data.filter(|row| has_only_names(row)))[..] {
+    let mut named = Vec::from_iter(above_data.clone().filter(|row| has_only_names(row)));
+    if named.is_empty() {
+        named.extend(above_data.filter(|row| has_repeated_names(row)));
+    }
+    match named[..] {
         [] => Ok(Some(table[0].line)),
         [header] => {
             // No row has a word of its own for every one of its numbers and times, and nothing else.
@@ -142,13 +146,44 @@ fn table_among(titles: &[Record]) -> Option<&Record> {
     titles.array_windows().find(begins_table).map(|[header, ..]| header)
 }
 
-/// Whether all fields are distinct names, but for an unnamed index and padding.
+/// Whether all fields are distinct names.
 fn has_only_names(row: &Record) -> bool {
+    names_in(row).is_some_and(|names| BTreeSet::from_iter(&names).len() == names.len())
+}
+
+/// Whether all fields are names, as above groups of like columns. A row would repeat a word for NULL.
+fn has_repeated_names(row: &Record) -> bool {
+    names_in(row).is_some_and(|names| !names.iter().any(|name| is_null_word(name)))
+}
+
+/// Its fields if all may be names, but for an unnamed index and padding.
+fn names_in(row: &Record) -> Option<Vec<&str>> {
     let fields = row.fields.iter().map(|field| field.trim());
     let fields = fields.skip(row.fields[0].is_empty().into()).rev().skip_while(|it| it.is_empty());
-    let (names, mut seen) = (Vec::from_iter(fields), BTreeSet::new());
-    2 * names.len() >= row.fields.len()
-        && names.iter().all(|name| !name.is_empty() && !is_value(name) && seen.insert(name))
+    let names = Vec::from_iter(fields);
+    let are_names = names.iter().all(|name| !name.is_empty() && !is_value(name));
+    (are_names && 2 * names.len() >= row.fields.len()).then_some(names)
+}
+
+/// Fills up a line of names above rows that are wider only by a delimiter at their ends.
+pub fn pad_header(rows: &mut [Record]) {
+    let width = usual_width(rows);
+    let first = rows.iter().position(|row| row.fields.len() == width).unwrap_or(0);
+    if let ([.., header], below) = rows.split_at_mut(first)
+        && has_only_names(header)
+        && !has_only_names(&below[0])
+        && padding_below(header.fields.len(), below) > 0
+    {
+        header.fields.push(String::new());
+    }
+}
+
+/// 1 if some rows have one field more than their header's `width`, which is always empty. The last may be
+/// cut short.
+pub fn padding_below(width: usize, rows: &[Record]) -> usize {
+    let is_padded = |row: &Record| row.fields.len() == width + 1 && filled_width(row) <= width;
+    let whole = &rows[..rows.len().saturating_sub(1).max(1).min(rows.len())];
+    usize::from(!whole.is_empty() && whole.iter().all(is_padded))
 }
 
 pub fn no_names_in(row: &Record) -> anyhow::Error {

@@ -4,7 +4,7 @@
 //! however the file grows. Otherwise the delimiter is sniffed, and the [header](super::header) is the line
 //! of names above the numbers and times. Where two readings fit, neither is taken.
 
-use std::fmt;
+use std::{collections::BTreeMap, fmt};
 
 use anyhow::{Result, bail, ensure};
 use serde::de::IgnoredAny;
@@ -12,7 +12,7 @@ use tallyfold_model::TableSpec;
 
 use super::{
     Field, column_named,
-    header::{header_line, no_names_in, require_titles},
+    header::{header_line, no_names_in, pad_header, padding_below, require_titles},
     numbers::may_be_number,
     sample::{Record, SAMPLE_BYTES, records},
 };
@@ -45,6 +45,9 @@ pub struct Args {
     /// What becomes of a line with nothing but delimiters [default: refuse it]
     #[arg(long, value_enum, value_name = "WHAT")]
     empty_rows: Option<EmptyRows>,
+    /// Save ="0123" and '01234567 as they stand, and not as the value that they guard from a spreadsheet
+    #[arg(long)]
+    keep_guards: bool,
 }
 
 /// A database writes a row of NULLs just as a spreadsheet writes a row that is not in use.
@@ -76,6 +79,7 @@ pub struct Layout {
     /// How many more fields each line ends with, which have no name and must be empty.
     pub padding: usize,
     pub empty_rows: Option<EmptyRows>,
+    keeps_guards: bool,
 }
 
 impl Default for Layout {
@@ -88,6 +92,7 @@ impl Default for Layout {
             names: Vec::new(),
             padding: 0,
             empty_rows: None,
+            keeps_guards: false,
         }
     }
 }
@@ -103,8 +108,13 @@ impl Layout {
         require_lines_of_csv(opening)?;
         let has_header = !args.no_header && args.columns.is_empty();
         let title_lines = args.skip_lines.unwrap_or(0);
-        let given =
-            Self { has_header, title_lines, empty_rows: args.empty_rows, ..Self::default() };
+        let given = Self {
+            has_header,
+            title_lines,
+            empty_rows: args.empty_rows,
+            keeps_guards: args.keep_guards,
+            ..Self::default()
+        };
         let delimiters = args.delimiter.as_ref().map_or(&DELIMITERS[..], std::slice::from_ref);
         let candidates = delimiters.iter().map(|&delimiter| Self { delimiter, ..given.clone() });
         let most_titles = if args.skip_lines.is_some() || args.header { 0 } else { MOST_TITLES };
@@ -120,7 +130,7 @@ impl Layout {
             // One word may be a title, such as `Meter`.
             let first = headed.min_by_key(|it| (it.names.len() == 1, it.title_lines));
             if let Some(layout) = first {
-                return layout.unless_in_doubt(table, samples());
+                return Ok(layout.unless_in_doubt(table, samples())?.padded_like_rows(opening));
             }
         }
         let is_of_folder =
@@ -132,7 +142,10 @@ impl Layout {
             }
             None => Vec::new(),
         };
-        let (layout, rows) = most_uniform(samples().collect(), &expected)?;
+        let (layout, mut rows) = most_uniform(samples().collect(), &expected)?;
+        if has_header {
+            pad_header(&mut rows);
+        }
         let Some(first) = rows.first() else { return Ok(layout) };
         let numbered = Vec::from_iter((0..first.fields.len()).map(numbered_name));
         let was_made_without_header = table.is_some_and(|it| has_columns(it, &numbered));
@@ -144,7 +157,9 @@ impl Layout {
         if let Some(line) = header {
             let layout = Self { title_lines: line - 1, ..layout };
             let header = records(opening, SAMPLE_BYTES, &layout).into_iter().next();
-            return Ok(layout.named_by(header.as_ref().unwrap_or(first), table));
+            return Ok(layout
+                .named_by(header.as_ref().unwrap_or(first), table)
+                .padded_like_rows(opening));
         }
         let names = match table.filter(|_| !was_made_without_header) {
             _ if !args.columns.is_empty() => args.columns.clone(),
@@ -187,6 +202,13 @@ impl Layout {
         Ok(self)
     }
 
+    /// The same with a delimiter at the end of each row, if they have one that the header lacks.
+    fn padded_like_rows(self, opening: &[u8]) -> Self {
+        let rows = records(opening, SAMPLE_BYTES, &self);
+        let padding = self.padding + padding_below(self.width(), rows.get(1..).unwrap_or_default());
+        Self { padding, ..self }
+    }
+
     fn named_by(self, header: &Record, table: Option<&TableSpec>) -> Self {
         let is_known = |name: &str| table.is_some_and(|it| column_named(it, name).is_some());
         let is_blank = |name: &&String| !is_known(name) && name.trim().is_empty();
@@ -201,8 +223,29 @@ impl Layout {
             name if skips_spaces => name.trim_matches('"').into(),
             name => name.into(),
         };
-        let names = fields.iter().enumerate().map(name).collect();
+        let mut counts = BTreeMap::new();
+        let numbered_if_repeated = |name: String| {
+            let count = *counts.entry(name.to_lowercase()).and_modify(|it| *it += 1).or_insert(1);
+            let numbered = (count > 1).then(|| format!("{name}_{count}"));
+            numbered.filter(|it| table.is_none() || is_known(it)).unwrap_or(name)
+        };
+        let names = fields.iter().enumerate().map(name).map(numbered_if_repeated).collect();
         Self { title_lines: header.line - 1, names, padding, skips_spaces, ..self }
+    }
+
+    /// A field without what keeps a spreadsheet from taking it for a number: `="0123"`, or an apostrophe
+    /// before a code. `'90` is no code.
+    pub fn unguarded<'a>(&self, field: &'a str) -> &'a str {
+        let is_code = |it: &&str| it.len() >= 5 && it.bytes().all(|byte| byte.is_ascii_digit());
+        let bare = match field.as_bytes() {
+            _ if self.keeps_guards => None,
+            [b'=', b'"', inner @ .., b'"'] if !inner.contains(&b'"') => {
+                field.get(2..field.len() - 1)
+            }
+            [b'\'', ..] => Some(&field[1..]).filter(is_code),
+            _ => None,
+        };
+        bare.unwrap_or(field)
     }
 
     /// How many fields a line has.

@@ -5,16 +5,19 @@
 //! as a batch would have them, and checked by a gateway's code.
 //!
 //! A file that is a valid batch as it stands is read as that batch, unless a flag or its folder says
-//! otherwise. Its identity and its batches therefore do not depend on anything that is sniffed.
+//! otherwise, or it has [spans] of time or a spreadsheet's guards.
 
 mod header;
 mod layout;
 pub mod numbers;
 mod rewrite;
 pub mod sample;
+pub mod shapes;
+mod spans;
 pub mod times;
+mod typed;
 
-use std::{borrow::Cow, collections::BTreeSet, fmt, path::Path};
+use std::{borrow::Cow, collections::BTreeSet, fmt, path::Path, sync::OnceLock};
 
 use anyhow::{Context, Result, bail, ensure};
 use arrow::datatypes::DataType;
@@ -30,12 +33,13 @@ pub use self::{
 use self::{
     numbers::{DecimalMark, Numbers},
     sample::{SAMPLE_BYTES, SampledColumn},
-    times::Times,
+    times::{Times, WhichHour},
 };
 use super::{
-    content::{Content, Format},
+    content::{self, Content, Format},
     folders::{self, Folder},
-    parquet,
+    meanings, parquet,
+    repeated_hour::RepeatedHours,
 };
 
 /// In a column that is not text, these can only mean that the value is missing. Case does not matter.
@@ -45,12 +49,8 @@ const NULL_WORDS: [&str; 8] = ["", "null", "none", "na", "n/a", "#n/a", "?", "\\
 #[group(skip)]
 #[command(next_help_heading = "How the files are written")]
 pub struct Args {
-    /// The files' format [default: by their first bytes]
-    #[arg(long, value_enum)]
-    pub format: Option<Format>,
-    /// Such as windows-1252 [default: UTF-8, or UTF-16 after a byte-order mark]
-    #[arg(long, value_name = "NAME", value_parser = encoding_named)]
-    pub encoding: Option<&'static Encoding>,
+    #[command(flatten)]
+    pub content: content::Args,
     #[command(flatten)]
     layout: layout::Args,
     /// Numbers are written like 1.234,5
@@ -59,6 +59,12 @@ pub struct Args {
     /// Numbers are written like 1,234.5
     #[arg(long, conflicts_with = "decimal_comma")]
     decimal_point: bool,
+    /// What stands before or after numbers and is left out, such as kWh; may be repeated
+    #[arg(long = "unit", value_name = "WORD")]
+    units: Vec<String>,
+    /// The unit in which Parquet's durations are saved [default: refuse them]
+    #[arg(long, value_enum, value_name = "UNIT")]
+    duration_unit: Option<meanings::Unit>,
     /// A word that means NULL in any column; may be repeated. Outside text, NULL, None, NA, N/A,
     /// #N/A, ? and \N always do
     #[arg(long = "null", value_name = "WORD", allow_hyphen_values = true)]
@@ -76,10 +82,6 @@ pub struct Args {
     pub declarations: Vec<TableSpec>,
 }
 
-fn encoding_named(name: &str) -> Result<&'static Encoding, &'static str> {
-    Encoding::for_label_no_replacement(name.as_bytes()).ok_or("there is no such encoding")
-}
-
 /// How one file is read.
 #[derive(Default)]
 pub struct Dialect {
@@ -92,8 +94,16 @@ pub struct Dialect {
     pub folders: Vec<Folder>,
     /// The table's name for each column of a Parquet file, unless it is left out.
     pub parquet_names: Vec<Option<String>>,
+    /// Whether a Parquet file has times that its types do not [settle](typed).
+    pub has_open_times: bool,
+    pub duration_unit: Option<meanings::Unit>,
     pub numbers: Numbers,
+    units: Vec<String>,
     pub times: Times,
+    /// Set if its zone repeats hours, once its table is known.
+    pub repeated_hours: OnceLock<RepeatedHours>,
+    /// Whether a row may be a line of totals, as it is CSV and no flag says where its table ends.
+    pub may_have_totals: bool,
     /// As in [`Args`].
     pub guessed_numbers: Vec<Column>,
     null_words: Vec<String>,
@@ -111,31 +121,64 @@ impl Dialect {
         table: Option<&TableSpec>,
     ) -> Result<Self> {
         let (null_words, guessed_numbers) = (args.null_words.clone(), args.guessed_numbers.clone());
-        let mut dialect = Self { null_words, guessed_numbers, ..Self::default() };
+        let (units, duration_unit) = (args.units.clone(), args.duration_unit);
+        let mut dialect =
+            Self { null_words, guessed_numbers, units, duration_unit, ..Self::default() };
         let folders_beside = |own: &[String]| match path.filter(|_| !args.ignore_folders) {
             Some(path) => folders::of(path, own, table),
             None => Ok(Vec::new()),
         };
         let names = match content {
             Content::Parquet(file) => {
-                let respells = args.decimal_comma || !args.null_words.is_empty();
                 ensure!(
-                    !respells && !args.times.is_given() && !args.times.counts_eastwards(),
-                    "Parquet states its values; --decimal-comma, --null, --time-format, --utc-plus east and --zone are for text"
+                    !args.decimal_comma && args.null_words.is_empty() && args.units.is_empty(),
+                    "Parquet states its values; --decimal-comma, --null and --unit are for text"
                 );
                 dialect.format = Format::Parquet;
                 dialect.parquet_names = parquet::names(file, table)?;
+                if let Some(table) = table {
+                    let sample = parquet::sample(file, &dialect)?;
+                    dialect.times = Times::of(
+                        &columns_of(
+                            &sample,
+                            args,
+                            Some(table),
+                            DataType::is_temporal,
+                            times::may_be_time,
+                        ),
+                        &args.times,
+                    );
+                    let schema = parquet::schema(file, &dialect)?;
+                    dialect.has_open_times = schema.fields().iter().any(|it| {
+                        let to = declared(table, args, it.name());
+                        to.is_some_and(|to| dialect.rewrites_typed(it.data_type(), to.column_type))
+                    });
+                }
                 Vec::from_iter(dialect.parquet_names.iter().flatten().cloned())
             }
             Content::Text { format, encoding, opening, .. } => {
                 dialect.encoding = *encoding;
                 dialect.format = *format;
+                dialect.may_have_totals =
+                    *format == Format::Csv && args.content.skip_last_lines.is_none();
                 if *format == Format::Csv {
                     // Which folders count is settled below, and so is any fault in them.
                     let folders = folders_beside(&[]).unwrap_or_default();
                     dialect.layout = Layout::of(opening, &args.layout, table, &folders)?;
                 }
                 let sample = sample::columns(opening, SAMPLE_BYTES, &dialect);
+                let is_decoded = encoding.is_none() && str::from_utf8(opening).is_ok();
+                let is_garbled = |name: &str| {
+                    name.contains(char::REPLACEMENT_CHARACTER)
+                        && table.is_none_or(|it| declared(it, args, name).is_none())
+                };
+                if let Some(column) = sample.iter().find(|it| !is_decoded && is_garbled(&it.name)) {
+                    let encoding = encoding.map_or("UTF-8", Encoding::name);
+                    bail!(
+                        "the name {:?} is not {encoding}; name its encoding with --encoding, such as windows-1252",
+                        column.name
+                    );
+                }
                 dialect.find_spellings(&sample, args, table);
                 sample.into_iter().map(|column| column.name).collect()
             }
@@ -161,31 +204,23 @@ impl Dialect {
 
     /// Finds how numbers and times are written, from the columns that have them.
     fn find_spellings(&mut self, sample: &[SampledColumn], args: &Args, table: Option<&TableSpec>) {
-        let columns = |is_of_type: fn(&DataType) -> bool, looks_so: fn(&str) -> bool| {
-            sample.iter().filter(move |column| match table {
-                Some(table) => [table]
-                    .into_iter()
-                    .chain(&args.declarations)
-                    .find_map(|it| column_named(it, &column.name))
-                    .is_some_and(|it| is_of_type(&it.column_type.arrow())),
-                None => sample::are_mostly(column.words(), looks_so),
-            })
-        };
         self.numbers = match (args.decimal_comma, args.decimal_point) {
             (true, _) => Numbers::given(DecimalMark::Comma),
             (_, true) => Numbers::given(DecimalMark::Point),
             _ => {
-                let columns = columns(DataType::is_numeric, numbers::may_be_number);
-                Numbers::of(&Vec::from_iter(columns), self.layout.delimiter)
+                let columns =
+                    columns_of(sample, args, table, DataType::is_numeric, numbers::may_be_number);
+                Numbers::of(&columns, self.layout.delimiter)
             }
         };
-        let times = columns(DataType::is_temporal, times::may_be_time);
-        self.times = Times::of(times.flat_map(SampledColumn::words), &args.times);
+        let times = columns_of(sample, args, table, DataType::is_temporal, times::may_be_time);
+        self.times = Times::of(&times, &args.times);
     }
 
     /// Whether a flag or a folder may give a valid batch other values than it has by itself.
     pub fn overrides_batches(&self) -> bool {
         !self.layout.is_that_of_batches()
+            || self.has_open_times
             || self.folders.iter().any(|folder| folder.is_column)
             || matches!(self.numbers.mark, DecimalMark::Comma | DecimalMark::InDoubt)
             || !self.null_words.is_empty()
@@ -198,21 +233,36 @@ impl Dialect {
         self.null_words.iter().any(|it| it == word)
     }
 
+    /// A number without the `--unit` beside it. Any other value is left as it is.
+    pub fn without_unit<'a>(&self, value: &'a str) -> &'a str {
+        let without = |unit: &String| {
+            let word = value.trim();
+            let number = word.strip_suffix(unit).or_else(|| word.strip_prefix(unit))?.trim();
+            numbers::may_be_number(number).then_some(number)
+        };
+        self.units.iter().find_map(without).unwrap_or(value)
+    }
+
     /// A folder's value as a batch spells it. The programs that make such folders write them as a batch
     /// does, whatever their files have, so only other values go by the file's marks, formats and words.
     fn respell_folder(&self, value: &str, to: Field) -> Result<Option<String>> {
         Ok(match to.column_type.arrow() {
             _ if to.is_text() => Some(value.into()),
-            kind if kind.is_temporal() && parse_timestamp(value).is_some() => {
-                Some(self.times.in_zone(value, value.into(), None, to.column_type)?.into())
-            }
+            kind if kind.is_temporal() && parse_timestamp(value).is_some() => Some(
+                self.times.in_zone(value, value.into(), None, to.column_type, &|| Ok(None))?.into(),
+            ),
             kind if !kind.is_temporal() && value.parse::<f64>().is_ok() => Some(value.into()),
-            _ => self.respell(value, to)?.map(String::from),
+            _ => self.respell(value, to, &|| Ok(None))?.map(String::from),
         })
     }
 
     /// A value as a batch spells it, or `None` for NULL. What is no such value at all may be left as it is.
-    fn respell<'a>(&self, value: &'a str, to: Field) -> Result<Option<Cow<'a, str>>> {
+    fn respell<'a>(
+        &self,
+        value: &'a str,
+        to: Field,
+        hour: WhichHour,
+    ) -> Result<Option<Cow<'a, str>>> {
         let word = value.trim_ascii();
         if let Some(encoding) = self.encoding
             && value.contains(char::REPLACEMENT_CHARACTER)
@@ -228,13 +278,55 @@ impl Dialect {
                 }
                 None
             }
-            ColumnType::Boolean | ColumnType::Text => Some(word.into()),
+            ColumnType::Boolean => Some(word.into()),
+            ColumnType::Text => Some(self.times.respell_clock(word)),
             ColumnType::Date | ColumnType::Timestamp => {
-                Some(self.times.respell(word, to.column_type)?)
+                Some(self.times.respell(word, to.name, to.column_type, hour)?)
             }
-            _ => Some(self.numbers.respell(word, to.name)?),
+            _ => Some(self.numbers.respell(self.without_unit(word), to.name)?),
         })
     }
+}
+
+/// Whether some rows may have a value that a batch would take, and that means something else in a file:
+/// a time like `UTC+2`, a span that ends after noon, or a spreadsheet's guard.
+pub fn may_differ_from_batch(rows: &[u8]) -> bool {
+    // Without a branch for each byte, the compiler tests many at once.
+    let has_suspect = |text: &[u8]| {
+        let from = |start: usize| text.get(start..).unwrap_or_default();
+        let windows = from(0).iter().zip(from(1)).zip(from(2)).zip(from(3));
+        windows.fold(false, |any, (((&one, &two), &three), &four)| {
+            let is_digit = |byte: u8| byte.wrapping_sub(b'0') < 10;
+            let is_letter = (one | 0x20).wrapping_sub(b'a') < 26;
+            let is_late = (two == b'1') & (three >= b'3') | (two == b'2');
+            any | is_letter & ((two == b'+') | (two == b'-')) & is_digit(three)
+                | (one == b'-') & is_late & (four == b':')
+                | (one == b'=') & (two == b'"')
+                | (one == b'\'') & is_digit(two)
+        })
+    };
+    has_suspect(rows) || has_suspect(&[&rows[rows.len().saturating_sub(3)..], b"\n"].concat())
+}
+
+/// The sampled columns of some types. If there is no table yet, they are those that look so.
+fn columns_of<'a>(
+    sample: &'a [SampledColumn],
+    args: &Args,
+    table: Option<&TableSpec>,
+    is_of_type: fn(&DataType) -> bool,
+    looks_so: fn(&str) -> bool,
+) -> Vec<&'a SampledColumn> {
+    let is_wanted = |column: &&SampledColumn| match table {
+        Some(table) => declared(table, args, &column.name)
+            .is_some_and(|it| is_of_type(&it.column_type.arrow())),
+        None => sample::are_mostly(column.words(), looks_so),
+    };
+    sample.iter().filter(is_wanted).collect()
+}
+
+/// The column that a name stands for, now or in an earlier declaration.
+fn declared<'a>(table: &'a TableSpec, args: &'a Args, name: &str) -> Option<&'a Column> {
+    [table].into_iter().chain(&args.declarations).find_map(|it| column_named(it, name))
 }
 
 /// A name in a file, and the declared type of its column.

@@ -14,8 +14,8 @@ use serde_json::{json, value::RawValue};
 use tallyfold_ingest::CsvRecords;
 use tallyfold_model::TableSpec;
 
-use super::{Dialect, Field, layout::EmptyRows};
-use crate::load::folders::Folder;
+use super::{Dialect, Field, layout::EmptyRows, times::WhichHour};
+use crate::load::{folders::Folder, repeated_hour::HourAt};
 
 impl Dialect {
     pub fn folder_columns(&self) -> impl Iterator<Item = &Folder> {
@@ -49,7 +49,13 @@ impl Dialect {
     }
 
     /// Rows of CSV, without a header, that begin in `first_line` of the file.
-    pub fn rewrite_csv(&self, rows: &[u8], first_line: u64, table: &TableSpec) -> Result<Vec<u8>> {
+    pub fn rewrite_csv(
+        &self,
+        rows: &[u8],
+        first_line: u64,
+        table: &TableSpec,
+        hour_at: HourAt,
+    ) -> Result<Vec<u8>> {
         let (names, width) = (&self.layout.names, self.layout.width());
         let types = Vec::from_iter(names.iter().map(|name| Field::of(table, name)));
         let mut reader = CsvRecords::new(rows, self.layout.delimiter, self.layout.skips_spaces);
@@ -78,7 +84,9 @@ impl Dialect {
                 names.len()
             );
             for (at, (field, &to)) in fields.iter().zip(&types).enumerate() {
-                let value = field.as_deref().map_or(Ok(None), |it| self.respell(it, to));
+                let respell =
+                    |it| self.respell(self.layout.unguarded(it), to, &|| hour_at(line, to.name));
+                let value = field.as_deref().map_or(Ok(None), respell);
                 push_field(&mut batch, value.with_context(|| place(at))?.as_deref());
             }
             self.folder_columns().for_each(|it| push_field(&mut batch, it.spelled.as_deref()));
@@ -87,7 +95,13 @@ impl Dialect {
     }
 
     /// Lines of NDJSON that begin in `first_line` of the file.
-    pub fn rewrite_json(&self, rows: &[u8], first_line: u64, table: &TableSpec) -> Result<Vec<u8>> {
+    pub fn rewrite_json(
+        &self,
+        rows: &[u8],
+        first_line: u64,
+        table: &TableSpec,
+        hour_at: HourAt,
+    ) -> Result<Vec<u8>> {
         let mut batch = Vec::new();
         for (line, object) in (first_line..).zip(rows.split_inclusive(|&byte| byte == b'\n')) {
             let Some(members) = members(object) else {
@@ -96,7 +110,8 @@ impl Dialect {
             };
             let mut written = Vec::new();
             for (name, value) in members {
-                let value = self.respell_json(value.get(), Field::of(table, &name));
+                let value = self
+                    .respell_json(value.get(), Field::of(table, &name), &|| hour_at(line, &name));
                 let value = value.with_context(|| format!("line {line}: column {name:?}"))?;
                 written.push(format!("{}:{value}", json!(name)));
             }
@@ -108,7 +123,7 @@ impl Dialect {
     }
 
     /// A column of text takes any JSON as it is written, and one of times takes a number in a format.
-    fn respell_json(&self, json: &str, to: Field) -> Result<String> {
+    fn respell_json(&self, json: &str, to: Field, hour: WhichHour) -> Result<String> {
         let text = match serde_json::from_str::<Option<String>>(json) {
             Ok(Some(text)) => text,
             Err(_) if json.starts_with('"') => return Ok(json.into()),
@@ -119,7 +134,7 @@ impl Dialect {
             _ if self.is_given_as_null(json) => return Ok("null".into()),
             _ => return Ok(json.into()),
         };
-        Ok(json!(self.respell(&text, to)?).to_string())
+        Ok(json!(self.respell(&text, to, hour)?).to_string())
     }
 }
 

@@ -64,7 +64,8 @@ pub fn records(opening: &[u8], bytes: usize, layout: &super::Layout) -> Vec<Reco
         if !reader.read(&mut fields).unwrap_or(false) {
             return records;
         }
-        let fields = Vec::from_iter(fields.drain(..).map(|it| it.unwrap_or_default().into_owned()));
+        let fields = fields.iter().map(|it| layout.unguarded(it.as_deref().unwrap_or_default()));
+        let fields = Vec::from_iter(fields.map(String::from));
         if !matches!(&fields[..], [only] if only.trim_ascii().is_empty()) {
             records.push(Record { line, fields });
         }
@@ -84,6 +85,7 @@ pub fn columns(opening: &[u8], bytes: usize, dialect: &Dialect) -> Vec<SampledCo
             rows.take_while(|it| it.fields.len() == dialect.layout.width())
         {
             for (column, text) in columns.iter_mut().zip(fields).filter(|(_, it)| !it.is_empty()) {
+                let text = dialect.without_unit(&text).into();
                 column.cells.push(Cell { line, text, is_json: false });
             }
         }

@@ -1,10 +1,11 @@
 //! Dates that are not written year first, and times in a zone that they do not name.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, collections::BTreeMap, fmt::Display};
 
 use anyhow::{Result, bail};
 use jiff::{
     SignedDuration, Timestamp,
+    civil::DateTime,
     fmt::{strtime::BrokenDownTime, temporal::DateTimeParser},
     tz::{AmbiguousOffset, Offset, TimeZone},
 };
@@ -14,18 +15,27 @@ use tallyfold_model::{
     time::{Source, Written},
 };
 
+use super::{
+    sample::SampledColumn,
+    spans::{Dash, Span, dash_of},
+};
+use crate::load::repeated_hour::Hour;
+
 /// The dates that need no flag, provided that only one of these fits all of a file's opening.
-const DATE_FORMATS: [&str; 9] = [
+const DATE_FORMATS: [&str; 11] = [
     "%d/%m/%Y",
     "%m/%d/%Y",
     "%d.%m.%Y",
     "%Y/%m/%d",
+    "%Y.%m.%d",
     "%d-%m-%Y",
     "%m-%d-%Y",
     "%d %b %Y",
     "%d-%b-%Y",
+    "%d/%b/%Y",
     "%b %d, %Y",
 ];
+const TWELVE_HOUR_FORMATS: [&str; 4] = ["%I:%M:%S%.f %p", "%I:%M %p", "%I:%M:%S%.f%p", "%I:%M%p"];
 const EPOCH_MILLISECONDS: &str = "epoch-ms";
 
 #[derive(Clone, Default, clap::Args)]
@@ -38,9 +48,13 @@ pub struct Args {
     /// The zone of the times that name none, such as Europe/Berlin or +01:00 [default: UTC]
     #[arg(long, value_parser = zone_named, allow_hyphen_values = true)]
     zone: Option<(String, TimeZone)>,
-    /// Which is meant by a time that the zone's clocks show twice [default: refuse it]
+    /// Where the rows' order does not settle a time that the zone's clocks show twice: the hour of a
+    /// series' first row with that time. Its second is in the other [default: refuse it]
     #[arg(long, value_enum, value_name = "WHICH")]
-    repeated_hour: Option<RepeatedHour>,
+    repeated_hour: Option<Hour>,
+    /// What follows the dash in times like 08:00-09:00 [default: by their column, or refuse them]
+    #[arg(long, value_enum, value_name = "WHAT")]
+    after_dash: Option<Dash>,
     /// On which side of Greenwich a time that ends like UTC+2 is: east as for Java, JavaScript and
     /// Python, or west as for POSIX and PostgreSQL [default: refuse it]
     #[arg(long, value_enum, value_name = "SIDE")]
@@ -53,12 +67,6 @@ enum Side {
     West,
 }
 
-#[derive(Clone, Copy, clap::ValueEnum)]
-enum RepeatedHour {
-    Earlier,
-    Later,
-}
-
 fn zone_named(name: &str) -> Result<(String, TimeZone)> {
     // POSIX counts such an offset westwards, and most people eastwards.
     if name.starts_with(char::is_alphabetic) && name.ends_with(|it: char| it.is_ascii_digit()) {
@@ -67,16 +75,8 @@ fn zone_named(name: &str) -> Result<(String, TimeZone)> {
     Ok((name.into(), DateTimeParser::new().parse_time_zone(name)?))
 }
 
-impl Args {
-    pub fn is_given(&self) -> bool {
-        !self.formats.is_empty() || self.zone.is_some()
-    }
-
-    /// Whether `UTC+2` is to mean the opposite of what it does in a batch.
-    pub fn counts_eastwards(&self) -> bool {
-        matches!(self.utc_plus, Some(Side::East))
-    }
-}
+/// Says which of two hours a repeated time is in, if that is settled.
+pub type WhichHour<'a> = &'a dyn Fn() -> Result<Option<Hour>>;
 
 /// How one file's dates and times are read.
 #[derive(Default)]
@@ -84,23 +84,44 @@ pub struct Times {
     args: Args,
     /// Whether its opening has a date in one of [`DATE_FORMATS`].
     has_other_dates: bool,
+    /// The columns that have spans, or `None` for one that may.
+    dashes: BTreeMap<String, Option<Dash>>,
 }
 
 impl Times {
-    pub fn of<'a>(words: impl Iterator<Item = &'a str>, args: &Args) -> Self {
+    /// By the columns of a file's opening that have dates or times.
+    pub fn of(columns: &[&SampledColumn], args: &Args) -> Self {
+        let words = columns.iter().flat_map(|column| column.words());
         let dates = Vec::from_iter(words.filter(|word| date_formats_of(word).next().is_some()));
         let fits = |format: &&str| dates.iter().all(|word| reformat(word, format).is_some());
+        let dashes = columns.iter().map(|it| (it.name.clone(), dash_of(it.words())));
+        let dashes = dashes.filter(|(_, dash)| *dash != Some(Dash::Offset)).collect();
         let mut args = args.clone();
+        // Such a format reads what follows the dash itself.
+        if args.formats.iter().any(|it| it.contains('z') || it.matches("%H").count() > 1) {
+            args.after_dash.get_or_insert(Dash::Offset);
+        }
         if args.formats.is_empty()
             && let [only] = Vec::from_iter(DATE_FORMATS.into_iter().filter(fits))[..]
         {
             args.formats.push(only.into());
         }
-        Self { args, has_other_dates: !dates.is_empty() }
+        Self { args, has_other_dates: !dates.is_empty(), dashes }
     }
 
     pub fn overrides_batches(&self) -> bool {
-        self.args.is_given() || self.has_other_dates
+        let Args { formats, zone, after_dash, .. } = &self.args;
+        let may_have_spans = after_dash.map_or(!self.dashes.is_empty(), |it| it == Dash::End);
+        !formats.is_empty() || zone.is_some() || self.has_other_dates || may_have_spans
+    }
+
+    /// That of `--zone`, with its name.
+    pub fn zone(&self) -> Option<&(String, TimeZone)> {
+        self.args.zone.as_ref()
+    }
+
+    pub fn repeated_hour(&self) -> Option<Hour> {
+        self.args.repeated_hour
     }
 
     pub fn has_format_for(&self, word: &str) -> bool {
@@ -110,11 +131,51 @@ impl Times {
     /// What the user is told of it.
     pub fn traits(&self) -> impl Iterator<Item = String> {
         let zone = self.args.zone.iter().map(|(name, _)| format!("zone {name}"));
-        self.args.formats.iter().map(|format| format!("times like {format}")).chain(zone)
+        let spans =
+            self.dashes.iter().filter(|(_, it)| self.args.after_dash.or(**it) == Some(Dash::End));
+        let spans = spans.map(|(name, _)| format!("{name:?} by the starts of its spans"));
+        self.args
+            .formats
+            .iter()
+            .map(|format| format!("times like {format}"))
+            .chain(zone)
+            .chain(spans)
+    }
+
+    /// A time of day as a batch spells it. Any other word is left as it is.
+    pub fn respell_clock<'a>(&self, word: &'a str) -> Cow<'a, str> {
+        let usual = TWELVE_HOUR_FORMATS.into_iter().filter(|_| word.ends_with(['M', 'm']));
+        let mut formats = self.args.formats.iter().map(String::as_str).chain(usual);
+        let clock = formats.find_map(|format| {
+            let parts = BrokenDownTime::parse(format, word).ok()?;
+            parts.to_time().ok().filter(|_| parts.hour().is_some() && parts.day().is_none())
+        });
+        clock.map_or(word.into(), |clock| clock.to_string().into())
+    }
+
+    /// The start of a span, or else the word itself.
+    fn without_end<'a>(&self, word: &'a str, column: &str) -> Result<&'a str> {
+        let Some(span) = Span::of(word) else { return Ok(word) };
+        let by_itself = (!span.is_no_offset).then_some(Dash::Offset);
+        match self.args.after_dash.or(self.dashes.get(column).copied().unwrap_or(by_itself)) {
+            Some(Dash::End) => Ok(span.start),
+            Some(Dash::Offset) => Ok(word),
+            None => bail!(
+                "{word:?} may be a span of time, or have an offset from UTC. Add --after-dash end to \
+                 save the starts of spans, or --after-dash offset"
+            ),
+        }
     }
 
     /// A date or a time as a batch spells it. Any other word is left as it is.
-    pub fn respell<'a>(&self, word: &'a str, to: ColumnType) -> Result<Cow<'a, str>> {
+    pub fn respell<'a>(
+        &self,
+        word: &'a str,
+        column: &str,
+        to: ColumnType,
+        hour: WhichHour,
+    ) -> Result<Cow<'a, str>> {
+        let word = self.without_end(word, column)?;
         let (time, own_zone) = match self.args.formats.iter().find_map(|it| reformat(word, it)) {
             Some((time, zone)) => (Cow::Owned(time), zone),
             None if date_formats_of(word).next().is_none() => (word.into(), None),
@@ -124,7 +185,7 @@ impl Times {
                 bail!("the file's other dates do not show how {word:?} is meant; add {flags}");
             }
         };
-        self.in_zone(word, time, own_zone, to)
+        self.in_zone(word, time, own_zone, to, hour)
     }
 
     /// Applies the zone to a `time`, which is the file's `word` written year first.
@@ -134,6 +195,7 @@ impl Times {
         time: Cow<'a, str>,
         own_zone: Option<(String, TimeZone)>,
         to: ColumnType,
+        hour: WhichHour,
     ) -> Result<Cow<'a, str>> {
         if to != ColumnType::Timestamp {
             return Ok(time);
@@ -148,23 +210,37 @@ impl Times {
             });
         }
         let zone = own_zone.as_ref().or(self.args.zone.as_ref());
-        let Some((name, zone)) = zone else { return Ok(time) };
+        let Some(zone) = zone else { return Ok(time) };
         let without_zone = Written::parse(&time, Source::Batch).filter(|it| it.zone.is_none());
         let Some(micros) = without_zone.and_then(|it| it.wall_clock()) else { return Ok(time) };
         let on_the_clock = Offset::UTC.to_datetime(Timestamp::from_microsecond(micros)?);
+        Ok(self.instant_of(&word, on_the_clock, zone, hour)?.to_string().into())
+    }
+
+    /// When a zone's clocks show a time, which the file has as `word`.
+    pub fn instant_of(
+        &self,
+        word: &dyn Display,
+        on_the_clock: DateTime,
+        (name, zone): &(String, TimeZone),
+        hour: WhichHour,
+    ) -> Result<Timestamp> {
         let instants = zone.to_ambiguous_timestamp(on_the_clock);
-        let instant = match (instants.offset(), self.args.repeated_hour) {
-            (AmbiguousOffset::Gap { .. }, _) => bail!(
-                "the clocks of {name} skip {word:?}; if the file has no summer time, give --zone an offset"
+        Ok(match instants.offset() {
+            AmbiguousOffset::Unambiguous { .. } => instants.earlier()?,
+            AmbiguousOffset::Gap { .. } => bail!(
+                "the clocks of {name} skip \"{word}\"; if the file has no summer time, give --zone an offset"
             ),
-            (AmbiguousOffset::Fold { .. }, None) => bail!(
-                "the clocks of {name} show {word:?} twice; write its offset after it, or add \
-                 --repeated-hour if the file has only one of those two hours"
-            ),
-            (_, Some(RepeatedHour::Later)) => instants.later()?,
-            _ => instants.earlier()?,
-        };
-        Ok(instant.to_string().into())
+            AmbiguousOffset::Fold { .. } => match hour()?.or(self.args.repeated_hour) {
+                Some(Hour::Earlier) => instants.earlier()?,
+                Some(Hour::Later) => instants.later()?,
+                None => bail!(
+                    "the clocks of {name} show \"{word}\" twice, and the order of the rows does not show \
+                     which is meant. Say with --repeated-hour which hour such a time is in when its \
+                     series first has it"
+                ),
+            },
+        })
     }
 }
 
@@ -182,12 +258,6 @@ pub fn begins_year_first(word: &str) -> bool {
 fn date_formats_of(word: &str) -> impl Iterator<Item = &'static str> {
     let formats = if begins_year_first(word) { &[][..] } else { &DATE_FORMATS };
     formats.iter().copied().filter(move |format| reformat(word, format).is_some())
-}
-
-/// Whether some rows may have a time for which [`named_offset`] holds.
-pub fn may_have_named_offset(rows: &[u8]) -> bool {
-    let mut windows = rows.array_windows();
-    windows.any(|it| matches!(it, [name, b'+' | b'-', b'0'..=b'9'] if name.is_ascii_alphabetic()))
 }
 
 /// What stands before and after the zone's name in a time such as `2026-09-05 10:00 UTC+02:00`, unless

@@ -85,7 +85,7 @@ async fn a_zone_is_applied_and_its_repeated_hour_is_not_guessed() {
 }
 
 /// The rows that a file gives in a new table of these columns, or why it is refused.
-async fn rows_of(
+pub async fn rows_of(
     cluster: &Cluster,
     columns: &str,
     path: &str,

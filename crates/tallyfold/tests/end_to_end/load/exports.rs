@@ -1,0 +1,270 @@
+//! What meters' exports have that fits a table's types, and yet means something else.
+
+use std::sync::Arc;
+
+use arrow::array::{
+    ArrayRef, DurationNanosecondArray, DurationSecondArray, RecordBatch, StringArray,
+    TimestampSecondArray,
+};
+use jiff::{Timestamp, tz::TimeZone};
+use parquet::arrow::ArrowWriter;
+use serde_json::{Value, json};
+
+use super::{BATCH, dialects::rows_of, load, says};
+use crate::harness::{Cluster, text};
+
+const ZONE: &str = "--zone=Europe/Vienna";
+/// Midnight in Vienna, three hours before its summer time ends.
+const MIDNIGHT: i64 = 1_761_429_600;
+
+/// A row for each meter and quarter hour, with the seconds at which it truly lies.
+fn night(readings: impl IntoIterator<Item = (u64, i64)>) -> String {
+    let vienna = TimeZone::get("Europe/Vienna").unwrap();
+    let rows = readings.into_iter().map(|(meter, quarter)| {
+        let seconds = MIDNIGHT + 900 * quarter;
+        let local = vienna.to_datetime(Timestamp::from_second(seconds).unwrap());
+        format!("{meter},{local},{seconds}\n")
+    });
+    ["meter,ts,truth\n".into()].into_iter().chain(rows).collect()
+}
+
+async fn new_table(cluster: &Cluster, key: &str) {
+    cluster.ask("DROP TABLE IF EXISTS t PURGE").await;
+    cluster.ask(&format!("CREATE TABLE t (meter INT, ts TIMESTAMP, truth BIGINT{key})")).await;
+}
+
+async fn has_only_true_times(cluster: &Cluster, rows: u64) {
+    let sql = "SELECT count(*), count(*) FILTER (WHERE extract(epoch FROM ts) <> truth) FROM t";
+    assert_eq!(cluster.rows(sql).await, json!([[rows, 0]]));
+}
+
+#[tokio::test]
+async fn the_order_of_a_file_settles_the_repeated_hour() {
+    let cluster = Cluster::start(1);
+    for key in ["", ", PRIMARY KEY (meter, ts)"] {
+        for step in [1, 4] {
+            let quarters = || (0..24).step_by(step);
+            let by_meter = Vec::from_iter((1..4).flat_map(|it| quarters().map(move |at| (it, at))));
+            let by_time = Vec::from_iter(quarters().flat_map(|at| (1..4).map(move |it| (it, at))));
+            let backwards = Vec::from_iter(by_time.iter().rev().copied());
+            for readings in [by_meter, by_time, backwards] {
+                new_table(&cluster, key).await;
+                let (rows, file) = (readings.len() as u64, night(readings));
+                says(
+                    load(&cluster, "a", file.as_bytes(), &[ZONE]).unwrap(),
+                    &format!("{rows} rows added"),
+                );
+                has_only_true_times(&cluster, rows).await;
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_repeated_hour_is_the_same_across_batches_in_a_pipe_and_in_a_grown_file() {
+    let cluster = Cluster::start(1);
+    // The first batch ends within the earlier hour.
+    let meters = BATCH / 5;
+    let until = |end| night((6..end).flat_map(|at| (0..meters).map(move |it| (it, at))));
+    new_table(&cluster, ", PRIMARY KEY (meter, ts)").await;
+    says(load(&cluster, "a", until(10).as_bytes(), &[ZONE]).unwrap_err(), "--repeated-hour");
+    for end in [13, 17, 17] {
+        load(&cluster, "a", until(end).as_bytes(), &[ZONE]).unwrap();
+        has_only_true_times(&cluster, meters * (end as u64 - 6)).await;
+    }
+    new_table(&cluster, "").await;
+    let piped = cluster.run(&["load", "t", ZONE], until(17).as_bytes());
+    assert!(piped.status.success(), "{}", text(&piped.stderr));
+    has_only_true_times(&cluster, meters * 11).await;
+}
+
+#[tokio::test]
+async fn rows_that_replace_others_of_their_file_are_not_reported_as_added() {
+    let cluster = Cluster::start(1);
+    cluster.ask("CREATE TABLE t (n BIGINT PRIMARY KEY)").await;
+    let mut file = String::from_iter((0..BATCH + 5).map(|line| format!("{}\n", line % 40_000)));
+    let mut load = |more| {
+        file += more;
+        load(&cluster, "a", file.as_bytes(), &["--no-header"]).unwrap()
+    };
+    says(load(""), "40,000 rows added to t, 25,541 were put in place of");
+    says(load("7\n-1\n"), "1 row added to t, 1 was put in place of");
+    says(load(""), "0 rows added to t, 65,543 were there already");
+}
+
+#[tokio::test]
+async fn the_end_of_a_span_is_no_offset() {
+    let cluster = Cluster::start(1);
+    let rows = async |text, flags| rows_of(&cluster, "ts TIMESTAMP", "a", text, flags).await;
+    let spans = "ts\n05/17/2024 08:00-09:00\n05/17/2024 09:00-10:00\n05/17/2024 10:00-11:00\n";
+    assert_eq!(rows(spans, &[ZONE]).await.unwrap()[0], json!(["2024-05-17T06:00:00Z"]));
+    let either = "ts\n2024-05-17 04:00-05:00\n";
+    says(rows(either, &[]).await.unwrap_err(), "--after-dash");
+    assert_eq!(
+        rows(either, &["--after-dash=end"]).await.unwrap(),
+        json!([["2024-05-17T04:00:00Z"]])
+    );
+    assert_eq!(
+        rows(either, &["--after-dash=offset"]).await.unwrap(),
+        json!([["2024-05-17T09:00:00Z"]])
+    );
+    let offsets = "ts\n2024-05-17 04:00-05:00\n2024-05-17 05:00-05:00\n";
+    assert_eq!(rows(offsets, &[]).await.unwrap()[0], json!(["2024-05-17T09:00:00Z"]));
+    let late = format!("ts\n{}2024-05-17 22:00-23:00\n", "2024-05-17 00:00\n".repeat(20_000));
+    says(rows(&late, &[]).await.unwrap_err(), "line 20002");
+}
+
+#[tokio::test]
+async fn a_total_is_not_saved_as_a_reading() {
+    let cluster = Cluster::start(1);
+    let rows = async |text: &str, flags| {
+        let found =
+            rows_of(&cluster, "meter TEXT, wh FLOAT8", "a", &format!("meter,wh\n{text}"), flags)
+                .await;
+        found.map(|rows| rows.as_array().unwrap().len())
+    };
+    for ordinary in [
+        "a,1\nb,2\nc,3\n",
+        "a,5\nb,5\n",
+        "a,0\nb,0\nc,0\n",
+        "a,1\nb,1\nc,2\nd,4\n",
+        "total,1\ntotal,2\ntotal,3",
+    ] {
+        assert_eq!(rows(ordinary, &[]).await, Ok(ordinary.lines().count()));
+    }
+    let long = format!("{}all,{}", "a,2\n".repeat(BATCH as usize + 9), 2 * BATCH + 18);
+    for summed in [
+        "a,1\nb,2\nTotal,3\n\n",
+        "a,9\nb,-2\nTotal,7",
+        "a,1\nb,2\nc,4\n,7\n",
+        "a,10.25\nb,2.5\nc,4\nd,16.75\n",
+        &long,
+    ] {
+        let lines = summed.trim().lines().count();
+        says(
+            rows(summed, &[]).await.unwrap_err(),
+            &format!("line {} looks like a total", lines + 1),
+        );
+        let saved = cluster.rows("SELECT count(*) FROM t").await[0][0].as_u64().unwrap();
+        assert!(saved < lines as u64);
+        assert_eq!(rows(summed, &["--skip-last-lines=1"]).await, Ok(lines - 1));
+        assert_eq!(rows(summed, &["--skip-last-lines=0"]).await, Ok(lines));
+    }
+    says(rows("a,1\nb,2\nSum,3\nMean,1.5\n", &[]).await.unwrap_err(), "line 4");
+}
+
+/// The rows of a table that is made from a file, or why none is.
+async fn created(cluster: &Cluster, bytes: &[u8], flags: &[&str]) -> Result<Value, String> {
+    cluster.ask("DROP TABLE IF EXISTS t PURGE").await;
+    load(cluster, "a", bytes, flags)?;
+    Ok(cluster.rows("SELECT * FROM t ORDER BY 1").await)
+}
+
+#[tokio::test]
+async fn dates_and_amounts_do_not_become_text() {
+    let cluster = Cluster::start(1);
+    for known in ["n,day\n1,05/Jan/2026\n", "n,day\n1,2026.01.05\n"] {
+        assert_eq!(
+            created(&cluster, known.as_bytes(), &[]).await.unwrap(),
+            json!([[1, "2026-01-05"]])
+        );
+    }
+    for (value, flags, read) in [
+        ("1/13/26 0:15", ["--time-format", "%m/%d/%y %H:%M"], json!("2026-01-13T00:15:00Z")),
+        ("9,25 kWh", ["--unit", "kWh"], json!(9.25)),
+        ("1:30 PM", ["--type", "v=TIME"], json!("13:30:00")),
+    ] {
+        let file = format!("n;v\n1;{value}\n");
+        says(created(&cluster, file.as_bytes(), &[]).await.unwrap_err(), flags[0]);
+        assert_eq!(created(&cluster, file.as_bytes(), &flags).await.unwrap(), json!([[1, read]]));
+        assert_eq!(
+            created(&cluster, file.as_bytes(), &["--type=v=TEXT"]).await.unwrap(),
+            json!([[1, value]])
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_spreadsheets_guard_is_no_part_of_a_value() {
+    let cluster = Cluster::start(1);
+    let rows = async |text, flags| rows_of(&cluster, "ean TEXT", "a", text, flags).await.unwrap();
+    for guarded in ["ean\n=\"05414\"\n", "ean\n\"=\"\"05414\"\"\"\n", "ean\n'05414\n"] {
+        assert_eq!(rows(guarded, &[]).await, json!([["05414"]]));
+    }
+    assert_eq!(rows("ean\n=\"05414\"\n", &["--keep-guards"]).await, json!([["=\"05414\""]]));
+    assert_eq!(rows("ean\n'90\n=A1\n", &[]).await, json!([["'90"], ["=A1"]]));
+}
+
+#[tokio::test]
+async fn a_header_is_decoded_as_strictly_as_a_value() {
+    let cluster = Cluster::start(1);
+    let file = b"D\xe9but;kw\n2023-03-13;5\n";
+    says(created(&cluster, file, &[]).await.unwrap_err(), "--encoding");
+    created(&cluster, file, &["--encoding=windows-1252"]).await.unwrap();
+    assert_eq!(cluster.rows("SELECT début FROM t").await, json!([["2023-03-13"]]));
+}
+
+fn parquet(values: impl arrow::array::Array + 'static) -> Vec<u8> {
+    let rows = RecordBatch::try_from_iter([("v", Arc::new(values) as ArrayRef)]).unwrap();
+    let mut writer = ArrowWriter::try_new(Vec::new(), rows.schema(), None).unwrap();
+    writer.write(&rows).unwrap();
+    writer.into_inner().unwrap()
+}
+
+#[tokio::test]
+async fn parquet_is_read_as_its_arrow_schema_means_it() {
+    let cluster = Cluster::start(1);
+    let in_nanos = parquet(DurationNanosecondArray::from(vec![900_000_000_000]));
+    for file in [parquet(DurationSecondArray::from(vec![900])), in_nanos] {
+        says(created(&cluster, &file, &[]).await.unwrap_err(), "--duration-unit");
+        assert_eq!(
+            created(&cluster, &file, &["--duration-unit=ms"]).await.unwrap(),
+            json!([[900_000]])
+        );
+    }
+    let midnight =
+        parquet(TimestampSecondArray::from(vec![MIDNIGHT]).with_timezone("Europe/Vienna"));
+    assert_eq!(
+        created(&cluster, &midnight, &[ZONE]).await.unwrap(),
+        json!([["2025-10-25T22:00:00Z"]])
+    );
+    assert_eq!(
+        created(&cluster, &midnight, &["--type=v=DATE"]).await.unwrap(),
+        json!([["2025-10-26"]])
+    );
+}
+
+#[tokio::test]
+async fn a_zone_applies_to_the_local_times_of_parquet() {
+    let cluster = Cluster::start(1);
+    let typed = TimestampSecondArray::from_iter_values([3, 4, 4].map(|it| MIDNIGHT + it * 3600));
+    let written = StringArray::from_iter_values([1, 2, 2].map(|it| format!("26.10.2025 0{it}:00")));
+    let named = parquet(StringArray::from(vec!["2026-01-05 10:00 UTC+02:00"]));
+    says(created(&cluster, &named, &["--type=v=TIMESTAMP"]).await.unwrap_err(), "--utc-plus");
+    let east = created(&cluster, &named, &["--type=v=TIMESTAMP", "--utc-plus=east"]).await;
+    assert_eq!(east.unwrap(), json!([["2026-01-05T08:00:00Z"]]));
+    for file in [parquet(typed), parquet(written)] {
+        let found = created(&cluster, &file, &[ZONE, "--type=v=TIMESTAMP"]).await.unwrap();
+        assert_eq!(
+            found,
+            json!([["2025-10-25T23:00:00Z"], ["2025-10-26T00:00:00Z"], ["2025-10-26T01:00:00Z"]])
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_header_may_lack_the_last_delimiter_of_its_rows_or_repeat_a_name() {
+    let cluster = Cluster::start(1);
+    let ended = b"Export\nday;wh\n2026-01-13;5;\n2026-01-14;6;\n";
+    assert_eq!(
+        created(&cluster, ended, &[]).await.unwrap(),
+        json!([["2026-01-13", 5], ["2026-01-14", 6]])
+    );
+    says(
+        load(&cluster, "b", b"day;wh\n2026-01-15;5;\n2026-01-16;6;7\n", &[]).unwrap_err(),
+        "more fields",
+    );
+    let repeated = b"Name,Ada,,,\nTime,Usage,Units,Usage,Units\n2026-01-13,2,kwh,5,kwh\n2026-01-14,3,kwh,6,kwh\n";
+    created(&cluster, repeated, &[]).await.unwrap();
+    assert_eq!(cluster.rows("SELECT sum(usage), sum(usage_2) FROM t").await, json!([["5", "11"]]));
+}
