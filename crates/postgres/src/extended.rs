@@ -49,6 +49,8 @@ pub struct Portal {
     rows: Mutex<Option<Rows>>,
     /// Whether its columns have been compared with those that the client knows.
     is_checked: bool,
+    /// Whether it has given its last row. It then holds no result, and gives way to a new portal.
+    pub is_finished: bool,
 }
 
 impl Connection {
@@ -122,13 +124,13 @@ impl Connection {
         if given != wanted {
             return Err(Report::error("08P01", format!("{given} values for {wanted} parameters")));
         }
-        if self.session.transaction.portals.remove(&request.portal_name).is_none()
-            && self.session.transaction.portals.len() >= MOST_PORTALS
-        {
-            return Err(Report::error(
-                "54000",
-                format!("a session may have {MOST_PORTALS} portals"),
-            ));
+        let portals = &mut self.session.transaction.portals;
+        if portals.remove(&request.portal_name).is_none() && portals.len() >= MOST_PORTALS {
+            let finished = portals.iter().filter(|(_, it)| it.is_finished);
+            let oldest =
+                finished.min_by_key(|(_, it)| it.portals_before).map(|(name, _)| name.clone());
+            let message = || format!("a session may have {MOST_PORTALS} portals");
+            portals.remove(&oldest.ok_or_else(|| Report::error("54000", message()))?);
         }
         let are_binary = Formats(request.parameter_format_codes).are_binary(given)?;
         // Binary bytes mean nothing without their type.
@@ -164,6 +166,7 @@ impl Connection {
             formats,
             rows: rows.into(),
             is_checked: false,
+            is_finished: false,
         };
         transaction.portals.insert(request.portal_name, portal);
         transaction.portals_bound += 1;
@@ -321,11 +324,11 @@ impl Connection {
         }
         // A write that commits before the client has heard its outcome can run again if it loses to a rival.
         let is_sent_whole = max_rows <= 0 || !rows.is_table();
-        if is_first_run
+        let ends_request = is_first_run
             && is_sent_whole
             && self.session.has_just_written()
-            && self.link.is_sync_next()
-        {
+            && self.link.is_sync_next();
+        if ends_request {
             if let Some(write) = &mut self.session.transaction.last_write {
                 write.request.described = Some(rows.columns[..].into());
             }
@@ -334,11 +337,10 @@ impl Connection {
         let most = if max_rows > 0 { max_rows as usize } else { usize::MAX };
         let has_more =
             rows.send(&mut self.link, &self.session.cancel, &portal.formats, most).await?;
-        if has_more {
-            self.session
-                .transaction
-                .portals
-                .insert(name, Portal { rows: Some(rows).into(), ..portal });
+        let rows = if has_more { Some(rows) } else { rows.emptied().filter(|_| !ends_request) };
+        if rows.is_some() {
+            let portal = Portal { rows: rows.into(), is_finished: !has_more, ..portal };
+            self.session.transaction.portals.insert(name, portal);
         }
         Ok(())
     }

@@ -130,6 +130,12 @@ impl Rows {
         matches!(self.tag, Tag::Counted(_)) || !self.columns.is_empty()
     }
 
+    /// What is left of a query once all is sent: its columns, and no rows. Of a write nothing is left.
+    pub fn emptied(self) -> Option<Self> {
+        let Tag::Counted(verb) = self.tag else { return None };
+        Some(Self::of(self.columns, stream::empty().boxed(), None).counted_as(verb))
+    }
+
     /// The memory of the rows that it has in hand.
     pub fn bytes(&self) -> usize {
         self.piece.all().len()

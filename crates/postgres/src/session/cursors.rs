@@ -82,7 +82,8 @@ impl Cursor {
 
 impl Session {
     pub fn has_unread_rows(&self) -> bool {
-        !self.transaction.cursors.is_empty() || !self.transaction.portals.is_empty()
+        !self.transaction.cursors.is_empty()
+            || self.transaction.portals.values().any(|it| !it.is_finished)
     }
 
     /// The columns of the cursor with this name. In PostgreSQL a cursor is a portal, and can be described.

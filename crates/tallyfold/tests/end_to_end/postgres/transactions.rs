@@ -293,6 +293,21 @@ const ONE_ROW_OF_P: &str = "p\0\0\0\0\x01";
 const REST_OF_P: &str = "p\0\0\0\0\0";
 
 #[tokio::test]
+async fn a_finished_portal_gives_no_rows_and_gives_way_to_new_ones() {
+    let cluster = with_one_row(1).await;
+    let mut client = Client::ready(&cluster);
+    client.ask("BEGIN");
+    with_portal(&mut client, "SELECT n FROM t").say(b'E', REST_OF_P).say(b'E', REST_OF_P);
+    assert_eq!(client.say(b'D', "Pp\0").say(b'S', "").hear(), "1 2 N 7 C C T ZT");
+    for nth in 0..40 {
+        client.say(b'P', "\0SELECT n FROM t\0\0\0").say(b'B', format!("p{nth}\0\0\0\0\0\0\0\0"));
+        assert!(
+            client.say(b'E', format!("p{nth}\0\0\0\0\0")).say(b'S', "").hear().ends_with("7 C ZT")
+        );
+    }
+}
+
+#[tokio::test]
 async fn a_portal_ends_with_the_savepoint_or_transaction_that_it_was_bound_in() {
     let cluster = with_one_row(1).await;
     let mut client = Client::ready(&cluster);
