@@ -220,6 +220,11 @@ impl Backups {
                 shards.push(ShardSize { shard, rows: status.rows });
             }
         }
+        // An earlier release's command can be refused only when it asks for a part, so it is always given a shard.
+        let any = tables.first().zip(self.ledger.layout().partitions.keys().next().copied());
+        if let Some((table, partition)) = any.filter(|_| shards.is_empty()) {
+            shards.push(ShardSize { shard: Shard { table: table.id, partition }, rows: 0 });
+        }
         tables.reverse();
         let view = |name: &str, select: &str| ViewManifest {
             name: name.into(),
@@ -237,7 +242,7 @@ impl Backups {
             series: None,
             has_blanked_keyed_rows: false,
             predates_updates: false,
-            has_all_bars: Some(Version::V11) <= active_version,
+            has_all_bars: Some(Version::V12) <= active_version,
             timeline: timelines.clone().into_iter().max_by_key(|&(_, end)| end),
             etags: Default::default(),
             tables,

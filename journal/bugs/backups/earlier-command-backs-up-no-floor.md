@@ -4,6 +4,6 @@
 
 **Cause.** The [refusal](earlier-command-backs-up-too-little.md) is that of a part, and such a backup needs none.
 
-**Fix.** Open. Its only other request is for the inventory, and to refuse that would also stop the earlier `restore`.
+**Fix.** The inventory always names a shard, if only an empty one. So that command asks for a part, and is refused. To refuse the inventory itself would also have stopped the earlier `restore`.
 
-**Test.** The case, which CI expects to fail.
+**Test.** The case, and `a_command_of_the_release_before_gets_no_part_of_a_backup_that_needs_this_one` in `end_to_end`.

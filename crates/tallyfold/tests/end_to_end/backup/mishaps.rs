@@ -503,7 +503,7 @@ async fn a_restore_changes_nothing_through_a_gateway_of_an_earlier_release() {
         [("something_else\":11", "runs an earlier release"), ("active_version\":10", "finalize")]
     {
         let url = forging_relay(cluster.node(0).http, move |_, reply| {
-            *reply = text(reply).replace("active_version\":11", forged).into();
+            *reply = text(reply).replace("active_version\":12", forged).into();
             true
         });
         let mut command = cluster.command(&["restore", "--url", &url, "--from"]);
@@ -582,5 +582,11 @@ async fn a_command_of_the_release_before_gets_no_part_of_a_backup_that_needs_thi
     cluster.ask("ALTER TABLE keyed DROP COLUMN v").await;
     let (status, reply) = raw(cluster.node(0).http, &request, false);
     assert!(status == 400 && reply.to_string().contains("upgrade it"), "{reply}");
+    back_up(&cluster, folder.path());
+
+    // It must ask for a part even if no table has a batch.
+    cluster.ask("DROP TABLE t PURGE").await;
+    let inventory = cluster.client(0).get("/v1/backup").await.unwrap();
+    assert_eq!(serde_json::from_slice::<Inventory>(&inventory).unwrap().shards.len(), 1);
     back_up(&cluster, folder.path());
 }
