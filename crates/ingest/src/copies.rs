@@ -4,11 +4,14 @@ use std::{sync::Arc, time::Duration};
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
 use tallyfold_codec::{BatchRows, Reader, Writer};
 use tallyfold_host::Host;
+use tallyfold_ledger::TakeInventory;
 use tallyfold_model::{
-    Attempt, Digest, Error, Layout, NodeId, Result, Shard, Snapshot, Table, TableSpec,
+    Attempt, Digest, Error, Layout, NodeId, Partition, Result, Shard, Snapshot, Span, Table,
+    TableSpec,
 };
 use tallyfold_net::{Linger, Method, Net, Purpose, Request};
 use tallyfold_store::{BatchCopy, Erasure, Wanted};
@@ -267,6 +270,31 @@ impl Fetch {
 impl Request for Fetch {
     type Reply = Fetched;
     const METHOD: Method = Method { id: 33, purpose: Purpose::Repair, cancellable: true };
+}
+
+/// Those of some uncommitted copies that too few of the `asked` replicas are seen to have for a write quorum.
+pub async fn short_of_a_quorum(
+    net: &Net,
+    shard: Shard,
+    partition: &Partition,
+    asked: &[NodeId],
+    mut attempts: Vec<Attempt>,
+) -> Vec<Attempt> {
+    /// A replica that takes longer to say which copies it has is taken to have none.
+    const TIMEOUT: Duration = Duration::from_secs(2);
+    let request = TakeInventory(shard, Span::through(Snapshot::EMPTY), false);
+    let ask = |&replica| net.call(replica, &request, TIMEOUT);
+    let mut replies = FuturesUnordered::from_iter(asked.iter().map(ask));
+    let mut inventories = Vec::new();
+    while !attempts.is_empty()
+        && let Some(reply) = replies.next().await
+    {
+        inventories.extend(reply.map(|inventory| inventory.attempts));
+        attempts.retain(|attempt| {
+            inventories.iter().filter(|it| it.contains(attempt)).count() < partition.write_quorum()
+        });
+    }
+    attempts
 }
 
 /// Calls a holder, and gives up early if it has fallen silent.

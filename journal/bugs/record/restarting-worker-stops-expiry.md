@@ -4,6 +4,6 @@
 
 **Cause.** A worker's restart voids the whole fold that it takes part in.
 
-**Fix.** Open, and not tried. Stopping that worker lets the rows expire.
+**Fix.** If a partition has a new epoch just before the commit, the gateway asks the replicas that made its states whether they still have them, as it does for a transaction's rows. A write quorum of them carries the states into that epoch. If yet another begins before the commit, it asks again.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case, and `a_fold_outlasts_the_restarts_of_a_replica` in the node's `queries`.

@@ -4,20 +4,23 @@
 //! expiring rows have changed meanwhile. So late batches and deletions wait for one fold at most, and no
 //! stream of them can keep rows from expiring.
 //!
+//! A restart begins a new epoch of its partitions, since that worker may have lost its copies. That costs no
+//! fold: the replicas that made the states are asked whether they still have them.
+//!
 //! Sketches are folded from exact histograms, so that replicas agree, and one group may then outgrow the
 //! memory. A shard's rows are halved until it fits, by their snapshots or else by their hashes, and each
 //! half gets states of its own.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, future::try_join_all, stream::FuturesUnordered};
 use tallyfold_host::{Host, Watchdog, rest};
 use tallyfold_ledger::{
     Commit, ExpiringRows, Expiry, FoldedPart, Ledger, Lock, Locker, ShardStatus,
 };
 use tallyfold_model::{
-    Attempt, BatchId, Code, Error, Partition, PartitionId, Result, Shard, Snapshot, Span, Table,
-    TableId,
+    Attempt, BatchId, Code, Error, NodeId, Partition, PartitionId, Result, Shard, Snapshot, Span,
+    Table, TableId,
 };
 use tallyfold_net::{Net, Request};
 use tokio::time::{Instant, sleep, timeout};
@@ -27,6 +30,7 @@ use super::{
     replica::{Fold, FoldPart, Folded},
 };
 use crate::{
+    copies::short_of_a_quorum,
     intake::writer::{OpenAttempt, Writer},
     long_calls::{Jobs, call_until_answered},
 };
@@ -61,6 +65,8 @@ pub(crate) struct Coordinator {
 struct Staged {
     attempts: OpenAttempt,
     commits: Vec<Commit>,
+    /// The replicas that have made just these batches.
+    holders: Vec<NodeId>,
 }
 
 /// One try at an expiry.
@@ -82,28 +88,57 @@ impl Coordinator {
         let watchdog = self.host.watchdog("the rows of {table} expire late", Some(table.0));
         let this_try = &Try { began: Instant::now(), watchdog };
         promptly(self.ledger.newest()).await?;
-        let Some(first) = self.look(table, now).await? else { return Ok(()) };
-        let mut staged =
-            BTreeMap::from_iter(self.fold(this_try, &first, Vec::from_iter(&first.shards)).await?);
-        let mut lock = promptly(self.lock(&first)).await?;
-        let expiry = self.look_again(&first).await?;
-        for partition in Vec::from_iter(staged.keys().copied()) {
-            let (ledger, first, expiry) = (self.ledger.clone(), first.clone(), expiry.clone());
-            if self.host.io(move || ledger.has_changed_between(&first, &expiry, partition)).await? {
-                staged.remove(&partition);
+        let Some(mut folded) = self.look(table, now).await? else { return Ok(()) };
+        let all = Vec::from_iter(&folded.shards);
+        let mut staged = BTreeMap::from_iter(self.fold(this_try, &folded, all).await?);
+        loop {
+            let mut lock = promptly(self.lock(&folded)).await?;
+            let expiry = self.look_again(&folded).await?;
+            for partition in Vec::from_iter(staged.keys().copied()) {
+                let (ledger, folded, expiry) =
+                    (self.ledger.clone(), folded.clone(), expiry.clone());
+                let has_changed = move || ledger.has_changed_between(&folded, &expiry, partition);
+                if self.host.io(has_changed).await? {
+                    staged.remove(&partition);
+                }
             }
+            let changed = expiry.shards.iter().filter(|it| !staged.contains_key(&it.partition));
+            let again = self.fold(this_try, &expiry, changed.collect());
+            staged.extend(lock.held_during(again).await.ok_or_else(broken_lock)??);
+            let renewals = Vec::from_iter(staged.values_mut().flatten().map(|it| self.renew(it)));
+            lock.held_during(try_join_all(renewals)).await.ok_or_else(broken_lock)??;
+            let commits =
+                Vec::from_iter(staged.values().flatten().flat_map(|it| it.commits.clone()));
+            let passed = this_try.began.elapsed() + LONGEST_DISPATCH;
+            require_keepable(&expiry, &commits, now.saturating_add(passed.as_micros() as i64))?;
+            if promptly(self.ledger.expire_folded(&expiry, lock, commits.clone())).await? {
+                staged.values().flatten().for_each(|it| it.attempts.committed());
+                return Ok(());
+            }
+            // A further epoch may have begun just before the commit.
+            let layout = self.ledger.layout();
+            let epoch = |it: &Commit| Some(layout.partitions.get(&it.shard.partition)?.epoch);
+            if commits.iter().all(|it| epoch(it) == Some(it.epoch)) {
+                return Err(overtaken());
+            }
+            folded = expiry;
         }
-        let changed =
-            Vec::from_iter(expiry.shards.iter().filter(|it| !staged.contains_key(&it.partition)));
-        let again = lock.held_during(self.fold(this_try, &expiry, changed)).await;
-        staged.extend(again.ok_or_else(|| Error::unavailable("their lock was broken"))??);
-        let commits = Vec::from_iter(staged.values().flatten().flat_map(|it| it.commits.clone()));
-        let passed = this_try.began.elapsed() + LONGEST_DISPATCH;
-        require_keepable(&expiry, &commits, now.saturating_add(passed.as_micros() as i64))?;
-        if !promptly(self.ledger.expire_folded(&expiry, lock, commits)).await? {
+    }
+
+    /// Carries some batches over into their partition's present epoch, if a write quorum still has them.
+    async fn renew(&self, Staged { commits, holders, .. }: &mut Staged) -> Result<()> {
+        let Some(&Commit { shard, epoch, .. }) = commits.first() else { return Ok(()) };
+        let layout = self.ledger.layout();
+        let partition = layout.partitions.get(&shard.partition).ok_or_else(overtaken)?;
+        if partition.epoch == epoch {
+            return Ok(());
+        }
+        holders.retain(|it| partition.replicas.contains(it));
+        let attempts = commits.iter().map(|it| it.attempt).collect();
+        if !short_of_a_quorum(&self.net, shard, partition, holders, attempts).await.is_empty() {
             return Err(overtaken());
         }
-        staged.values().flatten().for_each(|it| it.attempts.committed());
+        commits.iter_mut().for_each(|it| it.epoch = partition.epoch);
         Ok(())
     }
 
@@ -252,7 +287,7 @@ impl Coordinator {
             writer,
             serials: serial..serial + MOST_BATCHES,
         };
-        let batches = match part {
+        let (batches, holders) = match part {
             None => self.agreed(partition, &request).await?,
             Some(part) => self.agreed(partition, &FoldPart(request, part)).await?,
         };
@@ -274,7 +309,7 @@ impl Coordinator {
                 route: None,
             });
         }
-        Ok(Staged { attempts, commits })
+        Ok(Staged { attempts, commits, holders })
     }
 
     /// A limit is reached again after a longer retention has lowered it, or when late rows lie below it.
@@ -286,28 +321,36 @@ impl Coordinator {
         Ok(batch)
     }
 
-    /// The batches that a write quorum of a partition's replicas have made alike.
+    /// The batches that a write quorum of a partition's replicas have made alike, and all the replicas that have.
     async fn agreed(
         &self,
         partition: &Partition,
         request: &(impl Request<Reply = Vec<Folded>> + Sync),
-    ) -> Result<Vec<Folded>> {
+    ) -> Result<(Vec<Folded>, Vec<NodeId>)> {
         let began = Instant::now();
-        let ask = |&replica| call_until_answered(&self.net, replica, request);
+        let ask = |&replica| {
+            call_until_answered(&self.net, replica, request).map(move |it| (replica, it))
+        };
         let mut replies = FuturesUnordered::from_iter(partition.replicas.iter().map(ask));
         let mut failure = None;
         let mut made = Vec::new();
-        while let Some(reply) = replies.next().await {
+        let makers = |made: &[(NodeId, Vec<Folded>)], batches: &[Folded]| {
+            Vec::from_iter(made.iter().filter(|it| it.1 == batches).map(|it| it.0))
+        };
+        while let Some((replica, reply)) = replies.next().await {
             match reply {
-                Ok(batches)
-                    if made.iter().filter(|it| **it == batches).count() + 1
-                        >= partition.write_quorum() =>
-                {
-                    let _ = timeout(began.elapsed().max(LEAST_WAIT_FOR_THE_LAST), replies.count())
-                        .await;
-                    return Ok(batches);
+                Ok(batches) if makers(&made, &batches).len() + 1 >= partition.write_quorum() => {
+                    made.push((replica, batches.clone()));
+                    let last = async {
+                        while let Some((replica, reply)) = replies.next().await {
+                            made.extend(reply.map(|batches| (replica, batches)));
+                        }
+                    };
+                    let _ = timeout(began.elapsed().max(LEAST_WAIT_FOR_THE_LAST), last).await;
+                    let holders = makers(&made, &batches);
+                    return Ok((batches, holders));
                 }
-                Ok(batches) => made.push(batches),
+                Ok(batches) => made.push((replica, batches)),
                 // A replica that is away must not hide why the others have refused.
                 Err(error) if error.code.is_retryable() && failure.is_some() => {}
                 // The error goes to the leader's log and status, which must quote no row.
@@ -322,6 +365,10 @@ impl Coordinator {
 async fn promptly<T>(asked: impl Future<Output = Result<T>>) -> Result<T> {
     let late = |_| Error::unavailable("the ledger does not answer, or keeps their times locked");
     timeout(LEDGER_TIMEOUT, asked).await.map_err(late)?
+}
+
+fn broken_lock() -> Error {
+    Error::unavailable("their lock was broken")
 }
 
 fn overtaken() -> Error {

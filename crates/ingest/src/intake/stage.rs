@@ -7,18 +7,17 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
-    time::Duration,
 };
 
 use arrow::{array::RecordBatch, compute::filter_record_batch};
 use bytes::Bytes;
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tallyfold_codec::Reader;
 use tallyfold_host::{Host, Reservation};
-use tallyfold_ledger::{Commit, Inventory, TakeInventory, conflict};
+use tallyfold_ledger::{Commit, conflict};
 use tallyfold_model::{
-    Attempt, BatchId, Code, Error, NodeId, Result, RowOrigin, Shard, Snapshot, Span, Table, TableId,
+    Attempt, BatchId, Code, Error, NodeId, Result, RowOrigin, Shard, Snapshot, Table, TableId,
 };
 use tallyfold_store::{Erasure, Wanted};
 
@@ -32,8 +31,6 @@ use crate::{
     copies::{self, Fetch},
 };
 
-/// A replica that takes longer to say which copies it has is taken to have none.
-const INVENTORY_TIMEOUT: Duration = Duration::from_secs(2);
 /// A producer remembers so many origins for a table, and then takes another number.
 const MOST_ORIGINS_A_NUMBER: usize = 1024;
 
@@ -337,22 +334,12 @@ impl Intake {
         let Some(partition) = layout.partitions.get(&shard.partition) else {
             return commits.iter().map(|commit| commit.attempt).collect();
         };
-        let request = TakeInventory(shard, Span::through(Snapshot::EMPTY), false);
-        let ask = |&replica| self.0.net.call(replica, &request, INVENTORY_TIMEOUT);
-        let mut replies = FuturesUnordered::from_iter(partition.replicas.iter().map(ask));
-        let mut inventories = Vec::<Inventory>::new();
-        loop {
-            let copies =
-                |attempt| inventories.iter().filter(|it| it.attempts.contains(attempt)).count();
-            let lacking = commits.iter().filter(|commit| {
-                commit.epoch != partition.epoch
-                    || copies(&commit.attempt) < partition.write_quorum()
-            });
-            let lacking = Vec::from_iter(lacking.map(|commit| commit.attempt));
-            if lacking.is_empty() || replies.is_empty() {
-                return lacking;
-            }
-            inventories.extend(replies.next().await.and_then(Result::ok));
-        }
+        let of_epoch = |is_present| {
+            let alike = commits.iter().filter(|it| (it.epoch == partition.epoch) == is_present);
+            Vec::from_iter(alike.map(|commit| commit.attempt))
+        };
+        let (net, asked) = (&self.0.net, &partition.replicas);
+        let lacking = copies::short_of_a_quorum(net, shard, partition, asked, of_epoch(true)).await;
+        [of_epoch(false), lacking].concat()
     }
 }

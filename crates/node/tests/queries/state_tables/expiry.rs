@@ -110,6 +110,24 @@ pub async fn slow() -> Result<()> {
     has_no_problems(&twins).await
 }
 
+pub async fn restarted() -> Result<()> {
+    let mut twins = Twins::start(&SETUP, "", "SELECT count(*) FROM {t}").await?;
+    twins.fill().await?;
+    let replicas = plain_workers(&twins)?;
+    for replica in &replicas[1..] {
+        twins.cluster.machines[replica.0 as usize].slow_cores(Duration::from_secs(2));
+    }
+    let began = Instant::now();
+    while twins.cluster.ledger.catalog().table("t")?.watermark == RetentionWatermark::NONE {
+        ensure!(began.elapsed() < Duration::from_secs(300), "the rows never expire");
+        twins.cluster.restart(replicas[0]).await;
+        sleep(Duration::from_secs(2)).await;
+    }
+    twins.cluster.machines.iter().for_each(|it| it.slow_cores(Duration::ZERO));
+    twins.expire_to(0).await?;
+    twins.agree("SELECT * FROM {v}").await.map(drop)
+}
+
 pub async fn held_up() -> Result<()> {
     const PATIENT: Setup = Setup {
         tune: |it| {

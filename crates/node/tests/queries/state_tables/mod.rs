@@ -61,6 +61,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_row_on_which_a_view_fails_is_refused", || expiry::refused().boxed_local()),
     ("a_lost_call_holds_no_expiry_up", || expiry::lost_call().boxed_local()),
     ("a_fold_of_minutes_is_begun_once_and_named", || expiry::slow().boxed_local()),
+    ("a_fold_outlasts_the_restarts_of_a_replica", || expiry::restarted().boxed_local()),
     ("work_that_dead_workers_hold_up_is_named", || expiry::held_up().boxed_local()),
     ("a_look_back_reads_the_states_of_its_own_rows", || retentions::looked_back().boxed_local()),
     ("rights_go_by_the_table", || catalog::rights().boxed_local()),
