@@ -237,7 +237,13 @@ impl Manifest {
             let is_new = table.retractions_barred.is_some()
                 || table.former_floor.is_some()
                 || self.has_blanked_keyed_rows;
-            if is_new { Version::V11 } else { table.spec.since() }
+            match is_new {
+                true if table.former_floor.and(table.spec.primary_key.as_ref()).is_some() => {
+                    Version::V12
+                }
+                true => Version::V11,
+                false => table.spec.since(),
+            }
         };
         self.tables.iter().map(since).fold(Version::FIRST, Version::max)
     }

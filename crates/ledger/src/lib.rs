@@ -69,7 +69,9 @@ pub use rules::{
     Offsets, Outcome, Parts, Placed, Premises, RemainingKeys, Route, ShardStatus, Spared, Staged,
     Step, Takings, TestedBy, Transaction, UPGRADE_NOTE, conflict, retired, too_old,
 };
-pub use rules::{CROWDED_AT_ONE_IN, CheckedWrites, ClusterVersion, LogPosition, WriteSet};
+pub use rules::{
+    CROWDED_AT_ONE_IN, CUTS, CheckedWrites, ClusterVersion, LogPosition, MAY_REPEAT, WriteSet,
+};
 pub use scheduling_lag::is_slow_beside;
 pub use sealing::{
     FindUnlisted, FirstSaved, Inventory, Lost, Quarantined, TakeInventory, UnlistedCopy,

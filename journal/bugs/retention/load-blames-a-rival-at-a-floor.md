@@ -4,6 +4,6 @@
 
 **Cause.** Since `2b4e1790` such a batch gets a 409, which `Load::save` takes for a rival's doing.
 
-**Fix.** Open. The message now has the cluster's reason, but the young rows get in only once the old ones are taken out of the file.
+**Fix.** The ledger notes a file that is claimed after the restore. None of the unknown batches can be of that file, so all its rows count.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case, and `a_file_that_is_claimed_now_is_not_among_the_unlisted_batches` in the ledger.

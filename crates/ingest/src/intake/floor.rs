@@ -1,22 +1,73 @@
-//! Saves a given-up batch again, of which some rows had expired below a [floor](tallyfold_model::Floor).
+//! Batches with rows as old as some that have expired, in a table whose retention has grown since.
 //!
-//! No floor hides the rows of a batch that is saved now, so those are left out. The rest gets a
-//! [digest](Digest::of_remains) under which the whole batch is still a duplicate.
-//!
+//! A given-up batch is saved again without the rows that had expired below a [floor](tallyfold_model::Floor),
+//! since no floor hides the rows of a batch that is saved now. The whole batch is still a duplicate of the rest.
 //! Only the ledger knows which floors came after the batch, and it refuses any row below those. So the
 //! floors are tried from the lowest up.
+//!
+//! Where the watermark could not be lowered, a new batch is refused rather than saved without its late rows.
 
 use std::sync::Arc;
 
 use arrow::{array::ArrayRef, compute::filter_record_batch};
 use tallyfold_codec::Reader;
-use tallyfold_ledger::Clause;
-use tallyfold_model::{Code, Digest, Error, Result, RetentionWatermark, Table};
+use tallyfold_ledger::{Clause, MAY_REPEAT};
+use tallyfold_model::{Code, Digest, Error, Result, RetentionWatermark, Snapshot, Table};
 
-use super::{Receipt, Shared, write::Parcel};
+use super::{Receipt, Shared, parts::Within, write::Parcel};
 use crate::copies;
 
+/// Where a table's retention ends at the time `now`, if a shorter one has left its watermark above that.
+///
+/// The clock is asked only if the watermark has stood still since the retention grew or the table was
+/// restored, so a slow one costs no other table a refusal.
+fn end_below_watermark(table: &Table, now: i64) -> Option<RetentionWatermark> {
+    let Table { spec, watermark, .. } = table;
+    let since = table.history.alterations.iter().filter(|it| it.watermark == *watermark);
+    let has_grown = since
+        .filter_map(|it| it.former_retention)
+        .any(|former| spec.retention.is_none_or(|kept| former < kept));
+    let kept = spec.retention.and_then(|it| i64::try_from(it.as_micros()).ok());
+    let end = RetentionWatermark(kept.map_or(i64::MIN, |kept| now.saturating_sub(kept)));
+    let has_stood = table.limit == *watermark && (has_grown || table.last_rise == Snapshot::EMPTY);
+    (has_stood && end < *watermark).then_some(end)
+}
+
 impl Shared {
+    /// Fails with this code if the watermark would take a row of a new batch that the retention keeps.
+    pub(super) fn require_all_retained(
+        &self,
+        table: &Table,
+        parcel: &Parcel,
+        code: Code,
+    ) -> Result<()> {
+        let (watermark, name) = (table.watermark, &table.spec.name);
+        let loses_rows = |end: RetentionWatermark| match &parcel.times {
+            Some(times) => watermark.spares(times).true_count() < end.spares(times).true_count(),
+            None => {
+                watermark.is_above(parcel.zone_map.times) && !end.is_above(parcel.zone_map.times)
+            }
+        };
+        if !parcel.begins_below(watermark)
+            || !end_below_watermark(table, self.host.wall_clock_micros()).is_some_and(loses_rows)
+        {
+            return Ok(());
+        }
+        let why = match &table.spec.primary_key {
+            Some(key) if key.version_column.is_some() => "those may have had higher versions",
+            Some(_) if self.ledger.catalog().state_tables(table.id).next().is_some() => {
+                "a view that outlives them would count both"
+            }
+            _ => "an upgrade is yet to be finalized, or a restore to be finished",
+        };
+        let time = chrono::DateTime::from_timestamp_micros(watermark.0).unwrap_or_default();
+        let message = format!(
+            "{name:?} takes no row from before {time}, since it {MAY_REPEAT}, and {why}; leave \
+             such rows out, or put them into another table"
+        );
+        Err(Error::new(code, message))
+    }
+
     /// Follows the ledger's `refusal` of the whole batch as too old. That stands unless a floor cuts the batch.
     pub(super) async fn write_above_floor(
         &self,
@@ -47,15 +98,23 @@ impl Shared {
         times: ArrayRef,
     ) -> Result<Receipt> {
         let (own, batch, copy) = (table.clone(), whole.batch.clone(), whole.copy.clone());
+        let kept = floor.spares(&times);
+        let positions = Vec::from_iter(kept.values().set_indices().map(|row| row as u32));
         let cut = move || {
             let rows = copies::read(&own.spec, Reader::new(&copy))?;
-            let rest = filter_record_batch(&rows, &floor.spares(&times));
+            let rest = filter_record_batch(&rows, &kept);
             Parcel::of(&own, batch, rest.map_err(|_| Error::met_a_bug())?)
         };
         let mut rest = self.host.bulk_of(whole.heap_bytes(), cut).await?;
-        rest.digest = Digest::of_remains(whole.digest.prefix(), rest.digest);
+        if table.is_keyed() {
+            let (batch_digest, batch_rows) = (whole.digest, whole.rows);
+            rest.within = Some(Arc::new(Within { batch_digest, batch_rows, positions }));
+        } else {
+            rest.digest = Digest::of_remains(whole.digest.prefix(), rest.digest);
+        }
         let permit = self.window.admit(table.id, &rest.batch.producer)?;
         let receipt = self.write(table, &rest, clause, permit).await?;
-        Ok(Receipt { rows: whole.rows, expired_rows: whole.rows - rest.rows, ..receipt })
+        let expired_rows = whole.rows - rest.rows + receipt.expired_rows;
+        Ok(Receipt { rows: whole.rows, expired_rows, ..receipt })
     }
 }

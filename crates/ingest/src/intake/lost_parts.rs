@@ -43,19 +43,45 @@ impl Shared {
             let expired_rows = receipt.expired_rows.max(rows_left_out(&keys.times, &rows));
             return Ok(Receipt { expired_rows, ..receipt });
         }
-        rows.retain(|&row| table.limit.0 <= keys.times[row as usize]);
-        if rows.is_empty() {
-            return Ok(receipt);
-        }
         let saved_at = saved().map(|entry| entry.snapshot).fold(beside, Snapshot::min);
+        let lacking = rows.len();
+        // A batch that was saved again lacks rows below floors that are older than it. The ledger refuses those.
+        let least = table.limit.max(table.watermark_of(saved_at));
+        let higher = table.higher_watermarks().into_iter().filter(|&it| least < it);
+        for floor in std::iter::once(least).chain(higher) {
+            rows.retain(|&row| floor.0 <= keys.times[row as usize]);
+            if rows.is_empty() {
+                break;
+            }
+            let rest = Rest { rows: rows.clone(), beside };
+            match self.write_rest(table, replay, rest, saved_at).await {
+                Err(refusal) if refusal.code == Code::Expired => {}
+                outcome => {
+                    let receipt = outcome?.unwrap_or(receipt);
+                    let expired_rows = receipt.expired_rows.max((lacking - rows.len()) as u32);
+                    return Ok(Receipt { expired_rows, ..receipt });
+                }
+            }
+        }
+        Ok(Receipt { expired_rows: receipt.expired_rows.max(lacking as u32), ..receipt })
+    }
+
+    /// Saves some rows beside their batch's other parts. It gives nothing if they do not fit, and were never lost.
+    async fn write_rest(
+        &self,
+        table: &Arc<Table>,
+        replay: &Parcel,
+        rest: Rest,
+        saved_at: Snapshot,
+    ) -> Result<Option<Receipt>> {
         if let Err(misfit) = self.require_fit(table, replay, saved_at).await {
             let has_lost =
                 Box::pin(self.ledger.may_have_lost_rows(table.id, &replay.batch, saved_at));
-            return if has_lost.await? { Err(misfit) } else { Ok(receipt) };
+            return if has_lost.await? { Err(misfit) } else { Ok(None) };
         }
         let mut copier = Copier::new(self, table, replay, Transfer::Produced).await?;
-        copier.rest = Some(Rest { rows, beside });
-        self.copy_and_commit(copier, None, None).await
+        copier.rest = Some(rest);
+        self.copy_and_commit(copier, None, None).await.map(Some)
     }
 
     /// Holds a replay's rows to the table's present rules. No record says how a column was retyped or filled,

@@ -92,7 +92,7 @@ pub use offsets::{Advance, OLD_BACKUP_NOTE, Offset, Offsets, ProducerOffsets, UP
 #[cfg(test)]
 pub(crate) use records::MemoryDirectory;
 pub use records::{Directory, Record, Recorded, Records};
-pub use refusals::{conflict, too_old};
+pub use refusals::{MAY_REPEAT, conflict, too_old};
 pub(crate) use refusals::{dropped, overtaken};
 pub use removals::{CROWDED_AT_ONE_IN, ErasureStep, RemovalHistory, Takings, TestedBy};
 pub use staged::{Staged, taken};
@@ -103,5 +103,6 @@ pub(crate) use timeline_ids::forgotten;
 pub use timeline_ids::{Appeal, Finding, LogPosition, TimelineHistory, TimelineId};
 pub use tokens::{TokenChange, Tokens};
 pub use transaction::Transaction;
+pub use used_identities::CUTS;
 pub use versions::ClusterVersion;
 pub(crate) use voter_set::{Health, are_settled, choose_voters, workers_to_promote};

@@ -5,13 +5,18 @@
 //! has used, as a few ranges. Those may cover too much, which costs a refusal, and never too little.
 //!
 //! `load` may cut a file at other places the next time, so each of its batches uses the seqs of all its rows.
+//! It claims a file once, by a batch that never expires. So a file that is claimed now is new, also to a table
+//! whose earlier identities are unknown.
 
 use std::ops::RangeInclusive;
 
-use rpds::RedBlackTreeMapSync;
+use rpds::{RedBlackTreeMapSync, RedBlackTreeSetSync};
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{BatchId, RetentionWatermark, TimeSpan};
 use xxhash_rust::xxh3::xxh3_64;
+
+/// How the producer ends that marks where `load` has cut a file. Its seq 0 claims the file.
+pub const CUTS: &str = "cuts";
 
 const MOST_PRODUCERS: usize = 1 << 16;
 const MOST_RANGES: usize = 8;
@@ -24,6 +29,9 @@ pub struct UsedIdentities {
     /// Each floor that is higher than all later ones, oldest first, with the identities from before it. The first
     /// may be one of the table that this one was restored from.
     floors: Vec<(RetentionWatermark, Seqs)>,
+    /// The hashes of the files that were claimed after the unlisted batches, and so have none among those.
+    #[serde(default, with = "tallyfold_model::since_v12")]
+    new_files: RedBlackTreeSetSync<u64>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -51,6 +59,21 @@ impl UsedIdentities {
         }
     }
 
+    /// Notes a batch without times, if it is the first claim of a file.
+    pub fn note_if_claim(&mut self, batch: &BatchId) {
+        let part = batch.loaded_file().map(|file| &batch.producer[file.len() + 1..]);
+        let Seqs { by_producer, unlisted_below } = &mut self.all;
+        if (part, batch.seq) == (Some(CUTS), 0)
+            && *unlisted_below != RetentionWatermark::NONE
+            && let (file, _) = seqs_of(batch, 0)
+            && by_producer.size() < MOST_PRODUCERS
+            && !by_producer.contains_key(&file)
+        {
+            by_producer.insert_mut(file, Vec::new());
+            self.new_files.insert_mut(file);
+        }
+    }
+
     /// Notes that the table had unknown batches below a watermark, as before an upgrade or a restore.
     pub fn note_unknown(&mut self, below: RetentionWatermark) {
         self.all.unlisted_below = self.all.unlisted_below.max(below);
@@ -71,27 +94,32 @@ impl UsedIdentities {
         self.floors.first().map_or(RetentionWatermark::NONE, |&(floor, _)| floor)
     }
 
-    /// Whether a batch may have been saved before, and have lost a row of this time below a floor.
-    pub fn may_have_expired(&self, batch: &BatchId, rows: u32, time: i64) -> bool {
-        self.floor_over(batch, rows, time).is_some()
+    /// The highest floor below which a batch may have lost a row of this time, if it was saved before.
+    pub fn floor_over(&self, batch: &BatchId, rows: u32, time: i64) -> Option<RetentionWatermark> {
+        let may_have = |earlier: &Seqs| {
+            earlier.lists(batch, rows)
+                || time < earlier.unlisted_below.0
+                    && !self.new_files.contains(&seqs_of(batch, rows).0)
+        };
+        self.floors_over(time).find(|(_, earlier)| may_have(earlier)).map(|&(floor, _)| floor)
     }
 
-    /// The highest such floor.
-    pub fn floor_over(&self, batch: &BatchId, rows: u32, time: i64) -> Option<RetentionWatermark> {
-        let mut higher = self.floors.iter().take_while(|(floor, _)| time < floor.0);
-        higher.find(|(_, earlier)| earlier.may_have(batch, rows, time)).map(|&(floor, _)| floor)
+    /// Whether such a floor lists its identity. Otherwise the batch is in doubt only for want of a list.
+    pub fn lists(&self, batch: &BatchId, rows: u32, time: i64) -> bool {
+        self.floors_over(time).any(|(_, earlier)| earlier.lists(batch, rows))
+    }
+
+    fn floors_over(&self, time: i64) -> impl Iterator<Item = &(RetentionWatermark, Seqs)> {
+        self.floors.iter().take_while(move |(floor, _)| time < floor.0)
     }
 }
 
 impl Seqs {
-    fn may_have(&self, batch: &BatchId, rows: u32, time: i64) -> bool {
-        let Self { by_producer, unlisted_below } = self;
-        let is_listed = || {
-            let (producer, seqs) = seqs_of(batch, rows);
-            let mut ranges = by_producer.get(&producer).into_iter().flatten();
-            ranges.any(|range| range.start() <= seqs.end() && seqs.start() <= range.end())
-        };
-        time < unlisted_below.0 || batch.is_of_statement() || is_listed()
+    fn lists(&self, batch: &BatchId, rows: u32) -> bool {
+        let (producer, seqs) = seqs_of(batch, rows);
+        let mut ranges = self.by_producer.get(&producer).into_iter().flatten();
+        batch.is_of_statement()
+            || ranges.any(|range| range.start() <= seqs.end() && seqs.start() <= range.end())
     }
 }
 
@@ -125,6 +153,27 @@ mod tests {
 
     fn batch(producer: usize, seq: u64) -> BatchId {
         BatchId { producer: producer.to_string(), seq }
+    }
+
+    impl UsedIdentities {
+        fn may_have_expired(&self, batch: &BatchId, rows: u32, time: i64) -> bool {
+            self.floor_over(batch, rows, time).is_some()
+        }
+    }
+
+    #[test]
+    fn a_file_that_is_claimed_now_is_not_among_the_unlisted_batches() {
+        let mut used = UsedIdentities::default();
+        let of = |file, part, seq| BatchId { producer: format!("load~{file}~1f~{part}"), seq };
+        used.note_unknown(FLOOR);
+        used.note_floor(FLOOR);
+        used.note_if_claim(&of("new", CUTS, 0));
+        used.note_if_claim(&of("begun", CUTS, 10));
+        assert!(!used.may_have_expired(&of("new", "0", 0), 10, 9));
+        assert!(used.may_have_expired(&of("begun", "0", 0), 10, 9));
+        used.note(&of("new", "0", 0), 10, TimeSpan { first: 0, last: 9 });
+        used.note_floor(FLOOR);
+        assert!(used.lists(&of("new", "0", 0), 10, 9) && !used.lists(&of("begun", "0", 0), 10, 9));
     }
 
     #[test]

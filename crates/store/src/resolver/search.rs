@@ -6,7 +6,7 @@ use arrow::array::RecordBatch;
 use hashbrown::HashSet;
 use roaring::RoaringBitmap;
 use tallyfold_codec::{Condition, Expression, Tile, hash_of_integer};
-use tallyfold_model::{KeySet, Result, Snapshot, Span, TimeSpan};
+use tallyfold_model::{KeySet, Result, RetentionWatermark, Snapshot, Span, TimeSpan};
 
 use super::{
     contested::KeyFilter,
@@ -244,7 +244,7 @@ impl Search<'_> {
         self.versions_in((request, block), conditions, find, found)
     }
 
-    /// Gives the rows that `find` picks from each tile, less the deleted ones. They must meet the conditions.
+    /// Gives the rows that `find` picks from each tile, less the deleted and expired ones. They must meet the conditions.
     fn versions_in(
         &self,
         (request, block): (&Request, &OpenBlock),
@@ -255,13 +255,18 @@ impl Search<'_> {
         let Rows { shard, table, columns, .. } = self.rows;
         let batches = block.batches.as_deref().unwrap_or_default();
         let mut marks = vec![None; batches.len()];
+        // Such a row is no rival of a late one. Those below the newest watermark may still be pinned.
+        let mut floors = request.selection.watermarks.clone();
+        floors.newest = RetentionWatermark::NONE;
+        let is_under_a_floor =
+            |hit: &Hit| hit.key.time < floors.of(batches[hit.batch].0.snapshot).0;
         for tile in tiles_of(block, conditions)? {
             let mut hits = find(&tile)?;
             if hits.is_empty() {
                 continue;
             }
             let deleted = deleted(request, block, &tile, |_| true)?;
-            hits.retain(|hit| !deleted.contains(hit.row));
+            hits.retain(|hit| !deleted.contains(hit.row) && !is_under_a_floor(hit));
             let all = 0..request.schema.fields().len();
             let text_bytes: usize =
                 all.clone().map(|at| tile.longest_texts(&Expression::column(at))).sum();

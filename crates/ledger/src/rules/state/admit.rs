@@ -52,9 +52,7 @@ impl State {
             Sender::Producer if table.limit.is_above(times) => {
                 Some(Verdict::Expired(too_old(table)))
             }
-            Sender::Producer => {
-                self.require_unexpired(table, &parts.first).err().map(Verdict::Expired)
-            }
+            Sender::Producer => self.require_unexpired(table, parts).err().map(Verdict::Expired),
             Sender::Transaction => self.outlived(at, table, times),
         };
         by_age

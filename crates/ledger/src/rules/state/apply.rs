@@ -208,10 +208,14 @@ impl State {
                 Arc::make_mut(&mut self.fences).close(at, |_, owner| owner == node);
             }
             Change::Membership(change) => {
-                let was_extended = self.is_extended();
+                let (was_extended, had_keyed_floors) =
+                    (self.is_extended(), self.has_keyed_floors());
                 self.membership.apply(at, change)?;
                 if self.is_extended() && !was_extended {
                     self.extend(at);
+                }
+                if self.has_keyed_floors() && !had_keyed_floors {
+                    self.begin_keyed_floors(at)?;
                 }
             }
             Change::Transact { steps, staged, .. }

@@ -3,48 +3,119 @@
 use std::sync::Arc;
 
 use tallyfold_model::{
-    Catalog, Code, Error, Result, RetentionWatermark, Snapshot, Table, TableId, Tombstone,
+    Alteration, Catalog, Code, Error, Result, RetentionWatermark, Snapshot, Table, TableId,
+    TimeSpan, Tombstone, Version,
 };
 
 use super::State;
-use crate::rules::{commit::Commit, used_identities::UsedIdentities};
-
-/// A keyed table's watermark never falls. Nobody knows the keys and versions of its expired rows, so a late
-/// row might be a second one for its key, or one that had been corrected. Nor do states come late.
-fn may_have_floors(table: &Table) -> bool {
-    !table.is_keyed() && table.state_source().is_none()
-}
+use crate::rules::{
+    commit::{Commit, Parts},
+    refusals::MAY_REPEAT,
+    used_identities::UsedIdentities,
+};
 
 impl State {
-    /// Lowers each watermark that lies within the retention which a transaction has given its table.
+    /// Whether the identities of a table's batches are noted. States never come late, and rows do not
+    /// expire from a keyed table without a time in its key.
+    fn may_have_floors(&self, table: &Table) -> bool {
+        match table.is_keyed() {
+            true => self.has_keyed_floors() && table.spec.key_time_column().is_some(),
+            false => table.state_source().is_none(),
+        }
+    }
+
+    pub(super) fn has_keyed_floors(&self) -> bool {
+        self.membership.version.has(Version::V12)
+    }
+
+    /// Whether an expired row still bears on a late one with its key. That one may have a lower version, or a
+    /// view may count both. Nobody knows the keys of expired rows, so such a table's watermark never falls.
+    fn remembers_expired_rows(&self, table: &Table) -> bool {
+        let has_history = |states: &Arc<Table>| {
+            self.shards.0.contains_key(&states.id) || states.real_losses().next().is_some()
+        };
+        table.spec.primary_key.as_ref().is_some_and(|key| {
+            key.version_column.is_some()
+                || self.definitions.catalog.state_tables(table.id).any(has_history)
+        })
+    }
+
+    /// Lowers each watermark that lies within its table's retention, after a change to the catalog.
+    ///
+    /// That change need not be to the retention: it may end a restore, or purge a view that was in the way.
     pub(super) fn lower_watermarks(
         &mut self,
         at: Snapshot,
         before: &Catalog,
         now_micros: Option<i64>,
     ) -> Result<()> {
-        for table in self.definitions.catalog.clone().visible_tables() {
-            let due = now_micros.zip(table.spec.retention);
-            let due = due.map(|(now, kept)| RetentionWatermark::at(now, kept)).unwrap_or_default();
+        let catalog = self.definitions.catalog.clone();
+        // A table that is being restored has yet to get its views and its retention.
+        let is_settled = self.has_keyed_floors()
+            && !catalog.visible_tables().any(|it| it.spec.is_being_restored())
+            && !catalog.plain_views.keys().any(|it| it.starts_with(Catalog::RESTORE_MARKER));
+        let latest = self.time.clock.as_ref().map(|it| it.latest_micros()).max(now_micros);
+        for table in catalog.visible_tables() {
             let former = before.tables.get(&table.id).map(|it| it.spec.retention);
-            let is_new = former.is_some_and(|former| former != table.spec.retention);
-            if is_new && due < table.watermark && may_have_floors(table) {
-                // Afterwards no `DELETE` could tell that the files still have expired rows.
-                self.trim_all_expired(at, table.id)?;
-                self.used_identities(table.id).note_floor(table.watermark);
-                let mut lowered = Table { limit: due, ..Table::clone(table) };
-                lowered.lower_watermark();
-                self.definitions.catalog_mut(at).tables.insert(table.id, Arc::new(lowered));
+            let now = match former.is_some_and(|former| former != table.spec.retention) {
+                true => now_micros,
+                false if is_settled && latest.is_some() => latest,
+                false => continue,
+            };
+            let due = now.zip(table.spec.retention);
+            let due = due.map(|(now, kept)| RetentionWatermark::at(now, kept)).unwrap_or_default();
+            if due < table.watermark
+                && self.may_have_floors(table)
+                && !self.remembers_expired_rows(table)
+            {
+                self.lower_watermark(at, table, due)?;
             }
         }
         Ok(())
     }
 
+    fn lower_watermark(
+        &mut self,
+        at: Snapshot,
+        table: &Table,
+        limit: RetentionWatermark,
+    ) -> Result<()> {
+        // Afterwards no `DELETE` could tell that the files still have expired rows.
+        self.trim_all_expired(at, table.id)?;
+        self.used_identities(table.id).note_floor(table.watermark);
+        let mut lowered = Table { limit, ..table.clone() };
+        if table.history.last_altered() < at {
+            let unchanged = Alteration::between(&table.spec, &table.spec, at, table.watermark);
+            lowered.history.alterations.push(Arc::new(unchanged));
+        }
+        lowered.lower_watermark();
+        self.definitions.catalog_mut(at).tables.insert(table.id, Arc::new(lowered));
+        Ok(())
+    }
+
+    /// Lets keyed tables have floors, as version 12 becomes active.
+    pub(super) fn begin_keyed_floors(&mut self, at: Snapshot) -> Result<()> {
+        let catalog = self.definitions.catalog.clone();
+        for table in catalog.tables.values().filter(|it| it.is_keyed()) {
+            self.note_unknown_identities(table);
+        }
+        self.lower_watermarks(at, &catalog, None)
+    }
+
     /// Notes the identity of a batch that counts from now on.
     pub(super) fn note_identity(&mut self, table: &Table, commit: &Commit) {
-        let is_wanted = self.is_extended() && may_have_floors(table);
-        if let Some(times) = commit.zone_map.times.filter(|_| is_wanted) {
-            self.used_identities(table.id).note(&commit.batch, commit.rows, times);
+        if !self.is_extended() || !self.may_have_floors(table) {
+            return;
+        }
+        if let Some(times) = commit.zone_map.times {
+            self.used_identities(table.id).note(&commit.batch, rows_sent(commit), times);
+        // A restore and a give-up have files claimed again that are not new.
+        } else if self.has_keyed_floors()
+            && !table.spec.is_being_restored()
+            && table.real_losses().next().is_none()
+            && let Some(used) = self.extension.used_identities.get_mut(&table.id)
+        {
+            used.note_if_claim(&commit.batch);
         }
     }
 
@@ -69,36 +140,51 @@ impl State {
     }
 
     /// Fails if a batch whose identity is free may have been saved before, and have expired.
-    pub(super) fn require_unexpired(&self, table: &Table, commit: &Commit) -> Result<()> {
-        let (batch, times) = (&commit.batch, commit.zone_map.times);
-        let Some((used, times)) = self.extension.used_identities.get(&table.id).zip(times) else {
-            return Ok(());
-        };
+    pub(super) fn require_unexpired(&self, table: &Table, parts: &Parts) -> Result<()> {
+        let used = self.extension.used_identities.get(&table.id);
+        let Some((used, (times, rows))) = used.zip(self.extent_of(parts)) else { return Ok(()) };
+        let batch = parts.batch();
         // A batch may have been given up after its older rows had expired, and a file may be cut anew.
         let may_be_cut = table.spec.expires_by_row()
             && (table.real_losses().next().is_some() || batch.loaded_file().is_some());
         // What remains of a loaded batch does not show how far into its file that reached.
-        let rows = if commit.digest.is_of_remains() { u32::MAX } else { commit.rows };
+        let rows = if parts.first.digest.is_of_remains() { u32::MAX } else { rows };
         // The watermark hides older rows in any batch.
-        let oldest = times.first.max(table.watermark.0);
-        if !used.may_have_expired(batch, rows, if may_be_cut { oldest } else { times.last }) {
-            return Ok(());
-        }
-        let message = format!(
-            "batch {batch} may have been saved before, and have expired while {:?} had a shorter retention",
-            table.spec.name
-        );
-        // No node can cut a batch at an inherited floor, and a sender drops all of one that is called expired.
-        let keeps_rows = table.highest_watermark() < used.floor() && used.floor().0 <= times.last;
+        let time = if may_be_cut { times.first.max(table.watermark.0) } else { times.last };
+        let Some(floor) = used.floor_over(batch, rows, time) else { return Ok(()) };
+        let (name, is_listed) = (&table.spec.name, used.lists(batch, rows, time));
+        // No node can cut a batch at an inherited floor, and none should cut one that may well be new.
+        // A sender drops all of one that is called expired.
+        let keeps_rows = table.highest_watermark() < used.floor() && used.floor().0 <= times.last
+            || self.has_keyed_floors() && !is_listed && floor.0 <= times.last;
+        let message = match is_listed {
+            true => format!(
+                "batch {batch} may have been saved before, and have expired while {name:?} had a \
+                 shorter retention"
+            ),
+            false => format!(
+                "batch {batch} {MAY_REPEAT}, and {name:?} has no list of its batches from before an \
+                 upgrade or a restore; if the rows are new, add them by INSERT or COPY"
+            ),
+        };
         Err(Error::new(if keeps_rows { Code::Conflict } else { Code::Expired }, message))
     }
 
+    /// The times of a batch's rows, and how many were sent. Version 11 goes by its first part.
+    fn extent_of(&self, parts: &Parts) -> Option<(TimeSpan, u32)> {
+        if !self.has_keyed_floors() {
+            return Some((parts.first.zone_map.times?, parts.first.rows));
+        }
+        let times = parts.iter().filter_map(|it| it.zone_map.times).reduce(TimeSpan::hull);
+        Some((times?, rows_sent(&parts.first)))
+    }
+
     /// Fails if a batch may have rows that have expired from the one which it replaces.
-    pub(super) fn require_no_revival(&self, commit: &Commit, replaced: &Tombstone) -> Result<()> {
-        let id = commit.shard.table;
+    pub(super) fn require_no_revival(&self, parts: &Parts, replaced: &Tombstone) -> Result<()> {
+        let id = parts.table();
         // Only its identity tells, since a restore or a resend gives a batch other times and a new snapshot.
         if self.definitions.table(id).is_some_and(|it| it.spec.expires_by_row())
-            && let Some(times) = self.floor(id).and(commit.zone_map.times)
+            && let Some((times, _)) = self.floor(id).and_then(|_| self.extent_of(parts))
             && let Some(used) = self.extension.used_identities.get(&id)
             && let Some(floor) = used.floor_over(&replaced.batch, replaced.rows, times.first)
         {
@@ -116,4 +202,9 @@ impl State {
     pub(super) fn used_identities(&mut self, table: TableId) -> &mut UsedIdentities {
         self.extension.used_identities.entry(table).or_default()
     }
+}
+
+/// How many rows the batch was sent with, of which a commit may be a part.
+fn rows_sent(commit: &Commit) -> u32 {
+    commit.part().map_or(commit.rows, |part| part.batch_rows)
 }

@@ -56,9 +56,8 @@ impl State {
         if is_saved || !self.may_retract(&retractions, records)? {
             return Ok(Ok(Done::CheckAgain));
         }
-        if let Err(refusal) = retractions
-            .iter()
-            .try_for_each(|it| self.require_no_revival(&parts.first, &it.tombstone))
+        if let Err(refusal) =
+            retractions.iter().try_for_each(|it| self.require_no_revival(&parts, &it.tombstone))
         {
             return Ok(Err(refusal));
         }
