@@ -69,6 +69,24 @@ impl BatchId {
     /// The writer under which `load` sends rows again.
     pub const LOADER: &str = "sql-load";
 
+    /// How the producers begin of batches whose rows were found without their identities.
+    pub const RECOVERED_PREFIX: &str = "recovered~";
+
+    /// The same for those that a migration has found so.
+    pub const MIGRATED_PREFIX: &str = "migrated~";
+
+    /// Whether the engine reads a meaning into its producer, so that no client may save it. The one exception
+    /// is that `load` replaces a batch of a file by what a statement had made of that file's row.
+    pub fn is_reserved(&self, replaced: Option<&Self>) -> bool {
+        let is_loaded = |batch: &Self| batch.loaded_file().is_some();
+        let is_of_loader = self.writer() == Self::LOADER
+            && replaced.is_some_and(is_loaded)
+            && matches!(self.origin(), Some(RowOrigin::Batch(origin, _)) if is_loaded(&origin));
+        let prefixes = [Self::RECOVERED_PREFIX, Self::MIGRATED_PREFIX];
+        self.is_of_statement() && !is_of_loader
+            || prefixes.iter().any(|prefix| self.producer.starts_with(prefix))
+    }
+
     /// A name for the batches of a gateway's statements. Its ending tells it from the names of releases that
     /// kept no notes, which ended with the random number.
     pub fn statement_writer(node: NodeId, random: u64) -> String {

@@ -227,8 +227,12 @@ impl Intake {
             let message = format!("a producer's name has 1 to {LONGEST_PRODUCER_BYTES} bytes");
             return Err(Error::new(Code::BadRequest, message));
         }
-        if batch.succeeded().is_some() {
-            let message = format!("the identity {batch} is reserved for ALTER TABLE");
+        let replaced = if let Some(Clause::Replaces(it)) = clause { Some(it) } else { None };
+        if batch.is_reserved(replaced) {
+            let message = format!(
+                "the producer's name {:?} is reserved for batches that Tallyfold makes itself; choose another",
+                batch.producer
+            );
             return Err(Error::new(Code::BadRequest, message));
         }
         if body.len() > config.largest_batch_bytes {

@@ -24,7 +24,7 @@ use crate::{
     storage::{Fingerprint, Mark, View, fingerprint, fingerprint_of},
 };
 
-const PRODUCER_PREFIX: &str = "recovered~";
+const PRODUCER_PREFIX: &str = BatchId::RECOVERED_PREFIX;
 
 /// Asks a holder for its copies that have certain fingerprints, and no entry.
 #[derive(Serialize, Deserialize)]

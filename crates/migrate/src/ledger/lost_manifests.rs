@@ -168,7 +168,7 @@ impl OldEpoch {
             let Batch { mut entry, is_entry_whole, .. } = listed.remove(at);
             entry.rows = mark.rows;
             if !is_entry_whole {
-                let producer = format!("migrated~{}", entry.attempt.writer.0);
+                let producer = format!("{}{}", BatchId::MIGRATED_PREFIX, entry.attempt.writer.0);
                 entry.batch = BatchId { producer, seq: entry.attempt.serial };
             }
             entries.push(entry.into());

@@ -6,8 +6,8 @@ use anyhow::{Result, ensure};
 use arrow::util::display::array_value_to_string;
 use futures::{FutureExt, TryStreamExt};
 use serde_json::{Value, json};
-use tallyfold_ingest::Permit;
-use tallyfold_ledger::{AlterTable, Step};
+use tallyfold_ingest::{Format, Permit};
+use tallyfold_ledger::{AlterTable, Clause, Step};
 use tallyfold_model::{BatchId, Code, Snapshot};
 use tokio::time::{Duration, sleep};
 
@@ -18,6 +18,7 @@ use crate::{
 };
 
 pub const STORIES: &[(&str, Story)] = &[
+    ("no_client_takes_a_name_of_the_engine", || reserved().boxed_local()),
     ("a_rewritten_batch_is_listed_and_fetched_as_before", || as_before().boxed_local()),
     ("a_retraction_brings_back_rows_with_the_new_values", || revived().boxed_local()),
     ("a_migration_of_many_statements_keeps_the_batches", || migration().boxed_local()),
@@ -82,7 +83,38 @@ async fn as_before() -> Result<()> {
         }
         cluster.ask("DELETE FROM t WHERE k = 1", None).await?;
         ensure!(fetched(&cluster, 0, None).await? == "30a 20a");
-        ensure!(cluster.save("t", "sql-rewrite.9~p", 0, "k,v,n\n9,9,9").await.is_err());
+    }
+    Ok(())
+}
+
+async fn reserved() -> Result<()> {
+    const FILE: &str = "load~a.csv~1f~0";
+    let cluster = with_batches("").await?;
+    cluster.save("t", FILE, 0, "k\n9").await?;
+    let save = async |producer: &str, replaced: Option<&str>| {
+        let batch = |producer: &str| BatchId { producer: producer.into(), seq: 0 };
+        let (intake, clause) = (cluster.intake(0), replaced.map(|it| Clause::Replaces(batch(it))));
+        let saving =
+            intake.save_with("t", batch(producer), clause.as_ref(), Format::Csv, "k\n9".into());
+        saving.await.err().map(|it| it.code)
+    };
+    let of_loader = format!("sql-load.7~{FILE}");
+    for (producer, replaced) in [
+        ("sql-n0-00000000000000ff", None),
+        ("sql-n0-00000000000000ff-2.0~p", None),
+        ("sql-rewrite.9~p", None),
+        ("recovered~7.1.1", None),
+        ("migrated~1", None),
+        ("sql-load.7~p", Some(FILE)),
+        (&of_loader, None),
+        (&of_loader, Some("p")),
+    ] {
+        ensure!(save(producer, replaced).await == Some(Code::BadRequest), "{producer}");
+    }
+    for (producer, replaced) in
+        [("sql-export~p", None), ("recovered", None), (&of_loader, Some(FILE))]
+    {
+        ensure!(save(producer, replaced).await.is_none(), "{producer}");
     }
     Ok(())
 }
