@@ -274,9 +274,13 @@ impl Review<'_> {
         let shard_state = self.folder.shard_state.lock();
         let is_unfit = shard_state.is_straddled(segment.span())
             || shard_state.quarantine.segments.get(path).is_some_and(|it| it.has_wrong_index);
-        let has_retracted_rows = is_ordered && shard_state.lacks_retracted_in(segment.span());
+        // An old file must not take the place of batches that are here as the erasure has left them.
+        let is_wanted_in_part = is_ordered
+            && (shard_state.lacks_retracted_in(segment.span())
+                || shard_state.segments(segment.span()).next().is_some()
+                || shard_state.loose(segment.span()).any(|(_, copy)| copy.is_some()));
         drop(shard_state);
-        if !is_damaged && !is_unfit && !has_retracted_rows {
+        if !is_damaged && !is_unfit && !is_wanted_in_part {
             if is_ordered {
                 self.segments.mark.vouch_for(&segment.metadata)?;
             }

@@ -6,7 +6,7 @@
 
 **Cause.** The ledger never heard of it.
 
-**Fix.** The worker has the ledger record a loss of unknown size first, which every answer over the table names. The known removals are not applied again, and a sound holder that returns later still answers otherwise; binding all holders would need a new state in every store.
+**Fix.** The worker has the ledger record a loss of unknown size first, which every answer over the table names. The known removals are not applied again. [Every other holder must answer first](readmit-parts-the-replicas.md).
 
 **Test.** `old_files_are_readmitted_only_with_a_loss_that_answers_name`.
 

@@ -8,7 +8,8 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{TryFutureExt, future::join_all};
-use tallyfold_model::{Code, Error, NodeId, Result, Shard, Snapshot, Table};
+use tallyfold_ledger::TakeInventory;
+use tallyfold_model::{Code, Error, NodeId, Result, Shard, Snapshot, Span, Table};
 use tallyfold_store::{BatchCopy, Erasure, Wanted};
 use tokio::time::sleep;
 
@@ -111,7 +112,7 @@ impl Sweep<'_> {
         }
         self.fill_holes().await?;
         self.outvote_damage().await?;
-        self.readmit().await?;
+        self.readmit(through).await?;
         if self.next_page(None, through).is_empty() { Ok(()) } else { Err(failure) }
     }
 
@@ -125,12 +126,38 @@ impl Sweep<'_> {
     }
 
     /// Lets old files count again on an operator's order, once the ledger has recorded that.
-    async fn readmit(&self) -> Result<()> {
+    async fn readmit(&self, through: Snapshot) -> Result<()> {
         let Replica { net, store, .. } = self.replica;
         if store.awaits_readmission(self.shard) && store.lacking_count(self.shard) > 0 {
+            self.require_no_better_copy(through).await?;
             let retracted =
                 net.call(self.ledger()?, &Readmit(self.shard), CORRECTION_TIMEOUT).await?;
             store.readmit(self.shard, retracted);
+        }
+        Ok(())
+    }
+
+    /// Fails unless every other holder says that it has none of the lacking batches. One that kept a batch as an
+    /// erasure has left it would give other answers than this replica, and the two could never agree on the next.
+    async fn require_no_better_copy(&self, through: Snapshot) -> Result<()> {
+        let Replica { net, store, .. } = self.replica;
+        let request = TakeInventory(self.shard, Span::through(through), false);
+        let mut lacking = store.lacking(self.shard, None, usize::MAX);
+        lacking.retain(|batch| batch.snapshot <= through);
+        for holder in self.peers() {
+            let inventory = net.call(holder, &request, self.timeout).await;
+            let inventory = inventory.map_err(|error| {
+                let message = format!(
+                    "`readmit` waits for {holder}, which may have better copies and does not answer; \
+                     if its disk is gone, start it on an empty one"
+                );
+                Error::new(error.code, message)
+            })?;
+            if lacking.iter().any(|batch| inventory.holds(batch.snapshot, batch.attempt)) {
+                return Err(Error::unavailable(format!(
+                    "{holder} has better copies than the old files"
+                )));
+            }
         }
         Ok(())
     }

@@ -690,6 +690,42 @@ async fn old_files_are_readmitted_only_with_a_loss_that_answers_name() {
     }
 }
 
+/// Two replicas are put back from before an erasure, and the first is ordered to readmit its files. Gives the
+/// machine of the third, which is down.
+async fn order_readmission_beside_a_sound_replica(cluster: &mut Cluster) -> MemoryMachine {
+    let mut disks = [3, 4].map(|worker| cluster.machine(worker).image());
+    let deleted = delete_negatives(cluster).await;
+    erase_and_forget(cluster, deleted).await;
+    let segment = disks[0].files.keys().find(|path| path.ends_with(".segment")).unwrap();
+    let order = format!("{}/readmit", segment.rsplit_once('/').unwrap().0);
+    disks[0].files.insert(order, Vec::new());
+    let [first, second, sound] = REPLICAS.map(|worker| cluster.kill(worker));
+    for ((worker, machine), disk) in [(3, first), (4, second)].into_iter().zip(disks) {
+        cluster.start(worker, machine.restart_from(disk)).await;
+    }
+    seconds(30).await;
+    sound
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_files_are_not_readmitted_while_a_holder_may_have_better_ones() {
+    let mut cluster = past_with_negative_row().await;
+    let sound = order_readmission_beside_a_sound_replica(&mut cluster).await;
+    cluster.start(5, sound).await;
+    assert_eq!(rows_taken_back(&cluster).await, Some(1));
+    assert_eq!(cluster.ledger(0).catalog().table("t").unwrap().real_losses().count(), 0);
+    erase_and_forget(&cluster, delete_negatives(&cluster).await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_files_are_readmitted_once_the_silent_holder_is_back_without_its_disk() {
+    let mut cluster = past_with_negative_row().await;
+    order_readmission_beside_a_sound_replica(&mut cluster).await;
+    cluster.start(5, MemoryMachine::new(55)).await;
+    assert_eq!(rows_taken_back(&cluster).await, Some(2));
+    erase_and_forget(&cluster, delete_negatives(&cluster).await).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_forgotten_retraction_costs_no_batch_that_an_earlier_deletion_has_trimmed() {
     let mut cluster = past_with_negative_row().await;

@@ -36,6 +36,13 @@ pub struct Inventory {
     pub quarantined: Quarantined,
 }
 
+impl Inventory {
+    /// Whether the worker has a good copy of the batch that an attempt committed at a snapshot of the span.
+    pub fn holds(&self, snapshot: Snapshot, attempt: Attempt) -> bool {
+        snapshot <= self.followed || self.attempts.contains(&attempt)
+    }
+}
+
 /// What some stores that were quarantined have of a shard in a span. The ledger may have forgotten
 /// any of it.
 #[derive(Default, Serialize, Deserialize)]
@@ -133,9 +140,7 @@ impl Inventories {
     }
 
     pub fn hold(&self, entry: &Entry) -> bool {
-        let holds =
-            |it: &Inventory| entry.snapshot <= it.followed || it.attempts.contains(&entry.attempt);
-        self.heard.iter().any(holds)
+        self.heard.iter().any(|it| it.holds(entry.snapshot, entry.attempt))
     }
 
     /// A test of whether a store that is in use lists a batch.
