@@ -114,9 +114,13 @@ impl Fetcher {
             return Err(Error::new(Code::UnknownTable, message));
         }
         let mut parts = ledger.find_parts(table.id, batch).await?;
-        if let Some((_, first)) = parts.first() {
-            let mut successors =
-                ledger.successors(&table, batch, first.snapshot).await?.into_iter();
+        // A batch that has been given up may count on in its successor.
+        let if_lost = table.real_losses().next().map(|_| Snapshot::EMPTY);
+        if let Some(saved_at) = parts.first().map(|(_, first)| first.snapshot).or(if_lost) {
+            let mut successors = ledger
+                .successors(&table, batch, Span { after: saved_at, through: at })
+                .await?
+                .into_iter();
             parts = successors.rfind(|it| it[0].1.snapshot <= at).unwrap_or(parts);
         }
         parts.retain(|(partition, it)| it.snapshot <= at && only.is_none_or(|id| id == *partition));

@@ -6,7 +6,7 @@ use arrow::{
     compute::{concat_batches, filter_record_batch, take_record_batch},
     datatypes::SchemaRef,
 };
-use tallyfold_model::{Entry, Error, Part, Result};
+use tallyfold_model::{Entry, Error, Part, PartitionId, Result};
 pub use tallyfold_store::runs::{decode, encode};
 
 /// Where in their batch the rows of a part stood, which must be so many.
@@ -25,6 +25,12 @@ pub fn lacking<'a>(parts: impl Iterator<Item = &'a Entry>, rows: u32) -> Result<
         decode(&part.positions, rows)?.into_iter().for_each(|at| is_lacking[at as usize] = false);
     }
     Ok(Some((0..rows).filter(|&at| is_lacking[at as usize]).collect()))
+}
+
+/// Whether the parts that were found of one identity are a whole batch.
+pub fn are_all(parts: &[(PartitionId, Entry)]) -> bool {
+    let parts = parts.iter().map(|(_, entry)| entry);
+    parts.clone().any(|it| it.part.is_none()) || Entry::are_whole(parts)
 }
 
 /// Some rows of one batch, each with its position there.

@@ -30,18 +30,30 @@ impl Request for CountRows {
 }
 
 impl Ledger {
-    /// The parts of each successor of a batch that was saved at some snapshot, from the oldest to the newest.
+    /// The parts of each successor of a batch, from the oldest to the newest. It looks for none unless the table
+    /// was altered within a span, which begins when the batch was saved.
     pub async fn successors(
         &self,
         table: &Table,
         batch: &BatchId,
-        saved_at: Snapshot,
+        since_saved: Span,
+    ) -> Result<Vec<Vec<(PartitionId, Entry)>>> {
+        self.0.successors(table, batch, since_saved).await
+    }
+}
+
+impl Node {
+    async fn successors(
+        &self,
+        table: &Table,
+        batch: &BatchId,
+        since_saved: Span,
     ) -> Result<Vec<Vec<(PartitionId, Entry)>>> {
         let mut successors = Vec::new();
-        let later = table.history.alterations.iter().find(|it| saved_at < it.snapshot);
+        let later = table.history.alterations.iter().find(|it| since_saved.contains(it.snapshot));
         if let Some((first, last_filled)) = later.zip(table.spec.declared.last_filled) {
             for filled in first.former_width..=last_filled {
-                let parts = self.0.find_parts(table.id, &batch.successor(filled)).await?;
+                let parts = self.find_parts(table.id, &batch.successor(filled)).await?;
                 successors.extend((!parts.is_empty()).then_some(parts));
             }
         }
@@ -49,30 +61,90 @@ impl Ledger {
     }
 }
 
+/// What a search for the rows of a batch starts from.
+pub(crate) struct Trail {
+    pub batch: BatchId,
+    /// When it was saved, or an earlier snapshot.
+    pub snapshot: Snapshot,
+    /// `None` meets all times.
+    pub times: Option<TimeSpan>,
+    /// It had lost rows before its backup, and a restore keeps neither the notes of updates nor any order.
+    pub is_of_remains: bool,
+    /// How many rows it had at most.
+    rows: u32,
+    origin: RowOrigin,
+}
+
+impl Trail {
+    /// That of a batch whose record is left.
+    pub fn of(saved: &Entry) -> Self {
+        Self {
+            batch: saved.batch.clone(),
+            snapshot: saved.snapshot,
+            times: saved.zone_map.times,
+            is_of_remains: saved.digest.is_of_remains(),
+            rows: saved.rows,
+            origin: RowOrigin::of(saved),
+        }
+    }
+
+    fn since(&self) -> Span {
+        Span { after: self.snapshot, through: Snapshot(u64::MAX) }
+    }
+
+    /// That of a given-up batch whose record was lost with its manifest, or left behind by a backup.
+    pub fn unrecorded(table: &Table, batch: &BatchId, earliest: Snapshot) -> Self {
+        // An earlier batch with this identity must have expired, so it ended below the watermark.
+        let origin = match batch.origin_of_its_rows() {
+            RowOrigin::Batch(first, _) => RowOrigin::Batch(first, Some(table.watermark.0)),
+            RowOrigin::Untraced => RowOrigin::Untraced,
+        };
+        let is_of_remains = earliest <= table.created;
+        Self {
+            batch: batch.clone(),
+            snapshot: earliest,
+            times: None,
+            is_of_remains,
+            rows: u32::MAX,
+            origin,
+        }
+    }
+}
+
+/// What counts on of a given-up batch, since a statement had written it anew.
+pub(crate) enum Survivors {
+    /// This batch has some of its rows, and others may too.
+    In(BatchId),
+    /// Batches may have some that do not say where their rows are from.
+    Untraced,
+    /// Nothing does. If something was retracted, this is when.
+    None(Option<Snapshot>),
+}
+
 /// Where the rows of one batch are by some snapshot.
 pub(crate) struct MovedRows<'a> {
     node: &'a Arc<Node>,
     table: TableId,
-    batch: &'a Entry,
+    batch: &'a Trail,
     /// What the rows have spanned at any time. `None` meets all times.
     pub times: Option<TimeSpan>,
     searched: Snapshot,
     /// The other batches that count and have rows of the same origin.
     found: BTreeMap<BatchId, Retraction>,
     /// When such a batch was last retracted.
-    pub last_retracted: Option<Snapshot>,
+    last_retracted: Option<Snapshot>,
     has_met_untraced_rows: bool,
     /// The snapshot of the last listed batch that was saved with such rows, however often they had moved on.
     last_with_untraced_rows: Option<Snapshot>,
 }
 
 impl<'a> MovedRows<'a> {
-    pub fn new(node: &'a Arc<Node>, table: TableId, batch: &'a Entry) -> Self {
+    pub fn new(node: &'a Arc<Node>, table: TableId, batch: &'a Trail) -> Self {
         Self {
             node,
             table,
             batch,
-            times: batch.zone_map.times,
+            times: batch.times,
             searched: Snapshot::EMPTY,
             found: BTreeMap::new(),
             last_retracted: None,
@@ -88,8 +160,7 @@ impl<'a> MovedRows<'a> {
         }
         if self.searched == Snapshot::EMPTY {
             self.searched = self.batch.snapshot;
-            // It had lost rows before its backup, and a restore keeps neither notes nor any order.
-            if self.batch.digest.is_of_remains() {
+            if self.batch.is_of_remains {
                 self.list(Span::through(through)).await?;
                 self.searched = through;
             }
@@ -110,9 +181,23 @@ impl<'a> MovedRows<'a> {
         Ok(())
     }
 
-    /// Whether the search has met another batch that counts and has rows of the same origin.
-    pub fn has_found_any(&self) -> bool {
-        !self.found.is_empty()
+    /// Searches for the rows of a given-up batch, as far as this replica has come.
+    pub async fn survivors(mut self) -> Result<Survivors> {
+        let (node, trail) = (self.node, self.batch);
+        let table = node.state(|state| state.definitions.table(self.table).cloned());
+        if let Some(table) = table.filter(|it| it.is_keyed()) {
+            let successors = node.successors(&table, &trail.batch, trail.since()).await?;
+            if let Some((partition, entry)) = successors.into_iter().flatten().next_back() {
+                self.note(Shard { table: table.id, partition }, entry).await;
+            }
+        }
+        let applied = *node.applied.borrow();
+        self.search(applied).await?;
+        Ok(match self.found.into_keys().next() {
+            Some(other) => Survivors::In(other),
+            None if self.has_met_untraced_rows => Survivors::Untraced,
+            None => Survivors::None(self.last_retracted),
+        })
     }
 
     /// Whether its rows may have outlived a truncation and all later ones. Before version 11, that is how an
@@ -137,13 +222,13 @@ impl<'a> MovedRows<'a> {
         let (node, table) = (self.node, self.table);
         // This is read first, so that the listing has the batches which came with it.
         let truncated = node.state(|state| state.removals.last_truncation(table));
-        self.list(Span::through(Ledger(node.clone()).applied().max(truncated))).await?;
+        let applied = *node.applied.borrow();
+        self.list(Span::through(applied.max(truncated))).await?;
         Ok(Some(truncated) <= self.last_with_untraced_rows)
     }
 
     async fn list(&mut self, span: Span) -> Result<()> {
         let (node, table) = (self.node, self.table);
-        let origin = RowOrigin::of(self.batch);
         let partitions = node.state(|state| {
             let changed = state.shards.in_table(table).filter(|it| span.after < it.changed);
             Vec::from_iter(changed.map(|it| it.partition))
@@ -159,16 +244,8 @@ impl<'a> MovedRows<'a> {
                         self.last_with_untraced_rows =
                             self.last_with_untraced_rows.max(Some(entry.snapshot));
                     }
-                    if !entry.batch.has_rows_of(&origin) {
-                        continue;
-                    }
-                    self.times = self.times.zip(entry.zone_map.times).map(|(a, b)| a.hull(b));
-                    let truncated = node.state(|state| state.removals.last_truncation(table));
-                    if let Some(tombstone) = node.find_tombstone(table, &entry.batch).await {
-                        self.last_retracted = self.last_retracted.max(Some(tombstone.snapshot));
-                    } else if truncated <= entry.snapshot {
-                        let (batch, tombstone) = (entry.batch.clone(), Tombstone::of(entry, None));
-                        self.found.insert(batch, Retraction { shard, tombstone });
+                    if entry.batch.has_rows_of(&self.batch.origin) {
+                        self.note(shard, entry).await;
                     }
                 }
             }
@@ -178,6 +255,18 @@ impl<'a> MovedRows<'a> {
             self.times = self.times.map(|times| times.hull(unlisted));
         }
         Ok(())
+    }
+
+    /// Takes in a batch that was saved with rows of the same origin.
+    async fn note(&mut self, shard: Shard, entry: Entry) {
+        self.times = self.times.zip(entry.zone_map.times).map(|(a, b)| a.hull(b));
+        let truncated = self.node.state(|state| state.removals.last_truncation(shard.table));
+        if let Some(tombstone) = self.node.find_tombstone(shard.table, &entry.batch).await {
+            self.last_retracted = self.last_retracted.max(Some(tombstone.snapshot));
+        } else if truncated <= entry.snapshot {
+            let (batch, tombstone) = (entry.batch.clone(), Tombstone::of(entry, None));
+            self.found.insert(batch, Retraction { shard, tombstone });
+        }
     }
 
     /// What retracts the moved rows. It is `None` if some may share a batch with rows that must stay.
@@ -198,9 +287,7 @@ impl<'a> MovedRows<'a> {
             let was_trimmed = self.node.state(|state| {
                 state.kept_taken.get(&self.table).is_some_and(|kept| kept.has(&self.batch.batch))
             });
-            if rows < self.batch.rows
-                || self.batch.digest.is_of_remains() && (are_mixed || was_trimmed)
-            {
+            if rows < self.batch.rows || self.batch.is_of_remains && (are_mixed || was_trimmed) {
                 return Ok(None);
             }
         }
@@ -209,8 +296,8 @@ impl<'a> MovedRows<'a> {
 
     /// A rewrite that gave the batch no successor has copied only the rows that counted, into shared batches.
     async fn retractions_of_successors(&self, table: &Table) -> Result<Option<Vec<Retraction>>> {
-        let Entry { batch, snapshot, .. } = self.batch;
-        let successors = Ledger(self.node.clone()).successors(table, batch, *snapshot).await?;
+        let batch = &self.batch.batch;
+        let successors = self.node.successors(table, batch, self.batch.since()).await?;
         let newest = successors.last().map_or(batch, |parts| &parts[0].1.batch);
         let is_current = newest.succeeded().map(|(it, _)| it) == table.spec.declared.last_filled;
         if !is_current && self.rows_left_in(newest).await? > 0 {

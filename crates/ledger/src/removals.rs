@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{
     ErasureStep, Ledger, Lock, Outcome, Parts, RemainingKeys, WriteSet,
     ledger::check_producer,
-    moved_rows::MovedRows,
+    moved_rows::{MovedRows, Survivors, Trail},
     node::Node,
     rules::{Command, Done, Retraction, unexpected},
     sealing::AfterLoss,
@@ -66,7 +66,7 @@ enum Fate {
     Counts(Entry, Vec<Retraction>),
     Retracted(Tombstone),
     Truncated(Entry, Snapshot),
-    GivenUp(Entry),
+    GivenUp(Trail),
     Unknown,
 }
 
@@ -160,6 +160,7 @@ impl TableRemovals {
         loop {
             match (self.fate(batch, replacement).await?, requester) {
                 (Fate::Counts(first, parts), Requester::Client) => {
+                    let first = Trail::of(&first);
                     let done =
                         self.submit_with_moved_rows(&first, parts, Command::Retract).await??;
                     if let Done::Changed(snapshot) = done {
@@ -180,18 +181,22 @@ impl TableRemovals {
                 }
                 (Fate::Retracted(tombstone), _) => return Ok(tombstone.snapshot),
                 (Fate::Truncated(first, snapshot), _) => {
+                    let first = Trail::of(&first);
                     let moved = MovedRows::new(&self.node, self.table, &first);
                     return match Box::pin(moved.may_outlive(snapshot)).await? {
                         true => Err(updated(batch)),
                         false => Ok(snapshot),
                     };
                 }
-                // An update may have moved some of its rows to a partition that was not lost.
+                // A statement may have written some of its rows to a batch that was not lost.
                 (Fate::GivenUp(lost), Requester::Client) => {
-                    let mut moved = MovedRows::new(&self.node, self.table, &lost);
-                    Box::pin(moved.search(Ledger(self.node.clone()).applied())).await?;
-                    if !moved.has_found_any() {
-                        return moved.last_retracted.ok_or_else(|| unknown(batch));
+                    let moved = MovedRows::new(&self.node, self.table, &lost);
+                    match Box::pin(moved.survivors()).await? {
+                        Survivors::None(retracted) => {
+                            return retracted.ok_or_else(|| unknown(batch));
+                        }
+                        Survivors::Untraced => return Err(updated(batch)),
+                        Survivors::In(_) => {}
                     }
                     let done =
                         Box::pin(self.submit_with_moved_rows(&lost, Vec::new(), Command::Retract));
@@ -211,7 +216,9 @@ impl TableRemovals {
         }
         match self.node.find(self.table, &tombstone.batch).await? {
             Some((_, batch)) if batch.digest.is_of_remains() => {
-                MovedRows::new(&self.node, self.table, &batch).may_outlive_restore().await
+                MovedRows::new(&self.node, self.table, &Trail::of(&batch))
+                    .may_outlive_restore()
+                    .await
             }
             _ => Ok(false),
         }
@@ -243,7 +250,10 @@ impl TableRemovals {
                         checked,
                         retractions,
                     };
-                    match self.submit_with_moved_rows(&first, retractions, replace).await? {
+                    match self
+                        .submit_with_moved_rows(&Trail::of(&first), retractions, replace)
+                        .await?
+                    {
                         Ok(Done::Commit(outcome)) => return Ok(outcome),
                         Ok(Done::CheckAgain) => continue,
                         Ok(other) => return Err(unexpected(other)),
@@ -327,7 +337,11 @@ impl TableRemovals {
             let Some(table) = view.head.state.definitions.table(self.table) else {
                 return Ok(amount);
             };
-            if !table.losses_in(partition).all(|loss| loss.were_all_saved_by(at)) {
+            // A loss also counts rewritten batches as removed, and these tallies do not have those.
+            let is_in_tallies = |loss: &Arc<LostBatches>| {
+                loss.were_all_saved_by(at) && table.last_rewrite().is_none()
+            };
+            if !table.losses_in(partition).all(is_in_tallies) {
                 return view.removed_amid_loss(table, shard, truncated, at);
             }
             for loss in table.losses_in(partition) {
@@ -384,11 +398,13 @@ impl TableRemovals {
         let parts = node.find_parts(*table, batch).await?;
         let Some((_, first)) = parts.first() else {
             let Some(lost) = node.find_given_up(*table, batch).await? else {
-                return Ok(Fate::Unknown);
+                return Ok(node
+                    .unrecorded_trail(*table, batch)?
+                    .map_or(Fate::Unknown, Fate::GivenUp));
             };
             return Ok(match self.truncation_of(&lost) {
                 Some(snapshot) => Fate::Truncated(lost, snapshot),
-                None => Fate::GivenUp(lost),
+                None => Fate::GivenUp(Trail::of(&lost)),
             });
         };
         if let Some(snapshot) = self.truncation_of(first) {
@@ -419,12 +435,12 @@ impl TableRemovals {
     /// its rows. The inner error is a refusal for which nothing was sent.
     async fn submit_with_moved_rows(
         &self,
-        batch: &Entry,
+        batch: &Trail,
         mut parts: Vec<Retraction>,
         command: impl FnOnce(Vec<Retraction>) -> Command,
     ) -> Result<Result<Done>> {
         let Self { node, table } = self;
-        let (is_keyed, times) = (node.is_keyed(*table), batch.zone_map.times);
+        let (is_keyed, times) = (node.is_keyed(*table), batch.times);
         let (is_extended, is_rewritten, is_barred) = node.state(|state| {
             let known = state.definitions.table(*table);
             (
@@ -443,7 +459,7 @@ impl TableRemovals {
         let may_be_updated = node.state(|state| {
             state.next_moves(*table, batch.snapshot, times).is_some()
                 || !state.unnoted_moves(*table, batch.snapshot, times).is_empty()
-                || batch.digest.is_of_remains()
+                || batch.is_of_remains
         });
         if !is_rewritten && (is_keyed || !may_be_updated) {
             return self.submit_as_of(Snapshot::EMPTY, None, parts, command).await.map(Ok);

@@ -191,8 +191,8 @@ pub struct LostBatches {
     pub ttl_buckets: BTreeMap<RetentionWatermark, Amount>,
     /// The times and `cluster_by` values that they lay within.
     pub zone_map: ZoneMap,
-    /// Those of the TTL buckets' batches that had been retracted or truncated before they were
-    /// lost.
+    /// Those of the TTL buckets' batches that had been retracted, truncated or rewritten by an `ALTER TABLE` before
+    /// they were lost.
     pub removed: BTreeMap<RetentionWatermark, Amount>,
 }
 

@@ -60,7 +60,7 @@ impl FirstIdentities {
         if self.known.get(&batch.first_identity()).is_some_and(|it| it.iter().any(is_one)) {
             return Ok(true);
         }
-        let successors = self.ledger.successors(&self.table, batch, later.after).await?;
+        let successors = self.ledger.successors(&self.table, batch, later).await?;
         let Some(newest) = successors.iter().rfind(|it| is_one(&it[0].1)) else { return Ok(false) };
         self.read_neighbours(newest).await.map(|()| true)
     }

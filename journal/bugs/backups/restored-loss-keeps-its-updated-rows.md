@@ -4,6 +4,6 @@
 
 **Cause.** The [search for them](../ledger/given-up-batch-keeps-its-updated-rows.md) begins with the batch's record, which a backup lacks.
 
-**Fix.** Open, and not tried. Listings show the batches that have those rows, and each can be retracted.
+**Fix.** The search needs only the identity, which a backup notes as lost. Without a record it lists all batches that may be later, and takes those that name it as their origin. That also mends a batch whose manifest is lost.
 
-**Test.** The case, which CI expects to fail.
+**Test.** The case, `a_restored_loss_is_retracted_with_its_moved_rows` and `so_it_does_without_the_manifest`.

@@ -6,6 +6,8 @@
 
 **Cause.** [A worker that has been replaced is not awaited](ledger-waits-for-a-running-node.md), and the old log shows it so.
 
-**Open.** The voters' folders are byte for byte those of `ledger/ledger-waits-for-a-replaced-worker`, in which the worker stays dead and the cluster must go on by itself. No rule can satisfy both cases. To wait would stop a sound cluster after a power loss, to guard against all voters losing synced data together, which the guarantees exclude.
+**A limit.** The voters' folders are byte for byte those of `ledger/ledger-waits-for-a-replaced-worker`, in which the worker stays dead and the cluster must go on by itself. No rule can satisfy both cases. To wait would stop a sound cluster after a power loss, to guard against all voters losing synced data together, which the guarantees exclude.
 
-**Test.** The case, which is expected to fail.
+Having the returned worker wait until a later fact is on the voters' disks does not help either, since those disks are what is put back. All that knows of the batch is on the one node that is away.
+
+**Test.** The case demands that the ledger stops once that node returns, and that answers name the loss after `accept-loss`.

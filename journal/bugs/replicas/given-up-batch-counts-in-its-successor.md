@@ -8,6 +8,8 @@
 
 **Fix.** If the successor of the last rewrite is whole, a replay is a duplicate. Where no digest shows that it is a replay, the 409 says that the rows count.
 
-**Still open.** Answers [name such a batch as given up](rewritten-rows-are-given-up-twice.md), its fetch is a 404, and listings show the successor's own identity. Rows that an `UPDATE` has moved still get the old advice, which leaves it to the producer to know which rows should count.
+Its fetch and its retraction go to that successor too, and answers [name no loss](rewritten-rows-are-given-up-twice.md). Listings show the successor's own identity.
 
-**Test.** The case, and `a_given_up_batch_whose_successor_counts_is_a_duplicate`. `replicas/advised-resend-doubles-updated-rows` shows what is open, and is expected to fail.
+**Updated rows** were doubled in the same way, by `replicas/advised-resend-doubles-updated-rows`. A refusal now searches for them as a retraction does. If some count, it names their batch, and says to retract the given-up one first. If a statement may have mixed them with others, it says that.
+
+**Test.** Both cases, `a_given_up_batch_whose_successor_counts_is_a_duplicate` and `the_refusal_of_a_resent_batch_names_its_moved_rows`.

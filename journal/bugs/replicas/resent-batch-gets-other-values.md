@@ -10,6 +10,6 @@
 
 **Cost.** A keyed batch is refused after a plain widening too, as its parts and a batch without a key already were. Its successor still has the dropped column, so the digests differ. So it is after any fill that made no successors, and, if its record is lost, after any fill or passed name.
 
-**Not covered.** Without the batch's record, a changed default goes unnoticed. A restored table does not know when the batch was saved.
+**Without a record.** A manifest may be lost too, and a restored table has none for what was given up before its backup. Such a batch is taken to be as old as it can be, and any later fill, changed default or passed name refuses it. At first a restored table made no such test, and a changed default went unnoticed.
 
-**Test.** The case, `a_resent_batch_gets_its_former_values_or_is_refused` and `so_does_one_whose_record_is_lost`. `replicas/restored-table-gives-a-resent-batch-other-values` shows what is open, and is expected to fail.
+**Test.** The case, `replicas/restored-table-gives-a-resent-batch-other-values`, `a_resent_batch_gets_its_former_values_or_is_refused`, `so_does_one_whose_record_is_lost` and `a_restored_table_gives_a_resent_batch_no_other_values`.

@@ -6,6 +6,14 @@
 
 **Cause.** A loss counts a batch and its successor alike.
 
-**Open.** By the code, a loss's `removed` amount cannot take the first batch, since readers set that against the ledger's tallies of retractions. It needs an amount of its own in the stored loss and in backups. For an epoch without a manifest, nobody knows which batches had successors. This was not built.
+**Fix.** From version 12 on, a loss counts every batch from before the table's last rewrite as removed, as it does those from before a `TRUNCATE`. Answers, backups and lasting views leave those out already. If only such batches are lost, the leader lets go of them by itself.
 
-**Test.** The case, which is expected to fail.
+It was a wrong guess that this needs an amount of its own. Three readers had taken `removed` for the ledger's tallies of retractions, and each was small:
+
+- A partial answer now counts the tombstones one by one in a table that has both a rewrite and a loss.
+- A look back from before the rewrite is a 410, since it needs those batches.
+- The split for a shorter retention tries each earlier alteration as the boundary, since the history does not say which were rewrites.
+
+**Not covered.** An outlined epoch that has lost its manifest keeps no snapshots, so the one that holds the rewrite counts whole. A loss that was recorded before version 12 keeps its number.
+
+**Test.** The case, `a_rewritten_batch_is_given_up_once`, `a_batch_whose_successor_counts_is_no_loss` and `a_rewritten_loss_follows_a_shorter_retention`.

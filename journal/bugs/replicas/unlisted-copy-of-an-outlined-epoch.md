@@ -6,13 +6,16 @@
 
 **Cause.** A copy is made before its commit, so it does not show that it counts. The ledger has only the epoch's amounts and the sum of its entries' hashes, and those take in identities that no copy has. So a committed copy looks like that of an aborted transaction, or of a try whose batch was then saved in another partition.
 
-**Open.** No rule can tell them apart by then. These ways were thought through, and none was built:
+**A limit.** No rule can tell them apart by then. These ways were thought through, and none was built:
 
 | option | verdict |
 | --- | --- |
 | count the copy if the amounts allow it | It may count rows twice, or rows that were never committed. |
 | refuse the give-up | Nearly every worker that dies under load has such copies, and they still could not come back. The only way on would be to delete its log, with the listed batches that do come back today. |
+| guess the identity from the identity filter, and test it against the epoch's sum | The sum also has the hashes of the other lost batches, whose attempts and digests nobody knows. With one of those lost, no guess can be tested. |
 | write the entry sooner | That narrows the second, but a worker can die before the commit itself. |
 | keep the fingerprints while any worker is away or has a released shard | This would do, but for disks that are put back. Each replica of the ledger outlines by itself, and would need a new message to know that. One dead worker would lift the bound that `detailed_batches` sets. |
 
-**Test.** The case, which is expected to fail.
+So the information no longer exists when the give-up needs it. It takes three destroyed replicas besides the death, and the batch is named as given up like any other.
+
+**Test.** The case demands that answers name the batch, are exact over the rest, and count it once when it is sent again.

@@ -6,7 +6,7 @@
 //! what it has quarantined.
 //!
 //! What costs no answer a row needs no operator: the leader makes lost manifests again, and lets go of
-//! lost batches that had all been removed.
+//! lost batches that had all been removed or rewritten.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -93,7 +93,7 @@ impl PlacementController {
         let Some(table) = self.ledger.catalog().tables.get(&shard.table).cloned() else {
             return Ok(());
         };
-        if self.ledger.removals(table.id).state().is_none() {
+        if self.ledger.removals(table.id).state().is_none() && table.last_rewrite().is_none() {
             return Ok(());
         }
         let Lost { loss, files_quarantined, .. } = self.lost_in(&table, shard.partition).await?;
@@ -109,9 +109,30 @@ impl PlacementController {
     }
 
     /// Gives up what is [lost](Self::lost), provided that it is as many batches as the operator has seen
-    /// listed. Returns the first snapshot that does without them.
+    /// listed. Returns the first snapshot that does without them. It refuses a loss with predecessors.
     pub async fn give_up(&self, table: &str, batches: u64) -> Result<Snapshot> {
+        self.give_up_with_predecessors(table, batches, 0).await
+    }
+
+    /// The same, if the operator also lets go of just so many [predecessors](Lost::predecessors).
+    pub async fn give_up_with_predecessors(
+        &self,
+        table: &str,
+        batches: u64,
+        predecessors: u64,
+    ) -> Result<Snapshot> {
         let (table, lost) = self.lost(table).await?;
+        let listed = || lost.iter().filter_map(|lost| lost.predecessors);
+        let count: u64 = listed().map(|it| it.batches).sum();
+        if let Some(as_of) = listed().map(|it| it.as_of).next().filter(|_| count != predecessors) {
+            let message = format!(
+                "none was given up: an ALTER TABLE wrote some of the lost batches, and the {count} batches \
+                 from before it would count again without its values. Copy the rows that you need with \
+                 as_of {as_of}, or list and fetch the batches of that snapshot. Then give them up too, \
+                 with --predecessors {count}"
+            );
+            return Err(Error::new(Code::Conflict, message));
+        }
         let losses = Vec::from_iter(lost.into_iter().map(|lost| lost.loss));
         let amount: Amount = losses.iter().map(|loss| loss.counted_amount(table.watermark)).sum();
         if amount.batches != batches || losses.is_empty() {

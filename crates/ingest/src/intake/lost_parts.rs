@@ -66,7 +66,8 @@ impl Shared {
         Ok(Receipt { expired_rows: receipt.expired_rows.max(lacking as u32), ..receipt })
     }
 
-    /// Saves some rows beside their batch's other parts. It gives nothing if they do not fit, and were never lost.
+    /// Saves some rows beside their batch's other parts. It gives nothing if they count on in its successor, or
+    /// if they do not fit and were never lost.
     async fn write_rest(
         &self,
         table: &Arc<Table>,
@@ -74,6 +75,13 @@ impl Shared {
         rest: Rest,
         saved_at: Snapshot,
     ) -> Result<Option<Receipt>> {
+        if let Some(filled) = table.spec.declared.last_filled
+            && positions::are_all(
+                &self.ledger.find_parts(table.id, &replay.batch.successor(filled)).await?,
+            )
+        {
+            return Ok(None);
+        }
         if let Err(misfit) = self.require_fit(table, replay, saved_at).await {
             let has_lost =
                 Box::pin(self.ledger.may_have_lost_rows(table.id, &replay.batch, saved_at));

@@ -10,7 +10,10 @@ use tallyfold_ledger::{Clause, Commit, FirstSaved, Ledger, Outcome, Parts};
 use tallyfold_model::{Attempt, Code, Digest, Entry, Error, Result, Shard, Span, Version};
 use tallyfold_net::{Method, Net, Purpose, Request};
 
-use crate::copies::{ask_holder, holders};
+use crate::{
+    copies::{ask_holder, holders},
+    positions,
+};
 
 const TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -60,6 +63,14 @@ async fn require_uncorrected(net: &Net, ledger: &Ledger, parts: &Parts) -> Resul
         Result::<_>::Ok(saved.iter().any(|(_, entry)| parts.beside < Some(entry.snapshot)))
     };
     if is_saved().await? {
+        return Ok(());
+    }
+    // Nor will it take one whose rows count on in its successor, which would pass for a correction here.
+    let last_filled =
+        ledger.catalog().tables.get(&table).and_then(|it| it.spec.declared.last_filled);
+    if let Some(filled) = last_filled.filter(|_| parts.beside.is_none())
+        && positions::are_all(&ledger.find_parts(table, &batch.successor(filled)).await?)
+    {
         return Ok(());
     }
     let span = Span { after: first.position.0.previous(), through: ledger.newest().await? };

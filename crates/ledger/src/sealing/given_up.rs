@@ -16,6 +16,7 @@ use tallyfold_model::{
 use super::lookup::Sought;
 use crate::{
     IdentitySet, Ledger, Outcome, Parts,
+    moved_rows::{MovedRows, Survivors, Trail},
     node::Node,
     storage::{View, Whereabouts},
 };
@@ -81,7 +82,7 @@ impl Node {
 
     /// Fails with `Conflict` if saving the batch might bring removed rows back or change their values, and
     /// nothing can show that it is a duplicate either.
-    pub async fn after_loss(&self, parts: &Parts) -> Result<AfterLoss> {
+    pub async fn after_loss(self: &Arc<Self>, parts: &Parts) -> Result<AfterLoss> {
         let (table, batch) = (parts.table(), parts.batch());
         if !self.has_losses(table) && !self.is_orphaned(table, batch)? {
             return Ok(AfterLoss::New);
@@ -98,7 +99,7 @@ impl Node {
         }
         let lost = lost.as_ref();
         let Some(successor) = self.last_successor(parts, lost)? else {
-            return self.read_view(self.furthest(), |view| view.after_loss(parts, lost, None));
+            return self.verdict_on_given_up(parts, lost, None).await;
         };
         let counting = Box::pin(self.find_parts(table, &successor)).await?;
         let counting = || counting.iter().map(|(_, entry)| entry);
@@ -110,7 +111,51 @@ impl Node {
             return verdict.ok_or_else(|| Error::new(Code::Conflict, message));
         }
         let rewritten = Box::pin(self.find_given_up(table, &successor)).await?;
-        self.read_view(self.furthest(), |view| view.after_loss(parts, lost, rewritten.as_ref()))
+        self.verdict_on_given_up(parts, lost, rewritten.as_ref()).await
+    }
+
+    /// See [`View::after_loss`]. A refusal advises another identity, so it names the rows that would then
+    /// count twice. With a key, a row that is sent again only supersedes itself.
+    async fn verdict_on_given_up(
+        self: &Arc<Self>,
+        parts: &Parts,
+        lost: Option<&Entry>,
+        rewritten: Option<&Entry>,
+    ) -> Result<AfterLoss> {
+        let (table, batch) = (parts.table(), parts.batch());
+        let verdict =
+            self.read_view(self.furthest(), |view| view.after_loss(parts, lost, rewritten));
+        if verdict.as_ref().err().is_none_or(|it| it.code != Code::Conflict) || self.is_keyed(table)
+        {
+            return verdict;
+        }
+        let Some(trail) = lost.map(Trail::of).or(self.unrecorded_trail(table, batch)?) else {
+            return verdict;
+        };
+        let rest = match Box::pin(MovedRows::new(self, table, &trail).survivors()).await? {
+            Survivors::None(_) => return verdict,
+            Survivors::In(other) => format!(
+                "a statement had moved some of its rows to {other}, where they still count; retract \
+                 {batch}, which takes those too, and then send its rows under another identity"
+            ),
+            Survivors::Untraced => {
+                "a statement may have moved some of its rows to other batches, where \
+                 they still count; send only those that the table lacks under another identity"
+                    .into()
+            }
+        };
+        Err(Error::new(
+            Code::Conflict,
+            format!("batch {batch} was saved and has been given up, but {rest}"),
+        ))
+    }
+
+    /// Where to look for the rows of a batch that may have been given up, though no record of it is left.
+    pub(crate) fn unrecorded_trail(&self, id: TableId, batch: &BatchId) -> Result<Option<Trail>> {
+        self.read_view(self.furthest(), |view| {
+            let known = view.head.state.definitions.table(id).zip(view.earliest_lost(id, batch)?);
+            Ok(known.map(|(table, earliest)| Trail::unrecorded(table, batch, earliest)))
+        })
     }
 
     /// The identity that the table's last rewrite would have given a batch, if that may have been given up.
@@ -121,7 +166,7 @@ impl Node {
             let Some(filled) = table.and_then(|it| it.spec.declared.last_filled) else {
                 return Ok(None);
             };
-            let may_be_lost = lost.is_some() || view.lost_record(id, batch)?.is_some();
+            let may_be_lost = lost.is_some() || view.earliest_lost(id, batch)?.is_some();
             Ok(may_be_lost.then(|| batch.successor(filled)))
         })
     }
@@ -199,19 +244,38 @@ impl View {
             table.history.has_renamed_since(since)
                 && table.spec.shown().iter().any(|(_, it)| table.had_other_column(&it.name, since))
         };
+        let may_have_new_defaults = |since| {
+            !table.spec.declared.former_defaults.is_empty() && since < table.history.last_altered()
+        };
         let Some(lost) = lost else {
-            let earliest = self.lost_record(table.id, parts.batch())?.map(|it| Snapshot(it.0 + 1));
-            return Ok(
-                earliest.is_some_and(|at| table.was_rewritten_since(at) || has_passed_a_name(at))
-            );
+            let Some(earliest) = self.earliest_lost(table.id, parts.batch())? else {
+                return Ok(false);
+            };
+            // It may have been saved under the names of any later time.
+            let later =
+                table.history.alterations.iter().map(|it| it.snapshot).filter(|&it| earliest < it);
+            return Ok(table.was_rewritten_since(earliest)
+                || may_have_new_defaults(earliest)
+                || later.chain([earliest]).any(has_passed_a_name));
         };
         let is_sent = |it: &Entry| it.batch_digest().is_replayed_by(parts.batch_digest());
         if table.was_rewritten_since(lost.snapshot) {
             return Ok(!rewritten.is_some_and(is_sent));
         }
-        let may_have_new_defaults = !table.spec.declared.former_defaults.is_empty()
-            && lost.snapshot < table.history.last_altered();
-        Ok(!is_sent(lost) && (may_have_new_defaults || has_passed_a_name(lost.snapshot)))
+        Ok(!is_sent(lost)
+            && (may_have_new_defaults(lost.snapshot) || has_passed_a_name(lost.snapshot)))
+    }
+
+    /// If a batch with this identity may have been given up without a record, the earliest snapshot at which it
+    /// can have been saved. One that was given up before a backup is older than the restored table.
+    fn earliest_lost(&self, table: TableId, batch: &BatchId) -> Result<Option<Snapshot>> {
+        if self.head.state.kept_taken.get(&table).is_some_and(|kept| kept.has_as_lost(batch)) {
+            return Ok(Some(Snapshot(1)));
+        }
+        // No batch is as old as its table, though a lost span may begin before that.
+        let created = self.head.state.definitions.table(table).map(|it| it.created);
+        let before = self.lost_record(table, batch)?.zip(created);
+        Ok(before.map(|(after, created)| Snapshot(after.max(created).0 + 1)))
     }
 
     /// If a sealed batch with this identity may have been given up, a snapshot after which it was saved.
@@ -309,8 +373,7 @@ impl View {
 
     /// Whether a batch may have had a part that was given up, though no record of that is left.
     pub(super) fn may_have_lost_a_part(&self, table: TableId, batch: &BatchId) -> Result<bool> {
-        Ok(self.lost_record(table, batch)?.is_some()
-            || self.head.state.kept_taken.get(&table).is_some_and(|kept| kept.has_as_lost(batch)))
+        Ok(self.earliest_lost(table, batch)?.is_some())
     }
 
     /// Whether a `TRUNCATE` or a `DELETE` may have taken rows of a batch with this snapshot.

@@ -143,7 +143,11 @@ impl Node {
     }
 
     /// Has the ledger decide about a batch, unless a sealed or given-up one has its identity.
-    pub async fn commit(&self, parts: Parts, mut clause: Option<Clause>) -> Result<Outcome> {
+    pub async fn commit(
+        self: &Arc<Self>,
+        parts: Parts,
+        mut clause: Option<Clause>,
+    ) -> Result<Outcome> {
         let (table, batch) = (parts.table(), parts.batch());
         loop {
             let checked = match self.trace(Sought::Taken, table, batch).await {

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use tallyfold_model::{
     Amount, Entry, Error, KeySet, LostBatches, NodeId, Result, Shard, Snapshot, Span, Table,
-    Tombstone,
+    Tombstone, Version,
 };
 
 use super::{
@@ -31,8 +31,8 @@ pub(super) enum Listing {
 }
 
 impl Node {
-    /// See [`crate::Ledger::find_lost`].
-    pub async fn find_lost<Taking: Future<Output = Result<Inventory>>>(
+    /// The batches that no inventory has.
+    pub(super) async fn find_unheld<Taking: Future<Output = Result<Inventory>>>(
         &self,
         table: &Table,
         shard: Shard,
@@ -44,7 +44,11 @@ impl Node {
         let end =
             first.head.state.shards.of(shard).map_or(Snapshot::EMPTY, |status| status.changed);
         lost.loss.snapshot = first.head.snapshot();
-        lost.truncated = first.head.state.removals.last_truncation(table.id);
+        // Before version 12, a look back would not know that it needs the rewritten batches of a loss.
+        let rewritten =
+            table.last_rewrite().filter(|_| first.head.state.membership.version.has(Version::V12));
+        lost.emptied =
+            first.head.state.removals.last_truncation(table.id).max(rewritten.unwrap_or_default());
         let erased = first.head.state.removals.of(table.id).map(|it| it.erased).unwrap_or_default();
 
         let mut rest = Span::through(end);
@@ -152,7 +156,7 @@ impl Node {
 
     /// Notes which of the lost batches had been retracted.
     fn add_tombstones(&self, table: &Table, lost: &mut Lost) -> Result<()> {
-        let Lost { loss, truncated, entries, .. } = lost;
+        let Lost { loss, emptied, entries, .. } = lost;
         let shard = Shard { table: table.id, partition: loss.partition };
         let is_other = |it: &Tombstone| !loss.has(it.saved_at, it.attempt);
         let tombstones: Vec<_> = self.read_view(loss.snapshot, |view| {
@@ -161,7 +165,7 @@ impl Node {
         })?;
         let retracted = BTreeSet::from_iter(tombstones.iter().map(|it| it.attempt));
         entries.retain(|entry| !retracted.contains(&entry.attempt));
-        for tombstone in tombstones.into_iter().filter(|it| *truncated < it.snapshot) {
+        for tombstone in tombstones.into_iter().filter(|it| *emptied <= it.saved_at) {
             // The loss has the batch in the TTL bucket of the time when it was saved.
             let batch = Mark::of(table, &Tombstone { snapshot: tombstone.saved_at, ..tombstone });
             *loss.removed.entry(batch.outlasts).or_default() += Amount::of_batch(batch.rows);

@@ -7,7 +7,7 @@ use tallyfold_model::{
     WriterId, ZoneMap,
 };
 
-use super::{inventory::Inventories, remnant::Remnant};
+use super::{inventory::Inventories, predecessors::Predecessors, remnant::Remnant};
 use crate::{
     Epoch,
     storage::{Mark, Outline},
@@ -29,8 +29,10 @@ pub struct Lost {
     pub files_quarantined: u64,
     /// Whether the search has ended early, since so many batches are lost among others that are not.
     pub may_be_more: bool,
-    /// The table's last `TRUNCATE`.
-    pub(super) truncated: Snapshot,
+    /// The batches that are lost only with the others, if a keyed table has any.
+    pub predecessors: Option<Predecessors>,
+    /// The table's last `TRUNCATE` or rewrite. No answer lacks a row of an earlier batch.
+    pub(super) emptied: Snapshot,
 }
 
 impl Lost {
@@ -45,7 +47,7 @@ impl Lost {
     }
 
     pub(super) fn name(&mut self, entry: Entry) {
-        if self.truncated <= entry.snapshot && self.entries.len() < MOST_LISTED {
+        if self.emptied <= entry.snapshot && self.entries.len() < MOST_LISTED {
             self.entries.push(entry);
         }
     }
@@ -172,7 +174,7 @@ impl Lost {
 
     fn count_all(&mut self, saved_by: Snapshot, outlasts: RetentionWatermark, amount: Amount) {
         *self.loss.ttl_buckets.entry(outlasts).or_default() += amount;
-        if saved_by < self.truncated {
+        if saved_by < self.emptied {
             *self.loss.removed.entry(outlasts).or_default() += amount;
         }
     }

@@ -25,6 +25,7 @@ mod messages;
 #[cfg(test)]
 mod model;
 mod parts;
+mod predecessors;
 mod recovered;
 mod remnant;
 mod reseal;

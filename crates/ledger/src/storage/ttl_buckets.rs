@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
 use tallyfold_model::{
-    Amount, LostBatches, Result, RetentionWatermark, Shard, Span, Table, Tombstone,
+    Amount, LostBatches, Result, RetentionWatermark, Shard, Snapshot, Span, Table, Tombstone,
 };
 
 use super::{Mark, View};
@@ -53,11 +53,16 @@ impl View {
             // A loss must expire with its batches.
             for (nth, loss) in cut {
                 let Some(lost) = take_marks(loss, &watermarks, &mut marks) else { return Ok(None) };
-                let narrowed =
-                    |wide, marks| recount(wide, &watermarks, marks, |it| ttl_bucket_of(first, it));
-                let were_removed = self.removed_among(shard, loss, &lost)?;
-                let both =
-                    narrowed(&loss.ttl_buckets, &lost).zip(narrowed(&loss.removed, &were_removed));
+                let narrowed = |wide, marks: &[Mark]| {
+                    recount(wide, &watermarks, marks, |it| ttl_bucket_of(first, it))
+                };
+                let retracted = self.retracted_among(shard, loss)?;
+                let of_removed = self.emptyings_before(table, loss).find_map(|emptied| {
+                    let earlier = lost.iter().filter(|it| it.snapshot < emptied);
+                    let later = retracted.iter().filter(|it| emptied <= it.snapshot);
+                    narrowed(&loss.removed, &Vec::from_iter(earlier.chain(later).copied()))
+                });
+                let both = narrowed(&loss.ttl_buckets, &lost).zip(of_removed);
                 let Some((of_all, of_removed)) = both else { return Ok(None) };
                 losses.insert(nth, of_all);
                 removed.extend((of_removed != loss.removed).then_some((nth, of_removed)));
@@ -86,21 +91,34 @@ impl View {
         Ok(is_due.then_some(command))
     }
 
-    /// The batches of a loss that had been retracted by then, and those among some that had been truncated.
-    fn removed_among(&self, shard: Shard, loss: &LostBatches, lost: &[Mark]) -> Result<Vec<Mark>> {
-        let state = &self.head.state;
-        let table = &state.definitions.catalog.tables[&shard.table];
-        let was_truncated = |saved_at| {
-            state
+    /// The snapshots before which a loss may count all its batches as removed: that of the table's last
+    /// truncation by then, or that of a later rewrite. The history does not say which alterations were rewrites.
+    fn emptyings_before(
+        &self,
+        table: &Table,
+        loss: &LostBatches,
+    ) -> impl Iterator<Item = Snapshot> {
+        let next = |&after: &Snapshot| {
+            self.head
+                .state
                 .removals
-                .truncation_after(shard.table, saved_at)
-                .is_some_and(|at| at < loss.snapshot)
+                .truncation_after(table.id, after)
+                .filter(|&it| it < loss.snapshot)
         };
-        let mut removed =
-            Vec::from_iter(lost.iter().copied().filter(|it| was_truncated(it.snapshot)));
+        let truncated =
+            std::iter::successors(Some(Snapshot::EMPTY), next).last().unwrap_or_default();
+        let since = Span { after: truncated, through: loss.snapshot };
+        let altered = table.history.alterations.iter().map(|it| it.snapshot);
+        [truncated].into_iter().chain(altered.filter(move |&it| since.contains(it)))
+    }
+
+    /// The batches of a loss that had been retracted by then.
+    fn retracted_among(&self, shard: Shard, loss: &LostBatches) -> Result<Vec<Mark>> {
+        let table = &self.head.state.definitions.catalog.tables[&shard.table];
+        let mut removed = Vec::new();
         for record in self.live_tombstones(shard, Span::through(loss.snapshot)) {
             let tombstone @ Tombstone { saved_at, attempt, .. } = record?.entry;
-            if loss.has(saved_at, attempt) && !was_truncated(saved_at) {
+            if loss.has(saved_at, attempt) {
                 removed.push(Mark::of(table, &Tombstone { snapshot: saved_at, ..tombstone }));
             }
         }

@@ -239,8 +239,11 @@ fn describe_loss(table: &Table, loss: &Loss, snapshot: Snapshot) -> Option<Value
 
 /// The batches of a partition that could be given up.
 pub fn lost(table: &Table, lost: &Lost) -> Value {
-    let Lost { loss, entries, unlisted, files_quarantined, may_be_more, .. } = lost;
-    let batch = |Entry { batch, rows, snapshot, .. }: &Entry| json!({"producer": batch.producer, "seq": batch.seq, "rows": rows, "snapshot": snapshot});
+    let Lost { loss, entries, unlisted, files_quarantined, may_be_more, predecessors, .. } = lost;
+    let batch = |Entry { batch, rows, snapshot, .. }: &Entry| {
+        let batch = batch.first_identity();
+        json!({"producer": batch.producer, "seq": batch.seq, "rows": rows, "snapshot": snapshot})
+    };
     let epoch = |Epoch { span, batches, .. }: &Epoch| json!({"after": span.after, "through": span.through, "batches": batches});
     let mut described =
         describe_gap(table, loss.partition, loss.counted_amount(table.watermark), &loss.zone_map);
@@ -248,6 +251,9 @@ pub fn lost(table: &Table, lost: &Lost) -> Value {
     described["unlisted"] = unlisted.iter().map(epoch).collect();
     described["files_set_aside"] = json!(files_quarantined);
     described["may_be_more"] = json!(may_be_more);
+    if let Some(it) = predecessors {
+        described["predecessors"] = json!({"batches": it.batches, "as_of": it.as_of});
+    }
     described
 }
 

@@ -33,7 +33,6 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_retraction_overtakes_a_give_up", || overtaken(false).boxed_local()),
     ("a_resent_batch_gets_its_former_values_or_is_refused", || altered().boxed_local()),
     ("so_does_one_whose_record_is_lost", || altered_without_records().boxed_local()),
-    ("a_given_up_batch_whose_successor_counts_is_a_duplicate", || succeeded().boxed_local()),
     ("the_head_of_a_lost_batch_does_not_pass_its_deletion", || beheaded().boxed_local()),
     ("given_up_marks_stop_an_earlier_load_after_a_deletion", || marked().boxed_local()),
 ];
@@ -146,7 +145,7 @@ impl Scene {
     }
 }
 
-fn is_first_segment(path: &str) -> bool {
+pub fn is_first_segment(path: &str) -> bool {
     path.rsplit('/').next().is_some_and(|name| name.starts_with("0-") && name.ends_with(".segment"))
 }
 
@@ -546,23 +545,6 @@ async fn altered_without_records() -> Result<()> {
         let saved = scene.cluster.save("t", "p", seq, &format!("n\n{seq}")).await;
         ensure!(saved.map_or_else(|it| it.code == Code::Conflict, |it| it.duplicate), "{seq}");
     }
-    Ok(())
-}
-
-async fn succeeded() -> Result<()> {
-    const FLUSHING: Setup = Setup { nodes: 1, sites: 1, ..SEALING };
-    let mut cluster = Cluster::start(&FLUSHING).await;
-    cluster.ask("CREATE TABLE t (n INT)", None).await?;
-    for seq in 0..4 {
-        cluster.save("t", "p", seq, &format!("n\n{seq}")).await?;
-    }
-    sleep(Duration::from_secs(20)).await;
-    cluster.ask("ALTER TABLE t ADD quality INT DEFAULT 1", None).await?;
-    let mut disk = cluster.machines[0].image();
-    disk.files.retain(|path, _| !is_first_segment(path));
-    lose_all_but(&mut cluster, disk).await?;
-    ensure!(cluster.save("t", "p", 0, "n\n0").await?.duplicate);
-    ensure!(json!(cluster.ask(SUMS, None).await?.rows) == json!([[4, 6, 4]]));
     Ok(())
 }
 

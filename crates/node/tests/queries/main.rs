@@ -25,7 +25,8 @@
 //! - `state_tables::*` holds views that outlive their rows to the same views of a table that keeps them.
 //! - `darkness::*` takes a partition away from under cached partials.
 //! - `dead_nodes::*` leaves sites and workers dead, and demands votes and `DELETE`s without them.
-//! - `losses::*` destroys every copy of some batches, and gives them up.
+//! - `losses::*` destroys every copy of some batches, and gives them up. `lost_rewrites::*` does
+//!   that to batches whose rows a statement has written anew.
 //! - `frozen` counts the calls that are wasted on a worker that does not answer, and `busy`
 //!   and `declined` see scans go round one that is slow, and `cold` round one that has restarted.
 //! - `tiles::*` holds random queries over series tiles to the same over their rows.
@@ -59,6 +60,7 @@ mod leader_loss;
 mod lifetimes;
 mod lookups;
 mod losses;
+mod lost_rewrites;
 mod medley;
 mod moves;
 mod random;
@@ -138,6 +140,7 @@ fn main() {
         ("darkness", darkness::STORIES),
         ("dead_nodes", dead_nodes::STORIES),
         ("losses", losses::STORIES),
+        ("lost_rewrites", lost_rewrites::STORIES),
         ("given_up", given_up::STORIES),
     ] {
         for &(name, story) in stories {

@@ -355,8 +355,10 @@ async fn identities() -> Result<()> {
     // The identities that the gateway would use next are sealed by the time that it does.
     cluster.ask("CREATE TABLE restored (k INT, n INT)", None).await?;
     for seq in 1..9 {
-        cluster.save("t", &producer, seq + 1, "k,n\n1,1").await?;
-        cluster.save("restored", &producer, seq, "k,n\n1,1").await?;
+        for (table, seq) in [("t", seq + 1), ("restored", seq)] {
+            let batch = BatchId { producer: producer.clone(), seq };
+            crate::lost_rewrites::restore_row(&cluster, table, batch, [1, 1]).await?;
+        }
     }
     catch_up().await;
     for (table, batches) in [("t", 11), ("restored", 9)] {

@@ -25,6 +25,9 @@ pub struct Args {
     /// Do not ask, provided that exactly this many batches are listed
     #[arg(long, value_name = "BATCHES")]
     confirm: Option<u64>,
+    /// Also give up this many batches from before an ALTER TABLE, whose rewritten forms are lost
+    #[arg(long, value_name = "BATCHES")]
+    predecessors: Option<u64>,
 }
 
 #[derive(Deserialize)]
@@ -59,7 +62,7 @@ struct Epoch {
     batches: u64,
 }
 
-pub async fn run(Args { connect, table, confirm }: Args) -> Result<()> {
+pub async fn run(Args { connect, table, confirm, predecessors }: Args) -> Result<()> {
     let connection = Connection::new(&connect);
     let path = table_path(&table, "lost");
     let listing = connection.request(async |it| it.with_timeout(TIMEOUT).get(&path).await).await?;
@@ -81,7 +84,10 @@ pub async fn run(Args { connect, table, confirm }: Args) -> Result<()> {
         bail!("nothing was given up; to give up these batches, add --confirm {batches}");
     }
     let path = table_path(&table, "lost/give-up");
-    let consent = json!({"batches": batches});
+    let mut consent = json!({"batches": batches});
+    if let Some(predecessors) = predecessors {
+        consent["predecessors"] = predecessors.into();
+    }
     let post = async |it: &Client| it.with_timeout(TIMEOUT).post(&path, &consent).await;
     let reply: Value = serde_json::from_slice(&connection.request(post).await?)?;
     println!("{batches} batches are given up from snapshot {} on", reply["snapshot"]);

@@ -34,6 +34,9 @@ pub async fn identities(State(app): Shared, Path(table): Path<String>) -> Reply<
 struct Consent {
     /// How many batches the operator has seen listed.
     batches: u64,
+    /// How many of their predecessors the operator lets go of.
+    #[serde(default)]
+    predecessors: u64,
 }
 
 pub async fn give_up(
@@ -41,8 +44,9 @@ pub async fn give_up(
     Path(table): Path<String>,
     request: Request,
 ) -> Reply<Json<Value>> {
-    let Consent { batches } = app.uploads.json(request).await?;
-    let giving_up = app.node.front()?.controller.give_up(&table, batches);
+    let Consent { batches, predecessors } = app.uploads.json(request).await?;
+    let giving_up =
+        app.node.front()?.controller.give_up_with_predecessors(&table, batches, predecessors);
     let snapshot = within(TIMEOUT, TOO_SLOW, giving_up).await?;
     Ok(Json(json!({"snapshot": snapshot, "batches": batches})))
 }

@@ -1,5 +1,8 @@
 """B1, X29: all voters are put back to when the only other node had been replaced. It has seen a batch since, and is
-away again. No answer lacks that batch. CONTROL=1 starts it with them."""
+away again. Nothing tells the voters of that batch, which is a limit of the guarantees. So the ledger stops once that node
+returns, and after `accept-loss` no answer lacks the batch without saying so. CONTROL=1 starts it with them, and then no answer
+may ever lack the batch."""
+# Nightly: a busy machine can miss one of its deadlines.
 import os
 import shutil
 import time
@@ -28,6 +31,16 @@ def _():
         for node in VOTERS:
             shutil.rmtree(c.data(node))
             (c.folder / f"old-{node}").rename(c.data(node))
-        c.start(*c.nodes if os.environ.get("CONTROL") else VOTERS)
-        answer = until(lambda: c.ask("SELECT count(*) FROM t", timeout_ms=3000)[1].get("rows"), 20)
+        count = lambda node="n0": c.ask("SELECT count(*) FROM t", node, timeout_ms=3000)[1].get("rows")
+        if os.environ.get("CONTROL"):
+            c.start(*c.nodes)
+        else:
+            c.start(*VOTERS)
+            assert until(count, 30), "a replaced worker is awaited"
+            c.start("n3")
+            demand(until(lambda: not any(map(count, VOTERS)), 20), "the ledger goes on though it has heard from the witness")
+        answer = until(count, 20)
         demand(answer in (None, [[2]]), f"2 batches were confirmed, and the count is {answer}")
+        c.insist("POST", "/v1/cluster/accept-loss")
+        body = c.sql("SELECT count(*) FROM t")
+        demand(body["rows"] == [[2]] or body.get("given_up"), f"after the loss is accepted, an answer does not name it: {body}")

@@ -21,8 +21,9 @@ def save_on_its_word(c):
     c.save("t", "p", 0, "v\n1000\n", "n1")
 
 
-def demand_it_back(c):
-    """The dead worker is replaced and the epoch outlined. Then the others lose their rows, and it returns."""
+def lose_the_others(c):
+    """The dead worker is replaced and the epoch outlined. Then the others lose their rows, and it returns. Says how many
+    batches are then given up."""
     c.resume("n2")
     assert until(lambda: FORMER not in str(c.state("n1")["partitions"]), 90), "it is not replaced"
     later = [c.save("t", f"p{seq}", 0, "v\n0\n", "n1")["snapshot"] for seq in range(1, 100)]
@@ -33,6 +34,10 @@ def demand_it_back(c):
         remove(c, node, "shards", "delta-bases", "manifests")
     c.start(*c.nodes)
     time.sleep(10)
-    batches = give_up(c, "t")
+    return give_up(c, "t")
+
+
+def demand_it_back(c):
+    batches = lose_the_others(c)
     status, body = answer(c, "SELECT count(*) FROM t WHERE v = 1000", seconds=60)
     demand(body.get("rows") == [[1]], f"{FORMER} has a copy of one of 101 batches; {batches} were given up, and a count of its row gets {status} {body.get('rows')}")

@@ -1,7 +1,7 @@
 """P3, P49, D85: a producer that does as the 409 for its given-up batch says has no row counted twice.
 
-An UPDATE has moved one of the batch's rows to a batch that is not lost. Nothing was deleted, so all rows should count, and the
-409 does not say that one still does. CONTROL=1 updates nothing.
+An UPDATE has moved one of the batch's rows to a batch that is not lost. Nothing was deleted, so all rows should count once.
+CONTROL=1 updates nothing.
 """
 from _replicas import CONTROL, files, flushed, give_up, noise, put
 from lab import Cluster, case, demand
@@ -24,7 +24,10 @@ def _():
         assert give_up(c, "t") == 1
         status, reply = put(c, "t", "p/0", body)
         assert status in (200, 409), reply
-        if "send the rows that should count under another identity" in str(reply):
+        if "retract p/0" in str(reply):
+            c.insist("DELETE", "/v1/tables/t/batches/p/0")
+        if "under another identity" in str(reply):
             c.save("t", "again", 0, body)
         twice = c.rows("SELECT id FROM t GROUP BY id HAVING count(*) > 1")
         demand(not twice, f"the ids {twice} count twice after the advice of {reply}")
+        demand(c.rows("SELECT count(*) FROM t") == [[20_000]], f"rows are lacking after the advice of {reply}")

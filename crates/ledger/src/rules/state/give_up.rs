@@ -94,6 +94,7 @@ impl State {
         let later = table.lost_batches().filter(|it| at < it.snapshot && it.touches(span));
         let lacking = later.filter_map(|lost| {
             let were_removed = lost.counted_amount(table.watermark).batches == 0
+                && table.last_rewrite() <= Some(at)
                 && !self.removals.may_have_removed_since(id, at, &lost.zone_map);
             (!were_removed)
                 .then(|| crate::rules::gaps::with_rivals(&table.spec, lost.zone_map.clone()))

@@ -1,0 +1,310 @@
+//! Batches are given up whose rows an `UPDATE` or an `ALTER TABLE` had written anew, or the batches that it wrote.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use arrow::{
+    array::{ArrayRef, Int32Array, RecordBatch},
+    ipc::writer::StreamWriter,
+};
+use futures::{FutureExt, TryStreamExt};
+use serde_json::{Value, json};
+use tallyfold_backup::TableManifest;
+use tallyfold_host::DiskImage;
+use tallyfold_ingest::Permit;
+use tallyfold_model::{BatchId, Code, Error, NodeId, Snapshot};
+use tokio::time::sleep;
+
+use crate::{
+    Story,
+    cluster::{Cluster, Setup},
+    losses::is_first_segment,
+};
+
+pub const STORIES: &[(&str, Story)] = &[
+    ("a_rewritten_batch_is_given_up_once", || counted(OPEN).boxed_local()),
+    ("so_is_one_of_a_sealed_epoch", || counted(SEALED).boxed_local()),
+    ("a_batch_whose_successor_counts_is_no_loss", || succeeded().boxed_local()),
+    ("a_given_up_batch_whose_successor_counts_is_a_duplicate", || replayed().boxed_local()),
+    ("a_rewritten_loss_follows_a_shorter_retention", || shortened().boxed_local()),
+    ("predecessors_go_with_their_successors_or_nothing_does", || revived(OPEN).boxed_local()),
+    ("so_do_those_of_sealed_epochs", || revived(SEALED).boxed_local()),
+    ("a_later_loss_takes_no_predecessor", || later().boxed_local()),
+    ("the_refusal_of_a_resent_batch_names_its_moved_rows", || advised(OPEN).boxed_local()),
+    ("so_it_does_without_the_manifest", || advised(SEALED).boxed_local()),
+    ("a_restored_table_gives_a_resent_batch_no_other_values", || other_values().boxed_local()),
+    ("a_restored_loss_is_retracted_with_its_moved_rows", || restored_moves().boxed_local()),
+];
+
+const OPEN: &Setup = &Setup {
+    name: "open",
+    nodes: 1,
+    sites: 1,
+    tune: |it| {
+        it.store.segment_batches = 4;
+        it.store.log_slack_bytes = 0;
+        it.store.merge_fan_in = 1000;
+    },
+};
+const SEALED: &Setup = &Setup {
+    name: "sealed",
+    tune: |it| {
+        (OPEN.tune)(it);
+        it.ledger.epoch_batches = 2;
+    },
+    ..*OPEN
+};
+const PLAIN: &str = "CREATE TABLE t (meter INT, kwh INT)";
+const KEYED: &str = "CREATE TABLE t (meter INT PRIMARY KEY, kwh INT NOT NULL)";
+const RETYPE: &str = "ALTER TABLE t ALTER kwh TYPE BIGINT USING kwh * 2";
+
+/// One node, and a table whose first segment has four batches. Each has its seq as its one meter.
+struct Scene(Cluster);
+
+fn batch(seq: u64) -> BatchId {
+    BatchId { producer: "p".into(), seq }
+}
+
+async fn settle() {
+    sleep(Duration::from_secs(20)).await;
+}
+
+/// Saves a row of two integers as a restore does, which alone may use the identity of a statement.
+pub async fn restore_row(
+    cluster: &Cluster,
+    table: &str,
+    batch: BatchId,
+    row: [i32; 2],
+) -> Result<()> {
+    let columns = row.map(|value| Arc::new(Int32Array::from(vec![value])) as ArrayRef);
+    let rows = RecordBatch::try_from_iter(["0", "1"].into_iter().zip(columns))?;
+    let mut body = StreamWriter::try_new(Vec::new(), &rows.schema())?;
+    body.write(&rows)?;
+    cluster.intake(0).restore(table, &batch, 2, None, body.into_inner()?.into()).await?;
+    Ok(())
+}
+
+impl Scene {
+    async fn with(setup: &'static Setup, create: &str) -> Result<Self> {
+        let scene = Self(Cluster::start(setup).await);
+        scene.rows(create).await?;
+        for seq in 0..4 {
+            scene.save("p", seq).await?;
+        }
+        settle().await;
+        Ok(scene)
+    }
+
+    async fn save(&self, producer: &str, seq: u64) -> Result<bool, Error> {
+        Ok(self.0.save("t", producer, seq, &format!("meter,kwh\n{seq},10")).await?.duplicate)
+    }
+
+    async fn rows(&self, sql: &str) -> Result<Value> {
+        Ok(json!(self.0.ask(sql, None).await?.rows))
+    }
+
+    /// The batches and rows of each loss that an answer names.
+    async fn given_up(&self) -> Result<Value> {
+        let losses = self.0.ask("SELECT * FROM t", None).await?.given_up;
+        Ok(losses.iter().map(|it| json!([it["batches"], it["rows"]])).collect())
+    }
+
+    /// Gives the node back the rows and manifests of an older disk.
+    async fn put_back(&mut self, mut old: DiskImage) {
+        let is_put_back = |it: &str| it.starts_with("shards/") || it.starts_with("manifests/");
+        let mut disk = self.0.machines[0].image();
+        disk.files.retain(|path, _| !is_put_back(path));
+        disk.files.extend(old.files.extract_if(.., |path, _| is_put_back(path)));
+        self.0.restart_from(NodeId(0), disk).await;
+        settle().await;
+    }
+
+    /// Destroys the four batches and their manifests, and no later one's rows.
+    async fn lose_first_segment(&mut self) {
+        let mut disk = self.0.machines[0].image();
+        disk.files.retain(|path, _| !is_first_segment(path) && !path.starts_with("manifests/"));
+        self.put_back(disk).await;
+    }
+
+    async fn give_up(&self, batches: u64, predecessors: u64) -> Result<(), Error> {
+        self.0.controller().give_up_with_predecessors("t", batches, predecessors).await?;
+        settle().await;
+        Ok(())
+    }
+
+    /// Makes the table anew, as a restore would before it saves any batch.
+    async fn restore_without_rows(&self, declarations: &[&str]) -> Result<()> {
+        let backups = &self.0.nth_front(0).backups;
+        let TableManifest { losses, kept_taken, .. } =
+            backups.inventory().await?.manifest.tables.remove(0);
+        for statement in ["DROP TABLE t"].iter().chain(declarations) {
+            self.rows(statement).await?;
+        }
+        backups.restore_losses("t", losses).await?;
+        Ok(backups.restore_kept_taken("t", kept_taken).await?)
+    }
+
+    /// Does as the refusal of `p/1` says, after an update of that batch's row.
+    async fn resend_updated_batch(&self) -> Result<()> {
+        let refusal = self.save("p", 1).await.err().context("the batch is saved again")?;
+        ensure!(
+            refusal.code == Code::Conflict && refusal.message.contains("retract p/1"),
+            "{refusal}"
+        );
+        let retract = async || self.0.intake(0).retract("t", &batch(1)).await;
+        ensure!(retract().await? == retract().await?);
+        self.save("again", 1).await?;
+        ensure!(self.rows("SELECT * FROM t").await? == json!([[1, 10]]));
+        Ok(())
+    }
+}
+
+async fn counted(setup: &'static Setup) -> Result<()> {
+    for create in [PLAIN, KEYED] {
+        let mut scene = Scene::with(setup, create).await?;
+        scene.rows(RETYPE).await?;
+        scene.0.intake(0).retract("t", &batch(3)).await?;
+        settle().await;
+        scene.put_back(DiskImage::default()).await;
+        scene.give_up(3, 0).await?;
+        scene.rows("ALTER TABLE t ADD tariff INT DEFAULT 1").await?;
+        let given_up = scene.given_up().await?;
+        ensure!(given_up == json!([[3, 3]]), "{create}: {given_up}");
+    }
+    Ok(())
+}
+
+async fn succeeded() -> Result<()> {
+    for create in [PLAIN, KEYED] {
+        let mut scene = Scene::with(OPEN, create).await?;
+        let before = scene.0.ledger.applied();
+        scene.rows(RETYPE).await?;
+        scene.lose_first_segment().await;
+        ensure!(scene.rows("SELECT sum(kwh)::INT FROM t").await? == json!([[80]]));
+        ensure!(scene.given_up().await? == json!([]));
+        let look_back = scene.0.ask("SELECT * FROM t", Some(before)).await.map(|it| it.rows);
+        ensure!(look_back.as_ref().is_err_and(|it| it.code == Code::Expired), "{look_back:?}");
+        let replay = scene.save("p", 0).await;
+        ensure!(replay.unwrap_or_else(|it| it.message.contains("is saved, and its rows count")));
+        let fetcher = &scene.0.nth_front(0).fetcher;
+        ensure!(fetcher.fetch("t", &batch(0), None, &mut Permit::default()).await?.num_rows() == 1);
+        scene.0.intake(0).retract("t", &batch(0)).await?;
+        ensure!(scene.rows("SELECT sum(kwh)::INT FROM t").await? == json!([[60]]));
+    }
+    Ok(())
+}
+
+async fn replayed() -> Result<()> {
+    let mut scene = Scene::with(OPEN, PLAIN).await?;
+    scene.rows("ALTER TABLE t ADD quality INT DEFAULT 1").await?;
+    scene.lose_first_segment().await;
+    ensure!(scene.save("p", 0).await?);
+    ensure!(scene.rows("SELECT count(*), sum(meter) FROM t").await? == json!([[4, 6]]));
+    Ok(())
+}
+
+async fn shortened() -> Result<()> {
+    let mut scene = Scene(Cluster::start(OPEN).await);
+    scene.rows("CREATE TABLE t (ts TIMESTAMP) WITH (time_column = 'ts')").await?;
+    for (seq, minute) in [(0, 2), (1, 30)] {
+        scene.0.save("t", "p", seq, &format!("ts\n2027-01-01 00:{minute:02}:00")).await?;
+    }
+    scene.rows("ALTER TABLE t ADD tariff INT DEFAULT 1").await?;
+    scene.put_back(DiskImage::default()).await;
+    scene.give_up(2, 0).await?;
+    scene.rows("ALTER TABLE t ADD quality INT DEFAULT 1").await?;
+    scene.rows("ALTER TABLE t SET (retention = '1 minute')").await?;
+    sleep(Duration::from_secs(400)).await;
+    let given_up = scene.given_up().await?;
+    ensure!(given_up == json!([[1, 1]]), "{given_up}");
+    Ok(())
+}
+
+async fn revived(setup: &'static Setup) -> Result<()> {
+    let mut scene = Scene::with(setup, KEYED).await?;
+    let old = scene.0.machines[0].image();
+    scene.rows(RETYPE).await?;
+    settle().await;
+    scene.put_back(old).await;
+    let (_, lost) = scene.0.controller().lost("t").await?;
+    let as_of: Snapshot = lost[0].predecessors.context("none are listed")?.as_of;
+    for too_few in [0, 3] {
+        let refusal = scene.give_up(4, too_few).await.err().context("they count again")?;
+        ensure!(refusal.message.contains("--predecessors 4"), "{refusal}");
+    }
+    let front = scene.0.nth_front(0);
+    let listed = front.list("t", Snapshot::EMPTY, Some(as_of)).await?.1.try_concat().await?;
+    ensure!(listed.len() == 4, "{listed:?}");
+    for line in listed {
+        let (batch, permit) = (batch(line.seq), &mut Permit::default());
+        let rows = front.fetcher.fetch("t", &batch, Some(as_of), permit).await?;
+        ensure!(rows.column(1).as_ref() == &Int32Array::from(vec![10]), "{rows:?}");
+    }
+    scene.give_up(4, 4).await?;
+    ensure!(scene.rows("SELECT * FROM t").await? == json!([]));
+    ensure!(scene.given_up().await? == json!([[4, 4]]));
+    ensure!(scene.save("p", 0).await.is_err_and(|it| it.code == Code::Conflict));
+    ensure!(scene.0.controller().status().await.healthy);
+    Ok(())
+}
+
+async fn later() -> Result<()> {
+    let mut scene = Scene::with(OPEN, KEYED).await?;
+    let before = scene.0.ledger.applied();
+    scene.rows(RETYPE).await?;
+    settle().await;
+    let old = scene.0.machines[0].image();
+    scene.save("p", 4).await?;
+    scene.put_back(old).await;
+    scene.give_up(1, 0).await?;
+    ensure!(scene.rows("SELECT sum(kwh)::INT FROM t").await? == json!([[80]]));
+    ensure!(
+        json!(scene.0.ask("SELECT sum(kwh) FROM t", Some(before)).await?.rows) == json!([[40]])
+    );
+    Ok(())
+}
+
+async fn with_moved_row(setup: &'static Setup) -> Result<Scene> {
+    let mut scene = Scene::with(setup, PLAIN).await?;
+    scene.rows("UPDATE t SET kwh = 11 WHERE meter = 1").await?;
+    scene.lose_first_segment().await;
+    scene.give_up(4, 0).await?;
+    Ok(scene)
+}
+
+async fn advised(setup: &'static Setup) -> Result<()> {
+    let scene = with_moved_row(setup).await?;
+    let other = scene.save("p", 2).await.err().context("a deletion may have touched it")?;
+    ensure!(!other.message.contains("retract"), "{other}");
+    scene.resend_updated_batch().await
+}
+
+async fn other_values() -> Result<()> {
+    let changes: [&[&str]; 4] = [
+        &["ALTER TABLE t RENAME kwh TO estimate", "ALTER TABLE t ADD kwh INT"],
+        &["ALTER TABLE t ADD n INT", "ALTER TABLE t RENAME n TO m", "ALTER TABLE t ADD n INT"],
+        &["ALTER TABLE t ALTER kwh SET DEFAULT 2"],
+        &[RETYPE],
+    ];
+    for changes in changes.into_iter().chain([&[][..]]) {
+        let mut scene = Scene::with(OPEN, KEYED).await?;
+        scene.put_back(DiskImage::default()).await;
+        scene.give_up(4, 0).await?;
+        let create = "CREATE TABLE t (meter INT PRIMARY KEY, kwh INT DEFAULT 1)";
+        scene.restore_without_rows(&[&[create], changes].concat()).await?;
+        // No batch is younger, so this one cannot undo a correction.
+        let verdict = scene.save("p", 3).await.map_err(|it| it.code);
+        let due = if changes.is_empty() { Ok(false) } else { Err(Code::Conflict) };
+        ensure!(verdict == due, "after {changes:?}: {verdict:?}");
+    }
+    Ok(())
+}
+
+async fn restored_moves() -> Result<()> {
+    let scene = with_moved_row(OPEN).await?;
+    let (producer, seq) =
+        scene.0.partitions_of("t").await?.into_keys().next().context("no batch")?;
+    scene.restore_without_rows(&[PLAIN]).await?;
+    restore_row(&scene.0, "t", BatchId { producer, seq }, [1, 11]).await?;
+    scene.resend_updated_batch().await
+}
