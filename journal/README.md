@@ -119,6 +119,7 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [pools.md](pools.md): Homes for five million producers
 - [postgres-wire.md](postgres-wire.md): The PostgreSQL wire
 - [processes.md](processes.md): A thousand processes on one machine, and none left behind
+- [provisional-gaps.md](provisional-gaps.md): Gaps that wait for an absent partition
 - [real-traffic.md](real-traffic.md): Real traffic and a national fleet in the benchmark
 - [reasons-of-errors.md](reasons-of-errors.md): An error has a reason, and no program reads its words
 - [regions.md](regions.md): Regions

@@ -72,6 +72,7 @@ pub use rules::{
 pub use rules::{
     CROWDED_AT_ONE_IN, CUTS, CheckedWrites, ClusterVersion, LogPosition, MAY_REPEAT, WriteSet,
 };
+pub use rules::{Findings, Questions, RowsFound};
 pub use scheduling_lag::is_slow_beside;
 pub use sealing::{
     FindUnlisted, FirstSaved, Inventory, Lost, Quarantined, TakeInventory, UnlistedCopy,

@@ -120,6 +120,16 @@ impl TableRemovals {
         self.state().map_or(Snapshot::EMPTY, |removals| removals.erasing)
     }
 
+    /// What each partition must tell before it erases through a snapshot.
+    pub fn questions(&self, through: Snapshot) -> crate::Questions {
+        self.node.state(|state| state.questions(self.table, through))
+    }
+
+    /// Whether some of those should be asked before the next round: a partition is held back, or they are many.
+    pub fn wants_findings(&self) -> bool {
+        self.node.state(|state| state.wants_findings(self.table))
+    }
+
     /// See [`ErasureStep::FinishAtReachable`].
     pub fn erased_by_reachable(&self) -> Snapshot {
         self.node.state(|state| state.erased_by_reachable(self.table))

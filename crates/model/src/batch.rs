@@ -249,6 +249,11 @@ impl KeySet {
 
     /// The values in one batch's `cluster_by` column.
     pub fn of(column: &dyn Array) -> Self {
+        Self::of_at_most(column, Self::MOST_IN_A_BATCH)
+    }
+
+    /// The values in a `cluster_by` column, unless they are more than so many.
+    pub fn of_at_most(column: &dyn Array, most: usize) -> Self {
         // Most batches have one value. A column that equals itself shifted by a row has only one,
         // and Arrow tells that by comparing memory.
         let all_but_one = column.len().saturating_sub(1);
@@ -266,7 +271,7 @@ impl KeySet {
                 Some(key) => keys.insert(key),
                 None => return Self::Any,
             };
-            if keys.len() > Self::MOST_IN_A_BATCH {
+            if keys.len() > most {
                 return Self::Any;
             }
         }

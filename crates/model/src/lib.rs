@@ -65,6 +65,6 @@ pub use reason::{Reason, WholeError};
 pub use removal::{Deletion, Predicate, Removals, Tombstone};
 pub use schema::{Column, ColumnType, Expiry, Placement, TableSpec};
 pub use state_table::{SEEDED, StateSource, ViewChange, without_seed};
-pub use taken::{Criterion, Taken, TakenHull, TimeSpans};
+pub use taken::{Criterion, RemovalId, Taken, TakenHull, TimeSpans};
 pub use version::{Version, VersionRange};
 pub use watermark::RetentionWatermark;

@@ -11,7 +11,11 @@
 //!
 //! A snapshot before `erasing` can be read only where it held none of those rows.
 
-use std::{collections::BTreeSet, num::NonZeroU64, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    num::NonZeroU64,
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -156,7 +160,7 @@ pub struct Removals {
     pub scheduled: Option<(Snapshot, i64)>,
     /// Workers erase the rows of all removals through this snapshot.
     pub erasing: Snapshot,
-    /// The snapshot at which they were told to.
+    /// The snapshot at which any of them were last told to.
     pub erasing_since: Snapshot,
     /// Every worker has erased the rows of all removals through this snapshot.
     pub erased: Snapshot,
@@ -168,6 +172,10 @@ pub struct Removals {
     pub log_erasing: Option<Snapshot>,
     /// Until all have done so, the last removal before those whose values they may still have.
     pub lingering_after: Option<Snapshot>,
+    /// The partitions that erase only through an earlier snapshot than `erasing`, since they have yet to say
+    /// which rows the later removals take.
+    #[serde(default, with = "crate::since_v12")]
+    pub held_back: BTreeMap<PartitionId, Snapshot>,
 }
 
 impl Removals {
@@ -187,8 +195,19 @@ impl Removals {
     pub fn with_only(&self, is_kept: impl Fn(&Deletion) -> bool) -> Self {
         Self {
             deletions: self.deletions.iter().filter(|it| is_kept(it)).cloned().collect(),
+            held_back: self.held_back.clone(),
             ..*self
         }
+    }
+
+    /// The snapshot through which a partition's workers erase.
+    pub fn erasing_in(&self, partition: PartitionId) -> Snapshot {
+        self.held_back.get(&partition).copied().unwrap_or(self.erasing)
+    }
+
+    /// What a partition's workers act on.
+    pub fn for_partition(&self, partition: PartitionId) -> Self {
+        Self { erasing: self.erasing_in(partition), ..self.with_only(|it| it.concerns(partition)) }
     }
 
     /// The snapshot through which no node has a removed row, nor the predicate that removed it.

@@ -11,7 +11,16 @@ const MOST_SPANS: usize = 32;
 /// Times that are closer than this become one span, so that single events cannot be read off.
 const SHORTEST_PAUSE_MICROS: i64 = 3_600_000_000;
 
-/// The rows that a `DELETE` has been found to take.
+/// Names some removals of a table, so that its replicas can be asked what those have [`Taken`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RemovalId {
+    /// The snapshot at which they took effect.
+    pub at: Snapshot,
+    /// They are the retractions of this snapshot's batches, or else the deletions that have predicates.
+    pub retracted: Option<Snapshot>,
+}
+
+/// The rows that a removal has been found to take. In a keyed table they include those rows' other versions.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Taken {
     /// The first snapshot that held any of them.

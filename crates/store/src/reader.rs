@@ -262,7 +262,24 @@ impl ShardReader {
         self.with_unerased_rows().read((before, after), scan, schema, Vec::new())
     }
 
-    /// Gives the times of the rows that such a scan has found, if any. They must be
+    /// The rows that one snapshot's batches have lost at another, superseded ones included.
+    pub(crate) fn retracted_rows(
+        &self,
+        saved: Snapshot,
+        removed: Snapshot,
+        schema: &SchemaRef,
+        columns: Vec<usize>,
+    ) -> Morsels {
+        let scan = Scan { span: Span::only(saved), times: None, keys: KeySet::Any, columns };
+        self.with_unerased_rows().read(
+            (removed.previous(), Some(removed)),
+            scan,
+            schema,
+            Vec::new(),
+        )
+    }
+
+    /// Gives the times of the rows that [`Self::unlocated_deletion`] has found, if any. They must be
     /// [`TimeSpan::ALL`] if one had no time.
     pub fn note_located(&self, deletion: Snapshot, times: Option<TimeSpan>) {
         let unlocated = self.shard.folder.shard_state.lock().unlocated(self.through);

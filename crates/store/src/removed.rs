@@ -17,8 +17,7 @@ use arrow::{
 use bytes::Bytes;
 use tallyfold_codec::{Condition, Expression, Reader, Writer};
 use tallyfold_model::{
-    Code, Deletion, Error, KeySet, Predicate, Removals, Result, Snapshot, Span, Taken, TimeSpan,
-    ZoneMap,
+    Code, Deletion, Error, KeySet, Predicate, Removals, Result, Snapshot, Span, TimeSpan, ZoneMap,
 };
 
 use crate::{
@@ -58,8 +57,6 @@ pub struct Filter {
     conjuncts: Arc<OnceLock<Arc<[Condition]>>>,
     /// A zone map of the shard's rows that match, or `None` if none do, once somebody has looked.
     located: OnceLock<Option<ZoneMap>>,
-    /// The same with their first snapshot, once their erasure is due.
-    pub taken: OnceLock<Option<Taken>>,
 }
 
 impl Filter {
@@ -67,8 +64,8 @@ impl Filter {
     pub fn new(deletion: &Arc<Deletion>, nth: usize, compile: CompilePredicate) -> Option<Self> {
         deletion.predicate.as_ref()?;
         let deletion = deletion.clone();
-        let (conjuncts, located, taken) = Default::default();
-        Some(Self { deletion, nth, compile, conjuncts, located, taken })
+        let (conjuncts, located) = Default::default();
+        Some(Self { deletion, nth, compile, conjuncts, located })
     }
 
     pub fn id(&self) -> DeletionId {

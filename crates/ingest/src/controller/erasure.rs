@@ -21,18 +21,19 @@ use futures::future::{join, join_all};
 use serde::{Deserialize, Serialize};
 use tallyfold_host::{Host, Watchdog, rest};
 use tallyfold_ledger::{Arrival, CROWDED_AT_ONE_IN, ErasureStep, Ledger};
-use tallyfold_model::{
-    Error, Layout, NodeId, Removals, Result, Roles, Snapshot, Span, Table, TableId, Version,
-};
+use tallyfold_model::{Error, Layout, NodeId, Removals, Result, Roles, Snapshot, Table, TableId};
 use tallyfold_net::{Method, Net, Purpose, Request};
 use tokio::time::timeout;
 
-use super::{release::Searched, sightings::Sightings, taken};
+use super::{
+    release::Searched,
+    sightings::Sightings,
+    taken::{self, Survey},
+};
 use crate::table_tasks::TableTasks;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
-const NARROWING_TIMEOUT: Duration = Duration::from_secs(3);
 const STEP_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// Asks a node that keeps the ledger to [hold back](Ledger::hold_for_backup) erasure and expiry.
@@ -114,6 +115,7 @@ pub async fn keep_erasing(
     let pace = Pace { within, pause: host.erasure_pause(LOOK_EVERY) };
     let mut sightings = BTreeMap::<TableId, Sightings>::new();
     let mut rounds = TableTasks::on(host.clone(), "the removed rows of {table} are not erased");
+    let mut surveys = TableTasks::on(host.clone(), "the removed rows of {table} are not surveyed");
     let mut confirmations = TableTasks::on(host, "the erasure of {table} is not confirmed");
     loop {
         rest(pace.pause).await;
@@ -143,6 +145,13 @@ pub async fn keep_erasing(
                     Ok(awaited) => note_awaited(&watchdog, &awaited, within),
                     Err(error) => watchdog.note(Some(error.for_log())),
                 }
+            }
+        });
+        let unsurveyed = sightings.keys().filter(|&&it| ledger.removals(it).wants_findings());
+        surveys.start(unsurveyed.copied(), |table, watchdog| {
+            let (net, ledger) = (net.clone(), ledger.clone());
+            async move {
+                taken::keep_asking(&net, &ledger, table, &watchdog, (within, pace.pause)).await
             }
         });
         let lingering = states.iter().filter(|(_, state)| state.lingering_after.is_some());
@@ -189,8 +198,7 @@ async fn tend(
     match state.scheduled {
         None if state.erasing < removals.last() => {
             let now = ledger.steady_micros().await;
-            let step = match next_round.filter(|_| !is_crowded && net.versions().has(Version::V11))
-            {
+            let step = match next_round.filter(|_| !is_crowded) {
                 Some((through, age)) => ErasureStep::ScheduleThrough(through, now - micros(age)),
                 None => ErasureStep::Schedule(now),
             };
@@ -202,19 +210,11 @@ async fn tend(
         Some((through, since))
             if is_crowded || ledger.has_time_come(since.saturating_add(wait_micros)).await =>
         {
-            let (takings, is_looking) = taken::survey(net, ledger, (table, &state), through).await;
+            let survey = Survey::of(net, ledger, table, through).await;
             let must_begin = !removals.has_capacity_for(CROWDED_AT_ONE_IN / 2);
             let latest = since.saturating_add(wait_micros).saturating_add(wait_micros / 8);
-            if !is_looking || must_begin || ledger.has_time_come(latest).await {
-                // Without it more looks back are refused, which must not hold up an erasure.
-                let narrowing = taken::narrow_retractions(
-                    net,
-                    ledger,
-                    table,
-                    Span { after: state.erasing, through },
-                );
-                drop(timeout(ledger.stretched(NARROWING_TIMEOUT), narrowing).await);
-                removals.erase(taken::beginning(net, through, takings)).await?;
+            if !survey.is_looking || must_begin || ledger.has_time_come(latest).await {
+                survey.begin(net, ledger, table, through).await?;
             }
         }
         _ => {}
@@ -263,10 +263,7 @@ async fn confirm(
         note_awaited(watchdog, &awaited, within);
         rest_as_leader().await?;
     }
-    let step = match net.versions().has(Version::V11) {
-        true => ErasureStep::ConfirmThrough(through),
-        false => ErasureStep::Confirm(log_through),
-    };
+    let step = ErasureStep::ConfirmThrough(through);
     timeout(ledger.stretched(STEP_TIMEOUT), Arrival::Awaited.scope(removals.erase(step)))
         .await
         .ok()?
@@ -285,9 +282,7 @@ async fn finish(net: &Net, ledger: &Ledger, table: TableId, state: &Removals) ->
     let through = replies.values().copied().min().flatten().unwrap_or_default();
     let removals = ledger.removals(table);
     if through <= state.erased {
-        if state.erased.max(removals.erased_by_reachable()) < by_reachable
-            && net.versions().has(Version::V11)
-        {
+        if state.erased.max(removals.erased_by_reachable()) < by_reachable {
             removals.erase(ErasureStep::FinishAtReachable(by_reachable)).await?;
         }
         return Ok(behind(replies, Snapshot(state.erased.0 + 1)).collect());

@@ -102,11 +102,12 @@ impl Replica {
         self.dictionaries.expire(shard, table.limit);
         self.store.give_up(shard, &table.losses);
         let Some(removals) = self.follower.removals(table.id) else { return };
+        let removals = Arc::new(removals.for_partition(shard.partition));
         self.store
             .note_timeline_ids(shard, self.follower.timeline_ids_leading_to(removals.erasing));
         self.dictionaries.erase(shard, removals.erasing);
         let news = RemovalNews {
-            removals: Arc::new(removals.with_only(|it| it.concerns(shard.partition))),
+            removals,
             schema: table.spec.arrow_schema(),
             compile: compiler_for(&self.compiler, table),
         };

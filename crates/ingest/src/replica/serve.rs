@@ -15,13 +15,13 @@ use tokio::time::timeout;
 use super::{Replica, View, resent::FindRivals};
 use crate::{
     Relay, budget,
-    controller::taken::{ListRetractedKeys, ListTaken, ListTakenHulls, converted},
     controller::{
         erasure::ProbeErasure,
         keys::ListKeys,
         release::ListAbsent,
         sizes::ProbeSizes,
         survey::{Probe, ProbeFitness},
+        taken,
     },
     copies::{self, Fetch, Form, Keep, Kept, TakePages},
 };
@@ -67,19 +67,7 @@ impl Replica {
         let replica = self.clone();
         self.net.serve(move |_, take: TakeInventory| replica.clone().inventory(take));
         self.net.serve_with(self.clone(), |replica, _, list: ListAbsent| replica.absent_keys(list));
-        self.net
-            .serve_with(self.store.clone(), |store, _, ListTaken(shard, deletions)| async move {
-                store.taken(shard, deletions).await
-            });
-        self.net.serve_with(
-            self.store.clone(),
-            |store, _, ListRetractedKeys(shard, lives)| async move {
-                store.retracted_keys(shard, lives).await
-            },
-        );
-        self.net.serve_with(self.store.clone(), |store, _, ListTakenHulls(list)| async move {
-            store.taken(list.0, list.1).await.map(converted)
-        });
+        taken::serve(&self.net, &self.store);
         self.net.serve_with(
             self.store.clone(),
             |store, _, ListKeys { shard, erased }| async move {
@@ -222,7 +210,7 @@ impl Replica {
         self.dictionaries.keep_only(self.store.shards());
         let shards = self.store.shards().into_iter().filter(|shard| shard.table == table);
         let erased = shards.map(|shard| {
-            self.dictionaries.erase(shard, removals.erasing);
+            self.dictionaries.erase(shard, removals.erasing_in(shard.partition));
             self.store.excuse(shard, |it| view.fences.was_staged_at(it, removals.erasing_since));
             self.store.erased(shard)
         });

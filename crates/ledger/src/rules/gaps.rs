@@ -13,7 +13,11 @@ use tallyfold_model::{
     ClusterKey, Criterion, KeySet, Snapshot, Span, TableSpec, TimeSpan, TimeSpans, ZoneMap,
 };
 
+use super::findings::Awaited;
+
 const MOST_GAPS: usize = 512;
+/// These come on top, since a gap that has become one with another cannot be narrowed.
+const MOST_PROVISIONAL_GAPS: usize = 2048;
 
 /// The `cluster_by` values of some batches, by the snapshots that saved and retracted them.
 pub type RetractedKeys = BTreeMap<(Snapshot, Snapshot), KeySet>;
@@ -43,8 +47,15 @@ pub struct GapDetail {
     pub criterion: Option<Criterion>,
     /// None of those had tested its rows more than so many snapshots before it took effect.
     pub(super) lag: u64,
-    /// Whether it cannot be [narrowed](Gaps::narrow_retractions), since it may be of more than one retraction.
+    /// Whether it cannot be narrowed [as in version 11](Gaps::narrow_retractions), which takes a single retraction.
     pub(super) is_final: bool,
+    /// Given while it is [provisional](Gap::is_provisional).
+    #[serde(default, with = "tallyfold_model::since_v12")]
+    pub(super) awaited: Option<Awaited>,
+    /// If its zone map has forgotten the rows' `cluster_by` values, since an erasure had left no row with one of
+    /// them, those that other rows still had.
+    #[serde(default, with = "tallyfold_model::since_v12")]
+    pub remaining_keys: Option<KeySet>,
 }
 
 impl GapDetail {
@@ -99,6 +110,11 @@ impl Gap {
         at.min(Snapshot(first_later.saturating_sub(self.detail.lag)))
     }
 
+    /// Its `cluster_by` values, apart from those of which no row was left.
+    fn known_keys(&self) -> &KeySet {
+        self.detail.remaining_keys.as_ref().unwrap_or(&self.rows.keys)
+    }
+
     /// The snapshots that saved and removed its rows, if it is the gap of a single retraction.
     fn life(&self) -> Option<(Snapshot, Snapshot)> {
         (!self.detail.is_final).then_some((self.first_saved, self.last_removed))
@@ -116,6 +132,11 @@ impl Gap {
         self.first_saved = self.first_saved.min(other.first_saved);
         self.first_removed = self.first_removed.min(other.first_removed);
         self.last_removed = self.last_removed.max(other.last_removed);
+        if self.detail.remaining_keys.is_some() || other.detail.remaining_keys.is_some() {
+            let mut keys = self.known_keys().clone();
+            keys.include(other.known_keys());
+            self.detail.remaining_keys = Some(keys).filter(|keys| *keys != KeySet::Any);
+        }
         self.rows.include(&other.rows);
         self.detail.include(&other.detail);
     }
@@ -123,27 +144,43 @@ impl Gap {
 
 /// The gaps of one table, in about the order of their removals.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Gaps(Vec<Arc<Gap>>);
+pub struct Gaps(pub(super) Vec<Arc<Gap>>);
 
 impl Gaps {
     pub fn add(&mut self, gap: Gap) {
         self.0.push(Arc::new(gap));
-        if self.0.len() > MOST_GAPS {
+        self.limit();
+    }
+
+    /// Makes the newest of too many provisional ones final, and joins final ones until those are few enough.
+    pub(super) fn limit(&mut self) {
+        for gap in self.0.iter_mut().filter(|it| it.is_provisional()).skip(MOST_PROVISIONAL_GAPS) {
+            Arc::make_mut(gap).detail.awaited = None;
+        }
+        for _ in MOST_GAPS..self.finals().count() {
             let (earlier, later) = self.most_alike();
             let later = self.0.remove(later);
             Arc::make_mut(&mut self.0[earlier]).include(&later);
         }
     }
 
-    /// Among the neighbours of each kind, the two whose hull adds the least.
+    /// Those that are not provisional, with their places.
+    fn finals(&self) -> impl Iterator<Item = (usize, &Arc<Gap>)> {
+        self.0.iter().enumerate().filter(|(_, gap)| !gap.is_provisional())
+    }
+
+    /// Among the final neighbours of each kind, the two whose hull adds the least.
     fn most_alike(&self) -> (usize, usize) {
         let mut last_of_kind = BTreeMap::new();
-        let pairs = self.0.iter().enumerate().filter_map(|(later, b)| {
+        let pairs = self.finals().filter_map(|(later, b)| {
             let earlier = last_of_kind.insert(b.detail.kind(), later)?;
             let a = &self.0[earlier];
             Some(((earlier, later), a.area_with(b) - a.area_with(a).max(b.area_with(b))))
         });
-        pairs.min_by(|a, b| a.1.total_cmp(&b.1)).map_or((0, 1), |(pair, _)| pair)
+        let oldest =
+            || self.finals().map(|it| it.0).zip(self.finals().skip(1).map(|it| it.0)).next();
+        let best = pairs.min_by(|a, b| a.1.total_cmp(&b.1)).map(|(pair, _)| pair);
+        best.or_else(oldest).expect("there are more than enough final gaps")
     }
 
     /// The detail of each, in their order.
@@ -196,11 +233,19 @@ impl Gaps {
         }
     }
 
-    /// Leaves no trace of some `cluster_by` values.
-    pub(super) fn forget_keys(&mut self, is_erased: impl Fn(&ClusterKey) -> bool) {
+    /// Leaves no trace of the `cluster_by` values that are no longer listed. The others stay known if `are_gone`
+    /// says that no row has such a value.
+    pub(super) fn forget_keys(
+        &mut self,
+        is_unlisted: impl Fn(&ClusterKey) -> bool,
+        are_gone: bool,
+    ) {
         for gap in &mut self.0 {
-            if gap.rows.keys.values().is_some_and(|keys| keys.iter().any(&is_erased)) {
-                Arc::make_mut(gap).rows.keys = KeySet::Any;
+            if let Some(keys) = gap.known_keys().values().filter(|it| it.iter().any(&is_unlisted)) {
+                let listed = keys.iter().filter(|key| !is_unlisted(key)).cloned();
+                let remaining = are_gone.then(|| KeySet::Only(listed.collect()));
+                let gap = Arc::make_mut(gap);
+                (gap.rows.keys, gap.detail.remaining_keys) = (KeySet::Any, remaining);
             }
         }
     }

@@ -7,12 +7,13 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Criterion, Deletion, Predicate, Removals, Snapshot, Span, Table, TableId, Taken, TakenHull,
-    ZoneMap,
+    Criterion, Deletion, PartitionId, Predicate, Removals, Snapshot, Span, Table, TableId, Taken,
+    TakenHull, ZoneMap,
 };
 use tallyfold_net::MAX_MESSAGE_BYTES;
 
 use super::{
+    findings::{Awaited, Findings},
     gaps::{Gap, GapDetail, Gaps, RetractedKeys},
     step::CountedRows,
 };
@@ -73,6 +74,23 @@ pub enum ErasureStep {
     NarrowRetractions(RetractedKeys),
     /// A `Schedule` of only the removals through this snapshot, whose time may therefore be an earlier one.
     ScheduleThrough(Snapshot, i64),
+    /// A `Begin` with what the partitions have found. Those that have yet to tell are held back.
+    BeginWithFindings(Snapshot, Findings),
+    /// Narrows some provisional gaps, and lets the partitions erase that have now told all.
+    NoteFindings {
+        /// What they have found.
+        findings: Findings,
+        /// The partitions that cannot tell, and whose gaps stay as wide as they are.
+        unknown: BTreeSet<PartitionId>,
+    },
+}
+
+/// What is known of a round's deletions as it begins.
+pub(super) enum Known<'a> {
+    /// All that will ever be.
+    Found(&'a Takings),
+    /// From version 12 on, the findings that each deletion's gap waits for.
+    Awaited(&'a dyn Fn(&Deletion) -> Option<Awaited>),
 }
 
 /// What version 11 keeps of one table's deletions until they are erased.
@@ -147,7 +165,7 @@ impl RemovalHistory {
         at: Snapshot,
         table: &Table,
         through: Snapshot,
-        found: &Takings,
+        known: Known<'_>,
         waiting: Option<&WaitingDeletions>,
     ) {
         let (removals, mut gaps) = (self.of_mut(at, table.id), Vec::new());
@@ -166,10 +184,20 @@ impl RemovalHistory {
                     criterion: tested.map(|it| it.criterion.clone()),
                     lag: tested.map_or(0, |it| deletion.snapshot.0.saturating_sub(it.at.0)),
                     is_final: true,
+                    ..GapDetail::default()
                 };
                 Gap { detail, ..Gap::new(first_saved, deletion.snapshot, rows) }
             };
             let any_since = |saved| gap_of(Taken::within(saved, deletion.zone_map()));
+            let found = match known {
+                Known::Found(found) => found,
+                Known::Awaited(awaited) => {
+                    let mut gap = any_since(Snapshot::EMPTY);
+                    gap.detail.awaited = awaited(deletion);
+                    gaps.push(gap);
+                    continue;
+                }
+            };
             let Some(taken) = deletion.predicate.as_ref().and(found.get(&deletion.snapshot)) else {
                 gaps.push(any_since(Snapshot::EMPTY));
                 continue;
@@ -182,7 +210,15 @@ impl RemovalHistory {
             }
         }
         (removals.scheduled, removals.erasing, removals.erasing_since) = (None, through, at);
-        gaps.into_iter().for_each(|gap| self.note_gap(table.id, gap));
+        match known {
+            Known::Found(_) => gaps.into_iter().for_each(|gap| self.note_gap(table.id, gap)),
+            // They are limited once the first findings are in.
+            Known::Awaited(_) => {
+                Arc::make_mut(self.gaps.entry(table.id).or_default())
+                    .0
+                    .extend(gaps.into_iter().map(Arc::new));
+            }
+        }
     }
 
     /// The last snapshot at which a table was truncated.

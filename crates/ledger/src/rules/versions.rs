@@ -157,6 +157,7 @@ impl ErasureStep {
             | Self::FinishAtReachable(..)
             | Self::NarrowRetractions(..)
             | Self::ScheduleThrough(..) => Version::V11,
+            Self::BeginWithFindings(..) | Self::NoteFindings { .. } => Version::V12,
         }
     }
 }

@@ -163,11 +163,11 @@ impl View {
         shards.retain(|status| status.batches > 0);
         // A worker answers only once it has followed a shard this far, and so knows all its columns.
         let altered = state.definitions.catalog.tables[&table].history.last_altered_through(at);
-        // An erasure may have taken values out of the zone maps, of which that snapshot had rows.
-        let is_narrowed = state.removals.of(table).is_some_and(|removals| at < removals.erasing);
+        let is_erased = state.removals.of(table).is_some_and(|removals| at < removals.erasing);
         for status in &mut shards {
             status.changed = status.changed.max(altered);
-            if is_narrowed {
+            // An erasure may have taken values out of the zone map, of which that snapshot had rows.
+            if is_erased && status.key_spans.has_forgotten_since(at) {
                 Arc::make_mut(&mut status.zone_map).keys = KeySet::Any;
             }
         }

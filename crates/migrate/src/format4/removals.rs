@@ -56,6 +56,7 @@ impl From<Removals> for model::Removals {
             scheduled: old.scheduled,
             erasing: old.erasing,
             erasing_since: old.erasing_since,
+            held_back: Default::default(),
             erased: old.erased,
             forgotten_at: old.forgotten_at,
             log_erasing: old.log_erasing,

@@ -8,8 +8,8 @@ use std::{collections::BTreeSet, sync::Arc};
 use arrow::array::{Array, ArrayRef, RecordBatch};
 use futures::FutureExt;
 use tallyfold_ingest::CheckEvaluator;
-use tallyfold_ledger::{CountedRows, Step, Transaction};
-use tallyfold_model::{PartitionId, Result, RowKeys, Snapshot};
+use tallyfold_ledger::{CountedRows, Step, TestedBy, Transaction};
+use tallyfold_model::{Criterion, PartitionId, Result, RowKeys, Snapshot};
 use tallyfold_query::predicate_among;
 use tallyfold_sql::{RowSet, Verb, Write, row_hashes};
 
@@ -97,13 +97,21 @@ impl Writer<'_> {
             Some(write) => self.front.gateway.rows_by_where(&self.request, write, through).await?,
             None => None,
         };
+        // A list of keys takes all the rows of a key or none, whatever has picked them.
+        let by_key = (table.is_keyed()
+            && table.spec.time_column.is_none_or(|it| !columns.contains(&it))
+            && !are_all)
+            .then(|| TestedBy {
+                criterion: Criterion { columns: columns.to_vec(), times: None },
+                at: through,
+            });
         let pushed = self.writes.steps.push(Step::DeleteCounted(CountedRows {
             id,
             name,
             predicate,
             are_all,
             through,
-            tested_by: by_where.and_then(|it| it.tested_by),
+            tested_by: by_where.and_then(|it| it.tested_by).or(by_key),
         }));
         pushed.map_err(|error| error.at("the removed rows must be listed"))
     }

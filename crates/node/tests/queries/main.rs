@@ -53,6 +53,7 @@ mod erasure;
 mod expiry;
 mod floors;
 mod frozen;
+mod gaps;
 mod given_up;
 mod hidden_bugs;
 mod joins;
@@ -137,6 +138,7 @@ fn main() {
         ("expiry", expiry::STORIES),
         ("floors", floors::STORIES),
         ("years", years::STORIES),
+        ("gaps", gaps::STORIES),
         ("darkness", darkness::STORIES),
         ("dead_nodes", dead_nodes::STORIES),
         ("losses", losses::STORIES),

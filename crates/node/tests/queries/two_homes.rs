@@ -16,7 +16,7 @@ pub struct TwoHomes {
     pub cluster: Cluster,
     /// The replicas of the far partition.
     pub far_nodes: Vec<NodeId>,
-    far: PartitionId,
+    pub far: PartitionId,
 }
 
 /// A producer at each home. Both have saved their batch 0.

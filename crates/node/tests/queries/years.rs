@@ -62,7 +62,7 @@ const SETUP: Setup = Setup {
     },
 };
 
-async fn erased(cluster: &Cluster) -> Result<()> {
+pub async fn erased(cluster: &Cluster) -> Result<()> {
     for _ in 0..600 {
         if cluster.ask("SELECT done FROM system.erasures", None).await?.rows == [[true]] {
             return Ok(());

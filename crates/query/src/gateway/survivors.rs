@@ -4,6 +4,8 @@
 //! a meter or none, and one *survivor*, a row from before it that is still there, clears that row's meter.
 //! A query that names its meters is answered if each has a survivor. One that names the erased meter is
 //! refused just like one that names a meter which never was, so refusals do not give the erased one away.
+//!
+//! A gap also forgets each `cluster_by` value of which no row is left. A value with a survivor is none of those.
 
 use std::collections::{BTreeMap, HashSet};
 
@@ -29,9 +31,24 @@ struct Search {
 }
 
 impl Search {
-    /// `None` unless the filter names values of all the columns that the gap's deletions went by.
+    /// `None` if no survivors can show that a filter passes none of a gap's rows.
     fn that_clears(gap: &Gap, filter: &[Expr], table: &Table, at: Snapshot) -> Option<Self> {
-        let Criterion { columns, times } = gap.detail.criterion.as_ref()?;
+        let by = |criterion: &_| Self::by(criterion, filter, table, gap.tested_through(at));
+        gap.detail.criterion.as_ref().and_then(by).or_else(|| {
+            let Region { times, keys } = Region::of(filter, &table.spec);
+            gap.detail.remaining_keys.as_ref().filter(|known| !known.overlaps(&keys))?;
+            by(&Criterion { columns: vec![table.spec.cluster_by?], times })
+        })
+    }
+
+    /// `None` unless the filter names values of all the criterion's columns.
+    fn by(
+        criterion: &Criterion,
+        filter: &[Expr],
+        table: &Table,
+        snapshot: Snapshot,
+    ) -> Option<Self> {
+        let Criterion { columns, times } = criterion;
         let (mut tests, mut keys, mut values) = (Vec::new(), Vec::new(), 1usize);
         for &position in columns {
             let column = table.spec.columns.get(position)?;
@@ -50,7 +67,7 @@ impl Search {
             tests.extend(column_within(&table.spec.columns[table.spec.time_column?], *times));
         }
         let fragment = Fragment::new(table.id, tests, Shape::Groups { keys, measures: Vec::new() });
-        Some(Self { fragment, snapshot: gap.tested_through(at), values })
+        Some(Self { fragment, snapshot, values })
     }
 }
 
@@ -69,6 +86,8 @@ pub struct Survivors {
     found: Vec<Search>,
     /// For each table, the last removal whose erased rows the latest fragment is known not to want.
     cleared: BTreeMap<TableId, Snapshot>,
+    /// Whether the last refusal may be lifted once a provisional gap is narrowed.
+    pub is_provisional: bool,
     /// Whether it is running a search, which may read around any rows that are gone.
     pub is_searching: bool,
 }
@@ -94,9 +113,14 @@ impl Run<'_> {
             let searches: Option<Vec<_>> =
                 gaps.iter().map(|gap| Search::that_clears(gap, filter, table, at)).collect();
             let is_hopeless = searches.is_none();
+            let (provisional, finals): (Vec<_>, Vec<_>) =
+                gaps.iter().partition(|it| it.is_provisional());
+            let may_be_lifted = !provisional.is_empty()
+                && finals.iter().all(|gap| Search::that_clears(gap, filter, table, at).is_some());
             survivors.wanted = searches.unwrap_or_default();
             survivors.wanted.retain(|search| !survivors.found.contains(search));
             if is_hopeless || !survivors.wanted.is_empty() {
+                survivors.is_provisional = may_be_lifted;
                 return self.gateway.check_unerased(table, at);
             }
         }

@@ -117,12 +117,19 @@ impl Run<'_> {
 
     pub(super) async fn recall_table(&mut self, table: TableId, at: Snapshot) -> Result<()> {
         while let Err(error) = self.gateway.ledger.recall(table, at).await {
-            if self.on_unreachable != OnUnreachable::Wait || !error.code.is_retryable() {
-                return Err(error);
-            }
-            self.waiting_for = Some(error);
-            sleep(RETRY).await;
+            self.wait_after(error).await?;
         }
+        Ok(())
+    }
+
+    /// Pauses before another try, or gives the error back if the query is not to wait.
+    async fn wait_after(&mut self, error: Error) -> Result<()> {
+        if self.on_unreachable != OnUnreachable::Wait || !error.code.is_retryable() {
+            return Err(error);
+        }
+        self.waiting_for = Some(error);
+        self.admitter.stand_aside();
+        sleep(RETRY).await;
         Ok(())
     }
 
@@ -133,9 +140,14 @@ impl Run<'_> {
                 Err(error) if error.code == Code::Expired && !self.may_cache => error,
                 outcome => return outcome,
             };
-            if !Box::pin(self.find_survivors()).await? {
+            let is_provisional = std::mem::take(&mut self.survivors.is_provisional);
+            if Box::pin(self.find_survivors()).await? {
+                continue;
+            } else if !is_provisional {
                 return Err(refusal);
             }
+            let message = "a partition has yet to tell which rows an erasure takes from it";
+            self.wait_after(Error::unavailable(message)).await?;
         }
     }
 

@@ -144,7 +144,7 @@ impl<'a> Pushdown<'a> {
             let schema = side.schema().clone();
             let is_own = |it: &mut Expr| reads_only(it, &schema);
             let mut own =
-                if is_rows(&side) && self.may_next_scan_be_long() { carried } else { Vec::new() };
+                if is_rows(&side) && self.should_narrow_next_scan() { carried } else { Vec::new() };
             if !is_padded[1 - at] {
                 own.extend(on.extract_if(.., is_own));
             }
@@ -163,10 +163,13 @@ impl<'a> Pushdown<'a> {
         filtered(join, conditions)
     }
 
-    /// A short table is better left whole, since queries with other constants then share it as a side.
-    fn may_next_scan_be_long(&self) -> bool {
+    /// A short table is better left whole, since queries with other constants then share it as a side. But a
+    /// look back is refused if it reads rows that may have been erased, even those that the join would drop.
+    fn should_narrow_next_scan(&self) -> bool {
         let size = self.statistics.inputs.get(self.inputs.len());
-        size.is_none_or(|size| size.table_rows >= self.statistics.limits.own_keys_from_rows)
+        size.is_none_or(|size| {
+            size.has_gaps || size.table_rows >= self.statistics.limits.own_keys_from_rows
+        })
     }
 
     /// Notes a scan among the inputs, and gives it its size.

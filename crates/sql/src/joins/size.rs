@@ -47,6 +47,8 @@ pub struct InputSize {
     pub table_rows: u64,
     /// How many partitions have some of its rows.
     pub partitions: u64,
+    /// Whether an erasure has taken rows from its table since the snapshot that is read.
+    pub has_gaps: bool,
 }
 
 /// Where a join runs.

@@ -32,7 +32,7 @@ use std::{sync::Arc, time::Duration};
 use tallyfold_model::{Error, Result, RetentionWatermark, Snapshot, Span};
 use tokio::time::{sleep, timeout};
 
-pub use self::rivals::rivals;
+pub use self::rivals::{each_version, rivals};
 pub(crate) use self::rows::{Stop, each_block, stops_of};
 use self::{rows::Rows, step::Stepper, sweep::Sweep};
 use crate::{key::KeyColumns, shard::LocalShard, shard_state::Rivals, superseded::Progress};

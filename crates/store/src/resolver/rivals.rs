@@ -1,4 +1,4 @@
-//! Finds the batches that a copy would correct, were it committed. It blocks.
+//! Finds the rivals of some rows for others than the resolver. All that is here blocks.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -10,12 +10,34 @@ use tallyfold_model::{Entry, Error, Result, Span};
 
 use super::{
     rows::Rows,
-    search::{Appetite, Order, Search},
+    search::{Appetite, Order, Search, Version},
     sightings::Sightings,
 };
-use crate::{batch::CopyName, batch_copy::decode, key::versions_of, shard::LocalShard};
+use crate::{
+    batch::CopyName,
+    batch_copy::decode,
+    key::{Key, versions_of},
+    shard::LocalShard,
+};
 
-/// See [`crate::Store::rivals`].
+/// Visits the rows with some keys that a span had at its end, superseded ones included.
+pub fn each_version(
+    shard: &Arc<LocalShard>,
+    mut keys: Vec<Key>,
+    span: Span,
+    mut visit: impl FnMut(Version) -> Result<()>,
+) -> Result<()> {
+    let folder = &shard.folder;
+    let Some(columns) = folder.key_columns()? else { return Ok(()) };
+    keys.sort_unstable();
+    keys.dedup();
+    let rows = Rows { shard, table: folder.table()?, columns, as_of: span.through, range: None };
+    let search =
+        Search { rows: &rows, sightings: &Sightings::new(&folder.context), keeps_values: true };
+    search.run(keys, (span, Order::OldestFirst), |version| visit(version).map(|()| Appetite::More))
+}
+
+/// The batches that a copy would correct, were it committed. See [`crate::Store::rivals`].
 pub fn rivals(shard: &Arc<LocalShard>, name: CopyName, span: Span) -> Result<Vec<Entry>> {
     let folder = &shard.folder;
     let Some(columns) = folder.key_columns()? else { return Ok(Vec::new()) };

@@ -7,7 +7,9 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use arrow::datatypes::SchemaRef;
-use tallyfold_model::{Removals, ShardChange, Snapshot, Span, TimeSpan, Tombstone, ZoneMap};
+use tallyfold_model::{
+    RemovalId, Removals, ShardChange, Snapshot, Span, Taken, TimeSpan, Tombstone, ZoneMap,
+};
 
 use super::{ShardState, positions};
 use crate::{
@@ -26,7 +28,9 @@ pub struct KnownRemovals {
     /// The same snapshots, by the position of the batch.
     retracted: BTreeMap<Position, Snapshot>,
     tombstones_through: Snapshot,
-    /// Held while somebody finds out what the deletions have [taken](Filter::taken).
+    /// What the removals that await their erasure have been found to take.
+    pub taken: BTreeMap<RemovalId, Option<Taken>>,
+    /// Held while somebody finds that out.
     pub search: Arc<tokio::sync::Mutex<()>>,
 }
 
@@ -97,12 +101,6 @@ impl KnownRemovals {
         self.filters.iter().filter(|filter| filter.snapshot() == at).cloned().collect()
     }
 
-    /// The batches that one snapshot has saved and another has retracted.
-    pub fn retracted_at(&self, saved: Snapshot, removed: Snapshot) -> Vec<Position> {
-        let of_snapshot = self.retracted.range(positions(Span::only(saved)));
-        of_snapshot.filter(|(_, at)| **at == removed).map(|(&batch, _)| batch).collect()
-    }
-
     /// The snapshot through which no tombstone is missing here.
     pub fn complete_through(&self) -> Snapshot {
         let none_before = self.state.tombstones_after.unwrap_or(Snapshot(u64::MAX));
@@ -150,6 +148,7 @@ impl KnownRemovals {
             self.tombstones.retain(|it| erased < it.snapshot);
             self.retracted.retain(|_, snapshot| erased < *snapshot);
         }
+        self.taken.retain(|removal, _| removals.erasing < removal.at);
         self.state = removals;
     }
 }
@@ -184,6 +183,15 @@ impl ShardState {
             filters,
             schema: schema.clone(),
         }
+    }
+
+    /// Whether a snapshot is known to have retracted batches of another, and none has expired or been given up.
+    pub fn counts_retracted(&self, saved: Snapshot, removed: Snapshot) -> bool {
+        let together = self.removals.tombstones_in(Span::only(removed));
+        let mut own = together.iter().filter(|it| it.saved_at == saved).peekable();
+        own.peek().is_some()
+            && own.all(|it| !self.watermarks().of(saved).is_above(it.zone_map.times))
+            && !self.losses().iter().any(|loss| loss.touches(Span::only(saved)))
     }
 
     /// Whether the shard is to erase just the removals through a snapshot, and knows them all.

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use tallyfold_model::{Attempt, Error, KeySet, NodeId, Result, Shard, Snapshot, Taken};
+use tallyfold_model::{Attempt, Error, KeySet, NodeId, RemovalId, Result, Shard, Snapshot, Taken};
 use tokio::{sync::oneshot, time::timeout};
 
 use super::Store;
@@ -14,11 +14,11 @@ use crate::{
     erasure::{TrimCheck, TrimVerdict},
     erasure_progress::Erasure,
     peers::Peers,
-    removed::Filter,
+    shard::LocalShard,
     shard_state::ShardState,
 };
 
-/// How long one call waits for what deletions have taken.
+/// How long one call waits for what removals have taken.
 const PATIENCE: Duration = Duration::from_millis(400);
 
 impl Store {
@@ -72,52 +72,42 @@ impl Store {
         self.local(shard)?.io(move |local| local.remaining_keys(erased)).await
     }
 
-    /// What the deletions of each of some snapshots have taken from a shard. It is `None` if that takes
-    /// longer to find out, which then goes on.
+    /// What each of some removals takes from a shard, or `None` if this replica cannot tell for now. Those are
+    /// left out that take longer to find out, which then goes on.
     pub async fn taken(
         &self,
         shard: Shard,
-        deletions: BTreeSet<Snapshot>,
-    ) -> Result<Option<Vec<Option<Taken>>>> {
-        let (local, reader) = (self.local(shard)?, self.local_reader(shard)?);
-        let (filters, search) = {
-            let known = &local.folder.shard_state.lock().removals;
-            (Vec::from_iter(deletions.iter().map(|&at| known.filters_at(at))), known.search.clone())
+        mut removals: BTreeSet<RemovalId>,
+    ) -> Result<Option<BTreeMap<RemovalId, Option<Taken>>>> {
+        let (Ok(local), Ok(reader)) = (self.local(shard), self.local_reader(shard)) else {
+            return Ok(None);
         };
-        if filters.iter().any(Vec::is_empty) || Some(&reader.through()) < deletions.last() {
-            return Err(Error::unavailable(format!("{shard} has not caught up")));
+        removals.retain(|&it| it.at <= reader.through() && local.has_rows_of(it));
+        if removals.is_empty() {
+            return Ok(None);
         }
-        let Ok(only_search) = search.try_lock_owned() else { return Ok(None) };
-        let (table, (done, outcome)) = (local.folder.table()?, oneshot::channel());
-        let taken_by = move |filter: &Arc<Filter>| match filter.taken.get() {
-            Some(known) => Ok(known.clone()),
-            None => reader.taken_by(filter, &table).inspect(|it| _ = filter.taken.set(it.clone())),
-        };
-        let search = move |_: &_| {
-            let _only_search = only_search;
-            let all = filters.iter().map(|together| {
-                let each = together.iter().map(&taken_by).collect::<Result<Vec<_>>>()?;
-                Ok(each.into_iter().flatten().reduce(Taken::hull))
-            });
-            drop(done.send(Error::instead_of_panic(|| all.collect())));
-        };
-        local.folder.context.host.clone().spawn(async move { local.io(search).await });
-        timeout(PATIENCE, outcome).await.ok().and_then(|it| it.ok()).transpose()
-    }
-
-    /// The `cluster_by` values of some retracted batches, by the snapshots that saved and retracted them.
-    pub async fn retracted_keys(
-        &self,
-        shard: Shard,
-        lives: Vec<(Snapshot, Snapshot)>,
-    ) -> Result<Vec<KeySet>> {
-        let through = self.local_reader(shard)?.through();
-        if lives.iter().any(|&(_, removed)| through < removed) {
-            return Err(Error::unavailable(format!("{shard} has not caught up")));
+        let search = local.folder.shard_state.lock().removals.search.clone();
+        if let Ok(only_search) = search.try_lock_owned() {
+            let (searched, wanted, (done, outcome)) =
+                (local.clone(), removals.clone(), oneshot::channel());
+            let search = move |local: &Arc<LocalShard>| {
+                let state = &local.folder.shard_state;
+                let find = |removal| {
+                    let taken = local.taken_by(&reader, removal)?;
+                    state.lock().removals.taken.insert(removal, taken);
+                    Ok(())
+                };
+                let mut unknown =
+                    wanted.into_iter().filter(|it| !state.lock().removals.taken.contains_key(it));
+                let outcome = Error::instead_of_panic(|| unknown.try_for_each(find));
+                drop(only_search);
+                drop(done.send(outcome));
+            };
+            local.folder.context.host.spawn(async move { searched.io(search).await });
+            timeout(PATIENCE, outcome).await.ok().and_then(|it| it.ok()).transpose()?;
         }
-        self.local(shard)?
-            .io(move |local| lives.iter().map(|it| local.retracted_keys(it.0, it.1)).collect())
-            .await
+        let known = &local.folder.shard_state.lock().removals.taken;
+        Ok(Some(removals.iter().filter_map(|it| Some((*it, known.get(it)?.clone()))).collect()))
     }
 
     /// Lets a shard's erasure end without waiting for some uncommitted copies. They are of

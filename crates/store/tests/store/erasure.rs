@@ -773,7 +773,8 @@ async fn an_unopened_log_file_whose_batches_are_held_again_holds_up_no_erasure()
 async fn a_replica_that_does_not_know_of_a_retraction_rules_out_no_value() {
     let mut world = World::new(0).await;
     world.save(4).await;
-    let life = (world.newest.previous(), world.newest);
-    let keys = world.store.retracted_keys(SHARD, vec![life]).await;
-    assert_eq!(keys, Ok(vec![tallyfold_model::KeySet::Any]));
+    let removal =
+        tallyfold_model::RemovalId { at: world.newest, retracted: Some(world.newest.previous()) };
+    let taken = world.store.taken(SHARD, [removal].into()).await.unwrap().unwrap();
+    assert_eq!(taken[&removal].as_ref().unwrap().keys, tallyfold_model::KeySet::Any);
 }

@@ -1,16 +1,17 @@
 //! The steps in which removed rows are erased.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use tallyfold_model::{
     ClusterKey, KeySet, Loss, PartitionId, Predicate, Shard, Snapshot, Span, Table, TableId, Taken,
+    Version,
 };
 
-use super::State;
+use super::{State, survey::awaited_of_deletion};
 use crate::rules::{
     claims::KeySearch,
     keys::RemainingKeys,
-    removals::{ErasureStep, Takings, TestedBy, WaitingDeletions, has_capacity_for},
+    removals::{ErasureStep, Known, Takings, TestedBy, WaitingDeletions, has_capacity_for},
     tallies::ShardStatus,
 };
 
@@ -90,14 +91,14 @@ impl State {
         Arc::make_mut(self.extension.waiting_deletions.entry(table).or_default())
     }
 
-    fn begin_erasure(&mut self, at: Snapshot, table: TableId, through: Snapshot, found: &Takings) {
+    fn begin_erasure(&mut self, at: Snapshot, table: TableId, through: Snapshot, known: Known<'_>) {
         let waiting = self.is_extended().then(|| {
             let all = self.waiting_deletions_mut(table);
             let due = all.criteria.extract_if(..=(through, usize::MAX), |_, _| true).collect();
             WaitingDeletions { criteria: due, ..*all }
         });
         let table = &self.definitions.catalog.tables[&table];
-        self.removals.begin(at, table, through, found, waiting.as_ref());
+        self.removals.begin(at, table, through, known, waiting.as_ref());
     }
 
     pub(super) fn erase(&mut self, at: Snapshot, table: TableId, step: ErasureStep) {
@@ -116,14 +117,24 @@ impl State {
             }
             // A worker that is away must not keep the others from erasing later removals.
             ErasureStep::Begin(through) if scheduled == Some(through) => {
-                self.begin_erasure(at, table, through, &Takings::new());
+                self.begin_erasure(at, table, through, Known::Found(&Takings::new()));
             }
             ErasureStep::BeginKnowing(through, found) if scheduled == Some(through) => {
                 let found = found.into_iter().map(|(at, hull)| (at, hull.map(Taken::from)));
-                self.begin_erasure(at, table, through, &found.collect());
+                self.begin_erasure(at, table, through, Known::Found(&found.collect()));
             }
             ErasureStep::BeginInDetail(through, found) if scheduled == Some(through) => {
-                self.begin_erasure(at, table, through, &found);
+                self.begin_erasure(at, table, through, Known::Found(&found));
+            }
+            ErasureStep::BeginWithFindings(through, findings) if scheduled == Some(through) => {
+                let (before, shards) = (removals.erasing, self.shards.clone());
+                let awaited = |deletion: &_| awaited_of_deletion(&shards, table, deletion);
+                self.begin_erasure(at, table, through, Known::Awaited(&awaited));
+                self.note_findings(at, table, &findings, &BTreeSet::new());
+                self.hold_partitions_back(at, table, before);
+            }
+            ErasureStep::NoteFindings { findings, unknown } => {
+                self.note_findings(at, table, &findings, &unknown);
             }
             ErasureStep::NarrowRetractions(found) => {
                 let erasing = removals.erasing;
@@ -142,6 +153,7 @@ impl State {
                     && (removals.erased..=removals.erasing).contains(&through)
                     && layout == self.membership.layout.version =>
             {
+                self.stop_waiting(at, table, |it| it.removal.at <= through);
                 self.removals.remember_truncations(table, through);
                 let erases_keys = self.erases_keys(table);
                 if erases_keys {
@@ -254,8 +266,12 @@ impl State {
         }
         let is_unlisted =
             |key: &ClusterKey| !statuses.values().any(|it| it.key_spans.listed.contains_key(key));
+        // A value may be unlisted for want of room, or come back with a batch that was given up.
+        let are_gone = self.membership.version.has(Version::V12)
+            && statuses.values().all(|it| it.key_spans.unlisted.is_none())
+            && self.definitions.catalog.tables[&id].real_losses().next().is_none();
         if let Some(gaps) = self.removals.gaps.get_mut(&id) {
-            Arc::make_mut(gaps).forget_keys(is_unlisted);
+            Arc::make_mut(gaps).forget_keys(is_unlisted, are_gone);
         }
         let is_erased = |key: &ClusterKey| removed.may_have(key) && is_unlisted(key);
         let mut table = Table::clone(&self.definitions.catalog.tables[&id]);

@@ -11,6 +11,7 @@ mod fold;
 mod give_up;
 mod lock;
 mod retract;
+mod survey;
 mod transact;
 
 use std::{collections::BTreeMap, sync::Arc};

@@ -7,7 +7,8 @@
 use std::sync::Arc;
 
 use tallyfold_model::{
-    BatchId, Entry, KeySet, Result, Shard, Snapshot, Span, TableId, TimeSpan, Tombstone, ZoneMap,
+    BatchId, Entry, KeySet, RemovalId, Result, Shard, Snapshot, Span, TableId, TimeSpan, Tombstone,
+    ZoneMap,
 };
 
 use super::State;
@@ -190,7 +191,11 @@ impl State {
             rows.keys =
                 status.key_spans.during(if table.is_keyed() { Span::through(at) } else { own });
         }
-        self.removals.note_gap(table.id, Gap::new(tombstone.saved_at, at, rows));
+        let mut gap = Gap::new(tombstone.saved_at, at, rows);
+        let removal = RemovalId { at, retracted: Some(tombstone.saved_at) };
+        gap.detail.awaited = self.awaited_of_retraction(shard, &table.spec, removal);
+        gap.detail.is_final = gap.is_provisional();
+        self.removals.note_gap(table.id, gap);
         let record =
             self.retracted.of_mut(shard).count(table, Tombstone { snapshot: at, ..tombstone });
         records.add_tombstone(shard, record);

@@ -1,5 +1,7 @@
 //! What the ledger keeps of deletions, and for how long.
 
+use tallyfold_model::{ClusterKey, KeySet, RemovalId};
+
 use super::*;
 
 #[test]
@@ -136,4 +138,47 @@ fn deletions_that_are_too_few_to_hurry_their_erasure_stop_no_transaction() {
         assert_eq!(story.change(transact(&deletions)).is_ok(), fits);
         assert_eq!(story.change(transact(&deletions[..1])).is_ok(), !fits);
     }
+}
+
+#[test]
+fn a_partition_is_held_back_until_it_has_told_what_a_deletion_takes_or_cannot() {
+    let (mut story, id) = (Story::new(), TableId(0));
+    story.state.membership.version = ClusterVersion::at(Version::V12);
+    let partitions = [0, 1, 2].map(PartitionId);
+    let key = |it: PartitionId| ClusterKey::Number(it.0.into());
+    for (seq, partition) in (1..).zip(partitions) {
+        let mut batch = commit(seq, seq, 7);
+        (batch.shard.partition, batch.zone_map.keys) =
+            (partition, KeySet::Only([key(partition)].into()));
+        story.apply(unchecked(batch)).unwrap();
+    }
+    let (then, predicate) = (story.at, Some(Predicate::new(Vec::new(), ZoneMap::EVERYTHING)));
+    story.change(transact(&[Step::Delete { id, name: "t".into(), predicate }])).unwrap();
+    let removal = RemovalId { at: story.at, retracted: None };
+    let nothing_in =
+        |partition| Findings::from([(removal, RowsFound { by: [partition].into(), taken: None })]);
+    // How far each partition erases after a step, and the values and the kind of each gap.
+    let mut after = |step| {
+        story.apply(Command::Erase(id, step)).unwrap();
+        let (removals, gaps) =
+            (story.state.removals.of(id).unwrap(), story.state.removals.gaps_of(id, then));
+        let gaps = gaps.map(|gap| (gap.rows.keys.clone(), gap.is_provisional()));
+        (partitions.map(|it| removals.erasing_in(it) == removal.at), Vec::from_iter(gaps))
+    };
+    let keys_from =
+        |first: usize| KeySet::Only(partitions[first..].iter().copied().map(key).collect());
+
+    after(ErasureStep::Schedule(0));
+    let begin = ErasureStep::BeginWithFindings(removal.at, nothing_in(partitions[0]));
+    assert_eq!(after(begin), ([true, false, false], vec![(keys_from(1), true)]));
+    let late =
+        ErasureStep::NoteFindings { findings: nothing_in(partitions[1]), unknown: [].into() };
+    assert_eq!(after(late), ([true, true, false], vec![(keys_from(2), true)]));
+    let unknown =
+        ErasureStep::NoteFindings { findings: [].into(), unknown: [partitions[2]].into() };
+    assert_eq!(after(unknown), ([true; 3], vec![(keys_from(2), false)]));
+    // It may have erased its rows by now, so what it finds is of no account.
+    let too_late =
+        ErasureStep::NoteFindings { findings: nothing_in(partitions[2]), unknown: [].into() };
+    assert_eq!(after(too_late), ([true; 3], vec![(keys_from(2), false)]));
 }

@@ -34,7 +34,7 @@ pub struct Directories {
     pub(super) kept: Mutex<Kept>,
     /// See [`Self::pin`].
     pinned: Mutex<BTreeMap<u32, Weak<Directory>>>,
-    /// For each table, the last removal whose keys have been erased. Whoever writes a checkpoint holds it.
+    /// For each table, the last order to erase that it has followed. Whoever writes a checkpoint holds it.
     pub(super) erased: tokio::sync::Mutex<BTreeMap<TableId, Snapshot>>,
     /// Lookups have one directory made at a time.
     pub(super) making: tokio::sync::Mutex<()>,

@@ -108,14 +108,15 @@ async fn save(gateway: &Shared, directory: &Directory) -> Result<()> {
 /// number is its own fingerprint. Gives the last removal whose keys they are without.
 pub async fn erase(gateway: &Shared, table: TableId) -> Result<Snapshot> {
     let mut erased = gateway.directories.erased.lock().await;
-    let erasing = gateway.ledger.removals(table).erasing();
-    if erased.get(&table).is_none_or(|through| *through < erasing) {
+    // A partition that was held back has gone on listing its keys, until a later order.
+    let removals = gateway.ledger.removals(table).state().unwrap_or_default();
+    if erased.get(&table).is_none_or(|order| *order < removals.erasing_since) {
         // The files go first, or a new directory might be filled from them.
         stored::retain(&gateway.tree.host, move |other| other != table).await?;
         gateway.directories.retain(|other| other != table);
-        erased.insert(table, erasing);
+        erased.insert(table, removals.erasing_since);
     }
-    Ok(erasing)
+    Ok(removals.erasing)
 }
 
 /// A directory only ever adds keys. Once too many of them have expired, another is filled beside it

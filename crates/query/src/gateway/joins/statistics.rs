@@ -49,6 +49,7 @@ fn estimate(run: &Run, JoinInput { count, row_bytes }: &JoinInput) -> Result<Inp
         bytes: rows.saturating_mul(*row_bytes),
         table_rows: rounded(shards.iter().map(|shard| shard.rows).sum()),
         partitions: shards.iter().filter(|shard| region.meets(&shard.zone_map)).count() as u64,
+        has_gaps: run.snapshot < run.gateway.ledger.removals(table.id).erasing(),
     })
 }
 
