@@ -18,7 +18,7 @@ The first idea was to mend the function `calendar_bucket`. But its values are st
 
 So typing composes the answer from functions that version 11 has. The earlier start that the function gives lies in the bucket before, and a second call finds that bucket's start. A conversion to the local time and back takes a repeated start to its second time. Old workers answer this rightly, a stored `DELETE` keeps its meaning, and a rollup is made anew because its expression is another. It costs up to four conversions in the place of one, for each distinct time of a tile.
 
-Buckets of under an hour are left as they were. The clocks' gap holds all of such a bucket's start, so it is not cut, and a second call could move its rows past a neighbour. That leaves a cut bucket only where the gap is shorter than an hour, as on Lord Howe Island, with a width between the two.
+Buckets of under an hour are left as they were. The clocks' gap holds all of such a bucket's start, so it is not cut, and a second call could move its rows past a neighbour. Two odd corners remain, where the gap is not an hour long. On Lord Howe Island a width between 30 and 60 minutes may still be cut, and at the Troll station, with a width between one and two hours, the rows may join the bucket before the last.
 
 ## Lasting views
 

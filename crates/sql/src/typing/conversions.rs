@@ -13,7 +13,7 @@ use datafusion::{
 };
 use tallyfold_model::time::{DAY, Zone};
 
-use super::origins::{CHOOSING, FIRST_HANDED_ON, Origin, alternatives, call_in, origins};
+use super::origins::{CHOOSING, FIRST_HANDED_ON, Origin, Root, alternatives, call_in, origins};
 use crate::{error::unsupported, state_tables, syntax::LABEL, types::TIMESTAMP};
 
 /// These give a time of the kind that they are given.
@@ -28,7 +28,7 @@ pub(crate) fn check_conversions(plan: &LogicalPlan) -> Result<()> {
         }
         step.apply_expressions(|value| {
             value.apply(|node| match conversion(node) {
-                Some((zone, time)) if !is_utc(zone) && stems_from(time, &step.inputs(), is_in_utc) => {
+                Some((zone, time)) if !is_utc(zone) && stems_from(time, &step.inputs(), Root::of(plan), is_in_utc) => {
                     Err(unsupported(
                         "a column holds instants, also if it is a TIMESTAMP, so \"AT TIME ZONE\" 'UTC' and then \
                          another zone would convert it the wrong way; leave out the first for its local time, \
@@ -66,38 +66,39 @@ fn is_utc(zone: &Expr) -> bool {
 }
 
 /// Whether it is a column `AT TIME ZONE 'UTC'`.
-fn is_in_utc(origin: &Origin) -> bool {
+fn is_in_utc(origin: &Origin, root: Root) -> bool {
     let Origin::Computed(value, input) = origin else { return false };
     conversion(value).is_some_and(|(zone, time)| {
-        is_utc(zone) && stems_from(time, input.as_slice(), is_column_of_times)
+        is_utc(zone) && stems_from(time, input.as_slice(), root, is_column_of_times)
     })
 }
 
-fn is_column_of_times(origin: &Origin) -> bool {
-    match origin {
-        Origin::Scanned(scan, at) => *scan.projected_schema.field(*at).data_type() == TIMESTAMP,
-        Origin::Computed(Expr::OuterReferenceColumn(field, _), _) => {
-            *field.data_type() == TIMESTAMP
-        }
-        Origin::Computed(..) => false,
-    }
+fn is_column_of_times(origin: &Origin, _: Root) -> bool {
+    matches!(origin, Origin::Scanned(scan, at) if *scan.projected_schema.field(*at).data_type() == TIMESTAMP)
 }
+
+type Test = fn(&Origin, Root) -> bool;
 
 /// Whether a time over the rows of some steps may have its kind from an origin that passes a test.
 #[recursive::recursive]
-fn stems_from(time: &Expr, inputs: &[&LogicalPlan], test: fn(&Origin) -> bool) -> bool {
-    let of_column = |step, at| {
+fn stems_from(time: &Expr, inputs: &[&LogicalPlan], root: Root, test: Test) -> bool {
+    let of_column = |step: &LogicalPlan, at, root: Root| {
         origins(step, at).into_iter().flatten().any(|origin| match origin {
-            Origin::Scanned(..) => test(&origin),
-            Origin::Computed(value, input) => stems_from(value, input.as_slice(), test),
+            Origin::Scanned(..) => test(&origin, root),
+            Origin::Computed(value, input) => stems_from(value, input.as_slice(), root, test),
         })
     };
     let parts = match (time, call_in(time)) {
         (Expr::Column(column), _) => {
             let position = |step: &LogicalPlan| step.schema().maybe_index_of_column(column);
-            return inputs.iter().any(|step| position(step).is_some_and(|at| of_column(step, at)));
+            return inputs
+                .iter()
+                .any(|step| position(step).is_some_and(|at| of_column(step, at, root)));
         }
-        (Expr::ScalarSubquery(inner), _) => return of_column(&inner.subquery, 0),
+        (Expr::OuterReferenceColumn(_, column), _) => {
+            return root.judge_outer(column, of_column) == Some(true);
+        }
+        (Expr::ScalarSubquery(inner), _) => return of_column(&inner.subquery, 0, root),
         (_, Some((name, [first, ..]))) if FIRST_HANDED_ON.contains(&name) => vec![first],
         (_, Some((name, all)))
             if CHOOSING.contains(&name) || ROUNDING_OR_SHIFTING.contains(&name) =>
@@ -106,6 +107,6 @@ fn stems_from(time: &Expr, inputs: &[&LogicalPlan], test: fn(&Origin) -> bool) -
         }
         _ => alternatives(time),
     };
-    inputs.iter().any(|&input| test(&Origin::Computed(time, Some(input))))
-        || parts.into_iter().any(|part| stems_from(part, inputs, test))
+    inputs.iter().any(|&input| test(&Origin::Computed(time, Some(input)), root))
+        || parts.into_iter().any(|part| stems_from(part, inputs, root, test))
 }

@@ -1,7 +1,7 @@
 //! Follows a column of a plan that is not yet typed through the steps that only hand it on.
 
 use datafusion::{
-    common::{Column, NullEquality},
+    common::{Column, NullEquality, tree_node::TreeNodeRecursion},
     logical_expr::{
         Distinct, Expr, JoinConstraint, LogicalPlan, TableScan, utils::grouping_set_to_exprlist,
     },
@@ -62,6 +62,35 @@ pub(super) enum Origin<'a> {
     Scanned(&'a TableScan, usize),
     /// An expression, with the step whose rows it reads.
     Computed(&'a Expr, Option<&'a LogicalPlan>),
+}
+
+/// The whole plan, in which a subquery's outer columns are sought.
+#[derive(Clone, Copy)]
+pub(super) struct Root<'a> {
+    plan: &'a LogicalPlan,
+    /// Through how many more outer columns a value is followed. Two scopes may use one name, and so make a circle.
+    hops: u8,
+}
+
+impl<'a> Root<'a> {
+    pub(super) fn of(plan: &'a LogicalPlan) -> Self {
+        Self { plan, hops: 3 }
+    }
+
+    /// The greatest verdict on the columns that an outer column may stand for, which are all those of its name.
+    pub(super) fn judge_outer<T: Ord>(
+        self,
+        column: &Column,
+        judge: impl Fn(&LogicalPlan, usize, Root) -> T,
+    ) -> Option<T> {
+        let (further, mut found) = (Self { hops: self.hops.checked_sub(1)?, ..self }, None);
+        let search = self.plan.apply_with_subqueries(|step| {
+            let at = step.schema().maybe_index_of_column(column);
+            found = found.take().max(at.map(|at| judge(step, at, further)));
+            Ok(TreeNodeRecursion::Continue)
+        });
+        search.ok().and(found)
+    }
 }
 
 /// All those of the column at a position, if it can be followed.

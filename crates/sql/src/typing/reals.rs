@@ -5,11 +5,11 @@
 
 use arrow::datatypes::DataType;
 use datafusion::{
-    common::{Column, ScalarValue, tree_node::TreeNodeRecursion},
+    common::ScalarValue,
     logical_expr::{Expr, LogicalPlan, TableScan},
 };
 
-use super::origins::{CHOOSING, FIRST_HANDED_ON, Origin, alternatives, call_in, origins};
+use super::origins::{CHOOSING, FIRST_HANDED_ON, Origin, Root, alternatives, call_in, origins};
 use crate::{table_of, types::holds};
 
 /// Of several alternatives, PostgreSQL takes the greatest.
@@ -21,12 +21,9 @@ enum Float {
     Double,
 }
 
-/// The whole plan, in which a lateral subquery's outer columns are sought.
-type Root<'a> = Option<&'a LogicalPlan>;
-
 /// Whether the column at a position of a plan that is not yet typed is a `REAL`.
 pub(crate) fn is_real(step: &LogicalPlan, at: usize) -> bool {
-    of_column(step, at, Some(step)) == Float::Real
+    of_column(step, at, Root::of(step)) == Float::Real
 }
 
 fn of_column(step: &LogicalPlan, at: usize, root: Root) -> Float {
@@ -48,17 +45,6 @@ fn of_scanned(scan: &TableScan, at: usize) -> Float {
     }
 }
 
-/// Any step that has a column of that name may be the one that is meant.
-fn of_outer(column: &Column, root: Root) -> Option<Float> {
-    let mut found = None;
-    let search = root?.apply_with_subqueries(|step| {
-        let at = step.schema().maybe_index_of_column(column);
-        found = found.max(at.map(|at| of_column(step, at, None)));
-        Ok(TreeNodeRecursion::Continue)
-    });
-    search.ok().and(found)
-}
-
 /// An array counts as its items do.
 #[recursive::recursive]
 fn of_value(value: &Expr, input: Option<&LogicalPlan>, root: Root) -> Float {
@@ -66,7 +52,9 @@ fn of_value(value: &Expr, input: Option<&LogicalPlan>, root: Root) -> Float {
         Expr::Column(column) => input
             .and_then(|it| Some(of_column(it, it.schema().maybe_index_of_column(column)?, root)))
             .unwrap_or(Float::Double),
-        Expr::OuterReferenceColumn(_, column) => of_outer(column, root).unwrap_or(Float::Double),
+        Expr::OuterReferenceColumn(_, column) => {
+            root.judge_outer(column, of_column).unwrap_or(Float::Double)
+        }
         Expr::Cast(cast) if holds(cast.field.data_type(), DataType::is_floating) => Float::Double,
         Expr::ScalarSubquery(inner) => of_column(&inner.subquery, 0, root),
         _ if let Some((name, arguments)) = call_in(value) => of_call(name, arguments, input, root),
