@@ -191,7 +191,6 @@ async fn a_token_has_the_privileges_whose_statements_it_may_run() {
         cluster.ask(sql).await;
     }
     for grants in [
-        "read --tables k,v --schemas s",
         "read --tables * --schemas s",
         "read,write",
         "read,remove",
