@@ -86,7 +86,7 @@ pub fn require_numbers(piece: &Piece) -> Result<()> {
                     require(
                         line,
                         column,
-                        piece.dialect.without_unit(
+                        &piece.dialect.without_unit(
                             layout.unguarded(field.as_deref().unwrap_or("")).trim_ascii(),
                         ),
                         false,

@@ -224,8 +224,8 @@ fn with_advice(refusal: anyhow::Error) -> anyhow::Error {
     ];
     let message = format!("{refusal:#}");
     match ADVICE.iter().find(|(cause, _)| message.contains(cause)) {
-        Some((_, advice)) => anyhow!("{message}\n{advice}"),
-        None => refusal,
+        Some((_, advice)) if !message.contains(advice) => anyhow!("{message}\n{advice}"),
+        _ => refusal,
     }
 }
 

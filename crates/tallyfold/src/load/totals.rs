@@ -5,27 +5,41 @@
 
 use anyhow::{Result, bail};
 use arrow::{
-    array::{Array, AsArray, RecordBatch},
+    array::{Array, ArrayRef, AsArray, RecordBatch},
     compute::cast,
     datatypes::{DataType, Float64Type},
 };
 
 use super::piece::Batch;
 
-/// A text that begins with one of these words labels a total.
-const LABELS: [&str; 12] = [
-    "total", "totals", "totaal", "totale", "totalt", "subtotal", "grand", "sum", "summe", "summa",
-    "somme", "gesamt",
+/// A text that begins like one of these may label a total.
+const LABEL_STEMS: [&str; 8] =
+    ["tota", "subtotal", "grand total", "sum ", "summe ", "somme ", "gesamt", "insgesamt"];
+/// A text that is one of these labels no reading, whatever numbers its row has.
+const LABELS: [&str; 14] = [
+    "total",
+    "totals",
+    "grand total",
+    "totaal",
+    "totale",
+    "sum",
+    "summe",
+    "somme",
+    "gesamt",
+    "average",
+    "mean",
+    "mittelwert",
+    "durchschnitt",
+    "moyenne",
 ];
-
-/// So many of a batch's last rows are searched for such words, which then label no later total.
+/// So many of a batch's last rows are searched for labels, which then mark no later row.
 const LABELLED_ROWS: usize = 256;
 
 /// What is known of each column from the rows so far.
 #[derive(Default)]
 pub struct Totals(Vec<Above>);
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 struct Above {
     sum: f64,
     /// The largest value, without its sign.
@@ -34,6 +48,8 @@ struct Above {
     terms: u64,
     has_null: bool,
     has_label: bool,
+    /// Its first value, if it has times and the second is another.
+    first_time: Option<ArrayRef>,
 }
 
 /// A value that is near the sum of those above it.
@@ -50,58 +66,64 @@ struct Sum {
 impl Totals {
     /// Takes a file's batches in their order. Fails at a total in one that is not saved yet.
     pub fn check(&mut self, batch: &Batch, is_saved: bool) -> Result<()> {
-        match self.find(&batch.values)?.filter(|_| !is_saved) {
-            Some(Sum { row, column, .. }) => bail!(
-                "{} looks like a total: its {:?} is the sum of the rows above, and would double that. \
-                 Say with --skip-last-lines how many lines stand below the table, or 0 if it is a row",
-                batch.place_of(row as u64 + 1),
-                batch.values.schema_ref().field(column).name()
-            ),
-            None => Ok(()),
+        let Batch { values, rows, .. } = batch;
+        self.0.resize(self.0.len().max(values.num_columns()), Above::default());
+        for (array, above) in values.columns().iter().zip(&mut self.0) {
+            if rows.start == 0 && array.len() > 1 && array.data_type().is_temporal() {
+                above.first_time = Some(array.slice(0, 1)).filter(|it| *it != array.slice(1, 1));
+            }
         }
+        let sums = self.add(values)?;
+        let mut by_row = sums.chunk_by(|one, next| one.row == next.row);
+        let total = by_row.find(|it| self.is_total(values, it)).map(|it| it[0].row);
+        if let Some(row) = total.or_else(|| self.labelled_end(batch)).filter(|_| !is_saved) {
+            bail!(
+                "{} looks like a total of other rows, and would be counted with them. Remove it, or say \
+                 with --skip-last-lines how many lines stand below the table: 0 if it is a row",
+                batch.place_of(row as u64 + 1)
+            );
+        }
+        for (array, above) in values.columns().iter().zip(&mut self.0) {
+            let last = array.len().min(LABELLED_ROWS);
+            above.has_null |= array.null_count() > 0;
+            above.has_label |=
+                labelled_rows(&array.slice(array.len() - last, last)).next().is_some();
+        }
+        Ok(())
     }
 
-    fn find(&mut self, values: &RecordBatch) -> Result<Option<Sum>> {
-        self.0.resize(self.0.len().max(values.num_columns()), Above::default());
+    /// Adds up some rows, and gives the sums among them in their order.
+    fn add(&mut self, values: &RecordBatch) -> Result<Vec<Sum>> {
         let mut sums = Vec::new();
-        for (column, (array, above)) in values.columns().iter().zip(&mut self.0).enumerate() {
-            if array.data_type().is_numeric() {
-                let numbers = cast(array, &DataType::Float64)?;
-                for (row, value) in numbers.as_primitive::<Float64Type>().iter().enumerate() {
-                    let Some(value) = value.filter(|it| it.is_finite()) else { continue };
-                    // Where signs are mixed a total need not be the largest, but many rows are sums by chance.
-                    if value.abs() >= above.largest || row + 1 == array.len() {
-                        let (error, terms) = (((above.sum - value) / value).abs(), above.terms);
-                        let is_largest = value.abs() > above.largest;
-                        let sum = Sum { row, column, value, terms, error, is_largest };
-                        sums.extend((error <= 0.01).then_some(sum));
-                        above.largest = above.largest.max(value.abs());
-                    }
-                    above.sum += value;
-                    above.terms += u64::from(value != 0.0);
+        let columns = values.columns().iter().zip(&mut self.0).enumerate();
+        for (column, (array, above)) in columns.filter(|(_, (it, _))| it.data_type().is_numeric()) {
+            let numbers = cast(array, &DataType::Float64)?;
+            for (row, value) in numbers.as_primitive::<Float64Type>().iter().enumerate() {
+                let Some(value) = value.filter(|it| it.is_finite()) else { continue };
+                let is_largest = value.abs() > above.largest;
+                // Where signs are mixed a total need not be the largest, but many rows are sums by chance.
+                if is_largest || row + 1 == array.len() {
+                    let (error, terms) = (((above.sum - value) / value).abs(), above.terms);
+                    let sum = Sum { row, column, value, terms, error, is_largest };
+                    sums.extend((error <= 0.01).then_some(sum));
+                    above.largest = above.largest.max(value.abs());
                 }
+                above.sum += value;
+                above.terms += u64::from(value != 0.0);
             }
         }
         sums.sort_by_key(|sum| sum.row);
-        let rows = sums.chunk_by(|one, next| one.row == next.row);
-        let total = rows.filter(|it| self.is_total(values, it)).map(|it| it[0].row).next();
-        for (array, above) in values.columns().iter().zip(&mut self.0) {
-            above.has_null |= array.null_count() > 0;
-            let last = array
-                .slice(array.len().saturating_sub(LABELLED_ROWS), array.len().min(LABELLED_ROWS));
-            above.has_label |= first_label(&last).is_some();
-        }
-        Ok(sums.into_iter().find(|sum| Some(sum.row) == total))
+        Ok(sums)
     }
 
     /// Whether the row that has these sums is no reading.
     fn is_total(&self, values: &RecordBatch, sums: &[Sum]) -> bool {
-        let row = sums[0].row;
-        // In a column of registers or tariffs, earlier rows have such a word too.
-        let mut columns = values.columns().iter().zip(&self.0);
-        let is_labelled =
-            columns.any(|(it, above)| !above.has_label && first_label(it) == Some(row));
+        let (row, columns) = (sums[0].row, values.columns().iter().zip(&self.0));
         let is_last = row + 1 == values.num_rows();
+        // In a column of registers or tariffs, earlier rows have such a word too.
+        let is_labelled = columns
+            .clone()
+            .any(|(it, above)| !above.has_label && labelled_rows(it).next() == Some(row));
         // Rounded values need not add up to their rounded total, but only a long sum is trusted so far.
         let tolerance = |it: &Sum| if it.terms >= 12 && it.is_largest { 1e-3 } else { 1e-9 };
         let exact = || sums.iter().filter(|it| it.error <= tolerance(it));
@@ -109,26 +131,46 @@ impl Totals {
         let long = || exact().filter(|it| it.terms >= 3);
         let is_no_chance = long().filter(|it| it.is_largest).map(|it| it.terms).sum::<u64>() >= 6
             || long().any(|it| significant_digits(it.value) >= 4);
-        // The label of a line of totals would stand to the left of its sums.
-        let left = values.columns().iter().zip(&self.0).take(sums[sums.len() - 1].column);
-        let mut lacking = left.filter(|(array, above)| {
-            !above.has_null && array.is_null(row) && array.slice(0, row).null_count() == 0
+        // To the left of its sums, a total has no name, no time, or the time at which the table begins.
+        let is_odd = columns.take(sums[sums.len() - 1].column).any(|(array, above)| {
+            let is_first_null =
+                !above.has_null && array.is_null(row) && array.slice(0, row).null_count() == 0;
+            is_first_null && terms >= if array.data_type().is_temporal() { 2 } else { 3 }
+                || is_last && terms >= 3 && above.first_time == Some(array.slice(row, 1))
         });
-        let lacks_label =
-            lacking.any(|(it, _)| terms >= if it.data_type().is_temporal() { 2 } else { 3 });
-        is_labelled && (is_last || sums.iter().any(|it| it.terms >= 2))
-            || is_last && (is_no_chance || lacks_label)
-            || is_no_chance && lacks_label
+        is_labelled && sums.iter().any(|it| it.terms >= 2)
+            || is_last && (is_no_chance || is_odd)
+            || is_no_chance && is_odd
+    }
+
+    /// A first or last row that is called a total or a mean, in a table of numbers where no other is.
+    fn labelled_end(&self, Batch { values, rows, .. }: &Batch) -> Option<usize> {
+        let has_numbers = self.0.iter().any(|it| it.terms >= 2);
+        let ends = [(rows.start == 0).then_some(0), values.num_rows().checked_sub(1)];
+        let columns = values.columns().iter().zip(&self.0);
+        columns.filter(|(_, above)| has_numbers && !above.has_label).find_map(|(array, _)| {
+            let texts = array.as_string_opt::<i32>()?;
+            let mut ends = ends.into_iter().flatten();
+            let row = ends.find(|&row| texts.is_valid(row) && is_label(texts.value(row)))?;
+            labelled_rows(array).eq([row]).then_some(row)
+        })
     }
 }
 
-fn first_label(values: &dyn Array) -> Option<usize> {
-    values.as_string_opt::<i32>()?.iter().position(|text| text.is_some_and(is_label))
+/// The rows whose text may label a total.
+fn labelled_rows(values: &dyn Array) -> impl Iterator<Item = usize> {
+    let begins = |text: &str, stem: &str| {
+        text.trim_start().get(..stem.len()).is_some_and(|it| it.eq_ignore_ascii_case(stem))
+    };
+    let may_label =
+        move |text: &str| is_label(text) || LABEL_STEMS.iter().any(|it| begins(text, it));
+    let texts = values.as_string_opt::<i32>().into_iter().flatten().enumerate();
+    texts.filter_map(move |(row, text)| text.is_some_and(may_label).then_some(row))
 }
 
 fn is_label(text: &str) -> bool {
-    let word = text.trim_start().split(|it: char| !it.is_alphabetic()).next().unwrap_or_default();
-    LABELS.iter().any(|label| label.eq_ignore_ascii_case(word))
+    let words = text.trim().trim_end_matches(':');
+    LABELS.iter().any(|label| label.eq_ignore_ascii_case(words))
 }
 
 fn significant_digits(value: f64) -> usize {

@@ -213,7 +213,8 @@ impl Dialect {
                 Numbers::of(&columns, self.layout.delimiter)
             }
         };
-        let times = columns_of(sample, args, table, DataType::is_temporal, times::may_be_time);
+        let looks_so = |word: &str| times::may_be_time(word) || shapes::is_date(word);
+        let times = columns_of(sample, args, table, DataType::is_temporal, looks_so);
         self.times = Times::of(&times, &args.times);
     }
 
@@ -234,13 +235,14 @@ impl Dialect {
     }
 
     /// A number without the `--unit` beside it. Any other value is left as it is.
-    pub fn without_unit<'a>(&self, value: &'a str) -> &'a str {
+    pub fn without_unit<'a>(&self, value: &'a str) -> Cow<'a, str> {
         let without = |unit: &String| {
-            let word = value.trim();
-            let number = word.strip_suffix(unit).or_else(|| word.strip_prefix(unit))?.trim();
-            numbers::may_be_number(number).then_some(number)
+            let (before, after) = value.split_once(unit)?;
+            let is_beside = after.trim().is_empty() || matches!(before.trim(), "" | "-");
+            let number = [before.trim(), after.trim()].concat();
+            (is_beside && numbers::may_be_number(&number)).then_some(number)
         };
-        self.units.iter().find_map(without).unwrap_or(value)
+        self.units.iter().find_map(without).map_or(value.into(), Cow::Owned)
     }
 
     /// A folder's value as a batch spells it. The programs that make such folders write them as a batch
@@ -283,7 +285,10 @@ impl Dialect {
             ColumnType::Date | ColumnType::Timestamp => {
                 Some(self.times.respell(word, to.name, to.column_type, hour)?)
             }
-            _ => Some(self.numbers.respell(self.without_unit(word), to.name)?),
+            _ => Some(match self.without_unit(word) {
+                Cow::Borrowed(number) => self.numbers.respell(number, to.name)?,
+                Cow::Owned(number) => self.numbers.respell(&number, to.name)?.into_owned().into(),
+            }),
         })
     }
 }

@@ -23,8 +23,8 @@ pub fn advice_for(word: &str, column: &str) -> Option<String> {
     }
 }
 
-/// A day, a month and a year in any order, with at most a weekday and a time of day beside them.
-fn is_date(word: &str) -> bool {
+/// A month and a year, or with a day in any order. A weekday and a time of day may stand beside them.
+pub fn is_date(word: &str) -> bool {
     let is_letter = |it: char| it.is_alphabetic() && !"年月日".contains(it);
     let is_month = |part: &&str| {
         let part = part.to_lowercase();
@@ -45,6 +45,17 @@ fn is_date(word: &str) -> bool {
     let is_year = |it: &str| it.len() == 2 || it.parse().is_ok_and(|it| (1900..2200).contains(&it));
     let is_day_and_year = |day, year| is_within(day, 31u8) && is_year(year);
     match numbers[..] {
+        [year] => {
+            // A code may begin like a month, as GEN-12 and Market 12 do.
+            let is_short = |name: &str| name.len() == 3 && name != name.to_uppercase();
+            let is_named = |name: &str| is_month(&name) && (year.len() == 4 || is_short(name));
+            is_year(year)
+                && date.contains([' ', '-', '/'])
+                && matches!(Vec::from_iter(names)[..], [name] if is_named(name))
+        }
+        [month, year] if date == format!("{month}/{year}") => {
+            is_within(month, 12) && year.len() == 4 && is_year(year)
+        }
         [one, other] => {
             names.clone().count() <= 4
                 && names.into_iter().any(|it| is_month(&it))
@@ -107,12 +118,12 @@ mod tests {
 
     #[test]
     fn dates_and_amounts_are_told_from_codes() {
-        let values = "1/13/26 0:15|13.01.26|13. März 2026|Tue, 13 Jan 2026 10:00|January 13, 2026|13JAN26|\
+        let values = "Jan-26|01/2026|1/13/26 0:15|13.01.26|13. März 2026|Tue, 13 Jan 2026 10:00|January 13, 2026|13JAN26|\
             2026年1月5日|00:15 13/01/2026|9:15|01:00 PM|9,25 kWh|9kWh|€12|-$1,200.50|12 %|1.5 therms|(1.5)";
         for word in values.split('|') {
             assert!(advice_for(word, "c").is_some(), "{word}");
         }
-        let texts = "1.8.0|1.8.10|1-0:1.8.0|12A|M1|W12|12-34-56|09:15|15 min|v1.2|12 Main Street|A-01-02-03|5G|10.0.0.1";
+        let texts = "Market 12|GEN-12|1/2|1.8.0|1.8.10|1-0:1.8.0|12A|M1|W12|12-34-56|09:15|15 min|v1.2|12 Main Street|A-01-02-03|5G|10.0.0.1";
         for word in texts.split('|') {
             assert_eq!(advice_for(word, "c"), None, "{word}");
         }

@@ -271,12 +271,16 @@ fn named_offset(time: &str) -> Option<(&str, &str)> {
 }
 
 /// A time in some format, written year first, and the zone that it names if that is yet to be applied.
-/// A time of day may follow a format that has only a date. Nothing that the format has read is dropped.
+/// A time of day may follow a format that has only a date, and a month stands for its first day.
+/// Nothing that the format has read is dropped.
 fn reformat(word: &str, format: &str) -> Option<(String, Option<(String, TimeZone)>)> {
     if format == EPOCH_MILLISECONDS {
         return Some((Timestamp::from_millisecond(word.parse().ok()?).ok()?.to_string(), None));
     }
-    let (parts, length) = BrokenDownTime::parse_prefix(format, word).ok()?;
+    let (mut parts, length) = BrokenDownTime::parse_prefix(format, word).ok()?;
+    if parts.month().is_some() && parts.day().is_none() {
+        parts.set_day(Some(1)).ok()?;
+    }
     let rest = word.get(length..).filter(|it| it.is_empty() || it.starts_with([' ', 'T']))?;
     let fraction = parts.subsec_nanosecond();
     if let Some(seconds) = parts.timestamp() {

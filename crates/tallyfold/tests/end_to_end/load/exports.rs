@@ -126,6 +126,7 @@ async fn a_total_is_not_saved_as_a_reading() {
     for ordinary in [
         "a,1\nb,2\nc,3\n",
         "a,5\nb,5\n",
+        "spring,1\nwinter,2\nsummer,3\n",
         "a,0\nb,0\nc,0\n",
         "a,1\nb,1\nc,2\nd,4\n",
         "total,1\ntotal,2\ntotal,3",
@@ -150,7 +151,16 @@ async fn a_total_is_not_saved_as_a_reading() {
         assert_eq!(rows(summed, &["--skip-last-lines=1"]).await, Ok(lines - 1));
         assert_eq!(rows(summed, &["--skip-last-lines=0"]).await, Ok(lines));
     }
-    says(rows("a,1\nb,2\nSum,3\nMean,1.5\n", &[]).await.unwrap_err(), "line 4");
+    for (text, line) in [
+        ("a,1\nb,2\nSum,3\nMean,1.5\n", "line 4"),
+        ("a,1\nb,2\nGesamtverbrauch,3\n", "line 4"),
+        ("a,1\nb,2\nAverage,1.5\n", "line 4"),
+        ("Total,3\na,1\nb,2\n", "line 2"),
+    ] {
+        says(rows(text, &[]).await.unwrap_err(), line);
+    }
+    let dated = "day,wh\n2026-01-13,10\n2026-01-14,20\n2026-01-15,40\n2026-01-13,70\n";
+    says(rows_of(&cluster, "day DATE, wh INT", "a", dated, &[]).await.unwrap_err(), "line 5");
 }
 
 /// The rows of a table that is made from a file, or why none is.
@@ -171,6 +181,8 @@ async fn dates_and_amounts_do_not_become_text() {
     }
     for (value, flags, read) in [
         ("1/13/26 0:15", ["--time-format", "%m/%d/%y %H:%M"], json!("2026-01-13T00:15:00Z")),
+        ("Jan-26", ["--time-format", "%b-%y"], json!("2026-01-01")),
+        ("-$5.50", ["--unit", "$"], json!(-5.5)),
         ("9,25 kWh", ["--unit", "kWh"], json!(9.25)),
         ("1:30 PM", ["--type", "v=TIME"], json!("13:30:00")),
     ] {
