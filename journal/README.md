@@ -46,6 +46,7 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [exceptions-settled.md](exceptions-settled.md): The exceptions of 02dc40cf
 - [exceptions.md](exceptions.md): What became of the exceptions to the promises
 - [expired-times.md](expired-times.md): Which times an expiry has taken
+- [exports-that-mislead.md](exports-that-mislead.md): Exports that fit a table and mean something else
 - [fault-tests.md](fault-tests.md): Testing the promises
 - [file-dialects.md](file-dialects.md): File dialects
 - [filters.md](filters.md): Who applies a filter
