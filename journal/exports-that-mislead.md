@@ -49,3 +49,7 @@ The loader's CPU for 2,000,000 rows of three columns, in seconds, in debug build
 
 Keys are hashed on a thread of their own. The rise for CSV led to the scan for suspect values, which at first took 1.56 ns a byte when optimized, against 0.46 for the scan that it replaced.
 Windows of four bytes were not vectorized. Four zipped slices are, and take 0.18 ns. The table is from before that change.
+After it, CSV took 1.08 to 1.18 against 0.80 to 0.87, since a debug build vectorizes neither. A whole load was not timed in a release build.
+
+Of 260 generated files around a change of the clocks, in four zones and with several orders, steps, keys, gaps and formats, 237 were loaded rightly, 23 stopped, and none was misread.
+Those that stopped had gaps, or hourly readings where only half an hour is repeated.
