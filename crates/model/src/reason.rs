@@ -110,6 +110,7 @@ impl Reason {
 
 /// An error as version 11 lays it out.
 #[derive(Deserialize)]
+#[serde(rename = "Error")]
 pub(crate) struct BareError {
     code: Code,
     message: String,
