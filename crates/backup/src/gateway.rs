@@ -7,7 +7,7 @@ use tallyfold_ingest::{Original, ask_holder};
 use tallyfold_ledger::{IdentitySet, Ledger, Step};
 use tallyfold_model::{
     Code, Entry, Error, Loss, NodeId, PartitionId, Result, RetentionWatermark, Shard, Snapshot,
-    Span, StateSource, Table, TableId, Version, ViewChange,
+    Span, StateSource, Table, TableId, Version, VersionRange, ViewChange,
 };
 use tallyfold_net::Net;
 
@@ -171,14 +171,11 @@ impl Backups {
         }
     }
 
-    /// Fails if a backup needs version 11. The command of the release before would leave that out of its manifest.
-    pub async fn require_earlier_format(&self) -> Result<()> {
-        if !self.net.versions().has(Version::V11) {
-            return Ok(());
-        }
-        let Inventory { mut manifest, active_version, .. } = self.inventory().await?;
-        manifest.note_written_under(active_version);
-        if manifest.since() >= Version::V11 {
+    /// Fails if a backup needs a later version than a command knows, which would leave that out of its manifest.
+    pub async fn require_known_to(&self, command: Version) -> Result<()> {
+        if command < VersionRange::SUPPORTED.newest
+            && command < self.inventory().await?.manifest.since()
+        {
             let message = "this `tallyfold backup` is of an earlier release, and would leave out some of \
                 what the cluster holds: upgrade it";
             return Err(Error::new(Code::Unsupported, message));

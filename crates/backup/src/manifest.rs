@@ -17,9 +17,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::Part;
 
 /// Formats 1 and 2 are still read. Neither says when columns were changed, and format 1 has no
-/// generations and no losses. Format 3 has no primary keys. Format 4 has nothing that needs version 11,
-/// and is written while that is so, since the release before can restore it.
-const FORMAT: u32 = 5;
+/// generations and no losses. Format 3 has no primary keys. Format 4 has nothing that needs version 11.
+/// Format 5 has nothing that needs version 12, and is written while that is so, since the release before can restore it.
+const FORMAT: u32 = 6;
 
 /// What a bucket has called the contents of some files, by their paths, when those were known to be sound.
 pub type ETags = BTreeMap<String, String>;
@@ -40,10 +40,10 @@ pub struct Manifest {
     /// The ledger's newest timeline, and how far that had come.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub timeline: Option<(u32, Snapshot)>,
-    /// Whether keyed batches may lack the values of dropped columns, which the release before cannot restore.
+    /// Nothing sets or reads this any more, but it is part of the [checksum](Self::checksum) of some earlier manifests.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_blanked_keyed_rows: bool,
-    /// Whether each table that needs a [bar](TableManifest::retractions_barred) has one, as from version 11 on.
+    /// Whether each table that needs a [bar](TableManifest::retractions_barred) has one, as it does once an upgrade is final.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_all_bars: bool,
     /// Whether it was read from format 1 or 2, whose releases had no `UPDATE`.
@@ -220,7 +220,7 @@ impl Manifest {
     /// The name of its file.
     pub const FILE: &str = "manifest.json";
 
-    /// A hash of all that it says.
+    /// A hash of all that it says. A new field must be left out while it is empty, or this changes for earlier backups.
     pub fn checksum(&self) -> String {
         format!("{:016x}", xxh3_64(&serde_json::to_vec(self).expect("a manifest is plain data")))
     }
@@ -234,30 +234,14 @@ impl Manifest {
     /// The version that a cluster must use to take it.
     pub fn since(&self) -> Version {
         let since = |table: &TableManifest| {
-            let is_new = table.retractions_barred.is_some()
-                || table.former_floor.is_some()
-                || self.has_blanked_keyed_rows;
-            match is_new {
-                true if table.former_floor.and(table.spec.primary_key.as_ref()).is_some() => {
-                    Version::V12
-                }
-                true => Version::V11,
-                false => table.spec.since(),
-            }
+            let has_keyed_floor = table.former_floor.is_some() && table.spec.primary_key.is_some();
+            if has_keyed_floor { Version::V12 } else { table.spec.since() }
         };
-        self.tables.iter().map(since).fold(Version::FIRST, Version::max)
-    }
-
-    /// Notes the version that the cluster used when the last part had been written.
-    pub fn note_written_under(&mut self, active: Option<Version>) {
-        let has_dropped =
-            |spec: &TableSpec| (0..spec.columns.len()).any(|at| spec.rules(at).is_dropped);
-        self.has_blanked_keyed_rows = Some(Version::V11) <= active
-            && self.tables.iter().any(|it| it.spec.primary_key.is_some() && has_dropped(&it.spec));
+        self.tables.iter().map(since).fold(Version::V11, Version::max)
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
-        let format = if self.since() >= Version::V11 { FORMAT } else { 4 };
+        let format = if self.since() >= Version::V12 { FORMAT } else { 5 };
         let envelope = Envelope { format, checksum: self.checksum(), backup: self };
         serde_json::to_vec_pretty(&envelope).expect("a manifest is plain data")
     }

@@ -17,7 +17,7 @@ use tallyfold_host::Host;
 use tallyfold_ingest::{CopyDecoder, Original, Placed, PredicateCompiler, positions};
 use tallyfold_ledger::{Follower, ShardStatus};
 use tallyfold_model::{
-    self as model, Digest, Entry, Error, Removals, Result, Snapshot, Table, TimeSpan, Version,
+    self as model, Digest, Entry, Error, Removals, Result, Snapshot, Table, TimeSpan,
 };
 use tallyfold_net::{Method, Net, Purpose, Request};
 use tallyfold_store::{BatchCopy, ShardReader, Store, Wanted};
@@ -64,7 +64,6 @@ impl Request for WritePart {
 /// Writes parts for the gateways.
 pub struct PartWorker {
     host: Host,
-    net: Net,
     store: Store,
     follower: Follower,
     compiler: PredicateCompiler,
@@ -81,7 +80,7 @@ impl PartWorker {
         compiler: PredicateCompiler,
     ) {
         let permits = Semaphore::new(PARTS_AT_ONCE);
-        let worker = Self { host, net: net.clone(), store, follower, compiler, permits };
+        let worker = Self { host, store, follower, compiler, permits };
         net.serve_with(Arc::new(worker), |worker, _, task: WritePart| async move {
             worker.write(Arc::new(task)).await
         });
@@ -108,12 +107,11 @@ impl PartWorker {
         for (file, bytes) in Vec::from_iter(part.files().zip(contents)).into_iter().rev() {
             etags.extend(destination.write_part(&request.table_name, file, bytes).await?);
         }
-        Ok(self.tagged(PartReply::Written(part), etags))
+        Ok(Self::tagged(PartReply::Written(part), etags))
     }
 
-    /// Without the ETags, the next backup reads the files once more.
-    fn tagged(&self, reply: PartReply, etags: ETags) -> PartReply {
-        match etags.is_empty() || !self.net.versions().has(Version::V11) {
+    fn tagged(reply: PartReply, etags: ETags) -> PartReply {
+        match etags.is_empty() {
             true => reply,
             false => PartReply::Tagged(reply.into(), etags),
         }
@@ -137,7 +135,7 @@ impl PartWorker {
             }
             // A file that cannot be read, for whatever reason, is of no more use than a damaged one.
             if let Ok(Some((part, etags))) = task.sound_part(file, destination).await {
-                return Ok(Some(self.tagged(PartReply::Kept(part), etags)));
+                return Ok(Some(Self::tagged(PartReply::Kept(part), etags)));
             }
         }
         Ok(None)
@@ -207,13 +205,11 @@ impl PartWorker {
             return Err(Error::unavailable("its erasures are not those of the ledger"));
         }
         let keyed = task.table.is_keyed().then(|| reader.clone());
-        // The release before would restore a blanked keyed batch under another digest.
-        let may_blank = keyed.is_none() || self.net.versions().has(Version::V11);
         Ok(Copies {
             copies,
             decoder,
             schema: task.schema(),
-            dropped: if may_blank { task.dropped_columns() } else { Vec::new() },
+            dropped: task.dropped_columns(),
             keyed,
         })
     }

@@ -34,8 +34,10 @@ pub struct Client {
 }
 
 impl Client {
-    /// A header of each [post](Self::post). Commands from before version 11 do not send it.
+    /// A header of each [post](Self::post), with the newest version of the protocol that the command knows. Those of
+    /// version 11 send no number, and earlier ones no header.
     pub const RELEASE_HEADER: &str = "tallyfold-release";
+    const NEWEST_VERSION: &str = "12";
 
     /// A client of the open node at `address`: a URL, or `host:port`. See also [`Credentials`].
     pub fn new(address: &str) -> Self {
@@ -317,7 +319,7 @@ impl Client {
     /// Posts JSON to any other resource.
     pub async fn post(&self, path: &str, body: &impl Serialize) -> Result<Bytes, Failure> {
         let request = self.http.post(format!("{}{path}", self.url));
-        self.send(request.header(Self::RELEASE_HEADER, env!("CARGO_PKG_VERSION")).json(body)).await
+        self.send(request.header(Self::RELEASE_HEADER, Self::NEWEST_VERSION).json(body)).await
     }
 
     async fn send(&self, request: RequestBuilder) -> Result<Bytes, Failure> {

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Column, Snapshot, Table, TableSpec, Version, without_seed};
+use crate::{Catalog, Column, Snapshot, Table, TableSpec, Version, encoding::positional_bytes};
 
 /// The default declares nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,7 +41,7 @@ pub struct ColumnRules {
     pub is_dropped: bool,
     /// The position of the dropped column in whose place it is shown, or was until it was dropped too.
     pub place: Option<usize>,
-    /// Whether it was declared a `DOUBLE PRECISION` and not a `REAL`, which is stored alike. It needs version 11.
+    /// Whether it was declared a `DOUBLE PRECISION` and not a `REAL`, which is stored alike.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_double: bool,
 }
@@ -55,14 +55,14 @@ pub enum ColumnDefault {
     Timed(String),
     /// The next number of a counter that the ledger keeps.
     Serial,
-    /// A constant that loses something in the column's type. It needs version 11.
+    /// A constant that loses something in the column's type.
     Cast {
         /// In the column's type, as a CSV batch would spell it.
         value: String,
         /// In its own type, as SQL. A later type of the column starts from this.
         original: String,
     },
-    /// A [`Self::Serial`] that was declared as an `IDENTITY`. It needs version 11.
+    /// A [`Self::Serial`] that was declared as an `IDENTITY`.
     Identity,
 }
 
@@ -78,15 +78,6 @@ impl ColumnDefault {
     /// Whether it numbers the rows.
     pub fn is_serial(&self) -> bool {
         matches!(self, Self::Serial | Self::Identity)
-    }
-
-    /// What stands for it before version 11, if that is something else.
-    fn in_version_10(&self) -> Option<Self> {
-        match self {
-            Self::Constant(_) | Self::Timed(_) | Self::Serial => None,
-            Self::Cast { value, .. } => Some(Self::Constant(value.clone())),
-            Self::Identity => Some(Self::Serial),
-        }
     }
 }
 
@@ -222,24 +213,7 @@ impl TableSpec {
 
     /// The first version that understands it.
     pub fn since(&self) -> Version {
-        let mut defaults = self.declared.columns.values().flat_map(|rules| &rules.default);
-        let is_new = defaults.any(|it| it.in_version_10().is_some())
-            || self.declared.columns.values().any(|it| it.is_double)
-            || self.sketch_seed().is_some();
-        if is_new { Version::V11 } else { Version::FIRST }
-    }
-
-    /// Leaves out what needs version 11. A table that has sketches already must keep its seed.
-    pub fn keep_to_version_10(&mut self) {
-        for at in 0..self.columns.len() {
-            self.change_rules(at, |rules| {
-                rules.default = rules.default.take().map(|it| it.in_version_10().unwrap_or(it));
-                rules.is_double = false;
-            });
-        }
-        for Column { name, .. } in &mut self.columns {
-            name.truncate(without_seed(name).len());
-        }
+        if positional_bytes(self).is_some() { Version::V11 } else { Version::V12 }
     }
 
     /// Whether a new row may have NULL in a column.

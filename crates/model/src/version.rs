@@ -15,7 +15,8 @@ use crate::{Code, Error, Result};
 pub struct Version(pub u16);
 
 impl Version {
-    /// The first that can run beside another. Folders of earlier releases are migrated to it.
+    /// The first that had a number. Folders of earlier releases are migrated to it. It is only read: the first entry
+    /// that this binary adds to such a ledger activates version 11.
     pub const FIRST: Self = Self(10);
     /// The first that changes what some commands do, and adds a section to the ledger's state.
     pub const V11: Self = Self(11);
@@ -40,14 +41,14 @@ pub struct VersionRange {
 
 impl VersionRange {
     /// Those of this binary.
-    pub const SUPPORTED: Self = Self { oldest: Version::FIRST, newest: Version::V12 };
+    pub const SUPPORTED: Self = Self { oldest: Version::V11, newest: Version::V12 };
 
     /// Fails, with advice for the operator, unless such a binary can run where a version is active.
     pub fn require(self, active: Version) -> Result<()> {
         let Self { oldest, newest } = self;
         let advice = if active > newest {
             format!("knows none after {newest}: run a newer release")
-        } else if active < oldest {
+        } else if active.max(Version::V11) < oldest {
             format!("knows none before {oldest}: run an earlier release, and finalize that first")
         } else {
             return Ok(());

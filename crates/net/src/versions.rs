@@ -36,18 +36,28 @@ impl Versions {
         Err(Error::new(Code::Unsupported, message))
     }
 
-    /// Fails unless both nodes understand the newest version that either may use.
+    /// Fails unless both nodes understand the newest version that either may use, and neither uses an earlier one.
     pub(crate) fn check_peer(self, theirs: Self) -> Result<()> {
-        let oldest = self.supported.oldest.max(theirs.supported.oldest);
-        let used = self.active.max(theirs.active).map_or(oldest, |active| active.max(oldest));
-        if used > self.supported.newest.min(theirs.supported.newest) {
-            let (ours, theirs) = (self.supported.newest, theirs.supported.newest);
-            let message = format!(
+        let (ours, theirs, active) =
+            (self.supported, theirs.supported, self.active.max(theirs.active));
+        let oldest = ours.oldest.max(theirs.oldest);
+        let used = active.map_or(oldest, |active| active.max(oldest));
+        // At any later version, a node that has dropped it stops when it opens its folder or joins.
+        let is_left_behind = |it: &Version| *it == Version::FIRST && ours.oldest != theirs.oldest;
+        let message = if let Some(active) = active.filter(is_left_behind) {
+            format!(
+                "the cluster is at {active}, and one of these two nodes knows none before {oldest}: \
+                 finalize the release between theirs first, or stop all nodes and upgrade them together"
+            )
+        } else if used > ours.newest.min(theirs.newest) {
+            let (ours, theirs) = (ours.newest, theirs.newest);
+            format!(
                 "{used} is in use, but this node speaks up to {ours} and the other up to {theirs}"
-            );
-            return Err(Error::unavailable(message));
-        }
-        Ok(())
+            )
+        } else {
+            return Ok(());
+        };
+        Err(Error::unavailable(message))
     }
 }
 
@@ -67,6 +77,8 @@ mod tests {
             (node(10, 10, 10), node(10, 11, 11), false),
             (node(10, 11, 10), node(11, 12, 11), true),
             (node(10, 10, 10), node(11, 12, 10), false),
+            (node(10, 11, 10), node(11, 12, 10), false),
+            (node(11, 12, 10), node(11, 12, 10), true),
         ] {
             assert_eq!(one.check_peer(other).is_ok(), may_talk, "{one:?} {other:?}");
             assert_eq!(other.check_peer(one).is_ok(), may_talk, "{other:?} {one:?}");

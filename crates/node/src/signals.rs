@@ -94,9 +94,7 @@ impl Front {
     /// Gives whether each process id was found.
     async fn stop(&self, request: &QueryRequest, pids: &Int64Array, terminates: bool) -> ArrayRef {
         let wanted = BTreeSet::from_iter(pids.iter().flatten().map(|pid| pid as i32));
-        let found = Viewer::of(request, &self.net)
-            .signal(&self.net, &self.ledger, wanted, terminates)
-            .await;
+        let found = Viewer::of(request).signal(&self.net, &self.ledger, wanted, terminates).await;
         Arc::new(BooleanArray::from_unary(pids, |pid| found.contains(&(pid as i32))))
     }
 

@@ -66,7 +66,7 @@ impl Front {
         }
         let (with_log, mut has_all_gateways) = (names("system.query_log"), true);
         if with_log || ["system.queries", "system.sessions", ACTIVITY].into_iter().any(names) {
-            let viewer = Viewer::of(request, &self.net);
+            let viewer = Viewer::of(request);
             (known.activity, has_all_gateways) =
                 Report::gather(&self.net, &self.ledger, viewer, with_log).await;
         }

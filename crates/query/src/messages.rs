@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
     Coverage, Entry, NodeId, PartitionId, Predicate, RetentionWatermark, Shard, Snapshot, Span,
-    Table, TableId, TimeSpan, Version,
+    Table, TableId, TimeSpan,
 };
 use tallyfold_net::{Method, Purpose, Request};
 use tallyfold_sql::SideVersion;
@@ -431,7 +431,6 @@ pub struct PinShard {
 impl Call for PinShard {
     type Reply = ();
     const ID: u8 = 238;
-    const SINCE: Version = Version::V11;
 }
 
 /// Which of a shard's batches hold the rows with some hashes?
@@ -455,7 +454,6 @@ pub type Holders = Vec<(Entry, BTreeMap<u32, u32>)>;
 impl Call for FindHolders {
     type Reply = Holders;
     const ID: u8 = 236;
-    const SINCE: Version = Version::V11;
 }
 
 macro_rules! requests {

@@ -106,18 +106,6 @@ pub enum Statement {
 }
 
 impl Statement {
-    /// The table that it declares, or declares anew.
-    pub fn declared_mut(&mut self) -> Option<&mut TableSpec> {
-        match self {
-            Self::CreateTable { spec, .. } | Self::AlterTable { spec, .. } => Some(spec),
-            Self::ChangeView(change) => match &mut **change {
-                ViewChange::Create { spec, .. } => Some(spec),
-                _ => None,
-            },
-            _ => None,
-        }
-    }
-
     /// The name that it may give to a table or a view.
     pub fn new_name(&self) -> Option<&str> {
         match self {

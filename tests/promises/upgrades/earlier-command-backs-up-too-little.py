@@ -1,5 +1,5 @@
-"""P33, P54: after `finalize`, the `backup` of 02dc40cf is refused, or its restore keeps an expired batch out though the
-retention has grown. CONTROL=1 keeps the retention, and that command must then work."""
+"""P33, P54: after `finalize`, the `backup` of the release before is refused, or its restore keeps an expired batch out
+though the retention has grown. EARLIER names the binary of bb7305f1. CONTROL=1 keeps the retention, and that command must then work."""
 import subprocess
 
 from _releases import CONTROL, EARLIER, THIS
@@ -13,7 +13,7 @@ def _():
             return subprocess.run([binary, *words, c.folder / "nightly", "--url", cluster.nodes["n0"]["http"]], capture_output=True, text=True)
 
         batch = "day\n2020-01-01\n"
-        c.sql("CREATE TABLE t (day DATE) WITH (time_column = 'day')")
+        c.sql("CREATE TABLE t (day DATE PRIMARY KEY) WITH (time_column = 'day')")
         c.save("t", "p", 1, batch)
         c.sql("INSERT INTO t VALUES (current_date)")
         c.sql("ALTER TABLE t SET (retention = '30 days')")

@@ -1,4 +1,4 @@
-"""P4, P54, D81: before `finalize`, a keyed table with a widened column is backed up, and 02dc40cf restores that. A replay
+"""P4, P54, D81: before `finalize`, a keyed table with a widened column is backed up, and bb7305f1 restores that. A replay
 is a duplicate. CONTROL=1 widens nothing."""
 import subprocess
 

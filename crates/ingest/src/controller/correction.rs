@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tallyfold_ledger::Ledger;
-use tallyfold_model::{Attempt, Loss, Result, Shard, Snapshot, Span, TableId, Version};
+use tallyfold_model::{Attempt, Loss, Result, Shard, Snapshot, Span, TableId};
 use tallyfold_net::{Method, Purpose, Request};
 
 /// Tells a node that keeps the ledger that answers from a shard may have been wrong.
@@ -28,7 +28,6 @@ impl Request for Readmit {
     /// The shard's batches whose retractions have been erased, which only the ledger still knows.
     type Reply = BTreeSet<Attempt>;
     const METHOD: Method = Method { id: 213, purpose: Purpose::Maintenance, cancellable: true };
-    const SINCE: Version = Version::V11;
 }
 
 pub async fn record(ledger: Ledger, Shard { table, partition }: Shard) -> Result<()> {

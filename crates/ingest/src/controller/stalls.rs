@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tallyfold_host::{Host, Stall};
-use tallyfold_model::{NodeId, TableId, Version};
+use tallyfold_model::{NodeId, TableId};
 use tallyfold_net::{Method, Net, Purpose, Request};
 
 use super::PlacementController;
@@ -20,7 +20,6 @@ struct ListStalls;
 impl Request for ListStalls {
     type Reply = Vec<Stall>;
     const METHOD: Method = Method { id: 182, purpose: Purpose::Maintenance, cancellable: true };
-    const SINCE: Version = Version::V11;
 }
 
 /// Has a node of any role tell of its stalls.

@@ -13,7 +13,7 @@ use std::{
 use futures::{FutureExt, StreamExt, future::OptionFuture, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
 use tallyfold_ledger::{Ledger, is_slow_beside};
-use tallyfold_model::{Layout, Member, NodeId, PartitionId, Result, Shard, Snapshot, Version};
+use tallyfold_model::{Layout, Member, NodeId, PartitionId, Result, Shard, Snapshot};
 use tallyfold_net::{Method, Net, Purpose, Request};
 
 use super::plan::SPACE_TO_GROW;
@@ -70,7 +70,6 @@ pub struct Fitness {
 impl Request for ProbeFitness {
     type Reply = (Report, Fitness);
     const METHOD: Method = Method { id: 210, purpose: Purpose::Maintenance, cancellable: true };
-    const SINCE: Version = Version::V11;
 }
 
 /// Asks a node that keeps the ledger how its replica is.

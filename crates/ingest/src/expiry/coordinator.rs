@@ -216,9 +216,9 @@ impl Coordinator {
     /// Two parts that each have some of a part's batches, or some of their values if those share one snapshot.
     async fn halves(&self, shard: Shard, part: FoldedPart) -> Result<Option<[FoldedPart; 2]>> {
         let mut span = part.span;
-        let (ledger, may_divide) = (self.ledger.clone(), self.net.versions().has(FoldPart::SINCE));
+        let ledger = self.ledger.clone();
         let search = move || {
-            while may_divide && span.after < span.through.previous() {
+            while span.after < span.through.previous() {
                 let middle = Snapshot(span.after.0.midpoint(span.through.0));
                 let [earlier, later] =
                     [Span { through: middle, ..span }, Span { after: middle, ..span }];
@@ -230,7 +230,7 @@ impl Coordinator {
                     return Ok(Some([later, earlier].map(|span| FoldedPart { span, ..part })));
                 }
             }
-            Ok(part.halves_by_hash().filter(|_| may_divide))
+            Ok(part.halves_by_hash())
         };
         self.host.io(search).await
     }

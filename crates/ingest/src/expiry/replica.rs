@@ -8,8 +8,7 @@ use serde::{Deserialize, Serialize};
 use tallyfold_host::Host;
 use tallyfold_ledger::{ExpiringRows, FoldedPart, Follower};
 use tallyfold_model::{
-    Attempt, Code, Digest, Error, Result, Shard, Snapshot, Span, Table, TableId, Version, WriterId,
-    ZoneMap,
+    Attempt, Code, Digest, Error, Result, Shard, Snapshot, Span, Table, TableId, WriterId, ZoneMap,
 };
 use tallyfold_net::{Method, Net, Purpose, Request};
 use tokio::{sync::Notify, time::timeout};
@@ -56,7 +55,6 @@ pub(super) struct FoldPart(pub Fold, pub FoldedPart);
 impl Request for FoldPart {
     type Reply = Vec<Folded>;
     const METHOD: Method = Method { id: 183, purpose: Purpose::Maintenance, cancellable: true };
-    const SINCE: Version = Version::V11;
 }
 
 struct Server<F> {

@@ -54,7 +54,6 @@ struct ClaimKeysAt(TableId, Claim);
 impl Request for ClaimKeysAt {
     type Reply = (Claimed, Snapshot);
     const METHOD: Method = Method { id: 214, purpose: Purpose::Ledger, cancellable: true };
-    const SINCE: Version = Version::V11;
 }
 
 /// An answer of the key directory.
@@ -101,7 +100,6 @@ struct MayHaveLostRows(TableId, BatchId, Snapshot);
 impl Request for MayHaveLostRows {
     type Reply = bool;
     const METHOD: Method = Method { id: 219, purpose: Purpose::Ledger, cancellable: true };
-    const SINCE: Version = Version::V11;
 }
 
 /// Answers the workers, on a gateway.
@@ -227,7 +225,6 @@ impl LedgerClient {
         }
     }
 
-    /// A worker cannot ask before version 11, and then says yes.
     pub async fn may_have_lost_rows(
         &self,
         table: TableId,
@@ -236,10 +233,9 @@ impl LedgerClient {
     ) -> Result<bool> {
         match self {
             Self::Gateway { ledger, .. } => ledger.may_have_lost_rows(table, batch, saved_at).await,
-            Self::Worker(worker) if worker.relay.net.versions().has(MayHaveLostRows::SINCE) => {
+            Self::Worker(worker) => {
                 worker.relay.call(&MayHaveLostRows(table, batch.clone(), saved_at)).await
             }
-            Self::Worker(_) => Ok(true),
         }
     }
 

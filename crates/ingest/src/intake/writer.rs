@@ -11,7 +11,7 @@
 //!
 //! An erasure waits for the garbage, which may have rows of the batches that were removed. So when one
 //! begins, the leases are [recalled](RecallLease) and the fence rises at once. A staged batch that
-//! stands in its way is *given up*: it is fenced too, and its transaction fails. From version 11 on, the
+//! stands in its way is *given up*: it is fenced too, and its transaction fails. The
 //! fence spares any other attempts that are slow to end, so that those do not keep all later garbage.
 
 use std::{
@@ -29,7 +29,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyfold_host::{Host, rest};
 use tallyfold_ledger::{Ledger, Spared};
-use tallyfold_model::{Attempt, NodeId, Result, Snapshot, TableId, TimeSpan, Version, WriterId};
+use tallyfold_model::{Attempt, NodeId, Result, Snapshot, TableId, TimeSpan, WriterId};
 use tallyfold_net::{Method, Net, Purpose, Request};
 use tokio::time::{Instant, sleep};
 
@@ -246,8 +246,7 @@ impl Writer {
                 held_up_since.get_or_insert_with(Instant::now);
             }
             let is_urgent = raised.elapsed() >= FENCE_ALL_EVERY || erasure.is_some();
-            let spares_slow = erasure.is_some() && self.net.versions().has(Version::V11);
-            let slow_below = if spares_slow { fence.max(begun_by_last_look) } else { fence };
+            let slow_below = if erasure.is_some() { fence.max(begun_by_last_look) } else { fence };
             let is_due = {
                 let serials = self.serials.lock();
                 begun_by_last_look = serials.next;

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Error, Result, Shard, Span, Version};
+use tallyfold_model::{Error, Result, Shard, Span};
 use tallyfold_net::{Method, Purpose, Request};
 use tokio::time::{Instant, sleep};
 
@@ -26,7 +26,6 @@ struct ListFingerprints(Shard, Span);
 impl Request for ListFingerprints {
     type Reply = Vec<(Span, u64)>;
     const METHOD: Method = Method { id: 166, purpose: Purpose::Maintenance, cancellable: true };
-    const SINCE: Version = Version::V11;
 }
 
 impl Replica {
@@ -37,9 +36,6 @@ impl Replica {
             });
         loop {
             sleep(REST).await;
-            if !self.net.versions().has(Version::V11) {
-                continue;
-            }
             for shard in self.store.shards() {
                 if let Err(error) = self.compare_segments(shard).await {
                     tracing::debug!(%shard, %error, "segments will be compared again");

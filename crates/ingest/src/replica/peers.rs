@@ -4,7 +4,7 @@
 use futures::{FutureExt, future::BoxFuture};
 use serde::{Deserialize, Serialize};
 use tallyfold_ledger::Follower;
-use tallyfold_model::{NodeId, Result, Shard, Span, Version};
+use tallyfold_model::{NodeId, Result, Shard, Span};
 use tallyfold_net::{Method, Net, Purpose, Request};
 use tallyfold_store::{Peers, SegmentSpans, Store, TrimCheck, TrimVerdict};
 
@@ -24,7 +24,6 @@ struct ExchangeSpans(SegmentSpans);
 impl Request for ExchangeSpans {
     type Reply = Vec<Span>;
     const METHOD: Method = Method { id: 165, purpose: Purpose::Maintenance, cancellable: true };
-    const SINCE: Version = Version::V11;
 }
 
 struct OtherHolders {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tallyfold_ledger::{Clause, Commit, FirstSaved, Ledger, Outcome, Parts};
-use tallyfold_model::{Attempt, Code, Digest, Entry, Error, Result, Shard, Span, Version};
+use tallyfold_model::{Attempt, Code, Digest, Entry, Error, Result, Shard, Span};
 use tallyfold_net::{Method, Net, Purpose, Request};
 
 use crate::{
@@ -28,7 +28,6 @@ pub struct FindRivals {
 impl Request for FindRivals {
     type Reply = Vec<Entry>;
     const METHOD: Method = Method { id: 212, purpose: Purpose::Repair, cancellable: true };
-    const SINCE: Version = Version::V11;
 }
 
 /// [`Ledger::commit_with`], but `Conflict` if that would undo a correction.

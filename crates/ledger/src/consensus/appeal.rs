@@ -8,17 +8,16 @@ use std::{
 use futures::future::join_all;
 use openraft::ReadPolicy;
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Code, Error, NodeId, Result, Version};
+use tallyfold_model::{Code, Error, NodeId, Result};
 use tokio::time::{sleep, timeout};
 
 use super::{
     Commands, Incarnation,
     peer_reports::{News, Testimony},
-    prospect::foresee,
     unavailable,
 };
 use crate::{
-    cluster::{AskVersions, message},
+    cluster::message,
     high_water_mark::{LossAccepted, given_up},
     node::Node,
     rules::{Appeal, Change, Command, Finding, LogPosition, TimelineId, TokenChange},
@@ -146,29 +145,11 @@ impl Node {
         let no_majority = "there is no leader, and none can be elected while half of the voters are \
                            away: start them, on empty folders if theirs are lost";
         let leader = self.known_leader().map_err(|_| unavailable(no_majority))?;
-        if self.has_forgotten() && !self.cluster.net.versions().has(Version::V11) {
-            self.require_revocations_by(leader).await?;
-        }
         let losses = || self.state(|state| state.timeline_ids.newest().losses);
         let before = losses();
         let reply = self.cluster.call(leader, AcceptLoss(missing), APPEAL_TIMEOUT).await;
         // A leader that had seen the lost entries may stop before it replies.
         if before < losses() { Ok(()) } else { reply }
-    }
-
-    /// A leader of the release before would accept a loss and leave all tokens valid.
-    async fn require_revocations_by(&self, leader: NodeId) -> Result<()> {
-        let versions = self.cluster.net.call(leader, &AskVersions, APPEAL_TIMEOUT).await?;
-        if versions.supported.newest >= Version::V11
-            || foresee(self).await?.state.tokens.by_hash.is_empty()
-        {
-            return Ok(());
-        }
-        let message = format!(
-            "the leader {leader} runs an earlier release, under which revoked tokens may come back: \
-             upgrade the voters first, or run this at a gateway of that release and revoke them again"
-        );
-        Err(Error::new(Code::Conflict, message))
     }
 
     async fn await_a_leader(&self) -> Result<()> {

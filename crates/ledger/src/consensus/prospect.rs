@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use openraft::{LogIdOptionExt, RaftLogReader};
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Code, Error, Layout, Result, Token, TokenHash, Version};
+use tallyfold_model::{Code, Error, Layout, Result, Token, TokenHash};
 
 use super::{
     LogId,
@@ -32,9 +32,7 @@ pub(super) struct Prospect {
 /// Asks a replica for a token, unless its log revokes that.
 #[derive(Serialize, Deserialize)]
 struct ForeseeToken(TokenHash);
-message!(ForeseeToken => Option<Token>, 224, Maintenance, {
-    const SINCE: Version = Version::V11;
-});
+message!(ForeseeToken => Option<Token>, 224, Maintenance);
 
 pub(super) fn serve(node: &Arc<Node>) {
     node.serve(|node, _, Foresee| async move {
@@ -83,10 +81,8 @@ impl Ledger {
         reports.insert(me, own_report(node, &incarnation).await?);
         match holder_of_all_commits(me, &reports) {
             Some(holder) if holder == me => foresee_token(node, hash).await,
-            Some(holder) if node.cluster.net.versions().has(Version::V11) => {
-                node.cluster.call(holder, ForeseeToken(hash), CALL_TIMEOUT).await
-            }
-            _ => Err(in_doubt(Code::Unavailable)),
+            Some(holder) => node.cluster.call(holder, ForeseeToken(hash), CALL_TIMEOUT).await,
+            None => Err(in_doubt(Code::Unavailable)),
         }
     }
 }

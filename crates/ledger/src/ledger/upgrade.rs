@@ -74,11 +74,13 @@ impl Ledger {
 }
 
 impl Node {
-    /// What a leader puts before some commands if the ledger has forgotten a `finalize`. The nodes cannot go
-    /// back, and under the earlier version a replica that restarts would lose the effects of newer commands.
+    /// What a leader puts before some commands if the ledger is at an earlier version than the nodes use, since
+    /// it has forgotten a `finalize` or is of version 10. The nodes cannot go back, and under the earlier version a
+    /// replica that restarts would lose the effects of newer commands.
     pub fn finalize_again(&self, commands: &[Command]) -> Vec<Command> {
         let Versions { supported, active } = self.cluster.net.versions();
-        let used = commands.iter().map(Command::since).chain(active).fold(Version::FIRST, Ord::max);
+        let used =
+            commands.iter().map(Command::since).chain(active).fold(supported.oldest, Ord::max);
         let changes = self.state(|state| {
             state
                 .membership

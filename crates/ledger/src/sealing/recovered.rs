@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
     Attempt, BatchId, Code, Digest, Entry, Error, KeySet, Result, Shard, Snapshot, TimeSpan,
-    Version, ZoneMap,
+    ZoneMap,
 };
 use tallyfold_net::{Method, Purpose, Request};
 
@@ -44,7 +44,6 @@ impl FindUnlisted {
 impl Request for FindUnlisted {
     type Reply = Vec<UnlistedCopy>;
     const METHOD: Method = Method { id: 211, purpose: Purpose::Maintenance, cancellable: true };
-    const SINCE: Version = Version::V11;
 }
 
 /// What a copy that matches its digest tells of its batch.

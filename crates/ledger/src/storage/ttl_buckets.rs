@@ -85,8 +85,7 @@ impl View {
             all.peek().is_some() && all.all(|(_, wide, narrow)| total(wide) == total(narrow));
         let command = match removed.is_empty() {
             true => Command::SplitWithLosses(split, losses),
-            false if state.is_extended() => Command::SplitWithRemoved { split, losses, removed },
-            false => return Ok(None),
+            false => Command::SplitWithRemoved { split, losses, removed },
         };
         Ok(is_due.then_some(command))
     }

@@ -1,8 +1,7 @@
 //! Voters that restart and are only just a majority wait for another, until an operator ends that.
 
 use tallyfold_host::DiskImage;
-use tallyfold_ledger::Step;
-use tallyfold_model::{Code, NodeId, Rights, Token, Version, VersionRange};
+use tallyfold_model::{Code, NodeId, Rights, Token};
 use tokio::time::{sleep, timeout};
 
 use crate::harness::*;
@@ -278,22 +277,6 @@ async fn forget_a_revocation(cluster: &mut Cluster) {
         cluster.restart_from(node, disk).await;
     }
     expect_wait(cluster, "has forgotten").await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn no_leader_is_asked_to_accept_a_loss_that_would_leave_the_tokens_valid() {
-    let members = Vec::from_iter((0..4).map(|i| member(i, 3)));
-    let mut cluster = Cluster::unfounded(9, members.clone(), |_| {}).await;
-    for node in 0..4 {
-        cluster
-            .releases
-            .insert(node, VersionRange { oldest: Version::FIRST, newest: Version::FIRST });
-        cluster.restart(node).await;
-    }
-    soon(cluster.ledger(0).init(members)).await.unwrap();
-    soon(cluster.ledger(0).transact(Step::CreateTable(table("t")).into())).await.unwrap();
-    forget_a_revocation(&mut cluster).await;
-    assert_eq!(soon(cluster.ledger(0).accept_loss()).await.unwrap_err().code, Code::Conflict);
 }
 
 #[tokio::test(start_paused = true)]

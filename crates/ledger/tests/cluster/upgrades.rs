@@ -1,7 +1,7 @@
 //! Rolling upgrades, among nodes that stand for this release and the next two.
 
 use serde::{Deserialize, Serialize};
-use tallyfold_ledger::Cursor;
+use tallyfold_ledger::{Cursor, Step};
 use tallyfold_model::*;
 use tallyfold_net::{Method, Purpose, Request};
 
@@ -144,4 +144,33 @@ async fn a_ledger_that_has_forgotten_a_finalize_takes_the_version_of_its_nodes()
     cluster.settle().await;
     soon(cluster.ledger(1).newest()).await.unwrap();
     assert_eq!(cluster.ledger(1).version().active, Some(NEXT));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ledger_of_version_10_takes_version_11_once_its_nodes_run_this_release() {
+    let members = Vec::from_iter((0..3).map(|i| member(i, 3)));
+    let mut cluster = Cluster::unfounded(3, members.clone(), |_| {}).await;
+    for node in 0..3 {
+        cluster
+            .releases
+            .insert(node, VersionRange { oldest: Version::FIRST, newest: Version::FIRST });
+        cluster.restart(node).await;
+    }
+    soon(cluster.ledger(0).init(members)).await.unwrap();
+    soon(cluster.ledger(0).transact(Step::Declare(Declaration::CreateSchema("s".into())).into()))
+        .await
+        .unwrap();
+    assert_eq!(cluster.ledger(0).version().active, Some(Version::FIRST));
+
+    (0..3).for_each(|node| cluster.kill(node));
+    cluster.releases.clear();
+    for node in 0..3 {
+        cluster.restart(node).await;
+    }
+    cluster.settle().await;
+    soon(cluster.ledger(0).transact(Step::CreateTable(table("t")).into())).await.unwrap();
+    soon(cluster.ledger(0).newest()).await.unwrap();
+    assert_eq!(cluster.ledger(0).version().active, Some(Version::V11));
+    assert_eq!(soon(cluster.ledger(0).finalize()).await, Ok(THIS));
+    assert!(cluster.ledger(0).catalog().schemas.contains_key("s"));
 }

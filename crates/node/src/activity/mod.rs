@@ -18,8 +18,7 @@ use std::{
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyfold_host::{Class, Host, Place, Queue, Work};
-use tallyfold_model::{Code, Error, NodeId, Result, Right, Rights, Version};
-use tallyfold_net::Net;
+use tallyfold_model::{Code, Error, NodeId, Result, Right, Rights};
 use tallyfold_query::{QueryRequest, StatementLine, Stats};
 use tokio::{
     sync::SetOnce,
@@ -63,7 +62,7 @@ struct Shared {
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Viewer {
     Admin,
-    /// Before version 11, a token is known only by its name.
+    /// A client that has only a name.
     Token(Option<Arc<str>>),
     /// Its name, and the [digest](crate::Bearer::digest) that tells it from revoked tokens of that name.
     TokenWithDigest(Option<Arc<str>>, u64),
@@ -156,8 +155,8 @@ pub struct Listing {
 }
 
 impl Viewer {
-    pub fn of(request: &QueryRequest, net: &Net) -> Self {
-        match request.token.filter(|_| net.versions().has(Version::V11)) {
+    pub fn of(request: &QueryRequest) -> Self {
+        match request.token {
             _ if request.rights.require(Right::Admin).is_ok() => Self::Admin,
             Some(digest) => Self::TokenWithDigest(request.rights.holder(), digest),
             None => Self::Token(request.rights.holder()),

@@ -10,7 +10,7 @@ use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use tallyfold_ledger::{Advance, Step};
-use tallyfold_model::{Catalog, Code, Error, Result, Snapshot, Version};
+use tallyfold_model::{Catalog, Code, Error, Result, Snapshot};
 use tallyfold_query::QueryRequest;
 
 use super::{PendingRows, Writes};
@@ -40,12 +40,6 @@ impl Append {
 }
 
 impl Front {
-    /// Whether every node holds a batch to the [defaults](tallyfold_model::Table::defaults_version)
-    /// that it names. An older one would refuse that batch.
-    pub fn checks_defaults(&self) -> bool {
-        self.net.versions().has(Version::V11)
-    }
-
     /// Commits all of it or nothing, with a query's rights and timeout. Beside the snapshot, it gives
     /// the number of rows that had passed the retention of the producer's table.
     pub async fn append(&self, append: Append, request: &QueryRequest) -> Result<(Snapshot, u32)> {

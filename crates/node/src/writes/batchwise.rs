@@ -19,7 +19,7 @@ use tallyfold_ingest::Permit;
 use tallyfold_ledger::conflict;
 use tallyfold_model::{
     BatchId, Code, Deletion, Entry, Error, PartitionId, Result, Shard, Snapshot, Span, Table,
-    TimeSpan, Version, ZoneMap,
+    TimeSpan, ZoneMap,
 };
 use tallyfold_query::{Answer, Overlay, QueryRequest};
 use tallyfold_sql::{InsertSource, Part, Verb, Write, batch_bytes};
@@ -139,8 +139,7 @@ impl<'a> Writer<'a> {
         let is_fit = write.verb == Verb::Update
             && write.is_row_by_row
             && !self.table.is_keyed()
-            && !self.request.looks_back()
-            && front.net.versions().has(Version::V11);
+            && !self.request.looks_back();
         let Some(count) = write.count.as_ref().filter(|_| is_fit) else { return Ok(None) };
         let Some(taken) = front.gateway.rows_by_where(&self.request, write, at).await? else {
             return Ok(None);

@@ -21,7 +21,7 @@ use arrow::{
 use futures::{StreamExt, TryStreamExt};
 use hashbrown::HashMap;
 use tallyfold_ingest::StagedBatch;
-use tallyfold_model::{ColumnType, Result, RetentionWatermark, Table, TimeSpan, Version};
+use tallyfold_model::{ColumnType, Result, RetentionWatermark, Table, TimeSpan};
 use tallyfold_query::Overlay;
 use tallyfold_sql::{RowSet, row_hashes};
 
@@ -160,10 +160,6 @@ impl Writer<'_> {
     ) -> Result<Vec<(Lifetime, Vec<usize>)>> {
         let (timeless, mut timed): (Vec<_>, Vec<_>) =
             rows.into_iter().partition(|&row| old.times[row].is_none());
-        // Workers of the former release cannot tell, so a row without a time is at least not lost.
-        if !self.front.net.versions().has(Version::V11) {
-            return Ok(vec![(Lifetime::Forever, timeless)]);
-        }
         let [forever, mortal] = self.split(old, timeless, END_OF_TIME).await?;
         old.place(&forever);
         timed.extend(mortal);

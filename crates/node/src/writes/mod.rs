@@ -44,9 +44,7 @@ use arrow::array::{AsArray, RecordBatch};
 use futures::{FutureExt, TryStreamExt};
 use tallyfold_ingest::{CopiedRows, Provenance, StagedBatch};
 use tallyfold_ledger::{AdvisoryLock, AlterTable, Step, Transaction, WriteSet};
-use tallyfold_model::{
-    Code, Error, Reason, Result, Snapshot, Span, Table, TableId, TimeSpan, Version,
-};
+use tallyfold_model::{Code, Error, Reason, Result, Snapshot, Span, Table, TableId, TimeSpan};
 use tallyfold_query::{Answer, QueryRequest, redefined};
 use tallyfold_sql::{Verb, with_statement_time};
 use tokio::time::Instant;
@@ -212,7 +210,7 @@ impl Front {
             let since = request.pinned.unwrap_or(answer.snapshot);
             if table.spec.declared.tightenings != alter.spec.declared.tightenings {
                 writes.require_unchanged(table, since)?;
-            } else if table.is_keyed() && self.net.versions().has(Version::V11) {
+            } else if table.is_keyed() {
                 let (id, name) = (table.id, table.spec.name.clone());
                 writes.steps.push(Step::NoRetraction { id, name, since })?;
             }

@@ -16,7 +16,7 @@ use futures::TryStreamExt;
 use hashbrown::HashMap;
 use tallyfold_ingest::StagedBatch;
 use tallyfold_model::{
-    Attempt, BatchId, Code, Entry, Error, Predicate, Result, RowOrigin, Snapshot, Table, Version,
+    Attempt, BatchId, Code, Entry, Error, Predicate, Result, RowOrigin, Snapshot, Table,
 };
 use tallyfold_query::predicate_among_each;
 use tallyfold_sql::{RowSet, row_hashes};
@@ -137,10 +137,7 @@ impl Writer<'_> {
         for rows in unknown.chunks(ROWS_A_SEARCH) {
             let is_new = |row: &usize| !self.trace.copies.contains_key(&hashes[*row]);
             let sought = Vec::from_iter(rows.iter().copied().filter(is_new));
-            if !sought.is_empty()
-                && !self.trace.has_too_many_holders
-                && self.front.net.versions().has(Version::V11)
-            {
+            if !sought.is_empty() && !self.trace.has_too_many_holders {
                 let distinct = BTreeSet::from_iter(sought.iter().map(|&row| hashes[row]));
                 let enough = if are_all_copies { sought.len() } else { usize::MAX };
                 let sought = rows_at(old, &sought)?;

@@ -4,9 +4,7 @@ use std::{future::ready, sync::Arc, time::Duration};
 
 use futures::TryStreamExt;
 use tallyfold_ledger::{Step, Transaction};
-use tallyfold_model::{
-    Catalog, Code, Error, Result, Snapshot, Table, TableId, TemporarySchema, Version,
-};
+use tallyfold_model::{Catalog, Code, Error, Result, Snapshot, Table, TableId, TemporarySchema};
 use tallyfold_query::{Overlay, QueryRequest};
 use tallyfold_sql::{FIRST_FLAW, flaw_probes};
 use tokio::{
@@ -87,8 +85,7 @@ impl Front {
         part: &QueryRequest,
     ) -> Result<bool> {
         // Without its limit it is a stream, and only those can have such rows.
-        let select = part.sql.strip_suffix(FIRST_FLAW);
-        let Some(select) = select.filter(|_| self.net.versions().has(Version::V11)) else {
+        let Some(select) = part.sql.strip_suffix(FIRST_FLAW) else {
             return Ok(false);
         };
         let overlay =

@@ -15,7 +15,7 @@ use hashbrown::HashMap;
 use tallyfold_host::aside;
 use tallyfold_ingest::StagedBatch;
 use tallyfold_ledger::{Step, Transaction, conflict};
-use tallyfold_model::{Code, Entry, Error, Result, Snapshot, Table, Version};
+use tallyfold_model::{Code, Entry, Error, Result, Snapshot, Table};
 use tallyfold_query::{Answer, QueryRequest};
 use tallyfold_sql::{Part, RowSet, batch_bytes, row_hashes, stored_rows};
 
@@ -46,8 +46,7 @@ impl Front {
         request: &QueryRequest,
     ) -> Result<()> {
         let Some(table) = answer.tables.first().cloned() else { return Ok(()) };
-        let may_succeed =
-            self.net.versions().has(Version::V11) && !Transaction::is_pending(table.id);
+        let may_succeed = !Transaction::is_pending(table.id);
         let Some(write) = answer.write.take_if(|_| may_succeed) else { return Ok(()) };
         let mut draft = writes.clone();
         let mut writer = Writer::new(self, &mut draft, &table, Some(&write), request);

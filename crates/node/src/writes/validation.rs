@@ -18,9 +18,7 @@ use tallyfold_host::aside;
 use tallyfold_ledger::{
     CheckedWrites, CountedRows, Lock, LockRequest, Step, Transaction, conflict,
 };
-use tallyfold_model::{
-    Catalog, Code, Error, Predicate, Result, Snapshot, Span, Table, TimeSpan, Version,
-};
+use tallyfold_model::{Catalog, Code, Error, Predicate, Result, Snapshot, Span, Table, TimeSpan};
 use tallyfold_query::{Overlay, QueryRequest};
 
 use super::{
@@ -133,7 +131,6 @@ impl<'a> Validation<'a> {
         if ledger.has_overwritten(table.id, rows.through) {
             return Err(revived());
         } else if !has_versions(table)
-            || !self.front.net.versions().has(Version::V11)
             || gateway.has_same_rows(table, times, self.unchecked(rows.through, through))
         {
             return Ok(());
@@ -169,8 +166,7 @@ impl<'a> Validation<'a> {
             let unchanged = |since| Step::Unchanged { id, name: name.clone(), since };
             checks.extend(reads.unread_keys.filter(|_| !reads.only_deletes).map(unchanged));
             checks.push(Step::NoLoss { id, name: name.clone(), since: *first_read });
-            if reads.overwrites && !table.is_keyed() && self.front.net.versions().has(Version::V11)
-            {
+            if reads.overwrites && !table.is_keyed() {
                 checks.push(Step::MoveRows { id, times: set.times });
             }
             checks.push(Step::Checked(CheckedWrites {

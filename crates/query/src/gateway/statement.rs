@@ -7,7 +7,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tallyfold_host::{Class, Place, Work};
 use tallyfold_ledger::Transaction;
-use tallyfold_model::{Catalog, Code, Error, Reason, Result, Snapshot, Version};
+use tallyfold_model::{Catalog, Code, Error, Reason, Result, Snapshot};
 use tallyfold_sql::{Clock, LONG_TEXT_BYTES, Planned, PlannedQuery};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -264,12 +264,10 @@ impl<'a> Statement<'a> {
                 );
                 deleting.await.map_err(|_| self.request.too_late())??
             }
-            Planned::Change(mut change) => {
+            Planned::Change(change) => {
                 let mut dependencies =
                     super::ddl::dependencies_of(&change, &self.catalog, &self.committed);
-                if !self.gateway.net.versions().has(Version::V11) {
-                    change.declared_mut().into_iter().for_each(|spec| spec.keep_to_version_10());
-                } else if let Some(name) = change.new_name() {
+                if let Some(name) = change.new_name() {
                     dependencies.add_schema_of(name, &self.committed);
                 }
                 let grace = self.gateway.ledger.undrop_grace();

@@ -8,14 +8,13 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tallyfold_host::Host;
-use tallyfold_model::{Code, Coverage, Error, PartitionId, Result, Version};
+use tallyfold_model::{Code, Coverage, Error, PartitionId, Result};
 use tokio::time::{Instant, timeout};
 
 use super::{Worker, aggregation::Runs, export::Export};
 use crate::{
     memory::Allowance,
     messages::{Keep, LEASE, Pull, Pulled, SpillGroups, SpillMetadata, Ticket},
-    slice::Sample,
     spill,
 };
 
@@ -72,7 +71,7 @@ impl Worker {
         let (config, partition) = (&self.tree.config, piece.partition);
         if let Some(spilled) = self.lot.get(ticket, partition) {
             self.lot.keep(Keep { ticket, is_wanted: true });
-            return Ok(SpillMetadata { samples: self.samples_of(&spilled.runs), rows_scanned: 0 });
+            return Ok(SpillMetadata { samples: spilled.runs.samples(), rows_scanned: 0 });
         }
         let _running = self.admit()?;
         if self.lot.0.lock().len() >= config.most_running {
@@ -90,19 +89,7 @@ impl Worker {
         let runs = folding.spilled(&export).await?;
         let spilled = Arc::new(SpilledGroups { coverage, runs, export });
         self.lot.0.lock().insert((ticket, partition), (spilled.clone(), Instant::now()));
-        Ok(SpillMetadata {
-            samples: self.samples_of(&spilled.runs),
-            rows_scanned: folding.rows_scanned,
-        })
-    }
-
-    fn samples_of(&self, runs: &Runs) -> Vec<Sample> {
-        let mut samples = runs.samples();
-        // A worker of an older release would pass over pages of a slice whose cuts are longer than its own.
-        if !self.net.versions().has(Version::V11) {
-            samples.iter_mut().for_each(Sample::drop_extra_bytes);
-        }
-        samples
+        Ok(SpillMetadata { samples: spilled.runs.samples(), rows_scanned: folding.rows_scanned })
     }
 
     pub(super) async fn pull(self: Arc<Self>, pull: Pull) -> Result<Pulled> {

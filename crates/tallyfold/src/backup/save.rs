@@ -111,7 +111,7 @@ impl Backup {
                 Err(error) if is_overtaken(&error) => self.catch_up(error, jobs).await,
                 outcome => outcome,
             };
-            let mut manifest = written.map_err(|error| match error.is::<Failure>() {
+            let manifest = written.map_err(|error| match error.is::<Failure>() {
                 true => anyhow!("{error:#}\nRun this again to resume: finished files are kept."),
                 false => error,
             })?;
@@ -125,7 +125,6 @@ impl Backup {
                 eprintln!("{flaw}; going on with its present one");
                 continue;
             }
-            manifest.note_written_under(present.active_version);
             if let Some(StoredManifest { manifest: previous, .. }) = &self.previous
                 && present.may_have_lost(previous)
             {

@@ -13,7 +13,7 @@ use tallyfold_backup::{Inventory, LostRows, PartReply, RestoredDeclaration};
 use tallyfold_client::Client;
 use tallyfold_ingest::{KeyedBatch, Original, Restored};
 use tallyfold_ledger::IdentitySet;
-use tallyfold_model::{BatchId, Code, Error, RetentionWatermark};
+use tallyfold_model::{BatchId, Code, Error, RetentionWatermark, Version};
 
 use super::{Reply, Shared, TIMEOUT, batches::acknowledgement, within};
 
@@ -25,11 +25,11 @@ pub async fn inventory(State(app): Shared) -> Reply<Json<Inventory>> {
 }
 
 pub async fn write_part(State(app): Shared, request: Request) -> Reply<Json<PartReply>> {
-    let is_of_earlier_command = !request.headers().contains_key(Client::RELEASE_HEADER);
+    let command = request.headers().get(Client::RELEASE_HEADER).map_or(Version::FIRST, |named| {
+        named.to_str().ok().and_then(|it| it.parse().ok()).map_or(Version::V11, Version)
+    });
     let (backups, request) = (&app.node.front()?.backups, app.uploads.json(request).await?);
-    if is_of_earlier_command {
-        within(TIMEOUT, Error::NO_LEDGER, backups.require_earlier_format()).await?;
-    }
+    within(TIMEOUT, Error::NO_LEDGER, backups.require_known_to(command)).await?;
     let writing = backups.write_part(request);
     Ok(Json(within(PART_TIMEOUT, "no worker has written the part", writing).await?))
 }

@@ -160,9 +160,7 @@ pub async fn tables(
         let mut described = describe(&table, &catalog, &front);
         if wanted.versions {
             described["version"] = table.version().into();
-            if front.checks_defaults() {
-                described["defaults_version"] = table.defaults_version().into();
-            }
+            described["defaults_version"] = table.defaults_version().into();
             if table.spec.retention.is_some() {
                 described["retention_limit"] = json!(table.limit);
             }

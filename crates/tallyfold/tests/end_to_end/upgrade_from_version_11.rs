@@ -3,6 +3,7 @@
 use std::fs;
 
 use serde_json::{Value, json};
+use tallyfold_backup::Manifest;
 
 use crate::{
     harness::{Cluster, eventually, text},
@@ -91,4 +92,13 @@ fn the_backup_is_restored_whole() {
     let is_kept = |(method, _, body, ..): &Exchange| method != "GET" && !body.contains("as_of");
     assert_same_outcomes(&cluster, exchanges(NAME, "replies").into_iter().filter(is_kept));
     assert_same_sequel(&cluster, "sequel-of-backup");
+}
+
+/// A restore that the last release has begun finds its work by that checksum.
+#[test]
+fn the_manifest_keeps_its_checksum_when_it_is_read() {
+    let file = fs::read(format!("{GOLDEN}/{NAME}/backup/manifest.json")).unwrap();
+    let file: Value = serde_json::from_slice(&file).unwrap();
+    let manifest: Manifest = serde_json::from_value(file["backup"].clone()).unwrap();
+    assert_eq!(manifest.checksum(), file["checksum"]);
 }

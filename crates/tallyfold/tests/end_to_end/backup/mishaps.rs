@@ -10,7 +10,7 @@ use tempfile::TempDir;
 
 use super::{back_up, files, restore, run};
 use crate::{
-    harness::{Cluster, eventually, raw, refusal, signal, text},
+    harness::{Cluster, eventually, raw, refusal, signal, spells_out, text},
     relay::{forging_relay, relay},
 };
 
@@ -575,14 +575,29 @@ async fn a_command_of_the_release_before_gets_no_part_of_a_backup_that_needs_thi
     };
     let part = json!(part).to_string();
     let head = "POST /v1/backup/parts HTTP/1.1\r\nhost: localhost\r\ncontent-length";
-    let request = format!("{head}: {}\r\n\r\n{part}", part.len());
-    assert_eq!(raw(cluster.node(0).http, &request, false).0, 200);
-
-    cluster.ask("CREATE TABLE keyed (k INT PRIMARY KEY, v INT)").await;
-    cluster.ask("ALTER TABLE keyed DROP COLUMN v").await;
-    let (status, reply) = raw(cluster.node(0).http, &request, false);
-    assert!(status == 400 && reply.to_string().contains("upgrade it"), "{reply}");
+    let is_refused = |header: &str| {
+        let request = format!("{head}: {}\r\n{header}\r\n{part}", part.len());
+        let (status, reply) = raw(cluster.node(0).http, &request, false);
+        assert!(
+            status == 200 || status == 400 && reply.to_string().contains("upgrade it"),
+            "{reply}"
+        );
+        status == 400
+    };
+    let [of_version_10, of_version_11] = ["", "tallyfold-release: 0.1.0\r\n"];
+    assert!(is_refused(of_version_10) && !is_refused(of_version_11));
     back_up(&cluster, folder.path());
+    assert!(spells_out(folder.path(), "\"format\": 5"));
+
+    cluster.ask("CREATE TABLE keyed (day DATE PRIMARY KEY) WITH (time_column = 'day')").await;
+    cluster.ask("INSERT INTO keyed VALUES ('2020-01-01')").await;
+    cluster.ask("ALTER TABLE keyed SET (retention = '3 days')").await;
+    let expiry = async { while cluster.ask("SELECT count(*) FROM keyed").await.rows != [[0]] {} };
+    tokio::time::timeout(std::time::Duration::from_secs(60), expiry).await.unwrap();
+    cluster.ask("ALTER TABLE keyed SET (retention = 'forever')").await;
+    assert!(is_refused(of_version_11));
+    back_up(&cluster, folder.path());
+    assert!(spells_out(folder.path(), "\"format\": 6"));
 
     // It must ask for a part even if no table has a batch.
     cluster.ask("DROP TABLE t PURGE").await;

@@ -124,26 +124,6 @@ async fn views_that_could_not_be_declared_anew_are_restored() {
 }
 
 #[tokio::test]
-async fn a_backup_has_the_format_of_the_last_release_only_if_that_can_restore_it() {
-    let (cluster, folder) = (Cluster::start(1), TempDir::new().unwrap());
-    for (statement, format) in [
-        ("CREATE TABLE t (ts TIMESTAMP) WITH (time_column = 'ts')", 4),
-        (
-            "CREATE MATERIALIZED VIEW v WITH (retention = '1 year') AS SELECT approx_count_distinct(ts) FROM t",
-            5,
-        ),
-    ] {
-        cluster.ask(statement).await;
-        back_up(&cluster, folder.path());
-        let manifest = fs::read(folder.path().join("manifest.json")).unwrap();
-        assert_eq!(
-            serde_json::from_slice::<serde_json::Value>(&manifest).unwrap()["format"],
-            format
-        );
-    }
-}
-
-#[tokio::test]
 async fn a_key_that_is_restored_beside_its_renamed_table_is_listed_with_a_number() {
     let (cluster, folder) = (Cluster::start(1), TempDir::new().unwrap());
     cluster.ask("CREATE TABLE t (n INT PRIMARY KEY)").await;
@@ -193,7 +173,6 @@ async fn a_backup_lacks_a_dropped_column_and_its_batch_is_a_duplicate_all_the_sa
         for _also_from_a_restored_table in 0..2 {
             back_up(&cluster, folder.path());
             assert!(!spells_out(folder.path(), "QZJXKVWP"));
-            assert_eq!(spells_out(folder.path(), "\"format\": 5"), !key.is_empty());
             drop_and_restore(&cluster, folder.path()).await;
             assert!(cluster.put(0, 1, batch).await.unwrap().duplicate);
             assert!(cluster.put(0, 2, "n\n1\n").await.unwrap().duplicate);
