@@ -86,6 +86,16 @@ impl Table {
         self.losses.iter().rfind(|loss| !matches!(loss, Loss::Floor(_))).map(Loss::snapshot)
     }
 
+    /// Whether its watermark has stood still since its retention grew, or since it was restored. No other
+    /// watermark lies within its retention, whatever a slow clock says.
+    pub fn may_have_outgrown_its_watermark(&self) -> bool {
+        let since = self.history.alterations.iter().filter(|it| it.watermark == self.watermark);
+        let has_grown = since
+            .filter_map(|it| it.former_retention)
+            .any(|former| self.spec.retention.is_none_or(|kept| former < kept));
+        self.limit == self.watermark && (has_grown || self.last_rise == Snapshot::EMPTY)
+    }
+
     /// Makes a floor of its watermark, at the snapshot of its last alteration.
     pub fn lower_watermark(&mut self) {
         let Some(last) = self.history.alterations.last_mut().map(Arc::make_mut) else { return };

@@ -71,12 +71,18 @@ pub enum Reason {
     RowsAreAhead,
     /// This node has been retired.
     Retired(NodeId),
+    /// A late row lies within the retention, and cannot be told from one that has expired under a shorter one.
+    MayRepeatExpired,
 }
 
 impl Reason {
     /// The reason as clients of HTTP see it, if they can act on it.
     pub fn name(self) -> Option<&'static str> {
-        (self == Self::RefusedByView).then_some("refused_by_view")
+        match self {
+            Self::RefusedByView => Some("refused_by_view"),
+            Self::MayRepeatExpired => Some("may_repeat_expired"),
+            _ => None,
+        }
     }
 
     /// Version 11's layout of an error has no reason. Its nodes know a few errors by sentences of the engine's

@@ -6,4 +6,4 @@
 
 **Fix.** [A keyed table gets floors too](../../floors.md#keyed-tables). Where an expired row still matters, the whole batch is refused, `load` stops, and a record is a dead letter.
 
-**Test.** The case, `floors/late-row-is-never-dropped`, `ledger/keyed-table-bars-late-rows`, `intake/kafka-drops-a-row-within-a-longer-retention` and `upgrades/lengthened-keyed-table-takes-late-rows`; `keyed_floors::*` in the node's `queries`; `rows_within_a_longer_retention_are_saved_or_stop_the_load` in `end_to_end`.
+**Test.** The case, `floors/late-row-is-never-dropped`, `ledger/keyed-table-bars-late-rows`, `intake/kafka-drops-a-row-within-a-longer-retention` and `upgrades/lengthened-keyed-table-takes-late-rows`; the stories of `floors/keyed.rs` in the node's `queries`; `rows_within_a_longer_retention_are_saved_or_stop_the_load` in `end_to_end`.

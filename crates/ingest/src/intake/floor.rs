@@ -11,26 +11,28 @@ use std::sync::Arc;
 
 use arrow::{array::ArrayRef, compute::filter_record_batch};
 use tallyfold_codec::Reader;
-use tallyfold_ledger::{Clause, MAY_REPEAT};
-use tallyfold_model::{Code, Digest, Error, Result, RetentionWatermark, Snapshot, Table};
+use tallyfold_ledger::Clause;
+use tallyfold_model::{BatchId, Code, Digest, Error, Reason, Result, RetentionWatermark, Table};
 
 use super::{Receipt, Shared, parts::Within, write::Parcel};
 use crate::copies;
 
 /// Where a table's retention ends at the time `now`, if a shorter one has left its watermark above that.
-///
-/// The clock is asked only if the watermark has stood still since the retention grew or the table was
-/// restored, so a slow one costs no other table a refusal.
 fn end_below_watermark(table: &Table, now: i64) -> Option<RetentionWatermark> {
-    let Table { spec, watermark, .. } = table;
-    let since = table.history.alterations.iter().filter(|it| it.watermark == *watermark);
-    let has_grown = since
-        .filter_map(|it| it.former_retention)
-        .any(|former| spec.retention.is_none_or(|kept| former < kept));
-    let kept = spec.retention.and_then(|it| i64::try_from(it.as_micros()).ok());
+    let kept = table.spec.retention.and_then(|it| i64::try_from(it.as_micros()).ok());
     let end = RetentionWatermark(kept.map_or(i64::MIN, |kept| now.saturating_sub(kept)));
-    let has_stood = table.limit == *watermark && (has_grown || table.last_rise == Snapshot::EMPTY);
-    (has_stood && end < *watermark).then_some(end)
+    (end < table.watermark && table.may_have_outgrown_its_watermark()).then_some(end)
+}
+
+/// See [`tallyfold_ledger::Outcome::MayRepeatExpired`].
+pub(super) fn unlisted(table: &Table, batch: &BatchId, code: Code) -> Error {
+    let message = format!(
+        "batch {batch} may have been saved before, and have expired while {:?} had a shorter \
+         retention: its batches from before an upgrade or a restore are not known. If the rows are \
+         new, add them by INSERT or COPY, or load them as a new file",
+        table.spec.name
+    );
+    Error::new(code, message).because(Reason::MayRepeatExpired)
 }
 
 impl Shared {
@@ -62,10 +64,10 @@ impl Shared {
         };
         let time = chrono::DateTime::from_timestamp_micros(watermark.0).unwrap_or_default();
         let message = format!(
-            "{name:?} takes no row from before {time}, since it {MAY_REPEAT}, and {why}; leave \
-             such rows out, or put them into another table"
+            "{name:?} takes no row from before {time}, since it may repeat rows that have expired \
+             under a shorter retention, and {why}; leave such rows out, or put them into another table"
         );
-        Err(Error::new(code, message))
+        Err(Error::new(code, message).because(Reason::MayRepeatExpired))
     }
 
     /// Follows the ledger's `refusal` of the whole batch as too old. That stands unless a floor cuts the batch.

@@ -392,6 +392,14 @@ impl Intake {
         let saved = saved.filter(|_| !is_a_part);
         let (parcel, _reservation) =
             self.0.packer.pack(table, self.0.ledger.catalog(), batch, format, body).await?;
+        // A 410 has a producer drop all of a batch, and a consumer go on past it.
+        let is_all_old =
+            table.watermark.is_above(parcel.zone_map.times) && (clause.is_none() || is_replacement);
+        let code = if is_all_old { Code::Expired } else { Code::BadRow };
+        if let (None, Err(refusal)) = (&saved, self.0.require_all_retained(table, &parcel, code)) {
+            ledger.newest().await?;
+            ledger.find(table.id, batch).await?.ok_or(refusal)?;
+        }
         let receipt = match saved {
             None if table.watermark.is_above(parcel.zone_map.times) => return Err(too_old(table)),
             None => match self.0.write(table, &parcel, clause, permit).await {

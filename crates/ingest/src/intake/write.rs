@@ -17,6 +17,7 @@ use tokio::time::sleep;
 
 use super::{
     Receipt, Shared, conflict,
+    floor::unlisted,
     homes::main_key,
     parts::{Rest, Within},
     place::place,
@@ -401,6 +402,9 @@ impl Shared {
                 }
                 Outcome::Duplicate(snapshot) => return Ok(Receipt::new(snapshot, parcel, true)),
                 Outcome::Conflict => return Err(conflict(&parcel.batch)),
+                Outcome::MayRepeatExpired(code) => {
+                    return Err(unlisted(table, &parcel.batch, code));
+                }
                 Outcome::Stale => {
                     self.ledger.newest().await?;
                     copier.refresh_table();

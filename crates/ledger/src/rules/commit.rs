@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Attempt, BatchId, Digest, Entry, Part, Partition, Shard, Snapshot, Table, TableId, TimeSpan,
-    ZoneMap,
+    Attempt, BatchId, Code, Digest, Entry, Part, Partition, Shard, Snapshot, Table, TableId,
+    TimeSpan, ZoneMap,
 };
 
 /// A request that a batch or a part of one count, made once enough replicas have it on disk.
@@ -115,6 +115,8 @@ pub enum Outcome {
     Fenced,
     /// By this snapshot, some shard may have given up the key of one of its rows.
     Misrouted(Snapshot),
+    /// It has rows below a floor, under which the table does not know its identities. Its sender gets this code.
+    MayRepeatExpired(Code),
 }
 
 impl Commit {

@@ -94,7 +94,7 @@ pub use offsets::{Advance, OLD_BACKUP_NOTE, Offset, Offsets, ProducerOffsets, UP
 #[cfg(test)]
 pub(crate) use records::MemoryDirectory;
 pub use records::{Directory, Record, Recorded, Records};
-pub use refusals::{MAY_REPEAT, conflict, too_old};
+pub use refusals::{conflict, too_old};
 pub(crate) use refusals::{dropped, overtaken};
 pub use removals::{CROWDED_AT_ONE_IN, ErasureStep, RemovalHistory, Takings, TestedBy};
 pub use staged::{Staged, taken};

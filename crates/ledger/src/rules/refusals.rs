@@ -2,10 +2,6 @@
 
 use tallyfold_model::{Code, Error, Table, TableId};
 
-/// What the refusal of late rows says if they lie within the retention, and no expired batch is known to have had them.
-/// `load` and the Kafka consumer must not pass over those as too old.
-pub const MAY_REPEAT: &str = "may repeat rows that have expired under a shorter retention";
-
 /// The error of a transaction that has lost to a rival, which has done `what`.
 pub fn conflict(what: String) -> Error {
     let message = format!("another transaction has {what} meanwhile, so this one changes nothing");

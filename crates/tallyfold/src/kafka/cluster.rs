@@ -6,11 +6,11 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 use anyhow::Result;
 use bytes::Bytes;
 use tallyfold_client::{Client, Failure, Format, Gateways, Identity, QueryRequest, Table};
-use tallyfold_model::Code;
+use tallyfold_model::{Code, Reason};
 
 use super::persist;
 use crate::{
-    connect::{self, Connection, KnownTable, is_refusal},
+    connect::{self, Connection, KnownTable, is_refusal, is_refusal_for},
     load::LISTING_TIMEOUT,
 };
 
@@ -155,6 +155,7 @@ fn condition(table: &KnownTable) -> String {
 fn verdict(expired_rows: Result<u64, Failure>) -> Result<Appended, Failure> {
     match expired_rows {
         Ok(expired_rows) => Ok(Appended::Saved(expired_rows)),
+        Err(failure) if is_refusal_for(&failure, Reason::MayRepeatExpired) => Err(failure),
         Err(failure) if is_refusal(&failure, Code::Conflict) => Ok(Appended::Overtaken),
         Err(failure) => Err(failure),
     }

@@ -201,18 +201,19 @@ impl Writer {
                 Err(failure) => failure,
             };
             let has_rows = rows.num_rows() > 0;
-            let is_expired = is_refusal(&failure, Code::Expired);
+            let may_repeat = is_refusal_for(&failure, Reason::MayRepeatExpired);
+            let is_expired = is_refusal(&failure, Code::Expired) && !may_repeat;
             let is_too_large = is_refusal(&failure, Code::TooLarge);
-            let is_refused_by_view = is_refusal_for(&failure, Reason::RefusedByView);
+            let has_bad_row = may_repeat || is_refusal_for(&failure, Reason::RefusedByView);
             if is_expired && !rejects.is_empty() && self.restamp(&mut form).await? {
                 continue;
             } else if is_expired && has_rows && rejects.is_empty() {
                 // Only a plain batch is refused because all of its rows are too old.
                 rows = rows.slice(0, 0);
                 has_expired = true;
-            } else if (is_expired || is_too_large || is_refused_by_view) && records > 1 {
+            } else if (is_expired || is_too_large || has_bad_row) && records > 1 {
                 return Ok(Next::CutAtMost(records / 2));
-            } else if is_refused_by_view && has_rows {
+            } else if has_bad_row && has_rows {
                 rows = rows.slice(0, 0);
                 rejects.push(Reject { record: cut.records()[0].clone(), why: failure.to_string() });
             } else if is_too_large && has_rows {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tallyfold_model::{
-    BatchId, Code, Entry, Error, KeySet, Result, Shard, Snapshot, Span, Table, TableId,
+    BatchId, Code, Entry, Error, KeySet, Reason, Result, Shard, Snapshot, Span, Table, TableId,
 };
 
 use super::{
@@ -45,6 +45,10 @@ impl State {
         let refused = |outcome| Ok(Ok(Done::Commit(outcome)));
         match self.admit(at, &table, &parts, Sender::Producer) {
             Verdict::Admitted => {}
+            // An error in the ledger's answer would lose its reason.
+            Verdict::Expired(refusal) if refusal.is(Reason::MayRepeatExpired) => {
+                return refused(Outcome::MayRepeatExpired(refusal.code));
+            }
             Verdict::Expired(refusal) => return Ok(Err(refusal)),
             Verdict::Fenced => return refused(Outcome::Fenced),
             Verdict::Void | Verdict::Stale | Verdict::Unrouted => return refused(Outcome::Stale),

@@ -3,16 +3,19 @@
 use std::sync::Arc;
 
 use tallyfold_model::{
-    Alteration, Catalog, Code, Error, Result, RetentionWatermark, Snapshot, Table, TableId,
+    Alteration, Catalog, Code, Error, Reason, Result, RetentionWatermark, Snapshot, Table, TableId,
     TimeSpan, Tombstone, Version,
 };
 
 use super::State;
 use crate::rules::{
     commit::{Commit, Parts},
-    refusals::MAY_REPEAT,
+    moments::Moment,
     used_identities::UsedIdentities,
 };
+
+/// The clock's last anchor is hardly ever older than this.
+const ANCHOR_AGE_MICROS: i64 = 2 * Moment::PRECISION_MICROS;
 
 impl State {
     /// Whether the identities of a table's batches are noted. States never come late, and rows do not
@@ -54,16 +57,26 @@ impl State {
         let is_settled = self.has_keyed_floors()
             && !catalog.visible_tables().any(|it| it.spec.is_being_restored())
             && !catalog.plain_views.keys().any(|it| it.starts_with(Catalog::RESTORE_MARKER));
-        let latest = self.time.clock.as_ref().map(|it| it.latest_micros()).max(now_micros);
+        let clock = self.time.clock.clone().filter(|_| is_settled);
         for table in catalog.visible_tables() {
-            let former = before.tables.get(&table.id).map(|it| it.spec.retention);
-            let now = match former.is_some_and(|former| former != table.spec.retention) {
-                true => now_micros,
-                false if is_settled && latest.is_some() => latest,
-                false => continue,
+            let due_at = |now: Option<i64>| {
+                let due = now.zip(table.spec.retention);
+                due.map(|(now, kept)| RetentionWatermark::at(now, kept)).unwrap_or_default()
             };
-            let due = now.zip(table.spec.retention);
-            let due = due.map(|(now, kept)| RetentionWatermark::at(now, kept)).unwrap_or_default();
+            let former = before.tables.get(&table.id).map(|it| it.spec.retention);
+            let due = match &clock {
+                _ if former.is_some_and(|it| it != table.spec.retention) => due_at(now_micros),
+                // The time may have gone on since its last anchor.
+                Some(clock)
+                    if table.may_have_outgrown_its_watermark()
+                        && due_at(Some(
+                            clock.latest_micros().saturating_add(ANCHOR_AGE_MICROS),
+                        )) < table.watermark =>
+                {
+                    due_at(Some(clock.retention_time(clock.anchored_micros)))
+                }
+                _ => continue,
+            };
             if due < table.watermark
                 && self.may_have_floors(table)
                 && !self.remembers_expired_rows(table)
@@ -152,22 +165,17 @@ impl State {
         // The watermark hides older rows in any batch.
         let time = if may_be_cut { times.first.max(table.watermark.0) } else { times.last };
         let Some(floor) = used.floor_over(batch, rows, time) else { return Ok(()) };
-        let (name, is_listed) = (&table.spec.name, used.lists(batch, rows, time));
+        let is_in_doubt = self.has_keyed_floors() && !used.lists(batch, rows, time);
         // No node can cut a batch at an inherited floor, and none should cut one that may well be new.
         // A sender drops all of one that is called expired.
         let keeps_rows = table.highest_watermark() < used.floor() && used.floor().0 <= times.last
-            || self.has_keyed_floors() && !is_listed && floor.0 <= times.last;
-        let message = match is_listed {
-            true => format!(
-                "batch {batch} may have been saved before, and have expired while {name:?} had a \
-                 shorter retention"
-            ),
-            false => format!(
-                "batch {batch} {MAY_REPEAT}, and {name:?} has no list of its batches from before an \
-                 upgrade or a restore; if the rows are new, add them by INSERT or COPY"
-            ),
-        };
-        Err(Error::new(if keeps_rows { Code::Conflict } else { Code::Expired }, message))
+            || is_in_doubt && floor.0 <= times.last;
+        let message = format!(
+            "batch {batch} may have been saved before, and have expired while {:?} had a shorter retention",
+            table.spec.name
+        );
+        let refusal = Error::new(if keeps_rows { Code::Conflict } else { Code::Expired }, message);
+        Err(if is_in_doubt { refusal.because(Reason::MayRepeatExpired) } else { refusal })
     }
 
     /// The times of a batch's rows, and how many were sent. Version 11 goes by its first part.

@@ -1,5 +1,7 @@
 //! Late batches below what has expired, once a retention has grown.
 
+mod keyed;
+
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -9,7 +11,7 @@ use serde_json::json;
 use tallyfold_host::DiskImage;
 use tallyfold_ingest::Format;
 use tallyfold_ledger::{Clause, Step};
-use tallyfold_model::{BatchId, Code, NodeId, RetentionWatermark, Snapshot};
+use tallyfold_model::{BatchId, Code, NodeId, Reason, RetentionWatermark, Snapshot};
 use tallyfold_node::Writes;
 use tallyfold_query::QueryRequest;
 use tokio::time::sleep;
@@ -27,7 +29,14 @@ pub const STORIES: &[(&str, Story)] = &[
     ("no_replacement_of_an_earlier_batch_reaches_below_its_floor", || folded(false).boxed_local()),
     ("a_transaction_that_leaves_a_floor_hides_none_of_its_rows", || own_rows().boxed_local()),
     ("a_file_that_is_cut_anew_revives_no_row", || cut_anew().boxed_local()),
+    ("another_change_to_the_catalog_leaves_no_floor", || other_change().boxed_local()),
     ("an_inherited_floor_calls_no_young_row_expired", || inherited().boxed_local()),
+    ("late_keyed_rows_count_and_expired_ones_are_no_rivals", || keyed::seeds().boxed_local()),
+    ("a_row_that_may_have_a_lower_version_refuses_its_batch", || keyed::versioned().boxed_local()),
+    ("a_row_that_a_view_may_have_refuses_its_batch_until_that_goes", || {
+        keyed::outlived().boxed_local()
+    }),
+    ("a_given_up_keyed_batch_returns_without_its_expired_rows", || keyed::given_up().boxed_local()),
 ];
 
 const SETUP: Setup = Setup {
@@ -116,6 +125,18 @@ async fn cut_anew() -> Result<()> {
     Ok(())
 }
 
+async fn other_change() -> Result<()> {
+    let cluster = Cluster::start(&SETUP).await;
+    let options = "time_column = 'ts', retention = '3 seconds'";
+    cluster.ask(&format!("CREATE TABLE t (ts TIMESTAMP) WITH ({options})"), None).await?;
+    cluster.save("t", "p", 0, &format!("ts\n{}", at(20))).await?;
+    sleep(Duration::from_secs(30)).await;
+    cluster.ask("CREATE VIEW plain AS SELECT 1", None).await?;
+    let table = cluster.ledger.catalog().table("t")?.clone();
+    ensure!(RetentionWatermark::NONE < table.watermark && table.losses.is_empty(), "{table:?}");
+    Ok(())
+}
+
 async fn inherited() -> Result<()> {
     let cluster = start("row").await?;
     cluster.ask("ALTER TABLE t SET (retention = 'forever')", None).await?;
@@ -124,7 +145,8 @@ async fn inherited() -> Result<()> {
     for (last, due) in [("1969-02-02", Code::Expired), ("2026-01-01", Code::Conflict)] {
         let outcome =
             cluster.save("t", "load~a.csv~1f~0", 0, &format!("ts\n1969-01-01\n{last}")).await;
-        ensure!(outcome.as_ref().is_err_and(|it| it.code == due), "{outcome:?}");
+        let refusal = outcome.err().context("it is saved")?;
+        ensure!(refusal.code == due && refusal.is(Reason::MayRepeatExpired), "{refusal:?}");
     }
     Ok(())
 }
