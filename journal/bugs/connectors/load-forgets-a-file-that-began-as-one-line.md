@@ -6,6 +6,6 @@
 
 **Cause.** Such a file has an identity of its own, which `Saved::source` in `load/identity.rs` finds only by a listed first batch. It does not ask the given-up identities, so the file gets another.
 
-**Fix.** Open.
+**Fix.** It knows that identity by any listed batch or mark, and by a given-up first batch.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case, and `a_file_that_began_as_one_line_is_known_after_all_of_it_was_given_up` in `end_to_end`.

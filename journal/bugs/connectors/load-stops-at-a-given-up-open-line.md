@@ -6,6 +6,6 @@
 
 **Cause.** `Record::halves` in `load/identity.rs` knows only listed marks, so `Ready::all_of` does not see that the line has grown. [The fix for given-up marks](load-stops-at-a-given-up-mark.md) covers only those of cuts.
 
-**Fix.** Open.
+**Fix.** The given-up marks of a line count like the listed ones.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case, and `half_a_line_is_replaced_though_its_mark_was_given_up` in `end_to_end`.

@@ -6,6 +6,6 @@
 
 **Cause.** Since `34ed2d0c` [the ledger refuses given-up marks again](load-stops-at-a-given-up-mark.md). `mark_end` in `load/send.rs` goes on if that of a cut is refused, but not if that of an open line is.
 
-**Fix.** Open.
+**Fix.** `load` goes on past any mark that was given up and stays taken.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case, and `a_file_that_began_as_one_line_is_known_after_all_of_it_was_given_up` in `end_to_end`.

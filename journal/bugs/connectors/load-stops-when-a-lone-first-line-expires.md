@@ -6,6 +6,6 @@
 
 **Cause.** `Saved::source` in `load/identity.rs` finds [such a file's identity](load-forgets-a-file-that-began-as-one-line.md) only by its first batch, which has expired.
 
-**Fix.** Open. Put the rows that are lacking into a new file.
+**Fix.** The file's marks, which never expire, are enough to know it by.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case, and `a_file_is_known_after_its_lone_first_line_has_expired` in `end_to_end`.

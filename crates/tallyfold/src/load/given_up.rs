@@ -42,10 +42,15 @@ impl GivenUp {
         lengths.map(|bytes| source.grown_line(line.rows.start, bytes)).find(|it| self.has(it))
     }
 
-    /// Whether the line after so many rows was a batch of its own. It has so many bytes by now.
+    /// The lengths at which the line after so many rows had lacked its end, by the marks that are lost.
+    /// It has so many bytes by now.
+    pub fn halves(&self, source: &Source, rows_before: u64, bytes: usize) -> Vec<usize> {
+        (1..=bytes).filter(|&half| self.has(&source.open_line(rows_before, half))).collect()
+    }
+
+    /// Whether that line was a batch of its own.
     pub fn has_open_line(&self, source: &Source, rows_before: u64, bytes: usize) -> bool {
-        self.has(&source.batch(rows_before))
-            && (1..=bytes).any(|half| self.has(&source.open_line(rows_before, half)))
+        self.has(&source.batch(rows_before)) && !self.halves(source, rows_before, bytes).is_empty()
     }
 
     /// Whether a batch of this file began or ended after so many rows.

@@ -21,9 +21,13 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use arrow::array::RecordBatch;
 use tallyfold_client::{Identity, Listed};
+use tallyfold_ledger::CUTS;
 use tallyfold_model::{BatchId, Digest};
 
-use super::input::{FirstRow, STDIN};
+use super::{
+    given_up::GivenUp,
+    input::{FirstRow, STDIN},
+};
 use crate::connect::Connection;
 
 /// A producer may stick to one partition, so a large file is sent under several.
@@ -32,7 +36,6 @@ pub const LISTING_TIMEOUT: Duration = Duration::from_secs(600);
 const LONGEST_LABEL: usize = 64;
 /// Every beginning of a first row may have to be tried, in a time that grows with the square of this.
 const LONGEST_HALF_LINE: usize = 64 << 10;
-const CUTS: &str = "cuts";
 const OPEN: &str = "open";
 
 /// One file's identity.
@@ -164,6 +167,12 @@ pub struct Record {
     pub open_lines: BTreeMap<u64, Vec<usize>>,
     /// The last snapshot at which SQL has written rows to the table.
     pub last_statement: u64,
+    /// The snapshot at which the file was claimed, if the table lists that.
+    pub claimed: Option<u64>,
+    /// For each batch and each mark of a cut, its snapshot and the number of rows before its end.
+    pub ends: Vec<(u64, u64)>,
+    /// The identities that a batch without rows has taken, since their own rows were too old.
+    pub passed_over: BTreeSet<u64>,
 }
 
 impl Record {
@@ -175,6 +184,11 @@ impl Record {
     /// Whether the row after a line is saved, so that a load has seen the line's end.
     pub fn has_passed(&self, rows_before: u64) -> bool {
         self.spans.contains_key(&(rows_before + 1))
+    }
+
+    /// How many of the file's rows some load had come to by a snapshot.
+    pub fn rows_reached_by(&self, snapshot: u64) -> u64 {
+        self.ends.iter().filter(|(at, _)| *at <= snapshot).map(|&(_, end)| end).max().unwrap_or(0)
     }
 
     fn counts(&self) -> bool {
@@ -211,13 +225,14 @@ impl Saved {
             let rows = identity.rows();
             let Identity { listed, digest, removed, .. } = identity;
             let Listed { producer, seq, snapshot, .. } = listed;
-            if producer.starts_with("sql-") {
+            let batch = BatchId { producer, seq };
+            if batch.is_of_statement() {
                 saved.last_statement = saved.last_statement.max(snapshot);
-                let batch = BatchId { producer, seq };
                 saved.rewritten.extend(batch.origin().map(|_| (snapshot, batch)));
                 continue;
             }
-            let ["load", label, hash, part] = producer.split('~').collect::<Vec<_>>()[..] else {
+            let ["load", label, hash, part] = batch.producer.split('~').collect::<Vec<_>>()[..]
+            else {
                 continue;
             };
             let source = Source { label: label.into(), hash: hash.into() };
@@ -228,6 +243,7 @@ impl Saved {
             let record = saved.record_mut(&source);
             if part == CUTS {
                 record.cuts.insert(seq);
+                record.ends.push((snapshot, seq));
                 continue;
             }
             if let Some(bytes) = part.strip_prefix(OPEN) {
@@ -236,14 +252,12 @@ impl Saved {
             }
             let digest = Digest(hex::FromHex::from_hex(digest)?);
             let end = seq.saturating_add(rows);
-            let span = Span {
-                batch: BatchId { producer, seq },
-                end,
-                digest,
-                snapshot,
-                is_removed: removed,
-            };
-            record.spans.insert(seq, span);
+            if rows == 0 && !digest.is_of_remains() {
+                record.passed_over.insert(seq);
+                continue;
+            }
+            record.ends.push((snapshot, end));
+            record.spans.insert(seq, Span { batch, end, digest, snapshot, is_removed: removed });
         }
         Ok(saved)
     }
@@ -252,7 +266,13 @@ impl Saved {
     ///
     /// A first row without its line break may be half of one. Such a file gets an identity that says so,
     /// which it keeps once the row has grown, unless it is said to be `another` before then.
-    pub fn source(&self, name: &str, first_row: &FirstRow, is_another: bool) -> Source {
+    pub fn source(
+        &self,
+        name: &str,
+        first_row: &FirstRow,
+        is_another: bool,
+        given_up: Option<&GivenUp>,
+    ) -> Source {
         let FirstRow { text, is_open, .. } = first_row;
         let whole = Source::new(name, text);
         let is_known = |source: &Source| self.files.contains_key(source);
@@ -265,14 +285,14 @@ impl Saved {
         let has_grown_from = |&length: &usize| {
             let source = Source::of_open_line(name, &text[..length]);
             let first = self.files.get(&source).and_then(|record| record.spans.get(&0));
-            first.is_some_and(|first| {
-                length == text.len()
-                    || first.batch != source.batch(0)
-                    || (may_grow && !self.met.contains(&source))
-            })
+            // Its first batch may have expired, and all of them may have been given up.
+            (self.knows(&source) || given_up.is_some_and(|it| it.has(&source.batch(0))))
+                && (length == text.len()
+                    || first.is_some_and(|first| first.batch != source.batch(0))
+                    || (may_grow && !self.met.contains(&source)))
         };
         let has_namesake = self.files.keys().any(|other| other.label == whole.label);
-        match halves.take_while(|_| has_namesake).find(has_grown_from) {
+        match halves.take_while(|_| has_namesake || given_up.is_some()).find(has_grown_from) {
             Some(length) => Source::of_open_line(name, &text[..length]),
             None if *is_open => Source::of_open_line(name, text),
             None => whole,
@@ -339,7 +359,8 @@ impl Saved {
 
     pub fn record(&self, source: &Source) -> Record {
         let record = self.files.get(source).cloned().unwrap_or_default();
-        Record { last_statement: self.last_statement, ..record }
+        let claimed = self.claims.get(source).copied();
+        Record { last_statement: self.last_statement, claimed, ..record }
     }
 
     /// Those to which a batch's rows have been moved, oldest first.

@@ -17,6 +17,8 @@ use crate::connect::KnownTable;
 pub struct Ready {
     pub batch: Batch,
     pub has_regular_end: bool,
+    /// See [`Cutter::is_at_former_place`](super::cutter::Cutter::is_at_former_place).
+    pub ends_at_former_place: bool,
     pub standing: Standing,
 }
 
@@ -31,6 +33,10 @@ pub enum Standing {
 }
 
 impl Ready {
+    fn new(batch: Batch, has_regular_end: bool, standing: Standing) -> Self {
+        Self { batch, has_regular_end, ends_at_former_place: false, standing }
+    }
+
     /// The batches of a piece that begins where `span` does, whose line may have been saved at the
     /// lengths of `halves`. It is cut if it goes on beyond that span, and again before an open line.
     pub fn all_of(
@@ -42,7 +48,7 @@ impl Ready {
     ) -> Result<Vec<Self>> {
         let spec = &table.stored.spec;
         let checked = |batch: Batch, has_regular_end, standing| {
-            batch.require_checks(spec).map(|()| Self { batch, has_regular_end, standing })
+            batch.require_checks(spec).map(|()| Self::new(batch, has_regular_end, standing))
         };
         let Some(span) = span else {
             piece.require_only_rows()?;
@@ -58,13 +64,12 @@ impl Ready {
             }
             return Ok(vec![match has_grown {
                 true => checked(batch, has_regular_end, Standing::Grown(piece.body.len()))?,
-                false => Self { batch, has_regular_end, standing: Standing::New },
+                false => Self::new(batch, has_regular_end, Standing::New),
             }]);
         };
         let (length, is_all) = (saved.values.num_rows(), saved.rows == piece.rows);
         let standing = Standing::Replay(span.digest);
-        let mut all =
-            vec![Self { batch: saved, has_regular_end: has_regular_end && is_all, standing }];
+        let mut all = vec![Self::new(saved, has_regular_end && is_all, standing)];
         if !is_all && let (_, Some(rest)) = piece.check(spec)?.split(length) {
             let whole_rows = rest.values.num_rows() - usize::from(rest.open_bytes.is_some());
             let (rest, line) = rest.split(whole_rows.max(1));
@@ -78,8 +83,7 @@ impl Ready {
     pub fn halved(&self) -> Option<[Self; 2]> {
         let rows = self.batch.values.num_rows();
         let (first, second) = self.batch.clone().split(rows.div_ceil(2));
-        let half =
-            |batch, has_regular_end| Self { batch, has_regular_end, standing: Standing::New };
+        let half = |batch, has_regular_end| Self::new(batch, has_regular_end, Standing::New);
         let second = second.filter(|_| self.standing == Standing::New)?;
         Some([half(first, false), half(second, self.has_regular_end)])
     }

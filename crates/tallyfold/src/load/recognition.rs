@@ -19,6 +19,7 @@ use super::{
     input::{self, FirstRow, Input},
     piece::Piece,
     ready::Ready,
+    send::Mark,
     stub::may_be_cut_from,
 };
 
@@ -27,6 +28,10 @@ const MOST_LOOKS: u32 = 12;
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 impl Loader {
+    fn source_of(&self, name: &str, first_row: &FirstRow, saved: &Saved) -> Source {
+        saved.source(name, first_row, self.may_share_names, self.given_up.as_deref())
+    }
+
     /// The first row without the file's folders, if it has been loaded so: from another place, or by
     /// an earlier version, which took no notice of them.
     pub(super) async fn as_first_loaded(
@@ -36,7 +41,7 @@ impl Loader {
         first_row: FirstRow,
         saved: &Saved,
     ) -> Result<FirstRow> {
-        let source_by = |row| saved.source(name, row, self.may_share_names);
+        let source_by = |row| self.source_of(name, row, saved);
         let bare = first_row.without_folders().filter(|_| !saved.knows(&source_by(&first_row)));
         let Some(bare) = bare else { return Ok(first_row) };
         let source = source_by(&bare);
@@ -65,7 +70,7 @@ impl Loader {
         first_row: &FirstRow,
         saved: &mut Saved,
     ) -> Result<Source> {
-        let source = saved.source(name, first_row, self.may_share_names);
+        let source = self.source_of(name, first_row, saved);
         let or_folder = if input.dialect.folders.is_empty() { "" } else { " or folder" };
         ensure!(
             !saved.meet(name, &source) || self.may_share_names || name == input::STDIN,
@@ -116,7 +121,10 @@ impl Loader {
         let Some(first) = pieces.next() else { return Ok(()) };
         let (first, has_regular_end) = first?;
         Ready::all_of(&first, has_regular_end, None, &[], &self.table)?;
-        self.mark(&source.claim()).await?;
+        if self.mark(&source.claim()).await? == Mark::StaysTaken {
+            // It was compared with the others when that claim was made.
+            return Ok(());
+        }
 
         let may_be_stub = first_row.is_open && !self.may_share_names;
         let mut looks = BTreeMap::new();

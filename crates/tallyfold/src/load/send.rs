@@ -12,7 +12,7 @@ use arrow::array::RecordBatch;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, future::ready, stream};
 use indicatif::ProgressBar;
 use tallyfold_client::{Client, Format, Receipt, Tried, arrow_stream};
-use tallyfold_model::{BatchId, Code};
+use tallyfold_model::{BatchId, Code, Reason};
 use tokio::{sync::oneshot, task::spawn_blocking};
 
 use super::{
@@ -25,9 +25,20 @@ use super::{
     repeated_keys::{Counting, RepeatedKeys},
     totals::Totals,
 };
-use crate::{connect::is_refusal, shell::show::count};
+use crate::{
+    connect::{is_refusal, is_refusal_for},
+    shell::show::count,
+};
 
 const BATCH_TIMEOUT: Duration = Duration::from_secs(40);
+
+/// What has become of a batch without rows.
+#[derive(PartialEq)]
+pub enum Mark {
+    Saved,
+    /// It was given up, and a removal has kept its identity taken. That marks the place just as well.
+    StaysTaken,
+}
 
 pub struct Load<'a> {
     loader: &'a Loader,
@@ -141,20 +152,28 @@ impl<'a> Load<'a> {
         let (sender, mut receiver) = tokio::sync::mpsc::channel(self.loader.jobs);
         let table = self.loader.table.clone();
         let known = self.known.clone();
-        let mut cutter = Cutter::new(rows, table.spec.columns.len(), self.known.clone());
-        cutter.given_up = self.loader.given_up.clone().map(|it| (it, self.source.clone()));
+        let mut cutter = Cutter::new(rows, table.spec.columns.len(), self.known.clone())
+            .minding_former_widths(&table);
+        let given_up = self.loader.given_up.clone().map(|it| (it, self.source.clone()));
+        cutter.given_up = given_up.clone();
         let runtime = tokio::runtime::Handle::current();
         // Not one of the runtime's threads, which would be awaited even if standard input never ends.
         std::thread::spawn(move || {
             let _entered = runtime.enter();
-            for cut in cutter {
-                let table = table.clone();
+            while let Some(cut) = cutter.next() {
+                let (table, is_at_former_place) = (table.clone(), cutter.is_at_former_place);
                 let start = cut.as_ref().map_or(0, |(piece, _)| piece.rows.start);
                 let span = known.spans.get(&start).cloned();
-                let halves = known.halves(start).to_vec();
+                let (mut halves, given_up) = (known.halves(start).to_vec(), given_up.clone());
                 let check = move || -> Result<_> {
                     let (piece, has_regular_end) = cut?;
-                    Ready::all_of(&piece, has_regular_end, span.as_ref(), &halves, &table)
+                    if let Some((lost, file)) = given_up.filter(|_| piece.rows.end == start + 1) {
+                        halves.extend(lost.halves(&file, start, piece.body.len()));
+                    }
+                    let mut all =
+                        Ready::all_of(&piece, has_regular_end, span.as_ref(), &halves, &table)?;
+                    all[0].ends_at_former_place = is_at_former_place && !piece.ends_in_open_line();
+                    Ok(all)
                 };
                 if sender.blocking_send(spawn_blocking(check)).is_err() {
                     break;
@@ -211,9 +230,9 @@ impl<'a> Load<'a> {
     async fn save_in_parts(&self, whole: Ready) -> Result<Vec<Span>> {
         let (mut unsaved, mut spans) = (vec![whole], Vec::new());
         while let Some(ready) = unsaved.pop() {
-            let error = match self.save(&ready).await {
+            let error = match self.save_unless_passed_over(&ready).await {
                 Ok(span) => {
-                    spans.push(span);
+                    spans.extend(span);
                     continue;
                 }
                 Err(error) => error,
@@ -228,6 +247,15 @@ impl<'a> Load<'a> {
             unsaved.extend(halves.ok_or(error)?.into_iter().rev());
         }
         Ok(spans)
+    }
+
+    async fn save_unless_passed_over(&self, ready: &Ready) -> Result<Option<Span>> {
+        let rows = &ready.batch.rows;
+        if self.known.passed_over.contains(&rows.start) {
+            self.tally(&self.expired_rows, rows.end - rows.start);
+            return Ok(None);
+        }
+        self.save(ready).await.map(Some)
     }
 
     async fn save(&self, ready: &Ready) -> Result<Span> {
@@ -296,7 +324,19 @@ impl<'a> Load<'a> {
                     keys.note(Counting { values: values.clone(), are_new, expired_rows });
                 }
             }
+            // Its rows lie within the retention. They are too old only if they came before that grew.
+            Err(failure)
+                if is_refusal_for(&failure, Reason::MayRepeatExpired)
+                    && !(is_refusal(&failure, Code::Expired)
+                        && self.is_of_earlier_load(rows.end)) =>
+            {
+                bail!("{place} cannot be saved: {failure}");
+            }
             Err(failure) if is_refusal(&failure, Code::Expired) => {
+                // A run of an earlier release reaches over a former place, and must collide with this one.
+                if ready.ends_at_former_place {
+                    self.loader.mark(&batch).await.with_context(in_doubt)?;
+                }
                 // Half a line may lack its time, and must not outlive the whole one.
                 if let Some(half) = &replaced {
                     self.retract(half).await?;
@@ -313,6 +353,11 @@ impl<'a> Load<'a> {
             Err(failure) => return Err(failure).with_context(in_doubt),
         }
         Ok(Span { batch, end: rows.end, digest, snapshot: self.snapshot(), is_removed })
+    }
+
+    /// Whether a load had come to so many rows before the table was last altered.
+    fn is_of_earlier_load(&self, rows: u64) -> bool {
+        rows <= self.known.rows_reached_by(self.loader.table.stored.history.last_altered().0)
     }
 
     /// That of a batch which the table does not list.
@@ -380,22 +425,13 @@ impl<'a> Load<'a> {
     async fn mark_end(&self, ready: &Ready) -> Result<()> {
         let Batch { rows, open_bytes, .. } = &ready.batch;
         if self.loader.table.has_times && !self.known.cuts.contains(&rows.end) {
-            let cut = self.source.cut(rows.end);
-            // A given-up identity that stays taken marks the cut just as well.
-            let stays_taken = |error: &anyhow::Error| {
-                error.downcast_ref().is_some_and(|it| is_refusal(it, Code::Conflict))
-                    && self.loader.given_up.as_ref().is_some_and(|it| it.has(&cut))
-            };
-            self.loader
-                .mark(&cut)
-                .await
-                .or_else(|it| if stays_taken(&it) { Ok(()) } else { Err(it) })?;
+            self.loader.mark(&self.source.cut(rows.end)).await?;
         }
         let is_new = self.span_of(ready).is_none() || matches!(ready.standing, Standing::Grown(_));
-        match open_bytes.filter(|_| is_new && rows.end - rows.start == 1) {
-            Some(bytes) => self.loader.mark(&self.source.open_line(rows.start, bytes)).await,
-            None => Ok(()),
+        if let Some(bytes) = open_bytes.filter(|_| is_new && rows.end - rows.start == 1) {
+            self.loader.mark(&self.source.open_line(rows.start, bytes)).await?;
         }
+        Ok(())
     }
 
     async fn retract(&self, BatchId { producer, seq }: &BatchId) -> Result<()> {
@@ -458,9 +494,13 @@ impl Loader {
     }
 
     /// Saves a batch without rows.
-    pub(super) async fn mark(&self, batch: &BatchId) -> Result<()> {
+    pub(super) async fn mark(&self, batch: &BatchId) -> Result<Mark> {
         let no_rows = RecordBatch::new_empty(self.table.spec.arrow_schema());
-        Ok(self.put(batch, None, &no_rows, false).await?.outcome.map(drop)?)
+        let is_lost = self.given_up.as_ref().is_some_and(|it| it.has(batch));
+        match self.put(batch, None, &no_rows, false).await?.outcome {
+            Err(failure) if is_lost && is_refusal(&failure, Code::Conflict) => Ok(Mark::StaysTaken),
+            outcome => Ok(outcome.map(|_| Mark::Saved)?),
+        }
     }
 
     /// The `given` columns of some rows, or else all that had not been dropped when they were read.

@@ -3,6 +3,7 @@
 mod again;
 mod altered;
 mod dialects;
+mod expired;
 mod exports;
 mod given_up;
 

@@ -7,6 +7,7 @@ use std::{
 };
 
 use serde_json::json;
+use tallyfold_client::Format;
 
 use super::load;
 use crate::harness::{Cluster, eventually, text};
@@ -69,4 +70,45 @@ async fn a_given_up_mark_stops_no_file_after_another_rows_deletion() {
 
     load(&cluster, "a.csv", file(3).as_bytes(), &[]).unwrap();
     assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[3]]));
+}
+
+#[tokio::test]
+async fn a_file_that_began_as_one_line_is_known_after_all_of_it_was_given_up() {
+    let cluster = Cluster::start(1);
+    cluster.ask("CREATE TABLE t (n INT, day DATE) WITH (time_column = 'day')").await;
+    let file = b"n,day\n1,2026-01-01\n2,2026-01-02\n";
+    load(&cluster, "a.csv", &file[..18], &[]).unwrap();
+    load(&cluster, "a.csv", file, &[]).unwrap();
+    cluster.ask("DELETE FROM t WHERE day = '2026-01-02'").await;
+    while_stopped(&cluster, |shards| fs::remove_dir_all(shards).unwrap());
+    give_up(&cluster);
+
+    // The batch of the deleted row stays out, and the marks that stay taken stop nothing before it.
+    load(&cluster, "a.csv", file, &[]).unwrap_err();
+    assert_eq!(cluster.rows("SELECT n FROM t").await, json!([[1]]));
+}
+
+#[tokio::test]
+async fn half_a_line_is_replaced_though_its_mark_was_given_up() {
+    let cluster = Cluster::start(1);
+    cluster.ask("CREATE TABLE t (n BIGINT)").await;
+    load(&cluster, "a.csv", b"n\n1\n", &[]).unwrap();
+    let client = cluster.client(0);
+    let batches = client.all_batches("t").await.unwrap();
+    let producer = &batches.iter().find(|it| it.rows == 1).unwrap().producer;
+    // The half is saved before its mark here, so that the mark alone can be lost.
+    client.put("t", producer, 1, Format::Csv, "n\n2\n".into()).await.unwrap();
+    let earlier = cluster.local.dir().join("earlier");
+    while_stopped(&cluster, |shards| {
+        assert!(Command::new("cp").arg("-a").args([shards, &earlier]).status().unwrap().success());
+    });
+    let mark = format!("{}open1", producer.strip_suffix('0').unwrap());
+    cluster.client(0).put("t", &mark, 1, Format::Csv, "n\n".into()).await.unwrap();
+    while_stopped(&cluster, |shards| {
+        fs::remove_dir_all(shards).and_then(|()| fs::rename(&earlier, shards)).unwrap();
+    });
+    give_up(&cluster);
+
+    load(&cluster, "a.csv", b"n\n1\n200\n300\n", &[]).unwrap();
+    assert_eq!(cluster.rows("SELECT n FROM t ORDER BY 1").await, json!([[1], [200], [300]]));
 }
