@@ -286,9 +286,7 @@ impl Transport for Plug {
             let callee = callee
                 .filter(|incarnation| to.node.is_none_or(|node| node == incarnation.endpoint.id))
                 .filter(|_| !self.incarnation.has_ended())
-                .ok_or_else(|| {
-                    Error::unavailable("connection refused").because(Reason::ConnectionRefused)
-                })?;
+                .ok_or_else(refused)?;
             if let Err(error) =
                 self.incarnation.endpoint.check_cluster(callee.endpoint.cluster_id.get().copied())
             {
@@ -330,7 +328,7 @@ impl Transport for Plug {
             }
             // `replies` is still held here, so a call whose messages are lost waits for ever.
             let reply = self.incarnation.detached.run_until_cancelled(first_reply.recv()).await;
-            reply.flatten().unwrap_or_else(|| Err(Error::unavailable("connection reset")))
+            reply.flatten().unwrap_or_else(|| Err(reset()))
         })
     }
 
@@ -352,6 +350,14 @@ impl Transport for Plug {
     fn traffic(&self) -> Traffic {
         self.incarnation.endpoint.traffic.lock().clone()
     }
+}
+
+fn refused() -> Error {
+    Error::unavailable("connection refused").because(Reason::ConnectionRefused)
+}
+
+fn reset() -> Error {
+    Error::unavailable("connection reset")
 }
 
 /// One copy of a request, and what comes of it.
@@ -385,10 +391,9 @@ impl Exchange {
             network.depart((to.id, from.id), linger, hurried).await;
             meddle(body)
         };
-        let ending =
-            if self.callee.has_ended() { "connection refused" } else { "connection reset" };
+        let ending = if self.callee.has_ended() { refused } else { reset };
         let reply = tokio::select! { biased;
-            () = self.callee.ended() => Err(Error::unavailable(ending)),
+            () = self.callee.ended() => Err(ending()),
             reply = answer => Ok(reply),
             true = cancelled, if method.cancellable => return None,
         };
