@@ -4,7 +4,7 @@ A plain worker freezes while its claim of a new meter is synced. All voters go b
 is accepted. Another producer claims the meter for another partition, and the log grows past the claim. The worker then reads the old reply.
 CONTROL=1 leaves the voters their disks.
 """
-# Nightly: its trigger is a race.
+# Nightly: it is a race.
 import shutil
 import threading
 import time
