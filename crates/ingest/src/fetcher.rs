@@ -45,7 +45,7 @@ impl Fetcher {
             let parts = fetcher.ledger.find_parts(table.id, &batch).await?;
             let removals = fetcher.ledger.removals(table.id);
             match parts.first() {
-                Some((_, first)) if removals.removal_of(first).await?.is_none() => {}
+                Some((_, first)) if removals.removal_of(first).await.is_none() => {}
                 _ => return Ok(None),
             }
             let (at, permit) = (fetcher.ledger.applied(), &mut Permit::default());
@@ -137,7 +137,7 @@ impl Fetcher {
             Error::new(Code::UnknownBatch, message)
         })?;
         let removals = ledger.removals(table.id);
-        if let Some(removed) = removals.removal_of(first).await?.filter(|&it| it <= at) {
+        if let Some(removed) = removals.removal_of(first).await.filter(|&it| it <= at) {
             let message = format!("batch {batch} was removed at snapshot {removed}");
             return Err(Error::new(Code::Expired, message));
         }

@@ -64,6 +64,8 @@ impl Node {
 /// What a search for the rows of a batch starts from.
 pub(crate) struct Trail {
     pub batch: BatchId,
+    /// That of one of its parts, if any is left.
+    pub record: Option<Entry>,
     /// When it was saved, or an earlier snapshot.
     pub snapshot: Snapshot,
     /// `None` meets all times.
@@ -80,6 +82,7 @@ impl Trail {
     pub fn of(saved: &Entry) -> Self {
         Self {
             batch: saved.batch.clone(),
+            record: Some(saved.clone()),
             snapshot: saved.snapshot,
             times: saved.zone_map.times,
             is_of_remains: saved.digest.is_of_remains(),
@@ -102,6 +105,7 @@ impl Trail {
         let is_of_remains = earliest <= table.created;
         Self {
             batch: batch.clone(),
+            record: None,
             snapshot: earliest,
             times: None,
             is_of_remains,
@@ -284,9 +288,8 @@ impl<'a> MovedRows<'a> {
                 rows += self.rows_left_in(batch).await?;
             }
             // A restore keeps the identity of each batch that had lost rows, and not just values.
-            let was_trimmed = self.node.state(|state| {
-                state.kept_taken.get(&self.table).is_some_and(|kept| kept.has(&self.batch.batch))
-            });
+            let was_trimmed =
+                self.node.state(|state| state.keeps_taken(self.table, &self.batch.batch));
             if rows < self.batch.rows || self.batch.is_of_remains && (are_mixed || was_trimmed) {
                 return Ok(None);
             }

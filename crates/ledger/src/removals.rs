@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, num::NonZeroU64, sync::Arc};
 
 use tallyfold_model::{
     Amount, Attempt, BatchId, Code, Entry, Error, LostBatches, PartitionId, Removals, Result,
-    RetentionWatermark, Shard, Snapshot, Span, TableId, TimeSpan, Tombstone,
+    Shard, Snapshot, Span, TableId, TimeSpan, Tombstone,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -17,7 +17,7 @@ use crate::{
     moved_rows::{MovedRows, Survivors, Trail},
     node::Node,
     rules::{Command, Done, Retraction, unexpected},
-    sealing::AfterLoss,
+    sealing::{AfterLoss, Identity},
     storage::{View, encode},
     ticks::Lane,
 };
@@ -58,26 +58,6 @@ enum Requester {
     Restore {
         replacement: Option<NonZeroU64>,
     },
-}
-
-/// What has become of a batch.
-enum Fate {
-    /// It counts. This is its first part, and these would retract all.
-    Counts(Entry, Vec<Retraction>),
-    Retracted(Tombstone),
-    Truncated(Entry, Snapshot),
-    GivenUp(Trail),
-    Unknown,
-}
-
-impl Fate {
-    fn saved_at(&self) -> Option<Snapshot> {
-        match self {
-            Self::Counts(first, _) => Some(first.snapshot),
-            Self::Retracted(tombstone) => Some(tombstone.saved_at),
-            Self::Truncated(..) | Self::GivenUp(_) | Self::Unknown => None,
-        }
-    }
 }
 
 /// A table's removals, as seen from a gateway. Cheap to clone.
@@ -163,34 +143,32 @@ impl TableRemovals {
     async fn retract_for(&self, batch: &BatchId, requester: Requester) -> Result<Snapshot> {
         check_producer(&batch.producer)?;
         self.node.linearizable_read(Lane::Regular).await?;
-        let replacement = match requester {
-            Requester::Client => Some(Tombstone::NO_REPLACEMENT),
-            Requester::Restore { replacement } => replacement,
-        };
         loop {
-            match (self.fate(batch, replacement).await?, requester) {
-                (Fate::Counts(first, parts), Requester::Client) => {
-                    let first = Trail::of(&first);
+            match (self.node.identity(self.table, batch).await?, requester) {
+                (Identity::Counting(parts), Requester::Client) => {
+                    let first = Trail::of(&parts[0].1);
+                    let parts = self.retractions(parts, Some(Tombstone::NO_REPLACEMENT));
                     let done =
                         self.submit_with_moved_rows(&first, parts, Command::Retract).await??;
                     if let Done::Changed(snapshot) = done {
                         return Ok(snapshot);
                     }
                 }
-                (Fate::Counts(_, parts), Requester::Restore { .. }) => {
+                (Identity::Counting(parts), Requester::Restore { replacement }) => {
+                    let parts = self.retractions(parts, replacement);
                     if self.node.state(|state| state.is_fixed_by_alter(self.table, &parts)) {
                         return Err(fixed_by_alter(batch));
                     }
                     let now = Ledger(self.node.clone()).applied();
                     self.submit_as_of(now, None, parts, Command::Retract).await?;
                 }
-                (Fate::Retracted(tombstone), Requester::Client)
+                (Identity::Retracted(tombstone), Requester::Client)
                     if Box::pin(self.may_outlive_restore(&tombstone)).await? =>
                 {
                     return Err(updated(batch));
                 }
-                (Fate::Retracted(tombstone), _) => return Ok(tombstone.snapshot),
-                (Fate::Truncated(first, snapshot), _) => {
+                (Identity::Retracted(tombstone), _) => return Ok(tombstone.snapshot),
+                (Identity::Truncated(first, snapshot), _) => {
                     let first = Trail::of(&first);
                     let moved = MovedRows::new(&self.node, self.table, &first);
                     return match Box::pin(moved.may_outlive(snapshot)).await? {
@@ -199,7 +177,7 @@ impl TableRemovals {
                     };
                 }
                 // A statement may have written some of its rows to a batch that was not lost.
-                (Fate::GivenUp(lost), Requester::Client) => {
+                (Identity::Lost(lost), Requester::Client) => {
                     let moved = MovedRows::new(&self.node, self.table, &lost);
                     match Box::pin(moved.survivors()).await? {
                         Survivors::None(retracted) => {
@@ -214,7 +192,9 @@ impl TableRemovals {
                         return Ok(snapshot);
                     }
                 }
-                (Fate::GivenUp(_) | Fate::Unknown, _) => return Err(unknown(batch)),
+                (Identity::Lost(_) | Identity::Expired | Identity::Unused, _) => {
+                    return Err(unknown(batch));
+                }
             }
         }
     }
@@ -248,53 +228,53 @@ impl TableRemovals {
             // The two records are made together, so the tombstone is seen if the batch was.
             let saved = self.node.find(self.table, batch).await?.map(|(_, entry)| entry);
             let is_ours = |tombstone: &Tombstone| tombstone.replacement == replacement;
-            let refusal = match (saved, self.fate(replaced, replacement).await?) {
-                (None, Fate::Counts(..))
+            let refusal = match (saved, self.node.identity(self.table, replaced).await?) {
+                (None, Identity::Counting(..))
                     if matches!(self.node.after_loss(&parts).await?, AfterLoss::Decided(_)) =>
                 {
                     conflict(format!("batch {batch} was already saved, and then removed"))
                 }
-                (None, Fate::Counts(first, retractions)) => {
+                (None, Identity::Counting(old)) => {
+                    let (first, retractions) =
+                        (Trail::of(&old[0].1), self.retractions(old, replacement));
                     let replace = |retractions| Command::Replace {
                         parts: parts.clone(),
                         checked,
                         retractions,
                     };
-                    match self
-                        .submit_with_moved_rows(&Trail::of(&first), retractions, replace)
-                        .await?
-                    {
+                    match self.submit_with_moved_rows(&first, retractions, replace).await? {
                         Ok(Done::Commit(outcome)) => return Ok(outcome),
                         Ok(Done::CheckAgain) => continue,
                         Ok(other) => return Err(unexpected(other)),
                         Err(refusal) => refusal,
                     }
                 }
-                (Some(saved), Fate::Retracted(tombstone)) if is_ours(&tombstone) => {
+                (Some(saved), Identity::Retracted(tombstone)) if is_ours(&tombstone) => {
                     return self.node.verdict_beside(&parts, &saved).await;
                 }
                 // The replaced batch has expired since, and its tombstone with it.
-                (Some(saved), Fate::GivenUp(_) | Fate::Unknown)
-                    if is_fresh && self.may_have_forgotten() =>
-                {
+                (Some(saved), Identity::Lost(_) | Identity::Expired) if is_fresh => {
                     return self.node.verdict_beside(&parts, &saved).await;
                 }
                 // The same, and its identity has been used again.
-                (Some(saved), fate)
-                    if Some(saved.snapshot) < fate.saved_at() && self.may_have_forgotten() =>
+                (Some(saved), old)
+                    if Some(saved.snapshot) < old.saved_at()
+                        && self.node.may_have_forgotten(self.table) =>
                 {
                     return self.node.verdict_beside(&parts, &saved).await;
                 }
-                (_, Fate::GivenUp(_) | Fate::Unknown) => unknown(replaced),
+                (_, Identity::Lost(_) | Identity::Expired | Identity::Unused) => unknown(replaced),
                 (Some(_), _) => conflict(format!(
                     "batch {batch} is already saved, and not in the place of {replaced}"
                 )),
                 // It has taken that place before, and has been given up or has expired since.
-                (None, Fate::Retracted(tombstone)) if is_ours(&tombstone) => {
+                (None, Identity::Retracted(tombstone)) if is_ours(&tombstone) => {
                     return self.node.commit(parts, None).await;
                 }
-                (None, Fate::Retracted(tombstone)) => already_removed(replaced, tombstone.snapshot),
-                (None, Fate::Truncated(_, snapshot)) => already_removed(replaced, snapshot),
+                (None, Identity::Retracted(tombstone)) => {
+                    already_removed(replaced, tombstone.snapshot)
+                }
+                (None, Identity::Truncated(_, snapshot)) => already_removed(replaced, snapshot),
             };
             if std::mem::replace(&mut is_fresh, true) {
                 return Err(refusal);
@@ -309,11 +289,8 @@ impl TableRemovals {
     }
 
     /// The first snapshot that does without a batch, if it has been retracted or truncated.
-    pub async fn removal_of(&self, batch: &Entry) -> Result<Option<Snapshot>> {
-        if let Some(tombstone) = self.tombstone(&batch.batch).await {
-            return Ok(Some(tombstone.snapshot));
-        }
-        Ok(self.truncation_of(batch))
+    pub async fn removal_of(&self, batch: &Entry) -> Option<Snapshot> {
+        self.node.removed_at(self.table, &batch.batch, batch.snapshot).await
     }
 
     /// Those of a partition's batches in a span that have been removed by its end.
@@ -400,45 +377,17 @@ impl TableRemovals {
         Ok(())
     }
 
-    async fn fate(&self, batch: &BatchId, replacement: Option<NonZeroU64>) -> Result<Fate> {
-        let Self { node, table } = self;
-        if let Some(tombstone) = self.tombstone(batch).await {
-            return Ok(Fate::Retracted(tombstone));
-        }
-        let parts = node.find_parts(*table, batch).await?;
-        let Some((_, first)) = parts.first() else {
-            let Some(lost) = node.find_given_up(*table, batch).await? else {
-                return Ok(node
-                    .unrecorded_trail(*table, batch)?
-                    .map_or(Fate::Unknown, Fate::GivenUp));
-            };
-            return Ok(match self.truncation_of(&lost) {
-                Some(snapshot) => Fate::Truncated(lost, snapshot),
-                None => Fate::GivenUp(Trail::of(&lost)),
-            });
-        };
-        if let Some(snapshot) = self.truncation_of(first) {
-            return Ok(Fate::Truncated(first.clone(), snapshot));
-        }
+    /// What retracts some parts of a batch.
+    fn retractions(
+        &self,
+        parts: Vec<(PartitionId, Entry)>,
+        replacement: Option<NonZeroU64>,
+    ) -> Vec<Retraction> {
         let retraction = |(partition, entry)| Retraction {
-            shard: Shard { table: *table, partition },
+            shard: Shard { table: self.table, partition },
             tombstone: Tombstone::of(entry, replacement),
         };
-        Ok(Fate::Counts(first.clone(), parts.into_iter().map(retraction).collect()))
-    }
-
-    fn truncation_of(&self, batch: &Entry) -> Option<Snapshot> {
-        self.node.state(|state| state.removals.truncation_after(self.table, batch.snapshot))
-    }
-
-    /// Whether some tombstone may have expired or been lost, here or before a backup.
-    fn may_have_forgotten(&self) -> bool {
-        let table = self.node.state(|state| state.definitions.table(self.table).cloned());
-        table.is_some_and(|table| {
-            table.highest_watermark() != RetentionWatermark::NONE
-                || self.node.state(|state| state.floor(self.table)).is_some()
-                || table.real_losses().any(|it| !it.is_of_unknown_size())
-        })
+        parts.into_iter().map(retraction).collect()
     }
 
     /// Sends the command that retracts a batch's parts, and with them the batches to which updates have moved
@@ -487,9 +436,9 @@ impl TableRemovals {
         match lock.held_during(finishing).await.transpose()? {
             None => Ok(Ok(Done::CheckAgain)),
             // It may have lost its rows to a rival's retraction, or to its expiry.
-            Some(None) => Ok(match self.fate(&batch.batch, None).await? {
-                Fate::Counts(..) if is_keyed => Err(fixed_by_alter(&batch.batch)),
-                Fate::Counts(..) | Fate::GivenUp(_) => Err(updated(&batch.batch)),
+            Some(None) => Ok(match node.identity(*table, &batch.batch).await? {
+                Identity::Counting(..) if is_keyed => Err(fixed_by_alter(&batch.batch)),
+                Identity::Counting(..) | Identity::Lost(_) => Err(updated(&batch.batch)),
                 _ => Ok(Done::CheckAgain),
             }),
             Some(Some(others)) => {

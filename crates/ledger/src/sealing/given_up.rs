@@ -9,11 +9,11 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use tallyfold_model::{
-    Attempt, BatchId, Code, Digest, Entry, Error, LostBatches, Result, Shard, Snapshot, Span,
-    Table, TableId, TimeSpan, WriterId, ZoneMap,
+    Attempt, BatchId, Code, Digest, Entry, Error, Result, Shard, Snapshot, Span, Table, TableId,
+    TimeSpan, WriterId, ZoneMap,
 };
 
-use super::lookup::Sought;
+use super::{Identity, lookup::Sought};
 use crate::{
     IdentitySet, Ledger, Outcome, Parts,
     moved_rows::{MovedRows, Survivors, Trail},
@@ -53,33 +53,18 @@ impl Ledger {
         if let Some((_, entry)) = node.seek(after, id, batch).await? {
             return Ok(Some(FirstSaved::of(&entry)));
         }
-        let before = node.read_view(node.furthest(), |view| view.lost_record(id, batch))?;
         // A restored table knows only that it was lost, unless it has other parts of it.
-        let is_inherited =
-            node.state(|it| it.kept_taken.get(&id).is_some_and(|kept| kept.has_as_lost(batch)));
-        let before = match is_inherited && node.find(id, batch).await?.is_none() {
-            true => Some(Snapshot::EMPTY),
-            false => before,
+        let is_inherited = node.state(|state| state.was_lost_before_restore(id, batch));
+        let earliest = match is_inherited && node.find(id, batch).await?.is_none() {
+            true => Some(Snapshot(1)),
+            false => node.read_view(node.furthest(), |view| view.earliest_lost(id, batch))?,
         };
         let attempt = Attempt { writer: WriterId(0), serial: 0 };
-        Ok(before.map(|it| FirstSaved { position: (Snapshot(it.0 + 1), attempt), digest: None }))
+        Ok(earliest.map(|it| FirstSaved { position: (it, attempt), digest: None }))
     }
 }
 
 impl Node {
-    /// The last batch with this identity that has been given up, if a record of it is left.
-    pub async fn find_given_up(&self, table: TableId, batch: &BatchId) -> Result<Option<Entry>> {
-        let mut last: Option<Entry> = None;
-        while self.has_losses(table) {
-            let after = last.as_ref().map_or(Snapshot::EMPTY, |entry| entry.snapshot);
-            match self.seek(Sought::GivenUpAfter(after), table, batch).await? {
-                Some((_, entry)) => last = Some(entry),
-                None => break,
-            }
-        }
-        Ok(last)
-    }
-
     /// Fails with `Conflict` if saving the batch might bring removed rows back or change their values, and
     /// nothing can show that it is a duplicate either.
     pub async fn after_loss(self: &Arc<Self>, parts: &Parts) -> Result<AfterLoss> {
@@ -87,31 +72,40 @@ impl Node {
         if !self.has_losses(table) && !self.is_orphaned(table, batch)? {
             return Ok(AfterLoss::New);
         }
-        let lost = self.find_given_up(table, batch).await?;
-        if let Some(tombstone) = self.find_tombstone(table, batch).await {
-            // The batch may have been saved and retracted since it was looked for.
-            let saved = self.find(table, batch).await?.map(|(_, entry)| entry);
-            let retracted = saved
-                .or(lost)
-                .filter(|entry| entry.attempt == tombstone.attempt || entry.part.is_some());
-            let verdict = retracted.map(|entry| AfterLoss::Decided(parts.verdict_beside(&entry)));
-            return verdict.ok_or_else(|| stays_taken(batch));
-        }
-        let lost = lost.as_ref();
-        let Some(successor) = self.last_successor(parts, lost)? else {
-            return self.verdict_on_given_up(parts, lost, None).await;
+        let lost = match Box::pin(self.identity(table, batch)).await? {
+            // It has been saved since it was looked for, as the ledger will find.
+            Identity::Counting(_) => return Ok(AfterLoss::New),
+            Identity::Retracted(tombstone) => {
+                let record = match self.find(table, batch).await? {
+                    Some((_, saved)) => Some(saved),
+                    None => Box::pin(self.given_up(table, batch)).await?.and_then(|it| it.record),
+                };
+                let retracted =
+                    record.filter(|it| it.attempt == tombstone.attempt || it.part.is_some());
+                let verdict =
+                    retracted.map(|entry| AfterLoss::Decided(parts.verdict_beside(&entry)));
+                return verdict.ok_or_else(|| stays_taken(batch));
+            }
+            Identity::Truncated(record, _) => Some(Trail::of(&record)),
+            Identity::Lost(trail) => Some(trail),
+            Identity::Unused | Identity::Expired => None,
         };
+        let filled = self.state(|state| state.definitions.table(table)?.spec.declared.last_filled);
+        let Some((lost, filled)) = lost.as_ref().zip(filled) else {
+            return self.verdict_on_given_up(parts, lost.as_ref(), None).await;
+        };
+        let successor = batch.successor(filled);
         let counting = Box::pin(self.find_parts(table, &successor)).await?;
         let counting = || counting.iter().map(|(_, entry)| entry);
         if counting().any(|it| it.part.is_none()) || Entry::are_whole(counting()) {
             let is_sent = |it: &Entry| it.batch_digest().is_replayed_by(parts.batch_digest());
-            let replayed = lost.filter(|it| is_sent(it) || counting().any(is_sent));
+            let replayed = lost.record.as_ref().filter(|it| is_sent(it) || counting().any(is_sent));
             let verdict = replayed.map(|it| AfterLoss::Decided(Outcome::Duplicate(it.snapshot)));
             let message = format!("batch {batch} is saved, and its rows count as {successor}");
             return verdict.ok_or_else(|| Error::new(Code::Conflict, message));
         }
-        let rewritten = Box::pin(self.find_given_up(table, &successor)).await?;
-        self.verdict_on_given_up(parts, lost, rewritten.as_ref()).await
+        let rewritten = Box::pin(self.given_up(table, &successor)).await?.and_then(|it| it.record);
+        self.verdict_on_given_up(parts, Some(lost), rewritten.as_ref()).await
     }
 
     /// See [`View::after_loss`]. A refusal advises another identity, so it names the rows that would then
@@ -119,20 +113,17 @@ impl Node {
     async fn verdict_on_given_up(
         self: &Arc<Self>,
         parts: &Parts,
-        lost: Option<&Entry>,
+        lost: Option<&Trail>,
         rewritten: Option<&Entry>,
     ) -> Result<AfterLoss> {
         let (table, batch) = (parts.table(), parts.batch());
         let verdict =
             self.read_view(self.furthest(), |view| view.after_loss(parts, lost, rewritten));
-        if verdict.as_ref().err().is_none_or(|it| it.code != Code::Conflict) || self.is_keyed(table)
-        {
-            return verdict;
-        }
-        let Some(trail) = lost.map(Trail::of).or(self.unrecorded_trail(table, batch)?) else {
+        let is_refused = verdict.as_ref().is_err_and(|it| it.code == Code::Conflict);
+        let Some(trail) = lost.filter(|_| is_refused && !self.is_keyed(table)) else {
             return verdict;
         };
-        let rest = match Box::pin(MovedRows::new(self, table, &trail).survivors()).await? {
+        let rest = match Box::pin(MovedRows::new(self, table, trail).survivors()).await? {
             Survivors::None(_) => return verdict,
             Survivors::In(other) => format!(
                 "a statement had moved some of its rows to {other}, where they still count; retract \
@@ -150,38 +141,10 @@ impl Node {
         ))
     }
 
-    /// Where to look for the rows of a batch that may have been given up, though no record of it is left.
-    pub(crate) fn unrecorded_trail(&self, id: TableId, batch: &BatchId) -> Result<Option<Trail>> {
-        self.read_view(self.furthest(), |view| {
-            let known = view.head.state.definitions.table(id).zip(view.earliest_lost(id, batch)?);
-            Ok(known.map(|(table, earliest)| Trail::unrecorded(table, batch, earliest)))
-        })
-    }
-
-    /// The identity that the table's last rewrite would have given a batch, if that may have been given up.
-    fn last_successor(&self, parts: &Parts, lost: Option<&Entry>) -> Result<Option<BatchId>> {
-        let (id, batch) = (parts.table(), parts.batch());
-        self.read_view(self.furthest(), |view| {
-            let table = view.head.state.definitions.table(id);
-            let Some(filled) = table.and_then(|it| it.spec.declared.last_filled) else {
-                return Ok(None);
-            };
-            let may_be_lost = lost.is_some() || view.earliest_lost(id, batch)?.is_some();
-            Ok(may_be_lost.then(|| batch.successor(filled)))
-        })
-    }
-
     /// Whether an identity that no batch has was that of a sealed one, whose seq a migration could not find.
     fn is_orphaned(&self, table: TableId, batch: &BatchId) -> Result<bool> {
-        let is_kept =
-            self.state(|it| it.kept_taken.get(&table).is_some_and(|kept| kept.has(batch)));
-        Ok(is_kept && !self.view()?.identities(table).look_up(batch)?.is_empty())
-    }
-
-    fn has_losses(&self, table: TableId) -> bool {
-        self.state(|state| {
-            state.definitions.table(table).is_some_and(|it| it.real_losses().next().is_some())
-        })
+        Ok(self.state(|state| state.keeps_taken(table, batch))
+            && !self.view()?.identities(table).look_up(batch)?.is_empty())
     }
 }
 
@@ -191,17 +154,17 @@ impl View {
     fn after_loss(
         &self,
         parts: &Parts,
-        lost: Option<&Entry>,
+        lost: Option<&Trail>,
         rewritten: Option<&Entry>,
     ) -> Result<AfterLoss> {
         let (state, table, batch) = (&self.head.state, parts.table(), parts.batch());
-
+        let record = lost.and_then(|it| it.record.as_ref());
         if let Some(lost) =
-            lost.filter(|it| state.removals.truncation_after(table, it.snapshot).is_some())
+            record.filter(|it| state.removals.truncation_after(table, it.snapshot).is_some())
         {
             return Ok(AfterLoss::Decided(parts.verdict_beside(lost)));
         }
-        let may_be_removed = match lost {
+        let may_be_removed = match record {
             Some(lost) if lost.part.is_some() => {
                 // Only the very same rows tell what the other parts have spanned.
                 let is_replay = lost.batch_digest().is_replayed_by(parts.batch_digest());
@@ -213,33 +176,26 @@ impl View {
             None => {
                 let hits = self.identities(table).look_up(batch)?;
                 hits.into_iter().any(|hit| self.may_hide_a_removal(table, hit))
-                    || state.kept_taken.get(&table).is_some_and(|kept| kept.has_as_lost(batch))
+                    || state.was_lost_before_restore(table, batch)
                         && self.may_be_removed(table, Snapshot(1), &parts.zone_map())
             }
         };
-        if may_be_removed || state.kept_taken.get(&table).is_some_and(|kept| kept.has(batch)) {
+        if may_be_removed || state.keeps_taken(table, batch) {
             return Err(stays_taken(batch));
-        } else if self.may_get_other_values(parts, lost, rewritten)? {
+        } else if lost.is_some_and(|lost| self.may_get_other_values(parts, lost, rewritten)) {
             let message = format!(
                 "batch {batch} was saved and has been given up, but the table's columns have changed \
                  since; send its rows under another identity, with the values that they should have now"
             );
             return Err(Error::new(Code::Conflict, message));
         }
-        let is_same = lost.is_some_and(|lost| lost.batch_digest() == parts.batch_digest());
+        let is_same = record.is_some_and(|lost| lost.batch_digest() == parts.batch_digest());
         Ok(if is_same { AfterLoss::SentAgain } else { AfterLoss::New })
     }
 
     /// Whether a given-up batch's bytes may mean something else by now, and no digest shows that they do not.
-    fn may_get_other_values(
-        &self,
-        parts: &Parts,
-        lost: Option<&Entry>,
-        rewritten: Option<&Entry>,
-    ) -> Result<bool> {
-        let Some(table) = self.head.state.definitions.table(parts.table()) else {
-            return Ok(false);
-        };
+    fn may_get_other_values(&self, parts: &Parts, lost: &Trail, rewritten: Option<&Entry>) -> bool {
+        let Some(table) = self.head.state.definitions.table(parts.table()) else { return false };
         let has_passed_a_name = |since| {
             table.history.has_renamed_since(since)
                 && table.spec.shown().iter().any(|(_, it)| table.had_other_column(&it.name, since))
@@ -247,60 +203,27 @@ impl View {
         let may_have_new_defaults = |since| {
             !table.spec.declared.former_defaults.is_empty() && since < table.history.last_altered()
         };
-        let Some(lost) = lost else {
-            let Some(earliest) = self.earliest_lost(table.id, parts.batch())? else {
-                return Ok(false);
-            };
+        let is_sent = |it: &Entry| it.batch_digest().is_replayed_by(parts.batch_digest());
+        let saved_at = lost.snapshot;
+        if table.was_rewritten_since(saved_at) {
+            return lost.record.is_none() || !rewritten.is_some_and(is_sent);
+        }
+        let Some(record) = &lost.record else {
             // It may have been saved under the names of any later time.
             let later =
-                table.history.alterations.iter().map(|it| it.snapshot).filter(|&it| earliest < it);
-            return Ok(table.was_rewritten_since(earliest)
-                || may_have_new_defaults(earliest)
-                || later.chain([earliest]).any(has_passed_a_name));
+                table.history.alterations.iter().map(|it| it.snapshot).filter(|&it| saved_at < it);
+            return may_have_new_defaults(saved_at)
+                || later.chain([saved_at]).any(has_passed_a_name);
         };
-        let is_sent = |it: &Entry| it.batch_digest().is_replayed_by(parts.batch_digest());
-        if table.was_rewritten_since(lost.snapshot) {
-            return Ok(!rewritten.is_some_and(is_sent));
-        }
-        Ok(!is_sent(lost)
-            && (may_have_new_defaults(lost.snapshot) || has_passed_a_name(lost.snapshot)))
-    }
-
-    /// If a batch with this identity may have been given up without a record, the earliest snapshot at which it
-    /// can have been saved. One that was given up before a backup is older than the restored table.
-    fn earliest_lost(&self, table: TableId, batch: &BatchId) -> Result<Option<Snapshot>> {
-        if self.head.state.kept_taken.get(&table).is_some_and(|kept| kept.has_as_lost(batch)) {
-            return Ok(Some(Snapshot(1)));
-        }
-        // No batch is as old as its table, though a lost span may begin before that.
-        let created = self.head.state.definitions.table(table).map(|it| it.created);
-        let before = self.lost_record(table, batch)?.zip(created);
-        Ok(before.map(|(after, created)| Snapshot(after.max(created).0 + 1)))
-    }
-
-    /// If a sealed batch with this identity may have been given up, a snapshot after which it was saved.
-    fn lost_record(&self, id: TableId, batch: &BatchId) -> Result<Option<Snapshot>> {
-        let Some(table) = self.head.state.definitions.table(id) else { return Ok(None) };
-        let hits = self.identities(id).look_up(batch)?.into_iter();
-        let beginnings = hits.flat_map(|Whereabouts { partition, span }| {
-            let is_there =
-                move |it: &&Arc<LostBatches>| partition.is_none_or(|id| id == it.partition);
-            let lost = table.lost_batches().filter(is_there).flat_map(|loss| {
-                let singles = loss.singles.keys().map(|&(at, _)| Span::only(at));
-                loss.spans.iter().copied().chain(singles)
-            });
-            let overlapping =
-                lost.filter(move |it| it.after < span.through && span.after < it.through);
-            overlapping.map(move |it| it.after.max(span.after))
-        });
-        Ok(beginnings.min())
+        !is_sent(record) && (may_have_new_defaults(saved_at) || has_passed_a_name(saved_at))
     }
 
     /// Fails if a removal may have taken some of the given-up rows of a batch with this snapshot.
     pub(super) fn require_untouched(&self, parts: &Parts, saved_at: Snapshot) -> Result<()> {
         let (table, batch) = (parts.table(), parts.batch());
-        let is_kept = self.head.state.kept_taken.get(&table).is_some_and(|kept| kept.has(batch));
-        match is_kept || self.may_be_removed(table, saved_at, &parts.zone_map()) {
+        match self.head.state.keeps_taken(table, batch)
+            || self.may_be_removed(table, saved_at, &parts.zone_map())
+        {
             true => Err(stays_taken(batch)),
             false => Ok(()),
         }
@@ -369,11 +292,6 @@ impl View {
         self.identities(id).copy_to(&mut lost, |it| self.may_be_lost(id, it))?;
         kept.include_as_lost(&lost);
         Ok(())
-    }
-
-    /// Whether a batch may have had a part that was given up, though no record of that is left.
-    pub(super) fn may_have_lost_a_part(&self, table: TableId, batch: &BatchId) -> Result<bool> {
-        Ok(self.earliest_lost(table, batch)?.is_some())
     }
 
     /// Whether a `TRUNCATE` or a `DELETE` may have taken rows of a batch with this snapshot.

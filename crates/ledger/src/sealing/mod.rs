@@ -16,6 +16,7 @@
 
 mod archive;
 mod given_up;
+mod identity;
 mod inventory;
 mod lookup;
 mod losses;
@@ -34,6 +35,7 @@ mod sealer;
 pub(crate) use archive::{Archive, Epochs};
 pub(crate) use given_up::AfterLoss;
 pub use given_up::FirstSaved;
+pub(crate) use identity::Identity;
 pub use inventory::{Inventory, Quarantined, TakeInventory};
 pub use lost::Lost;
 pub use recovered::{FindUnlisted, UnlistedCopy};

@@ -82,7 +82,7 @@ impl Node {
                 return Ok(parts.verdict_beside(rival));
             }
             let first = saved.first().map_or(beside, |(_, entry)| entry.snapshot);
-            if self.is_removed_whole(table, batch, first).await {
+            if self.removed_at(table, batch, first).await.is_some() {
                 return Ok(Outcome::Duplicate(first));
             }
             if let Err(taken) =
@@ -113,13 +113,7 @@ impl Node {
         batch: &BatchId,
         saved_at: Snapshot,
     ) -> Result<bool> {
-        Ok(!self.is_removed_whole(table, batch, saved_at).await
-            && (self.find_given_up(table, batch).await?.is_some()
-                || self.read_view(self.furthest(), |it| it.may_have_lost_a_part(table, batch))?))
-    }
-
-    async fn is_removed_whole(&self, table: TableId, batch: &BatchId, saved_at: Snapshot) -> bool {
-        self.state(|state| state.removals.truncation_after(table, saved_at)).is_some()
-            || self.find_tombstone(table, batch).await.is_some()
+        Ok(self.removed_at(table, batch, saved_at).await.is_none()
+            && self.given_up(table, batch).await?.is_some())
     }
 }

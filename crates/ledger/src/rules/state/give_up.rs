@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use tallyfold_model::{
-    Code, Error, Loss, Result, Shard, Snapshot, Span, Table, TableId, Tombstone, ZoneMap,
+    BatchId, Code, Error, Loss, Result, Shard, Snapshot, Span, Table, TableId, Tombstone, ZoneMap,
 };
 
 use super::State;
@@ -76,6 +76,16 @@ impl State {
         if self.definitions.catalog.tables.contains_key(&table) {
             Arc::make_mut(self.kept_taken.entry(table).or_default()).include(identities);
         }
+    }
+
+    /// Whether a restored table keeps an identity [taken](State::kept_taken), even if its batch is given up.
+    pub(crate) fn keeps_taken(&self, table: TableId, batch: &BatchId) -> bool {
+        self.kept_taken.get(&table).is_some_and(|kept| kept.has(batch))
+    }
+
+    /// Whether a batch may have been given up, wholly or in part, before its table's backup was taken.
+    pub(crate) fn was_lost_before_restore(&self, table: TableId, batch: &BatchId) -> bool {
+        self.kept_taken.get(&table).is_some_and(|kept| kept.has_as_lost(batch))
     }
 
     /// The snapshot of a table's last loss. The sender of a commit must have seen it.
