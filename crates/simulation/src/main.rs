@@ -19,6 +19,7 @@
 //! - [`keyed`] adds, from seed 9,000,000 on, a keyed table to most of these troubles.
 //! - [`regions`] is the trouble from seed 20,000,000 on: one of two regions is lost, and both grow.
 //! - [`lasting`] adds, from seed 30,000,000 on, a view that outlives its rows to the troubles of [`keyed`].
+//! - [`edits`] adds to those, from seed 40,000,000 on, `UPDATE`, `MERGE` and `ALTER TABLE` on a keyed table that expires.
 //! - [`fading`] adds, in every other seed, a table whose batches expire within seconds.
 //!
 //! `cargo simulate 0 --count 10000` runs many seeds, and `cargo simulate 812 --log debug` looks
@@ -29,6 +30,7 @@ mod audit;
 mod clocks;
 mod connections;
 mod doors;
+mod edits;
 mod fading;
 mod forgetting;
 mod keyed;
@@ -197,6 +199,11 @@ mod tests {
     #[test]
     fn views_outlive_their_rows_in_a_few_seeds() {
         all_pass(lasting::FIRST_SEED..lasting::FIRST_SEED + 2);
+    }
+
+    #[test]
+    fn edits_count_once_in_a_few_seeds() {
+        all_pass(edits::FIRST_SEED..edits::FIRST_SEED + 4);
     }
 
     #[test]

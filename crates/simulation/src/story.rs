@@ -9,6 +9,7 @@ use tokio::time::sleep;
 
 use crate::{
     audit, clocks,
+    edits::{self, Edits},
     fading::Fading,
     forgetting,
     keyed::{self, Keyed},
@@ -98,6 +99,10 @@ pub async fn tell(seed: u64) -> Result<(History, Result<()>)> {
         }
     });
     let trouble = match seed {
+        edits::FIRST_SEED.. if plot == Forgetting => {
+            Edits::during(&world, Box::pin(Tailing::during(&world, trouble))).await
+        }
+        edits::FIRST_SEED.. => Edits::during(&world, trouble).await,
         lasting::FIRST_SEED.. if plot == Forgetting => {
             Lasting::during(&world, Box::pin(Tailing::during(&world, trouble))).await
         }
