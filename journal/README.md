@@ -157,6 +157,7 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [shared-refreshes.md](shared-refreshes.md): Many gateways, and many sites
 - [shipping-files.md](shipping-files.md): Repair ships files
 - [shuffle.md](shuffle.md): Tree against shuffle
+- [simulated-edits.md](simulated-edits.md): `UPDATE`, `MERGE` and `ALTER TABLE` in the simulation
 - [sketches.md](sketches.md): Sketches: keeping 2%, 1% and 0.1%
 - [slow-and-cut-off-nodes.md](slow-and-cut-off-nodes.md): A slow leader, and a gateway that is cut off
 - [small-messages.md](small-messages.md): Small messages: fewer packets, and only their news
