@@ -8,6 +8,7 @@ Each file tells one decision, with its numbers and the wrong guesses.
 
 - [accepting-a-loss.md](accepting-a-loss.md): What `accept-loss` may assume
 - [adaptive-folding.md](adaptive-folding.md): States or rows
+- [admission.md](admission.md): One rule admits a commit, and one lookup tells an identity's state
 - [background-work.md](background-work.md): Background work that is long, or held up
 - [backup.md](backup.md): Backup and restore
 - [baseline.md](baseline.md): The baseline
@@ -91,6 +92,7 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [lifetime-of-updated-rows.md](lifetime-of-updated-rows.md): When an updated row expires
 - [loader.md](loader.md): Loading a file so that every row counts once
 - [locality.md](locality.md): Finishing where the data is, and proving that we may
+- [look-ups-of-owners.md](look-ups-of-owners.md): A look-up of owners waits for no feed
 - [looking-back.md](looking-back.md): Past erasures, by time, and a ledger that stays small
 - [lookups.md](lookups.md): One meter's history
 - [many-groups-as-integers.md](many-groups-as-integers.md): Many groups, windows and exports: cheaper steps, and the same design
