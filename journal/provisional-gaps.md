@@ -53,3 +53,9 @@ We expected that a keyed `DELETE` had lost its criterion. It had not: `WHERE c.m
 Past an erasure it is now always carried. And a keyed `DELETE` that lists its keys has the key as its criterion, whatever has picked them.
 
 A bill that picks its customer by another column, such as the name, is still refused. Whether the erased customer had that name is just what was erased.
+
+## What the checks showed
+
+A history of seed 990003, with 13 faults and 1,728 looks back judged, had no refusal for an erasure that the judge could not explain. It had three for retention, from [another cause](bugs/looks/truncated-batch-expires-and-bars.md).
+
+The case of the `DELETE` first failed with a 503: a look back past an erasure asked every partition, the absent one too, since no zone map was trusted to have all its former values. Now only a shard that has forgotten a value since that snapshot is asked regardless.

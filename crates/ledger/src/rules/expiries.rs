@@ -88,14 +88,22 @@ impl Expiries {
         }
     }
 
-    /// Notes that a table's watermark rises to a higher one.
-    pub fn rise(&mut self, at: Snapshot, table: &Table, watermark: RetentionWatermark) {
+    /// Notes that a table's watermark rises to a higher one. `truncation_after` gives the snapshot, if any, from
+    /// which the batches through another had ceased to count anyway.
+    pub fn rise(
+        &mut self,
+        at: Snapshot,
+        table: &Table,
+        watermark: RetentionWatermark,
+        truncation_after: impl Fn(Snapshot) -> Option<Snapshot>,
+    ) {
         let by_row = table.spec.expires_by_row();
         let first = if by_row { table.watermark.0 } else { i64::MIN };
         let passed = TimeSpan { first, ..watermark.times_below() };
         for (ttl_bucket, &batches @ Batches { times, .. }) in &self.kept.clone() {
             if (by_row || *ttl_bucket < watermark) && times.overlaps(passed) {
-                self.add_gap(at, Batches { times: times.intersection(passed), ..batches });
+                let gone = truncation_after(batches.last_saved).unwrap_or(at);
+                self.add_gap(gone, Batches { times: times.intersection(passed), ..batches });
             }
             if watermark.is_above(Some(times)) {
                 self.kept.remove_mut(ttl_bucket);

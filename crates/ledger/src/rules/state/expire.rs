@@ -13,7 +13,7 @@ use std::{cell::LazyCell, collections::BTreeSet, sync::Arc, time::Duration};
 
 use tallyfold_model::{
     Alteration, Code, Deletion, Error, KeySet, Loss, Predicate, Result, RetentionWatermark, Shard,
-    Snapshot, Span, Table, TableId, TimeSpan, ZoneMap,
+    Snapshot, Span, Table, TableId, TimeSpan, Version, ZoneMap,
 };
 
 use super::State;
@@ -198,7 +198,10 @@ impl State {
             table.last_rise = at;
             self.note_change(at);
             if let Some(expiries) = self.extension.expiries.get_mut(&id) {
-                expiries.rise(at, &table, watermark);
+                let heeds_truncations = self.membership.version.has(Version::V12);
+                expiries.rise(at, &table, watermark, |saved| {
+                    self.removals.truncation_after(id, saved).filter(|_| heeds_truncations)
+                });
             }
         }
         let table = Arc::new(Table { watermark, limit, ..table });

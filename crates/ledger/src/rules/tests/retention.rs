@@ -48,3 +48,20 @@ fn a_ttl_bucket_ends_with_the_narrower_one_that_begins_in_it() {
         Some(RetentionWatermark(110_000_000))
     );
 }
+
+#[test]
+fn a_batch_that_expires_after_its_truncation_is_lost_only_to_the_snapshots_that_had_it() {
+    for (version, bars_later_snapshots) in [(Version::V11, true), (Version::V12, false)] {
+        let (mut story, id) = (Story::new(), TableId(0));
+        story.state.membership.version = ClusterVersion::at(version);
+        let times = Some(TimeSpan { first: 0, last: 0 });
+        let batch = Commit { zone_map: ZoneMap { times, ..ZoneMap::default() }, ..commit(1, 1, 1) };
+        story.apply(unchecked(batch)).unwrap();
+        let saved = story.at;
+        story.change(transact(&[Step::Truncate { id, name: "t".into(), since: None }])).unwrap();
+        let (truncated, watermark) = (story.at, RetentionWatermark(TimeSpan::MICROS_PER_DAY));
+        story.state.expire_below(Snapshot(truncated.0 + 1), id, watermark, watermark);
+        let lacks_rows = |at| story.state.expired(id, Span::through(at), TimeSpan::ALL).count() > 0;
+        assert_eq!([saved, truncated].map(lacks_rows), [true, bars_later_snapshots]);
+    }
+}
