@@ -87,8 +87,9 @@ async fn accept(node: &Node, incarnation: &Incarnation, missing: Option<Testimon
     let revocation =
         |name: &String| node.unrepeated(Change::Token(TokenChange::Revoke(name.clone())));
     let revocations = state.tokens.by_hash.values().map(|token| revocation(&token.name));
-    let commands =
-        Vec::from_iter([acceptance].into_iter().chain(node.finalize_again(&[])).chain(revocations));
+    let commands = Vec::from_iter(
+        [acceptance].into_iter().chain(node.finalize_again(&[])?).chain(revocations),
+    );
     write(incarnation, &commands).await
 }
 

@@ -77,7 +77,12 @@ impl Node {
     /// What a leader puts before some commands if the ledger is at an earlier version than the nodes use, since
     /// it has forgotten a `finalize` or is of version 10. The nodes cannot go back, and under the earlier version a
     /// replica that restarts would lose the effects of newer commands.
-    pub fn finalize_again(&self, commands: &[Command]) -> Vec<Command> {
+    pub fn finalize_again(&self, commands: &[Command]) -> Result<Vec<Command>> {
+        if self.state(|state| state.membership.version.active.is_none()) {
+            return Err(Error::unavailable(
+                "the leader has yet to replay its log, which has its version",
+            ));
+        }
         let Versions { supported, active } = self.cluster.net.versions();
         let used =
             commands.iter().map(Command::since).chain(active).fold(supported.oldest, Ord::max);
@@ -87,6 +92,6 @@ impl Node {
                 .version
                 .changes_up_to(used.min(supported.newest), &state.membership.layout)
         });
-        changes.into_iter().map(|change| self.unrepeated(change)).collect()
+        Ok(changes.into_iter().map(|change| self.unrepeated(change)).collect())
     }
 }

@@ -68,6 +68,9 @@ pub(crate) struct Ticks {
     cut_short: Notify,
     /// How often commands have gone unanswered, and so may have been sent more than once.
     resends: AtomicU64,
+    /// Held while an entry [activates a version](crate::node::Node::finalize_again). Such an entry declares that version
+    /// for every member, so a second one would undo the members' own declarations in between.
+    finalizing: tokio::sync::Mutex<()>,
     /// The answers to come for the ticks that others have handed in, by sender and nonce.
     awaited: Mutex<BTreeMap<(NodeId, u32), Answered>>,
 }
@@ -107,6 +110,7 @@ impl Ticks {
             pace: Mutex::default(),
             group_commit: GroupCommit::new(tick, Instant::now()).into(),
             cut_short: Notify::new(),
+            finalizing: Default::default(),
             awaited: Mutex::default(),
             resends: AtomicU64::new(0),
         };

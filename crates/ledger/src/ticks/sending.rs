@@ -142,8 +142,12 @@ async fn send(
         } else {
             // Raft refuses writes until a quorum has answered a new leader, just as they all come back.
             incarnation.get_in_touch().await;
+            let _alone = match node.finalize_again(commands)?.is_empty() {
+                true => None,
+                false => Some(node.ticks.finalizing.lock().await),
+            };
             let mut preamble = preamble(node, &incarnation);
-            preamble.extend(node.finalize_again(commands));
+            preamble.extend(node.finalize_again(commands)?);
             // The leader cannot tell by itself, since its log may have a revocation that it has yet to apply.
             preamble.push(Command::UnlessRevokedSince(last_revocation));
             let entry = Commands::of(&[&preamble, commands].concat());

@@ -169,8 +169,10 @@ async fn a_ledger_of_version_10_takes_version_11_once_its_nodes_run_this_release
     }
     cluster.settle().await;
     soon(cluster.ledger(0).transact(Step::CreateTable(table("t")).into())).await.unwrap();
-    soon(cluster.ledger(0).newest()).await.unwrap();
     assert_eq!(cluster.ledger(0).version().active, Some(Version::V11));
+    tokio::time::sleep(ms(5000)).await;
+    let version = cluster.ledger(0).version();
+    assert!(ids([0, 1, 2]).into_iter().all(|node| version.newest_of(node) == Some(THIS)));
     assert_eq!(soon(cluster.ledger(0).finalize()).await, Ok(THIS));
     assert!(cluster.ledger(0).catalog().schemas.contains_key("s"));
 }
