@@ -11,6 +11,7 @@
 //! MessagePack cannot tell `Some(None)` or `Some(())` from `None`, so no such type may be encoded.
 
 use postcard::{Error as Failure, ser_flavors::Size};
+use rmp_serde::config::BytesMode;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{Code, Error, Result};
@@ -71,8 +72,10 @@ impl<'de, T: DeserializeOwned> Deserialize<'de> for Tagged<T> {
 
 /// A type tells the layouts apart by `is_human_readable`, so it gives this one the same names as JSON.
 pub(crate) fn to_tagged(value: &impl Serialize) -> Result<Vec<u8>, rmp_serde::encode::Error> {
-    let mut serializer =
-        rmp_serde::Serializer::new(Vec::new()).with_struct_map().with_human_readable();
+    let mut serializer = rmp_serde::Serializer::new(Vec::new())
+        .with_struct_map()
+        .with_human_readable()
+        .with_bytes(BytesMode::ForceIterables);
     value.serialize(&mut serializer)?;
     Ok(serializer.into_inner())
 }
@@ -129,6 +132,15 @@ mod tests {
         let Tagged(read): Tagged<Later> = take(&encode(&Tagged(earlier())).unwrap()).unwrap().0;
         assert_eq!(read, later(None));
         assert_eq!(take::<Earlier>(&encode(&later(Some(5))).unwrap()).unwrap().0, earlier());
+    }
+
+    /// The limits on what the ledger's state holds count the bytes of predicates.
+    #[test]
+    fn a_list_of_bytes_does_not_grow_with_tags() {
+        let value = (vec![200u8; 1000], Vec::<u8>::new(), Vec::<String>::new(), vec![7u32]);
+        let bytes = encode(&Tagged(&value)).unwrap();
+        assert!(bytes.len() < 1020, "{}", bytes.len());
+        assert_eq!(take::<Tagged<_>>(&bytes).map(|it| it.0.0), Ok(value));
     }
 
     #[test]
