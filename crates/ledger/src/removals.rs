@@ -400,19 +400,15 @@ impl TableRemovals {
     ) -> Result<Result<Done>> {
         let Self { node, table } = self;
         let (is_keyed, times) = (node.is_keyed(*table), batch.times);
-        let (is_extended, is_rewritten, is_barred) = node.state(|state| {
+        let (is_rewritten, is_barred) = node.state(|state| {
             let known = state.definitions.table(*table);
             (
-                state.is_extended(),
                 known.is_some_and(|it| it.was_rewritten_since(batch.snapshot)),
                 Some(batch.snapshot) <= state.retractions_barred(*table),
             )
         });
         // Without its successor, a keyed batch would count again as it was before the rewrite.
-        if is_barred
-            || is_rewritten && !is_extended
-            || is_keyed && batch.batch.succeeded().is_some()
-        {
+        if is_barred || is_keyed && batch.batch.succeeded().is_some() {
             return Ok(Err(fixed_by_alter(&batch.batch)));
         }
         let may_be_updated = node.state(|state| {

@@ -2,10 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicBool, AtomicU64},
-    },
+    sync::{Arc, OnceLock, atomic::AtomicU64},
 };
 
 use parking_lot::Mutex;
@@ -29,8 +26,6 @@ pub struct StoreContext {
     pub tables: OnceLock<Tables>,
     /// See [`crate::Store::end_earlier_incarnations`].
     pub earlier_incarnations_end: OnceLock<Snapshot>,
-    /// See [`crate::Store::note_finalized`].
-    pub is_finalized: AtomicBool,
     /// Held while a large batch is decoded for its verification.
     pub verifying: Mutex<()>,
     /// The folders of removed shards that may still be on the disk.
@@ -76,7 +71,6 @@ impl StoreContext {
             config,
             tables: Default::default(),
             earlier_incarnations_end: Default::default(),
-            is_finalized: Default::default(),
             verifying: Default::default(),
             undeleted: Default::default(),
             damage_found: Default::default(),

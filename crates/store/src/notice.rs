@@ -5,10 +5,7 @@
 //! goes back gives snapshots out again, so the file lists where each of the ledger's timelines had
 //! ended by then. The list is there twice. If it is lost all the same, the shard only vouches for less.
 
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, atomic::Ordering::Relaxed},
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
 use tallyfold_model::{Result, Snapshot, Span};
@@ -120,13 +117,7 @@ impl Notice {
         due.include(erasing, &self.ordered.lock());
         if former.erasing < erasing {
             let new = Span { after: former.erasing, through: erasing };
-            let dates_digests = self.folder.context.is_finalized.load(Relaxed);
-            let last = self
-                .folder
-                .shard_state
-                .lock()
-                .removals
-                .last_undated_deletion_in(new, dates_digests);
+            let last = self.folder.shard_state.lock().removals.last_undated_deletion_in(new);
             due.last_undated_deletion = last.unwrap_or(former.last_undated_deletion);
         }
         (due != former).then_some((former, due))

@@ -13,7 +13,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
 use tallyfold_ledger::{Cursor, Fences, Progress, Tail, Update};
-use tallyfold_model::{Catalog, PartitionId, Shard, Snapshot, Span, Table, TableId, Version};
+use tallyfold_model::{Catalog, PartitionId, Shard, Snapshot, Span, Table, TableId};
 use tallyfold_store::RemovalNews;
 
 use super::{Replica, View};
@@ -95,9 +95,6 @@ impl Replica {
 
     /// Tells the store which of a shard's batches and rows no longer count, apart from its tombstones.
     pub(super) fn discard_in(&self, shard: Shard, table: &Arc<Table>) {
-        if self.net.versions().has(Version::V11) {
-            self.store.note_finalized();
-        }
         self.store.expire(shard, table.watermarks());
         self.dictionaries.expire(shard, table.limit);
         self.store.give_up(shard, &table.losses);

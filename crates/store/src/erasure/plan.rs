@@ -3,10 +3,7 @@
 //! A replica plans its own trimming this way, and so does the peer that checks it. The two need not have
 //! the same files, nor have come equally far: the [`Outcome`] depends only on the rows and the removals.
 
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, atomic::Ordering::Relaxed},
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tallyfold_codec::Reader;
@@ -53,7 +50,6 @@ pub struct TrimPlan {
     /// What remains of each batch that still has removed rows on this disk.
     pub remainders: BTreeMap<Position, Remainder>,
     pub removed: Removed,
-    dates_digests: bool,
 }
 
 /// What a segment's list says of a batch once it is trimmed, besides its digest.
@@ -92,7 +88,7 @@ impl TrimPlan {
                 &survivors,
                 positions.unwrap_or_default().into(),
             );
-            let is_dated = self.dates_digests && survivors.num_rows() > 0;
+            let is_dated = survivors.num_rows() > 0;
             let last_deletion = last_deletion.max(copy.last_deletion()).filter(|_| is_dated);
             let digest = digest.with_last_deletion(last_deletion);
             let keys = ZoneMap::of(table, &survivors).keys;
@@ -154,9 +150,7 @@ impl TrimPlanner {
 
     fn read_all(&self) -> Result<TrimPlan> {
         let (outcome, remainders) = Default::default();
-        let dates_digests = self.shard.folder.context.is_finalized.load(Relaxed);
-        let mut plan =
-            TrimPlan { outcome, remainders, removed: self.removed.clone(), dates_digests };
+        let mut plan = TrimPlan { outcome, remainders, removed: self.removed.clone() };
         for segment in &self.segments {
             self.read_segment(&Source::open(&self.shard.folder, segment)?, &mut plan)?;
         }

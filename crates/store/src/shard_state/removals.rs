@@ -86,14 +86,11 @@ impl KnownRemovals {
 
     /// The last snapshot of a span that may have had a deletion with a predicate, and whose digests may
     /// have no date. Of one that was erased without this shard there is no telling.
-    pub fn last_undated_deletion_in(&self, span: Span, dates_digests: bool) -> Option<Snapshot> {
+    pub fn last_undated_deletion_in(&self, span: Span) -> Option<Snapshot> {
         if self.erasing() < span.through {
             return Some(span.through);
         }
-        let known =
-            self.state.deletions_in(span).filter(|it| it.predicate.is_some() && !dates_digests);
-        let forgotten = Some(self.state.erased).filter(|&erased| span.after < erased);
-        known.map(|it| it.snapshot).max().max(forgotten)
+        Some(self.state.erased).filter(|&erased| span.after < erased)
     }
 
     /// The deletions of one snapshot that have predicates.

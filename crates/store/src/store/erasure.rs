@@ -38,12 +38,6 @@ impl Store {
         self.local(shard).map(|local| local.notice.last_undated_deletion()).unwrap_or_default()
     }
 
-    /// Lets it write what releases before version 11 cannot read: the [date](crate::BatchCopy::last_deletion)
-    /// of a trimmed batch, and pages of marks that begin within a snapshot.
-    pub fn note_finalized(&self) {
-        self.context.is_finalized.store(true, std::sync::atomic::Ordering::Relaxed);
-    }
-
     /// Takes in how far each of the ledger's timelines had come at the last removal that is to be
     /// erased, before the order itself.
     pub fn note_timeline_ids(&self, shard: Shard, timeline_ids: BTreeMap<u32, Snapshot>) {

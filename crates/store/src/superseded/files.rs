@@ -5,7 +5,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::Arc,
 };
 
 use serde::{Deserialize, Serialize};
@@ -47,12 +47,10 @@ fn name_of(hash: u64) -> String {
 
 /// Where the first page of some marks ends, unless it has them all. The marks of one batch stay together, and
 /// so do those of one snapshot unless it `splits_snapshots`. If they are more than a page, no others join them.
-fn end_of_first_page(marks: &Marks, page_bytes: usize, splits_snapshots: bool) -> Option<Position> {
-    let (mut batches, mut bytes) = (marks.iter().peekable(), 0);
-    while let Some((&first, batch)) = batches.next() {
-        let others =
-            std::iter::from_fn(|| batches.next_if(|it| !splits_snapshots && it.0.0 == first.0));
-        let own_bytes = batch.bytes() + others.map(|(_, batch)| batch.bytes()).sum::<usize>();
+fn end_of_first_page(marks: &Marks, page_bytes: usize) -> Option<Position> {
+    let mut bytes = 0;
+    for (&first, batch) in marks {
+        let own_bytes = batch.bytes();
         if bytes > 0 && (bytes >= page_bytes || own_bytes > page_bytes) {
             let (&last, _) = marks.range(..first).next_back()?;
             return Some(last.max(last_of(first.0.previous())));
@@ -130,9 +128,7 @@ impl Superseded {
             let bytes = self.blobs.try_get(&name_of(hash))?.filter(|bytes| xxh3_64(bytes) == hash);
             let bytes = bytes.ok_or_else(|| Error::corrupt("a page of marks is damaged"))?;
             let marks = marks::read(&mut Reader::new(&bytes))?;
-            if self.splits_snapshots()
-                && end_of_first_page(&marks, 2 * self.page_bytes(), true).is_some()
-            {
+            if end_of_first_page(&marks, 2 * self.page_bytes()).is_some() {
                 *self.oversized.lock() = Some(hash);
                 self.wanted.notify_one();
             }
@@ -187,10 +183,6 @@ impl Superseded {
         (self.context.config.masks_budget_bytes / PAGES_IN_BUDGET).max(1)
     }
 
-    fn splits_snapshots(&self) -> bool {
-        self.context.is_finalized.load(Relaxed)
-    }
-
     /// Writes pages with these marks in the place of the page with this range, and of its recent marks.
     pub fn replace_page(&self, range: BatchRange, mut marks: Marks) -> Result<()> {
         let all_bytes = bytes_of(&marks);
@@ -198,7 +190,7 @@ impl Superseded {
         let mut pages = Vec::new();
         let mut after = range.after;
         while !marks.is_empty() {
-            let end = end_of_first_page(&marks, even_bytes, self.splits_snapshots());
+            let end = end_of_first_page(&marks, even_bytes);
             let through = end.unwrap_or(range.through);
             let own = marks.extract_if(..=through, |_, _| true).collect();
             pages.push((std::mem::replace(&mut after, through), self.write_page(&own)?));

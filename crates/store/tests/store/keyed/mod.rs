@@ -131,13 +131,9 @@ impl Story {
     async fn run(mut self) {
         let mut old_disk = self.unlucky.machine.image();
         self.steady.feed(&self.model);
-        for round in 0..60 {
+        for _ in 0..60 {
             self.commit().await;
             let Self { random, model, steady, unlucky, .. } = &mut self;
-            if round >= 15 {
-                steady.store.note_finalized();
-                unlucky.store.note_finalized();
-            }
             steady.feed(model);
             let through = random.random_range(model.removals.erasing.0..=model.newest.0);
             let through = if random.random() { through } else { model.newest.0 };

@@ -15,7 +15,7 @@ pub struct Replica {
     pub machine: MemoryMachine,
     host: Host,
     pub store: Store,
-    config: StoreConfig,
+    pub config: StoreConfig,
     table: Arc<Mutex<Option<Arc<Table>>>>,
 }
 

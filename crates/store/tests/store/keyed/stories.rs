@@ -267,7 +267,6 @@ async fn an_update_its_retraction_and_an_erasure_cost_reads_in_proportion_to_the
                 _ => model.order_erasure(),
             }
             replica.restart(replica.machine.power_loss()).await;
-            replica.store.note_finalized();
             let before = replica.machine.read_bytes();
             replica.check_recovers(&model, &replica).await;
             costs.push(replica.machine.read_bytes() - before);
@@ -283,18 +282,23 @@ async fn an_update_its_retraction_and_an_erasure_cost_reads_in_proportion_to_the
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_page_of_a_large_snapshot_is_split_only_once_the_upgrade_is_finalized() {
+async fn a_page_that_is_found_far_too_large_is_split() {
     let mut model = Model::new(&[METER, TIME], None);
     let config = StoreConfig { block_rows: 100, ..cramped() };
-    let mut replica = Replica::start(MemoryMachine::new(0), config).await;
+    let roomy = StoreConfig { masks_budget_bytes: 768 << 10, ..config.clone() };
+    let mut replica = Replica::start(MemoryMachine::new(0), roomy).await;
     for _ in 0..2 {
         restate_at_once(&mut model, &replica, 16).await;
     }
     replica.check_recovers(&model, &replica).await;
-    assert_eq!(files_of_list(&replica).len(), 2);
-    replica.store.note_finalized();
-    replica.check_recovers(&model, &replica).await;
     rest().await;
+    assert_eq!(files_of_list(&replica).len(), 9);
+    replica.config = config;
+    for _each_page in 0..8 {
+        replica.restart(replica.machine.power_loss()).await;
+        replica.check_recovers(&model, &replica).await;
+        rest().await;
+    }
     replica.restart(replica.machine.power_loss()).await;
     replica.check_recovers(&model, &replica).await;
     assert_eq!(files_of_list(&replica).len(), 17);
