@@ -178,6 +178,7 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [suspicions-queries.md](suspicions-queries.md): Suspicions about queries
 - [suspicions-tools.md](suspicions-tools.md): Suspicions about the tools, saving and drivers
 - [table-coder.md](table-coder.md): A coder that learns from what it codes
+- [tagged-encoding.md](tagged-encoding.md): A tagged encoding, and the end of version 10
 - [testing-sql.md](testing-sql.md): Testing SQL from end to end
 - [third-check-of-clients.md](third-check-of-clients.md): A third independent check of clients
 - [third-check-of-fixes-to-expiry.md](third-check-of-fixes-to-expiry.md): A third check of the fixes to expiry
