@@ -3,7 +3,7 @@
 Each file tells one decision, with its numbers and the wrong guesses.
 
 [bugs/](bugs) has a file for each bug since commit `516628f`: how it showed, its cause, the fix, its test and what the fix cost. Its name is that of its case in
-[tests/promises/cases/](../tests/promises/cases), if it has one. A file whose first words call it **open**, in whole or in part, is among the README's [known issues](../README.md#known-issues).
+[tests/promises/cases/](../tests/promises/cases), if it has one. A file whose first words call it **open**, in whole or in part, is among the [known issues](../docs/known-issues.md).
 [bugs-found.md](bugs-found.md) has the earlier ones.
 
 - [accepting-a-loss.md](accepting-a-loss.md): What `accept-loss` may assume
