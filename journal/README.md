@@ -1,216 +1,247 @@
 # The journal
 
-Each file tells one decision, with its numbers and the wrong guesses.
+Each entry tells one decision as it was made, with its numbers and wrong guesses. The tables say what was decided, and whether that still stands.
+A *record* is a list or a measurement of its day. *Never released* marks [work that was abandoned](unreleased-work.md), as some sections of other entries also say.
+Entries name releases by commit, and the [changelog](../CHANGELOG.md) has their numbers. An entry's own "0.1" or "0.2" may be older than that numbering.
 
-[bugs/](bugs) has a file for each bug since commit `516628f`: how it showed, its cause, the fix, its test and what the fix cost. Its name is that of its case in
-[tests/promises/cases/](../tests/promises/cases), if it has one. A file whose first words call it **open**, in whole or in part, is among the [known issues](../docs/known-issues.md).
-[bugs-found.md](bugs-found.md) has the earlier ones.
+- [bugs/](bugs) has a file for each bug since release 0.2: how it showed, its cause, the fix, its test and what the fix cost. Its name is that of its [case](../tests/promises/cases), if it has one. Those that are open are the [known issues](../docs/known-issues.md), and [bugs-found.md](bugs-found.md) has the earlier ones.
+- [checks/](checks) has the logs of independent checks, and what came of their leads.
 
-- [accepting-a-loss.md](accepting-a-loss.md): What `accept-loss` may assume
-- [adaptive-folding.md](adaptive-folding.md): States or rows
-- [admission.md](admission.md): One rule admits a commit, and one lookup tells an identity's state
-- [background-work.md](background-work.md): Background work that is long, or held up
-- [backup.md](backup.md): Backup and restore
-- [baseline.md](baseline.md): The baseline
-- [batch-formats.md](batch-formats.md): What each format of a batch costs
-- [benchmark.md](benchmark.md): Measuring bytes, and checking every answer
-- [buckets-across-changes.md](buckets-across-changes.md): Buckets across a change of the clocks
-- [buckets.md](buckets.md): Backups to a bucket that falters
-- [bugs-found.md](bugs-found.md): Bugs found
-- [build-times.md](build-times.md): Where the build and CI spent their time
-- [busy-replicas.md](busy-replicas.md): A scan goes where there is room
-- [caches.md](caches.md): What can change each cache
-- [capacity-with-keys.md](capacity-with-keys.md): What a keyed table carries
-- [cases-in-ci.md](cases-in-ci.md): Which cases CI runs
-- [checkers-without-excuses.md](checkers-without-excuses.md): Checkers that excuse no wrong answer
-- [checking-migrations.md](checking-migrations.md): A history check for migrations, and its excuses
-- [checking.md](checking.md): Reading what clients send
-- [claims.md](claims.md): All versions of a key meet in one partition
-- [compaction.md](compaction.md): Compaction in tiers, and a store whose memory does not grow
-- [console.md](console.md): The console
-- [copies.md](copies.md): Copies that carry only the news
-- [corrections-at-the-mark.md](corrections-at-the-mark.md): Bringing corrections to 1.5 times the plain run
-- [corrections-through-sql.md](corrections-through-sql.md): `UPDATE`, `MERGE` and `ON CONFLICT`
-- [cost-of-corrections.md](cost-of-corrections.md): What a stream of corrections costs
-- [cost-of-saving.md](cost-of-saving.md): What it costs to save a reading, up to the log
-- [cost-of-the-fixes.md](cost-of-the-fixes.md): What the fixes cost the main job
-- [cpu.md](cpu.md): Less CPU for a scan, and for a copy
-- [crowds.md](crowds.md): Crowds that ask nearly the same
-- [declarations.md](declarations.md): Schemas, temporary tables and altered columns
-- [deleting-files.md](deleting-files.md): Every place that deletes
-- [dialect.md](dialect.md): PostgreSQL's value, or an error
-- [differential-fuzzer.md](differential-fuzzer.md): A fuzzer for caches
-- [equal-segments.md](equal-segments.md): Equal segments on all replicas
-- [erasure.md](erasure.md): Erasing removed rows
-- [everyday-statements.md](everyday-statements.md): What a new user writes next
-- [exact-states.md](exact-states.md): Exact states: sums that no tree can change
-- [exceptions-settled.md](exceptions-settled.md): The exceptions of 02dc40cf
-- [exceptions.md](exceptions.md): What became of the exceptions to the promises
-- [expired-times.md](expired-times.md): Which times an expiry has taken
-- [exports-that-mislead.md](exports-that-mislead.md): Exports that fit a table and mean something else
-- [fault-tests.md](fault-tests.md): Testing the promises
-- [file-dialects.md](file-dialects.md): File dialects
-- [filters.md](filters.md): Who applies a filter
-- [first-matches-and-recursion.md](first-matches-and-recursion.md): LATERAL … LIMIT, WITH RECURSIVE, and statements that stand for several
-- [fixed-cost-of-a-batch.md](fixed-cost-of-a-batch.md): What a batch costs besides its readings
-- [fixed-costs.md](fixed-costs.md): What a request, a tick and a wake-up cost
-- [floors.md](floors.md): Late batches after a retention has grown
-- [full-disks.md](full-disks.md): Real disks that fill up
-- [full-scale.md](full-scale.md): The full scale
-- [growth.md](growth.md): Adding workers without losing locality
-- [homes.md](homes.md): A batch enters at its replica
-- [independent-check-of-changed-tests.md](independent-check-of-changed-tests.md): An independent check of changed tests
-- [independent-check-of-clients.md](independent-check-of-clients.md): An independent check of clients
-- [independent-check-of-connector-fixes.md](independent-check-of-connector-fixes.md): An independent check of the connectors' fixes
-- [independent-check-of-core-fixes.md](independent-check-of-core-fixes.md): An independent check of the core fixes
-- [independent-check-of-expiry-fixes.md](independent-check-of-expiry-fixes.md): An independent check of the fixes of expiry
-- [independent-check-of-history.md](independent-check-of-history.md): An independent check of lasting views, looks back and regions
-- [independent-check-of-keys.md](independent-check-of-keys.md): An independent check of keys
-- [independent-check-of-operations.md](independent-check-of-operations.md): An independent check of operations
-- [independent-check-of-pairs.md](independent-check-of-pairs.md): An independent check of new features against old ones
-- [independent-check-of-replica-fixes.md](independent-check-of-replica-fixes.md): An independent check of the replicas' fixes
-- [independent-check-of-the-core.md](independent-check-of-the-core.md): An independent check of the core
-- [independent-check-of-transaction-fixes.md](independent-check-of-transaction-fixes.md): An independent check of the fixes to transactions
-- [independent-check-of-write-fixes.md](independent-check-of-write-fixes.md): An independent check of the fixes of writes
-- [independent-check.md](independent-check.md): An independent check
-- [isolation.md](isolation.md): Where greedy statements run
-- [joins.md](joins.md): Joins that leave the large table where it is
-- [kafka-fingerprints.md](kafka-fingerprints.md): Knowing a Kafka log by its last record
-- [kafka.md](kafka.md): Kafka: exactly once, with the offsets in the ledger
-- [key-pages.md](key-pages.md): Which partition has a key, in four bytes
-- [last-copies.md](last-copies.md): Judging a loss
-- [leader-loss.md](leader-loss.md): Losing the leader
-- [leads-of-connectors.md](leads-of-connectors.md): Leads of the connectors
-- [leads-of-expiry.md](leads-of-expiry.md): The leads about expiry and erasure
-- [leads-of-operations.md](leads-of-operations.md): Leads of backups, membership and the operator's commands
-- [leads-of-queries.md](leads-of-queries.md): Leads of queries, caches, SQL and `verify`
-- [leads-of-replicas.md](leads-of-replicas.md): The leads about storage, replicas and overload
-- [leads-of-writes.md](leads-of-writes.md): The leads about writes, transactions and tokens
-- [ledger.md](ledger.md): The ledger
-- [levels.md](levels.md): Questions about every meter: levels and stretches
-- [libraries.md](libraries.md): What we borrow, and what we wrote
-- [lifetime-of-updated-rows.md](lifetime-of-updated-rows.md): When an updated row expires
-- [loader.md](loader.md): Loading a file so that every row counts once
-- [locality.md](locality.md): Finishing where the data is, and proving that we may
-- [look-ups-of-owners.md](look-ups-of-owners.md): A look-up of owners waits for no feed
-- [looking-back.md](looking-back.md): Past erasures, by time, and a ledger that stays small
-- [lookups.md](lookups.md): One meter's history
-- [many-groups-as-integers.md](many-groups-as-integers.md): Many groups, windows and exports: cheaper steps, and the same design
-- [many-groups.md](many-groups.md): Many groups
-- [many-to-many-joins.md](many-to-many-joins.md): Joining many rows to many
-- [memory.md](memory.md): One statement, all of a node's memory
-- [merge-tree.md](merge-tree.md): Partials, rollups and the merge tree
-- [migration.md](migration.md): One eager migration
-- [national-fleet.md](national-fleet.md): The regional and the national scale
-- [numerics.md](numerics.md): Computing with means in decimals
-- [one-beat-for-a-batch.md](one-beat-for-a-batch.md): One beat for a batch: fewer packets, and fewer wake-ups
-- [one-interface-to-directories.md](one-interface-to-directories.md): Queries see both key directories through one interface
-- [other-workloads.md](other-workloads.md): Workloads that are not ours
-- [overload.md](overload.md): Why 600 nodes on one machine collapsed
-- [packing-once.md](packing-once.md): Saving with less CPU: waves, one proof, and a bulk load that is packed once
-- [pairs-and-grouping-sets.md](pairs-and-grouping-sets.md): Aggregates of two columns, lists, and grouping sets in one pass
-- [parallel-scans.md](parallel-scans.md): One scan on many cores
-- [partitioned-aggregation.md](partitioned-aggregation.md): One aggregation for few groups and for many
-- [partitioned-joins.md](partitioned-joins.md): Joining 40 million customers
-- [parts.md](parts.md): A batch in several partitions
-- [past-runs.md](past-runs.md): Runs up to febcaf38
-- [peers.md](peers.md): Measuring beside ClickHouse
-- [pinned-rows.md](pinned-rows.md): Queries that outlast a step of their retention
-- [placement.md](placement.md): Which partition a batch goes to
-- [planner.md](planner.md): One planner and one cache
-- [points-in-names.md](points-in-names.md): Points in names
-- [pools.md](pools.md): Homes for five million producers
-- [postgres-wire.md](postgres-wire.md): The PostgreSQL wire
-- [processes.md](processes.md): A thousand processes on one machine, and none left behind
-- [provisional-gaps.md](provisional-gaps.md): Gaps that wait for an absent partition
-- [real-traffic.md](real-traffic.md): Real traffic and a national fleet in the benchmark
-- [reasons-of-errors.md](reasons-of-errors.md): An error has a reason, and no program reads its words
-- [regions.md](regions.md): Regions
-- [removals.md](removals.md): Removing batches and rows
-- [repair.md](repair.md): Keeping three copies
-- [repeated-queries.md](repeated-queries.md): Repeated queries
-- [resolver-backlog.md](resolver-backlog.md): Bounding the resolver's work
-- [restoring-beside-backups.md](restoring-beside-backups.md): Restoring beside scheduled backups
-- [retention.md](retention.md): Retention
-- [retracting-updated-batches.md](retracting-updated-batches.md): Retracting a batch after an update
-- [returning-voter.md](returning-voter.md): A voter that returns
-- [rewriting-batch-by-batch.md](rewriting-batch-by-batch.md): Rewriting a table batch by batch
-- [rolling-upgrades.md](rolling-upgrades.md): Rolling upgrades
-- [rooflines-of-aggregation.md](rooflines-of-aggregation.md): How far aggregation is from its marks
-- [rounds.md](rounds.md): HAVING, LIMIT, exact percentiles and huge sets
-- [runs-of-0.2.md](runs-of-0.2.md): The timings of 0.2
-- [scheduler.md](scheduler.md): One scheduler
-- [sealing.md](sealing.md): Sealing: a ledger that forgets old batches
-- [second-check-of-changed-tests.md](second-check-of-changed-tests.md): A second check of changed tests, and of late fixes
-- [second-check-of-clients.md](second-check-of-clients.md): A second independent check of clients
-- [second-check-of-erasure-fixes.md](second-check-of-erasure-fixes.md): A second check of the fixes to erasure
-- [second-check-of-operations.md](second-check-of-operations.md): A second check of operations
-- [second-check-of-query-fixes.md](second-check-of-query-fixes.md): A second check of the fixes to queries
-- [second-check-of-recovery-fixes.md](second-check-of-recovery-fixes.md): A second check of the fixes to recovery and backups
-- [second-check-of-replica-fixes.md](second-check-of-replica-fixes.md): A second check of the replicas' fixes
-- [second-check-of-the-core.md](second-check-of-the-core.md): A second check of the core
-- [second-check-of-write-fixes.md](second-check-of-write-fixes.md): A second check of the fixes to writes
-- [security.md](security.md): Doors and keys
-- [segments.md](segments.md): Dense segments, and the scan over them
-- [series-dictionary.md](series-dictionary.md): One dictionary of series
-- [series-order.md](series-order.md): Windows and exports in the order of series
-- [session-zones.md](session-zones.md): The session's time zone
-- [shard-changes.md](shard-changes.md): One type for a change to a shard
-- [shared-refreshes.md](shared-refreshes.md): Many gateways, and many sites
-- [shipping-files.md](shipping-files.md): Repair ships files
-- [shuffle.md](shuffle.md): Tree against shuffle
-- [simulated-edits.md](simulated-edits.md): `UPDATE`, `MERGE` and `ALTER TABLE` in the simulation
-- [sketches.md](sketches.md): Sketches: keeping 2%, 1% and 0.1%
-- [slow-and-cut-off-nodes.md](slow-and-cut-off-nodes.md): A slow leader, and a gateway that is cut off
-- [small-messages.md](small-messages.md): Small messages: fewer packets, and only their news
-- [sorted-elections.md](sorted-elections.md): Elections of millions of keys
-- [sql.md](sql.md): SQL: how much of DataFusion to use
-- [standing-questions.md](standing-questions.md): Sending only what is new
-- [state-tables.md](state-tables.md): Views that outlive their rows
-- [statement-context.md](statement-context.md): One context for a statement
-- [store-structure.md](store-structure.md): The parts of a shard
-- [store.md](store.md): The store, and the bytes in it
-- [streamed-rows.md](streamed-rows.md): Streamed rows, first rows and windows
-- [subtraction.md](subtraction.md): A removal costs what it changes
-- [summaries-on-disk.md](summaries-on-disk.md): Summaries on disk
-- [superseded-rows.md](superseded-rows.md): Which rows of a keyed table count
-- [suspicions-ledger.md](suspicions-ledger.md): Suspicions about the ledger
-- [suspicions-queries.md](suspicions-queries.md): Suspicions about queries
-- [suspicions-tools.md](suspicions-tools.md): Suspicions about the tools, saving and drivers
-- [table-coder.md](table-coder.md): A coder that learns from what it codes
-- [tagged-encoding.md](tagged-encoding.md): A tagged encoding, and the end of version 10
-- [testing-sql.md](testing-sql.md): Testing SQL from end to end
-- [third-check-of-clients.md](third-check-of-clients.md): A third independent check of clients
-- [third-check-of-fixes-to-expiry.md](third-check-of-fixes-to-expiry.md): A third check of the fixes to expiry
-- [third-check-of-fixes-to-queries.md](third-check-of-fixes-to-queries.md): A third check of the fixes to queries and erasure
-- [third-check-of-fixes-to-replicas.md](third-check-of-fixes-to-replicas.md): A third check of the fixes to keys and replicas
-- [third-check-of-fixes-to-rewrites.md](third-check-of-fixes-to-rewrites.md): A third check of the fixes to rewrites
-- [third-check-of-fixes-to-tools.md](third-check-of-fixes-to-tools.md): A third check of the fixes to the tools
-- [third-check-of-late-fixes.md](third-check-of-late-fixes.md): A third check of the late fixes
-- [third-check-of-operations.md](third-check-of-operations.md): A third check of operations
-- [third-check-of-sql-writers.md](third-check-of-sql-writers.md): A third check of SQL writers
-- [third-check-of-the-core.md](third-check-of-the-core.md): A third check of the core
-- [third-check-of-the-last-mends.md](third-check-of-the-last-mends.md): A third check of the last mends
-- [fourth-check-of-clients.md](fourth-check-of-clients.md): A fourth check of clients
-- [fourth-check-of-fixes-to-give-ups.md](fourth-check-of-fixes-to-give-ups.md): Fourth check of the fixes to give-ups
-- [fourth-check-of-fixes-to-restores.md](fourth-check-of-fixes-to-restores.md): Fourth check of the fixes to restores
-- [fourth-check-of-fixes-to-writes.md](fourth-check-of-fixes-to-writes.md): Fourth check: the fixes to writes
-- [fourth-check-of-operations.md](fourth-check-of-operations.md): A fourth check of operations
-- [fourth-check-of-the-core.md](fourth-check-of-the-core.md): Fourth check of the core
-- [fourth-check-of-the-last-mends.md](fourth-check-of-the-last-mends.md): Fourth check of the last mends
-- [fourth-check-of-the-record.md](fourth-check-of-the-record.md): Fourth check of the record
-- [tiles-of-topics.md](tiles-of-topics.md): Tiles of topics and of real values, and one proof for a block
-- [tiles.md](tiles.md): Series tiles
-- [time.md](time.md): Instants and wall-clock times
-- [tools-and-declarations.md](tools-and-declarations.md): What the tools may assume of a table
-- [transactions.md](transactions.md): Transactions
-- [transport.md](transport.md): Calls between nodes: our own framing, not gRPC
-- [trimmed-digests.md](trimmed-digests.md): Digests for trimmed batches
-- [unreleased-work.md](unreleased-work.md): The work that was never released
-- [vortex-or-pages.md](vortex-or-pages.md): Vortex, or our own pages
-- [what-clients-keep-open.md](what-clients-keep-open.md): What clients keep open
-- [what-the-ledger-deletes.md](what-the-ledger-deletes.md): What the ledger deletes
-- [who-votes.md](who-votes.md): Who votes
-- [wide-parity.md](wide-parity.md): Mending segments that differ between replicas
-- [windows-on-all-cores.md](windows-on-all-cores.md): Windows, exports and first rows
-- [writes.md](writes.md): Writing through SQL
+## The ledger
+
+| entry | verdict | stands? |
+| --- | --- | --- |
+| [ledger](ledger.md) | One Raft group orders all batches, by group commit in ticks that also carry reads. | In part. Old records are now [sealed](sealing.md), and the [beat](one-beat-for-a-batch.md) is longer. |
+| [returning-voter](returning-voter.md) | A restarted voter takes no part until it has heard from every quorum that it could have been in. | Yes |
+| [who-votes](who-votes.md) | The leader promotes workers, and takes the best shape of voters that the living can fill. | Yes |
+| [leader-loss](leader-loss.md) | Followers judge a leader's silence themselves, since the library's timers cannot be short enough. | Yes |
+| [slow-and-cut-off-nodes](slow-and-cut-off-nodes.md) | A leader whose timers fire late hands over, and a cut-off gateway refuses within seconds. | Yes |
+| [accepting-a-loss](accepting-a-loss.md) | `accept-loss` takes no empty disk for a witness, and revokes tokens that it cannot vouch for. | Yes |
+| [sealing](sealing.md) | Workers keep old batches' records in manifests, and the ledger keeps a digest and a filter. | Yes |
+| [admission](admission.md) | One rule admits a commit, and one lookup tells an identity's state. | Yes |
+| [what-the-ledger-deletes](what-the-ledger-deletes.md) | It lists each place where the ledger deletes, with the evidence that it needs. | A record |
+
+## Saving and placement
+
+| entry | verdict | stands? |
+| --- | --- | --- |
+| [checking](checking.md) | One parser reads every value, and the sizes that a body claims are checked before anything is allocated. | Yes |
+| [batch-formats](batch-formats.md) | Every format was timed, and a data frame's types now cost about what the table's own do. | A record |
+| [placement](placement.md) | Producers are packed by their `cluster_by` value, and not hashed. | In part. A large fleet shares [pools](pools.md). |
+| [pools](pools.md) | Beyond a table's first producers, homes go by ranges of hashes. | Yes |
+| [homes](homes.md) | A batch enters at one of its replicas, so it crosses the network twice and not three times. | Yes |
+| [regions](regions.md) | A partition's replicas, repair and diverted batches stay in one region. | Yes |
+| [growth](growth.md) | New workers take over producers, old rows stay, and the key directory knows since when. | Yes |
+| [copies](copies.md) | A copy travels as a delta against what its replica has seen. | In part. A [dictionary](series-dictionary.md) replaced each producer's context. |
+| [series-dictionary](series-dictionary.md) | Each shard has one dictionary of series, which all producers' deltas use. | Yes |
+| [table-coder](table-coder.md) | The coder learns the distribution of values, and assumes no bell curve. | Yes |
+| [cost-of-saving](cost-of-saving.md) | Work before the log was dropped or made cheaper, such as decoding a copy on its own node. | Yes |
+| [packing-once](packing-once.md) | A bulk load is packed once, and a new block is proved once. | Yes |
+| [fixed-cost-of-a-batch](fixed-cost-of-a-batch.md) | It tried to cut the bytes that a batch costs beside its readings. | Never released |
+
+## The network
+
+| entry | verdict | stands? |
+| --- | --- | --- |
+| [transport](transport.md) | Calls use our own framing over TCP, since gRPC's envelope outweighs most messages. | Yes |
+| [small-messages](small-messages.md) | Small messages share packets, and are coded against the last of their kind. | In part. The [beat](one-beat-for-a-batch.md) has changed. |
+| [one-beat-for-a-batch](one-beat-for-a-batch.md) | Under a steady load, batches and queries share a beat of 100 ms. | Yes |
+| [fixed-costs](fixed-costs.md) | It tried to cut the CPU of a request, a tick and a wake-up. | Never released |
+
+## The store
+
+| entry | verdict | stands? |
+| --- | --- | --- |
+| [store](store.md) | A shard is a WAL and segments that vouch for themselves, with no file that lists them. | In part. Segments now hold [tiles](tiles.md). |
+| [segments](segments.md) | Segments packed rows densely, in place of each batch's copy. | No. See [tiles](tiles.md). |
+| [tiles](tiles.md) | A segment holds matrices of series by time, with totals. | Yes |
+| [tiles-of-topics](tiles-of-topics.md) | A topic's batches make a sparse matrix, and each series is packed in its own unit. | Yes |
+| [vortex-or-pages](vortex-or-pages.md) | We pack our own pages, since the gain lies in a layout that Vortex does not supply. | Yes |
+| [compaction](compaction.md) | Segments merge in tiers, and memory does not grow with the number of batches. | Yes |
+| [store-structure](store-structure.md) | A shard is several small types, and verification is always on. | Yes |
+| [summaries-on-disk](summaries-on-disk.md) | Rollups and key dictionaries are checkpointed, in pages over ranges of time. | Yes |
+| [deleting-files](deleting-files.md) | It lists each place where the store deletes, with the evidence that it needs. | A record |
+
+## Replicas and repair
+
+| entry | verdict | stands? |
+| --- | --- | --- |
+| [repair](repair.md) | The replica that lacks a batch fetches it, whatever the cause. | In part. Large gaps are filled by [files](shipping-files.md). |
+| [shipping-files](shipping-files.md) | Repair takes whole segments first, and then the batches that are left. | Yes |
+| [equal-segments](equal-segments.md) | Replicas agree on their segments' boundaries, so that they can mend each other's pages. | Yes |
+| [wide-parity](wide-parity.md) | A segment that differs between replicas gets more parity. | Yes |
+| [last-copies](last-copies.md) | A copy that may be the last is kept, under a new identity if need be. | Yes |
+
+## Keys and corrections
+
+| entry | verdict | stands? |
+| --- | --- | --- |
+| [claims](claims.md) | The ledger records each key's owner, so all versions of a key meet in one partition. | Yes |
+| [parts](parts.md) | A batch with rows for several owners is saved as parts of one commit. | Yes |
+| [key-pages](key-pages.md) | Directories keep fingerprints of 48 bits, as gaps in sorted pages. | Yes |
+| [look-ups-of-owners](look-ups-of-owners.md) | A worker's look-up of owners waits for no feed, and probes only for new keys. | Yes |
+| [superseded-rows](superseded-rows.md) | Each replica works out by itself which of a key's rows count, and scans mask the rest. | Yes |
+| [resolver-backlog](resolver-backlog.md) | The resolver divides its work by snapshots, and slows writers when it is behind. | Yes |
+| [sorted-elections](sorted-elections.md) | Many contested keys are settled by one sort, and not by a search for each. | Yes |
+| [subtraction](subtraction.md) | Caches and rollups subtract the rows that have ceased to count. | Yes |
+| [cost-of-corrections](cost-of-corrections.md) | Corrections miss the mark of 1.5 times the plain run, and this traces where the bytes go. | A record |
+| [corrections-at-the-mark](corrections-at-the-mark.md) | It brought the small scale's corrections within that mark. | Never released |
+
+## Removal, erasure and expiry
+
+| entry | verdict | stands? |
+| --- | --- | --- |
+| [removals](removals.md) | A retraction is a tombstone, and a `DELETE` is a predicate that scans apply. | Yes |
+| [erasure](erasure.md) | Workers rewrite their files in rounds, and the ledger then forgets the predicates. | Yes |
+| [trimmed-digests](trimmed-digests.md) | Two replicas agree on a trimmed batch's new digest before either deletes a row. | Yes |
+| [what-clients-keep-open](what-clients-keep-open.md) | An erasure ends the staged batches and open results that may hold its rows. | Yes |
+| [looking-back](looking-back.md) | An erasure leaves a gap, and bars only the looks back that meet it. | Yes |
+| [provisional-gaps](provisional-gaps.md) | A partition erases only once it has reported what the removal takes. | Yes |
+| [retention](retention.md) | A watermark for each table rises by the ledger's own time. | In part. A longer retention leaves a [floor](floors.md). |
+| [floors](floors.md) | Each span of snapshots has its own watermark, so a longer retention takes late batches. | Yes |
+| [expired-times](expired-times.md) | Each rise of a watermark leaves a gap with the times that it took. | Yes |
+| [pinned-rows](pinned-rows.md) | A query that expiry keeps overtaking has its rows pinned. | Yes |
+| [state-tables](state-tables.md) | A lasting view folds expiring rows into a hidden table of ordinary batches. | Yes |
+| [background-work](background-work.md) | Long work is joined and not cancelled, and stalled work is named in `problems`. | Yes |
+
+## SQL
+
+| entry | verdict | stands? |
+| --- | --- | --- |
+| [sql](sql.md) | DataFusion binds and executes, with our own scalars and one pass of typing. | Yes |
+| [dialect](dialect.md) | An expression gives PostgreSQL's value or an error. | Yes |
+| [numerics](numerics.md) | Means and roots are decimals of 35 digits, packed so that they sort as integers. | Yes |
+| [time](time.md) | Wall-clock times are a second type that only typing knows. | Yes |
+| [session-zones](session-zones.md) | Typing makes the session's zone an argument, so no stored form has it. | Yes |
+| [buckets-across-changes](buckets-across-changes.md) | When the clocks move a bucket's start, the rows before it join the earlier bucket. | Yes |
+| [first-matches-and-recursion](first-matches-and-recursion.md) | `LATERAL … LIMIT`, `WITH RECURSIVE` and compound statements need no new stored format. | Yes |
+| [declarations](declarations.md) | Schemas, defaults and checks live in the catalog, and stores and scans know nothing of them. | Yes |
+| [points-in-names](points-in-names.md) | A schema `s` and a table called `"s.t"` exclude each other. | Yes |
+| [reasons-of-errors](reasons-of-errors.md) | An error carries its reason, and no program reads its words. | Yes |
+| [postgres-wire](postgres-wire.md) | PostgreSQL's catalog is a file of views that our own planner runs. | Yes |
+| [everyday-statements](everyday-statements.md) | It added statements that a new user is likely to write. | Never released |
+
+## Writes through SQL
+
+| entry | verdict | stands? |
+| --- | --- | --- |
+| [transactions](transactions.md) | The gateway keeps a transaction's steps, and commits them as one command. | Yes |
+| [writes](writes.md) | Rows are copied to their replicas at once, and one command names them all. | Yes |
+| [corrections-through-sql](corrections-through-sql.md) | `UPDATE`, `MERGE` and `ON CONFLICT` find their rows by a query, and check them before the commit. | Yes |
+| [statement-context](statement-context.md) | A statement's inner requests share one record of reads, and one deadline. | Yes |
+| [lifetime-of-updated-rows](lifetime-of-updated-rows.md) | An updated row expires when its first batch would have. | Yes |
+| [retracting-updated-batches](retracting-updated-batches.md) | Updated rows get a new batch whose identity names the old one. | Yes |
+| [rewriting-batch-by-batch](rewriting-batch-by-batch.md) | A rewriting `ALTER TABLE` gives each batch a successor. | Yes |
+
+## Aggregates
+
+| entry | verdict | stands? |
+| --- | --- | --- |
+| [exact-states](exact-states.md) | Sums and variances are kept exactly and rounded once, so no order of merging changes them. | Yes |
+| [sketches](sketches.md) | Distinct counts use UltraLogLog, and each sketch keeps its bound after any merges. | Yes |
+| [pairs-and-grouping-sets](pairs-and-grouping-sets.md) | Two arguments are folded as one, and grouping sets share one pass. | Yes |
+| [adaptive-folding](adaptive-folding.md) | A group travels as its rows when those are smaller than its states. | Yes |
+| [many-groups](many-groups.md) | Each column numbers its values, and a group's key is a tuple of numbers. | In part. Its forking and spilling were [replaced](partitioned-aggregation.md). |
+| [many-groups-as-integers](many-groups-as-integers.md) | Each step of grouping, windows and exports works on integers. | In part. Its design of aggregation was [replaced](partitioned-aggregation.md). |
+| [partitioned-aggregation](partitioned-aggregation.md) | Each core folds or sorts, and ranges of keys are the unit of merging, spilling and shuffling. | Yes |
+| [rooflines-of-aggregation](rooflines-of-aggregation.md) | It measured how far aggregation is from the hardware's limits. | Never released |
+
+## Scans, rows and joins
+
+| entry | verdict | stands? |
+| --- | --- | --- |
+| [filters](filters.md) | The store applies the whole filter, exactly. | Yes |
+| [levels](levels.md) | An expression is evaluated once for each series or time where it can be, and not for each row. | Yes |
+| [parallel-scans](parallel-scans.md) | A long scan has one queue of segments, and a fold for each core. | In part. The rules for forking have changed. |
+| [cpu](cpu.md) | Profiles of a slice of the full scale made scans and copies cheaper. | In part. Scans now read [tiles](tiles.md). |
+| [lookups](lookups.md) | A query for one meter asks only the partitions that have it. | Yes |
+| [streamed-rows](streamed-rows.md) | Rows are sorted by every column, so any replica can go on where another failed. | Yes |
+| [windows-on-all-cores](windows-on-all-cores.md) | Each core sorts its own rows, and windows run on ranges side by side. | Yes |
+| [series-order](series-order.md) | It read windows and exports in the order of series, without a sort. | Never released |
+| [joins](joins.md) | The large table stays where it is, and the small side becomes lookups in its fragment. | Yes |
+| [partitioned-joins](partitioned-joins.md) | Each partition fetches its own share of a side that is too large for the gateway. | Yes |
+| [many-to-many-joins](many-to-many-joins.md) | It joined two large tables that both repeat their keys. | Never released |
+
+## Distributed queries and caches
+
+| entry | verdict | stands? |
+| --- | --- | --- |
+| [merge-tree](merge-tree.md) | Partials merge up a tree that is not planned, and their coverage makes that safe. | Yes |
+| [locality](locality.md) | A key directory proves that one partition has a group, which is then finished there. | Yes |
+| [one-interface-to-directories](one-interface-to-directories.md) | Queries see the census and the claims through one interface. | Yes |
+| [rounds](rounds.md) | Top groups, `HAVING` and exact percentiles are found by thresholds, in a few rounds. | Yes |
+| [shuffle](shuffle.md) | Groups that are too many for a tree are merged by ranges of keys on many nodes. | Yes |
+| [busy-replicas](busy-replicas.md) | A busy worker declines a scan, which goes to another replica. | Yes |
+| [standing-questions](standing-questions.md) | A gateway keeps a dashboard's groups, and fetches only what is new. | In part. [One cache](planner.md) now does this. |
+| [crowds](crowds.md) | Nearly equal queries shared a clock reading, or one wider query. | No. See [planner](planner.md). |
+| [planner](planner.md) | One pure planner chooses a query's steps, over one cache of partials. | Yes |
+| [repeated-queries](repeated-queries.md) | A gateway keeps plans and finished results by their text. | Yes |
+| [shared-refreshes](shared-refreshes.md) | One gateway refreshes a busy dashboard for the others, if a view serves it. | Yes |
+| [shard-changes](shard-changes.md) | One type says how a shard has changed, and one function what that means for any cache. | Yes |
+| [caches](caches.md) | It lists each cache with all that can change its value. | A record |
+
+## Memory, overload and security
+
+| entry | verdict | stands? |
+| --- | --- | --- |
+| [memory](memory.md) | Memory is claimed from a budget before it is used. | In part. [Sandboxes](isolation.md) replaced the room for statements. |
+| [isolation](isolation.md) | Planning and work of unknown cost run in child processes that can be killed. | Yes |
+| [overload](overload.md) | Long scans run at a low priority, so that a stall does not feed itself. | In part. The [scheduler](scheduler.md) now admits them. |
+| [scheduler](scheduler.md) | One scheduler orders all work by class, and a scan is admitted once, at the gateway. | Yes |
+| [security](security.md) | A node is either open on loopback or wants TLS and tokens, which it checks under a lease of a second. | Yes |
+
+## Tools
+
+| entry | verdict | stands? |
+| --- | --- | --- |
+| [loader](loader.md) | A file's batches are named by its name, its first row and their position. | Yes |
+| [file-dialects](file-dialects.md) | `load` works out how a file is written, and stops where two readings fit. | Yes |
+| [exports-that-mislead](exports-that-mislead.md) | `load` settles autumn's repeated hour by the file's order, and stops at totals and spans. | Yes |
+| [tools-and-declarations](tools-and-declarations.md) | A tool's batch names the declaration on which it rests. | Yes |
+| [kafka](kafka.md) | The consumer's offsets are in the ledger, and a commit compares and swaps them. | Yes |
+| [kafka-fingerprints](kafka-fingerprints.md) | A hash of the last record tells whether a log is still the same. | Yes |
+| [backup](backup.md) | A backup is Parquet that also keeps each row's batch and the removed identities. | Yes |
+| [buckets](buckets.md) | A backup retries for ten minutes if its bucket falters. | In part. It trusts ETags only when told to. |
+| [restoring-beside-backups](restoring-beside-backups.md) | A restore holds its snapshot by a file in the destination. | Yes |
+| [console](console.md) | The console is one page of plain modules, with one library for charts. | Yes |
+| [processes](processes.md) | A local node is known to be running by a locked file that it inherits. | Yes |
+
+## Formats and upgrades
+
+| entry | verdict | stands? |
+| --- | --- | --- |
+| [migration](migration.md) | A node converts its whole folder before it serves, and one voter converts the ledger. | Yes |
+| [rolling-upgrades](rolling-upgrades.md) | The ledger has one active version, which an operator raises. | Yes |
+| [tagged-encoding](tagged-encoding.md) | A value is stored by position if that can hold it, and otherwise as MessagePack with names. | Yes |
+
+## Building and testing
+
+| entry | verdict | stands? |
+| --- | --- | --- |
+| [libraries](libraries.md) | We write only what is particular to the product, and borrow the rest. | Yes |
+| [build-times](build-times.md) | The build's and CI's settings were chosen by timing each step. | Yes |
+| [fault-tests](fault-tests.md) | One checker judges histories, from both a seeded simulation and real processes. | Yes |
+| [simulated-edits](simulated-edits.md) | The simulation runs `UPDATE`, `MERGE` and `ALTER TABLE` against a model. | Yes |
+| [testing-sql](testing-sql.md) | Random queries are compared with a recomputation, and not with written results. | Yes |
+| [differential-fuzzer](differential-fuzzer.md) | Nearly equal queries are asked under changes and faults, to catch a wrong cache. | Yes |
+| [checking-migrations](checking-migrations.md) | The history check also alters tables and retentions, in several schemas. | Yes |
+| [checkers-without-excuses](checkers-without-excuses.md) | No checker may pass beside a broken promise, and planted errors test that. | Yes |
+| [cases-in-ci](cases-in-ci.md) | CI runs every case that has no line saying why it is nightly. | Yes |
+| [full-disks](full-disks.md) | Real disks that filled up lost nothing that was confirmed. | A record |
+
+## Measurements and history
+
+| entry | verdict | stands? |
+| --- | --- | --- |
+| [benchmark](benchmark.md) | The kernel counts the bytes, and every answer is checked. | Yes |
+| [real-traffic](real-traffic.md) | The benchmark also has topics, real values, corrections and larger fleets. | Yes |
+| [peers](peers.md) | ClickHouse is measured by a script in the repository, on the same rows. | Yes |
+| [baseline](baseline.md) | The first version moved 443 times the bytes of a later one. | A record |
+| [full-scale](full-scale.md) | It tells what 600 nodes first broke, and what was changed. | A record |
+| [other-workloads](other-workloads.md) | Three other workloads showed where the shortcuts fail. | A record |
+| [capacity-with-keys](capacity-with-keys.md) | With keys and corrections, one machine carries a tenth of the full scale's readings. | A record |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | It sums what each release's fixes cost the benchmark. | A record |
+| [past-runs](past-runs.md) | It has every figure up to 0.3, with the worse runs. | A record |
+| [national-fleet](national-fleet.md) | It ran the regional and national scales on many machines. | Never released |
+| [runs-of-0.2](runs-of-0.2.md) | It timed the abandoned work. | Never released |
+| [unreleased-work](unreleased-work.md) | An abandoned line of work was dropped, and its fixes came back one by one. | Yes |

@@ -65,7 +65,7 @@ Coverage-guided fuzzing found nothing in 150 seconds for each target, unoptimise
 
 ## By an independent check
 
-Its method and figures are in [independent-check.md](independent-check.md).
+Its method and figures are in [independent-check.md](checks/independent-check.md).
 
 **Nodes started on each other's disks deleted all their data.** A worker removes the shards of partitions that the ledger
 does not give to it, and a data folder did not say whose it was. Nine nodes ran for five seconds, each on the disk of the

@@ -25,7 +25,7 @@ With the first, third and fourth, the machine carried the whole load. Low priori
 
 - **A wave that must catch up is a long scan too**, and on a saturated machine it never did. Only scans from a shard's beginning give way now.
 - **Brief work gains nothing by giving way**, and on a busy machine waits many times its own length. The steps of small shuffles did, and an
-  [independent check](independent-check.md#the-fourth-and-fifth-checks) saw them time out. Scans of under 500,000 rows and steps on under 1 MiB keep their priority now.
+  [independent check](checks/independent-check.md#the-fourth-and-fifth-checks) saw them time out. Scans of under 500,000 rows and steps on under 1 MiB keep their priority now.
 - **A starved thread inside the file system holds everyone up.** With all of settling at a low priority, every fsync on the machine stopped for 14 s while the
   disk was mostly idle, in two runs of two. Since only the coding gives way it has not recurred. We did not find out which lock it was.
 

@@ -55,7 +55,7 @@ One run at `5fff571`, with a load average of 20 to 40, gave 18 to 25 ms for all 
 
 ## A shuffle that meets a lost worker
 
-[An independent check](independent-check.md#the-seventh-check) forces shuffles with slices of 50 KB, gives them 3 s, and demands that a lost worker fail none. Some took
+[An independent check](checks/independent-check.md#the-seventh-check) forces shuffles with slices of 50 KB, gives them 3 s, and demands that a lost worker fail none. Some took
 3 s or more where others took 0.3 to 1. We suspected a slice's patient second try. A log of every slice showed no such try, and reading it beside the code gave two other causes.
 
 **The same silence was waited out again and again.** A slice names its sources and then queues for one of the merger's four turns. With 32 in the queue and a source frozen, each

@@ -1,6 +1,6 @@
 # backups/backup-outlasts-an-accepted-loss
 
-**Showed.** An [independent check of operations](../../third-check-of-operations.md) read it in the code. A backup was paused while the ledger was put back and its loss accepted. It then ended well, with 43 batches of a producer and an offset of 100. After a restore, that producer would have skipped 57 batches (P53, P54).
+**Showed.** An [independent check of operations](../../checks/third-check-of-operations.md) read it in the code. A backup was paused while the ledger was put back and its loss accepted. It then ended well, with 43 batches of a producer and an offset of 100. After a restore, that producer would have skipped 57 batches (P53, P54).
 
 **Cause.** The snapshot's number had been given out again. The manifest was of the forgotten history, and the parts of the new one. Only the earlier backup's timeline was compared with the cluster's.
 

@@ -1,6 +1,6 @@
 # upgrades/earlier-command-backs-up-too-little
 
-**Showed.** An [independent check](../../third-check-of-the-last-mends.md) saw that the `backup` of `02dc40cf` works on a finalized cluster. If a retention had grown, a restore of that backup counted the replay of an expired batch (P33, P54).
+**Showed.** An [independent check](../../checks/third-check-of-the-last-mends.md) saw that the `backup` of `02dc40cf` works on a finalized cluster. If a retention had grown, a restore of that backup counted the replay of an expired batch (P33, P54).
 
 **Cause.** The command writes the manifest, and leaves out the fields that it does not know: floors, bars on retractions, and which columns are no `REAL`. It also calls the result format 4, so its own release takes keyed batches that have been blanked.
 

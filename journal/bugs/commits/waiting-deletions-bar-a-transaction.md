@@ -1,6 +1,6 @@
 # commits/waiting-deletions-bar-a-transaction
 
-**Showed.** An [independent check of the core](../../third-check-of-the-core.md) met it. With 250 deletions waiting, a transaction of 800 more was told to `try again soon`, though clients.md allows 1,024.
+**Showed.** An [independent check of the core](../../checks/third-check-of-the-core.md) met it. With 250 deletions waiting, a transaction of 800 more was told to `try again soon`, though clients.md allows 1,024.
 
 **Cause.** A table may have 1,024 waiting, and only more than 256 hurry their erasure. So no room would have been made for hours.
 

@@ -1,6 +1,6 @@
 # ledger/given-up-batch-keeps-its-updated-rows
 
-**Showed.** An [independent check of operations](../../third-check-of-operations.md) read it in the code. An `UPDATE` moved a batch's row to another partition, and the batch was lost and given up. Its retraction was a 404, and the row went on counting. A producer that then sent all its rows under a new identity had that row twice.
+**Showed.** An [independent check of operations](../../checks/third-check-of-operations.md) read it in the code. An `UPDATE` moved a batch's row to another partition, and the batch was lost and given up. Its retraction was a 404, and the row went on counting. A producer that then sent all its rows under a new identity had that row twice.
 
 **Cause.** A retraction looked for moved rows only if the batch itself counted.
 

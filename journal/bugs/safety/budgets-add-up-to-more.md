@@ -16,7 +16,7 @@ What has been confirmed keeps its floors. A batch that is larger than a budget g
 and `what_cannot_be_cut_may_take_three_sixteenths_of_a_node` in `tallyfold-query`. The case of this name passed 320 MiB, and now peaks at about 170.
 Two tests that save 40 and 50 MB on small nodes now name the `max_batch_bytes` that they had by default.
 Batches of 55 MB that the former version had confirmed on nodes of 256 and 512 MiB were read, backed up, restored and erased.
-`bench --greedy 200 --seed 2296757753` ran twice on a machine with three to five times more work than cores. No node passed its limit, but both runs failed, since a batch waited over 250 ms beside 22 and 6 statements. No statement was among both. On a quiet machine [it passed](../../independent-check.md#the-last-runs).
+`bench --greedy 200 --seed 2296757753` ran twice on a machine with three to five times more work than cores. No node passed its limit, but both runs failed, since a batch waited over 250 ms beside 22 and 6 statements. No statement was among both. On a quiet machine [it passed](../../checks/independent-check.md#the-last-runs).
 
 **Cost.** At the default of 4 GiB, in MiB:
 
