@@ -33,7 +33,7 @@ use crate::{
     syntax::{self, name_of, sql_of},
     type_name,
     types::is_wall_clock,
-    typing::typed_with_kinds,
+    typing::{check_conversions, typed_with_kinds},
     view_zone::check_view_in_zone,
     walk::{walk_expressions, walk_expressions_mut},
     write::{find_subquery, require_one_for_each_row, unnamed_rows},
@@ -174,6 +174,7 @@ pub(super) fn condition(condition: &Expr, table: &TableSpec, clock: Clock) -> Re
         )));
     }
     let (select, catalog) = query_of_breaches(&text, table);
+    check_conversions(&Names::of_view(&catalog, None).plan(syntax::parse_query(&select)?)?)?;
     view_fragment(typed(syntax::parse_query(&select)?, &catalog, None)?)?;
     check_view_in_zone(&select, &catalog, clock, true).map(|()| text)
 }

@@ -43,9 +43,9 @@ pub struct Args {
     /// Such as windows-1252 [default: UTF-8, or UTF-16 after a byte-order mark]
     #[arg(long, value_name = "NAME", value_parser = encoding_named)]
     encoding: Option<&'static Encoding>,
-    /// How many lines, such as totals, stand below the table [default: none, but refuse a total]
-    #[arg(long, value_name = "LINES")]
-    pub skip_last_lines: Option<u16>,
+    /// How many lines, such as totals, stand below the table
+    #[arg(long, value_name = "LINES", default_value_t)]
+    skip_last_lines: u16,
 }
 
 fn encoding_named(name: &str) -> Result<&'static Encoding, &'static str> {
@@ -89,7 +89,7 @@ impl Content {
             (opening, rest) = split(unpack(Box::new(packed))?)?;
         }
         if args.format.map_or(opening.starts_with(b"PAR1"), |it| it == Format::Parquet) {
-            ensure!(args.skip_last_lines.unwrap_or(0) == 0, "--skip-last-lines is for text");
+            ensure!(args.skip_last_lines == 0, "--skip-last-lines is for text");
             // Parquet is read from its end.
             let can_seek = metadata.is_file() && unpacker.is_none();
             let file = if can_seek { file } else { spool(Cursor::new(opening).chain(rest))? };
@@ -105,7 +105,7 @@ impl Content {
             let text = DecodeReaderBytesBuilder::new().encoding(encoding).build(bytes);
             (opening, rest) = split(Box::new(text))?;
         }
-        if let Some(lines @ 1..) = args.skip_last_lines {
+        if let lines @ 1.. = args.skip_last_lines {
             let text = BufReader::new(Cursor::new(opening).chain(rest));
             (opening, rest) = split(Box::new(WithoutFooter::new(text, lines.into())))?;
         }

@@ -15,6 +15,8 @@ use super::piece::Batch;
 /// A text that begins like one of these may label a total.
 const LABEL_STEMS: [&str; 8] =
     ["tota", "subtotal", "grand total", "sum ", "summe ", "somme ", "gesamt", "insgesamt"];
+/// So may one that ends like one of these, as a spreadsheet's subtotals do.
+const LABEL_ENDS: [&str; 4] = [" total", " totaal", " totale", " ergebnis"];
 /// A text that is one of these labels no reading, whatever numbers its row has.
 const LABELS: [&str; 14] = [
     "total",
@@ -34,6 +36,8 @@ const LABELS: [&str; 14] = [
 ];
 /// So many of a batch's last rows are searched for labels, which then mark no later row.
 const LABELLED_ROWS: usize = 256;
+/// A footer has at most so many rows, and at most a quarter of a batch's.
+const LONGEST_FOOTER_ROWS: usize = 8;
 
 /// What is known of each column from the rows so far.
 #[derive(Default)]
@@ -78,8 +82,9 @@ impl Totals {
         let total = by_row.find(|it| self.is_total(values, it)).map(|it| it[0].row);
         if let Some(row) = total.or_else(|| self.labelled_end(batch)).filter(|_| !is_saved) {
             bail!(
-                "{} looks like a total of other rows, and would be counted with them. Remove it, or say \
-                 with --skip-last-lines how many lines stand below the table: 0 if it is a row",
+                "{} looks like a total of other rows, and would be counted with them. Remove it, say \
+                 with --skip-last-lines how many lines stand below the table, or add --keep-totals if \
+                 it is a reading",
                 batch.place_of(row as u64 + 1)
             );
         }
@@ -143,16 +148,20 @@ impl Totals {
             || is_no_chance && is_odd
     }
 
-    /// A first or last row that is called a total or a mean, in a table of numbers where no other is.
+    /// A row that is called a total or a mean, in a table of numbers where only its first row or a footer is.
     fn labelled_end(&self, Batch { values, rows, .. }: &Batch) -> Option<usize> {
         let has_numbers = self.0.iter().any(|it| it.terms >= 2);
-        let ends = [(rows.start == 0).then_some(0), values.num_rows().checked_sub(1)];
+        let count = values.num_rows();
+        let footer = count.saturating_sub((count / 4).clamp(1, LONGEST_FOOTER_ROWS))..count;
+        let ends = [0..count.min(usize::from(rows.start == 0)), footer];
         let columns = values.columns().iter().zip(&self.0);
         columns.filter(|(_, above)| has_numbers && !above.has_label).find_map(|(array, _)| {
             let texts = array.as_string_opt::<i32>()?;
-            let mut ends = ends.into_iter().flatten();
-            let row = ends.find(|&row| texts.is_valid(row) && is_label(texts.value(row)))?;
-            labelled_rows(array).eq([row]).then_some(row)
+            ends.iter().find_map(|end| {
+                let row =
+                    end.clone().find(|&row| texts.is_valid(row) && is_label(texts.value(row)))?;
+                labelled_rows(array).all(|it| end.contains(&it)).then_some(row)
+            })
         })
     }
 }
@@ -162,8 +171,15 @@ fn labelled_rows(values: &dyn Array) -> impl Iterator<Item = usize> {
     let begins = |text: &str, stem: &str| {
         text.trim_start().get(..stem.len()).is_some_and(|it| it.eq_ignore_ascii_case(stem))
     };
-    let may_label =
-        move |text: &str| is_label(text) || LABEL_STEMS.iter().any(|it| begins(text, it));
+    let ends = |text: &str, end: &str| {
+        let last = text.len().checked_sub(end.len()).and_then(|start| text.get(start..));
+        last.is_some_and(|it| it.eq_ignore_ascii_case(end))
+    };
+    let may_label = move |text: &str| {
+        is_label(text)
+            || LABEL_STEMS.iter().any(|it| begins(text, it))
+            || LABEL_ENDS.iter().any(|it| ends(text.trim_end(), it))
+    };
     let texts = values.as_string_opt::<i32>().into_iter().flatten().enumerate();
     texts.filter_map(move |(row, text)| text.is_some_and(may_label).then_some(row))
 }

@@ -71,6 +71,9 @@ pub struct Args {
     null_words: Vec<String>,
     #[command(flatten)]
     times: times::Args,
+    /// Rows that look like totals of the others are readings too [default: refuse them]
+    #[arg(long)]
+    keep_totals: bool,
     /// Take no columns from folders such as meter=2/, and do not tell files apart by them
     #[arg(long)]
     ignore_folders: bool,
@@ -102,7 +105,7 @@ pub struct Dialect {
     pub times: Times,
     /// Set if its zone repeats hours, once its table is known.
     pub repeated_hours: OnceLock<RepeatedHours>,
-    /// Whether a row may be a line of totals, as it is CSV and no flag says where its table ends.
+    /// Whether a row may be a line of totals, as it is CSV and no flag says that it has none.
     pub may_have_totals: bool,
     /// As in [`Args`].
     pub guessed_numbers: Vec<Column>,
@@ -159,8 +162,7 @@ impl Dialect {
             Content::Text { format, encoding, opening, .. } => {
                 dialect.encoding = *encoding;
                 dialect.format = *format;
-                dialect.may_have_totals =
-                    *format == Format::Csv && args.content.skip_last_lines.is_none();
+                dialect.may_have_totals = *format == Format::Csv && !args.keep_totals;
                 if *format == Format::Csv {
                     // Which folders count is settled below, and so is any fault in them.
                     let folders = folders_beside(&[]).unwrap_or_default();

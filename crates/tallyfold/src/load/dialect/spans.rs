@@ -48,7 +48,10 @@ pub fn dash_of<'a>(words: impl Iterator<Item = &'a str>) -> Option<Dash> {
     let by_length = spans.chunk_by(|one, next| one.length_micros == next.length_micros);
     let Some(usual) = by_length.max_by_key(|it| it.len()) else { return Some(Dash::Offset) };
     let ends = BTreeSet::from_iter(usual.iter().map(|span| span.end_micros)).len();
-    let is_short = (1..=HOUR).contains(&usual[0].length_micros);
+    // The opening of a file of many meters may have only one time, which shows nothing of its clock.
+    let is_one_time = spans.iter().all(|span| span.start == usual[0].start);
+    let longest_micros = if is_one_time { 12 * HOUR } else { HOUR };
+    let is_short = (1..=longest_micros).contains(&usual[0].length_micros);
     let no_offsets = spans.iter().filter(|span| span.is_no_offset).count();
     // Summer time gives a place two offsets, so two ends prove nothing.
     let is_usual = 2 * usual.len() > spans.len();
@@ -71,6 +74,7 @@ mod tests {
             ("06:00-22:00,22:00-06:00", Some(Dash::End)),
             ("08:00 - 09:00", Some(Dash::End)),
             ("00:00-01:00,00:00-01:00", None),
+            ("00:00-02:00,00:00-02:00", None),
             ("00:00-04:00,04:00-08:00", None),
             ("00:00-04:00,01:00-04:00,01:00-05:00,02:00-05:00", Some(Dash::Offset)),
             ("00:00-05:00,00:00-06:00,00:00-08:00", Some(Dash::Offset)),

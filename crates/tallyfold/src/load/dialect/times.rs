@@ -22,12 +22,12 @@ use super::{
 use crate::load::repeated_hour::Hour;
 
 /// The dates that need no flag, provided that only one of these fits all of a file's opening.
-const DATE_FORMATS: [&str; 11] = [
+/// `2024.1.2` is not among them, since versions are written so too.
+const DATE_FORMATS: [&str; 10] = [
     "%d/%m/%Y",
     "%m/%d/%Y",
     "%d.%m.%Y",
     "%Y/%m/%d",
-    "%Y.%m.%d",
     "%d-%m-%Y",
     "%m-%d-%Y",
     "%d %b %Y",

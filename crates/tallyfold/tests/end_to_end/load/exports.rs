@@ -149,16 +149,20 @@ async fn a_total_is_not_saved_as_a_reading() {
         let saved = cluster.rows("SELECT count(*) FROM t").await[0][0].as_u64().unwrap();
         assert!(saved < lines as u64);
         assert_eq!(rows(summed, &["--skip-last-lines=1"]).await, Ok(lines - 1));
-        assert_eq!(rows(summed, &["--skip-last-lines=0"]).await, Ok(lines));
+        assert_eq!(rows(summed, &["--keep-totals"]).await, Ok(lines));
     }
     for (text, line) in [
         ("a,1\nb,2\nSum,3\nMean,1.5\n", "line 4"),
         ("a,1\nb,2\nGesamtverbrauch,3\n", "line 4"),
         ("a,1\nb,2\nAverage,1.5\n", "line 4"),
         ("Total,3\na,1\nb,2\n", "line 2"),
+        ("a,1\na,2\na Total,3\nb,5\nb,6\nb Total,11\n", "line 4"),
+        (&format!("{}Average,2\nTotal,16\n", "a,2\n".repeat(8)), "line 10"),
     ] {
         says(rows(text, &[]).await.unwrap_err(), line);
     }
+    let below = "a,1\nb,2\nTotal,3\nExported,\n";
+    says(rows(below, &["--skip-last-lines=1"]).await.unwrap_err(), "line 4");
     let dated = "day,wh\n2026-01-13,10\n2026-01-14,20\n2026-01-15,40\n2026-01-13,70\n";
     says(rows_of(&cluster, "day DATE, wh INT", "a", dated, &[]).await.unwrap_err(), "line 5");
 }
@@ -173,13 +177,10 @@ async fn created(cluster: &Cluster, bytes: &[u8], flags: &[&str]) -> Result<Valu
 #[tokio::test]
 async fn dates_and_amounts_do_not_become_text() {
     let cluster = Cluster::start(1);
-    for known in ["n,day\n1,05/Jan/2026\n", "n,day\n1,2026.01.05\n"] {
-        assert_eq!(
-            created(&cluster, known.as_bytes(), &[]).await.unwrap(),
-            json!([[1, "2026-01-05"]])
-        );
-    }
+    let known = created(&cluster, b"n,day\n1,05/Jan/2026\n", &[]).await;
+    assert_eq!(known.unwrap(), json!([[1, "2026-01-05"]]));
     for (value, flags, read) in [
+        ("2026.01.05", ["--time-format", "%Y.%m.%d"], json!("2026-01-05")),
         ("1/13/26 0:15", ["--time-format", "%m/%d/%y %H:%M"], json!("2026-01-13T00:15:00Z")),
         ("Jan-26", ["--time-format", "%b-%y"], json!("2026-01-01")),
         ("-$5.50", ["--unit", "$"], json!(-5.5)),
