@@ -242,6 +242,7 @@ Entries name releases by commit, and the [changelog](../CHANGELOG.md) has their 
 | [capacity-with-keys](capacity-with-keys.md) | With keys and corrections, one machine carries a tenth of the full scale's readings. | A record |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | It sums what each release's fixes cost the benchmark. | A record |
 | [past-runs](past-runs.md) | It has every figure up to 0.3, with the worse runs. | A record |
+| [past-fixes](past-fixes.md) | It lists what each release mended. | A record |
 | [national-fleet](national-fleet.md) | It ran the regional and national scales on many machines. | Never released |
 | [runs-of-0.2](runs-of-0.2.md) | It timed the abandoned work. | Never released |
 | [unreleased-work](unreleased-work.md) | An abandoned line of work was dropped, and its fixes came back one by one. | Yes |
