@@ -35,7 +35,7 @@ The first guess, that an expired row always matters, was wrong. Without a versio
 
 - The watermark is lowered by any change to the catalog that finds it within the retention, and as version 12 becomes active. So the end of a restore, or the purge of a view, does it too. Doing it at a restore's rename would have been wrong, since the table has neither its views nor its retention then. The first version asked only the clock, whose last anchor is up to a minute old, and so made a floor at any `CREATE` in a cluster with a short retention. The simulation caught that. Now the watermark must also have stood still since the retention grew or the table was restored.
 - Where it stays, the node refuses a new batch that would lose a row within the retention. It asks its own clock only if the watermark has stood still since the retention grew, so that a slow clock costs other tables nothing.
-- `load` marks a cut before it sends the batch, so a mark does not show that the rows were ever saved. It passes over rows that are in doubt only if a load had come that far before the table was last altered.
+- `load` marks a cut before it sends the batch, so a mark does not show that the rows were ever saved. It passes over rows that are in doubt only if a load had come that far before the first alteration at which their times had expired. It first went by the last alteration, which [lost rows](bugs/floors/refused-load-passes-for-too-old.md).
 - A file that is claimed after an upgrade or a restore is new, since claims never expire. The ledger notes that, and takes its rows although it knows no identity from before.
 
 ## What is still refused

@@ -12,7 +12,7 @@ use arrow::array::RecordBatch;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, future::ready, stream};
 use indicatif::ProgressBar;
 use tallyfold_client::{Client, Format, Receipt, Tried, arrow_stream};
-use tallyfold_model::{BatchId, Code, Reason};
+use tallyfold_model::{Alteration, BatchId, Code, Reason, RetentionWatermark, Table, TimeSpan};
 use tokio::{sync::oneshot, task::spawn_blocking};
 
 use super::{
@@ -328,7 +328,7 @@ impl<'a> Load<'a> {
             Err(failure)
                 if is_refusal_for(&failure, Reason::MayRepeatExpired)
                     && !(is_refusal(&failure, Code::Expired)
-                        && self.is_of_earlier_load(rows.end)) =>
+                        && self.is_of_earlier_load(&ready.batch)) =>
             {
                 bail!("{place} cannot be saved: {failure}");
             }
@@ -355,9 +355,19 @@ impl<'a> Load<'a> {
         Ok(Span { batch, end: rows.end, digest, snapshot: self.snapshot(), is_removed })
     }
 
-    /// Whether a load had come to so many rows before the table was last altered.
-    fn is_of_earlier_load(&self, rows: u64) -> bool {
-        rows <= self.known.rows_reached_by(self.loader.table.stored.history.last_altered().0)
+    /// Whether a load had come past a batch before its times had expired. A later one was refused, and
+    /// has left its marks all the same.
+    fn is_of_earlier_load(&self, Batch { rows, values, .. }: &Batch) -> bool {
+        let Table { spec, history, .. } = &self.loader.table.stored;
+        let times = spec.time_column.and_then(|at| TimeSpan::of(values.column(at)));
+        let is_lowered = |it: &Alteration| {
+            it.former_retention.is_some() && it.watermark == RetentionWatermark::default()
+        };
+        let mut alterations = history.alterations.iter();
+        let expired = alterations.find(|it| it.watermark.is_above(times) || is_lowered(it));
+        // A restored table's rows had expired by its first alteration, which gave it its name.
+        let expired = expired.or(history.alterations.first());
+        expired.is_some_and(|it| rows.end <= self.known.rows_reached_by(it.snapshot.0))
     }
 
     /// That of a batch which the table does not list.

@@ -56,7 +56,7 @@ impl State {
         // A table that is being restored has yet to get its views and its retention.
         let is_settled = self.has_keyed_floors()
             && !catalog.visible_tables().any(|it| it.spec.is_being_restored())
-            && !catalog.plain_views.keys().any(|it| it.starts_with(Catalog::RESTORE_MARKER));
+            && !catalog.has_restore_marker();
         let clock = self.time.clock.clone().filter(|_| is_settled);
         for table in catalog.visible_tables() {
             let due_at = |now: Option<i64>| {

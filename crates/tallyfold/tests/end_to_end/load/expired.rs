@@ -65,11 +65,13 @@ async fn rows_within_a_longer_retention_are_saved_or_stop_the_load() {
         cluster.ask("ALTER TABLE t SET (retention = 'forever')").await;
         says(load(&cluster, "first.csv", first, &[]).unwrap(), "1 was too old");
         let files = [("a.csv", "2,2020-01-01,1\n"), ("b.csv", "3,2020-01-01,1\n3,9999-01-01,1\n")];
-        // A second run must not take the first one's marks for a sign that the rows were saved.
+        // A second run must not take the first one's marks for a sign that the rows were saved, though
+        // the table has been altered since.
         for (name, rows) in files.into_iter().cycle().take(4) {
             let outcome = load(&cluster, name, format!("meter,day,n\n{rows}").as_bytes(), &[]);
             assert_eq!(outcome.is_ok(), late_rows > 0, "{outcome:?}");
             outcome.err().into_iter().for_each(|it| says(it, "higher versions"));
+            cluster.ask(&format!("ALTER TABLE t ADD CHECK (n < {})", rows.len())).await;
         }
         assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[late_rows]]));
     }
