@@ -132,8 +132,6 @@ pub struct KnownTable {
     pub stored: tallyfold_model::Table,
     version: String,
     defaults_version: Option<String>,
-    /// Whether its batches could ever expire.
-    pub has_times: bool,
     /// Its primary key. With one a later row replaces an earlier, so the order of its batches matters.
     pub key: Option<Vec<String>>,
     /// Whether a view outlives its rows. The cluster then refuses a row on which that view fails.
@@ -143,6 +141,8 @@ pub struct KnownTable {
 impl KnownTable {
     pub fn of(table: &Table) -> Result<Self> {
         let mut stored = tallyfold_model::Table::new(TableId(0), Snapshot::EMPTY, spec_of(table)?);
+        let is_time = |it: &Column| table.time_column.as_ref() == Some(&it.name);
+        stored.spec.time_column = stored.spec.columns.iter().position(is_time);
         if let Some(alterations) = &table.alterations {
             stored.history.alterations = serde_json::from_value(alterations.clone())?;
         }
@@ -151,7 +151,6 @@ impl KnownTable {
             stored,
             version: table.version.clone(),
             defaults_version: table.defaults_version.clone(),
-            has_times: table.time_column.is_some(),
             key: table.primary_key.clone(),
             has_lasting_view: table.views.iter().any(|view| view.outlives_rows),
         })
@@ -164,10 +163,14 @@ impl KnownTable {
             spec,
             version: String::new(),
             defaults_version: None,
-            has_times: false,
             key: None,
             has_lasting_view: false,
         }
+    }
+
+    /// Whether its batches could ever expire.
+    pub fn has_times(&self) -> bool {
+        self.stored.spec.time_column.is_some()
     }
 
     /// What a batch names, so that it is not saved under columns for which it was not read. The table

@@ -42,7 +42,7 @@ pub fn widest_alike(columns: usize) -> usize {
 fn former_widths(table: &KnownTable, file: &Record) -> BTreeSet<usize> {
     let Table { spec, history, .. } = &table.stored;
     let is_begun = file.claimed.is_some() || !file.ends.is_empty();
-    let may_return = is_begun && table.has_times && table.key.is_none();
+    let may_return = is_begun && table.has_times() && table.key.is_none();
     let since = history.alterations.iter().filter(|it| file.claimed < Some(it.snapshot.0));
     let widths = since.filter(|_| may_return).map(|alteration| {
         let names = table.stored.column_names_at(alteration.snapshot.previous());

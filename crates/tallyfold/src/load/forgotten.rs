@@ -23,7 +23,7 @@ pub struct Forgotten {
 impl Forgotten {
     /// Asked after the batches are listed, so that it covers all which that listing lacks.
     pub async fn of(connection: &Connection, table: &KnownTable) -> Result<Option<Self>> {
-        if !table.has_times {
+        if !table.has_times() {
             return Ok(None);
         }
         let name = &table.spec.name;

@@ -434,7 +434,7 @@ impl<'a> Load<'a> {
     /// Even a regular cut needs one, since those move when the table gains columns.
     async fn mark_end(&self, ready: &Ready) -> Result<()> {
         let Batch { rows, open_bytes, .. } = &ready.batch;
-        if self.loader.table.has_times && !self.known.cuts.contains(&rows.end) {
+        if self.loader.table.has_times() && !self.known.cuts.contains(&rows.end) {
             self.loader.mark(&self.source.cut(rows.end)).await?;
         }
         let is_new = self.span_of(ready).is_none() || matches!(ready.standing, Standing::Grown(_));
