@@ -22,6 +22,6 @@ A seed takes about 11 s of CPU in a debug build, with some 60 writes and a few r
 
 - **A planted error.** With the comparison in `check_keys` of `node/writes/validation.rs` made always true, each of the first four seeds failed with a lost update. Nine wrong histories are unit tests of the model.
 - **A wrong guess.** The model at first took a `MERGE` that deletes three rows of an expired slot for a break, in seed 40000035. It had read them before they expired, and a deletion counts what it read.
-- **An open lead.** Once in about 300 runs, in seed 40000079, the table's erasure was not done 60 s after the storm, and waited for no node. It did not recur in some 90 runs of that seed, since a debug build cannot fix the order of tasks. By reading, `confirm` was waiting for the release of claims.
+- **A bug.** Once in about 300 runs, in seed 40000079, the table's erasure was not done 60 s after the storm, and waited for no node. [One lost message](bugs/keys/lost-call-holds-up-an-erasure.md) does that.
 
 **Not simulated** are tables with a version column, changes of the retention, give-ups and `load`.

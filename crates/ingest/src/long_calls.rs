@@ -23,10 +23,12 @@ use tokio::{
 
 use crate::ask_holder;
 
-/// The pauses double, since a node of the last release does the work once for each call.
+/// The pauses double, since a node of an earlier release may do the work once for each call.
 const FIRST_PAUSE: Duration = Duration::from_secs(15);
 const LONGEST_PAUSE: Duration = Duration::from_secs(900);
 const MOST_OPEN_CALLS: u32 = 8;
+/// A replica gives its work up once that has made no progress for this long.
+pub const LONGEST_STANDSTILL: Duration = Duration::from_secs(300);
 
 /// Calls a node until it answers, fails or falls silent.
 pub async fn call_until_answered<R: Request + Sync>(

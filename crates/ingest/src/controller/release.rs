@@ -17,17 +17,19 @@ use tallyfold_model::{Error, KeyFingerprint, PartitionId, Result, Shard, Snapsho
 use tallyfold_net::{Method, Net, Purpose, Request};
 use tokio::time::Instant;
 
-use crate::{ask_holder, copies::holders, intake::KEYS_IN_A_COMMAND, table_tasks::TableTasks};
+use crate::{
+    copies::holders, intake::KEYS_IN_A_COMMAND, long_calls::call_until_answered,
+    table_tasks::TableTasks,
+};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// So many keys are held in memory, and looked for in one scan.
 const KEYS_AT_ONCE: usize = 2 << 20;
-/// A scan reads the series of all the shard's tiles.
-const SCAN_TIMEOUT: Duration = Duration::from_secs(1800);
 /// Expiry may call for a search every second, which then takes only one part in so many of the time.
 const SEARCHING_ONE_PART_IN: u32 = 10;
 
 /// Asks a holder which of some keys no row has in a span of batches, whether that row counts or not.
+/// That reads the series of all the shard's tiles, so it is a [long call](crate::long_calls).
 #[derive(Serialize, Deserialize)]
 pub struct ListAbsent {
     pub shard: Shard,
@@ -175,7 +177,7 @@ async fn absent(
     let request = ListAbsent { shard, span, batches: status.batches, keys };
     let mut failure = Error::unavailable("it has no holder");
     for holder in holders(net, &ledger.layout(), shard) {
-        match ask_holder(net, holder, &request, SCAN_TIMEOUT).await {
+        match call_until_answered(net, holder, &request).await {
             Ok(absent) => return Ok((absent, through)),
             Err(error) => failure = error,
         }

@@ -15,13 +15,11 @@ use tokio::{sync::Notify, time::timeout};
 
 use crate::{
     copies::{self, Form, Keep},
-    long_calls::Jobs,
+    long_calls::{Jobs, LONGEST_STANDSTILL},
 };
 
 const NEWS_TIMEOUT: Duration = Duration::from_secs(3);
 const KEEP_TIMEOUT: Duration = Duration::from_secs(60);
-/// A fold is given up once it has neither read a tile nor made a batch for this long.
-const LONGEST_STANDSTILL: Duration = Duration::from_secs(300);
 
 /// Asks a replica to fold some rows into batches of a state table, and to keep those.
 #[derive(Serialize, Deserialize)]

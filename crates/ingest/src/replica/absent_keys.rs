@@ -4,22 +4,35 @@ use std::{sync::Arc, time::Duration};
 
 use rustc_hash::FxHashSet;
 use tallyfold_codec::{Expression, Tile};
-use tallyfold_model::{Error, KeyFingerprint, KeySet, Result, Table};
+use tallyfold_model::{Error, KeyFingerprint, KeySet, Result, Table, encoding::encode};
 use tallyfold_store::Scan;
 use tokio::time::timeout;
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::Replica;
-use crate::controller::release::ListAbsent;
+use crate::{
+    controller::release::ListAbsent,
+    long_calls::{Jobs, LONGEST_STANDSTILL},
+};
 
 /// A worker that is further behind the ledger than this leaves the search to another.
 const CATCH_UP: Duration = Duration::from_secs(3);
 const SLICE_ROWS: usize = 1 << 16;
 
 impl Replica {
-    pub(super) async fn absent_keys(
-        self: Arc<Self>,
-        list: ListAbsent,
-    ) -> Result<Vec<KeyFingerprint>> {
+    pub(super) fn serve_absent_keys(self: &Arc<Self>) {
+        let jobs = Arc::new(Jobs::new(self.host.clone(), Duration::ZERO));
+        let state = (self.clone(), jobs);
+        self.net.serve_with(state, |(replica, jobs), _, list: ListAbsent| async move {
+            // A call joins no search from before an erasure or an expiry, which may find keys that are gone.
+            let (shard, catalog) = (list.shard, replica.follower.catalog());
+            let watermark = catalog.tables.get(&shard.table).map(|it| it.watermark);
+            let search = (xxh3_128(&encode(&list)?), replica.store.erased(shard), watermark);
+            jobs.join(search, replica.absent_keys(list)).await
+        });
+    }
+
+    async fn absent_keys(self: Arc<Self>, list: ListAbsent) -> Result<Vec<KeyFingerprint>> {
         let ListAbsent { shard, span, batches, mut keys } = list;
         self.follower.expect(span.through);
         let reader = timeout(CATCH_UP, self.store.reader(shard, span.through, batches)).await;
@@ -40,7 +53,9 @@ impl Replica {
                 let Some(tile) = tiles.next_tile()? else { return Ok((search, false)) };
                 strike_off(&table, tile, absent).map(|()| (search, true))
             };
-            (search, has_more) = self.host.chore(move || Error::instead_of_panic(step)).await?;
+            let step = self.host.chore(move || Error::instead_of_panic(step));
+            let step = timeout(LONGEST_STANDSTILL, step).await;
+            (search, has_more) = step.map_err(|_| Error::unavailable("it makes no progress"))??;
         }
         keys.retain(|key| search.1.contains(key));
         Ok(keys)

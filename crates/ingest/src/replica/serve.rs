@@ -18,7 +18,6 @@ use crate::{
     controller::{
         erasure::ProbeErasure,
         keys::ListKeys,
-        release::ListAbsent,
         sizes::ProbeSizes,
         survey::{Probe, ProbeFitness},
         taken,
@@ -66,7 +65,7 @@ impl Replica {
         self.net.serve(move |_, ProbeErasure(table)| std::future::ready(Ok(replica.erased(table))));
         let replica = self.clone();
         self.net.serve(move |_, take: TakeInventory| replica.clone().inventory(take));
-        self.net.serve_with(self.clone(), |replica, _, list: ListAbsent| replica.absent_keys(list));
+        self.serve_absent_keys();
         taken::serve(&self.net, &self.store);
         self.net.serve_with(
             self.store.clone(),

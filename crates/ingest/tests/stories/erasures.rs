@@ -1,16 +1,23 @@
 //! An erasure ends in time, whatever is removed after it from its own table or from others.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use tallyfold_ingest::Format;
 use tallyfold_ledger::Step;
-use tallyfold_model::{Snapshot, TableSpec};
-use tokio::time::{Instant, sleep};
+use tallyfold_model::{NodeId, Snapshot, TableSpec};
+use tallyfold_net::Weather;
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep},
+};
 
 use crate::{cluster::*, keys};
 
 /// The three seconds of `erase_within`, and those that the chores' own pauses take.
 const DEADLINE: Duration = Duration::from_secs(14);
+/// A long call is repeated after so long.
+const REPEAT_AFTER: Duration = Duration::from_secs(15);
+const LIST_ABSENT: u8 = 174;
 
 /// Saves a batch with a key of its own, and retracts it.
 async fn remove(cluster: &Cluster, table: &str, seq: u64) -> Snapshot {
@@ -52,6 +59,46 @@ async fn an_erasure_is_not_starved_by_later_removals_from_its_table() {
 #[tokio::test(start_paused = true)]
 async fn an_erasure_is_not_starved_by_those_of_other_tables() {
     remove_steadily(8).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_erasure_outlasts_the_loss_of_a_reply_about_its_keys() {
+    let cluster = Cluster::erasing_promptly(3).await;
+    replace_table(cluster.ledger(0), keys::spec(&[0, 1])).await;
+    let (wires, delay) = (&cluster.wires, Duration::from_millis(1));
+    wires.set_weather(Weather { delay: delay..=delay, ..Weather::default() });
+    let (replied, mut messages) = (Arc::new(Notify::new()), 0);
+    let signal = replied.clone();
+    wires.set_meddler(move |method, body| {
+        messages += u32::from(method.id == LIST_ABSENT);
+        if method.id == LIST_ABSENT && messages == 2 {
+            signal.notify_one();
+        }
+        body
+    });
+    remove(&cluster, "t", 0).await;
+
+    // The cut is too short for anybody to fall under suspicion.
+    let lose_the_reply = async {
+        replied.notified().await;
+        let leader = cluster.ledger(0).leader().unwrap();
+        (3..6).for_each(|worker| wires.cut_one_way(NodeId(worker), leader));
+        sleep(2 * delay).await;
+        wires.heal();
+    };
+    let await_the_erasure = async {
+        let began = Instant::now();
+        while let erasures = cluster.controller(0).erasures().await
+            && !erasures[0].done
+        {
+            assert!(began.elapsed() < DEADLINE + REPEAT_AFTER, "{erasures:?}");
+            cluster.note_summaries_erased();
+            seconds(1).await;
+        }
+        assert!(began.elapsed() > REPEAT_AFTER, "no reply was lost");
+    };
+    tokio::join!(lose_the_reply, await_the_erasure);
+    assert_eq!(cluster.ledger(0).key_searches(), []);
 }
 
 #[tokio::test(start_paused = true)]
