@@ -58,6 +58,7 @@ impl PlacementController {
         let mut lost: Vec<Lost> =
             stream::iter(searches).buffered(PARTITIONS_AT_ONCE).try_collect().await?;
         lost.retain(|lost| !lost.loss.ttl_buckets.is_empty());
+        Lost::settle_look_back(&mut lost);
         Ok(lost)
     }
 
@@ -122,14 +123,21 @@ impl PlacementController {
         predecessors: u64,
     ) -> Result<Snapshot> {
         let (table, lost) = self.lost(table).await?;
-        let listed = || lost.iter().filter_map(|lost| lost.predecessors);
-        let count: u64 = listed().map(|it| it.batches).sum();
+        let listed = || lost.iter().filter_map(|lost| lost.predecessors.as_ref());
+        let count: u64 = listed().map(|it| it.batches.len() as u64).sum();
         if let Some(as_of) = listed().map(|it| it.as_of).next().filter(|_| count != predecessors) {
+            let others = match listed().map(|it| it.later().len()).sum() {
+                0 => String::new(),
+                later => format!(
+                    " That snapshot lacks {later} of them: fetch each of those at the snapshot that the \
+                     list of lost batches gives for it."
+                ),
+            };
             let message = format!(
                 "none was given up: an ALTER TABLE wrote some of the lost batches, and the {count} batches \
                  from before it would count again without its values. Copy the rows that you need with \
-                 as_of {as_of}, or list and fetch the batches of that snapshot. Then give them up too, \
-                 with --predecessors {count}"
+                 as_of {as_of}, or list and fetch the batches of that snapshot.{others} Then give them up \
+                 too, with --predecessors {count}, which deletes their last copies"
             );
             return Err(Error::new(Code::Conflict, message));
         }

@@ -31,6 +31,8 @@ pub struct Lost {
     pub may_be_more: bool,
     /// The batches that are lost only with the others, if a keyed table has any.
     pub predecessors: Option<Predecessors>,
+    /// The first snapshot that may hold one of them, but for predecessors. No query can be answered from there on.
+    pub since: Option<Snapshot>,
     /// The table's last `TRUNCATE` or rewrite. No answer lacks a row of an earlier batch.
     pub(super) emptied: Snapshot,
 }
@@ -134,6 +136,7 @@ impl Lost {
             self.unlisted.push(Epoch { batches, ..epoch });
         }
         for (outlasts, amount) in unlisted {
+            self.begin_by(Snapshot(span.after.0 + 1));
             self.count_all(span.through, outlasts, amount);
         }
         Ok(())
@@ -168,7 +171,12 @@ impl Lost {
         }
     }
 
+    fn begin_by(&mut self, snapshot: Snapshot) {
+        self.since = Some(self.since.map_or(snapshot, |since| since.min(snapshot)));
+    }
+
     fn count(&mut self, batch: Mark) {
+        self.begin_by(batch.snapshot);
         self.count_all(batch.snapshot, batch.outlasts, Amount::of_batch(batch.rows));
     }
 

@@ -4,7 +4,7 @@
 //! would win again, with NULL in that column. So they are lost with those, though copies of them are left. No
 //! record says how the column was filled, but their values can still be read until they are given up.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
 use tallyfold_model::{BatchId, Entry, NodeId, Result, Shard, Snapshot, Span, Table};
@@ -16,12 +16,29 @@ use super::{
 use crate::node::Node;
 
 /// The batches of a loss that still have copies, and are in it only because their successors are.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Predecessors {
-    /// How many they are.
-    pub batches: u64,
-    /// The last snapshot at which their rows counted.
+    /// Each with the snapshot that first held it, at which it can be fetched. The oldest come first.
+    pub batches: Vec<(Snapshot, BatchId)>,
+    /// The last snapshot before the rewrite that holds no lost batch, so that a query can read it.
     pub as_of: Snapshot,
+}
+
+impl Predecessors {
+    /// Those that no query can read, since a lost batch was saved before them.
+    pub fn later(&self) -> &[(Snapshot, BatchId)] {
+        &self.batches[self.batches.partition_point(|(saved, _)| *saved <= self.as_of)..]
+    }
+}
+
+impl Lost {
+    /// Takes the predecessors' `as_of` back before the first loss in any shard of their table.
+    pub fn settle_look_back(shards: &mut [Self]) {
+        let Some(since) = shards.iter().filter_map(|it| it.since).min() else { return };
+        for predecessors in shards.iter_mut().filter_map(|it| it.predecessors.as_mut()) {
+            predecessors.as_of = predecessors.as_of.min(since.previous());
+        }
+    }
 }
 
 impl Node {
@@ -44,13 +61,14 @@ impl Node {
         else {
             return Ok(lost);
         };
-        let met = Mutex::new(BTreeSet::new());
+        let met = Mutex::new(BTreeMap::new());
         let is_predecessor = |it: &Entry| {
             let is_one = it.snapshot < rewritten
                 && it.rows > 0
                 && table.counts(shard.partition, it)
                 && !succeeded.contains(&it.batch.first_identity());
-            met.lock().extend(is_one.then_some((it.snapshot, it.attempt)));
+            met.lock()
+                .extend(is_one.then(|| ((it.snapshot, it.attempt), it.batch.first_identity())));
             is_one
         };
         let take_others = |holder, span: Span, wants_entries| {
@@ -63,11 +81,12 @@ impl Node {
         };
         // A search that ends early has the oldest batches, so it never takes a successor before its predecessor.
         let mut all = self.find_unheld(table, shard, take_others).await?;
-        let is_added =
-            |&(at, attempt): &_| all.loss.has(at, attempt) && !lost.loss.has(at, attempt);
-        let batches = met.into_inner().into_iter().filter(is_added).count() as u64;
+        let mut met = met.into_inner();
+        met.retain(|&(at, attempt), _| all.loss.has(at, attempt) && !lost.loss.has(at, attempt));
+        let batches = Vec::from_iter(met.into_iter().map(|((at, _), batch)| (at, batch)));
         let as_of = rewritten.previous();
-        all.predecessors = (batches > 0).then_some(Predecessors { batches, as_of });
+        all.predecessors = (!batches.is_empty()).then_some(Predecessors { batches, as_of });
+        all.since = lost.since;
         Ok(all)
     }
 

@@ -252,7 +252,11 @@ pub fn lost(table: &Table, lost: &Lost) -> Value {
     described["files_set_aside"] = json!(files_quarantined);
     described["may_be_more"] = json!(may_be_more);
     if let Some(it) = predecessors {
-        described["predecessors"] = json!({"batches": it.batches, "as_of": it.as_of});
+        let later = Value::from_iter(it.later().iter().map(|(snapshot, batch)| {
+            json!({"producer": batch.producer, "seq": batch.seq, "snapshot": snapshot})
+        }));
+        described["predecessors"] =
+            json!({"batches": it.batches.len(), "as_of": it.as_of, "later": later});
     }
     described
 }

@@ -29,6 +29,9 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_rewritten_loss_follows_a_shorter_retention", || shortened().boxed_local()),
     ("predecessors_go_with_their_successors_or_nothing_does", || revived(OPEN).boxed_local()),
     ("so_do_those_of_sealed_epochs", || revived(SEALED).boxed_local()),
+    ("the_advised_snapshot_precedes_every_lost_rewrite", || twice(OPEN).boxed_local()),
+    ("so_it_does_in_sealed_epochs", || twice(SEALED).boxed_local()),
+    ("a_predecessor_after_a_lost_batch_is_listed_to_be_fetched", || behind_a_loss().boxed_local()),
     ("a_later_loss_takes_no_predecessor", || later().boxed_local()),
     ("the_refusal_of_a_resent_batch_names_its_moved_rows", || advised(OPEN).boxed_local()),
     ("so_it_does_without_the_manifest", || advised(SEALED).boxed_local()),
@@ -227,7 +230,7 @@ async fn revived(setup: &'static Setup) -> Result<()> {
     settle().await;
     scene.put_back(old).await;
     let (_, lost) = scene.0.controller().lost("t").await?;
-    let as_of: Snapshot = lost[0].predecessors.context("none are listed")?.as_of;
+    let as_of: Snapshot = lost[0].predecessors.as_ref().context("none are listed")?.as_of;
     for too_few in [0, 3] {
         let refusal = scene.give_up(4, too_few).await.err().context("they count again")?;
         ensure!(refusal.message.contains("--predecessors 4"), "{refusal}");
@@ -245,6 +248,49 @@ async fn revived(setup: &'static Setup) -> Result<()> {
     ensure!(scene.given_up().await? == json!([[4, 4]]));
     ensure!(scene.save("p", 0).await.is_err_and(|it| it.code == Code::Conflict));
     ensure!(scene.0.controller().status().await.healthy);
+    Ok(())
+}
+
+async fn twice(setup: &'static Setup) -> Result<()> {
+    let mut scene = Scene::with(setup, KEYED).await?;
+    let old = scene.0.machines[0].image();
+    scene.rows(RETYPE).await?;
+    scene.rows("ALTER TABLE t ADD quality INT DEFAULT 1").await?;
+    settle().await;
+    scene.put_back(old).await;
+    let refusal = scene.give_up(4, 0).await.err().context("they count again")?;
+    let (_, lost) = scene.0.controller().lost("t").await?;
+    let found = lost[0].predecessors.as_ref().context("none are listed")?;
+    ensure!(refusal.message.contains(&format!("as_of {},", found.as_of)), "{refusal}");
+    ensure!(found.batches.len() == 4 && found.later().is_empty(), "{found:?}");
+    let (front, permit) = (scene.0.nth_front(0), &mut Permit::default());
+    let rows = front.fetcher.fetch("t", &batch(3), Some(found.as_of), permit).await?;
+    ensure!(rows.column(1).as_ref() == &Int32Array::from(vec![10]), "{rows:?}");
+    if setup.name == OPEN.name {
+        let rows = scene.0.ask("SELECT sum(kwh) FROM t", Some(found.as_of)).await?.rows;
+        ensure!(json!(rows) == json!([[40]]));
+    }
+    Ok(())
+}
+
+async fn behind_a_loss() -> Result<()> {
+    let mut scene = Scene::with(OPEN, KEYED).await?;
+    scene.save("p", 4).await?;
+    settle().await;
+    let mut old = scene.0.machines[0].image();
+    old.files.retain(|path, _| !is_first_segment(path));
+    scene.rows(RETYPE).await?;
+    settle().await;
+    scene.put_back(old).await;
+    let refusal = scene.give_up(5, 0).await.err().context("it counts again")?;
+    ensure!(refusal.message.contains("lacks 1 of them"), "{refusal}");
+    let (_, lost) = scene.0.controller().lost("t").await?;
+    let found = lost[0].predecessors.as_ref().context("none are listed")?;
+    ensure!(scene.0.ask("SELECT * FROM t", Some(found.as_of)).await?.rows.is_empty());
+    let [(saved, batch)] = found.later() else { anyhow::bail!("{found:?}") };
+    let (front, permit) = (scene.0.nth_front(0), &mut Permit::default());
+    let rows = front.fetcher.fetch("t", batch, Some(*saved), permit).await?;
+    ensure!(rows.column(0).as_ref() == &Int32Array::from(vec![4]), "{rows:?}");
     Ok(())
 }
 

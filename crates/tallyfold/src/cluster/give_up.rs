@@ -25,7 +25,7 @@ pub struct Args {
     /// Do not ask, provided that exactly this many batches are listed
     #[arg(long, value_name = "BATCHES")]
     confirm: Option<u64>,
-    /// Also give up this many batches from before an ALTER TABLE, whose rewritten forms are lost
+    /// Also delete the last copies of this many batches from before an ALTER TABLE, whose rewritten forms are lost
     #[arg(long, value_name = "BATCHES")]
     predecessors: Option<u64>,
 }
@@ -45,6 +45,19 @@ struct Lost {
     #[serde(rename = "files_set_aside")]
     files_quarantined: u64,
     may_be_more: bool,
+    predecessors: Option<Predecessors>,
+}
+
+#[derive(Deserialize)]
+struct Predecessors {
+    later: Vec<Predecessor>,
+}
+
+#[derive(Deserialize)]
+struct Predecessor {
+    producer: String,
+    seq: u64,
+    snapshot: u64,
 }
 
 #[derive(Deserialize)]
@@ -94,15 +107,22 @@ pub async fn run(Args { connect, table, confirm, predecessors }: Args) -> Result
     Ok(())
 }
 
-fn print(
-    Lost { partition, batches, rows, listed, unlisted, files_quarantined, may_be_more }: &Lost,
-) {
+fn print(lost: &Lost) {
+    let Lost { partition, batches, rows, listed, unlisted, files_quarantined, may_be_more, .. } =
+        lost;
     println!("partition {partition} has lost {batches} batches with {rows} rows:");
     for Batch { producer, seq, rows, snapshot } in listed {
         println!("  {}/{seq}: {rows} rows, snapshot {snapshot}", producer.escape_debug());
     }
     for Epoch { after, through, batches } in unlisted {
         println!("  {batches} batches of snapshots ({after}, {through}], whose names are lost too");
+    }
+    for Predecessor { producer, seq, snapshot } in lost.predecessors.iter().flat_map(|it| &it.later)
+    {
+        let producer = producer.escape_debug();
+        println!(
+            "  The predecessor {producer}/{seq} can only be fetched, with ?snapshot={snapshot}."
+        );
     }
     if *may_be_more {
         println!("  It may have lost more, which are listed once these are given up.");
