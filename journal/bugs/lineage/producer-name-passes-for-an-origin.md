@@ -7,6 +7,6 @@
 **Fix.** Every save passes one test, `BatchId::is_reserved`. It refuses the names of statements, of successors, and of recovered and migrated batches. A restore has a route of its own, for administrators, and keeps them all.
 `load` is a client that uses one such name, to undo its replacement of half a line. That stays allowed where both the origin and the replaced batch are those of a loaded file.
 
-**Not covered.** A batch that a client has already saved under such a name cannot be told from a statement's. The names that begin with `load~` are a convention of that command, which the nodes cannot tell from another client. They take no row from any other batch.
+**Not covered.** A batch that a client has already saved under such a name cannot be told from a statement's. The names that begin with `load~` are a convention of that command, which the nodes cannot tell from another client. They take no row from any other batch: at worst, `load` or a longer retention refuses a batch that it would have saved.
 
 **Test.** The case, and `no_client_takes_a_name_of_the_engine`.
