@@ -20,7 +20,7 @@ use datafusion::{
     logical_expr::{EmptyRelation, Expr, ExprSchemable, LogicalPlan, Projection, ident},
 };
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Result, time::SessionZone};
+use tallyfold_model::{Result, Version, VersionRange, time::SessionZone};
 
 use crate::{
     Weight,
@@ -44,7 +44,7 @@ static SCHEMA: LazyLock<SchemaRef> =
 static COLUMNS: LazyLock<DFSchemaRef> =
     LazyLock::new(|| Arc::new(DFSchema::try_from(SCHEMA.clone()).expect("it has one column")));
 
-/// When a statement is asked, and in which zone.
+/// When a statement is asked, in which zone, and under which version of its cluster.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Clock {
     /// What `now()` stands for.
@@ -53,12 +53,19 @@ pub struct Clock {
     /// The zone of a constant instant that has no offset. It is UTC within a view, which must mean
     /// the same instant to all its readers.
     pub(crate) zone_of_constants: SessionZone,
+    /// Its fragments may call only the functions that this version has.
+    pub(crate) version: Version,
 }
 
 impl Clock {
     /// So many microseconds after the start of 1970, in a session with this zone.
     pub fn new(now_micros: i64, zone: SessionZone) -> Self {
-        Self { now_micros, zone, zone_of_constants: zone }
+        Self { now_micros, zone, zone_of_constants: zone, version: VersionRange::SUPPORTED.newest }
+    }
+
+    /// The same in a cluster whose active version may be an earlier one than this binary's.
+    pub fn under(self, version: Version) -> Self {
+        Self { version, ..self }
     }
 
     /// The clock by which the query of a view is read. A materialized view is the same in every session.

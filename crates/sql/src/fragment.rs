@@ -17,7 +17,11 @@ use tallyfold_model::{Result, Table, TableId, without_seed};
 use tallyfold_summary::Statistic;
 
 use crate::{
-    GroupPushdown, RowStream, error_of, listed::Listed, lookup::Lookup, type_name, typing::Typer,
+    GroupPushdown, RowStream, error_of,
+    listed::Listed,
+    lookup::Lookup,
+    type_name,
+    typing::{Typer, keep_buckets_to_version_11},
 };
 
 /// One pass over one table. Its expressions read the table's columns by their bare names, are
@@ -135,9 +139,10 @@ impl Fragment {
 
     /// Gives it the buckets of time that a node of version 11 derives from the same text.
     pub fn keep_to_version_11(&mut self) {
-        for value in self.expressions_mut() {
-            *value = crate::typing::with_bare_buckets(value);
-        }
+        self.expressions_mut().into_iter().for_each(keep_buckets_to_version_11);
+        let GroupPushdown { having, order, .. } = &mut self.pushdown;
+        let order = order.iter_mut().map(|(value, _)| value);
+        order.chain(having).for_each(keep_buckets_to_version_11);
     }
 }
 

@@ -4,6 +4,6 @@
 
 **Cause.** The rule that keeps a repeated hour two gave the first rows of such a bucket an earlier start than the rest.
 
-**Fix.** `whole_across_changes` in `typing/bucket.rs`. [The journal](../../buckets-across-changes.md) says why the function itself stays.
+**Fix.** `zoned_bucket`, from version 12 on. [The journal](../../buckets-across-changes.md) says why the former function stays.
 
 **Test.** The case, `upgrades/upgrade-mends-a-views-bucket`, and `script::time_bucket` in `queries`.

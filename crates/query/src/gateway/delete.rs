@@ -128,8 +128,8 @@ impl Gateway {
     ) -> Result<Option<CountedRows>> {
         let catalog = request.catalog(self.0.ledger.catalog())?;
         let Some(table) = catalog.tables.get(&write.table) else { return Ok(None) };
-        let clock =
-            Clock::new(request.now_micros(self.0.tree.host.wall_clock_micros()), request.zone);
+        let now_micros = request.now_micros(self.0.tree.host.wall_clock_micros());
+        let clock = self.0.clock_at(now_micros, request);
         let query = self.0.plan_count(&catalog, clock, write).await?;
         let fragment = query.as_ref().and_then(|it| it.fragments.first());
         fragment.map(|it| counted_rows(it, table, through)).transpose()

@@ -213,7 +213,7 @@ impl<'a> Statement<'a> {
     }
 
     pub fn clock(&self) -> Clock {
-        Clock::new(self.now_micros, self.request.zone)
+        self.gateway.clock_at(self.now_micros, self.request)
     }
 
     /// Fails if the caller lacks the right to what was planned.
@@ -373,4 +373,13 @@ impl<'a> Statement<'a> {
 
 fn overloaded() -> Error {
     Error::new(Code::Overloaded, "this gateway is running too many queries")
+}
+
+impl Shared {
+    /// The clock by which a request's fragments are planned.
+    pub(super) fn clock_at(&self, now_micros: i64, request: &QueryRequest) -> Clock {
+        let versions = self.net.versions();
+        let version = versions.active.unwrap_or(versions.supported.oldest);
+        Clock::new(now_micros, request.zone).under(version)
+    }
 }

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tallyfold_host::aside;
-use tallyfold_model::{ColumnType, Error, Result, Table, TableId};
+use tallyfold_model::{ColumnType, Error, Result, Table, TableId, Version};
 use tallyfold_sandbox::{Sandbox, Slot};
 
 use super::{
@@ -25,8 +25,8 @@ use super::{
     rows::{Input, Rows, is_in_memory, rows_of, rows_within},
 };
 use crate::{
-    Absence, Caveat, FormerColumns, Fragment, JoinInput, JoinStatistics, OutputColumn, SideVersion,
-    SmallSide, StandIns, Weight,
+    Absence, Caveat, Clock, FormerColumns, Fragment, JoinInput, JoinStatistics, OutputColumn,
+    SideVersion, SmallSide, StandIns, Weight,
     clock::{Readings, Validity},
     error_of,
     parameterized::{Parameter, bind},
@@ -96,12 +96,16 @@ struct Joins {
 type FilledStage = (Vec<Supplied>, Vec<Fragment>);
 
 impl Joins {
-    async fn of(metadata: &PlanMetadata, catalog: &NumberedCatalog) -> Result<Option<Arc<Self>>> {
+    async fn of(
+        metadata: &PlanMetadata,
+        catalog: &NumberedCatalog,
+        source: &Source,
+    ) -> Result<Option<Arc<Self>>> {
         if metadata.join_inputs.is_empty() {
             return Ok(None);
         }
         let (counts, widths): (Vec<_>, Vec<_>) = metadata.join_inputs.iter().cloned().unzip();
-        let inputs = decoded(&counts, catalog).await?.into_iter().zip(widths);
+        let inputs = decoded(&counts, catalog, source).await?.into_iter().zip(widths);
         let side = |(metadata, schema)| Ok((metadata, read_rows(schema)?.0));
         let sides = metadata.sides.iter().cloned().map(|it| it.map(side).transpose());
         Ok(Some(Arc::new(Self {
@@ -123,7 +127,7 @@ impl PlannedQuery {
         metadata: PlanMetadata,
         schema: Bytes,
     ) -> Result<Self> {
-        let joins = Joins::of(&metadata, &catalog).await?;
+        let joins = Joins::of(&metadata, &catalog, &source).await?;
         let (schema, _) = read_rows(schema)?;
         let sql_types = metadata.sql_types.map(read_rows).transpose()?;
         let sql_types = sql_types.map_or_else(|| schema.clone(), |(types, _)| types);
@@ -139,7 +143,7 @@ impl PlannedQuery {
             caveats: metadata.caveats,
             absence: metadata.absence,
             names: Arc::new(metadata.names),
-            fragments: decoded(&metadata.fragments, &catalog).await?,
+            fragments: decoded(&metadata.fragments, &catalog, &source).await?,
             sandboxed,
             plan: PlanRef { source, fingerprint: metadata.fingerprint },
             catalog,
@@ -169,8 +173,9 @@ impl PlannedQuery {
     }
 
     /// Whether planning its statement at another time, with the same catalog, would give this plan.
-    pub fn holds_at(&self, now_micros: i64) -> bool {
-        self.validity.includes(now_micros)
+    pub fn holds_at(&self, clock: impl Into<Clock>) -> bool {
+        let Clock { now_micros, version, .. } = clock.into();
+        version == self.plan.source.clock.version && self.validity.includes(now_micros)
     }
 
     /// Whether its text has constants that can be exchanged.
@@ -314,7 +319,7 @@ impl PlannedQuery {
         else {
             return Err(Error::met_a_bug());
         };
-        self.fragments = decoded(&fragments, &self.catalog).await?;
+        self.fragments = decoded(&fragments, &self.catalog, &self.plan.source).await?;
         if let Some(filled) = filled.filter(|_| !Weight::of(&self.fragments).is_heavy()) {
             filled
                 .lock()
@@ -388,8 +393,19 @@ impl PlannedQuery {
     }
 }
 
-async fn decoded(fragments: &[Bytes], catalog: &NumberedCatalog) -> Result<Vec<Fragment>> {
+/// The fragments from a sandbox, in a form that every node of the cluster can run.
+async fn decoded(
+    fragments: &[Bytes],
+    catalog: &NumberedCatalog,
+    source: &Source,
+) -> Result<Vec<Fragment>> {
     let is_slow = Fragment::is_slow_to_decode(fragments.iter().map(Bytes::len).sum());
-    let decoded = fragments.iter().map(|bytes| wire::decode(bytes, &catalog.catalog));
+    let decoded = fragments.iter().map(|bytes| {
+        let mut fragment = wire::decode(bytes, &catalog.catalog)?;
+        if source.clock.version < Version::V12 {
+            fragment.keep_to_version_11();
+        }
+        Ok(fragment)
+    });
     aside(is_slow, async { decoded.collect() }).await
 }

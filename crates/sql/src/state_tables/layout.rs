@@ -89,8 +89,7 @@ impl Layout {
             matches!(key.get_type(&now), Ok(DataType::Timestamp(..) | DataType::Date32))
         };
         let buckets = keys.iter().enumerate().filter(|(_, key)| is_time(key));
-        let width = |key: &Expr| bucket_width(&typing::with_bare_buckets(key), time);
-        let finest = buckets.filter_map(|(at, key)| Some((width(key)?, at))).min();
+        let finest = buckets.filter_map(|(at, key)| Some((bucket_width(key, time)?, at))).min();
         // Without a bucket of time, the states of each step expire by their newest row.
         let (bucket, time_column) = finest.unwrap_or_else(|| {
             let newest = Measure { statistic: Statistic::Max, argument: ident(time) };
@@ -232,7 +231,9 @@ fn bucket_width(key: &Expr, time: &str) -> Option<Duration> {
             (value, unit_width(unit)? + DAY * zone.len() as u32)
         }
         ("date_bin", [width, value, ..]) => (value, interval_width(width)?),
-        ("calendar_bucket", [width, value, ..]) => (value, interval_width(width)? + DAY),
+        ("calendar_bucket" | "zoned_bucket", [width, value, ..]) => {
+            (value, interval_width(width)? + DAY)
+        }
         _ => return None,
     };
     Some(bucket_width(rounded, time)? + width)

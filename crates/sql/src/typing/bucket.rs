@@ -14,14 +14,13 @@ use tallyfold_model::time::{DAY, Zone, parse_instant};
 use super::{Typer, are_wall_clock, erase::relabel, expr::is_quoted, fold};
 use crate::{
     error::bad_sql,
+    lookup::Lookup,
     scalar,
     types::{INTERVAL, TIMESTAMP, wall_clock},
 };
 
 /// Buckets of months are counted from January 2000, and all others from its first Monday.
 const DEFAULT_ORIGIN: i64 = 10_959 * DAY;
-
-const HOUR: i64 = DAY / 24;
 
 /// The arguments that follow the width and the time.
 #[derive(Default)]
@@ -65,7 +64,7 @@ impl Typer<'_> {
             (None, Some(phase)) => scalar::call("date_bin", vec![width, time, instant(phase)]),
             _ => {
                 let operands = vec![width, time, origin, offset, zone.unwrap_or(lit("UTC"))];
-                whole_across_changes(self.call(scalar::call("calendar_bucket", operands))?)
+                in_its_zone(self.call(scalar::call("calendar_bucket", operands))?)
             }
         };
         self.convert(
@@ -102,41 +101,31 @@ impl Typer<'_> {
     }
 }
 
-/// Keeps a bucket in one piece if the zone's clocks skip or repeat the time at which it begins.
-///
-/// `calendar_bucket` gives the first rows of such a bucket an earlier start than the rest. Its values cannot
-/// change, since a stored `DELETE` may call it, and the workers of two releases share a query.
-fn whole_across_changes(call: Expr) -> Expr {
-    let Some(operands @ [width, _, _, _, zone]) = operands_of(&call, "calendar_bucket") else {
-        return call;
-    };
-    let is_utc = text(zone).is_some_and(|it| it.eq_ignore_ascii_case("UTC"));
-    let length = interval(width).and_then(|it| scalar::shift(0, it, 1).ok());
-    if is_utc || length.is_some_and(|it| it < HOUR) {
-        return call;
+/// Makes a call of `calendar_bucket` one of `zoned_bucket`, unless it is in UTC, whose clocks never change.
+fn in_its_zone(call: Expr) -> Expr {
+    let is_utc = |zone| text(zone).is_some_and(|it| it.eq_ignore_ascii_case("UTC"));
+    match operands_of(&call, "calendar_bucket") {
+        Some(operands @ [.., zone]) if !is_utc(zone) => {
+            scalar::call("zoned_bucket", operands.into())
+        }
+        _ => call,
     }
-    // After a skipped start, that earlier one lies in the bucket before, which so gets the rows.
-    let mut again = operands.to_vec();
-    again[1] = fold(call.clone());
-    let start = fold(scalar::call("calendar_bucket", again));
-    if length.is_none_or(|it| it < DAY) {
-        return start;
-    }
-    // A repeated start of a day or more counts as its second time, as it does for `date_trunc`.
-    let shown = fold(scalar::call("timezone", vec![zone.clone(), start]));
-    scalar::call("instant_in_zone", vec![zone.clone(), shown])
 }
 
-/// The expression with the bare call of `calendar_bucket` in the place of each [`whole_across_changes`].
-pub(crate) fn with_bare_buckets(value: &Expr) -> Expr {
-    let bare = |node: &Expr| {
-        let shown = operands_of(node, "instant_in_zone").and_then(|it| it.get(1));
-        let start = shown.and_then(|it| operands_of(it, "timezone")?.get(1));
-        let bare = operands_of(start.unwrap_or(node), "calendar_bucket")?.get(1)?;
-        (whole_across_changes(bare.clone()) == *node).then(|| bare.clone())
+/// Puts `calendar_bucket` in the place of each `zoned_bucket`, which version 11 lacks.
+pub(crate) fn keep_buckets_to_version_11(value: &mut Expr) {
+    let replace = |node: Expr| {
+        if let Some(operands) = operands_of(&node, "zoned_bucket") {
+            return Ok(Transformed::yes(scalar::call("calendar_bucket", operands.into())));
+        }
+        let Some((lookup @ Lookup { residual: Some(_), .. }, arguments)) = Lookup::of(&node) else {
+            return Ok(Transformed::no(node));
+        };
+        let mut lookup = lookup.clone();
+        lookup.residual.iter_mut().for_each(keep_buckets_to_version_11);
+        Ok(Transformed::yes(lookup.call(arguments.into())))
     };
-    let replace = |node| Ok(bare(&node).map_or(Transformed::no(node), Transformed::yes));
-    value.clone().transform_down(replace).data().expect("no replacement fails")
+    *value = std::mem::take(value).transform_up(replace).data().expect("no replacement fails");
 }
 
 fn operands_of<'a>(value: &'a Expr, function: &str) -> Option<&'a [Expr]> {
@@ -163,26 +152,4 @@ fn phase(width: &Expr, origin: &Expr, offset: &Expr) -> Option<i64> {
     let ScalarValue::TimestampMicrosecond(origin, _) = origin.as_literal()? else { return None };
     let width = micros(width).filter(|width| *width > 0)?;
     Some((*origin)?.checked_add(micros(offset)?)?.rem_euclid(width))
-}
-
-#[cfg(test)]
-mod tests {
-    use datafusion::logical_expr::ident;
-
-    use super::*;
-
-    #[test]
-    fn a_bucket_that_is_kept_whole_gives_its_bare_call_back() {
-        for width in
-            [Interval::new(1, 0, 0), Interval::new(0, 1, 0), Interval::new(0, 0, 6000 * HOUR)]
-        {
-            let [width, offset] =
-                [width, Interval::ZERO].map(|it| lit(ScalarValue::IntervalMonthDayNano(Some(it))));
-            let operands = vec![width, ident("ts"), instant(0), offset, lit("Asia/Amman")];
-            let bare = scalar::call("calendar_bucket", operands);
-            let whole = whole_across_changes(bare.clone());
-            assert_ne!(whole, bare);
-            assert_eq!(with_bare_buckets(&whole.is_null()), bare.is_null());
-        }
-    }
 }

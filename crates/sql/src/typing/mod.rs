@@ -30,7 +30,7 @@ mod zone;
 use std::{cell::Cell, sync::Arc};
 
 use arrow::datatypes::{DataType, Field};
-pub(crate) use bucket::with_bare_buckets;
+pub(crate) use bucket::keep_buckets_to_version_11;
 pub(crate) use conversions::check_conversions;
 use datafusion::{
     common::{

@@ -48,7 +48,7 @@ impl Statement<'_> {
         let holds = |kept: &&Arc<Kept>| {
             kept.catalog == self.catalog
                 && kept.zone == self.request.zone
-                && kept.query.holds_at(self.now_micros)
+                && kept.query.holds_at(self.clock())
         };
         let query = alike.iter().filter(holds).find_map(|kept| kept.query.bound_to(sql))?;
         self.is_lookup(&query).then_some(query)

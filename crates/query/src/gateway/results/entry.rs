@@ -53,11 +53,13 @@ impl Entry {
     }
 
     /// The current plan if it holds for the statement, or else an empty slot in its stead.
-    fn slot_for(&self, Statement { catalog, now_micros, .. }: &Statement) -> Arc<PlanSlot> {
+    fn slot_for(&self, statement: &Statement) -> Arc<PlanSlot> {
+        let Statement { catalog, now_micros, .. } = statement;
         let holds = |slot: &&Arc<PlanSlot>| {
             slot.catalog == *catalog
-                && (slot.now_micros == *now_micros
-                    || slot.query.get().is_some_and(|it| it.plan.holds_at(*now_micros)))
+                && slot.query.get().map_or(slot.now_micros == *now_micros, |it| {
+                    it.plan.holds_at(statement.clock())
+                })
         };
         let mut current = self.plan.lock();
         if let Some(slot) = current.as_ref().filter(holds) {
