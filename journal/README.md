@@ -113,7 +113,7 @@ Entries name releases by commit, and the [changelog](../CHANGELOG.md) has their 
 | [numerics](numerics.md) | Means and roots are decimals of 35 digits, packed so that they sort as integers. | Yes |
 | [time](time.md) | Wall-clock times are a second type that only typing knows. | Yes |
 | [session-zones](session-zones.md) | Typing makes the session's zone an argument, so no stored form has it. | Yes |
-| [buckets-across-changes](buckets-across-changes.md) | When the clocks move a bucket's start, the rows before it join the earlier bucket. | Yes |
+| [buckets-across-changes](buckets-across-changes.md) | A bucket in a zone is all the time from its start until the next, by a function of version 12. | Yes |
 | [first-matches-and-recursion](first-matches-and-recursion.md) | `LATERAL … LIMIT`, `WITH RECURSIVE` and compound statements need no new stored format. | Yes |
 | [declarations](declarations.md) | Schemas, defaults and checks live in the catalog, and stores and scans know nothing of them. | Yes |
 | [points-in-names](points-in-names.md) | A schema `s` and a table called `"s.t"` exclude each other. | Yes |
