@@ -8,7 +8,8 @@ METERS = 200_000
 
 
 def body(meters):
-    return "meter,kwh\n" + "".join(f"{meter},{meter * 7919 % 100_003}\n" for meter in meters)
+    """Values that do not compress, so that either part is large enough to be flushed at once."""
+    return "meter,kwh\n" + "".join(f"{meter},{pow(meter, 5, 1_000_003)}\n" for meter in meters)
 
 
 @case
