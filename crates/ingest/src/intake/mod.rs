@@ -40,7 +40,7 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use tallyfold_host::{Budget, Host};
 use tallyfold_ledger::{Clause, Ledger, Locker, too_old};
-use tallyfold_model::{BatchId, Code, Entry, Error, Result, Shard, Snapshot, Table};
+use tallyfold_model::{BatchId, Code, Error, Result, Snapshot, Table};
 use tallyfold_net::Net;
 
 pub(crate) use self::route::KEYS_IN_A_COMMAND;
@@ -76,8 +76,10 @@ pub struct Receipt {
 
 impl Receipt {
     /// The replay has the rows that the batch was first saved with, of which a restore may have kept fewer.
-    fn of_duplicate(saved: &Entry, replay: &Parcel) -> Self {
-        Self::new(saved.snapshot, replay, true)
+    /// Those that have expired since stay so, though the retention may have grown.
+    fn of_duplicate(table: &Table, saved: Snapshot, replay: &Parcel) -> Self {
+        let expired_rows = replay.expired_rows.max(replay.rows_below(table.watermark_of(saved)));
+        Self { expired_rows, ..Self::new(saved, replay, true) }
     }
 
     fn new(snapshot: Snapshot, batch: &Parcel, duplicate: bool) -> Self {
@@ -342,10 +344,9 @@ impl Intake {
                     Ok((parcel, _)) if saved.batch_digest().is_replayed_by(parcel.digest) => {
                         let receipt = match clause {
                             Some(Clause::Replaces(_)) => {
-                                let shard = Shard { table: table.id, partition };
-                                self.0.replay(shard, &parcel, clause).await?
+                                self.0.replay(table, partition, &parcel, clause).await?
                             }
-                            _ => Receipt::of_duplicate(&saved, &parcel),
+                            _ => Receipt::of_duplicate(table, saved.snapshot, &parcel),
                         };
                         return self.0.mended(table, &parcel, receipt).await;
                     }
@@ -411,10 +412,10 @@ impl Intake {
                 outcome => outcome?,
             },
             Some((partition, _)) if is_replacement => {
-                self.0.replay(Shard { table: table.id, partition }, &parcel, clause).await?
+                self.0.replay(table, partition, &parcel, clause).await?
             }
             Some((_, entry)) if entry.batch_digest().is_replayed_by(parcel.digest) => {
-                Receipt::of_duplicate(&entry, &parcel)
+                Receipt::of_duplicate(table, entry.snapshot, &parcel)
             }
             Some(_) => return Err(conflict(batch)),
         };

@@ -62,7 +62,11 @@ impl Parcel {
 
     /// A keyed table leaves those out. Any other stores them, and its watermark hides them.
     fn rows_expired_in(&self, table: &Table) -> u32 {
-        let least = if table.is_keyed() { table.limit } else { table.watermark };
+        self.rows_below(if table.is_keyed() { table.limit } else { table.watermark })
+    }
+
+    /// How many of its rows a watermark hides, if they expire by their own times.
+    pub(super) fn rows_below(&self, least: RetentionWatermark) -> u32 {
         let times = self.times.as_ref().filter(|_| self.begins_below(least));
         times.map_or(0, |times| least.spares(times).false_count() as u32)
     }
@@ -400,7 +404,9 @@ impl Shared {
                     let expired_rows = parcel.rows_expired_in(&copier.latest);
                     return Ok(Receipt { expired_rows, ..Receipt::new(snapshot, parcel, false) });
                 }
-                Outcome::Duplicate(snapshot) => return Ok(Receipt::new(snapshot, parcel, true)),
+                Outcome::Duplicate(snapshot) => {
+                    return Ok(Receipt::of_duplicate(table, snapshot, parcel));
+                }
                 Outcome::Conflict => return Err(conflict(&parcel.batch)),
                 Outcome::MayRepeatExpired(code) => {
                     return Err(unlisted(table, &parcel.batch, code));
@@ -426,10 +432,12 @@ impl Shared {
     /// so the attempt is one that no writer can have, and that can never be committed.
     pub(super) async fn replay(
         &self,
-        shard: Shard,
+        table: &Table,
+        partition: PartitionId,
         parcel: &Parcel,
         clause: Option<&Clause>,
     ) -> Result<Receipt> {
+        let shard = Shard { table: table.id, partition };
         let Parcel { batch, digest, rows, zone_map, .. } = parcel.clone();
         let attempt = Attempt { writer: WriterId(0), serial: 0 };
         let epoch = Snapshot::EMPTY;
@@ -448,7 +456,7 @@ impl Shared {
             .commit(&self.net, commit.into(), clause.cloned(), [].into(), CommitTiming::unplanned())
             .await?
         {
-            Outcome::Duplicate(snapshot) => Ok(Receipt::new(snapshot, parcel, true)),
+            Outcome::Duplicate(snapshot) => Ok(Receipt::of_duplicate(table, snapshot, parcel)),
             Outcome::Conflict => Err(conflict(&batch)),
             _ => Err(Error::unavailable(format!(
                 "batch {batch} has just ceased to count; send it again"

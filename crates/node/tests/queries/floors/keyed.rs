@@ -77,7 +77,8 @@ async fn refuses_late_rows(cluster: &Cluster) -> Result<()> {
         let is_refused = |it: &Error| it.code == code && it.is(Reason::MayRepeatExpired);
         ensure!(outcome.as_ref().is_err_and(is_refused), "{outcome:?}");
     }
-    ensure!(cluster.save("t", "p", 0, &first).await?.duplicate);
+    let replay = cluster.save("t", "p", 0, &first).await?;
+    ensure!(replay.duplicate && replay.expired_rows == 1, "{replay:?}");
     expect(cluster, &[[1, 1, 0]]).await
 }
 
@@ -155,8 +156,11 @@ async fn step(cluster: &mut Cluster, batches: &mut Vec<Batch>, chance: &mut Chan
             batches.iter_mut().for_each(|it| it.unexpired.retain(|&(_, age)| age <= hours));
         }
         (2..5, Some(batch)) => {
-            let outcome = send(earlier, &batch.sent).await.map(|it| it.duplicate);
-            let due = if batch.unexpired.is_empty() { Err(Code::Expired) } else { Ok(true) };
+            let outcome =
+                send(earlier, &batch.sent).await.map(|it| (it.duplicate, it.expired_rows));
+            let expired = (batch.sent.len() - batch.unexpired.len()) as u32;
+            let due =
+                if batch.unexpired.is_empty() { Err(Code::Expired) } else { Ok((true, expired)) };
             ensure!(outcome.clone().map_err(|it| it.code) == due, "a replay gets {outcome:?}");
         }
         (5..7, Some(batch)) => {
