@@ -1,6 +1,6 @@
 # Check of the changes since `bb7305f1`
 
-A model that wrote none of the code read the changes from `bb7305f1` to `82fca784`, and tried them on running processes beside that release. It used release builds of `1a9b6808`, `fd3a5f4a` and `5fb9ad24`. `zoned_bucket` and the fix of find 6 were tried only on a debug build from just before their commits. The trials were scripts that are not kept; each find has its case instead, except the eighth.
+A model that wrote none of the code read the changes from `bb7305f1` to `cb1b83f6`, and tried them on running processes beside that release. It used release builds of `1a9b6808`, `fd3a5f4a` and `5fb9ad24`. `zoned_bucket` and the fixes of finds 6 and 9 were tried only on debug builds from just before they were merged. The trials were scripts that are not kept; each find has a case instead, except the fifth and the eighth.
 
 Not read: the queries' interface to the key directories, the catalog's lists, the golden data, the simulation and the scripts of CI.
 
@@ -12,11 +12,11 @@ Not read: the queries' interface to the key directories, the catalog's lists, th
 | 2 | `load` counted a total below a mean, subtotals, and any total once `--skip-last-lines` was given. | `inputs/load-counts-a-footer-of-several-lines` | holds, but see the leads |
 | 3 | `--create` made dates of versions such as `2024.1.2`, which `bb7305f1` kept. | `inputs/load-makes-dates-of-versions` | holds |
 | 4 | A `CHECK` still converted from UTC to a zone the wrong way. | `users/check-converts-from-utc-the-wrong-way` | holds |
-| 5 | With a version column or a lasting view, a batch was confirmed without its late rows. `4673f6b6` was already under way. | `floors/late-rows-are-dropped-where-the-watermark-stays`, not adopted | holds |
+| 5 | With a version column or a lasting view, a batch was confirmed without its late rows. `4673f6b6` was already under way. | none kept | holds |
 | 6 | After two rewrites, a refused give-up advised a snapshot that could not be read. | `replicas/give-up-names-a-snapshot-that-is-lost` | holds |
 | 7 | A file that was refused for its late rows passed for too old after `finalize` or any `ALTER TABLE`, with exit code 0. | `floors/refused-load-passes-for-too-old`, `upgrades/finalize-makes-a-refused-file-too-old` | holds |
 | 8 | A user's view named `restored_…` kept `finalize` from lowering keyed watermarks. | none | holds |
-| 9 | After a longer retention, `load` said that 365 rows were there already, of which 31 counted. `bb7305f1` called the rest too old. | `floors/load-says-that-dropped-rows-are-there` | broken on `5fb9ad24` |
+| 9 | After a longer retention, `load` said that 365 rows were there already, of which 31 counted. `bb7305f1` called the rest too old. | `floors/load-says-that-dropped-rows-are-there` | holds |
 
 ## What held
 
@@ -27,7 +27,7 @@ Not read: the queries' interface to the key directories, the catalog's lists, th
 | owners | 2,175 batches of moving keys through nine nodes, during a rolling upgrade and pauses of the voters. Each key had one row, with its highest version. |
 | give-ups | Thirteen kinds of `ALTER TABLE`, with and without a key, and then the loss of the earlier segments. `--predecessors` in a restored table, in one of several partitions, and before `finalize`. `readmit` on two holders, and beside an empty one. |
 | versions | Version 10 straight to 12, also amid an erasure. Going back before `finalize`. A wiped voter under the tagged encoding. Backups from either release into the other. |
-| `load` | 260 random files across the repeated hour in four zones, also grown, packed, piped and as Parquet. A load that was killed within that hour. 26 kinds of Parquet column. A clean file of 1.2 million rows takes the same CPU time as before, and with a key about a quarter more. |
+| `load` | 260 random files across the repeated hour in four zones, also grown, packed, piped and as Parquet. A load that was killed within that hour. 25 kinds of Parquet column. A clean file of 1.2 million rows takes the same CPU time as before, and with a key about a quarter more. |
 | tokens | Schemas and `public.*` at old and new gateways, and during a restore, of which such a token sees only the marker. |
 | SQL | About 115 failing statements keep their SQLSTATEs once finalized. `time_bucket` agrees between rows, groups, filters and lasting views in seven zones, and through an upgrade. Views and checks with the refused conversion still restore. Portals, `indkey`, binary `COPY` and reserved producers behave as documented. |
 | Kafka | Tombstones, deletions and placeholders in JSON, into five kinds of table. Avro was only read. |
