@@ -38,7 +38,7 @@ Two cases are weaker, since their subjects became limits in the guarantees: `led
 
 ## Leads that were not followed
 
-- In a file of under eight lines, a total below a mean is still counted. So was a total in the first line with further words in its label, on `1a9b6808`.
+- In a file of under eight lines, a total below a mean was still counted, which has since been mended. So was a total in the first line with further words in its label, on `1a9b6808`.
 - `--predecessors` deletes batches that have copies, by the operator's consent. That is an exception to P49 as it is worded.
 - A file that is sorted by its local times as text, and has gaps in the repeated hour, may be given the wrong hour. Its order is that of a sound file.
 - A file whose times are all like `00:00-05:00` now needs `--after-dash`, and a column of versions needs `--type`.

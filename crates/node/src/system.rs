@@ -1,6 +1,6 @@
 //! Queries about the system: the rows of the schema `system`.
 
-use std::sync::Arc;
+use std::{future::ready, sync::Arc};
 
 use arrow::{
     array::{AsArray, RecordBatch},
@@ -107,7 +107,10 @@ impl Front {
         {
             described.push(self.describe(table, &catalog, bytes.get(&table.id).copied(), request));
         }
-        stream::iter(described).buffered(COUNTS_AT_ONCE).try_collect().await
+        // A table may have been purged while the workers were asked for its size.
+        let is_there =
+            |it: &Result<Value>| ready(!it.as_ref().is_err_and(|it| it.code == Code::UnknownTable));
+        stream::iter(described).buffered(COUNTS_AT_ONCE).filter(is_there).try_collect().await
     }
 
     async fn describe(

@@ -36,7 +36,7 @@ const LABELS: [&str; 14] = [
 ];
 /// So many of a batch's last rows are searched for labels, which then mark no later row.
 const LABELLED_ROWS: usize = 256;
-/// A footer has at most so many rows, and at most a quarter of a batch's.
+/// A footer has at most so many rows, and at most half of a batch's.
 const LONGEST_FOOTER_ROWS: usize = 8;
 
 /// What is known of each column from the rows so far.
@@ -152,7 +152,7 @@ impl Totals {
     fn labelled_end(&self, Batch { values, rows, .. }: &Batch) -> Option<usize> {
         let has_numbers = self.0.iter().any(|it| it.terms >= 2);
         let count = values.num_rows();
-        let footer = count.saturating_sub((count / 4).clamp(1, LONGEST_FOOTER_ROWS))..count;
+        let footer = count.saturating_sub((count / 2).clamp(1, LONGEST_FOOTER_ROWS))..count;
         let ends = [0..count.min(usize::from(rows.start == 0)), footer];
         let columns = values.columns().iter().zip(&self.0);
         columns.filter(|(_, above)| has_numbers && !above.has_label).find_map(|(array, _)| {

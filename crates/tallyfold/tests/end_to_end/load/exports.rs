@@ -156,6 +156,7 @@ async fn a_total_is_not_saved_as_a_reading() {
         ("a,1\nb,2\nGesamtverbrauch,3\n", "line 4"),
         ("a,1\nb,2\nAverage,1.5\n", "line 4"),
         ("Total,3\na,1\nb,2\n", "line 2"),
+        ("a,1\nb,2\nAverage,1.5\nTotal,3\n", "line 4"),
         ("a,1\na,2\na Total,3\nb,5\nb,6\nb Total,11\n", "line 4"),
         (&format!("{}Average,2\nTotal,16\n", "a,2\n".repeat(8)), "line 10"),
     ] {
