@@ -8,7 +8,7 @@ use tallyfold_model::{KeySet, NodeId, Shard, Span, Table};
 use tallyfold_store::{Scan, ShardReader};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::world::World;
+use crate::{scene, world::World};
 
 /// How long it may take.
 pub const PATIENCE: Duration = Duration::from_secs(60);
@@ -95,6 +95,19 @@ fn count_rows(reader: &ShardReader, table: &Table) -> Result<u64> {
     let columns = (0..schema.fields().len()).collect();
     let batches = reader.scan(Scan { span, times: None, keys: KeySet::Any, columns }, &schema);
     batches.map(|batch| Ok(batch?.num_rows() as u64)).sum()
+}
+
+/// Sets the ledger's time to the true one if a blackout has put it behind, as an operator would have to.
+pub async fn set_time_after_blackout(world: &World, now_micros: impl Fn() -> i64) -> Result<()> {
+    let set_time = async || {
+        let ledger = scene::ledger(world)?;
+        tracing::info!("the ledger's time is set, and was {} µs behind", ledger.clock_gap_micros());
+        Ok(ledger.set_time(now_micros()).await.map(drop)?)
+    };
+    match world.has_had_blackout() {
+        true => eventually(set_time).await.context("the time cannot be set"),
+        false => Ok(()),
+    }
 }
 
 /// Returns once all removed rows are said to be erased, if that is due soon. An erasure waits for

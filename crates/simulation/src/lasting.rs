@@ -95,10 +95,11 @@ impl Lasting {
             outcome = try_join(try_join_all([false; WRITERS].map(&repeat)), repeat(true)) => drop(outcome?),
             failure = trouble => return failure,
         }
-        let now = began.1 + began.0.elapsed().as_micros() as i64;
+        let now = || began.1 + began.0.elapsed().as_micros() as i64;
+        audit::set_time_after_blackout(world, now).await?;
         // Retention waits for clocks that are behind.
         let may_stall = !world
-            .all(|it| world.machine(it.id).wall_clock_micros().abs_diff(now) > SECOND as u64)
+            .all(|it| world.machine(it.id).wall_clock_micros().abs_diff(now()) > SECOND as u64)
             .is_empty();
         let has_expired = async || {
             let rows = world

@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::IndexedRandom};
-use tallyfold_host::{DiskImage, Host, MemoryMachine};
+use tallyfold_host::{DiskImage, Host, Machine, MemoryMachine};
 use tallyfold_ledger::{Outdated, Storage};
 use tallyfold_model::{Member, NodeId, Regions, Roles};
 use tallyfold_net::{MemoryNetwork, Weather};
@@ -53,6 +53,7 @@ struct State {
     /// How many nodes there have been: one that has retired takes its id with it.
     added: u32,
     forgotten_manifests: Files,
+    has_had_blackout: bool,
 }
 
 impl State {
@@ -121,6 +122,7 @@ impl World {
             slots: BTreeMap::new(),
             added: 0,
             forgotten_manifests: Files::new(),
+            has_had_blackout: false,
         }));
         let world = Self { network, fair_weather, state };
         let founders: Vec<_> = (0..nodes).map(|_| world.add_node()).collect();
@@ -290,6 +292,13 @@ impl World {
             *folder = folder.restart();
         }
         slot.machine = next_incarnation(&slot.machine);
+        let keepers = state.slots.values().filter(|it| it.present_member().roles.keeps_ledger());
+        state.has_had_blackout |= keepers.map(|it| it.machine.uptime().micros).max() == Some(0);
+    }
+
+    /// Whether the machines of all the ledger's replicas have ever lost their power at one instant.
+    pub fn has_had_blackout(&self) -> bool {
+        self.state.lock().has_had_blackout
     }
 
     /// Whether thresholds are so low that a few batches reach the paths of a large cluster.

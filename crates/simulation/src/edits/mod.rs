@@ -345,6 +345,7 @@ impl Edits {
 
     /// Waits until the slots that are due have expired, and checks the record.
     async fn audit(&self) -> Result<()> {
+        audit::set_time_after_blackout(&self.world, || self.now()).await?;
         let (ended, world) = (self.now(), &self.world);
         // Retention waits for clocks that are behind.
         let is_off = |node| world.machine(node).wall_clock_micros().abs_diff(ended) > SECOND as u64;
