@@ -43,3 +43,31 @@ One batch with two keys of other partitions, at a worker in the stories' simulat
 | with a look-up now | 0 | 16 |
 
 Until version 12 is finalized, a worker waits and probes as before.
+
+## At the small scale
+
+`tallyfold bench --scale small --phases everything`, old and new in turn, on a virtual machine with 32 AMD EPYC cores that ran nothing else. Its host had other tenants, and *waited* is how many seconds its cores waited for the host's. No answer was wrong, and no request failed.
+The new builds also have every other fix of this release, so this is not the change's gain alone.
+
+`--variant corrected --seconds 80`, `bb7305f1` and then `733a1e05`:
+
+| seed | p99 of writes, ms | counts | KB/s | cores | history, s | waited |
+| --- | --- | --- | --- | --- | --- | --- |
+| 7201 | 271; 145 | no; yes | 334; 316 | 2.31; 2.27 | 5.9; 6.8 | 3; 9 |
+| 7202 | 251; 165 | no; yes | 301; 308 | 2.22; 2.50 | 6.8; 7.6 | 47; 22 |
+| 7203 | 242; 161 | yes; yes | 306; 296 | 2.52; 2.54 | 7.5; 10.0 | 22; 68 |
+| 7204 | 284; 144 | no; yes | 321; 280 | 2.43; 2.13 | 6.9; 9.1 | 19; 32 |
+| 7205 | 237; **262** | yes; **no** | 307; 304 | 2.36; 3.05 | 7.0; 9.1 | 6; 212 |
+| median | 251; 161 | | 307; 304 | 2.36; 2.50 | 6.9; 9.1 | |
+
+An earlier comparison, of `bb7305f1` and then `20251794`, ran `corrected` for 120 s and plain for 60 s:
+
+| seed | `corrected`: p99 of writes, ms | counts | cores | plain: p99 of writes, ms | KB/s | cores | waited, in both |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 7101 | 268; 144 | no; yes | 2.36; 2.94 | 133; 140 | 150; 148 | 1.50; 1.31 | 18; 45 |
+| 7102 | 238; 249 | yes; yes | 2.30; 3.13 | 138; 153 | 148; 148 | 1.37; 1.68 | 5; 314 |
+| 7103 | 240; 223 | yes; yes | 3.16; 3.52 | 178; 149 | 150; 147 | 2.22; 1.89 | 114; 198 |
+
+Every plain run counted. Seven of the eight new runs with corrections counted, against four of the old. The three new runs over 200 ms are the three that waited longest, and their queries were as slow.
+
+**Two costs are not traced.** The history loaded more slowly in all five pairs; the second call for new keys is the first suspect. And the new build took more cores in six of eight pairs, though it also waited longer in seven, so up to a tenth more CPU is not excluded. Keyed commits now note their identities, which was never timed alone.
