@@ -38,9 +38,9 @@ pub struct StoreContext {
     pub flushed_bytes: AtomicU64,
     pub rewritten_bytes: AtomicU64,
     pub cache: Cache,
-    /// What the resolvers may keep: the newest time of each series, an index of the newest batches, marks that
+    /// What the resolvers may keep: their tables of series, an index of the newest batches, marks that
     /// are in no page yet, and the rows that were superseded last.
-    pub newest_times: Allowance,
+    pub series_tables: Allowance,
     pub recent_keys: Allowance,
     pub recent_marks: Allowance,
     pub kept_rows: Allowance,
@@ -61,7 +61,7 @@ impl StoreContext {
             open_segments: Semaphore::new(open_files).into(),
             open_logs: OpenFiles::new(host.clone(), open_files),
             cache: Cache::new(budget_bytes / 16 * 5),
-            newest_times: Allowance::new(budget_bytes / 8 * 3),
+            series_tables: Allowance::new(budget_bytes / 8 * 3),
             recent_keys: Allowance::new(budget_bytes / 8),
             kept_rows: Allowance::new(budget_bytes / 16),
             recent_marks: Allowance::new(budget_bytes / 16),

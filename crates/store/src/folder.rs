@@ -6,7 +6,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tallyfold_codec::{BatchRows, Reader};
 use tallyfold_host::{Host, Watchdog};
 use tallyfold_model::{Code, Error, Result, Shard, Snapshot, Table};
@@ -18,6 +18,7 @@ use crate::{
     batch_copy::{BatchCopy, are_right},
     context::{StoreContext, unheard},
     key::KeyColumns,
+    series_table::{ProofStatus, SeriesTable},
     shard_state::ShardState,
     summaries::Summaries,
     superseded::{Progress, Superseded},
@@ -42,6 +43,9 @@ pub struct Folder {
     pub removed: CancellationToken,
     pub summaries: Summaries,
     pub superseded: Superseded,
+    /// Never held through I/O, nor together with the shard's state.
+    pub series: Arc<RwLock<SeriesTable>>,
+    pub proof: Mutex<ProofStatus>,
     key_columns: OnceLock<Option<Arc<KeyColumns>>>,
 }
 
@@ -56,6 +60,8 @@ impl Folder {
         Self {
             summaries: Summaries::new(context.host.clone(), path.clone(), removed.clone()),
             superseded: Superseded::new(context.clone(), shard, &path),
+            series: Arc::new(SeriesTable::new(context.series_tables.clone()).into()),
+            proof: Mutex::default(),
             key_columns: OnceLock::new(),
             context,
             shard,

@@ -22,7 +22,7 @@
 //! | `masks`, `blocks`, `key_lookup`, `kept_rows` | how its rows are read, less those that do not count |
 //! | `shard` | a shard, put together from the next row |
 //! | `segment_set`, `wal`, `mark`, `notice` | each kind of file in a shard's folder, with its locks |
-//! | `source`, `folder`, `summaries`, `superseded` | what all of those share, and the reporting of damage |
+//! | `source`, `folder`, `summaries`, `superseded`, `series_table` | what all of those share, and the reporting of damage |
 //! | `shard_state` | in memory: which entries are known, and where each batch lies |
 //! | `segment`, `log`, `parity`, `batch`, `batch_copy` | the formats |
 //!
@@ -79,6 +79,7 @@ mod segment;
 mod segment_handle;
 mod segment_set;
 mod selection;
+mod series_table;
 mod shard;
 mod shard_state;
 mod shipping;

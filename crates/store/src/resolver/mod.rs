@@ -4,7 +4,7 @@
 //! resolver follows the shard in *steps*: at once when a reader waits, and otherwise a few times a second.
 //!
 //! 1. If the step begins with a removal, the marks that name a removed row are [decided again](election).
-//! 2. The keys of the new rows are compared with the [newest time](newest) of their series. Nearly all are
+//! 2. The keys of the new rows are compared with the [newest time](crate::series_table) of their series. Nearly all are
 //!    later, and that is all they cost.
 //! 3. For the others, an [index of recent keys](recent_keys) and the zone maps say which batches may have
 //!    them. For a batch that is merely late there are none.
@@ -16,8 +16,8 @@
 
 mod contested;
 mod election;
-mod newest;
 mod outcome;
+mod proof;
 mod recent_keys;
 mod rivals;
 mod rows;
@@ -32,9 +32,12 @@ use std::{sync::Arc, time::Duration};
 use tallyfold_model::{Error, Result, RetentionWatermark, Snapshot, Span};
 use tokio::time::{sleep, timeout};
 
-pub use self::rivals::{each_version, rivals};
 pub(crate) use self::rows::{Stop, each_block, stops_of};
-use self::{rows::Rows, step::Stepper, sweep::Sweep};
+use self::{proof::Proof, rows::Rows, step::Stepper, sweep::Sweep};
+pub use self::{
+    proof::has_series,
+    rivals::{each_version, rivals},
+};
 use crate::{key::KeyColumns, shard::LocalShard, shard_state::Rivals, superseded::Progress};
 
 /// Unless a reader waits, news gathers for this long. Rollups look once a second, and must find it taken in.
@@ -51,6 +54,7 @@ struct Resolver {
     is_restored: bool,
     /// A step that has failed. Some of its marks may be in the list, so it is taken again as it was.
     unfinished: Option<Span>,
+    proof: Option<Proof>,
     sweep: Option<Sweep>,
     /// The watermark for which the list was last swept in this incarnation.
     swept: Option<RetentionWatermark>,
@@ -63,6 +67,7 @@ enum Chore {
     Restore,
     BeginAgain(Progress),
     Step(Span, Rivals),
+    Prove(Snapshot),
     Sweep,
     SplitPage(u64),
     Save,
@@ -126,7 +131,7 @@ pub async fn keep_resolved(shard: &Arc<LocalShard>) {
 
 impl Resolver {
     fn new(shard: Arc<LocalShard>, columns: Arc<KeyColumns>) -> Self {
-        let stepper = Stepper::new(&shard.folder.context);
+        let stepper = Stepper::new(&shard.folder);
         let (is_restored, unfinished, sweep, swept, must_save, has_stepped) = Default::default();
         Self {
             shard,
@@ -134,6 +139,7 @@ impl Resolver {
             stepper,
             is_restored,
             unfinished,
+            proof: None,
             sweep,
             swept,
             must_save,
@@ -189,7 +195,11 @@ impl Resolver {
         {
             return Some(Chore::Save);
         }
+        let must_prove = Proof::is_due(folder, &state);
+        // Writers wait for a proof, so it begins before any backlog.
+        self.has_stepped |= must_prove && self.proof.is_none();
         let upkeep = match &self.sweep {
+            _ if must_prove => Some(Chore::Prove(progress.through)),
             Some(sweep) if sweep.erasing <= unresolved.through => Some(Chore::Sweep),
             _ => (folder.superseded.erased_on_disk() < progress.erased).then_some(Chore::Save),
         };
@@ -214,7 +224,8 @@ impl Resolver {
             }
             Chore::BeginAgain(progress) => {
                 list.begin_again(progress);
-                self.stepper = Stepper::new(&folder.context);
+                self.stepper = Stepper::new(folder);
+                folder.series.write().forget_times();
                 (self.unfinished, self.sweep) = (None, None);
             }
             Chore::Step(span, removed) => {
@@ -223,6 +234,10 @@ impl Resolver {
                 self.stepper.step(&rows(span.through.max(erasing))?, span, &removed)?;
                 list.advance(|progress| progress.through = progress.through.max(span.through));
                 self.unfinished = None;
+            }
+            Chore::Prove(resolved) => {
+                let (begun, sightings) = (self.proof.take(), &mut self.stepper.sightings);
+                self.proof = Proof::advance(begun, (&rows(erasing)?, resolved), sightings);
             }
             Chore::Sweep => {
                 let rows = rows(erasing)?;

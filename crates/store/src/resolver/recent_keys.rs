@@ -10,11 +10,11 @@ use std::collections::BTreeMap;
 use hashbrown::{HashMap, HashTable};
 use tallyfold_model::Snapshot;
 
-use super::newest::Cohort;
 use crate::{
     allowance::Allowance,
     batch::Position,
     key::{Key, SCRAMBLER, hash_of},
+    series_table::Cohort,
 };
 
 /// Rows are gathered into at most so many cells before those are entered.

@@ -32,8 +32,7 @@ pub fn each_version(
     keys.sort_unstable();
     keys.dedup();
     let rows = Rows { shard, table: folder.table()?, columns, as_of: span.through, range: None };
-    let search =
-        Search { rows: &rows, sightings: &Sightings::new(&folder.context), keeps_values: true };
+    let search = Search { rows: &rows, sightings: &Sightings::new(folder), keeps_values: true };
     search.run(keys, (span, Order::OldestFirst), |version| visit(version).map(|()| Appetite::More))
 }
 
@@ -58,7 +57,7 @@ pub fn rivals(shard: &Arc<LocalShard>, name: CopyName, span: Span) -> Result<Vec
         *known = number.max(*known);
     }
 
-    let (sightings, mut found) = (&Sightings::new(&folder.context), BTreeSet::new());
+    let (sightings, mut found) = (&Sightings::new(folder), BTreeSet::new());
     let search = Search { rows: &rows, sightings, keeps_values: false };
     search.run(greatest.keys().copied().collect(), (span, Order::OldestFirst), |version| {
         // Between unequal versions, the order of arrival decides nothing.

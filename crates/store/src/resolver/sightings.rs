@@ -1,20 +1,23 @@
 //! What is remembered of the rows that a resolver has seen, so that few new ones must be searched for.
 //! None of it is kept on disk. All that is here blocks.
 
+use std::sync::Arc;
+
+use parking_lot::RwLock;
 use tallyfold_codec::{Expression, Slice, Tile};
 use tallyfold_model::{Result, Snapshot, Span, TimeSpan};
 
 use super::{
-    newest::{Newest, Standing},
     recent_keys::{Candidates, RecentKeys},
     rows::Rows,
 };
 use crate::{
     batch::{Position, Wanted},
-    context::StoreContext,
+    folder::Folder,
     key::{Fingerprint, Key, KeyColumns, series_of, times_of},
     segment::SegmentMetadata,
     selection::Role,
+    series_table::{Cursor, SeriesTable, Standing},
 };
 
 /// So many keys are computed at a time.
@@ -36,7 +39,9 @@ pub struct Suspect {
 }
 
 pub struct Sightings {
-    newest: Newest,
+    table: Arc<RwLock<SeriesTable>>,
+    /// Every stored row from this time on has been shown. It is `None` until some have.
+    floor: Option<i64>,
     recent: RecentKeys,
     /// How many rows have come lately, and how many of those from below the floor.
     rows: usize,
@@ -45,11 +50,11 @@ pub struct Sightings {
 }
 
 impl Sightings {
-    pub fn new(context: &StoreContext) -> Self {
-        let (newest, recent) = (context.newest_times.clone(), context.recent_keys.clone());
+    pub fn new(folder: &Folder) -> Self {
         Self {
-            newest: Newest::new(newest),
-            recent: RecentKeys::new(recent),
+            table: folder.series.clone(),
+            floor: None,
+            recent: RecentKeys::new(folder.context.recent_keys.clone()),
             rows: 0,
             rows_below_floor: 0,
             all_rows_below_floor: 0,
@@ -59,7 +64,7 @@ impl Sightings {
     /// Takes in a tile of a step's new rows, and adds its suspects.
     pub fn show(
         &mut self,
-        (rows, step): (&Rows, Span),
+        (rows, step, are_unerased): (&Rows, Span, bool),
         (mut tile, batches): (Tile, &[(Wanted, Role)]),
         suspects: &mut Vec<Suspect>,
     ) -> Result<()> {
@@ -67,8 +72,26 @@ impl Sightings {
         if let Some(first) = slices.first() {
             self.cover(rows, step, &first.times)?;
         }
-        self.show_runs(&slices, batches, true, |suspect| suspects.push(suspect));
-        self.fit(step);
+        self.show_runs(&slices, batches, (true, are_unerased), |suspect| suspects.push(suspect));
+        self.fit(step.through);
+        Ok(())
+    }
+
+    /// Takes in that the rows of a tile are committed and unerased. They need not be `resolved`.
+    pub fn prove(
+        &mut self,
+        mut tile: Tile,
+        columns: &KeyColumns,
+        resolved: Snapshot,
+    ) -> Result<()> {
+        let mut cursor = Cursor::default();
+        for runs in Runs::all_of(&mut tile, columns)? {
+            let mut table = self.table.write();
+            for (series, times) in runs.each() {
+                times.iter().max().into_iter().for_each(|&it| table.prove(&mut cursor, series, it));
+            }
+        }
+        self.fit(resolved);
         Ok(())
     }
 
@@ -76,21 +99,19 @@ impl Sightings {
         &mut self,
         slices: &[Runs],
         batches: &[(Wanted, Role)],
-        is_indexed: bool,
+        (is_indexed, are_unerased): (bool, bool),
         mut suspect: impl FnMut(Suspect),
     ) {
-        let Self { newest, recent, .. } = self;
-        let mut sources = vec![None; batches.len()];
-        newest.begin_cohort();
-        for Runs { series, lengths, times, batches: of_row } in slices {
+        let (recent, floor) = (&mut self.recent, self.floor.unwrap_or(i64::MAX));
+        let (mut sources, mut cursor) = (vec![None; batches.len()], Cursor::default());
+        for runs @ Runs { batches: of_row, .. } in slices {
             for &batch in of_row.iter().filter(|_| is_indexed) {
                 sources[batch as usize]
                     .get_or_insert_with(|| recent.list(batches[batch as usize].0.position()));
             }
-            let mut row = 0;
-            for (run, &series) in series.iter().enumerate() {
-                let length = lengths.as_ref().map_or(1, |lengths| lengths[run] as usize);
-                newest.show(series, &times[row..row + length], |time, standing, cohort| {
+            let (mut row, mut table) = (0, self.table.write());
+            for run @ (series, _) in runs.each() {
+                table.show((&mut cursor, floor, are_unerased), run, |time, standing, cohort| {
                     let (key, batch) =
                         (Key { time, series }, of_row[row.min(of_row.len() - 1)] as usize);
                     if let Some(Some(source)) = sources[batch] {
@@ -106,17 +127,20 @@ impl Sightings {
         recent.enter();
     }
 
-    fn fit(&mut self, step: Span) {
+    /// No row after the snapshot `shown` has been shown.
+    fn fit(&mut self, shown: Snapshot) {
+        let mut table = self.table.write();
         // The index cannot be asked about a series whose cohort is forgotten.
-        if self.newest.fit() && self.recent.after < step.through {
-            self.recent.begin_after(step.through);
+        if table.fit() && self.recent.after < shown {
+            self.recent.begin_after(shown);
         }
+        self.floor = self.floor.map(|floor| floor.max(table.lowest_floor));
         self.recent.fit();
     }
 
     /// Sees to it that the newest times are known from about these on, unless few rows are that old.
     fn cover(&mut self, rows: &Rows, step: Span, times: &[i64]) -> Result<()> {
-        let old_floor = self.newest.floor;
+        let old_floor = self.floor;
         self.rows += times.len();
         let below_floor =
             old_floor.map_or(0, |floor| times.iter().filter(|&&it| it < floor).count());
@@ -131,7 +155,7 @@ impl Sightings {
         }
         let median = *times.to_vec().select_nth_unstable(times.len() / 2).1;
         let (floor, flushed) = self.floor_for(rows, step, median);
-        self.newest.floor = Some(floor.min(old_floor.unwrap_or(floor)));
+        self.floor = Some(floor.min(old_floor.unwrap_or(floor)));
         let read = match old_floor {
             Some(old) if old <= floor => Ok(()),
             // This step may have passed over rows below the old floor already.
@@ -154,14 +178,14 @@ impl Sightings {
             self.recent.begin_after(
                 old_floor.map_or(Snapshot(u64::MAX), |_| step.through.max(self.recent.after)),
             );
-            self.newest.floor = old_floor.map(|old| old.max(self.newest.lowest_floor));
+            self.floor = old_floor.map(|old| old.max(self.table.read().lowest_floor));
         }
         read
     }
 
     /// A floor that is as low as wanted unless too much must be read for that, and where the segments end.
     fn floor_for(&self, rows: &Rows, step: Span, wanted: i64) -> (i64, Snapshot) {
-        let folder = &rows.shard.folder;
+        let (folder, lowest_floor) = (&rows.shard.folder, self.table.read().lowest_floor);
         let state = folder.shard_state.lock();
         let segments =
             Vec::from_iter(state.segments(Span::through(step.after)).map(|it| &it.metadata));
@@ -172,19 +196,17 @@ impl Sightings {
             + AFFORDABLE_ROWS_PER_SUSPECT * self.all_rows_below_floor;
         let floor = match segments.last().and_then(|last| newest_time(last)) {
             // An empty shard has nothing to be read, however low the floor.
-            _ if self.newest.floor.is_none() && state.changed(step.after) == Snapshot::EMPTY => {
-                i64::MIN
-            }
+            _ if self.floor.is_none() && state.changed(step.after) == Snapshot::EMPTY => i64::MIN,
             Some(last)
                 if rows.columns.time.is_some()
                     && later.map(|it| it.weight).sum::<u64>() > affordable =>
             {
-                self.newest.floor.unwrap_or(last.max(wanted))
+                self.floor.unwrap_or(last.max(wanted))
             }
             _ => wanted,
         };
         let flushed = segments.last().map_or(Snapshot::EMPTY, |last| last.span.through);
-        (floor.max(self.newest.lowest_floor), flushed.min(step.after))
+        (floor.max(lowest_floor), flushed.min(step.after))
     }
 
     /// Takes in the rows that some earlier batches have of some times. If that is all times, it indexes them.
@@ -193,17 +215,17 @@ impl Sightings {
             self.show_runs(
                 &Runs::all_of(&mut tile, rows.columns)?,
                 batches,
-                times.is_none(),
+                (times.is_none(), false),
                 |_| (),
             );
-            self.fit(step);
+            self.fit(step.through);
             Ok(())
         })
     }
 
     /// Whether the index knows of another row that may have a suspect's key, other than a suspect of its batch.
     pub fn has_seen_a_rival(&self, Suspect { key, batch, .. }: &Suspect) -> bool {
-        self.recent.may_have(*key, self.newest.cohort_of(key.series), *batch)
+        self.recent.may_have(*key, self.table.read().cohort_of(key.series), *batch)
     }
 
     /// The batches that the index knows nothing of.
@@ -213,7 +235,8 @@ impl Sightings {
 
     /// Those of the indexed batches that may have some keys.
     pub fn candidates(&self, keys: &[Key]) -> Candidates {
-        self.recent.candidates(keys.iter().map(|&key| (key, self.newest.cohort_of(key.series))))
+        let table = self.table.read();
+        self.recent.candidates(keys.iter().map(|&key| (key, table.cohort_of(key.series))))
     }
 }
 
@@ -228,6 +251,16 @@ struct Runs {
 }
 
 impl Runs {
+    /// Each run's series and times.
+    fn each(&self) -> impl Iterator<Item = (Fingerprint, &[i64])> {
+        let mut rest = &self.times[..];
+        self.series.iter().enumerate().map(move |(run, &series)| {
+            let times;
+            (times, rest) = rest.split_at(self.lengths.as_ref().map_or(1, |it| it[run] as usize));
+            (series, times)
+        })
+    }
+
     fn all_of(tile: &mut Tile, columns: &KeyColumns) -> Result<Vec<Self>> {
         let mut all = Vec::new();
         while !tile.is_finished() {

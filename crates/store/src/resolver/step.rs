@@ -5,7 +5,6 @@ use tallyfold_model::{Code, Error, Result, Snapshot, Span};
 use super::{
     contested::{Contested, KeyFilter},
     election::{Arrivals, Election, Recount},
-    newest::Standing,
     outcome::Outcome,
     rows::Rows,
     search::{Appetite, Order, Search},
@@ -13,7 +12,12 @@ use super::{
     sorted,
 };
 use crate::{
-    allowance::Allowance, batch::last_of, context::StoreContext, key::Key, shard_state::Rivals,
+    allowance::Allowance,
+    batch::last_of,
+    folder::Folder,
+    key::Key,
+    series_table::{Losses, Standing},
+    shard_state::Rivals,
     superseded::Page,
 };
 
@@ -26,7 +30,7 @@ const LOOK_BACK_GROWTH: u64 = 4;
 
 /// What the steps of one list have in common.
 pub struct Stepper {
-    sightings: Sightings,
+    pub sightings: Sightings,
     recent_marks: Allowance,
     unspilled_marks: Allowance,
     /// How many rows are searched for at a time.
@@ -37,9 +41,10 @@ pub struct Stepper {
 }
 
 impl Stepper {
-    pub fn new(context: &StoreContext) -> Self {
+    pub fn new(folder: &Folder) -> Self {
+        let context = &folder.context;
         Self {
-            sightings: Sightings::new(context),
+            sightings: Sightings::new(folder),
             recent_marks: context.recent_marks.clone(),
             unspilled_marks: context.unspilled.clone(),
             most_rows: (context.config.masks_budget_bytes / ELECTION_BYTES).max(1),
@@ -54,7 +59,11 @@ impl Stepper {
 
     /// The span's removals all take effect at its first snapshot, or are being erased.
     pub fn step(&mut self, rows: &Rows, span: Span, removed: &Rivals) -> Result<()> {
-        let outcome = &mut Outcome::new(rows);
+        let (outcome, folder) = (&mut Outcome::new(rows), &rows.shard.folder);
+        let losses = Losses::of(&folder.shard_state.lock());
+        folder.series.write().prove_under(losses);
+        // A removal takes no row of a later batch.
+        let are_unerased = losses.erasing <= span.after;
         if !removed.is_empty() {
             self.recount(rows, span.after, removed, outcome)?;
         }
@@ -62,7 +71,7 @@ impl Stepper {
         rows.visit(span, None, |mut tile, batches| {
             self.unsaved_rows += tile.take_rows_covered();
             outcome.arrived.extend(batches.iter().map(|(batch, _)| (batch.position(), *batch)));
-            self.sightings.show((rows, span), (tile, batches), &mut suspects)?;
+            self.sightings.show((rows, span, are_unerased), (tile, batches), &mut suspects)?;
             if suspects.len() >= self.most_rows {
                 self.examine(rows, std::mem::take(&mut suspects), span, &mut contested)?;
             }
@@ -219,7 +228,7 @@ impl Stepper {
         outcome: &mut Outcome,
     ) -> Result<()> {
         self.unsaved_searches += self.most_rows;
-        let (sightings, mut last) = (&Sightings::new(&rows.shard.folder.context), None);
+        let (sightings, mut last) = (&Sightings::new(&rows.shard.folder), None);
         let search = Search { rows, sightings, keeps_values: false };
         sorted::elect(&search, scope, election, |row, verdict| {
             // A batch's marks share a page, which is written only once if they come together.

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use arrow::{array::ArrayRef, buffer::BooleanBuffer};
 use tallyfold_model::{
     Attempt, Entry, Error, Result, RetentionWatermark, Shard, Snapshot, Span, Watermarks,
 };
@@ -10,6 +11,7 @@ use super::{Store, not_held};
 use crate::{
     folder::Folder,
     reader::ShardReader,
+    resolver::has_series,
     segment_handle::Segment,
     shard::LocalShard,
     shard_state::{ShardState, Status},
@@ -144,7 +146,23 @@ impl Store {
         readable(&folder, &folder.shard_state.lock(), is_keyed)
     }
 
-    /// Has a shard work that out without its usual pause.
+    /// For each of so many values of its table's series key, whether a shard is known to have a committed row
+    /// that has not expired, been given up, or been ordered erased. A `false` proves nothing.
+    ///
+    /// After a start, an erasure or a loss, it may wait some seconds for the newest rows to be read again.
+    pub async fn has_series(
+        &self,
+        shard: Shard,
+        series_key: &[ArrayRef],
+        rows: usize,
+    ) -> BooleanBuffer {
+        match self.folder(shard) {
+            Ok(folder) => has_series(&folder, series_key, rows).await,
+            Err(_) => BooleanBuffer::new_unset(rows),
+        }
+    }
+
+    /// Has a shard resolve its rows without its usual pause.
     pub fn hasten_resolver(&self, shard: Shard) {
         if let Ok(folder) = self.folder(shard) {
             folder.superseded.wanted.notify_one();

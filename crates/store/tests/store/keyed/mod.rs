@@ -1,6 +1,7 @@
 //! Replicas of a keyed shard agree with a naive model about which rows count, whatever befalls them.
 
 mod model;
+mod proofs;
 mod replica;
 mod stories;
 
@@ -24,6 +25,7 @@ struct Story {
     unlucky: Replica,
     clock: i64,
     values: i64,
+    asks_for_proofs: bool,
 }
 
 impl Story {
@@ -41,7 +43,7 @@ impl Story {
         };
         let (steady, unlucky) = (start().await, start().await);
         let model = Model::new(key, (!seed.is_multiple_of(3)).then_some(VERSION));
-        Self { random, model, steady, unlucky, clock: 0, values: 0 }
+        Self { random, model, steady, unlucky, clock: 0, values: 0, asks_for_proofs: false }
     }
 
     fn row(&mut self, meter: i64, time: i64, is_usual: bool) -> Row {
@@ -133,7 +135,7 @@ impl Story {
         self.steady.feed(&self.model);
         for _ in 0..60 {
             self.commit().await;
-            let Self { random, model, steady, unlucky, .. } = &mut self;
+            let Self { random, model, steady, unlucky, asks_for_proofs, .. } = &mut self;
             steady.feed(model);
             let through = random.random_range(model.removals.erasing.0..=model.newest.0);
             let through = if random.random() { through } else { model.newest.0 };
@@ -172,6 +174,11 @@ impl Story {
                 }
                 _ => {}
             }
+            if *asks_for_proofs {
+                steady.proven_meters(model).await;
+                unlucky.feed(model);
+                unlucky.proven_meters(model).await;
+            }
         }
         let Self { model, steady, unlucky, .. } = &self;
         rest().await;
@@ -201,6 +208,15 @@ fn for_seeds(key: &[usize]) {
 #[test]
 fn a_meter_and_a_time_have_one_winner() {
     for_seeds(&[METER, TIME]);
+}
+
+#[test]
+fn no_fault_lets_a_row_that_has_gone_prove_its_series() {
+    for seed in 0..8 {
+        runtime().block_on(async {
+            Story { asks_for_proofs: true, ..Story::new(seed, &[METER, TIME]).await }.run().await
+        });
+    }
 }
 
 #[test]

@@ -1,6 +1,9 @@
 //! A keyed table's ledger, and a naive model of which of its rows count.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use arrow::{
     array::{
@@ -217,6 +220,12 @@ impl Model {
         batch.retracted.is_some_and(|it| it <= at)
             || self.deletions.iter().any(takes)
             || row.time < self.table.watermark.0
+    }
+
+    /// The meters of all the rows that are left once the removals through a snapshot are applied.
+    pub fn meters_left_at(&self, removed: Snapshot) -> BTreeSet<i64> {
+        let rows = self.batches.iter().flat_map(|it| it.rows.iter().map(move |row| (it, row)));
+        rows.filter(|(it, row)| !self.is_removed(it, row, removed)).map(|it| it.1.meter).collect()
     }
 
     /// The rows that count at a snapshot, each with the snapshot of its batch.

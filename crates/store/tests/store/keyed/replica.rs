@@ -1,8 +1,15 @@
 //! A store that holds a keyed shard, and the checks of what it reads against the model.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
-use arrow::{array::AsArray, datatypes::Int64Type};
+use arrow::{
+    array::{ArrayRef, AsArray, Int64Array},
+    datatypes::Int64Type,
+};
 use parking_lot::Mutex;
 use tallyfold_host::{Host, MemoryMachine};
 use tallyfold_model::*;
@@ -129,6 +136,17 @@ impl Replica {
             assert_eq!(left, only(&now, &|row, _| batch.rows.contains(row)));
         }
         Ok(())
+    }
+
+    /// The meters of which it claims to have a row. Each must have one that is neither erased nor expired.
+    pub async fn proven_meters(&self, model: &Model) -> BTreeSet<i64> {
+        const METERS: i64 = 100;
+        let all: ArrayRef = Arc::new(Int64Array::from_iter_values(0..METERS));
+        let proven = self.store.has_series(SHARD, &[all], METERS as usize).await;
+        let proven = BTreeSet::from_iter(proven.set_indices().map(|meter| meter as i64));
+        let kept = model.meters_left_at(model.removals.erasing);
+        assert!(proven.is_subset(&kept), "{proven:?} are not all among {kept:?}");
+        proven
     }
 
     /// With a peer that has every batch, it must come to answer by itself.
