@@ -1,11 +1,9 @@
 # ledger/a-correction-gives-a-second-home
 
-*It costs only speed, so its fix and its test stay in the [unreleased work](../../unreleased-work.md).*
+**Showed.** On a tenth of the full scale, `bench --variant corrected` sent 21% of its batches to gateways, against 5% without corrections. Those travelled whole and had their keys looked up. After a cluster was doubled, the new partitions of a keyed table got no row. No answer was wrong.
 
-**Showed.** In `bench --variant corrected`, 15% of the collectors had two homes, so their districts lay on more partitions and more of their batches were cut in parts. No answer was wrong.
+**Cause.** A stream was a producer and the one value of `cluster_by` in its batch. A batch that corrects a reading from before a meter moved has two districts, so it began another stream, and a review moved streams one by one. A producer with two homes got no hint, and no key was handed over to it. An editor's rows were also counted as a load on its own home, though they go to every partition.
 
-**Cause.** A stream is a producer and the one value of `cluster_by` in its batch. A batch that corrects a reading from before a meter moved has two districts, so it began another stream.
+**Fix.** The sender asks for the stream of a batch's main value, also for a producer's first batch. A commit does not name that value, so from version 12 the ledger counts it for the producer's heaviest stream among its values, and only with the rows that its home or its largest part has. A producer's streams in one partition move together, and one with an eighth of the weight of the heaviest has no say in the hint. A producer whose last batch had no part with half of its rows is sent to a gateway.
 
-**Fix.** A batch with several values belongs to its producer's stream, if that has only one.
-
-**Test.** `a_second_batch_with_a_row_of_another_district_goes_to_the_same_home` in the ledger crate.
+**Test.** `homes/producer_tests.rs` in the ledger crate, `keys/homes.rs` among the ingest stories, and the case `keys/a-correction-gives-a-second-home.py`.

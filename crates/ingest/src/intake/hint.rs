@@ -1,9 +1,9 @@
 //! Where a producer had best send its next batch. Only ever a hint: any gateway or worker takes any.
 //!
 //! It is the replica of the producer's partition that stands in this node's site. One that is too heavy
-//! for a partition is sent to each of its own in turn. A producer whose next batch may go anywhere, or whose
-//! replica does not answer, is sent to a gateway. A worker would have as many copies to send, and its commit
-//! to relay besides.
+//! for a partition is sent to each of its own in turn. A producer whose next batch may go anywhere, as an editor's
+//! does, or whose replica does not answer, is sent to a gateway. A worker would have as many copies to send,
+//! and its commit to relay besides.
 //!
 //! The ledger does not record where clients reach a node, since that may change at any restart. A node
 //! is asked for its URL when it is first named, and again now and then.
@@ -48,7 +48,9 @@ impl Shared {
     fn near_replica(&self, table: &str, producer: &str) -> Option<NodeId> {
         let table = self.ledger.catalog().table(table).ok()?.id;
         let layout = self.ledger.layout();
-        let partition = layout.partitions.get(&self.home_of_producer(table, producer)?)?;
+        let home = self.home_of_producer(table, producer);
+        let home = home.filter(|_| !self.sends_everywhere(table, producer))?;
+        let partition = layout.partitions.get(&home)?;
         let mut near = partition.replicas.clone();
         near.retain(|&node| layout.site(node) == layout.site(self.net.me()));
         near.retain(|&node| !self.net.is_suspect(node));

@@ -6,12 +6,12 @@ use tallyfold_ledger::{
     Beat, Clause, Commit, HomeRequest, Ledger, LogPosition, Outcome, Parts, Placed,
 };
 use tallyfold_model::{
-    Attempt, BatchId, Catalog, Entry, Error, KeySet, Layout, NodeId, PartitionId, Result, Snapshot,
-    TableId,
+    Attempt, BatchId, Catalog, Entry, Error, Layout, NodeId, PartitionId, Result, Snapshot, TableId,
 };
 use tallyfold_net::Net;
 
 use super::{
+    homes::Values,
     relayed::Relayed,
     timetable::CommitTiming,
     writer::{OpenAttempt, Writer},
@@ -88,12 +88,12 @@ impl LedgerClient {
         &self,
         table: TableId,
         producer: &str,
-        keys: &KeySet,
+        values: Values<'_>,
         request: HomeRequest,
     ) -> Result<Option<Placed>> {
         match self {
             Self::Gateway { ledger, .. } => ledger.home(table, request).await,
-            Self::Worker(worker) => match worker.remembered_home(table, producer, keys) {
+            Self::Worker(worker) => match worker.remembered_home(table, producer, values) {
                 None => worker.place(table, request).await,
                 home => Ok(home),
             },

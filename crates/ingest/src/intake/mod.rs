@@ -45,7 +45,7 @@ use tallyfold_net::Net;
 
 pub(crate) use self::route::KEYS_IN_A_COMMAND;
 use self::{
-    delta::DeltaEncoder, hint::Urls, homes::PooledHomes, ledger::LedgerClient,
+    delta::DeltaEncoder, hint::Urls, homes::LastBatches, ledger::LedgerClient,
     owner_cache::OwnerCache, pack::Packer, relayed::Relayed, stage::SqlProducer,
     timetable::Timetable, visitors::Visitors, window::Window, write::Parcel, writer::Writer,
 };
@@ -114,7 +114,7 @@ struct Shared {
     sql_producer: SqlProducer,
     owners: Arc<RwLock<OwnerCache>>,
     visitors: Visitors,
-    pooled_homes: PooledHomes,
+    last_batches: LastBatches,
 }
 
 impl Intake {
@@ -185,7 +185,7 @@ impl Intake {
             sql_producer: SqlProducer::new(net.me(), &host),
             owners: Arc::new(OwnerCache::new(config.delta_contexts_budget_bytes / 4).into()),
             visitors: Visitors::new(),
-            pooled_homes: PooledHomes::new(),
+            last_batches: LastBatches::new(),
             host,
             net,
         }))

@@ -24,7 +24,7 @@ use tallyfold_net::{Linger, Method, Net, Purpose, Request};
 use tokio::time::{Instant, timeout};
 
 use super::{
-    homes::has_homes,
+    homes::{Values, has_homes},
     timetable::CommitTiming,
     writer::{Lease, OpenAttempt, RecallLease, Writer},
 };
@@ -194,7 +194,7 @@ async fn relay_commit(
     let table = parts.table();
     let producer = parts.batch().producer.clone();
     let keys = parts.zone_map().keys;
-    let request = HomeRequest::new(parts.batch(), &keys, parts.rows(), worker);
+    let request = ledger.home_request(&parts, worker);
     // Only the worker knows which of several values is the main one, so it asks for each such batch.
     let is_unclear =
         keys.values().is_some_and(|it| it.len() > 1) && ledger.may_be_pooled(table, request);
@@ -303,13 +303,19 @@ impl Relayed {
         self.relay.change(&Retract(table, batch.clone(), token())).await
     }
 
-    /// The home of a batch with these `cluster_by` values, if this worker can tell without a call.
-    pub fn remembered_home(&self, table: TableId, producer: &str, keys: &KeySet) -> Option<Placed> {
+    /// The home of a batch, if this worker can tell without a call.
+    pub fn remembered_home(
+        &self,
+        table: TableId,
+        producer: &str,
+        values: Values,
+    ) -> Option<Placed> {
         let partition = match self.producer(table, producer) {
-            Some(known) => known.home.filter(|_| known.keys == *keys),
+            Some(known) => known.home.filter(|_| values.go_on_from(&known.keys)),
             None => self.partition_with_rows_of(table, producer),
         };
-        Some(Placed { partition: partition?, is_pooled: false, next: None })
+        // The reply to the commit may be unable to name a pooled producer's home.
+        Some(Placed { partition: partition?, is_pooled: true, next: None })
     }
 
     pub async fn place(&self, table: TableId, request: HomeRequest) -> Result<Option<Placed>> {

@@ -397,6 +397,7 @@ impl Shared {
                 Outcome::Saved(snapshot) => {
                     copies.attempts.iter().for_each(OpenAttempt::committed);
                     permit.into_iter().for_each(Permit::committed);
+                    self.note_parts(&copies.parts);
                     if let Some(keys) = &parcel.keys {
                         self.note_visitors(table, &parcel.batch.producer, keys, &copier.shares)
                             .await;

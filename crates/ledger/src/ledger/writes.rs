@@ -1,14 +1,14 @@
 //! Commits and transactions, and the homes, offsets and writers that they go by.
 
 use tallyfold_model::{
-    Attempt, Catalog, Code, Error, PartitionId, RESTORING, Result, Snapshot, TableId, TableSpec,
-    Version, WriterId,
+    Attempt, Catalog, Code, Error, NodeId, PartitionId, RESTORING, Result, Snapshot, TableId,
+    TableSpec, Version, WriterId,
 };
 
 use super::Ledger;
 use crate::{
     Advance, Clause, Commit, Offsets, Outcome, Parts, Staged, Step, Transaction,
-    rules::{Change, Command, Done, HomeRequest, Placed, taken, unexpected},
+    rules::{Change, Command, Done, HomeRequest, Placed, Stream, taken, unexpected},
     time,
 };
 
@@ -34,12 +34,22 @@ impl Ledger {
         self.0.state(|state| state.homes.get(&table)?.find(&state.membership.layout, request))
     }
 
+    /// The request that a batch's sender has most likely made, as far as its commit tells.
+    pub fn home_request(&self, parts: &Parts, entry: NodeId) -> HomeRequest {
+        let (batch, keys) = (parts.batch(), parts.zone_map().keys);
+        let known = self.0.state(|state| {
+            Some(state.homes.get(&parts.table())?.stream_of(&batch.producer, &keys))
+        });
+        let stream = known.unwrap_or_else(|| Stream::of(&batch.producer, &keys));
+        HomeRequest::of_stream(stream, batch.seq, parts.rows(), entry)
+    }
+
     /// Whether a batch's home may depend on [its main value](HomeRequest::mostly).
     pub fn may_be_pooled(&self, table: TableId, request: HomeRequest) -> bool {
         self.0.state(|state| state.homes.get(&table).is_some_and(|it| it.may_be_pooled(request)))
     }
 
-    /// The partition that all of a producer's batches go to, if it has just one of its own.
+    /// The partition that nearly all of a producer's batches go to, if it has one of its own.
     pub fn home_of_producer(&self, table: TableId, producer: &str) -> Option<PartitionId> {
         self.0.state(|state| state.homes.get(&table)?.of_producer(producer))
     }

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, time::Instant};
 
 use rand::{SeedableRng, rngs::Xoshiro256PlusPlus, seq::SliceRandom};
 use tallyfold_model::{NodeId, Regions};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{tests::districts, *};
 use crate::{
@@ -61,7 +62,12 @@ impl Fleet {
                 }));
                 for (HomeRequest { stream, rows, .. }, home) in homes {
                     *self.rows.entry(home).or_default() += u64::from(rows);
-                    self.homes.count(&self.layout, (stream, &KeySet::Any), home, rows);
+                    self.homes.count(
+                        (&self.layout, &ClusterVersion::at(Version::V12)),
+                        (stream, &KeySet::Any),
+                        home,
+                        rows,
+                    );
                 }
             }
         }

@@ -4,10 +4,10 @@
 //! partition, where its groups can be finished. A producer should never move, or whatever it reports
 //! on is in two places. And no partition should get much more than the mean of its region.
 //!
-//! A producer's batches with one value are a *stream*. At its first batch a stream *claims* a home in
+//! A producer's batches with one main value are a *stream*. At its first batch a stream *claims* a home in
 //! the region where it enters: a partition that has its value and space, or failing that the emptiest.
 //! The ledger decides, so all gateways agree however many first batches arrive at once. Afterwards a
-//! gateway reads the home in its own replica.
+//! gateway reads the home in its own replica. The streams of one [producer](producers) keep together.
 //!
 //! Only a table's first streams get homes of their own. They are a [`sample`] of what each value
 //! weighs, by which [`pools`] are laid out for all later producers. Only the [`review`] moves anybody,
@@ -19,6 +19,9 @@ mod fleet_tests;
 mod loads;
 mod period;
 mod pools;
+#[cfg(test)]
+mod producer_tests;
+mod producers;
 mod request;
 mod review;
 mod sample;
@@ -29,8 +32,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use rpds::RedBlackTreeMapSync as SharedMap;
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{ClusterKey, KeySet, Layout, PartitionId};
-use xxhash_rust::xxh3::xxh3_64;
+use tallyfold_model::{ClusterKey, KeySet, Layout, PartitionId, Version};
 
 pub use self::request::{HomeRequest, Placed, Stream};
 use self::{
@@ -38,8 +40,13 @@ use self::{
     loads::Loads,
     period::Period,
     pools::{Bucket, PoolId, Pools},
+    producers::MOST_STREAMS_OF_A_SETTLER,
     request::{Value, value_of},
     sample::Samples,
+};
+use super::{
+    commit::{Commit, Parts},
+    versions::ClusterVersion,
 };
 
 /// So many streams of a table get homes of their own. That is a hundred for each partition of a
@@ -53,8 +60,6 @@ const MOST_STREAMS: usize = 1 << 16;
 /// whole value costs every query far more than widening one that is split already.
 const SPACE_FOR_A_WHOLE_VALUE: f64 = 1.25;
 const SPACE_FOR_A_SPLIT_VALUE: f64 = 1.1;
-/// A producer with more streams than this deals in many values, and has no one place.
-const MOST_STREAMS_OF_A_SETTLER: usize = 8;
 
 /// To send a producer from lane to lane spares a copy of each batch, and costs two calls to a gateway.
 const FEWEST_ROWS_WORTH_A_TURN: u32 = 500;
@@ -139,6 +144,14 @@ impl Homes {
 
     /// Where a batch should go, unless that takes a claim.
     pub fn find(&self, layout: &Arc<Layout>, request: HomeRequest) -> Option<Placed> {
+        self.find_stream(
+            layout,
+            HomeRequest { stream: self.or_main_stream(request.stream), ..request },
+        )
+    }
+
+    /// The same for exactly the stream that a request names.
+    fn find_stream(&self, layout: &Arc<Layout>, request: HomeRequest) -> Option<Placed> {
         let HomeRequest { stream, bucket, entry, .. } = request;
         if let Some(home) = self.streams.get(&stream) {
             return home.place(layout, request);
@@ -158,24 +171,6 @@ impl Homes {
         !self.pools.is_empty() && self.streams_of(request.stream.producer).is_empty()
     }
 
-    /// The partition that all of a producer's batches go to, if it has just one of its own.
-    pub fn of_producer(&self, producer: &str) -> Option<PartitionId> {
-        let streams = self.streams_of(xxh3_64(producer.as_bytes()));
-        if streams.len() > MOST_STREAMS_OF_A_SETTLER {
-            return None;
-        }
-        let in_use = streams.iter().filter(|(_, home)| home.weight > 0.0);
-        let mut lanes = in_use.flat_map(|(_, home)| &home.lanes);
-        let first = lanes.next()?;
-        lanes.all(|lane| lane == first).then_some(*first)
-    }
-
-    /// A producer's streams, or enough of them to show that it has too many to have one place.
-    fn streams_of(&self, producer: u64) -> Vec<(&Stream, &Home)> {
-        let all = Stream { producer, value: None }..=Stream { producer, value: Some(Value::MAX) };
-        self.streams.range(all).take(MOST_STREAMS_OF_A_SETTLER + 1).collect()
-    }
-
     fn follow(&mut self, layout: &Arc<Layout>) {
         if !self.areas.is_of(layout) {
             self.areas = Arc::new(Areas::of(layout));
@@ -185,7 +180,7 @@ impl Homes {
     /// Gives a batch a home, unless it has one or there is no partition.
     pub(super) fn claim(&mut self, layout: &Arc<Layout>, request: HomeRequest) -> Option<Placed> {
         self.follow(layout);
-        if let Some(placed) = self.find(layout, request) {
+        if let Some(placed) = self.find_stream(layout, request) {
             return Some(placed);
         }
         let (stream, rows) = (request.stream, request.rows.max(1));
@@ -203,7 +198,7 @@ impl Homes {
         } else {
             self.pools.open(&self.areas, origin, pool, self.samples.conclude(origin.region, pool));
         }
-        self.find(layout, request)
+        self.find_stream(layout, request)
     }
 
     /// Gives a stream a home of its own. `rows` are those of its first batch.
@@ -330,11 +325,51 @@ impl Homes {
         self.recount();
     }
 
-    /// Counts a committed batch with these values for its stream or slot, even if a failure sent it
-    /// elsewhere.
-    pub(super) fn count(
+    /// Counts a batch that has been committed.
+    pub(super) fn count_parts(
         &mut self,
-        layout: &Arc<Layout>,
+        (layout, version): (&Arc<Layout>, &ClusterVersion),
+        parts: &Parts,
+    ) {
+        let largest = parts.iter().max_by_key(|part| part.rows).unwrap_or(&parts.first);
+        let (producer, went_to) = (&largest.batch.producer, largest.shard.partition);
+        let (keys, all_rows) = (&parts.zone_map().keys, parts.rows());
+        if !version.has(Version::V12) {
+            return self.count(
+                (layout, version),
+                (Stream::of(producer, keys), keys),
+                went_to,
+                all_rows,
+            );
+        }
+        // An editor's rows go to the owners of their keys, so they are no load on its own home.
+        let stream = self.stream_of(producer, keys);
+        let home = self.streams.get(&stream);
+        let is_at_home =
+            |part: &&Commit| home.is_some_and(|it| it.lanes.contains(&part.shard.partition));
+        let at_home = parts.iter().filter(is_at_home).map(|part| part.rows);
+        let rows = at_home.fold(0, u32::saturating_add).max(largest.rows);
+        if rows < all_rows && home.is_some_and(|it| it.batches == 0) {
+            self.lighten(stream, f64::from(rows));
+        }
+        self.count((layout, version), (stream, keys), went_to, rows);
+    }
+
+    /// Corrects the weight that a stream was given for its first batch.
+    fn lighten(&mut self, stream: Stream, weight: f64) {
+        let Some(home) = self.streams.get_mut(&stream).filter(|it| weight < it.weight) else {
+            return;
+        };
+        let (lanes, before) = (home.lanes.clone(), home.lane_weight());
+        home.weight = weight;
+        let change = home.lane_weight() - before;
+        lanes.into_iter().for_each(|lane| self.add(stream.value, lane, change));
+    }
+
+    /// Counts a batch for its stream or slot, even if a failure sent it elsewhere.
+    fn count(
+        &mut self,
+        (layout, version): (&Arc<Layout>, &ClusterVersion),
         (stream, keys): (Stream, &KeySet),
         went_to: PartitionId,
         rows: u32,
@@ -362,7 +397,7 @@ impl Homes {
             self.period.count_pooled(stream.producer);
         }
         if self.period.is_over(layout.partitions.len()) {
-            self.review();
+            self.review(version);
         }
     }
 }

@@ -14,12 +14,12 @@ pub fn value_of(key: &ClusterKey) -> Value {
     xxh3_64(&encode(&std::slice::from_ref(key))) as Value
 }
 
-/// A producer's batches with one `cluster_by` value. A clash of hashes only makes two share a home.
+/// A producer's batches with one main `cluster_by` value. A clash of hashes only makes two share a home.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Stream {
     #[serde(with = "postcard::fixint::le")]
     pub(super) producer: u64,
-    /// None if the table has no `cluster_by`, or the batch has several values.
+    /// None if the table has no `cluster_by`, or no value prevails in the batch.
     pub(super) value: Option<Value>,
 }
 
@@ -51,9 +51,10 @@ impl HomeRequest {
         Self { stream, bucket: Bucket::of(stream.value), seq, rows, entry }
     }
 
-    /// Says that most of its rows have this value, so that a few others do not change its pool.
+    /// Says that most of its rows have this value, so that a few others do not change its home.
     pub fn mostly(self, key: &ClusterKey) -> Self {
-        Self { bucket: Bucket::of(Some(value_of(key))), ..self }
+        let stream = Stream { value: Some(value_of(key)), ..self.stream };
+        Self::of_stream(stream, self.seq, self.rows, self.entry)
     }
 }
 

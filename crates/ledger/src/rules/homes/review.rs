@@ -6,9 +6,9 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tallyfold_model::PartitionId;
+use tallyfold_model::{PartitionId, Version};
 
-use super::{Area, Home, Homes, Loads, SharedMap, Stream};
+use super::{Area, ClusterVersion, Home, Homes, Loads, SharedMap, Stream};
 
 /// Loads, in means. A crowded partition is relieved, and a starved one (a new one, mostly) is fed.
 const CROWDED: f64 = 1.4;
@@ -43,7 +43,7 @@ fn goals(loads: &Loads, region: &[PartitionId], batches: f64) -> Goals {
 }
 
 impl Homes {
-    pub(super) fn review(&mut self) {
+    pub(super) fn review(&mut self, version: &ClusterVersion) {
         let (batches, rounds) = (self.period.batches as f64, self.period.rounds());
         self.period = self.period.next();
         self.weigh(rounds);
@@ -56,7 +56,7 @@ impl Homes {
             let (share, mean) = (self.loads.sum(region) / total, self.loads.mean(region));
             let goals = (share > 0.0).then(|| goals(&self.loads, region, share * batches));
             if let Some(goals) = goals.filter(|goals| !goals.is_empty()) {
-                self.shed(&goals, mean);
+                self.shed(&goals, mean, version);
                 self.pools.shed(&areas, Arc::make_mut(&mut self.loads), &goals, rounds);
             }
         }
@@ -113,7 +113,7 @@ impl Homes {
 
     /// Moves streams out of partitions until each is down to its goal. Those of the heaviest values
     /// go first, since these are split already or have to be.
-    fn shed(&mut self, goals: &Goals, mean: f64) {
+    fn shed(&mut self, goals: &Goals, mean: f64, version: &ClusterVersion) {
         let mut weights = BTreeMap::new();
         for (stream, home) in &self.streams {
             *weights.entry(stream.value).or_insert(0.0) += home.weight;
@@ -129,19 +129,29 @@ impl Homes {
                 goals.get(lane).is_some_and(|&goal| self.loads.of(*lane) > goal)
             };
             if home.lanes.iter().any(is_over) {
-                self.resettle(stream, home, mean);
+                let movers =
+                    if version.has(Version::V12) { self.household(stream) } else { vec![stream] };
+                if movers[0] == stream {
+                    self.resettle(&movers, mean);
+                }
             }
         }
     }
 
-    fn resettle(&mut self, stream: Stream, home: &Home, mean: f64) {
-        home.lanes.iter().for_each(|&lane| self.add(stream.value, lane, -home.lane_weight()));
+    /// Gives some streams the same new lanes, which are chosen for the first of them.
+    fn resettle(&mut self, streams: &[Stream], mean: f64) {
+        let homes = Vec::from_iter(streams.iter().map(|&it| (it, self.streams[&it].clone())));
+        for (stream, home) in &homes {
+            home.lanes.iter().for_each(|&lane| self.add(stream.value, lane, -home.lane_weight()));
+        }
+        let (stream, home) = &homes[0];
+        let whole: f64 = homes.iter().map(|(_, home)| home.weight).sum();
         let origin = self.areas.origin_beside(home.lanes[0], home.site);
         let region = self.areas.regions[&origin.region].iter();
         let least = region.map(|&id| self.loads.of(id)).fold(mean, f64::min);
-        let fits = least + home.weight <= RELIEVED * mean;
-        let count = if fits { 1 } else { (home.weight / (LANE * mean)).ceil() as usize };
-        let weight = home.weight / count as f64;
+        let fits = least + whole <= RELIEVED * mean;
+        let count = if fits { 1 } else { (whole / (LANE * mean)).ceil() as usize };
+        let weight = whole / count as f64;
         let mut lanes: Vec<PartitionId> = Vec::new();
         for _ in 0..count {
             let has_capacity = |lane: &PartitionId| self.loads.of(*lane) + weight <= mean;
@@ -154,6 +164,8 @@ impl Homes {
             self.add(stream.value, lane, weight);
             lanes.push(lane);
         }
-        self.streams.insert_mut(stream, Home { lanes, ..home.clone() });
+        for (stream, home) in homes {
+            self.streams.insert_mut(stream, Home { lanes: lanes.clone(), ..home });
+        }
     }
 }

@@ -43,7 +43,12 @@ impl Table {
                 self.of_producer.entry(stream.producer).or_default().insert(partition);
             }
             flight.iter().for_each(|&it| {
-                self.homes.count(&self.layout, (it, &KeySet::Any), PartitionId(0), rows(it))
+                self.homes.count(
+                    (&self.layout, &ClusterVersion::at(Version::V12)),
+                    (it, &KeySet::Any),
+                    PartitionId(0),
+                    rows(it),
+                )
             });
         }
     }

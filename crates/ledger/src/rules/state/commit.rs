@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tallyfold_model::{
-    BatchId, Code, Entry, Error, KeySet, Reason, Result, Shard, Snapshot, Span, Table, TableId,
+    BatchId, Code, Entry, Error, Reason, Result, Shard, Snapshot, Span, Table, TableId,
 };
 
 use super::{
@@ -14,7 +14,7 @@ use crate::rules::{
     command::Done,
     commit::{Commit, Outcome, Parts},
     future_rows::FutureRows,
-    homes::{HomeRequest, Placed, Stream},
+    homes::{HomeRequest, Placed},
     records::{Record, Records},
     refusals::dropped,
 };
@@ -57,8 +57,7 @@ impl State {
         if parts.iter().any(|commit| self.turns_away(at, commit)) {
             return Ok(Ok(Done::CheckAgain));
         }
-        let largest = parts.iter().max_by_key(|commit| commit.rows).unwrap_or(&parts.first);
-        self.count_for_home(largest, &parts.zone_map().keys, parts.rows());
+        self.count_for_home(&parts);
         for commit in std::iter::once(parts.first).chain(parts.others) {
             records.add(commit.shard, self.count_batch(at, &table, commit));
         }
@@ -102,11 +101,9 @@ impl State {
         Ok(done)
     }
 
-    /// `keys` and `rows` are those of the whole batch, of which the commit may be a part.
-    pub(super) fn count_for_home(&mut self, commit: &Commit, keys: &KeySet, rows: u32) {
-        if let Some(homes) = self.homes.get_mut(&commit.shard.table) {
-            let stream = Stream::of(&commit.batch.producer, keys);
-            homes.count(&self.membership.layout, (stream, keys), commit.shard.partition, rows);
+    pub(super) fn count_for_home(&mut self, parts: &Parts) {
+        if let Some(homes) = self.homes.get_mut(&parts.table()) {
+            homes.count_parts((&self.membership.layout, &self.membership.version), parts);
         }
     }
 

@@ -397,8 +397,8 @@ impl State {
                     return Err(unusable("a key has moved to another partition"));
                 }
             }
+            self.count_for_home(&parts);
             let commit = parts.first;
-            self.count_for_home(&commit, &commit.zone_map.keys, commit.rows);
             records.push((commit.shard, self.count_batch(at, &table, commit)));
         }
         Ok(records)
