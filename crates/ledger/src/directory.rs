@@ -10,7 +10,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tallyfold_codec::PlacedKey;
 use tallyfold_model::{
-    Error, KeyFingerprint, Owners, PartitionId, Result, RowKeys, Shard, Snapshot, TableId,
+    Error, KeyFingerprint, Owners, PartitionId, Result, RowKeys, Shard, Snapshot, TableId, Version,
 };
 
 use crate::{
@@ -19,7 +19,7 @@ use crate::{
     storage::View,
 };
 
-/// A replica submits claims of at most so many keys at a time. A flood of new keys would otherwise queue
+/// A replica submits changes of at most so many keys at a time. A flood of new keys would otherwise queue
 /// for longer than any commit or heartbeat can wait, and go on being applied after its senders had gone.
 pub(crate) const MOST_KEYS_IN_FLIGHT: usize = 1 << 15;
 
@@ -135,14 +135,7 @@ impl Ledger {
             let read = move |view: &Arc<View>| view.claimed(table, &asked);
             match self.0.read_at_length(self.0.furthest(), read).await? {
                 Ok(claimed) => return Ok(claimed),
-                Err(unmet) => {
-                    let keys = match &unmet {
-                        KeyChange::Claim(unmet) => unmet.keys.len().min(MOST_KEYS_IN_FLIGHT),
-                        _ => 0,
-                    };
-                    let _turn = self.0.keys_in_flight.acquire_many(keys as u32).await;
-                    self.change_keys(table, unmet).await?
-                }
+                Err(unmet) => self.change_keys(table, unmet).await?,
             };
         }
     }
@@ -185,14 +178,24 @@ impl Ledger {
     }
 
     /// Has a partition take over those of some keys that can be handed over soon. If there were any, it
-    /// gives the snapshot at which that happened.
-    pub async fn hand_over(&self, table: TableId, hand_over: HandOver) -> Result<Option<Snapshot>> {
+    /// gives the snapshot at which that happened. See [`KeyChange::HandOverWithLead`].
+    pub async fn hand_over(
+        &self,
+        table: TableId,
+        hand_over: HandOver,
+        lead_micros: i64,
+    ) -> Result<Option<Snapshot>> {
+        let has_lead = self.0.state(|state| state.membership.version.has(Version::V12));
+        let lead_micros = if has_lead { lead_micros } else { 0 };
         let read = move |view: &Arc<View>| {
             let state = &view.head.state;
             let table = state.definitions.table(table).ok_or_else(|| dropped(table))?;
             let all = hand_over.keys.iter().zip(view.owners(table.id, &hand_over.keys)?);
             let due = all.filter_map(|(&key, owners)| {
-                state.ownership.hand_over_time(table, &owners?, &hand_over).map(|_| key)
+                state
+                    .ownership
+                    .hand_over_time(table, &owners?, (&hand_over, lead_micros))
+                    .map(|_| key)
             });
             Ok(HandOver { keys: due.collect(), ..hand_over })
         };
@@ -200,7 +203,11 @@ impl Ledger {
         if due.keys.is_empty() {
             return Ok(None);
         }
-        self.change_keys(table, KeyChange::HandOver(due)).await.map(Some)
+        let change = match has_lead {
+            true => KeyChange::HandOverWithLead(due, lead_micros),
+            false => KeyChange::HandOver(due),
+        };
+        self.change_keys(table, change).await.map(Some)
     }
 
     /// The shards that may have claims without rows.
@@ -222,6 +229,8 @@ impl Ledger {
 
     /// Waits until this replica shows the change, and gives its snapshot.
     pub async fn change_keys(&self, table: TableId, change: KeyChange) -> Result<Snapshot> {
+        let keys = change.keys().len().min(MOST_KEYS_IN_FLIGHT);
+        let _turn = self.0.keys_in_flight.acquire_many(keys as u32).await;
         let (at, mut answers) = self.0.submit(vec![Command::Keys(table, change)]).await?;
         self.reached(at).await;
         answers.remove(0).map(|_| at)

@@ -26,8 +26,18 @@ struct ListCeded {
     through: Snapshot,
 }
 
+/// The hand-over of version 11, which has no lead.
 #[derive(Serialize, Deserialize)]
 struct HandOverKeys(TableId, HandOver);
+
+#[derive(Serialize, Deserialize)]
+struct HandOverWithLead(TableId, HandOver, i64);
+
+impl Request for HandOverWithLead {
+    type Reply = Option<Snapshot>;
+    const METHOD: Method = Method { id: 178, purpose: Purpose::Ledger, cancellable: true };
+    const SINCE: Version = Version::V12;
+}
 
 #[derive(Serialize, Deserialize)]
 struct FindParts(TableId, BatchId);
@@ -120,7 +130,10 @@ pub fn serve(net: &Net, ledger: &Ledger) {
         ledger.ceded(shard, after, through).await
     });
     net.serve_with(ledger.clone(), |ledger, _, HandOverKeys(table, hand_over)| async move {
-        ledger.hand_over(table, hand_over).await
+        ledger.hand_over(table, hand_over, 0).await
+    });
+    net.serve_with(ledger.clone(), |ledger, _, HandOverWithLead(table, keys, lead)| async move {
+        ledger.hand_over(table, keys, lead).await
     });
     net.serve_with(ledger.clone(), |ledger, _, FindParts(table, batch)| async move {
         ledger.newest().await?;
@@ -218,9 +231,17 @@ impl LedgerClient {
         timeout(FEED_TIMEOUT, worker.relay.follower.comes_to_cover(position)).await == Ok(true)
     }
 
-    pub async fn hand_over(&self, table: TableId, keys: HandOver) -> Result<Option<Snapshot>> {
+    pub async fn hand_over(
+        &self,
+        table: TableId,
+        keys: HandOver,
+        lead_micros: i64,
+    ) -> Result<Option<Snapshot>> {
         match self {
-            Self::Gateway { ledger, .. } => ledger.hand_over(table, keys).await,
+            Self::Gateway { ledger, .. } => ledger.hand_over(table, keys, lead_micros).await,
+            Self::Worker(worker) if worker.relay.net.versions().has(HandOverWithLead::SINCE) => {
+                worker.relay.call(&HandOverWithLead(table, keys, lead_micros)).await
+            }
             Self::Worker(worker) => worker.relay.call(&HandOverKeys(table, keys)).await,
         }
     }

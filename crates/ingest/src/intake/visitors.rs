@@ -1,42 +1,57 @@
-//! Notices the meters that have moved to a producer for good, and has its home take them over.
+//! Notices the meters that have moved to a producer, and has its home take them over.
 //!
-//! A *visitor* is a key in a producer's batch that belongs to another partition than the producer's home.
-//! One that comes with a later time in several batches in a row has moved. A correction does not, and
-//! an editor's batches seldom repeat a key. A collector's batch of many rounds counts as several, or a daily
-//! one would take three days. This is only ever a hint: a wrong guess costs a hand-over.
+//! A *visitor* is a key that is read in a batch's last round, and whose row there belongs to another partition
+//! than the producer's home. A correction is older than that round. The ledger takes the rest on itself: it
+//! hands a key over only if the round is about as new as the old owner's newest row, so a late batch moves nothing.
+//!
+//! A few visitors are handed over at once. A batch with many is an editor's, or its producer's home has
+//! moved, and only in the second case do the same keys come again with later times.
+//!
+//! All this is only ever a hint: a wrong guess costs a hand-over.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeSet, sync::Arc};
 
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use tallyfold_ledger::HandOver;
-use tallyfold_model::{KeyFingerprint, PartitionId, Result, RowKeys, Table, TableId};
+use tallyfold_model::{KeyFingerprint, PartitionId, Result, RowKeys, TableId, TimeSpan};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     Shared,
     route::{KEYS_IN_A_COMMAND, Share},
+    write::Copier,
 };
 use crate::cache::Cache;
 
-/// A hand-over is asked for after so many batches, and again whenever their number has doubled.
-const BATCHES_TO_SETTLE: u32 = 3;
-/// So many times of one key count as a batch.
-const TIMES_A_BATCH: usize = 3;
-const BUDGET_BYTES: usize = 16 << 20;
+/// A key changes hands this long after its old owner's newest row. Every sender has heard of it by the time
+/// that its rows come so far, so no commit is refused.
+const LEAD_MICROS: i64 = 10_000_000;
+/// A round is live if it is at most this much older than the old owner's newest row.
+const LIVE_MICROS: i64 = 60_000_000;
+/// Visitors are few if they are at most one in so many of a batch's keys.
+const FEW_ARE_ONE_IN: usize = 4;
+/// So many visitors of a batch are looked for in the producer's next.
+const SAMPLED_VISITORS: usize = 16;
+const BUDGET_BYTES: usize = 4 << 20;
 
-/// The visitors in each producer's last batch.
-pub struct Visitors(Mutex<Cache<(TableId, u64), Vec<Visit>>>);
+/// The stay of each producer's visitors, if its last batch had any.
+pub struct Visitors(Mutex<Cache<(TableId, u64), Stay>>);
 
-/// A key's run of batches.
-#[derive(Clone, Copy)]
+/// A run of batches with about the same visitors.
+struct Stay {
+    since: i64,
+    /// The first visitors of the last batch, each with its time.
+    sample: Vec<(KeyFingerprint, i64)>,
+}
+
+/// The visitors of one batch.
 struct Visit {
-    key: KeyFingerprint,
-    first_time: i64,
-    last_time: i64,
-    batches: u32,
+    /// In order, each with its newest time.
+    visitors: Vec<(KeyFingerprint, i64)>,
+    /// From the first to the last time of a typical visitor.
+    times: TimeSpan,
+    are_few: bool,
 }
 
 impl Visitors {
@@ -45,87 +60,123 @@ impl Visitors {
     }
 }
 
-/// The visits that go on or begin with some rows, in the order of their keys, and those that are due.
-fn next_visits(earlier: &[Visit], keys: &RowKeys, rows: &[u32]) -> (Vec<Visit>, Vec<Visit>) {
-    let mut times_of = BTreeMap::<_, BTreeSet<i64>>::new();
-    for &row in rows {
-        times_of
-            .entry(keys.fingerprints[row as usize])
-            .or_default()
-            .insert(keys.times[row as usize]);
+impl Visit {
+    /// The visitors among some rows of a batch, if there are any.
+    fn among(keys: &RowKeys, away: &[u32]) -> Option<Self> {
+        let mut times_of = FxHashMap::<_, TimeSpan>::default();
+        times_of.reserve(keys.times.len());
+        for (&key, &time) in keys.fingerprints.iter().zip(&keys.times) {
+            let row = TimeSpan { first: time, last: time };
+            times_of.entry(key).and_modify(|it| *it = it.hull(row)).or_insert(row);
+        }
+        let round = last_round(times_of.values().map(|it| it.last).collect())?;
+        let rows = away.iter().map(|&at| (keys.fingerprints[at as usize], keys.times[at as usize]));
+        let is_live = |(key, time): &(_, i64)| round <= *time && times_of[key].last == *time;
+        let mut visitors = Vec::from_iter(rows.filter(is_live));
+        visitors.sort_unstable();
+        visitors.dedup();
+        let mut times = Vec::from_iter(visitors.iter().map(|(key, _)| times_of[key]));
+        let middle = times.len().checked_sub(1)? / 2;
+        let times = *times.select_nth_unstable_by_key(middle, |it| it.last).1;
+        Some(Self { are_few: FEW_ARE_ONE_IN * visitors.len() <= times_of.len(), visitors, times })
     }
-    // An editor may send a whole day of one meter, but few of its rows are at home.
-    let last_round = keys.times.iter().max().filter(|_| 2 * rows.len() < keys.times.len());
-    let mut due = Vec::new();
-    let visits = times_of.into_iter().filter_map(|(key, mut times)| {
-        let found = earlier.binary_search_by_key(&key, |visit| visit.key);
-        let known = found.ok().map(|at| earlier[at]);
-        times.retain(|&time| known.is_none_or(|it| it.last_time < time));
-        let Some((&first_time, &last_time)) = times.first().zip(times.last()) else { return known };
-        let before = known.unwrap_or(Visit { key, first_time, last_time, batches: 0 });
-        let more =
-            if last_round == Some(&last_time) { times.len().div_ceil(TIMES_A_BATCH) } else { 1 };
-        let visit =
-            Visit { last_time, batches: before.batches.saturating_add(more as u32), ..before };
-        let doublings = |visit: Visit| (visit.batches / BATCHES_TO_SETTLE).checked_ilog2();
-        due.extend((doublings(before) < doublings(visit)).then_some(visit));
-        Some(visit)
-    });
-    (visits.collect(), due)
+
+    /// The stay that it goes on or begins, and the time to which its producer will soon have come, if its
+    /// visitors are to be handed over. A producer that lags is given as long again as it has stayed.
+    fn after(&self, earlier: Option<Stay>) -> (Stay, Option<i64>) {
+        let has_returned = |(key, before): &&(KeyFingerprint, i64)| {
+            let found = self.visitors.binary_search_by_key(key, |it| it.0);
+            found.is_ok_and(|at| *before < self.visitors[at].1)
+        };
+        let goes_on =
+            |it: &Stay| 4 * it.sample.iter().filter(has_returned).count() >= 3 * it.sample.len();
+        let earlier = earlier.filter(goes_on);
+        let TimeSpan { first, last } = self.times;
+        let since = earlier.as_ref().map_or(first, |it| it.since.min(first));
+        let soon = last.saturating_sub(since).saturating_add(LIVE_MICROS + LEAD_MICROS);
+        let sample = self.visitors.iter().take(SAMPLED_VISITORS).copied().collect();
+        let is_due = self.are_few || earlier.is_some();
+        (Stay { since, sample }, is_due.then_some(last.saturating_add(soon)))
+    }
+}
+
+/// The time at which a batch's last round begins, given each key's newest. Meters need not share a clock, so
+/// it is Tukey's fence: what lies below is an outlier.
+fn last_round(mut newest: Vec<i64>) -> Option<i64> {
+    let last = newest.len().checked_sub(1)?;
+    let [low, high] = [last / 4, last - last / 4].map(|at| *newest.select_nth_unstable(at).1);
+    Some(low.saturating_sub((high.saturating_sub(low) / 2).saturating_mul(3)))
+}
+
+impl Copier<'_> {
+    /// The partition to which this batch's keys may be handed over, and the shares that others own.
+    fn home_and_strangers(&self) -> Option<(PartitionId, Vec<&Share>)> {
+        self.table.spec.key_time_column()?;
+        let home = self.intake.home_of_producer(self.table.id, &self.parcel.batch.producer)?;
+        Some((home, self.shares.iter().filter(|share| share.partition != home).collect()))
+    }
+
+    /// Has the visitors of a batch that has been saved handed over, in the background.
+    pub(super) fn note_visitors(&self, keys: &Arc<RowKeys>) {
+        let Some((to, away)) = self.home_and_strangers() else { return };
+        let table = self.table.id;
+        let name = (table, xxh3_64(self.parcel.batch.producer.as_bytes()));
+        let earlier = self.intake.visitors.0.lock().take(&name);
+        let Some(intake) = self.intake.this.upgrade().filter(|_| !away.is_empty()) else { return };
+        let rows = Vec::from_iter(away.iter().flat_map(|share| &share.rows).copied());
+        let owners = BTreeSet::from_iter(away.iter().map(|share| share.partition));
+        let (has_taken_rows, keys) = (away.len() < self.shares.len(), keys.clone());
+        self.intake.host.spawn(async move {
+            let visit = intake.work_on(keys.times.len(), move || Visit::among(&keys, &rows));
+            let Some(visit) = visit.await else { return };
+            let (stay, within) = visit.after(earlier);
+            intake.visitors.0.lock().put(name, stay, SAMPLED_VISITORS * size_of::<[i64; 2]>());
+            // A home that takes no batches would keep these keys from being saved anywhere.
+            if let Some(within) = within
+                && (has_taken_rows || intake.has_quorum(to).await)
+            {
+                let keys = visit.visitors.into_iter().map(|(key, _)| key).collect();
+                // If it fails, the visitors are due again with the next batch.
+                let hand_over = HandOver { keys, to, within };
+                intake.hand_over(table, hand_over, LEAD_MICROS, owners).await.ok();
+            }
+        });
+    }
+
+    /// Takes the keys of this batch from an owner that cannot store its part, if all the rows of that part are
+    /// newer than the owner's. It says whether any has changed hands.
+    pub(super) async fn take_over_from(&self, owner: PartitionId) -> bool {
+        let Some((to, away)) = self.home_and_strangers() else { return false };
+        let share = away.into_iter().find(|share| share.partition == owner);
+        let Some((share, RowKeys { fingerprints, times })) = share.zip(self.parcel.keys.as_deref())
+        else {
+            return false;
+        };
+        let rows = || share.rows.iter().map(|&row| row as usize);
+        let keys = Vec::from_iter(BTreeSet::from_iter(rows().map(|row| fingerprints[row])));
+        let Some(within) = rows().map(|row| times[row]).min() else { return false };
+        let handing =
+            self.intake.hand_over(self.table.id, HandOver { keys, to, within }, 0, [owner].into());
+        self.intake.has_quorum(to).await && handing.await == Ok(true)
+    }
 }
 
 impl Shared {
-    /// Notes how a producer's batch, which has been saved, was divided.
-    pub(super) async fn note_visitors(
-        &self,
-        table: &Table,
-        producer: &str,
-        keys: &Arc<RowKeys>,
-        shares: &[Share],
-    ) {
-        let home = self.home_of_producer(table.id, producer);
-        let Some(home) = home.filter(|_| table.spec.key_time_column().is_some()) else { return };
-        let name = (table.id, xxh3_64(producer.as_bytes()));
-        let earlier = self.visitors.0.lock().take(&name).unwrap_or_default();
-        let away = || shares.iter().filter(|share| share.partition != home);
-        let rows = Vec::from_iter(away().flat_map(|share| &share.rows).copied());
-        if rows.is_empty() {
-            return;
-        }
-        let keys = keys.clone();
-        let (visits, due) =
-            self.work_on(rows.len(), move || next_visits(&earlier, &keys, &rows)).await;
-        let bytes = size_of_val(&visits[..]);
-        self.visitors.0.lock().put(name, visits, bytes);
-        if let Some(intake) = self.this.upgrade().filter(|_| !due.is_empty()) {
-            let (table, owners) = (table.id, Vec::from_iter(away().map(|share| share.partition)));
-            // If it fails, the visitors are due again some batches later.
-            self.host.spawn(async move { drop(intake.hand_over(table, due, owners, home).await) });
-        }
-    }
-
+    /// Says whether any key has changed hands.
     async fn hand_over(
         &self,
         table: TableId,
-        visits: Vec<Visit>,
-        owners: Vec<PartitionId>,
-        to: PartitionId,
-    ) -> Result<()> {
-        // A home that takes no batches would keep these keys from being saved anywhere.
-        if !self.has_quorum(to).await {
-            return Ok(());
+        HandOver { keys, to, within }: HandOver,
+        lead_micros: i64,
+        owners: BTreeSet<PartitionId>,
+    ) -> Result<bool> {
+        let mut last = None;
+        for keys in keys.chunks(KEYS_IN_A_COMMAND) {
+            let some = HandOver { keys: keys.to_vec(), to, within };
+            last = self.ledger.hand_over(table, some, lead_micros).await?.or(last);
         }
-        for visits in visits.chunks(KEYS_IN_A_COMMAND) {
-            let as_far_again = |it: &Visit| {
-                it.last_time.saturating_add(it.last_time.saturating_sub(it.first_time))
-            };
-            let within = visits.iter().map(as_far_again).max().unwrap_or(i64::MIN);
-            let keys = visits.iter().map(|visit| visit.key).collect();
-            if let Some(at) = self.ledger.hand_over(table, HandOver { keys, to, within }).await? {
-                self.forget_ceded(table, owners.iter().copied().collect(), at).await?;
-            }
-        }
-        Ok(())
+        let Some(at) = last else { return Ok(false) };
+        self.forget_ceded(table, owners, at).await.map(|()| true)
     }
 }
 
@@ -133,28 +184,39 @@ impl Shared {
 mod tests {
     use super::*;
 
-    /// For each batch of so many rounds, whether a hand-over is due. The visitor is in the first rounds.
-    fn are_due(at_home: u64, batches: &[(i64, i64)]) -> Vec<bool> {
-        let (mut visits, mut first) = (Vec::new(), 0);
-        let is_due = |&(rounds, visited): &(i64, i64)| {
-            let own = (1..=at_home).flat_map(|key| (0..rounds).map(move |round| (key, round)));
-            let rows = (0..visited).map(|round| (0, round)).chain(own);
-            let (fingerprints, times): (_, Vec<i64>) =
-                rows.map(|it| (KeyFingerprint(it.0), first + it.1)).unzip();
-            let (away, keys) =
-                (Vec::from_iter(0..visited as u32), RowKeys { fingerprints, times: times.into() });
-            let (next, due) = next_visits(&visits, &keys, &away);
-            (visits, first) = (next, first + rounds);
-            !due.is_empty()
-        };
-        batches.iter().map(is_due).collect()
+    const MINUTE: i64 = 60_000_000;
+
+    /// The visit of a batch whose rows are each a key and a minute. The keys from 100 on are away.
+    fn visit(rows: impl IntoIterator<Item = (u64, i64)>) -> Option<Visit> {
+        let (fingerprints, times): (Vec<_>, Vec<_>) =
+            rows.into_iter().map(|(key, minute)| (KeyFingerprint(key), minute * MINUTE)).unzip();
+        let away = (0..fingerprints.len() as u32).filter(|&it| fingerprints[it as usize].0 >= 100);
+        let away = Vec::from_iter(away);
+        Visit::among(&RowKeys { fingerprints, times: times.into() }, &away)
+    }
+
+    fn round(keys: std::ops::Range<u64>, minute: i64) -> impl Iterator<Item = (u64, i64)> {
+        keys.map(move |key| (key, minute))
     }
 
     #[test]
-    fn a_meter_has_moved_after_three_batches_or_after_many_rounds_of_a_collector() {
-        assert_eq!(are_due(9, &[(1, 1); 7]), [false, false, true, false, false, true, false]);
-        assert_eq!(are_due(9, &[(12, 12)]), [true]);
-        assert_eq!(are_due(9, &[(12, 11)]), [false], "it has left again");
-        assert_eq!(are_due(0, &[(12, 12)]), [false], "an editor has sent its day");
+    fn a_visitor_is_read_in_the_last_round() {
+        let with = |rows: &[_]| visit(round(0..20, 8).chain(round(0..20, 9)).chain(rows.to_vec()));
+        assert!(with(&[(100, 9)]).unwrap().after(None).1.is_some());
+        assert!(with(&[(100, 8)]).is_none(), "it is a correction, or the meter has left again");
+        let own_clocks = (0..20).map(|key| (key, key as i64)).chain([(100, -1), (101, -30)]);
+        assert_eq!(visit(own_clocks).unwrap().visitors, [(KeyFingerprint(100), -MINUTE)]);
+    }
+
+    #[test]
+    fn many_visitors_are_handed_over_once_they_return_with_later_times() {
+        let second = |keys, minute| {
+            let (stay, within) = visit(round(100..200, 0)).unwrap().after(None);
+            assert_eq!(within, None);
+            visit(round(keys, minute)).unwrap().after(Some(stay)).1
+        };
+        assert_eq!(second(101..200, 15), Some(30 * MINUTE + LIVE_MICROS + LEAD_MICROS));
+        assert_eq!(second(100..200, 0), None, "the same readings are corrected again");
+        assert_eq!(second(110..300, 15), None, "an editor has come to other meters");
     }
 }

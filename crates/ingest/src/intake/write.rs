@@ -219,7 +219,9 @@ impl<'a> Copier<'a> {
             last_error = error.at(format_args!("too few replicas of partition {id} took it"));
             // No other partition can take an owner's rows, and a producer can wait better than we can.
             let must_wait = parcel.keys.is_some() && parcel.rows > 0 && !intake.seems_to_reach(id);
-            if must_wait && self.transfer == Transfer::Produced {
+            if (must_wait || last_error.code == Code::Disk) && self.take_over_from(id).await {
+                continue;
+            } else if must_wait && self.transfer == Transfer::Produced {
                 let cause = last_error.message;
                 return Err(Error::unavailable(format!("{cause}, and it owns keys of this batch")));
             } else if last_error.code == Code::UnknownTable {
@@ -398,10 +400,7 @@ impl Shared {
                     copies.attempts.iter().for_each(OpenAttempt::committed);
                     permit.into_iter().for_each(Permit::committed);
                     self.note_parts(&copies.parts);
-                    if let Some(keys) = &parcel.keys {
-                        self.note_visitors(table, &parcel.batch.producer, keys, &copier.shares)
-                            .await;
-                    }
+                    parcel.keys.iter().for_each(|keys| copier.note_visitors(keys));
                     let expired_rows = parcel.rows_expired_in(&copier.latest);
                     return Ok(Receipt { expired_rows, ..Receipt::new(snapshot, parcel, false) });
                 }

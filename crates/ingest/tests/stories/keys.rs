@@ -383,15 +383,28 @@ async fn a_meter_that_has_moved_is_handed_over_and_its_past_stays() {
     let (old, new) = (story.owner(3, 0), story.owner(10, 0));
     // This worker remembers the old owner, and one meter's clock is years ahead.
     story.save(4, id("a", 1), &vec![(3, 1), (5, 1), (6, 100_000_000)]).await.unwrap();
-    story.visit(7, &[3, 6], 2..8).await;
-    assert_eq!([story.owner(3, 1), story.owner(3, 7)], [old, new]);
-    assert_eq!([story.owner(6, 7), story.owner(6, 100_000_000)], [old, old]);
+    story.visit(7, &[3, 6], 2..3).await;
+    assert_eq!([1, 12, 13].map(|time| story.owner(3, time)), [old, old, new]);
+    story.visit(7, &[3, 6], 13..18).await;
+    assert_eq!([story.owner(6, 17), story.owner(6, 100_000_000)], [old, old]);
 
-    story.save(4, id("a", 2), &vec![(5, 8)]).await.unwrap();
-    story.save(4, id("a", 3), &vec![(3, 1), (3, 7), (3, 9)]).await.unwrap();
-    story.save(0, id("a", 4), &vec![(3, 7)]).await.unwrap();
-    assert_eq!(story.fetch(&id("a", 3), Some(new)).await.unwrap(), [(3, 7), (3, 9)]);
+    story.save(4, id("a", 2), &vec![(5, 18)]).await.unwrap();
+    story.save(4, id("a", 3), &vec![(3, 1), (3, 17), (3, 19)]).await.unwrap();
+    story.save(0, id("a", 4), &vec![(3, 17)]).await.unwrap();
+    assert_eq!(story.fetch(&id("a", 3), Some(new)).await.unwrap(), [(3, 17), (3, 19)]);
     assert_eq!(story.rows_at_their_owners().await, 30 + 3 + 6 * 12 + 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_meter_whose_old_owner_is_away_is_taken_over_for_the_very_batch() {
+    let mut story = Story::new().await.settled().await;
+    let (old, home) = (story.owner(3, 0), story.owner(10, 0));
+    story.wipe(old);
+    let with = |visitor| [readings(10..20, 5), vec![visitor]].concat();
+    let correction = story.save(0, id("b", 1), &with((3, 0))).await;
+    assert_eq!(correction.unwrap_err().code, Code::Unavailable);
+    story.save(0, id("b", 2), &with((3, 5))).await.unwrap();
+    assert_eq!([story.owner(3, 0), story.owner(3, 5)], [old, home]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -635,7 +648,7 @@ async fn claims_outlast_a_power_cut_and_reach_a_replica_that_has_lost_its_disk()
     let mut story = Story::new().await.settled().await;
     story.visit(7, &[3], 2..8).await;
     let owners = |story: &Story| {
-        [(3, 0), (3, 7), (12, 7), (25, 0)].map(|(meter, at)| story.owner(meter, at))
+        [(3, 0), (3, 17), (12, 7), (25, 0)].map(|(meter, at)| story.owner(meter, at))
     };
     let before = owners(&story);
     for is_wiped in [false, true] {

@@ -172,6 +172,7 @@ impl KeyChange {
             | Self::Vacate { .. }
             | Self::Searched(..)
             | Self::ClaimNew(..) => Version::FIRST,
+            Self::HandOverWithLead(..) => Version::V12,
         }
     }
 }

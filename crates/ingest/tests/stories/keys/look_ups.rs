@@ -1,7 +1,7 @@
 //! A worker that looks owners up waits for no feed, and acts on nothing that the ledger has forgotten.
 
 use parking_lot::Mutex;
-use tallyfold_ledger::HandOver;
+use tallyfold_ledger::{Claim, HandOver, KeyChange};
 use tallyfold_net::Weather;
 use tokio::time::{Instant, sleep};
 
@@ -121,6 +121,19 @@ async fn known_keys_take_one_call_and_no_wait_and_only_new_ones_take_a_probe() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_flood_of_new_keys_enters_the_log_a_few_commands_at_a_time() {
+    let story = Story::new().await;
+    let claim = |nth: u64| {
+        let keys = (0..8192).map(|key| KeyFingerprint(nth << 32 | key)).collect();
+        let claim = Claim { keys, reservations: BTreeMap::new(), homes: vec![PartitionId(0)] };
+        let change = KeyChange::ClaimNew(claim, Snapshot::EMPTY);
+        story.cluster.ledger(0).change_keys(story.table().id, change)
+    };
+    let snapshots = Vec::from_iter(join_all((0..8).map(claim)).await.into_iter().flatten());
+    assert!(snapshots.len() == 8 && snapshots.chunk_by(Snapshot::eq).all(|it| it.len() <= 4));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_forgotten_claim_is_refused_although_the_log_is_as_long_again() {
     let mut story = Story::new().await.settled().await.calm();
     let worker = story.stranger();
@@ -143,7 +156,7 @@ async fn a_forgotten_cession_hides_no_other_that_has_taken_its_place() {
     let hand_over = async |story: &Story, meter| {
         let keys = RowKeys::of(&story.table(), &story.arrow(&readings([meter], 0))).unwrap();
         let keys = HandOver { keys: keys.fingerprints, to: story.owner(10, 0), within: i64::MAX };
-        story.cluster.ledger(0).hand_over(story.table().id, keys).await.unwrap().unwrap();
+        story.cluster.ledger(0).hand_over(story.table().id, keys, 0).await.unwrap().unwrap();
     };
     let late = async |story: &Story| {
         for _ in 0..10 {

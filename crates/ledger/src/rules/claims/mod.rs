@@ -42,7 +42,7 @@ const SHORTEST_TENURE_MICROS: i64 = 60_000_000;
 pub enum KeyChange {
     /// Gives an owner to those that have none, and ends any doubt about the others.
     Claim(Claim),
-    /// Gives their later times to another partition, as far as that is worth it.
+    /// The [`Self::HandOverWithLead`] of version 11, which has no lead.
     HandOver(HandOver),
     /// Says that they seem to have no row left in some partition.
     Doubt(Vec<KeyFingerprint>),
@@ -62,6 +62,9 @@ pub enum KeyChange {
     /// A [`Self::Claim`] of keys that had no owner at a snapshot. Its sender has read the disk for each,
     /// so the other replicas need look only at what has changed since.
     ClaimNew(Claim, Snapshot),
+    /// Gives their later times to another partition, as far as that is worth it. The old owner keeps so many
+    /// microseconds beyond its newest row, in which the senders can hear of it.
+    HandOverWithLead(HandOver, i64),
 }
 
 /// A request for the owners of some keys, which must have one afterwards.
@@ -85,6 +88,21 @@ pub struct HandOver {
     /// The time that their producer will soon have come to. A key that could be handed over only from a
     /// later time stays, since that producer is sending old rows.
     pub within: i64,
+}
+
+impl KeyChange {
+    /// The keys that it names.
+    pub fn keys(&self) -> &[KeyFingerprint] {
+        match self {
+            Self::Claim(Claim { keys, .. })
+            | Self::ClaimNew(Claim { keys, .. }, _)
+            | Self::HandOver(HandOver { keys, .. })
+            | Self::HandOverWithLead(HandOver { keys, .. }, _)
+            | Self::Doubt(keys)
+            | Self::Vacate { keys, .. } => keys,
+            Self::Fence(_) | Self::Searched(..) => &[],
+        }
+    }
 }
 
 impl Claim {
@@ -166,13 +184,19 @@ impl Ownership {
     }
 
     /// The time from which a key would be handed over, unless it had better stay.
-    pub fn hand_over_time(&self, table: &Table, owners: &Owners, to: &HandOver) -> Option<i64> {
+    pub fn hand_over_time(
+        &self,
+        table: &Table,
+        owners: &Owners,
+        (to, lead_micros): (&HandOver, i64),
+    ) -> Option<i64> {
         let (since, partition) = owners.last();
         if partition == to.to || owners.doubted_at().is_some() {
             return None;
         }
         table.spec.key_time_column()?;
         let newest = self.of(Shard { table: table.id, partition }).and_then(|it| it.newest_time);
+        let newest = newest.map(|it| it.saturating_add(lead_micros.max(0)));
         let hand_overs = owners.tenures().count() as u32 - 1;
         let tenure = SHORTEST_TENURE_MICROS.checked_mul(2i64.checked_pow(hand_overs)? / 2)?;
         let unused = newest.max(owners.reserved_through()).unwrap_or(i64::MIN).checked_add(1)?;
@@ -204,7 +228,12 @@ impl Ownership {
             }
             KeyChange::HandOver(hand_over) => {
                 for &key in &hand_over.keys {
-                    self.hand_over(at, table, key, &hand_over, directory)?;
+                    self.hand_over(at, table, key, (&hand_over, 0), directory)?;
+                }
+            }
+            KeyChange::HandOverWithLead(hand_over, lead_micros) => {
+                for &key in &hand_over.keys {
+                    self.hand_over(at, table, key, (&hand_over, lead_micros), directory)?;
                 }
             }
             KeyChange::Doubt(keys) => {
@@ -238,7 +267,7 @@ impl Ownership {
         at: Snapshot,
         table: &Table,
         key: KeyFingerprint,
-        hand_over: &HandOver,
+        hand_over: (&HandOver, i64),
         directory: &mut impl Directory,
     ) -> Result<()> {
         let mut ceded = None;
@@ -248,7 +277,7 @@ impl Ownership {
                 return Some(owners);
             };
             ceded = Some((owners.last().1, from));
-            Some(owners.handed_over(from, hand_over.to, table.watermark))
+            Some(owners.handed_over(from, hand_over.0.to, table.watermark))
         })?;
         let Some((partition, from)) = ceded else { return Ok(()) };
         let shard = Shard { table: table.id, partition };

@@ -38,7 +38,7 @@ pub async fn private_by_claims() -> Result<()> {
     let shards = cluster.ledger.shards(table.id, cluster.ledger.applied())?;
     let to = shards.iter().map(|it| it.partition).find(|&it| Some(it) != owner).unwrap();
     let hand_over = HandOver { keys, to, within: i64::MAX };
-    ensure!(cluster.ledger.hand_over(table.id, hand_over).await?.is_some());
+    ensure!(cluster.ledger.hand_over(table.id, hand_over, 0).await?.is_some());
     cluster.save("t", "p0", 1, "meter,ts,wh\n7,2026-12-31 20:00:00,1").await?;
     ensure!(ask(busiest).await? == json!([[7, HOURS + 1]]));
     ensure!(ask(meters).await? == json!([[PRODUCERS * METERS_EACH]]));
