@@ -8,7 +8,7 @@ use std::{
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tallyfold_model::{Result, Shard, Snapshot, Span, TableId, TimeSpan};
+use tallyfold_model::{Result, Shard, Snapshot, Span, TableId, TimeSpan, Tombstone};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
@@ -216,19 +216,23 @@ impl Ledger {
 
     /// Whether a batch with rows at some times has been retracted or replaced within a span.
     pub fn has_retracted(&self, table: TableId, times: TimeSpan, span: Span) -> Result<bool> {
+        Ok(!self.retractions(table, times, span)?.is_empty())
+    }
+
+    /// The tombstones of those batches.
+    pub fn retractions(
+        &self,
+        table: TableId,
+        times: TimeSpan,
+        span: Span,
+    ) -> Result<Vec<Tombstone>> {
         self.0.read_view(span.through, |view| {
-            for status in
-                view.head.state.retracted.in_table(table).filter(|it| span.after < it.changed)
-            {
-                for record in
-                    view.live_tombstones(Shard { table, partition: status.partition }, span)
-                {
-                    if record?.entry.times.is_none_or(|it| it.overlaps(times)) {
-                        return Ok(true);
-                    }
-                }
-            }
-            Ok(false)
+            let changed =
+                view.head.state.retracted.in_table(table).filter(|it| span.after < it.changed);
+            let shards = changed.map(|status| Shard { table, partition: status.partition });
+            let all = shards.flat_map(|it| view.live_tombstones(it, span)).map(|it| Ok(it?.entry));
+            let is_apart = |it: &Tombstone| it.times.is_some_and(|it| !it.overlaps(times));
+            all.filter(|it| !it.as_ref().is_ok_and(is_apart)).collect()
         })
     }
 }

@@ -19,7 +19,8 @@
 //! - [`keyed`] adds, from seed 9,000,000 on, a keyed table to most of these troubles.
 //! - [`regions`] is the trouble from seed 20,000,000 on: one of two regions is lost, and both grow.
 //! - [`lasting`] adds, from seed 30,000,000 on, a view that outlives its rows to the troubles of [`keyed`].
-//! - [`edits`] adds to those, from seed 40,000,000 on, `UPDATE`, `MERGE` and `ALTER TABLE` on a keyed table that expires.
+//! - [`edits`] adds to those, from seed 40,000,000 on, `UPDATE`, `MERGE` and `ALTER TABLE` on a keyed table that expires,
+//!   and from seed 41,000,000 on a large `UPDATE` whose keys are being corrected.
 //! - [`fading`] adds, in every other seed, a table whose batches expire within seconds.
 //!
 //! `cargo simulate 0 --count 10000` runs many seeds, and `cargo simulate 812 --log debug` looks
@@ -204,6 +205,11 @@ mod tests {
     #[test]
     fn edits_count_once_in_a_few_seeds() {
         all_pass(edits::FIRST_SEED..edits::FIRST_SEED + 4);
+    }
+
+    #[test]
+    fn large_updates_are_redone_in_a_few_seeds() {
+        all_pass(edits::FIRST_SWEEPING_SEED..edits::FIRST_SWEEPING_SEED + 2);
     }
 
     #[test]

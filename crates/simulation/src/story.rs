@@ -100,9 +100,9 @@ pub async fn tell(seed: u64) -> Result<(History, Result<()>)> {
     });
     let trouble = match seed {
         edits::FIRST_SEED.. if plot == Forgetting => {
-            Edits::during(&world, Box::pin(Tailing::during(&world, trouble))).await
+            Edits::during(&world, seed, Box::pin(Tailing::during(&world, trouble))).await
         }
-        edits::FIRST_SEED.. => Edits::during(&world, trouble).await,
+        edits::FIRST_SEED.. => Edits::during(&world, seed, trouble).await,
         lasting::FIRST_SEED.. if plot == Forgetting => {
             Lasting::during(&world, Box::pin(Tailing::during(&world, trouble))).await
         }

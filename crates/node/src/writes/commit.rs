@@ -5,10 +5,10 @@ use std::{sync::Arc, time::Duration};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use tallyfold_ingest::CopiedRows;
 use tallyfold_ledger::{Lock, Staged, Step, conflict};
-use tallyfold_model::{Catalog, Code, Reason, Result, Snapshot, Table};
-use tallyfold_query::{QueryRequest, authorize_step, check_renames};
+use tallyfold_model::{Catalog, Code, Error, Reason, Result, Snapshot, Table};
+use tallyfold_query::{Answer, QueryRequest, Stats, authorize_step, check_renames};
 
-use super::{PendingRows, Writes, reads::Reads, validation::Validation};
+use super::{PendingRows, Writes, reads::Reads, redo::Redo, validation::Validation};
 use crate::{Front, ask::before};
 
 /// What is left in the buffers is small.
@@ -18,19 +18,52 @@ impl Front {
     /// Commits a transaction, with a query's rights and timeout. After `InDoubt` it may yet take
     /// effect, as a whole. After any other error it never will.
     pub async fn commit(&self, writes: Writes, request: &QueryRequest) -> Result<Snapshot> {
-        self.commit_under(None, writes, request).await
+        self.commit_under(None, writes, None, request).await
     }
 
-    /// The same with a lock that may have been taken before the transaction read.
-    pub(super) async fn commit_under(
+    /// The same for a transaction of one statement that may read the newest rows. If keys had to be
+    /// [redone](super::redo), it gives the statement's new answer. It fails if that would not have the count
+    /// which the client has been `told`.
+    pub async fn commit_lone(
+        &self,
+        writes: Writes,
+        request: &QueryRequest,
+        told: Option<u64>,
+    ) -> Result<Option<Answer>> {
+        let session = request.session.clone().unwrap_or_default();
+        let mut answer = Answer::without_rows(Snapshot::EMPTY, session, Stats::default());
+        let is_redone = self.commit_redoing(None, writes, request, told, &mut answer).await?;
+        Ok(is_redone.then_some(answer))
+    }
+
+    /// Brings the answer of a transaction's only statement up to its commit, and says whether keys were redone.
+    pub(super) async fn commit_redoing(
         &self,
         lock: Option<Lock>,
         mut writes: Writes,
         request: &QueryRequest,
+        told: Option<u64>,
+        answer: &mut Answer,
+    ) -> Result<bool> {
+        let lone = writes.lone.take().filter(|_| request.pinned.is_none());
+        let mut redo = lone.as_ref().map(|it| Redo::new(self, it, request, told));
+        answer.snapshot = self.commit_under(lock, writes, redo.as_mut(), request).await?;
+        let Some(redo) = redo else { return Ok(false) };
+        // Whatever fails from here on, the statement must not run again.
+        Box::pin(redo.amend(answer)).await.map_err(Error::in_doubt)
+    }
+
+    /// The lock may have been taken before the transaction read.
+    async fn commit_under(
+        &self,
+        lock: Option<Lock>,
+        mut writes: Writes,
+        redo: Option<&mut Redo<'_>>,
+        request: &QueryRequest,
     ) -> Result<Snapshot> {
         writes.guard_later_batches(self.ledger.catalog())?;
         writes.check_unread_versions(&self.ledger.catalog());
-        let outcome = self.stage_and_commit(lock, &mut writes, request).await;
+        let outcome = self.stage_and_commit(lock, &mut writes, redo, request).await;
         if outcome.as_ref().is_err_and(|error| error.code == Code::Expired) {
             writes.reads.values().try_for_each(|it| it.require_unexpired(&self.ledger))?;
         }
@@ -41,6 +74,7 @@ impl Front {
         &self,
         lock: Option<Lock>,
         writes: &mut Writes,
+        mut redo: Option<&mut Redo<'_>>,
         request: &QueryRequest,
     ) -> Result<Snapshot> {
         let steps = writes.steps.steps();
@@ -50,14 +84,16 @@ impl Front {
         if writes.reads.values().filter_map(Reads::copied).any(|it| it.may_be_erased(&self.ledger))
         {
             let early = Validation::new(self, request, None);
-            before(deadline, Box::pin(early.check_all(writes, self.ledger.applied()))).await?;
+            before(deadline, Box::pin(early.check_all(writes, None, self.ledger.applied())))
+                .await?;
         }
         before(deadline, self.stage_all(writes)).await?;
         let mut validation =
             Validation::new(self, request, lock.filter(|it| it.covers(&writes.write_sets())));
         loop {
             check_renames(&self.ledger, writes.steps.steps())?;
-            let steps = before(deadline, Box::pin(validation.checked_steps(writes))).await?;
+            let checking = validation.checked_steps(writes, redo.as_deref_mut());
+            let steps = before(deadline, Box::pin(checking)).await?;
             let committing = self.ledger.transact_with(steps, writes.staged());
             writes.set_may_be_committed(true);
             let outcome = request.commit_sent.during(before(deadline, committing)).await;

@@ -77,7 +77,7 @@ impl Front {
         rows: impl Stream<Item = Result<RecordBatch>> + Send,
         request: &QueryRequest,
     ) -> Result<u64> {
-        writes.statement_delay_micros = copy.delay_micros;
+        (writes.statement_delay_micros, writes.lone) = (copy.delay_micros, None);
         let mut writer = Writer::new(self, writes, &copy.table, None, request);
         let added = match request.rights.limits().max_time_ms {
             None => writer.insert(rows).await,

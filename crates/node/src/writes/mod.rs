@@ -7,7 +7,8 @@
 //!
 //! A `statement` that changes rows finds them by queries. It adds their new forms as an `INSERT` would, and
 //! unless they are `keyed` it also makes a step of the old ones' `removal`. No lock is held meanwhile:
-//! the commit's `validation` fails if others have changed what the transaction's `reads` rest on.
+//! the commit's `validation` fails if others have changed what the transaction's `reads` rest on, unless a large
+//! statement can `redo` the keys that they have `touched`.
 //!
 //! Nothing has to be undone. A transaction that is rolled back, or whose gateway dies, leaves only
 //! uncommitted copies, which the replicas delete once their attempts are fenced.
@@ -25,6 +26,7 @@ mod lifetime;
 mod origins;
 mod own_rows;
 mod reads;
+mod redo;
 mod removal;
 mod repeated;
 mod reserved;
@@ -33,6 +35,7 @@ mod revivals;
 mod serial;
 mod statement;
 mod successors;
+mod touched;
 mod validation;
 
 use std::{
@@ -52,8 +55,8 @@ use tokio::time::Instant;
 pub(crate) use self::own_rows::RowsSoFar;
 pub use self::{append::Append, insert::CopyIn};
 use self::{
-    buffer::Buffer, lifetime::Lifetime, origins::Lineage, reads::Reads, reserved::ReservedTable,
-    statement::Writer,
+    buffer::Buffer, lifetime::Lifetime, origins::Lineage, reads::Reads, redo::LoneWrite,
+    reserved::ReservedTable, retry::LONGEST_UNDER_LOCK, statement::Writer,
 };
 use crate::{Front, ask::before};
 
@@ -74,6 +77,8 @@ pub struct Writes {
     claimed: BTreeMap<TableId, Snapshot>,
     /// The most recent first.
     inserts: Vec<repeated::Kept>,
+    /// Its only statement, if that is better redone key by key than begun again.
+    lone: Option<Arc<LoneWrite>>,
     /// Its advisory locks, by their keys.
     locks: BTreeMap<i64, Arc<AdvisoryLock>>,
     /// See [`Front::statement_delay_micros`].
@@ -252,6 +257,8 @@ impl Front {
             Some(write) => write.parts.iter().any(|part| part.verb == Verb::Delete),
             None => answer.counted_through.is_some(),
         };
+        let (began, is_lone) = (Instant::now(), writes.is_empty() && !request.is_part);
+        writes.lone = None;
         let deleted_from = answer.tables.first().map(|table| table.id).filter(|_| deletes);
         if let Some(step) = answer.uncommitted.take() {
             if let Step::DropTable { id, .. }
@@ -275,7 +282,20 @@ impl Front {
             {
                 return Err(overtaken_by_expiry());
             }
-            outcome?;
+            let returned = outcome?;
+            let is_large = |it: &Reads| it.has_many_keys() || began.elapsed() >= LONGEST_UNDER_LOCK;
+            if is_lone
+                && write.is_key_by_key(&table.spec)
+                && writes
+                    .reads
+                    .get(&table.id)
+                    .is_some_and(|it| it.written.is_some() && is_large(it))
+            {
+                let request = request.part(&request.sql);
+                let request = QueryRequest { pinned: Some(answer.snapshot), ..request };
+                let count = answer.rows_affected.unwrap_or(0);
+                writes.lone = Some(Arc::new(LoneWrite { request, table, write, count, returned }));
+            }
         }
         if let Some(step) =
             deleted_from.and_then(|id| self.ledger.trimming(id, Some(&writes.steps)))

@@ -64,6 +64,11 @@ impl Reads {
         Some(self.unread_keys.map_or_else(|| set.clone(), |_| WriteSet::during(set.table, None)))
     }
 
+    /// Whether it has written so many keys that a look at others' changes is quicker than a look at those.
+    pub fn has_many_keys(&self) -> bool {
+        self.keys.iter().map(|it| it.count).sum::<usize>() > MOST_BUCKETS
+    }
+
     /// Fails if rows that it has written may have expired since it first read.
     pub fn require_unexpired(&self, ledger: &Ledger) -> Result<()> {
         match &self.written {

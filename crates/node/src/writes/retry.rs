@@ -1,7 +1,8 @@
 //! A statement's way from the gateway's answer to its commit, as often as it takes.
 //!
 //! Outside a transaction, a write that has lost to a rival reads its rows again. A quick one does so under
-//! the lock that its commit needs, so it cannot lose twice to those who want the same rows.
+//! the lock that its commit needs, so it cannot lose twice to those who want the same rows. A large one is
+//! [redone](super::redo) key by key where it can be.
 
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use super::Writes;
 use crate::{Front, ask::before};
 
 /// A slower statement would keep batches waiting for too long.
-const LONGEST_UNDER_LOCK: Duration = Duration::from_millis(500);
+pub(super) const LONGEST_UNDER_LOCK: Duration = Duration::from_millis(500);
 /// After a refusal, the next try comes within this time.
 const LONGEST_PAUSE: Duration = Duration::from_millis(20);
 
@@ -84,8 +85,9 @@ impl Front {
             let mut outcome = self.carry_out(&mut answer, &mut writes, &request, deadline).await;
             let (sets, is_quick) = (writes.write_sets(), began.elapsed() < LONGEST_UNDER_LOCK);
             if outcome.is_ok() && !writes.is_empty() {
-                let committed = self.commit_under(lock.take(), writes, &request).await;
-                outcome = committed.map(|snapshot| answer.snapshot = snapshot);
+                let committing =
+                    self.commit_redoing(lock.take(), writes, &request, None, &mut answer);
+                outcome = committing.await.map(drop);
             }
             match outcome {
                 Err(ref error @ Error { code: Code::SerializationFailure, .. })

@@ -93,9 +93,9 @@ impl<'a> Writer<'a> {
         }
     }
 
-    /// Notes in `outcome` what the statement has written. After an error the transaction has some
-    /// of the changes, so it must be rolled back.
-    pub async fn run(mut self, write: &'a Write, outcome: &mut Answer) -> Result<()> {
+    /// Notes in `outcome` what the statement has written, and gives the rows that its `RETURNING` has read.
+    /// After an error the transaction has some of the changes, so it must be rolled back.
+    pub async fn run(mut self, write: &'a Write, outcome: &mut Answer) -> Result<HeldRows> {
         let spec = &self.table.spec;
         match &write.parts[..] {
             [part] if write.verb == Verb::Insert => {
@@ -171,6 +171,11 @@ impl<'a> Writer<'a> {
             self.remove_by_where(write, self.snapshot()).await?;
         }
         self.front.shrink_buffers(self.writes, self.table.id, &self.request).await?;
+        self.report(write, outcome).await.map(|()| self.returned)
+    }
+
+    /// Gives `outcome` the count of the rows that have been [noted](Self::note_written), and what is returned of them.
+    pub async fn report(&self, write: &Write, outcome: &mut Answer) -> Result<()> {
         outcome.rows_affected = Some(self.count);
         if let Some(returning) = &write.returning {
             outcome.columns = returning.columns()?;
@@ -325,7 +330,7 @@ impl<'a> Writer<'a> {
         Ok(())
     }
 
-    async fn note_written(&mut self, columns: &[ArrayRef]) -> Result<()> {
+    pub async fn note_written(&mut self, columns: &[ArrayRef]) -> Result<()> {
         self.count += columns[0].len() as u64;
         if self.write.is_some_and(|it| it.returning.is_some()) {
             self.returned.push(unnamed_rows(columns.to_vec())?).await?;

@@ -11,7 +11,7 @@
 //! A key may have gained versions that leave its row as it was. So the removal of a key takes all of its
 //! versions through the snapshot that was checked, and not only those that its statement saw.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join, stream};
 use tallyfold_host::aside;
@@ -20,14 +20,21 @@ use tallyfold_ledger::{
 };
 use tallyfold_model::{Catalog, Code, Error, Predicate, Result, Snapshot, Span, Table, TimeSpan};
 use tallyfold_query::{Overlay, QueryRequest};
+use tokio::time::{Instant, timeout};
 
 use super::{
     Writes,
     reads::{KeysRead, Reads, digest},
+    redo::Redo,
+    touched::Touched,
 };
 use crate::Front;
 
 const QUERIES_AT_ONCE: usize = 4;
+/// A large transaction asks for its lock once a check is this quick, or checks have ceased to get quicker.
+const QUICK_CHECK: Duration = Duration::from_millis(100);
+/// A check that takes longer goes on without its lock, and the next may take twice as long.
+const FIRST_PATIENCE: Duration = Duration::from_secs(1);
 
 /// How far the check of one transaction has come.
 pub(super) struct Validation<'a> {
@@ -37,6 +44,8 @@ pub(super) struct Validation<'a> {
     needs_lock: bool,
     lock_request: LockRequest,
     lock: Option<Lock>,
+    /// How long a check may keep others waiting.
+    patience: Duration,
 }
 
 impl<'a> Validation<'a> {
@@ -48,29 +57,50 @@ impl<'a> Validation<'a> {
             needs_lock: false,
             lock_request: front.locker.request(),
             lock,
+            patience: FIRST_PATIENCE,
         }
     }
 
     /// The transaction's steps, after those that tell the ledger what has been checked.
-    pub async fn checked_steps(&mut self, writes: &Writes) -> Result<Transaction> {
+    pub async fn checked_steps(
+        &mut self,
+        writes: &mut Writes,
+        mut redo: Option<&mut Redo<'_>>,
+    ) -> Result<Transaction> {
         if writes.write_sets().is_empty() {
             return Ok(writes.steps.clone());
         }
+        let is_large = redo.is_some() || writes.reads.values().any(Reads::has_many_keys);
+        let mut last_time = Duration::MAX;
         loop {
-            let through = self.front.ledger.applied();
+            let (through, began) = (self.front.ledger.applied(), Instant::now());
             let mut lock = self.lock.take();
-            let checking = self.check_all(writes, through);
-            let checked = match &mut lock {
-                Some(lock) => lock.held_during(checking).await,
-                None => Some(checking.await),
+            let mut checking = Box::pin(self.check_all(writes, redo.as_deref_mut(), through));
+            let in_time = match &mut lock {
+                Some(lock) => lock.held_during(timeout(self.patience, &mut checking)).await,
+                None => None,
             };
-            if let Some(mut steps) = checked.transpose()? {
-                (self.through, self.lock) = (through, lock);
-                let checks = self.checks(writes)?;
-                if self.lock.is_some() || !self.needs_lock {
-                    steps.put_first(checks);
-                    return Ok(steps);
+            let is_overdue = matches!(in_time, Some(Err(_)));
+            let mut steps = match in_time {
+                Some(Ok(steps)) => steps,
+                _ => {
+                    lock = None;
+                    (&mut checking).await
                 }
+            }?;
+            drop(checking);
+            self.patience *= if is_overdue { 2 } else { 1 };
+            (self.through, self.lock) = (through, lock);
+            let checks = self.checks(writes)?;
+            if self.lock.is_some() || !self.needs_lock {
+                steps.put_first(checks);
+                return Ok(steps);
+            }
+            // Each check covers the time that the last one took, so the lock waits while they get quicker.
+            let (time, earlier) = (began.elapsed(), last_time);
+            last_time = time;
+            if is_large && QUICK_CHECK < time && time < earlier / 4 * 3 {
+                continue;
             }
             self.lock = self.lock_request.try_take(writes.write_sets()).await?;
             if self.lock.is_none() {
@@ -79,8 +109,17 @@ impl<'a> Validation<'a> {
         }
     }
 
-    /// Checks every table through a snapshot, and gives the steps that are to be committed then.
-    pub async fn check_all(&self, writes: &Writes, through: Snapshot) -> Result<Transaction> {
+    /// Checks or redoes every table's writes through a snapshot, and gives the steps that are to be committed then.
+    pub async fn check_all(
+        &self,
+        writes: &mut Writes,
+        redo: Option<&mut Redo<'_>>,
+        through: Snapshot,
+    ) -> Result<Transaction> {
+        let is_redone = redo.is_some();
+        if let Some(redo) = redo {
+            redo.catch_up(writes, self.unchecked(redo.first_read(), through)).await?;
+        }
         let mut steps = writes.steps.clone();
         for (&id, reads) in writes.reads.iter().filter(|(_, it)| it.written.is_some()) {
             let table = self.front.gateway.committed_table(id)?;
@@ -90,7 +129,9 @@ impl<'a> Validation<'a> {
             if reads.overwrites || may_be_folded && table.is_keyed() {
                 reads.require_unexpired(&self.front.ledger)?;
             }
-            self.check(&table, reads, &writes.steps, through).await?;
+            if !is_redone && !self.is_untouched(&table, reads, &writes.steps, through).await? {
+                self.check(&table, reads, &writes.steps, through).await?;
+            }
             for rows in writes.steps.deletions(id).filter(|_| reads.only_deletes) {
                 self.check_removal(&table, rows, false, self.unchecked(rows.through, through))
                     .await?;
@@ -217,6 +258,30 @@ impl<'a> Validation<'a> {
                 && ledger.shards(table.id, ledger.applied())?.iter().any(|it| since < it.changed))
     }
 
+    /// Whether many keys, which have been checked before, are known to be as they were then.
+    async fn is_untouched(
+        &self,
+        table: &Arc<Table>,
+        reads: &Reads,
+        steps: &Transaction,
+        through: Snapshot,
+    ) -> Result<bool> {
+        let has_deleted = steps.deletions(table.id).next().is_some();
+        if self.through == Snapshot::EMPTY || !reads.has_many_keys() || has_deleted {
+            return Ok(false);
+        }
+        let search = async {
+            let span = Span { after: self.through, through };
+            let Touched { saved, removed } =
+                self.front.touched(self.request, table, reads, span)?;
+            saved.chain(removed).try_next().await
+        };
+        match search.await {
+            Err(Error { code: Code::SerializationFailure, .. }) => Ok(false),
+            found => Ok(found?.is_none()),
+        }
+    }
+
     async fn check(
         &self,
         table: &Arc<Table>,
@@ -280,18 +345,9 @@ impl<'a> Validation<'a> {
         if overwrites && ledger.has_retracted(table.id, times, span)? {
             return Err(conflict(format!("retracted or replaced a batch of {:?}", rows.name)));
         }
-        let Some(removals) = ledger.removals(table.id).state() else { return Ok(()) };
-        if span.after < removals.erased
-            && ledger.removals(table.id).is_erasing_since(span.after, times)
-        {
-            return Err(taken());
-        }
-        for later in removals.deletions_in(span) {
-            let predicate = later.predicate.as_ref().ok_or_else(taken)?;
-            // A trim is no rival's work: it takes rows that have expired, and so count no more.
-            if !predicate.is_expiry
-                && predicate.may_overlap(&rows.predicate)
-                && self.may_share_rows(table, rows, predicate).await?
+        for later in self.front.deletions_during(table, times, span)? {
+            if later.may_overlap(&rows.predicate)
+                && self.may_share_rows(table, rows, &later).await?
             {
                 return Err(taken());
             }
@@ -338,6 +394,6 @@ fn has_versions(table: &Table) -> bool {
 }
 
 /// Whether a predicate has failed on rows that it had not been tried on.
-fn is_untried(error: &Error) -> bool {
+pub(super) fn is_untried(error: &Error) -> bool {
     matches!(error.code, Code::BadValue | Code::Overflow | Code::TooLarge)
 }

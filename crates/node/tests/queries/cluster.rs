@@ -148,7 +148,7 @@ pub struct Reply {
 }
 
 impl Reply {
-    async fn of(answer: Answer) -> Result<Self> {
+    pub async fn of(answer: Answer) -> Result<Self> {
         let body: Vec<u8> =
             json::answer(answer, Instant::now(), false).map_ok(Vec::from).try_concat().await?;
         Ok(serde_json::from_slice(&body).expect("an answer is JSON"))

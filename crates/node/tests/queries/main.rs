@@ -10,6 +10,7 @@
 //! - `windows::*` extends cached windows in every shape, and counts the rows that a window covers.
 //! - `lookups::*` counts the partitions that one meter's history asks.
 //! - `rewrites::*` fetches, lists and retracts batches that an `ALTER TABLE` has rewritten.
+//! - `redoing::*` changes keys under a large `UPDATE` or `MERGE`.
 //! - `moves::*` moves half the meters to another partition, and holds later windows to a budget.
 //! - `results::*` tries to get a stale or a wrong answer from the result cache.
 //! - `shuffles::*` gives large results hot keys, dying nodes and clients that go away.
@@ -65,6 +66,7 @@ mod lost_rewrites;
 mod medley;
 mod moves;
 mod random;
+mod redoing;
 mod removals;
 mod repeats;
 mod results;
@@ -130,6 +132,7 @@ fn main() {
         ("transactions", transactions::STORIES),
         ("erased_keys", erased_keys::STORIES),
         ("corrections", corrections::STORIES),
+        ("redoing", redoing::STORIES),
         ("removals", removals::STORIES),
         ("subtraction", subtraction::STORIES),
         ("catalog", catalog::STORIES),

@@ -204,13 +204,17 @@ impl Session {
             self.transaction.take_writes(self.settings.isolation(), &front.last_catalog())?;
         let zone = request.zone;
         let committing = async {
-            match (front.commit(writes, &request).await, own_write.filter(may_repeat)) {
-                (Err(Error { code: Code::SerializationFailure, .. }), Some(write)) => {
-                    let told = write.rows_affected.filter(|_| count == Count::Told);
-                    Ok(Some((write_again(front, request, told).await?, write.tag)))
+            let Some(write) = own_write.filter(may_repeat) else {
+                return front.commit(writes, &request).await.map(|_| None);
+            };
+            let told = write.rows_affected.filter(|_| count == Count::Told);
+            let answer = match front.commit_lone(writes, &request, told).await {
+                Err(Error { code: Code::SerializationFailure, .. }) => {
+                    Some(write_again(front, request, told).await?)
                 }
-                (outcome, _) => outcome.map(|_| None),
-            }
+                outcome => outcome?.filter(|_| told.is_none()),
+            };
+            Ok(answer.map(|it| (it, write.tag)))
         };
         Ok(self.cancel.or(link, committing.boxed()).await??.map(|(answer, tag)| {
             self.seen = Some(answer.session.clone());
@@ -248,7 +252,7 @@ async fn write_again(
             let message = "another transaction has changed the rows that this one has counted";
             return Err(Error::new(Code::SerializationFailure, message));
         }
-        match front.commit(writes, &request).await {
+        match front.commit_lone(writes, &request, told).await {
             Err(Error { code: Code::SerializationFailure, .. }) if Instant::now() < deadline => {}
             outcome => return outcome.map(|_| answer),
         }

@@ -9,14 +9,14 @@ use datafusion::{
     logical_expr::{Expr, ident, lit, utils::conjunction},
 };
 use tallyfold_model::{
-    Catalog, Predicate, Result, RetentionWatermark, Snapshot, Table, TableId, Uncommitted,
+    Catalog, Predicate, Result, RetentionWatermark, Snapshot, Table, TableId, TimeSpan, Uncommitted,
 };
 use tallyfold_sql::{
     Fragment, Given, Planner, RowSet, among, encode_rows, lists_exclude_each_other,
 };
 
 use super::Gateway;
-use crate::{error::OrModelError, messages::Wording, predicate::mismatch};
+use crate::{error::OrModelError, messages::Wording, predicate::mismatch, region::column_within};
 
 /// Conditions on the committed rows of some tables, and rows that stand for further tables.
 #[derive(Clone, Debug, Default)]
@@ -43,6 +43,14 @@ impl Overlay {
             self.filter(table).push(ident(&column.name).lt_eq(lit(last)));
         }
         Ok(self)
+    }
+
+    /// Keeps only those whose keys have one of some times.
+    pub fn during(mut self, table: &Table, times: TimeSpan) -> Self {
+        if let Some(at) = table.spec.key_time_column().filter(|_| times != TimeSpan::ALL) {
+            self.filter(table).extend(column_within(&table.spec.columns[at], times));
+        }
+        self
     }
 
     /// Keeps only those that match a predicate.

@@ -5,11 +5,12 @@
 //! change a row. Most slots expire within seconds, some while they are written, and the others stay to the end.
 
 mod model;
+mod sweeps;
 
 use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::future::{try_join, try_join_all, try_join4};
+use futures::future::{try_join, try_join_all, try_join5};
 use parking_lot::Mutex;
 use tallyfold_client::{Failure, OnUnreachable, QueryRequest};
 use tallyfold_host::Machine;
@@ -28,6 +29,8 @@ use crate::{
 
 /// Seeds from here on have these clients beside the others.
 pub const FIRST_SEED: u64 = 40_000_000;
+/// Seeds from here on also have [`sweeps`].
+pub const FIRST_SWEEPING_SEED: u64 = 41_000_000;
 
 const TABLE: &str = "edited";
 const SECOND: i64 = 1_000_000;
@@ -80,7 +83,11 @@ impl Place {
 
 impl Edits {
     /// Keeps the table busy for as long as `trouble` lasts, and then checks the record.
-    pub async fn during(world: &World, trouble: impl Future<Output = Result<()>>) -> Result<()> {
+    pub async fn during(
+        world: &World,
+        seed: u64,
+        trouble: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
         let table = format!(
             "CREATE TABLE {TABLE} (meter BIGINT, ts TIMESTAMP, slot BIGINT, v BIGINT, PRIMARY KEY (meter, ts)) \
              WITH (time_column = 'ts', retention = '{RETENTION_S} seconds')"
@@ -89,13 +96,21 @@ impl Edits {
         for sql in [table, view].into_iter().take(1 + world.draw(2) as usize) {
             world.ask(0, QueryRequest::new(sql)).await?;
         }
+        let has_sweeps = seed >= FIRST_SWEEPING_SEED;
+        if has_sweeps {
+            world.ask(0, QueryRequest::new(sweeps::declaration())).await?;
+        }
         let began = (Instant::now(), world.machine(NodeId(0)).wall_clock_micros());
         let edits = &Self { world: world.clone(), began, record: Mutex::default() };
         let (trouble_ends, has_ended) = tokio::sync::watch::channel(false);
         let goes_on = &|| !*has_ended.borrow();
         let trouble = async { trouble.await.map(|()| trouble_ends.send_replace(true)) };
         let rivals = try_join_all([(); PAIRS_OF_RIVALS].map(|()| edits.write_slots(goes_on)));
-        try_join4(trouble, rivals, edits.alter_columns(goes_on), edits.read(goes_on)).await?;
+        let sweeps = async {
+            if has_sweeps { edits.sweep_beside_corrections(goes_on).await } else { Ok(()) }
+        };
+        try_join5(trouble, rivals, edits.alter_columns(goes_on), edits.read(goes_on), sweeps)
+            .await?;
         edits.audit().await
     }
 

@@ -30,10 +30,12 @@ pub enum Given {
     Proposed,
     /// The rows that have those keys, with the same numbers.
     Conflicting,
+    /// The only rows that an `UPDATE` or a `MERGE` is to find in its table. Any other mention of the table means all.
+    Touched,
 }
 
 impl Given {
-    const ALL: [Self; 3] = [Self::Returned, Self::Proposed, Self::Conflicting];
+    const ALL: [Self; 4] = [Self::Returned, Self::Proposed, Self::Conflicting, Self::Touched];
 
     /// The entry of [`Catalog::uncommitted`] by which a query reads these columns under this name.
     pub fn entry(
@@ -66,10 +68,11 @@ impl Given {
             Self::Returned => "\u{2}returned",
             Self::Proposed => "\u{2}proposed",
             Self::Conflicting => "\u{2}conflicting",
+            Self::Touched => "\u{2}touched",
         }
     }
 
-    fn id(self) -> TableId {
+    pub(super) fn id(self) -> TableId {
         TableId(u32::MAX - self as u32)
     }
 }
@@ -90,6 +93,7 @@ pub(super) fn without_rows(
         let mut columns = RecordBatch::new_empty(table.spec.arrow_schema()).columns().to_vec();
         match given {
             Given::Returned => columns.extend(carried.iter().map(new_empty_array)),
+            Given::Touched => continue,
             _ => columns.push(Arc::new(Int64Array::new_null(0))),
         }
         catalog.uncommitted.extend([given.entry(&table.spec, columns).map_err(carry)?]);

@@ -3,17 +3,20 @@
 //! The table may be large and the source small, so the table never has to leave its partitions. The
 //! source's unmatched rows are found against just those of the table's rows that some source row matches.
 
+use std::collections::BTreeSet;
+
 use datafusion::{
     error::Result,
     sql::sqlparser::ast::{
-        self, Expr, MergeAction, MergeClauseKind, MergeInsertKind, OutputClause, TableWithJoins,
+        self, BinaryOperator, Expr, MergeAction, MergeClauseKind, MergeInsertKind, OutputClause,
+        TableWithJoins,
     },
 };
 use tallyfold_model::Catalog;
 
 use super::{
     Draft, Verb,
-    returning::ReturningDraft,
+    returning::{ReturningDraft, own_column},
     target::{PartDraft, Target},
 };
 use crate::{
@@ -64,6 +67,8 @@ pub(super) fn draft(
         let action = action(&clause.action, &target)?;
         parts.extend(action.map(|(verb, assignments)| PartDraft { verb, assignments, from }));
     }
+    let mut inserts = parts.iter().filter(|it| it.verb == Verb::Insert);
+    let inserts_sought_keys = inserts.all(|it| seeks_key(&merge.on, &it.assignments, &target));
     let conditions = merge.clauses.iter().filter_map(|it| it.predicate.clone()).chain([*merge.on]);
     let texts = String::from_iter(parts.iter().map(|it| it.from.as_str()));
     let tested_columns = target.columns_in(&Vec::from_iter(conditions), &merge.source, &texts);
@@ -81,12 +86,36 @@ pub(super) fn draft(
         parts,
         is_joined: true,
         tested_columns,
+        inserts_sought_keys,
         returning,
         ..Draft::new(Verb::Merge, target)
     })
 }
 
 type Assignments = Vec<(usize, Expr)>;
+
+/// Whether an `ON` says just that the table's key equals the key of an inserted row.
+fn seeks_key(on: &Expr, inserted: &Assignments, target: &Target) -> bool {
+    let equated = |column: &Expr, value: &Expr| {
+        own_column(column, target).filter(|&at| inserted.contains(&(at, value.clone())))
+    };
+    let (mut open, mut columns) = (vec![on], BTreeSet::new());
+    while let Some(test) = open.pop() {
+        match test {
+            Expr::Nested(inner) => open.push(inner),
+            Expr::BinaryOp { left, op: BinaryOperator::And, right } => {
+                open.extend([&**left, right])
+            }
+            Expr::BinaryOp { left, op: BinaryOperator::Eq, right }
+                if let Some(at) = equated(left, right).or_else(|| equated(right, left)) =>
+            {
+                columns.insert(at);
+            }
+            _ => return false,
+        }
+    }
+    target.table.spec.primary_key.iter().any(|key| columns == key.columns.iter().copied().collect())
+}
 
 /// `None` for `DO NOTHING`.
 fn action(action: &MergeAction, target: &Target) -> Result<Option<(Verb, Assignments)>> {

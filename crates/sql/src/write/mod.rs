@@ -69,6 +69,8 @@ pub struct Write {
     pub tested_columns: Vec<usize>,
     /// Whether it has neither a join nor a subquery, so that what it does to a row depends on no other.
     pub is_row_by_row: bool,
+    /// Whether it is a `MERGE` that inserts a row only under the key which it has looked for in vain.
+    inserts_sought_keys: bool,
     /// What an `INSERT` does about a key that is taken.
     pub on_conflict: OnConflict,
     /// What the client is to be given for each row.
@@ -100,6 +102,15 @@ pub struct Part {
 }
 
 impl Write {
+    /// Whether it only gives keys new rows, and what it gives one depends on no other key's having a row.
+    pub fn is_key_by_key(&self, table: &TableSpec) -> bool {
+        let keeps_to_its_key = |part: &Part| match part.verb {
+            Verb::Update => !part.sets_key(table),
+            _ => part.verb == Verb::Insert && self.inserts_sought_keys,
+        };
+        table.primary_key.is_some() && self.parts.iter().all(keeps_to_its_key)
+    }
+
     /// What its client must be allowed. If it turns out to change a key, its commit needs `Remove` too.
     pub fn rights(&self, table: &TableSpec) -> Vec<Right> {
         let parts = self.parts.iter().chain(self.on_conflict.part());
@@ -158,6 +169,7 @@ struct Draft<'a> {
     is_joined: bool,
     tested_columns: Vec<usize>,
     is_row_by_row: bool,
+    inserts_sought_keys: bool,
     on_conflict: OnConflict<PartDraft>,
     returning: Option<ReturningDraft>,
     /// For a `DELETE` from a view: its query over the view itself. The state table has only the view's keys,
@@ -192,6 +204,7 @@ pub(crate) fn plan(
         is_joined,
         tested_columns,
         is_row_by_row,
+        inserts_sought_keys,
         on_conflict,
         returning,
         over_view,
@@ -220,6 +233,7 @@ pub(crate) fn plan(
         is_joined,
         tested_columns,
         is_row_by_row,
+        inserts_sought_keys,
         on_conflict: on_conflict.plan(planner, &target, clock)?,
         returning: returning.transpose()?,
     })))
@@ -275,6 +289,7 @@ impl<'a> Draft<'a> {
             is_joined: false,
             tested_columns: Vec::new(),
             is_row_by_row: false,
+            inserts_sought_keys: false,
             on_conflict: OnConflict::Fail,
             returning: None,
             over_view: None,

@@ -201,7 +201,7 @@ fn name_parts(column: &Expr) -> Option<&[Ident]> {
 }
 
 /// The position of the column that an expression is, if that is one of the table's.
-fn own_column(expr: &Expr, target: &Target) -> Option<usize> {
+pub(super) fn own_column(expr: &Expr, target: &Target) -> Option<usize> {
     let (name, relation) = name_parts(expr)?.split_last()?;
     let is_own = relation.last().is_none_or(|it| name_of(it) == target.alias);
     target.table.spec.columns.iter().position(|it| is_own && it.name == name_of(name))

@@ -9,7 +9,7 @@ use datafusion::{
 };
 use tallyfold_model::{ANY_SCHEMA, Catalog, Column, PUBLIC, Reason, Table};
 
-use super::{Part, Verb, given::extra_name, table_to_write};
+use super::{Given, Part, Verb, given::extra_name, table_to_write};
 use crate::{
     Clock, Planner, Values,
     ddl::{column_position, relation_name},
@@ -49,6 +49,10 @@ impl<'a> Target<'a> {
     ) -> Result<Self> {
         let (name, alias) = name_and_alias(relation)?;
         let target = Self::named(name, alias, with, catalog)?;
+        if catalog.uncommitted.contains_key(&Given::Touched.id()) {
+            let relation = format!("{} AS {}", Given::Touched.in_sql(), quoted_name(&target.alias));
+            return Ok(Self { relation, ..target });
+        }
         let is_only_for_targets = parts_of(name)[0] == ANY_SCHEMA;
         Ok(if with.is_some() || is_only_for_targets || !layout::is_as_stored(&target.table.spec) {
             target

@@ -1,0 +1,205 @@
+//! A large `UPDATE` or `MERGE` that commits by itself redoes the keys which others change under it.
+
+use std::{cell::Cell, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use futures::{FutureExt, TryStreamExt, future::try_join};
+use serde_json::{Value, json};
+use tallyfold_model::{BatchId, Code, Snapshot};
+use tallyfold_net::Weather;
+use tallyfold_node::Writes;
+use tallyfold_query::{Answer, QueryRequest};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    Story,
+    cluster::{Cluster, Setup},
+};
+
+pub const STORIES: &[(&str, Story)] = &[
+    ("a_large_update_ends_beside_corrections", || beside_corrections().boxed_local()),
+    ("redone_keys_are_as_if_the_statement_had_come_last", || like_a_later_run().boxed_local()),
+    ("a_redone_key_keeps_no_copy_of_a_row_that_it_has_lost", || no_copies().boxed_local()),
+    ("only_a_lone_statement_with_an_untold_count_is_redone", || not_redone().boxed_local()),
+];
+
+const SETUP: Setup = Setup { name: "redoing", nodes: 6, sites: 3, tune: |_| {} };
+/// Enough for a batch that is staged again to be cut in two.
+const KEYS: u64 = 3000;
+const TIME: &str = "2026-12-31T00:00:00";
+
+/// Saves rows that are given by their meter, their value, whether they are estimated, and their version.
+async fn save(
+    cluster: &Cluster,
+    table: &str,
+    seq: u64,
+    rows: impl IntoIterator<Item = (u64, u64, bool, u64)>,
+) -> Result<Snapshot> {
+    let line = |(k, v, is_estimate, version)| format!("{k},{TIME},{v},{is_estimate},{version}\n");
+    let csv =
+        format!("k,ts,v,is_estimate,version\n{}", String::from_iter(rows.into_iter().map(line)));
+    Ok(cluster.save(table, "p", seq, &csv).await?.snapshot)
+}
+
+/// Each meter has an estimate of 1. That of meter 5 is a correction, in a batch of its own.
+async fn create(cluster: &Cluster, table: &str, options: &str) -> Result<()> {
+    let columns = "k BIGINT, ts TIMESTAMP, v BIGINT, is_estimate BOOLEAN, version BIGINT";
+    let sql = format!(
+        "CREATE TABLE {table} ({columns}, PRIMARY KEY (k, ts)) WITH (time_column = 'ts'{options})"
+    );
+    cluster.ask(&sql, None).await?;
+    save(cluster, table, 0, (0..KEYS).map(|k| (k, if k == 5 { 50 } else { 1 }, true, 1))).await?;
+    save(cluster, table, 1, [(5, 1, true, 3)]).await.map(drop)
+}
+
+async fn retract(cluster: &Cluster, table: &str, seq: u64) -> Result<()> {
+    Ok(cluster.intake(1).retract(table, &BatchId { producer: "p".into(), seq }).await.map(drop)?)
+}
+
+async fn rows_of(cluster: &Cluster, sql: &str) -> Result<Value> {
+    Ok(json!(cluster.ask(sql, None).await?.rows))
+}
+
+async fn begin(cluster: &Cluster, sql: &str) -> Result<Writes> {
+    let mut writes = Writes::default();
+    cluster.put_in(0, &mut writes, QueryRequest::new(sql)).await?;
+    Ok(writes)
+}
+
+async fn commit(
+    cluster: &Cluster,
+    writes: Writes,
+    told: Option<u64>,
+) -> tallyfold_model::Result<Option<Answer>> {
+    cluster.nth_front(0).commit_lone(writes, &QueryRequest::new("COMMIT"), told).await
+}
+
+/// The network is so slow that the statement could not hold a lock from its start.
+async fn beside_corrections() -> Result<()> {
+    let cluster = Cluster::start(&SETUP).await;
+    create(&cluster, "t", "").await?;
+    let delay = Duration::from_millis(40);
+    cluster.wires.set_weather(Weather { delay: delay..=delay, ..Weather::default() });
+    let has_ended = Cell::new(false);
+    let updating = async {
+        sleep(Duration::from_secs(1)).await;
+        let reply = cluster.ask("UPDATE t SET v = v + 1000000", None).await;
+        has_ended.set(true);
+        Ok(reply?.snapshot)
+    };
+    let correct = async |first: u64| {
+        let mut saved = Vec::new();
+        for k in (first..KEYS).step_by(4).take_while(|_| !has_ended.get()) {
+            let began = Instant::now();
+            saved.push((k, save(&cluster, "t", k, [(k, k, true, 1)]).await?));
+            ensure!(began.elapsed() < Duration::from_secs(2), "a batch took {:?}", began.elapsed());
+        }
+        Ok(saved)
+    };
+    let correcting = futures::future::try_join_all((8..12).map(correct));
+    let (committed, saved) = try_join(updating, correcting).await?;
+    let mut expected = vec![1_000_001; KEYS as usize];
+    for (k, at) in saved.concat() {
+        expected[k as usize] = if at <= committed { k + 1_000_000 } else { k };
+    }
+    let expected = Vec::from_iter(expected.into_iter().map(|v| [v]));
+    ensure!(rows_of(&cluster, "SELECT v FROM t ORDER BY k").await? == json!(expected));
+    Ok(())
+}
+
+/// The same rivals come between a statement and its commit in one table, and before the statement in another.
+async fn like_a_later_run() -> Result<()> {
+    let cluster = Cluster::start(&SETUP).await;
+    let source =
+        format!("(SELECT k, TIMESTAMP '{TIME}' AS ts FROM generate_series(0, {KEYS} + 5) g (k))");
+    let merge = format!(
+        "MERGE INTO # t USING {source} s ON t.k = s.k AND s.ts = t.ts WHEN MATCHED AND is_estimate THEN UPDATE SET v = v + s.k"
+    );
+    let statements = [
+        "UPDATE # SET v = v + 100 WHERE is_estimate RETURNING k, v".to_owned(),
+        "UPDATE # SET v = -v, version = CASE v WHEN 1 THEN 99 ELSE version END WHERE is_estimate RETURNING k, v * 2".into(),
+        "UPDATE # t SET v = v + (SELECT v FROM # WHERE k = 100) WHERE is_estimate RETURNING k, v".into(),
+        format!("UPDATE # t SET v = v + s.k FROM {source} s WHERE s.k = t.k AND is_estimate RETURNING t.k, s.k + v"),
+        format!("{merge} RETURNING t.k, v"),
+        format!("{merge} WHEN NOT MATCHED THEN INSERT VALUES (s.k, s.ts, 0, true, 9) RETURNING t.k, v"),
+    ];
+    let options = ["", ", version_column = 'version'"];
+    let cases = statements.iter().flat_map(|sql| options.map(|options| (sql, options)));
+    for (nth, (sql, options)) in cases.enumerate() {
+        let [redone, plain] = ["redone", "plain"].map(|it| format!("{it}_{nth}"));
+        let inserts = sql.contains("INSERT");
+        let rivals = async |table: &str| {
+            save(&cluster, table, 2, [(1, 10, true, 2), (2, 20, false, 2), (3, 1, true, 1)])
+                .await?;
+            save(&cluster, table, 3, [(1, 11, true, 2), (2999, 7, false, 2)]).await?;
+            save(&cluster, table, 4, [(7, 70, true, 2)]).await?;
+            retract(&cluster, table, 4).await?;
+            retract(&cluster, table, 1).await?;
+            if inserts {
+                save(&cluster, table, 5, [(KEYS, 5, true, 1), (KEYS + 1, 6, false, 1)]).await?;
+            } else {
+                cluster.ask(&format!("DELETE FROM {table} WHERE k IN (4, 6)"), None).await?;
+                save(&cluster, table, 5, [(6, 60, true, 0)]).await?;
+            }
+            anyhow::Ok(())
+        };
+        create(&cluster, &redone, options).await?;
+        let writes = begin(&cluster, &sql.replace('#', &redone)).await?;
+        rivals(&redone).await?;
+        let answer = commit(&cluster, writes, None).await.context(sql.clone())?;
+        let answer = answer.context("nothing was redone")?;
+        let count = answer.rows_affected;
+        let mut returned = crate::cluster::Reply::of(answer).await?.rows;
+
+        create(&cluster, &plain, options).await?;
+        rivals(&plain).await?;
+        let mut expected = cluster.ask(&sql.replace('#', &plain), None).await?.rows;
+        for rows in [&mut returned, &mut expected] {
+            rows.sort_by_key(|row| row[0].as_u64());
+        }
+        ensure!(returned == expected && count == Some(expected.len() as u64), "{sql} {options}");
+        let all =
+            async |table| rows_of(&cluster, &format!("SELECT * FROM {table} ORDER BY k")).await;
+        ensure!(all(&redone).await? == all(&plain).await?, "{sql} {options}");
+    }
+    Ok(())
+}
+
+/// Once the batches that came between are retracted, any copy would show.
+async fn no_copies() -> Result<()> {
+    let cluster = Cluster::start(&SETUP).await;
+    create(&cluster, "t", "").await?;
+    let writes = begin(&cluster, "UPDATE t SET v = v + 100 WHERE is_estimate").await?;
+    save(&cluster, "t", 2, [(2, 20, false, 1)]).await?;
+    cluster.ask("DELETE FROM t WHERE k = 4", None).await?;
+    save(&cluster, "t", 3, [(4, 40, true, 1)]).await?;
+    commit(&cluster, writes, None).await?;
+    retract(&cluster, "t", 2).await?;
+    let sql = "SELECT k, v FROM t WHERE k BETWEEN 2 AND 4 ORDER BY k";
+    ensure!(rows_of(&cluster, sql).await? == json!([[2, 1], [3, 101], [4, 140]]));
+    let (_, pages) = cluster.nth_front(0).list("t", Snapshot::EMPTY, None).await?;
+    let batches = pages.try_concat().await?.into_iter().filter(|it| it.producer != "p");
+    let written: u64 = batches.map(|it| u64::from(it.rows)).sum();
+    ensure!(written == KEYS - 1, "the statement has stored {written} rows");
+    Ok(())
+}
+
+async fn not_redone() -> Result<()> {
+    let cluster = Cluster::start(&SETUP).await;
+    create(&cluster, "t", "").await?;
+    let sql = "UPDATE t SET v = v + 100 WHERE is_estimate";
+    let (in_transaction, told) = (begin(&cluster, sql).await?, begin(&cluster, sql).await?);
+    let mut followed = begin(&cluster, sql).await?;
+    let insert = format!("INSERT INTO t VALUES (-1, '{TIME}')");
+    cluster.put_in(0, &mut followed, QueryRequest::new(insert)).await?;
+    save(&cluster, "t", 2, [(2, 20, false, 1)]).await?;
+    let errors = [
+        cluster.nth_front(0).commit(in_transaction, &QueryRequest::new("COMMIT")).await.err(),
+        commit(&cluster, told, Some(KEYS)).await.err(),
+        commit(&cluster, followed, None).await.err(),
+    ];
+    let codes = errors.map(|it| it.map(|it| it.code));
+    ensure!(codes == [Some(Code::SerializationFailure); 3], "{codes:?}");
+    ensure!(rows_of(&cluster, "SELECT max(v) FROM t").await? == json!([[20]]));
+    Ok(())
+}
