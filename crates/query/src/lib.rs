@@ -65,7 +65,7 @@ pub use worker::{AggregationBypass, ScanConfig, SummaryConfig, Worker};
 pub struct QueryConfig {
     /// The most partials that one node is sent for one query. At least 2.
     pub fan_in: usize,
-    /// The most queries that a gateway takes at once, and the most tasks that a worker does.
+    /// The most lookups that a gateway runs at once, the most other queries, and the most tasks that a worker does.
     pub most_running: usize,
     /// The most memory that the groups of all queries take on one node.
     pub groups_budget_bytes: usize,

@@ -17,6 +17,11 @@ pub mod gateway {
     pub const LONGEST_QUEUEING: Duration = Duration::from_secs(1);
     /// The pause before a partition that was out of reach is tried again.
     pub const RETRY: Duration = Duration::from_millis(100);
+    /// A statement that waits takes little more than its plan's memory, so more may wait than run.
+    pub const WAITING_FOR_EACH_RUNNING: usize = 4;
+    /// A statement joins the waiting ones before its first try if it needs a partition that was out of reach this
+    /// lately. That try may take a whole [silence](super::hedge::SILENCE).
+    pub const AWAY_FOR: Duration = Duration::from_secs(2);
     /// So many values are picked or sorted in some tens of microseconds, which no other thread is woken for.
     pub const BRIEF_VALUES: usize = 2048;
     /// The same of so many bytes of states to merge.

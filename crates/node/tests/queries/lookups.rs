@@ -1,5 +1,7 @@
 //! One meter's history asks only the partitions that have it, and misses none that has just gained it.
 
+mod places;
+
 use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Context, Result, ensure};
@@ -15,6 +17,8 @@ pub const STORIES: &[(&str, Story)] = &[
     ("keyed", || only_holders_are_asked(", PRIMARY KEY (meter, ts)").boxed_local()),
     ("unkeyed", || only_holders_are_asked("").boxed_local()),
     ("a_look_back_finds_a_deleted_meter", || a_look_back_finds_a_deleted_meter().boxed_local()),
+    ("lookups_and_dashboards_have_their_own_places", || places::kinds().boxed_local()),
+    ("a_query_that_waits_for_a_partition_holds_no_place", || places::waiting().boxed_local()),
     ("a_sliding_window_asks_each_owner_of_a_meter", || sliding().boxed_local()),
     ("no_shortcut_waits_for_the_owners_of_other_meters", || {
         beside_a_dead_partition().boxed_local()

@@ -6,39 +6,36 @@ use std::{
 };
 
 use futures::StreamExt;
-use tallyfold_host::{Class, Queue};
+use tallyfold_host::Class;
 use tallyfold_model::{Code, Error, Limits, Result};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep};
 
 use super::{
     QueryRequest, Shared, Stats,
+    places::StatementPlace,
     planner::{FragmentPlan, Statistics},
     scans::{Admission, Asker, Reading, shape_of, too_many},
-    statement::StatementPlace,
 };
-use crate::{stream::Rows, tuning::gateway::LONGEST_QUEUEING};
+use crate::stream::Rows;
 
 pub struct Admitter<'a> {
     gateway: &'a Shared,
     sql: &'a str,
     token: Option<u64>,
     limits: Limits,
-    place: StatementPlace,
-    /// Its token's portion of the places for statements that scan.
-    scanning: Queue,
+    place: StatementPlace<'a>,
     fragments: u64,
     current: Weak<Admission<'a>>,
 }
 
 impl<'a> Admitter<'a> {
-    pub fn new(gateway: &'a Shared, request: &'a QueryRequest, place: StatementPlace) -> Self {
+    pub fn new(gateway: &'a Shared, request: &'a QueryRequest, place: StatementPlace<'a>) -> Self {
         Self {
             gateway,
             sql: &request.sql,
             token: request.token,
             limits: request.rights.limits(),
             place,
-            scanning: request.half_of(gateway.scans.statements()),
             fragments: 0,
             current: Weak::new(),
         }
@@ -53,12 +50,16 @@ impl<'a> Admitter<'a> {
         deadline: Instant,
     ) -> Result<Option<Arc<Admission<'a>>>> {
         self.fragments += 1;
-        let work = stats.work();
+        let (work, region) = (stats.work(), &planned.plan.region);
+        if self.gateway.places.is_any_away(|| statistics.shards_in(region).map(|it| it.partition)) {
+            // A cache may have its answer, so it has a try even if too many are waiting.
+            self.place.wait().ok();
+        }
         if !statistics.reads_anew(&planned.root) {
             work.set_turn(Class::Live);
             return Ok(None);
         }
-        let (scans, region) = (&self.gateway.scans, &planned.plan.region);
+        let scans = &self.gateway.scans;
         let shape = (shape_of(self.sql), statistics.table.id, self.fragments);
         let reading = Reading {
             shape: BuildHasherDefault::<DefaultHasher>::new().hash_one(shape),
@@ -66,12 +67,8 @@ impl<'a> Admitter<'a> {
             partitions: statistics.shards_in(region).count(),
             all_partitions: self.gateway.ledger.layout().partitions.len(),
         };
-        let is_scanning = self.place.lock().as_ref().is_some_and(|it| self.scanning.has(it));
-        if !is_scanning && scans.cost_of(&reading).is_some() {
-            *self.place.lock() = None;
-            let until = deadline.min(Instant::now() + LONGEST_QUEUEING);
-            let place = timeout_at(until, self.scanning.enter()).await;
-            *self.place.lock() = Some(place.map_err(|_| too_many())?);
+        if !self.place.is_among(scans.statements()) && scans.cost_of(&reading).is_some() {
+            self.place.move_to(scans.statements(), deadline).await.ok_or_else(too_many)?;
         }
         let asker =
             Asker { work, token: self.token, weight: self.limits.priority.weight(), deadline };
@@ -99,8 +96,10 @@ impl<'a> Admitter<'a> {
         Ok(rows.map(move |rows| check().and(rows)).boxed())
     }
 
-    /// Lets others scan while the fragment waits for a partition that is out of reach.
-    pub fn stand_aside(&self) {
+    /// Pauses before a partition that was out of reach is tried again, and lets others run and scan meanwhile.
+    pub async fn stand_aside(&self) -> Result<()> {
         self.current.upgrade().inspect(|admission| _ = admission.end());
+        sleep(self.place.wait()?).await;
+        Ok(())
     }
 }

@@ -20,6 +20,7 @@ mod overlay;
 mod overtaken;
 mod own_writes;
 mod pins;
+mod places;
 mod planner;
 mod progress;
 mod request;
@@ -39,7 +40,7 @@ mod watermarks;
 
 use std::sync::{Arc, atomic::AtomicU32};
 
-use tallyfold_host::{Host, Queue};
+use tallyfold_host::Host;
 use tallyfold_ledger::Ledger;
 use tallyfold_model::{Error, Result, Snapshot, TableId};
 use tallyfold_net::Net;
@@ -62,6 +63,7 @@ use self::{
     joins::SideVersions,
     lookups::Lookups,
     missing::MissingTimes,
+    places::Places,
     results::ResultCache,
     scans::Scans,
 };
@@ -83,7 +85,7 @@ struct Shared {
     ledger: Ledger,
     tree: Tree,
     planner: Arc<Planner>,
-    running: Queue,
+    places: Places,
     scans: Scans,
     directories: Directories,
     is_warm: watch::Sender<bool>,
@@ -111,7 +113,7 @@ impl Gateway {
         let results_bytes = config.cache_budget_bytes / 4;
         let shared = Arc::new(Shared {
             origin: Origin { gateway: net.me(), incarnation: host.random().to_le_bytes() },
-            running: Queue::new(config.most_running),
+            places: Places::new(config.most_running),
             scans: Scans::new(host.clone(), config.most_running),
             directories: Directories::new(
                 host.clone(),

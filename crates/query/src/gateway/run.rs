@@ -25,12 +25,7 @@ use super::{
     survivors::Survivors,
     validity::Footprint,
 };
-use crate::{
-    plan::Plan,
-    region::Region,
-    stream::Rows,
-    tuning::gateway::{RETRY, TEXT_BYTES},
-};
+use crate::{plan::Plan, region::Region, stream::Rows, tuning::gateway::TEXT_BYTES};
 
 /// What all fragments of a query share.
 pub struct Run<'a> {
@@ -287,6 +282,7 @@ impl<'a> Run<'a> {
 
     pub async fn react(&mut self, unreached: Vec<(PartitionId, Error)>) -> Result<()> {
         self.rule_out_expiry().await?;
+        self.gateway.places.note_away(unreached.iter().map(|(partition, _)| *partition));
         let (partition, why) = &unreached[0];
         let error = Error::unavailable(format!("partition {partition} is out of reach ({why})"));
         match self.on_unreachable {
@@ -297,8 +293,7 @@ impl<'a> Run<'a> {
             }
             OnUnreachable::Wait => {
                 self.waiting_for = Some(error);
-                self.admitter.stand_aside();
-                tokio::time::sleep(RETRY).await;
+                self.admitter.stand_aside().await?;
             }
         }
         Ok(())

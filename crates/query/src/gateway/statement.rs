@@ -4,8 +4,7 @@
 use std::sync::{Arc, atomic::Ordering};
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
-use tallyfold_host::{Class, Place, Work};
+use tallyfold_host::{Class, Work};
 use tallyfold_ledger::Transaction;
 use tallyfold_model::{Catalog, Code, Error, Reason, Result, Snapshot};
 use tallyfold_sql::{Clock, LONG_TEXT_BYTES, Planned, PlannedQuery};
@@ -16,12 +15,13 @@ use super::{
     access::{authorize, authorize_query, check_renames},
     admitter::Admitter,
     names::{check_bindings, check_names, check_part, redefined},
+    places::StatementPlace,
     run::Run,
     session::Session,
 };
 use crate::{
     log::QueryId,
-    tuning::gateway::{LONGEST_ELECTION, LONGEST_QUEUEING, RETRY},
+    tuning::gateway::{LONGEST_ELECTION, RETRY},
 };
 
 impl Gateway {
@@ -95,12 +95,8 @@ pub struct Statement<'a> {
     pub overlay: Overlay,
     /// The only snapshot at which that is known to be right, if there is any such.
     pub fixed: Option<Snapshot>,
-    place: StatementPlace,
+    place: StatementPlace<'a>,
 }
-
-/// A statement's place among the running ones, or among those that scan. One that the result cache
-/// answers needs none.
-pub type StatementPlace = Arc<Mutex<Option<Place>>>;
 
 impl<'a> Statement<'a> {
     async fn begin(
@@ -111,10 +107,14 @@ impl<'a> Statement<'a> {
     ) -> Result<Self> {
         let session: Session =
             request.session.as_deref().map_or(Ok(Session::default()), str::parse)?;
+        let place = gateway.places.of(request, gateway.lookups.plans.have_one_like(&request.sql));
         // Only the places bound the memory of long texts, and the pile that grows in an outage.
-        let place = (request.sql.len() > LONG_TEXT_BYTES || gateway.ledger.leader().is_none())
-            .then(|| request.half_of(&gateway.running).try_enter(1).ok_or_else(overloaded))
-            .transpose()?;
+        let is_long = request.sql.len() > LONG_TEXT_BYTES;
+        if is_long {
+            place.run_at_once()?;
+        } else if gateway.ledger.leader().is_none() {
+            place.wait()?;
+        }
         let arrival = gateway.clock.mark();
 
         // Read only now, after the query has arrived: the answer must hold all that was
@@ -131,6 +131,9 @@ impl<'a> Statement<'a> {
             why = gateway.ledger.isolated(), if !request.insists_on_waiting => Some(Err(why)),
         };
         let heard = heard.ok_or_else(|| gateway.ledger.unanswered())??;
+        if !is_long {
+            place.leave();
+        }
         let applied = gateway.ledger.applied();
         let committed = gateway.ledger.catalog();
         let catalog = request.catalog(committed.clone())?;
@@ -149,7 +152,7 @@ impl<'a> Statement<'a> {
             committed,
             overlay: request.overlay.clone(),
             fixed: None,
-            place: Arc::new(place.into()),
+            place,
         })
     }
 
@@ -218,7 +221,7 @@ impl<'a> Statement<'a> {
 
     /// Fails if the caller lacks the right to what was planned.
     pub async fn plan(&mut self) -> Result<Planned> {
-        self.take_place().await?;
+        self.place.run(self.deadline).await?;
         let QueryRequest { sql, .. } = self.request;
         let sandboxed = self.gateway.planner.sandboxed();
         let planning = sandboxed.plan(sql, &self.catalog, self.clock(), self.request.cache);
@@ -304,10 +307,11 @@ impl<'a> Statement<'a> {
     /// Answers a query from the tables, at the newest snapshot.
     pub async fn run(&mut self, query: &PlannedQuery) -> Result<Answer> {
         // One that has had no need to be planned is asked again and again.
-        if self.place.lock().is_none() {
+        if !self.place.is_held() {
             self.stats.work().set_turn(Class::Live);
         }
-        self.take_place().await?;
+        self.place.set_kind(self.is_lookup(query));
+        self.place.run(self.deadline).await?;
         self.gateway.ledger.news_sent().await;
         // A run's future is large, and a statement that the result cache answers need not carry it.
         let running =
@@ -344,35 +348,21 @@ impl<'a> Statement<'a> {
         Ok(Run { overlay: self.overlay.clone(), ..run })
     }
 
-    async fn take_place(&mut self) -> Result<()> {
-        if self.place.lock().is_none() {
-            let until = self.deadline.min(Instant::now() + LONGEST_QUEUEING);
-            let place =
-                timeout_at(until, self.request.half_of(&self.gateway.running).enter()).await;
-            *self.place.lock() = Some(place.map_err(|_| overloaded())?);
-        }
-        Ok(())
-    }
-
     /// Lets others run while this statement waits for one of them.
     pub fn leave_place(&mut self) {
-        *self.place.lock() = None;
+        self.place.leave();
     }
 
     /// The statement keeps its place, and its deadline, until the last row has been taken.
     fn hand_over(&mut self, answer: Answer) -> Answer {
         let deadline = self.deadline;
-        let state = (answer.rows, self.place.lock().take(), self.request.too_late());
+        let state = (answer.rows, self.place.leave(), self.request.too_late());
         let rows = stream::try_unfold(state, move |(mut rows, place, late)| async move {
             let next = timeout_at(deadline, rows.try_next()).await.map_err(|_| late.clone())??;
             Ok(next.map(|batch| (batch, (rows, place, late))))
         });
         Answer { rows: rows.boxed(), ..answer }
     }
-}
-
-fn overloaded() -> Error {
-    Error::new(Code::Overloaded, "this gateway is running too many queries")
 }
 
 impl Shared {

@@ -18,7 +18,6 @@ use std::{mem::replace, sync::Arc};
 use tallyfold_ledger::{Gap, ShardStatus, Transaction};
 use tallyfold_model::{Catalog, Code, Error, Result, Snapshot, Span, Table, TableId, TimeSpan};
 use tallyfold_sql::{Fragment, PlannedQuery};
-use tokio::time::sleep;
 
 use super::{
     Missing, OnUnreachable, QueryRequest, Shared,
@@ -33,7 +32,6 @@ use crate::{
     plan::Plan,
     region::Region,
     stream::Rows,
-    tuning::gateway::RETRY,
 };
 
 impl Run<'_> {
@@ -128,9 +126,7 @@ impl Run<'_> {
             return Err(error);
         }
         self.waiting_for = Some(error);
-        self.admitter.stand_aside();
-        sleep(RETRY).await;
-        Ok(())
+        self.admitter.stand_aside().await
     }
 
     /// A query's rows. If it is refused for erased rows that it may not need, that is looked into.

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc};
 use parking_lot::Mutex;
 use quick_cache::unsync::Cache;
 use tallyfold_model::{Catalog, time::SessionZone};
-use tallyfold_sql::PlannedQuery;
+use tallyfold_sql::{LONG_TEXT_BYTES, PlannedQuery};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::NamedKeys;
@@ -27,6 +27,14 @@ struct Kept {
 impl Default for Plans {
     fn default() -> Self {
         Self(Mutex::new(Cache::new(MOST_OUTLINES)))
+    }
+}
+
+impl Plans {
+    /// Whether a text looks like that of an earlier lookup.
+    pub fn have_one_like(&self, sql: &str) -> bool {
+        let is_short = sql.len() <= LONG_TEXT_BYTES;
+        is_short.then(|| outline(sql)).is_some_and(|it| self.0.lock().contains_key(&it))
     }
 }
 
@@ -70,7 +78,7 @@ impl Statement<'_> {
         plans.insert(outline, alike);
     }
 
-    fn is_lookup(&self, query: &PlannedQuery) -> bool {
+    pub fn is_lookup(&self, query: &PlannedQuery) -> bool {
         query.fragments.iter().any(|fragment| {
             let table = &self.catalog.tables[&fragment.table];
             self.gateway.lookups.traffic.is_lookup(table, &NamedKeys::of(fragment, table))
