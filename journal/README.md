@@ -16,6 +16,7 @@ Entries name releases by commit, and the [changelog](../CHANGELOG.md) has their 
 | [who-votes](who-votes.md) | The leader promotes workers, and takes the best shape of voters that the living can fill. | Yes |
 | [leader-loss](leader-loss.md) | Followers judge a leader's silence themselves, since the library's timers cannot be short enough. | Yes |
 | [slow-and-cut-off-nodes](slow-and-cut-off-nodes.md) | A leader whose timers fire late hands over, and a cut-off gateway refuses within seconds. | Yes |
+| [consensus-thread](consensus-thread.md) | Raft and the connections between replicas have a thread that no query runs on. | Yes |
 | [accepting-a-loss](accepting-a-loss.md) | `accept-loss` takes no empty disk for a witness, and revokes tokens that it cannot vouch for. | Yes |
 | [sealing](sealing.md) | Workers keep old batches' records in manifests, and the ledger keeps a digest and a filter. | Yes |
 | [admission](admission.md) | One rule admits a commit, and one lookup tells an identity's state. | Yes |

@@ -7,6 +7,7 @@
 mod aside;
 mod backlog;
 mod budget;
+mod consensus_thread;
 mod disk;
 pub mod job;
 mod local;
@@ -32,6 +33,7 @@ use tokio_util::sync::CancellationToken;
 pub use aside::{MOST_ASIDE, aside};
 pub use backlog::{Admitted, Backlog};
 pub use budget::{Budget, Reservation, limit_of_a_use};
+pub use consensus_thread::is_on_consensus_thread;
 pub use disk::{Disk, File, is_out_of_descriptors};
 pub use local::LocalMachine;
 pub use memory::{DiskImage, MemoryMachine};
@@ -98,6 +100,7 @@ pub struct Host {
     /// The size of all the files that queries have spilled into, which whoever writes them keeps.
     pub spilled_bytes: Arc<AtomicU64>,
     machine: Arc<dyn Machine>,
+    consensus: Option<Arc<consensus_thread::ConsensusThread>>,
     memory: Budget,
     /// See [`Self::erasure_pause`].
     longest_erasure_pause: Duration,
@@ -111,6 +114,7 @@ impl Host {
         Self {
             spilled_bytes: Arc::default(),
             machine: Arc::new(machine),
+            consensus: None,
             memory: Budget::new(usize::MAX),
             longest_erasure_pause: Duration::MAX,
             setbacks: watchdog::Setbacks::default(),

@@ -3,8 +3,7 @@
 //! A request is given a [`Work`] at the door, and runs within it. Whatever it then waits for, be it a
 //! core, a place or memory, finds that by itself, so no function in between has to pass it on.
 //!
-//! Consensus has no class, since it stands in no line: it runs on the threads for sockets and for the
-//! disk, which the other work leaves as soon as it would keep them busy.
+//! Consensus has no class, since it stands in no line: it has a thread of its own.
 
 use std::{
     sync::{

@@ -85,6 +85,8 @@ pub(crate) trait Message: Serialize + DeserializeOwned + Send + 'static {
     const METHOD: Method;
     /// See [`Request::SINCE`].
     const SINCE: Version = Version::FIRST;
+    /// See [`Request::IS_CONSENSUS`].
+    const IS_CONSENSUS: bool = matches!(Self::METHOD.purpose, Purpose::Ledger);
 
     /// See [`Request::linger`].
     fn linger(&self) -> Linger {
@@ -123,6 +125,7 @@ impl<M: Message> Request for Stamped<M> {
     const METHOD: Method = M::METHOD;
     const SINCE: Version = M::SINCE;
     const SPANS_LOSSES: bool = true;
+    const IS_CONSENSUS: bool = M::IS_CONSENSUS;
 
     fn linger(&self) -> Linger {
         self.1.linger()
@@ -150,6 +153,8 @@ impl Request for Hello {
     type Reply = Option<Card>;
     const METHOD: Method = Method { id: 1, purpose: Purpose::Maintenance, cancellable: false };
     const SPANS_LOSSES: bool = true;
+    /// A leader that does not answer it is taken to be out of reach.
+    const IS_CONSENSUS: bool = true;
 }
 
 /// Asks what a node understands, and whether it has heard of the active version.
@@ -498,6 +503,7 @@ impl Cluster {
 
     fn look_for_me(&self, replicas: &BTreeMap<NodeId, Member>) {
         if replicas.contains_key(&self.me.id) {
+            self.net.note_replicas(replicas.keys().copied());
             let _ = self.listed_as_replica.set(());
         }
     }

@@ -21,6 +21,7 @@ use crate::{
     feed::Bells,
     high_water_mark::given_up,
     rules::{Change, Command, Finding, State},
+    scheduling_lag::SchedulingLag,
     storage::{Salvage, View},
     ticks::{Revocations, Ticks},
 };
@@ -33,6 +34,8 @@ pub(crate) struct Node {
     pub ticks: Ticks,
     pub bells: Bells,
     pub rivals: Rivals,
+    /// By this a leader is found slow.
+    pub consensus_lag: SchedulingLag,
     pub peer_reports: PeerReports,
     /// See [`crate::Ledger::note_sound_members`].
     pub sound_members: Mutex<BTreeSet<NodeId>>,
@@ -91,6 +94,7 @@ impl Node {
             config,
             storage,
             host: cluster.host.clone(),
+            consensus_lag: SchedulingLag::of_consensus(&cluster.host),
             cluster,
             ticks,
             bells: Bells::default(),

@@ -21,11 +21,22 @@ const SLOW_TIMES: u32 = 4;
 pub(crate) struct SchedulingLag(Arc<Mutex<VecDeque<Duration>>>);
 
 impl SchedulingLag {
-    /// Takes samples for as long as the host runs.
+    /// Takes samples on the threads for sockets, for as long as the host runs.
     pub fn start(host: &Host) -> Self {
-        let lag = Self(Arc::new(Mutex::new([Duration::ZERO; SAMPLES].into())));
-        host.spawn(lag.clone().keep_sampling());
+        let lag = Self::none();
+        host.spawn_ordinary(lag.clone().keep_sampling());
         lag
+    }
+
+    /// The same on the thread for consensus, which no number of requests makes late.
+    pub fn of_consensus(host: &Host) -> Self {
+        let lag = Self::none();
+        host.spawn_consensus(lag.clone().keep_sampling());
+        lag
+    }
+
+    fn none() -> Self {
+        Self(Arc::new(Mutex::new([Duration::ZERO; SAMPLES].into())))
     }
 
     async fn keep_sampling(self) {

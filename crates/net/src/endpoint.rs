@@ -1,14 +1,14 @@
 //! A node as its transport sees it: a name, some handlers and a meter.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, OnceLock},
 };
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
-use tallyfold_host::Host;
+use tallyfold_host::{Host, is_on_consensus_thread};
 use tallyfold_model::{Code, Error, Member, NodeId, Result, Version};
 use tokio::sync::{SetOnce, watch};
 
@@ -66,6 +66,10 @@ pub(crate) struct Endpoint {
     pub versions: watch::Sender<Versions>,
     pub traffic: Mutex<Traffic>,
     pub addresses: RwLock<BTreeMap<NodeId, Arc<str>>>,
+    /// See [`crate::Net::note_replicas`].
+    pub replicas: watch::Sender<BTreeSet<NodeId>>,
+    /// See [`crate::Request::IS_CONSENSUS`].
+    pub consensus_methods: RwLock<BTreeSet<u8>>,
     handlers: RwLock<BTreeMap<u8, (Method, Handler)>>,
 }
 
@@ -80,6 +84,8 @@ impl Endpoint {
             versions: watch::Sender::default(),
             traffic: Mutex::default(),
             addresses: RwLock::default(),
+            replicas: watch::Sender::default(),
+            consensus_methods: RwLock::default(),
             handlers: RwLock::default(),
         });
         let release = ReleaseHandlers(endpoint.clone());
@@ -124,6 +130,14 @@ impl Endpoint {
     pub fn register(&self, method: Method, handler: Handler) {
         let earlier = self.handlers.write().insert(method.id, (method, handler));
         assert!(earlier.is_none(), "method {} is served twice", method.id);
+    }
+
+    /// Starts the task that answers a request, on the threads where its method belongs.
+    pub fn spawn_handler(&self, method: Method, task: impl Future<Output = ()> + Send + 'static) {
+        match is_on_consensus_thread() && self.consensus_methods.read().contains(&method.id) {
+            true => self.host.spawn(task),
+            false => self.host.spawn_ordinary(task),
+        }
     }
 
     /// The work that answers a request. Nothing is done until it is polled.

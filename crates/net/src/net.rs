@@ -100,6 +100,16 @@ impl Net {
         self.endpoint.addresses.write().insert(member.id, member.peer.as_str().into());
     }
 
+    /// Notes some nodes that keep a replica of the ledger. If this node is among them, its connections to the
+    /// others are carried by the thread for consensus from now on.
+    pub fn note_replicas(&self, replicas: impl IntoIterator<Item = NodeId>) {
+        self.endpoint.replicas.send_if_modified(|known| {
+            let before = known.len();
+            known.extend(replicas);
+            known.len() > before
+        });
+    }
+
     /// Answers all requests of one type from now on, each in a task of its own.
     ///
     /// # Panics
@@ -111,6 +121,7 @@ impl Net {
     {
         let last_queried = self.last_queried.clone();
         let (losses, versions, me) = (self.losses.clone(), self.watch_versions(), self.me());
+        self.endpoint.consensus_methods.write().extend(R::IS_CONSENSUS.then_some(R::METHOD.id));
         self.endpoint.register(
             R::METHOD,
             Arc::new(move |from, body| {

@@ -96,6 +96,9 @@ pub trait Request: Serialize + DeserializeOwned + Send + 'static {
     const SINCE: Version = Version::FIRST;
     /// Whether it may pass between nodes that know of different [losses](crate::Net::note_losses).
     const SPANS_LOSSES: bool = false;
+    /// Whether consensus waits for it, so that it is handled on the thread that has read it. Between
+    /// [replicas of the ledger](crate::Net::note_replicas) that is the thread for consensus.
+    const IS_CONSENSUS: bool = false;
 
     /// How long this call may wait for company.
     fn linger(&self) -> Linger {

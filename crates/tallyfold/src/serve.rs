@@ -73,7 +73,8 @@ async fn serve(settings: &Settings) -> Result<()> {
     let (keys, peer_tls) = settings.certs.as_deref().map(load).transpose()?.unzip();
     let machine = LocalMachine::new(folder, settings.cores, STACK_BYTES);
     let machine = machine.with_context(|| format!("opening {}", folder.display()))?;
-    let host = Host::new(machine).with_pool(settings.pool_bytes());
+    let host =
+        Host::new(machine).with_pool(settings.pool_bytes()).with_consensus_thread(STACK_BYTES);
     lock(folder).await?;
     // This comes before the ports open, or a binary that is refused would reset its first clients.
     tallyfold_ledger::check_folder_version(&host)?;

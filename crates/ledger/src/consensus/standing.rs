@@ -131,7 +131,9 @@ struct Polled {
 /// Asks whether a voter could take part in an election.
 #[derive(Serialize, Deserialize)]
 struct IsSound;
-message!(IsSound => bool, 13, Maintenance);
+message!(IsSound => bool, 13, Maintenance, {
+    const IS_CONSENSUS: bool = true;
+});
 
 /// Whether most voters answer this node in time, and have caught up since they started.
 pub(crate) async fn reaches_quorum(node: &Node, voters: Vec<NodeId>, limit: Duration) -> bool {

@@ -56,7 +56,9 @@ message!(Volunteer => (), 12, Maintenance);
 /// From a leader whose timers are late to the voters, which answer with their own lag.
 #[derive(Serialize, Deserialize)]
 struct AskSchedulingLag;
-message!(AskSchedulingLag => Duration, 160, Maintenance);
+message!(AskSchedulingLag => Duration, 160, Maintenance, {
+    const IS_CONSENSUS: bool = true;
+});
 
 /// How strongly each voter seems a better leader than this one.
 #[derive(Default)]
@@ -116,7 +118,7 @@ pub(super) fn serve(node: &Arc<Node>) {
             None => Ok(()),
         }
     });
-    node.serve(|node, _, AskSchedulingLag| async move { Ok(node.cluster.scheduling_lag.get()) });
+    node.serve(|node, _, AskSchedulingLag| async move { Ok(node.consensus_lag.get()) });
     node.serve(|node, voter, Volunteer| async move {
         node.rivals.0.lock().entry(voter).or_default().volunteered = Some(Instant::now());
         Ok(())
@@ -126,7 +128,7 @@ pub(super) fn serve(node: &Arc<Node>) {
 /// The promptest of some voters, if this node is slow beside most of them. Where all are overloaded, an
 /// election would only add to that.
 pub(super) async fn much_prompter(node: &Node, voters: Vec<NodeId>) -> Option<NodeId> {
-    let own = &node.cluster.scheduling_lag;
+    let own = &node.consensus_lag;
     if !own.may_be_slow() {
         return None;
     }

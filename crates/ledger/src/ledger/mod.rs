@@ -67,12 +67,12 @@ impl Ledger {
                 ledger.declare(id, supported.newest).await
             },
         );
-        host.spawn(consensus::live(node.clone()));
-        host.spawn(ticks::run(node.clone(), queue));
+        host.spawn_consensus(consensus::live(node.clone()));
+        host.spawn_consensus(ticks::run(node.clone(), queue));
         host.spawn(stay_a_member(node.clone()));
         if node.config.me.roles.gateway {
-            host.spawn(consensus::stay_within_reach(node.clone()));
-            host.spawn(crate::isolation::watch(node.clone()));
+            host.spawn_consensus(consensus::stay_within_reach(node.clone()));
+            host.spawn_consensus(crate::isolation::watch(node.clone()));
         }
         Self(node)
     }

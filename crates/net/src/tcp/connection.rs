@@ -200,7 +200,7 @@ impl Connection {
             Ok(Message { body, charge }) => {
                 let (method, work) = endpoint.handle(self.peer, method, body);
                 let connection = self.clone();
-                endpoint.host.spawn(async move {
+                endpoint.spawn_handler(method, async move {
                     let reply = tokio::select! { biased;
                         _ = cancelled, if method.cancellable => Letter::default(),
                         reply = work => reply,

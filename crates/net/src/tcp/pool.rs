@@ -15,6 +15,7 @@ use tallyfold_host::Budget;
 use tallyfold_model::{Error, NodeId, Reason, Result};
 use tokio::{
     net::{TcpListener, TcpStream},
+    sync::oneshot,
     time::{Instant, sleep, timeout},
 };
 
@@ -25,7 +26,7 @@ use super::{
     inbox::Inbox,
     pulse::{PATIENCE, supersedes},
     session::Session,
-    socket::{self, Gauge},
+    socket::{self, Gauge, Socket},
     tls::{End, PeerTls, Stream, socket_of},
 };
 use crate::{
@@ -156,6 +157,7 @@ impl Pool {
             let socket = stream.await?;
             let is_dialling = matches!(end, End::Dialling);
             let gauge = socket::prepare(&socket)?;
+            let socket = Socket::new(socket);
             let mut stream = match &self.tls {
                 // Boxed, or every connection's task would be as large as a handshake.
                 Some(tls) => Box::pin(tls.handshake(socket, end)).await?,
@@ -233,7 +235,7 @@ impl Pool {
             self.add_link(links, peer, self.endpoint.id)
         };
         let (pool, dialled) = (self.clone(), connection.clone());
-        self.endpoint.host.spawn(async move {
+        self.endpoint.host.spawn_ordinary(async move {
             match pool.greet(socket::connect(&address), End::Dialling).await {
                 Ok(greeted) if greeted.peer == peer => pool.carry(dialled, greeted).await,
                 Ok(other) => {
@@ -254,12 +256,32 @@ impl Pool {
         })?;
         let (pool, peer) = (self.clone(), greeted.peer);
         let connection = self.add(peer, self.endpoint.id);
-        self.endpoint.host.spawn(async move { pool.carry(connection, greeted).await });
+        self.endpoint.host.spawn_ordinary(async move { pool.carry(connection, greeted).await });
         Ok(peer)
     }
 
-    /// Runs a connection to its end.
+    /// Runs a connection to its end. One between two replicas of the ledger moves to the thread for
+    /// consensus, with all its calls. A second connection for consensus alone could share no packets.
     async fn carry(self: &Arc<Self>, connection: Arc<Connection>, greeted: Greeted) {
+        let (pool, ends) = (self.clone(), [self.endpoint.id, connection.peer]);
+        let mut running = Box::pin(async move { pool.run(connection, greeted).await });
+        let mut replicas = self.endpoint.replicas.subscribe();
+        tokio::select! { biased;
+            _ = replicas.wait_for(|replicas| ends.iter().all(|end| replicas.contains(end))) => {}
+            () = &mut running => return,
+        }
+        // The caller keeps the connection's permit until then, and may evict it.
+        let (mut alive, ended) = oneshot::channel::<()>();
+        self.endpoint.host.spawn_consensus(async move {
+            tokio::select! { biased;
+                () = running => {}
+                () = alive.closed() => {}
+            }
+        });
+        ended.await.ok();
+    }
+
+    async fn run(self: &Arc<Self>, connection: Arc<Connection>, greeted: Greeted) {
         let Greeted { mut stream, gauge, site, address, serial, is_provisional, .. } = greeted;
         let now = Instant::now();
         connection.session.lock().pulse.heard(now);
@@ -283,7 +305,7 @@ impl Pool {
         };
         if why.kind() == io::ErrorKind::TimedOut {
             // Or the kernel would go on sending requests whose callers were told that they failed.
-            socket_of(&stream).set_zero_linger().ok();
+            socket_of(&stream).discard_on_close();
         }
         self.close(&connection, why);
     }

@@ -3,11 +3,15 @@
 use std::{
     io,
     os::fd::{AsRawFd, RawFd},
+    pin::Pin,
+    task::{Context, Poll},
     time::Duration,
 };
 
 use futures::{StreamExt, stream::FuturesUnordered};
+use tallyfold_host::is_on_consensus_thread;
 use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
     net::{TcpListener, TcpSocket, TcpStream},
     time::sleep,
 };
@@ -56,6 +60,72 @@ pub fn prepare(stream: &TcpStream) -> io::Result<Gauge> {
     #[cfg(target_os = "linux")]
     socket2::SockRef::from(stream).set_tcp_notsent_lowat(128 << 10)?;
     Ok(Gauge(stream.as_raw_fd()))
+}
+
+/// A stream that follows its task to the thread for consensus. Otherwise it would still be the threads for
+/// sockets that learn from the kernel when there is something to read.
+pub struct Socket {
+    /// Absent if it could not be moved.
+    stream: Option<TcpStream>,
+    has_moved: bool,
+}
+
+impl Socket {
+    pub fn new(stream: TcpStream) -> Self {
+        Self { stream: Some(stream), has_moved: is_on_consensus_thread() }
+    }
+
+    /// Has the kernel drop what it has yet to send, once this is closed.
+    pub fn discard_on_close(&self) {
+        self.stream.iter().for_each(|stream| drop(stream.set_zero_linger()));
+    }
+
+    fn stream(&mut self) -> io::Result<Pin<&mut TcpStream>> {
+        if let Some(stream) = self.stream.take_if(|_| !self.has_moved && is_on_consensus_thread()) {
+            *self = Self::new(TcpStream::from_std(stream.into_std()?)?);
+        }
+        self.stream.as_mut().map(Pin::new).ok_or_else(|| io::ErrorKind::NotConnected.into())
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        task: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        self.get_mut().stream()?.poll_read(task, buffer)
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        task: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.get_mut().stream()?.poll_write(task, bytes)
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        task: &mut Context,
+        slices: &[io::IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        self.get_mut().stream()?.poll_write_vectored(task, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, task: &mut Context) -> Poll<io::Result<()>> {
+        self.get_mut().stream()?.poll_flush(task)
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, task: &mut Context) -> Poll<io::Result<()>> {
+        self.get_mut().stream()?.poll_shutdown(task)
+    }
 }
 
 /// Reads a socket's `TCP_INFO`. Where there is none, every reading is zero.

@@ -5,7 +5,6 @@
 
 use std::{io, sync::Arc};
 
-use tokio::net::TcpStream;
 use tokio_rustls::{
     TlsAcceptor, TlsConnector, TlsStream,
     rustls::{
@@ -19,8 +18,10 @@ use tokio_rustls::{
 };
 use tokio_util::either::Either;
 
+use super::socket::Socket;
+
 /// A connection, with or without TLS.
-pub type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+pub type Stream = Either<Socket, Box<TlsStream<Socket>>>;
 
 /// What a node shows to its peers, and demands of them.
 pub struct PeerTls {
@@ -61,7 +62,7 @@ impl PeerTls {
         Ok(Self { acceptor: Arc::new(server).into(), connector: Arc::new(client).into() })
     }
 
-    pub(super) async fn handshake(&self, socket: TcpStream, end: End) -> io::Result<Stream> {
+    pub(super) async fn handshake(&self, socket: Socket, end: End) -> io::Result<Stream> {
         let name = Self::NAME.try_into().expect("it is a DNS name");
         Ok(Either::Right(Box::new(match end {
             End::Dialling => self.connector.connect(name, socket).await?.into(),
@@ -77,7 +78,7 @@ pub fn crypto() -> Arc<CryptoProvider> {
 }
 
 /// The socket beneath.
-pub fn socket_of(stream: &Stream) -> &TcpStream {
+pub fn socket_of(stream: &Stream) -> &Socket {
     match stream {
         Either::Left(socket) => socket,
         Either::Right(tls) => tls.get_ref().0,

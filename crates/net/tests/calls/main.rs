@@ -1,5 +1,6 @@
 //! Calls between nodes, over real sockets and in memory.
 
+mod consensus;
 mod memory;
 mod tcp;
 
