@@ -19,7 +19,7 @@ use arrow::array::ArrayRef;
 use bytes::Bytes;
 use tallyfold_codec::Writer;
 use tallyfold_model::{
-    Code, Coverage, Error, PartitionId, Result, Shard, Snapshot, Span, TimeSpan,
+    Code, Coverage, Error, PartitionId, Result, Shard, Snapshot, Span, TimeSpan, Version,
 };
 use tokio_util::sync::CancellationToken;
 
@@ -157,13 +157,6 @@ impl Gathering {
             };
             let scope =
                 Scope::widened(gateway, &self.plan, snapshot, left_out, fanout.pins, widening)?;
-            let is_asked = |held: &PartitionId| {
-                scope.asked.binary_search_by_key(held, |it| it.partition).is_ok()
-            };
-            if self.privacy != scope.privacy() || !self.held.keys().all(is_asked) {
-                self.begin_again(gateway)?;
-                self.privacy = scope.privacy();
-            }
             let unreached = match self.round(fanout, &scope, extensions, registers_all).await {
                 // A worker or a directory refresh has found some directory not worth its keep.
                 Err(error) if error.code == Code::Conflict && !scope.directories.is_empty() => {
@@ -246,9 +239,16 @@ impl Gathering {
             return Ok(unreached);
         }
         self.held.values_mut().for_each(|held| held.is_unregistered = false);
+        // Only now is a new directory known to be of use. Otherwise the partial goes on under the old one.
+        let is_asked =
+            |held: &PartitionId| scope.asked.binary_search_by_key(held, |it| it.partition).is_ok();
+        if self.privacy != scope.privacy() || !self.held.keys().all(is_asked) {
+            self.begin_again(gateway)?;
+            self.privacy = scope.privacy();
+        }
 
         let pieces = scope.pieces(&self.held);
-        let lacking = match self.has_new_stray_keys(scope, &pieces) {
+        let lacking = match self.is_spoiled_by_new_strays(gateway, scope, &pieces) {
             true => None,
             false => self.pass_over_idle(gateway, pieces, !extensions.is_empty())?,
         };
@@ -362,9 +362,16 @@ impl Gathering {
         Ok(gathered)
     }
 
-    /// A group that was finished in one partition may now have rows in another, and cannot be mended.
-    /// Nor can anything that was sent under a focus.
-    fn has_new_stray_keys(&self, scope: &Scope, pieces: &[Piece]) -> bool {
+    /// A group that was finished in one partition may now have rows in another. From version 12 on, its worker
+    /// then sends it again as an open one. Only a cache's sheet lets that replace the finished group, and not
+    /// under a pushdown. Nothing can be mended that was sent under a focus.
+    fn is_spoiled_by_new_strays(&self, gateway: &Shared, scope: &Scope, pieces: &[Piece]) -> bool {
+        if self.number.is_some()
+            && self.plan.fragment.pushdown.is_open()
+            && gateway.net.versions().has(Version::V12)
+        {
+            return false;
+        }
         let keys = self.plan.groups().into_iter().flat_map(|groups| &groups.grouping.keys);
         let columns: Vec<_> =
             keys.filter_map(|key| identifying_column(key, &self.plan.table.spec)).collect();

@@ -4,12 +4,13 @@
 //! | --- | --- | --- |
 //! | finished | no other partition can hold it | its statistics, which replace any sent before |
 //! | open | another may | the states of its new rows, to be merged in |
+//! | opened | that has only just become so | the states of all its rows |
 //!
 //! An open group's distinct count is sent as the number of its private values, and the strays among
 //! them. Its quantiles are sent as a sample, and its sets without what the caller has, or as the subsets that they share: see `venn`. And a group of either sort is sent as its rows
 //! if they are smaller: see `aggregation_bypass`.
 
-use std::{cmp::min_by_key, sync::Arc};
+use std::cmp::min_by_key;
 
 use arrow::array::ArrayRef;
 use bytes::Bytes;
@@ -19,7 +20,7 @@ use tallyfold_model::{PartitionId, Result};
 use tallyfold_summary::{Kind, States};
 
 use super::{
-    AggregationBypass, aggregation_bypass::Trials, folder::Folder, strays::StraySet,
+    AggregationBypass, aggregation_bypass::Trials, folder::Folder, known::Known,
     venn::take_subsets,
 };
 use crate::{
@@ -28,50 +29,6 @@ use crate::{
     partial::{Outgoing, Subsets, Tally, encode_groups, encode_no_groups, finished},
     tuning::worker::TRIAL_ROWS,
 };
-
-/// What a worker has been told of the other partitions.
-#[derive(Default)]
-pub struct Known {
-    pub is_alone: bool,
-    /// Whether it is alone and on the gateway's own node, so that nothing travels.
-    pub is_at_gateway: bool,
-    /// Positions among the group's keys, each with the values that others hold too.
-    pub keys: Vec<(usize, Arc<StraySet>)>,
-    /// Positions among the states, each with its strays and the version that the caller has used.
-    pub counts: Vec<(usize, Arc<StraySet>, u32)>,
-}
-
-impl Known {
-    /// Whether anything will be sent that replaces, and so must be worked out from all the rows.
-    pub fn needs_whole(&self) -> bool {
-        self.is_alone || !self.keys.is_empty() || !self.counts.is_empty()
-    }
-
-    /// For each key, whether no other partition can hold its group.
-    fn are_private(&self, keys: &Keys) -> Result<Vec<bool>> {
-        let mut are_private = vec![self.is_alone; keys.len()];
-        for (column, strays) in &self.keys {
-            let are_own = keys.test_column(*column, |values| {
-                let are_listed = match strays.is_empty() {
-                    true => vec![false; values.len()],
-                    false => strays.has_each(values)?,
-                };
-                // A NULL may stand for a key that a grouping set leaves out, whose group is everywhere.
-                let nulls = values.nulls();
-                let is_valid = |at| nulls.is_none_or(|nulls| nulls.is_valid(at));
-                Ok((0..)
-                    .zip(are_listed)
-                    .map(|(at, is_listed)| !is_listed && is_valid(at))
-                    .collect())
-            })?;
-            are_private
-                .iter_mut()
-                .zip(are_own)
-                .for_each(|(is_private, is_own)| *is_private |= is_own);
-        }
-        Ok(are_private)
-    }
-}
 
 type Revise<'a> = &'a mut dyn FnMut(&mut Outgoing) -> Result<()>;
 
@@ -190,7 +147,14 @@ impl Export {
                 }
             }
         }
-        let Some(known) = known.filter(|known| self.may_rely_on(known)) else {
+        let opened = self.known.opened(whole.keys())?;
+        if !opened.is_empty() {
+            let in_news = news.number(&whole.keys().columns(&opened)?)?;
+            news.clear(&in_news);
+            news.merge_some(whole, &opened)?;
+        }
+        // The sketches may have the opened groups, if another caller has been sent those.
+        let Some(known) = known.filter(|known| opened.is_empty() && self.may_rely_on(known)) else {
             return self.write(&news, with_rows, Some(whole), None);
         };
         let mut revise = |outgoing: &mut Outgoing| {

@@ -55,6 +55,9 @@ impl Export {
         let keys_of = |groups: Vec<usize>| removed.keys().columns(&groups);
         let gone = private.iter().copied().filter(|&group| places[group].is_none());
         removals.gone.number(&keys_of(gone.collect())?)?;
+        // The caller has no states of an opened group from here, and is sent those of the remaining rows.
+        let opened = self.known.opened(removed.keys())?;
+        open.retain(|&group| places[group].is_none() || opened.binary_search(&group).is_err());
         let is_void = |&mut group: &mut usize| {
             places[group].is_none() || self.has_lost_a_value(&removed, group)
         };
@@ -91,7 +94,9 @@ impl Export {
         open: &mut Vec<usize>,
     ) -> Result<Vec<u8>> {
         let plan = &self.folder.plan;
-        let most_rows = if edits::suit(plan) { edits::MOST_ROWS_A_GROUP } else { 0 };
+        // The new rows of an opened group travel in its states.
+        let are_of_use = edits::suit(plan) && self.known.earlier_keys.is_none();
+        let most_rows = if are_of_use { edits::MOST_ROWS_A_GROUP } else { 0 };
         let lost = Vec::from_iter(open.extract_if(.., |group| removed.is_small(*group, most_rows)));
         if lost.is_empty() {
             return added.limit_tail(0).map(|()| Vec::new());

@@ -15,6 +15,7 @@ mod focus;
 mod folder;
 mod folds;
 mod holders;
+mod known;
 mod margin;
 mod memo;
 mod memos;

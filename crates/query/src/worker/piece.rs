@@ -11,10 +11,11 @@ use super::{
     Worker,
     aggregation::Aggregation,
     aggregation_bypass::Trials,
-    export::{Export, Known},
+    export::Export,
     focus,
     folder::{Folder, rows_for},
     folds::{GroupsFold, RowsFold},
+    known::Known,
     revision::{Delta, Lack, Limit, Reviser},
     rollup::Gap,
     strays::StraySet,
@@ -225,6 +226,7 @@ impl Folding<'_> {
         };
         let (plan, mut known) = (self.plan.clone(), Known::default());
         let (spec, grouping) = (&plan.table.spec, &groups.grouping);
+        let (mut earlier_keys, mut has_new_stray_keys) = (Vec::new(), false);
         for ((proof, listing), strays) in proofs.iter().zip(&self.piece.listings).zip(&self.strays)
         {
             if listing.registered < self.piece.span.through {
@@ -240,11 +242,16 @@ impl Folding<'_> {
             let keys = (0..)
                 .zip(&grouping.keys)
                 .filter(|(_, key)| identifying_column(key, spec) == column);
-            known.keys.extend(keys.map(|(at, _)| (at, strays.clone())));
+            for (at, _) in keys {
+                known.keys.push((at, strays.clone()));
+                earlier_keys.push((at, strays.earlier(listing.strays_before as usize)));
+                has_new_stray_keys |= listing.strays_before < listing.strays;
+            }
             let counts =
                 (0..).zip(&grouping.needs).filter(|(_, it)| it.counted_column(spec) == column);
             known.counts.extend(counts.map(|(at, _)| (at, strays.clone(), listing.strays_before)));
         }
+        known.earlier_keys = has_new_stray_keys.then_some(earlier_keys);
         Ok(known)
     }
 

@@ -48,6 +48,14 @@ impl StraySet {
         Self { table, fingerprinting, list, sorted, numbered: numbered.into() }
     }
 
+    /// The list as it was when it had so many strays.
+    pub fn earlier(self: &Arc<Self>, length: usize) -> Arc<Self> {
+        match length < self.list.len() {
+            true => Arc::new(self.with_list(self.list[..length].to_vec())),
+            false => self.clone(),
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.list.is_empty()
     }
@@ -125,11 +133,8 @@ impl StrayLists {
         };
         let unknown = || Error::unavailable(format!("table {table} is unknown here"));
         let known = self.known.get(&key).or_else(empty).ok_or_else(unknown)?;
-        if known.list.len() == length {
-            return Ok(known);
-        }
-        if known.list.len() > length {
-            return Ok(Arc::new(known.with_list(known.list[..length].to_vec())));
+        if length <= known.list.len() {
+            return Ok(known.earlier(length));
         }
         let more = Strays { origin, directory, partition, from: known.list.len() as u32 };
         let more = self.net.call(origin.gateway, &more, STRAYS_TIMEOUT).await?;

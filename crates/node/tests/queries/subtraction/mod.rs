@@ -2,6 +2,7 @@
 
 pub mod history;
 mod keys;
+mod roaming;
 
 use std::time::Duration;
 
@@ -23,6 +24,9 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_refresh_after_a_removal_moves_what_has_changed", || refreshes().boxed_local()),
     ("a_correction_travels_as_its_two_values", || correction().boxed_local()),
     ("corrections_of_several_batches_share_a_refresh", || several_corrections().boxed_local()),
+    ("a_district_that_reaches_another_partition_spares_the_others", || {
+        roaming::opened().boxed_local()
+    }),
     ("a_partial_in_use_is_kept_although_the_cache_is_full", || full_cache().boxed_local()),
     ("a_delete_of_no_row_leaves_no_trace", || no_row().boxed_local()),
     ("a_deletion_travels_once_and_only_to_its_partition", || feed().boxed_local()),
