@@ -35,6 +35,8 @@ pub enum Subject {
     DeletedUnits(DeletionId, u64),
     /// The rows that a deletion has taken from one tile.
     DeletedRows(DeletionId, BlockId, usize),
+    /// The rows of one tile that other rows with their keys have beaten.
+    Losers(BlockId, usize),
     /// The series of a block, by their keys.
     Series(BlockId),
     /// The page of the superseded list that has this hash.
@@ -72,14 +74,22 @@ impl Cache {
         key: Key,
         make: impl FnOnce() -> Result<(T, usize)>,
     ) -> Result<Arc<T>> {
-        let known = self.0.lock().get(&key).map(|(value, _)| value.clone());
-        if let Some(known) = known {
-            return Ok(known.downcast().expect("each subject has one type"));
+        if let Some(known) = self.get(&key) {
+            return Ok(known);
         }
         let (value, bytes) = make()?;
+        Ok(self.insert(key, value, bytes))
+    }
+
+    pub fn get<T: Any + Send + Sync>(&self, key: &Key) -> Option<Arc<T>> {
+        let known = self.0.lock().get(key)?.0.clone();
+        Some(known.downcast().expect("each subject has one type"))
+    }
+
+    pub fn insert<T: Any + Send + Sync>(&self, key: Key, value: T, bytes: usize) -> Arc<T> {
         let value = Arc::new(value);
         self.0.lock().insert(key, (value.clone(), bytes));
-        Ok(value)
+        value
     }
 
     pub fn has(&self, key: &Key) -> bool {

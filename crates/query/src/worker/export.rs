@@ -20,8 +20,7 @@ use tallyfold_model::{PartitionId, Result};
 use tallyfold_summary::{Kind, States};
 
 use super::{
-    AggregationBypass, aggregation_bypass::Trials, folder::Folder, known::Known,
-    venn::take_subsets,
+    AggregationBypass, aggregation_bypass::Trials, folder::Folder, known::Known, venn::take_subsets,
 };
 use crate::{
     fold::{CellTypes, Cells, Keys, Members, StateColumn},

@@ -14,7 +14,7 @@ use tallyfold_model::{Error, Result, Shard, Snapshot};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    BatchMarks, Marks, Page, Progress, State, Superseded,
+    BatchMarks, Edition, Marks, Page, Progress, State, Superseded,
     marks::{self, bytes_of},
 };
 use crate::{
@@ -82,10 +82,12 @@ impl Superseded {
             _ => return None,
         };
         let pages = pages.into_iter().map(|(after, page)| (last_of(after), page));
-        let (pages, recent) =
-            (pages.chain(split).collect(), marks::read(&mut Reader::new(recent)).ok()?);
+        let pages = BTreeMap::from_iter(pages.chain(split));
+        let recent = marks::read(&mut Reader::new(recent)).ok()?;
+        let newest_in_files = pages.values().map(|page| page.newest).max().unwrap_or_default();
         let (recent_bytes, empty) = (bytes_of(&recent), State::new(&self.context, last_change));
-        Some(State { progress: Some(progress), pages, recent, recent_bytes, ..empty })
+        let progress = Some(progress);
+        Some(State { progress, pages, recent, recent_bytes, newest_in_files, ..empty })
     }
 
     /// Makes it an empty list. The files stay until the next checkpoint.
@@ -167,7 +169,7 @@ impl Superseded {
         while left_bytes > all_bytes / 2
             && let Some((bytes, range)) = pages.pop()
         {
-            self.replace_page(range, self.marks_of_page(range)?)?;
+            self.rewrite_page(range)?;
             left_bytes -= bytes;
         }
         Ok(left_bytes)
@@ -176,15 +178,29 @@ impl Superseded {
     /// Writes the page with this hash anew as pages of the usual size, if the list still has it.
     pub fn split_page(&self, hash: u64) -> Result<()> {
         let page = self.next_page(last_of(Snapshot::EMPTY), |_, page| page.hash == Some(hash));
-        page.map_or(Ok(()), |(range, _)| self.replace_page(range, self.marks_of_page(range)?))
+        page.map_or(Ok(()), |(range, _)| self.rewrite_page(range))
     }
 
     fn page_bytes(&self) -> usize {
         (self.context.config.masks_budget_bytes / PAGES_IN_BUDGET).max(1)
     }
 
+    /// Writes the page with this range anew, with its recent marks.
+    fn rewrite_page(&self, range: BatchRange) -> Result<()> {
+        self.put_page(range, self.marks_of_page(range)?, None)
+    }
+
     /// Writes pages with these marks in the place of the page with this range, and of its recent marks.
-    pub fn replace_page(&self, range: BatchRange, mut marks: Marks) -> Result<()> {
+    pub fn replace_page(&self, range: BatchRange, marks: Marks) -> Result<()> {
+        self.put_page(range, marks, Some(Edition::default()))
+    }
+
+    fn put_page(
+        &self,
+        range: BatchRange,
+        mut marks: Marks,
+        edition: Option<Edition>,
+    ) -> Result<()> {
         let all_bytes = bytes_of(&marks);
         let even_bytes = all_bytes.div_ceil(all_bytes.div_ceil(self.page_bytes()).max(1));
         let mut pages = Vec::new();
@@ -196,6 +212,9 @@ impl Superseded {
             pages.push((std::mem::replace(&mut after, through), self.write_page(&own)?));
         }
         let state = &mut *self.state.lock();
+        edition.into_iter().for_each(|edition| state.edition = edition);
+        let newest = pages.iter().map(|(_, page)| page.newest);
+        state.newest_in_files = newest.fold(state.newest_in_files, Snapshot::max);
         let spilled = state.recent.extract_if(range, |_, _| true);
         state.recent_bytes -= spilled.map(|(_, batch)| batch.bytes()).sum::<usize>();
         state.pages.insert(range.after, Page::default());

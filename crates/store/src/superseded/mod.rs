@@ -22,6 +22,7 @@ mod marks;
 use std::{collections::BTreeMap, sync::Arc};
 
 use arrow::array::RecordBatch;
+use hashbrown::HashSet;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyfold_host::is_out_of_descriptors;
@@ -96,6 +97,19 @@ struct State {
     recent: Marks,
     recent_bytes: usize,
     changes: Changes,
+    /// No mark in the file of a page speaks of a later snapshot.
+    newest_in_files: Snapshot,
+    edition: Edition,
+}
+
+/// Stays the same for as long as marks are only added to a list or ended, and none is dropped.
+#[derive(Clone, Default)]
+pub struct Edition(Arc<()>);
+
+impl PartialEq for Edition {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
 }
 
 impl State {
@@ -108,6 +122,8 @@ impl State {
             recent: Marks::new(),
             recent_bytes: 0,
             changes,
+            newest_in_files: Snapshot::EMPTY,
+            edition: Edition::default(),
         }
     }
 
@@ -181,6 +197,29 @@ impl Superseded {
             is_wanted,
             is_whole,
         ))
+    }
+
+    pub fn edition(&self) -> Edition {
+        self.state.lock().edition.clone()
+    }
+
+    /// Those of some batches that may have a row which counts at only one of a read's two snapshots. It is
+    /// `None` if the list does not serve that read, or is of another edition.
+    pub fn changed_batches(
+        &self,
+        edition: &Edition,
+        needs: Needs,
+        batches: impl Iterator<Item = Position>,
+    ) -> Option<HashSet<Position>> {
+        let state = &mut *self.state.lock();
+        state.progress.filter(|it| it.serves(needs) && *edition == state.edition)?;
+        let is_changed = |batch: &Position| {
+            needs.first < needs.last
+                && needs.first < state.page_of(*batch).newest
+                && (needs.first < state.newest_in_files
+                    || state.recent.get(batch).is_some_and(|it| needs.first < it.newest()))
+        };
+        Some(batches.filter(is_changed).collect())
     }
 
     /// See [`Changes::zone_maps`]. It is `None` unless the list has come that far.

@@ -1,36 +1,30 @@
 //! The rows of a tile that do not count, by their positions.
 //!
-//! A deletion's predicate is tried on a tile once, and its rows are cached. Superseded rows are looked up
-//! by their keys. Either way the tile is given a mask, and its reader sees only the rows that count.
+//! A deletion's predicate is tried on a tile once, and its rows are cached. So are a keyed table's [`losers`],
+//! which are looked up by their keys. Either way the tile is given a mask, and its reader sees only the rows
+//! that count.
 
-use std::{cell::OnceCell, collections::BTreeSet, ops::Range, sync::Arc};
+mod losers;
+
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use arrow::{array::ArrayRef, datatypes::Field};
-use hashbrown::HashSet;
 use roaring::RoaringBitmap;
 use tallyfold_codec::{Condition, Expression, Tile};
 use tallyfold_model::{Result, RetentionWatermark, Snapshot, TimeSpan};
 
 use crate::{
-    batch::Position,
     blocks::{OpenBlock, Request},
     cache::Subject,
-    key::{Key, fingerprints},
-    key_lookup::{Hit, KeyLookup},
+    key_lookup::KeyLookup,
     removed::{Filter, row_by_row},
     selection::{Delta, Role},
-    superseded::BatchMarks,
 };
-
-/// Rows whose every column must be read are taken so many at a time.
-const WIDE_SLICE_ROWS: usize = 1024;
 
 /// Makes the masks of one block's tiles.
 pub struct Masks {
     request: Arc<Request>,
     block: OpenBlock,
-    /// For each batch, its marks if it has any and is read.
-    marks: Vec<Option<Arc<BatchMarks>>>,
     lookup: KeyLookup,
 }
 
@@ -69,21 +63,8 @@ impl UnmaskedTile {
                 tiles.extend(own.into_iter().map(|tile| (tile, role)));
             }
         }
-        let mut marks = vec![None; batches.len()];
-        if selection.key.is_some() {
-            let mut is_read = vec![false; batches.len()];
-            tiles.iter().flat_map(|it| it.0.batches()).for_each(|&at| is_read[at as usize] = true);
-            for (at, (batch, role)) in batches.iter().enumerate() {
-                if is_read[at] && *role != Role::None {
-                    marks[at] = shard
-                        .folder
-                        .superseded
-                        .marks_of(batch.position(), Some(selection.needs()))?;
-                }
-            }
-        }
         let lookup = KeyLookup::new(&shard.folder, block.id);
-        let masks = Arc::new(Masks { request: request.clone(), block, marks, lookup });
+        let masks = Arc::new(Masks { request: request.clone(), block, lookup });
         Ok(tiles
             .into_iter()
             .map(|(tile, role)| Self { tile, masks: Some((masks.clone(), role)) })
@@ -100,7 +81,7 @@ impl UnmaskedTile {
                 tile.only(&ranges(&rows))
             }
             Some((masks, _)) => {
-                let rows = masks.superseded(&tile, masks.as_of())? | masks.void(&tile)?;
+                let rows = masks.losers(&tile)? | masks.deleted(&tile)?;
                 tile.without(ranges(&rows))
             }
         })
@@ -118,78 +99,25 @@ impl Masks {
         let Some(Delta { not_at, changed, .. }) = &self.request.selection.delta else {
             return Ok(RoaringBitmap::new());
         };
+        let marks = self.marks_of_read_rows(tile)?;
         let mut rows = deleted(&self.request, &self.block, tile, |it| as_of < it)?;
         if !rows.is_empty() {
-            rows -= self.superseded(tile, as_of)? | self.superseded(tile, *not_at)?;
+            rows -= marks.superseded(as_of, None)? | marks.superseded(*not_at, None)?;
         }
         // The other batches have their superseded rows in memory.
-        let differing = |batch, marks: &BatchMarks| match changed.must_open(batch) {
+        rows |= marks.rows(|batch, marks| match changed.must_open(batch) {
             true => marks.superseded(*not_at, Some(as_of)),
             false => Vec::new(),
-        };
-        rows.extend(self.find(tile, differing)?.iter().map(|hit| hit.row));
+        })?;
         if !rows.is_empty() {
-            rows -= self.void(tile)?;
+            rows -= self.deleted(tile)? | marks.outranked()?;
         }
         Ok(rows)
     }
 
-    /// The rows that are deleted, or that another row of their own batch outranks.
-    fn void(&self, tile: &Tile) -> Result<RoaringBitmap> {
+    fn deleted(&self, tile: &Tile) -> Result<RoaringBitmap> {
         let last = self.as_of().max(self.request.selection.erased);
-        Ok(deleted(&self.request, &self.block, tile, |it| it <= last)? | self.outranked(tile)?)
-    }
-
-    fn superseded(&self, tile: &Tile, at: Snapshot) -> Result<RoaringBitmap> {
-        let hits = self.find(tile, |_, marks| marks.superseded(at, None))?;
-        Ok(hits.iter().map(|hit| hit.row).collect())
-    }
-
-    fn find(
-        &self,
-        tile: &Tile,
-        keys: impl Fn(Position, &BatchMarks) -> Vec<Key>,
-    ) -> Result<Vec<Hit>> {
-        let Some(columns) = &self.request.selection.key else { return Ok(Vec::new()) };
-        let batches = self.block.batches.as_deref().unwrap_or_default();
-        // A lookup reads one series, and the marks of the others would mask nothing.
-        let conditions = self.request.conditions.iter();
-        let range = conditions
-            .filter(|it| columns.integer.is_some_and(|column| it.test.columns() == [column]))
-            .find_map(|it| it.range.as_ref());
-        let is_read = |key: &Key| range.is_none_or(|it| it.contains(&(key.series.low as i64)));
-        let wanted = vec![OnceCell::new(); self.marks.len()];
-        self.lookup.find(tile, columns, |batch| match &self.marks[batch] {
-            Some(marks) => wanted[batch].get_or_init(|| {
-                let mut keys = keys(batches[batch].0.position(), marks);
-                keys.retain(is_read);
-                keys
-            }),
-            None => &[],
-        })
-    }
-
-    /// All the rows with a key that their batch repeats, but for one winner of each.
-    fn outranked(&self, tile: &Tile) -> Result<RoaringBitmap> {
-        let hits = self.find(tile, |_, marks| marks.repeats.iter().map(|it| it.key).collect())?;
-        let mut rows = RoaringBitmap::from_iter(hits.iter().map(|hit| hit.row));
-        if rows.is_empty() {
-            return Ok(rows);
-        }
-        let mut repeated = tile.reopened(None, &[])?.and_then(|tile| tile.only(&ranges(&rows)));
-        let (mut hits, mut won) = (hits.into_iter(), HashSet::new());
-        while let Some(tile) = repeated.as_mut().filter(|tile| !tile.is_finished()) {
-            let slice = tile.next_slice(WIDE_SLICE_ROWS)?;
-            let columns = (0..self.block.reader.columns()).map(|at| slice.column(at, None));
-            let values = fingerprints(&columns.collect::<Result<Vec<_>>>()?, slice.rows());
-            for (values, hit) in values.into_iter().zip(&mut hits) {
-                let winner = self.marks[hit.batch].as_ref().and_then(|it| it.winner_of(hit.key));
-                if winner == Some(values) && won.insert((hit.batch, hit.key)) {
-                    rows.remove(hit.row);
-                }
-            }
-        }
-        Ok(rows)
+        deleted(&self.request, &self.block, tile, |it| it <= last)
     }
 }
 

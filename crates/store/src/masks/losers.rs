@@ -1,0 +1,199 @@
+//! The rows of a tile that other rows with their keys have beaten.
+//!
+//! Finding one takes as long as scanning a hundred rows. So those of a whole tile are cached, and a later
+//! scan looks only at the marks of the batches that have changed since.
+
+use std::{cell::OnceCell, ops::RangeInclusive, sync::Arc};
+
+use hashbrown::HashSet;
+use roaring::RoaringBitmap;
+use tallyfold_codec::Tile;
+use tallyfold_model::{Result, Snapshot};
+
+use super::Masks;
+use crate::{
+    batch::{Position, Wanted},
+    cache::{BlockId, Subject},
+    key::{Key, fingerprints},
+    key_lookup::Hit,
+    selection::Role,
+    superseded::{BatchMarks, Edition, Needs},
+};
+
+/// Rows whose every column must be read are taken so many at a time.
+const WIDE_SLICE_ROWS: usize = 1024;
+/// A read that names fewer than one in so many series of a block does not find the losers of the others.
+const NARROW: usize = 32;
+
+/// The losers of all the batches of a tile.
+struct Losers {
+    edition: Edition,
+    /// No batch of the block is later.
+    at: Snapshot,
+    superseded: RoaringBitmap,
+    outranked: RoaringBitmap,
+}
+
+/// The marks of some batches of a tile.
+pub struct TileMarks<'a> {
+    masks: &'a Masks,
+    tile: &'a Tile,
+    by_batch: Vec<Option<Arc<BatchMarks>>>,
+    /// Marks of other series than these are passed over.
+    series: Option<&'a RangeInclusive<i64>>,
+}
+
+impl Masks {
+    fn batches(&self) -> &[(Wanted, Role)] {
+        self.block.batches.as_deref().unwrap_or_default()
+    }
+
+    /// The range that the request's conditions leave of the series key.
+    fn named_series(&self) -> Option<&RangeInclusive<i64>> {
+        let column = self.request.selection.key.as_ref()?.integer?;
+        let conditions = self.request.conditions.iter();
+        conditions.filter(|it| it.test.columns() == [column]).find_map(|it| it.range.as_ref())
+    }
+
+    /// At least those losers at the selection's snapshot that the request would read.
+    pub(super) fn losers(&self, tile: &Tile) -> Result<RoaringBitmap> {
+        let (at, folder) = (self.as_of(), &self.request.shard.folder);
+        if self.request.selection.key.is_none() {
+            return Ok(RoaringBitmap::new());
+        }
+        let is_narrow =
+            self.named_series().is_some() && tile.series() * NARROW < tile.series_in_block();
+        // The list may know nothing yet of a later batch.
+        let is_later = |&batch: &u32| at < self.batches()[batch as usize].0.snapshot;
+        if is_narrow
+            || matches!(self.block.id, BlockId::Copy(..))
+            || tile.batches().iter().any(is_later)
+        {
+            let marks = self.marks_of_read_rows(tile)?;
+            return Ok(marks.superseded(at, None)? | marks.outranked()?);
+        }
+        let subject = (folder.shard, Subject::Losers(self.block.id, tile.index()));
+        let known = folder.context.cache.get(&subject);
+        let losers =
+            match known.and_then(|known| Some((self.changed_batches(tile, &known)?, known))) {
+                Some((changed, known)) if changed.is_empty() => known,
+                known => {
+                    let losers = self.all_losers(tile, known)?;
+                    let bytes =
+                        losers.superseded.serialized_size() + losers.outranked.serialized_size();
+                    folder.context.cache.insert(subject, losers, bytes)
+                }
+            };
+        Ok(&losers.superseded | &losers.outranked)
+    }
+
+    /// Those of a tile's batches whose losers may differ from some known ones, if the list can tell.
+    fn changed_batches(&self, tile: &Tile, known: &Losers) -> Option<HashSet<Position>> {
+        let (at, needs) = (self.as_of(), self.request.selection.needs());
+        let needs = Needs { first: at.min(known.at), last: at.max(known.at), ..needs };
+        let batches = tile.batches().chunk_by(|a, b| a == b);
+        let batches = batches.map(|ticks| self.batches()[ticks[0] as usize].0.position());
+        self.request.shard.folder.superseded.changed_batches(&known.edition, needs, batches)
+    }
+
+    /// The losers of a whole tile, which follow from those of another snapshot if its changes are known.
+    fn all_losers(
+        &self,
+        tile: &Tile,
+        known: Option<(HashSet<Position>, Arc<Losers>)>,
+    ) -> Result<Losers> {
+        let (at, list) = (self.as_of(), &self.request.shard.folder.superseded);
+        let whole = tile.shared(None, &[])?;
+        let tile = whole.as_ref().unwrap_or(tile);
+        if let Some((changed, known)) = known {
+            let marks = self.marks(tile, |batch, _| changed.contains(&batch.position()))?;
+            // Marks that have been rewritten meanwhile may no longer say what held at the other snapshot.
+            if list.edition() == known.edition {
+                let mut superseded = &known.superseded - marks.superseded(known.at, Some(at))?;
+                superseded |= marks.superseded(at, Some(known.at))?;
+                let (edition, outranked) = (known.edition.clone(), known.outranked.clone());
+                return Ok(Losers { edition, at, superseded, outranked });
+            }
+        }
+        // The edition comes first, so that a rewrite of marks meanwhile makes it an old one.
+        let (edition, marks) = (list.edition(), self.marks(tile, |_, _| true)?);
+        let (superseded, outranked) = (marks.superseded(at, None)?, marks.outranked()?);
+        Ok(Losers { edition, at, superseded, outranked })
+    }
+
+    pub(super) fn marks_of_read_rows<'a>(&'a self, tile: &'a Tile) -> Result<TileMarks<'a>> {
+        let is_keyed = self.request.selection.key.is_some();
+        let marks = self.marks(tile, |_, role| is_keyed && role != Role::None)?;
+        Ok(TileMarks { series: self.named_series(), ..marks })
+    }
+
+    fn marks<'a>(
+        &'a self,
+        tile: &'a Tile,
+        is_wanted: impl Fn(Wanted, Role) -> bool,
+    ) -> Result<TileMarks<'a>> {
+        let (list, needs) = (&self.request.shard.folder.superseded, self.request.selection.needs());
+        let mut by_batch = vec![None; self.batches().len()];
+        for ticks in tile.batches().chunk_by(|a, b| a == b) {
+            let at = ticks[0] as usize;
+            let (batch, role) = self.batches()[at];
+            if is_wanted(batch, role) {
+                by_batch[at] = list.marks_of(batch.position(), Some(needs))?;
+            }
+        }
+        Ok(TileMarks { masks: self, tile, by_batch, series: None })
+    }
+}
+
+impl TileMarks<'_> {
+    /// The rows that are superseded at one snapshot, but not at another if that is given.
+    pub fn superseded(&self, at: Snapshot, but_not_at: Option<Snapshot>) -> Result<RoaringBitmap> {
+        self.rows(|_, marks| marks.superseded(at, but_not_at))
+    }
+
+    /// The rows that each batch has of some of its marked keys.
+    pub fn rows(&self, keys: impl Fn(Position, &BatchMarks) -> Vec<Key>) -> Result<RoaringBitmap> {
+        Ok(self.find(keys)?.iter().map(|hit| hit.row).collect())
+    }
+
+    fn find(&self, keys: impl Fn(Position, &BatchMarks) -> Vec<Key>) -> Result<Vec<Hit>> {
+        let key = self.masks.request.selection.key.as_ref();
+        let has_marks = self.by_batch.iter().any(Option::is_some);
+        let Some(columns) = key.filter(|_| has_marks) else { return Ok(Vec::new()) };
+        let is_read =
+            |key: &Key| self.series.is_none_or(|it| it.contains(&(key.series.low as i64)));
+        let wanted = vec![OnceCell::new(); self.by_batch.len()];
+        self.masks.lookup.find(self.tile, columns, |batch| match &self.by_batch[batch] {
+            Some(marks) => wanted[batch].get_or_init(|| {
+                let mut keys = keys(self.masks.batches()[batch].0.position(), marks);
+                keys.retain(is_read);
+                keys
+            }),
+            None => &[],
+        })
+    }
+
+    /// All the rows with a key that their batch repeats, but for one winner of each.
+    pub fn outranked(&self) -> Result<RoaringBitmap> {
+        let hits = self.find(|_, marks| marks.repeats.iter().map(|it| it.key).collect())?;
+        let mut rows = RoaringBitmap::from_iter(hits.iter().map(|hit| hit.row));
+        if rows.is_empty() {
+            return Ok(rows);
+        }
+        let whole = self.tile.reopened(None, &[])?;
+        let mut repeated = whole.and_then(|tile| tile.only(&super::ranges(&rows)));
+        let (mut hits, mut won) = (hits.into_iter(), HashSet::new());
+        while let Some(tile) = repeated.as_mut().filter(|tile| !tile.is_finished()) {
+            let slice = tile.next_slice(WIDE_SLICE_ROWS)?;
+            let columns = (0..self.masks.block.reader.columns()).map(|at| slice.column(at, None));
+            let values = fingerprints(&columns.collect::<Result<Vec<_>>>()?, slice.rows());
+            for (values, hit) in values.into_iter().zip(&mut hits) {
+                let winner = self.by_batch[hit.batch].as_ref().and_then(|it| it.winner_of(hit.key));
+                if winner == Some(values) && won.insert((hit.batch, hit.key)) {
+                    rows.remove(hit.row);
+                }
+            }
+        }
+        Ok(rows)
+    }
+}
