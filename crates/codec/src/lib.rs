@@ -39,8 +39,8 @@ mod words;
 
 pub use batch_rows::BatchRows;
 pub use block::{
-    BatchMetadata, Batches, Block, BlockReader, Damage, Level, MOST_BLOCK_ROWS, Storage, Total,
-    Totals, hash_of_integer, hash_of_text,
+    BatchMetadata, Batches, Block, BlockReader, Damage, Layout, Level, MOST_BLOCK_ROWS, Storage,
+    Total, Totals, hash_of_integer, hash_of_text,
 };
 pub use coded::{coded_text, spelled_out, words_and_codes};
 pub use delta::{Decoded, DeltaStream, NumberedRows};

@@ -22,7 +22,12 @@ impl Versions {
     /// Whether what a version has added may be sent or stored. It may be received sooner, from a node
     /// that has heard of the upgrade first.
     pub fn has(self, version: Version) -> bool {
-        version <= self.supported.oldest || Some(version) <= self.active
+        version <= self.usable()
+    }
+
+    /// The newest version that it [has](Self::has).
+    pub fn usable(self) -> Version {
+        self.active.unwrap_or(self.supported.oldest).max(self.supported.oldest)
     }
 
     /// The same, as an error for a client.

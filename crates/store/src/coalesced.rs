@@ -115,8 +115,7 @@ impl Request {
         }
         let (folder, table) = (&self.shard.folder, self.shard.folder.table()?);
         let write_and_verify = || -> Result<_> {
-            let block =
-                Block::write(&decode(&metadata, &inputs)?, folder.context.config.tile_rows)?;
+            let block = Block::laid_out(&decode(&metadata, &inputs)?, &folder.layout()?)?;
             let mut restored = Batches::new(metadata)?;
             if !read_back(&block, &mut restored)? {
                 return Ok(None);

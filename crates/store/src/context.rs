@@ -7,7 +7,7 @@ use std::{
 
 use parking_lot::Mutex;
 use tallyfold_host::Host;
-use tallyfold_model::{Error, Shard, Snapshot, Table, TableId};
+use tallyfold_model::{Error, Shard, Snapshot, Table, TableId, Version};
 use tokio::sync::{Notify, Semaphore};
 
 use crate::{allowance::Allowance, cache::Cache, config::StoreConfig, open_files::OpenFiles};
@@ -24,6 +24,8 @@ pub struct StoreContext {
     pub config: StoreConfig,
     /// See [`crate::Store::verify_by`].
     pub tables: OnceLock<Tables>,
+    /// See [`crate::Store::follow_version`].
+    pub version: OnceLock<Box<dyn Fn() -> Version + Send + Sync>>,
     /// See [`crate::Store::end_earlier_incarnations`].
     pub earlier_incarnations_end: OnceLock<Snapshot>,
     /// Held while a large batch is decoded for its verification.
@@ -70,6 +72,7 @@ impl StoreContext {
             host,
             config,
             tables: Default::default(),
+            version: Default::default(),
             earlier_incarnations_end: Default::default(),
             verifying: Default::default(),
             undeleted: Default::default(),

@@ -7,9 +7,9 @@ use std::{
 };
 
 use parking_lot::{Mutex, RwLock};
-use tallyfold_codec::{BatchRows, Reader};
+use tallyfold_codec::{BatchRows, Layout, Reader};
 use tallyfold_host::{Host, Watchdog};
-use tallyfold_model::{Code, Error, Result, Shard, Snapshot, Table};
+use tallyfold_model::{Code, Error, Result, Shard, Snapshot, Table, VersionRange};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
@@ -106,6 +106,12 @@ impl Folder {
 
     pub fn table(&self) -> Result<Arc<Table>> {
         self.context.tables.get().and_then(|tables| tables(self.shard.table)).ok_or_else(unheard)
+    }
+
+    /// How the shard's new blocks are laid out.
+    pub fn layout(&self) -> Result<Layout> {
+        let version = self.context.version.get().map_or(VersionRange::SUPPORTED.newest, |it| it());
+        Ok(Layout::of(&self.table()?.spec, self.context.config.tile_rows, version))
     }
 
     /// The columns of the table's primary key, which never changes. It fails if there is no telling yet.

@@ -2,8 +2,9 @@
 //!
 //! Metered data reports on the same things, time after time. A *series* is one such thing: a tuple
 //! of the columns that repeat together, such as a meter with its feeder and its tariff. A *tick* is
-//! the rows of one batch that have one time. The writer finds both from the data, and so gives each
-//! column a [`Level`]: it is stored once for the block, for each series, for each tick or for each row.
+//! the rows of one batch that have one time. The writer takes both from the table's key, or else finds
+//! them in the data. It so gives each column a [`Level`]: it is stored once for the block, for each series,
+//! for each tick or for each row.
 //!
 //! ```text
 //!                     tile: late | tile: 09:00 to 10:00 | tile: 10:00 to 11:00
@@ -29,6 +30,7 @@
 mod batches;
 mod codes;
 mod head;
+mod layout;
 mod offsets;
 mod order;
 mod presence;
@@ -44,6 +46,7 @@ mod write;
 
 pub use batches::{BatchMetadata, Batches};
 pub use head::Level;
+pub use layout::Layout;
 pub use reader::{BlockReader, Damage, Storage};
 pub use totals::{Total, Totals};
 pub use write::{Block, hash_of_integer, hash_of_text};

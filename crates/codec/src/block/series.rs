@@ -34,9 +34,11 @@ impl Series {
         self.first_rows.len()
     }
 
-    /// The series of some batches, if they have any. Each of `columns` is given with its position.
+    /// The series of some batches, if they have any. Each of `columns` is given with its position. They are
+    /// those of the declared `key`, unless that does not repeat here.
     pub fn find<'a>(
         columns: impl Iterator<Item = (usize, &'a Comparable<'a>)>,
+        key: &[usize],
         batches: &[Range<usize>],
         ticks: &Ticks,
     ) -> Option<Self> {
@@ -48,11 +50,23 @@ impl Series {
             codes,
             bits: range_bits(&codes.slice(0..sample_rows)),
         }));
-        let chosen = choose(&candidates, sample_rows, &ticks.of_row)?;
+        let by_key = labels_of_key(&candidates, key, sample_rows, &ticks.of_row);
+        by_key.and_then(|(chosen, key)| Self::of(&candidates, (&chosen, key), ticks)).or_else(
+            || Self::of(&candidates, (&choose(&candidates, sample_rows, &ticks.of_row)?, 1), ticks),
+        )
+    }
+
+    /// The series of the `chosen` columns, or else of the first so many of them.
+    fn of(
+        candidates: &[Candidate],
+        (chosen, fewest): (&[usize], usize),
+        ticks: &Ticks,
+    ) -> Option<Self> {
+        let rows = ticks.of_row.len();
         let codes_of = |&column: &usize| candidates.iter().find(|it| it.column == column);
         let codes = Vec::from_iter(chosen.iter().filter_map(codes_of).map(|it| it.codes));
         // A column that stood still in the sample may turn out to be a measurement.
-        let (count, numbering) = [chosen.len(), 1].into_iter().find_map(|count| {
+        let (count, numbering) = [chosen.len(), fewest].into_iter().find_map(|count| {
             Some((count, Numbering::of(&codes[..count], rows, most_tuples(rows))?))
         })?;
         // The few lines of an order neither come back nor have long runs, and what a block keeps for
@@ -72,6 +86,26 @@ impl Series {
         of_row.iter_mut().for_each(|number| *number = places[*number as usize]);
         Some(Self { columns: chosen[..count].to_vec(), first_rows, of_row })
     }
+}
+
+/// The columns of a declared key and then those that go with it, and how many of them are the key's.
+fn labels_of_key(
+    candidates: &[Candidate],
+    key: &[usize],
+    sample_rows: usize,
+    ticks: &[u32],
+) -> Option<(Vec<usize>, usize)> {
+    let key =
+        Vec::from_iter((0..candidates.len()).filter(|&at| key.contains(&candidates[at].column)));
+    let values = |&at: &usize| {
+        Numbering::of(&[candidates[at].codes], sample_rows, sample_rows).map_or(0, |it| it.len())
+    };
+    let finest =
+        if let [only] = key[..] { only } else { key.iter().copied().max_by_key(values)? };
+    let mut sample = KeySample::new(finest, candidates.len());
+    sample.add(&Vec::from_iter(candidates.iter().map(|it| it.codes)), 0, ticks);
+    let labels = sample.labels_with(&key)?.into_iter();
+    Some((labels.map(|at| candidates[at].column).collect(), key.len()))
 }
 
 /// The columns that make series, with the most telling one first.

@@ -6,6 +6,8 @@
 //! A batch may also correct a few rows of other times. Each such *sparse* tick would be a gap in the band of
 //! all its producer's series, so those ticks have tiles of their own, after the others.
 
+use tallyfold_model::Version;
+
 use super::Batches;
 use crate::series::Comparable;
 
@@ -14,6 +16,8 @@ const HOUR_MICROS: i64 = 3_600_000_000;
 const PERIODS_MICROS: [i64; 3] = [HOUR_MICROS, 24 * HOUR_MICROS, 32 * 24 * HOUR_MICROS];
 /// Times with fewer rows than this each are not worth ticks of their own.
 const FEWEST_ROWS_PER_TICK: usize = 8;
+/// From version 12 on, that is not judged by fewer rows than this, since a block may begin with a few stray ones.
+const FEWEST_JUDGED_ROWS: usize = 1 << 17;
 /// A tick is sparse if another of its batch has over so many times its rows.
 const SPARSE_ONE_IN: u32 = 8;
 /// A period gets a tile of its own if it has this many rows, and this many for each series.
@@ -64,7 +68,8 @@ impl Ticks {
     }
 
     /// One tick for each time in each batch, unless the times are irregular.
-    pub fn by_time(batches: &Batches, times: &Comparable) -> Option<Self> {
+    pub fn by_time(batches: &Batches, times: &Comparable, version: Version) -> Option<Self> {
+        let fewest_judged = if version >= Version::V12 { FEWEST_JUDGED_ROWS } else { 0 };
         let mut ticks = Self { all: Vec::new(), of_row: Vec::with_capacity(batches.rows()) };
         let mut distinct = Vec::new();
         for (batch, rows) in (0..).zip(&batches.ranges) {
@@ -81,7 +86,8 @@ impl Ticks {
             distinct.sort_unstable();
             distinct.dedup();
             let first = ticks.all.len();
-            if distinct.len() > 1 && (first + distinct.len()) * FEWEST_ROWS_PER_TICK > rows.end {
+            let judged = rows.end.max(fewest_judged).min(batches.rows());
+            if distinct.len() > 1 && (first + distinct.len()) * FEWEST_ROWS_PER_TICK > judged {
                 return None;
             }
             let empty = |&time| Tick { batch, time, ..Tick::default() };

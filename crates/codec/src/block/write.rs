@@ -5,7 +5,7 @@ use tallyfold_model::Result;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
-    Batches, Level, SHORT_TEXT_BYTES,
+    Batches, Layout, Level, SHORT_TEXT_BYTES,
     codes::{CodeColumn, Encoded},
     head::{Body, ColumnHead, Head, Part, TileHead, Zone},
     offsets, order, presence, runs,
@@ -44,10 +44,15 @@ pub fn hash_of_text(column: usize, value: &[u8]) -> u64 {
 }
 
 impl Block {
-    /// Codes batches that have all been filled in, as tiles of at most `tile_rows` where they allow.
-    /// Before the originals are dropped, the caller must read it back and verify what it gets.
+    /// Codes batches that have all been filled in. Before the originals are dropped, the caller must read
+    /// it back and verify what it gets.
+    pub fn laid_out(batches: &Batches, layout: &Layout) -> Result<Self> {
+        Matrix::of(batches, layout).write(layout.tile_rows)
+    }
+
+    /// The same in a [guessed](Layout::guessed) layout.
     pub fn write(batches: &Batches, tile_rows: usize) -> Result<Self> {
-        Matrix::of(batches).write(tile_rows)
+        Self::laid_out(batches, &Layout::guessed(tile_rows))
     }
 }
 
@@ -72,17 +77,18 @@ struct TileRows<'a> {
 }
 
 impl<'a> Matrix<'a> {
-    fn of(batches: &'a Batches) -> Self {
+    fn of(batches: &'a Batches, layout: &Layout) -> Self {
         let codes: Vec<_> = (0..batches.columns.len()).map(|at| batches.comparable(at)).collect();
         let are_constant: Vec<bool> = codes.iter().map(Comparable::is_constant).collect();
-        let time = batches.time_column();
-        let by_time = time.and_then(|time| Ticks::by_time(batches, &codes[time]));
+        let is_sound = |&at: &usize| batches.columns.get(at).is_some_and(CodeColumn::is_integer);
+        let time = layout.time_column.filter(is_sound).or_else(|| batches.time_column());
+        let by_time = time.and_then(|time| Ticks::by_time(batches, &codes[time], layout.version));
         let is_time_regular = by_time.is_some();
         let ticks = by_time.unwrap_or_else(|| Ticks::by_batch(batches));
 
         let varying =
             codes.iter().enumerate().filter(|&(at, _)| !are_constant[at] && Some(at) != time);
-        let found = Series::find(varying, &batches.ranges, &ticks);
+        let found = Series::find(varying, &layout.series_key, &batches.ranges, &ticks);
         let time_of_ticks = time.filter(|_| is_time_regular && found.is_some());
         // Without series the rows keep their order, so a batch cannot be split by time.
         let ticks = if found.is_some() { ticks } else { Ticks::by_batch(batches) };

@@ -108,6 +108,11 @@ impl Numbering {
         self.first_rows.len()
     }
 
+    /// Each row's number, which stands for all the columns of its tuple.
+    pub fn as_column(&self) -> Comparable<'static> {
+        Comparable::plain(Vec::from_iter(self.of_row.iter().map(|&number| i64::from(number))))
+    }
+
     /// Whether rows that are equal here are equal there too, so that both together number as this does.
     pub fn determines(&self, other: &Self) -> bool {
         let theirs = Vec::from_iter(self.first_rows.iter().map(|&row| other.of_row[row as usize]));

@@ -6,6 +6,7 @@
 //!
 //! The first rows are a good sample unless there are so many series that none comes twice among them,
 //! as in a topic. A [`KeySample`] then has all the rows of a few values of one column, from far apart.
+//! Such a sample also finds the labels that go with a declared key.
 
 use super::numbering::{Comparable, Numbering};
 
@@ -13,6 +14,8 @@ use super::numbering::{Comparable, Numbering};
 const BREAK_BITS: f64 = 8.0;
 /// Within a block, series must save this share of all bits. Less is not worth giving up the order of the rows.
 const LEAST_SAVING: f64 = 1.0 / 8.0;
+/// A column is still a label if it changes in one of so many series.
+const CHANGING_ONE_IN: usize = 8;
 /// A key's sample is thinned out when it has more rows than this,
 const MOST_SAMPLE_ROWS: usize = 8192;
 /// unless it has fewer keys than this. Then it is complete.
@@ -92,8 +95,7 @@ impl Search<'_> {
         for (candidate, own) in alone.iter().rev() {
             if !best.determines(own) {
                 // The numbers stand for all the columns so far, so a step costs no more in a wide table.
-                let numbers = Vec::from_iter(best.of_row.iter().map(|&number| i64::from(number)));
-                let joint = self.number(&[&Comparable::plain(numbers), candidate.codes]);
+                let joint = self.number(&[&best.as_column(), candidate.codes]);
                 match joint.filter(|joint| self.is_better(joint, candidate.bits, &best, bits)) {
                     Some(joint) => best = joint,
                     None => continue,
@@ -153,7 +155,7 @@ impl Search<'_> {
     /// Whether `joint`, which has one more column of `more_bits`, is better than `before`.
     fn is_better(&self, joint: &Numbering, more_bits: f64, before: &Numbering, bits: f64) -> bool {
         // A few series may change an attribute. Many more tuples are needed only to complete a key.
-        let is_attribute = joint.len() <= before.len() + before.len() / 8;
+        let is_attribute = joint.len() <= before.len() + before.len() / CHANGING_ONE_IN;
         let completes_key = || joint.breaks <= before.breaks || !self.is_matrix(before);
         (is_attribute || completes_key())
             && self.saving(joint, bits + more_bits) >= self.saving(before, bits)
@@ -238,6 +240,24 @@ impl KeySample {
     pub fn is_sparse(&self) -> bool {
         let (keys, rows) = (Comparable::plain(&self.columns[self.key][..]), self.ticks.len());
         Numbering::of(&[&keys], rows, most_tuples(rows)).is_none()
+    }
+
+    /// The columns of a declared key, and then those that seldom change within its series. It is `None` if
+    /// the key hardly repeats.
+    pub fn labels_with(&self, key: &[usize]) -> Option<Vec<usize>> {
+        let (codes, rows) =
+            (|at: usize| Comparable::plain(&self.columns[at][..]), self.ticks.len());
+        let of_key = Vec::from_iter(key.iter().copied().map(codes));
+        let mut series = Numbering::of(&Vec::from_iter(&of_key), rows, most_tuples(rows))?;
+        let most = series.len() + series.len().min(rows - series.len()) / CHANGING_ONE_IN;
+        let mut labels = key.to_vec();
+        for at in (0..self.columns.len()).filter(|at| !key.contains(at)) {
+            if let Some(joint) = Numbering::of(&[&series.as_column(), &codes(at)], rows, most) {
+                series = joint;
+                labels.push(at);
+            }
+        }
+        Some(labels)
     }
 
     /// The best series that have its key. `describe` gives each column's number and bits, if it may be a label.

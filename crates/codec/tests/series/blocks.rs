@@ -6,13 +6,14 @@ use arrow::{
     array::{AsArray, RecordBatch},
     datatypes::{Decimal128Type, Int64Type, TimestampMicrosecondType},
 };
-use tallyfold_codec::{BatchRows, Block, BlockReader, Expression, Level, Tile, digest};
+use tallyfold_codec::{BatchRows, Block, BlockReader, Expression, Layout, Level, Tile, digest};
 
 use crate::{
     rows::homes,
-    shapes::{Order, Shape, TIME, block_of, space_for},
+    shapes::{Order, Shape, TIME, block_of, filled, space_for},
 };
 
+const REGISTER: usize = 8;
 const TOPIC: Shape = Shape {
     producers: 1,
     meters: 20_000,
@@ -85,5 +86,49 @@ fn real_shapes_make_tiles_of_series_and_come_back_as_they_were_sent() {
         sent.sort_unstable();
         scanned.sort_unstable();
         assert!(sent == scanned, "{name}");
+    }
+}
+
+#[test]
+fn a_block_that_begins_with_one_meters_day_still_has_a_time_for_each_tick() {
+    let day = Shape { producers: 1, rounds: 12, order: Order::Concentrated(12), ..Shape::PLAIN };
+    let batches = [Shape { meters: 1, ..day }, day].map(|shape| shape.batches().concat()).concat();
+    for tile in tiles(&block_of(&batches), &batches[0]) {
+        assert_eq!(tile.level(&Expression::column(TIME)), Level::Tick);
+    }
+}
+
+#[test]
+fn a_declared_key_gives_a_wide_topic_its_series_and_only_attributes_join_it() {
+    let shape = Shape { order: Order::Random, clock_micros: 0, is_wide: true, rounds: 24, ..TOPIC };
+    // Among registers, a meter without attributes saves too little to be guessed.
+    let batches = shape.batches().concat().into_iter();
+    let batches = Vec::from_iter(batches.map(|rows| {
+        let mut columns = rows.columns().to_vec();
+        columns[1..4].fill(rows.column(REGISTER).clone());
+        let names = (0..columns.len()).map(|at| at.to_string());
+        RecordBatch::try_from_iter(names.zip(columns)).unwrap()
+    }));
+    let levels = |batches: &[RecordBatch], series_key: Vec<usize>| {
+        let layout = Layout { series_key, time_column: Some(TIME), ..Layout::guessed(1 << 19) };
+        let block = Block::laid_out(&filled(batches), &layout).unwrap();
+        let reader = BlockReader::untyped(&block.head, Arc::new(block.body.clone())).unwrap();
+        let mut back = space_for(batches);
+        assert!(reader.read_back(&mut back).unwrap());
+        for (at, rows) in batches.iter().enumerate() {
+            let found = BatchRows::Among(&back, at).digest(rows.schema_ref(), usize::MAX);
+            assert_eq!(found, Ok(digest(rows)));
+        }
+        let tile = tiles(&block, &batches[0]).remove(0);
+        Vec::from_iter((0..batches[0].num_columns()).map(|at| tile.level(&Expression::column(at))))
+    };
+    assert_eq!(levels(&batches, Vec::new())[0], Level::Row);
+    assert_eq!(levels(&batches, vec![0])[0], Level::Series);
+
+    let batches = shape.batches().concat();
+    for key in [vec![0], vec![1, 0]] {
+        let levels = levels(&batches, key);
+        assert_eq!(levels[..=TIME], [[Level::Series; 4].as_slice(), &[Level::Tick]].concat());
+        assert!(levels[TIME + 1..].iter().all(|level| *level == Level::Row), "{levels:?}");
     }
 }

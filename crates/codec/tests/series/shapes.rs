@@ -279,7 +279,11 @@ pub fn space_for(batches: &[RecordBatch]) -> Batches {
 }
 
 pub fn block_of(batches: &[RecordBatch]) -> Block {
+    Block::write(&filled(batches), 1 << 19).unwrap()
+}
+
+pub fn filled(batches: &[RecordBatch]) -> Batches {
     let mut space = space_for(batches);
     (0..).zip(batches).for_each(|(at, rows)| space.fill_from_copy(at, &copy_of(rows)).unwrap());
-    Block::write(&space, 1 << 19).unwrap()
+    space
 }

@@ -113,7 +113,8 @@ impl Replica {
         dictionaries: Dictionaries,
         compiler: PredicateCompiler,
     ) -> Arc<Self> {
-        let ledger = follower.clone();
+        let (ledger, versions) = (follower.clone(), net.watch_versions());
+        store.follow_version(move || versions.borrow().usable());
         store.verify_by(Box::new(move |table| ledger.catalog().tables.get(&table).cloned()));
         peers::connect(&store, &net, &follower);
         let replica = Arc::new(Self {

@@ -340,13 +340,14 @@ impl Compaction {
     /// A block of a unit's batches, if they can be made one. A lone batch is not if it would gain
     /// nothing, or if its coding would take too much memory.
     fn block_of(&self, unit: usize, metadata: &[BatchMetadata], inputs: &[Input]) -> Option<Block> {
-        let StoreConfig { tile_rows, block_rows, blocks_at_once, .. } = self.folder.context.config;
+        let StoreConfig { block_rows, blocks_at_once, .. } = self.folder.context.config;
         let most_weight = block_rows.saturating_mul(blocks_at_once).max(LIGHT_WEIGHT);
         let weight = self.contents.weights[self.units[unit][0] as usize] as usize;
         if matches!(inputs, [Input::Copy(_)]) && weight > most_weight {
             return None;
         }
-        let block = decode(metadata, inputs).and_then(|all| Block::write(&all, tile_rows)).ok()?;
+        let layout = self.folder.layout().ok()?;
+        let block = decode(metadata, inputs).and_then(|all| Block::laid_out(&all, &layout)).ok()?;
         let is_smaller =
             |copies: Vec<Bytes>| 2 * block.head.len() + block.body.len() < copies[0].len();
         (inputs.len() > 1 || copies_of(metadata, inputs).is_ok_and(is_smaller)).then_some(block)

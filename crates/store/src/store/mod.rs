@@ -101,6 +101,15 @@ impl Store {
         self.context.tables.get_or_init(|| tables);
     }
 
+    /// Tells the store where to find the cluster's version, by which it lays blocks out as the other replicas
+    /// do. A store that is told of none takes the newest.
+    pub fn follow_version(
+        &self,
+        version: impl Fn() -> tallyfold_model::Version + Send + Sync + 'static,
+    ) {
+        self.context.version.get_or_init(|| Box::new(version));
+    }
+
     /// Makes a copy durable. `rows` were written by [`tallyfold_codec::Writer::rows`].
     ///
     /// It is harmless to put a copy twice, or after its attempt was committed or fenced. Each call
