@@ -82,7 +82,7 @@ def load(ours: tallyfold.Cluster, suite: Suite, folder: Path) -> int:
         gateway = ours.gateway()
         for seq, batch in enumerate(batches):
             path = tallyfold.batch_path(table, producer, seq)
-            insist(gateway.request, "PUT", path, tallyfold.arrow_stream(batch), tallyfold.ARROW)
+            tallyfold.insist(gateway.request, "PUT", path, tallyfold.arrow_stream(batch), tallyfold.ARROW)
         pyarrow.parquet.write_table(pyarrow.concat_tables(batches), folder / f"{table}-{producer}.parquet")
         return sum(map(len, batches))
 
@@ -93,18 +93,6 @@ def load(ours: tallyfold.Cluster, suite: Suite, folder: Path) -> int:
     save("customers", "crm", [people.slice(at, CUSTOMERS_A_BATCH) for at in range(0, len(people), CUSTOMERS_A_BATCH)])
     with ThreadPoolExecutor(16) as pool:
         return sum(pool.map(save_collector, range(suite.meters // COLLECTOR_METERS)))
-
-
-def insist(request: Callable[..., bytes], *arguments: object) -> None:
-    """Sends a batch again for as long as the cluster asks for patience."""
-    while True:
-        try:
-            request(*arguments)
-            return
-        except RuntimeError as error:
-            if not str(error).startswith(("429", "503")):
-                raise
-            time.sleep(0.1)
 
 
 def open_duckdb(folder: Path) -> duckdb.DuckDBPyConnection:

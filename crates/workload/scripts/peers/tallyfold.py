@@ -5,7 +5,10 @@ import json
 import os
 import re
 import subprocess
+import time
+from collections.abc import Callable
 from contextlib import contextmanager
+from pathlib import Path
 
 import pyarrow
 
@@ -53,6 +56,10 @@ class Cluster:
             map(json.loads, self.gateway().request("GET", f"/v1/tables/{table}/batches").splitlines())
         )
 
+    def load(self, table: str, file: Path) -> None:
+        url = f"http://127.0.0.1:{self.gateways[0].port}"
+        subprocess.run([BINARY, "load", table, file, "--url", url], check=True, stdout=subprocess.DEVNULL)
+
     def bench(self, *options):
         """Runs the benchmark on this cluster, where its table stays. Returns its report."""
         report = self.folder / "report.json"
@@ -74,6 +81,18 @@ def arrow_stream(rows):
     with pyarrow.ipc.new_stream(sink, rows.schema) as stream:
         stream.write_table(rows.combine_chunks())
     return sink.getvalue().to_pybytes()
+
+
+def insist(request: Callable[..., bytes], *arguments: object) -> None:
+    """Sends a batch again for as long as the cluster asks for patience."""
+    while True:
+        try:
+            request(*arguments)
+            return
+        except RuntimeError as error:
+            if not str(error).startswith(("429", "503")):
+                raise
+            time.sleep(0.1)
 
 
 @contextmanager

@@ -11,6 +11,8 @@ from pathlib import Path
 
 # IPv4 and TCP with timestamps, on every segment. The benchmark counts the same.
 HEADER_BYTES = 52
+# Every engine gets the cores that the script has.
+CORES = len(os.sched_getaffinity(0))
 
 
 @dataclass
