@@ -48,7 +48,9 @@ pub use digest::digest;
 pub use key_page::PlacedKey;
 pub use prefetch::{PREFETCH_ROWS, prefetch};
 pub use scalars::{Reader, Writer};
-pub use scan::{Best, Buckets, Codes, Condition, Entries, Evaluated, Expression, Slice, Tile};
+pub use scan::{
+    Best, Buckets, Codes, Condition, Entries, Evaluated, Expression, Patch, Patched, Slice, Tile,
+};
 pub use series::{LabelSearch, Labels, PageName, PagedDictionary, SeriesDictionary};
 pub use survey::common_start;
 pub use uniform::is_uniform;

@@ -4,6 +4,7 @@ use std::{any::Any, sync::Arc};
 
 use parking_lot::Mutex;
 use quick_cache::{Weighter, unsync};
+use tallyfold_codec::Patched;
 use tallyfold_model::{Result, Shard, Snapshot};
 
 use crate::batch::Position;
@@ -37,6 +38,8 @@ pub enum Subject {
     DeletedRows(DeletionId, BlockId, usize),
     /// The rows of one tile that other rows with their keys have beaten.
     Losers(BlockId, usize),
+    /// Some totals of one tile without the rows of a mask, and the hash of that mask.
+    TrueTotals(BlockId, usize, Patched),
     /// The series of a block, by their keys.
     Series(BlockId),
     /// The page of the superseded list that has this hash.
@@ -94,6 +97,12 @@ impl Cache {
 
     pub fn has(&self, key: &Key) -> bool {
         self.0.lock().contains_key(key)
+    }
+
+    /// Drops the totals of a shard's tiles, which would tell of values that are to be forgotten.
+    pub fn forget_totals(&self, shard: Shard) {
+        let is_of_totals = |subject: &Subject| matches!(subject, Subject::TrueTotals(..));
+        self.0.lock().retain(|(of, subject), _| *of != shard || !is_of_totals(subject));
     }
 
     pub fn clear(&self) {

@@ -39,7 +39,7 @@ impl Level {
 }
 
 /// One of the two directions in which a tile's rows are totalled.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Axis {
     Series,
     Tick,

@@ -21,11 +21,11 @@ pub const SUMMABLE_BITS: u32 = 63 - MOST_BLOCK_ROWS.ilog2();
 /// Values below 2 to this power have their squares summed in 64 bits as well.
 const SMALL_BITS: u32 = SUMMABLE_BITS / 2;
 /// Sets with fewer rows than this on average have no stored totals, which would outweigh them.
-const FEWEST_ROWS_FOR_SUMS: usize = 8;
+pub const FEWEST_ROWS_FOR_SUMS: usize = 8;
 const FEWEST_ROWS_FOR_SQUARES: usize = 32;
 
 /// Which totals are wanted. The counts always come along.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Total {
     /// The sums.
     Sum,
@@ -153,13 +153,23 @@ impl Totals {
         }
     }
 
-    /// Takes a value out of a set's count, sum and sum of squares.
-    pub(crate) fn subtract(&mut self, set: usize, value: i64) {
+    /// Takes a value out of a set, and says whether it could. It cannot tell what follows an extreme.
+    pub(crate) fn subtract(&mut self, set: usize, value: i64) -> bool {
         self.counts[set] = self.counts[set].wrapping_sub(1);
-        self.sums[set] = self.sums[set].wrapping_sub(value);
+        if let Some(sum) = self.sums.get_mut(set) {
+            *sum = sum.wrapping_sub(value);
+        }
         if let Some(squares) = self.squares.get_mut(set) {
             *squares = squares.wrapping_sub(square(value));
         }
+        self.least.get(set) != Some(&value) && self.greatest.get(set) != Some(&value)
+    }
+
+    /// The memory that it takes.
+    pub fn heap_bytes(&self) -> usize {
+        let Self { counts, sums, squares, least, greatest } = self;
+        let words = sums.len() + least.len() + greatest.len();
+        size_of_val(&counts[..]) + words * size_of::<i64>() + size_of_val(&squares[..])
     }
 
     /// The totals of each set together with the matching one of some others.

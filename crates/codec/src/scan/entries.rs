@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tallyfold_model::Result;
 
-use super::{Evaluated, Expression, mask::Holes, stretch::Stretch};
+use super::{Evaluated, Expression, mask::Mask, stretch::Stretch};
 use crate::{
     block::{Axis, Level, TileReader, Total, Totals},
     lazy::Rows,
@@ -21,8 +21,8 @@ pub struct Entries {
     pub(super) counts: Vec<u32>,
     /// Whether each entry has all the rows that its series or tick has in the tile.
     pub(super) are_whole: bool,
-    /// The rows that whole entries lack all the same, since they are masked.
-    pub(super) holes: Holes,
+    /// The rows that whole entries lack all the same.
+    pub(super) mask: Option<Arc<Mask>>,
 }
 
 impl Entries {
@@ -48,9 +48,11 @@ impl Entries {
     /// The stored totals of a column for each entry, if there are such.
     pub fn stored_totals(&self, column: usize, wanted: Total) -> Option<Arc<Totals>> {
         self.are_whole.then_some(())?;
-        let all = self.tile.totals(column, self.axis, wanted)?;
-        let stored = self.picks().map(|places| all.pick(places).into()).unwrap_or(all);
-        self.holes.subtracted(&self.tile, (column, wanted), stored)
+        let all = match &self.mask {
+            Some(mask) => mask.totals(&self.tile, (column, self.axis, wanted))?,
+            None => self.tile.totals(column, self.axis, wanted)?,
+        };
+        Some(self.picks().map(|places| all.pick(places).into()).unwrap_or(all))
     }
 
     /// The totals of an expression for each entry, if they follow from stored ones.

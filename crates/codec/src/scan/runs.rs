@@ -57,7 +57,14 @@ impl Runs {
         Ok(Self { skipped: Some(skipped), ..runs })
     }
 
+    /// No runs yet, and space for so many to be [pushed](Self::push).
+    pub fn with_capacity(runs: usize) -> Self {
+        let column = || Vec::with_capacity(runs);
+        Self { series: column(), lengths: column(), skipped: Some(column()) }
+    }
+
     /// Appends some rows of a series, which are counted from its first, to runs that were all made so.
+    #[inline]
     pub fn push(&mut self, series: u32, rows: Range<u32>) {
         if !rows.is_empty() {
             self.series.push(series);

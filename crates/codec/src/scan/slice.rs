@@ -13,7 +13,7 @@ use super::{
     best::Picked,
     condition::truths,
     expression::Operand,
-    mask::{Cut, Holes, Mask},
+    mask::Mask,
     passing::{Passed, bitmap_of, bitmap_within},
     runs::Runs,
     stretch::Stretch,
@@ -34,8 +34,10 @@ const ROWS_WORTH_A_TICK: usize = 32;
 pub struct Slice {
     entries: Entries,
     rows: usize,
-    /// The rows that were taken, before any of them failed a condition. Holes cut an entry into several.
+    /// The rows that were taken, before any of them failed a condition. See [`Self::runs`].
     runs: Runs,
+    /// The same without the rows of the entries' mask, once any row is needed.
+    cut_runs: OnceCell<Runs>,
     taken_rows: usize,
     /// The positions, among those, of the rows that have passed. `None` if all have.
     kept: Option<Vec<u32>>,
@@ -46,39 +48,39 @@ pub struct Slice {
 }
 
 impl Slice {
-    pub(super) fn new(
+    /// The rows of some runs that meet the conditions of a stretch.
+    pub(super) fn new(tile: Arc<TileReader>, runs: Runs, stretch: Arc<Stretch>) -> Result<Self> {
+        Self::of(Entries { stretch, ..entries_of(tile, &runs) }, runs).filtered()
+    }
+
+    /// The same of runs that are whole series, but for the rows of a mask.
+    pub(super) fn patched(
         tile: Arc<TileReader>,
         runs: Runs,
-        mask: Option<&Mask>,
+        mask: Arc<Mask>,
         stretch: Arc<Stretch>,
     ) -> Result<Self> {
-        let are_whole = runs.skipped.is_none();
-        let Cut { kept: runs, series: mut places, mut counts, holes } = match mask {
-            Some(mask) => mask.cut(&tile, &runs)?,
-            None => {
-                let (series, counts) = (runs.series.clone(), runs.lengths.clone());
-                Cut { kept: runs, series, counts, holes: Holes::default() }
-            }
-        };
-        if !are_whole {
-            join_neighbours(&mut places, &mut counts);
-        }
-        let axis = Axis::Series;
-        let entries =
-            Entries { tile, stretch: stretch.clone(), axis, places, counts, are_whole, holes };
-        let mut slice = Self::of(entries, runs);
-        stretch.conditions.iter().try_for_each(|condition| slice.filter(condition))?;
-        Ok(slice)
+        let lengths = &mask.lengths(&tile, Axis::Series)?.counts;
+        let mut entries = Entries { stretch, mask: Some(mask.clone()), ..entries_of(tile, &runs) };
+        entries.places.retain(|&series| lengths[series as usize] > 0);
+        entries.counts = entries.places.iter().map(|&series| lengths[series as usize]).collect();
+        Self::of(entries, runs).filtered()
+    }
+
+    /// All the rows of some runs.
+    pub(super) fn of_runs(tile: &Arc<TileReader>, runs: Runs) -> Self {
+        Self::of(entries_of(tile.clone(), &runs), runs)
     }
 
     fn of(entries: Entries, runs: Runs) -> Self {
-        let rows = runs.rows();
+        let rows = entries.counts.iter().sum::<u32>() as usize;
         entries.tile.note_work(WORK_PER_ENTRY * entries.places.len());
         let cells = || entries.tile.block.types.iter().map(|_| OnceCell::new()).collect();
         Self {
             rows,
             taken_rows: rows,
             runs,
+            cut_runs: OnceCell::new(),
             kept: None,
             taken_columns: cells(),
             kept_columns: cells(),
@@ -87,9 +89,23 @@ impl Slice {
         }
     }
 
+    fn filtered(mut self) -> Result<Self> {
+        let stretch = self.entries.stretch.clone();
+        stretch.conditions.iter().try_for_each(|condition| self.filter(condition)).map(|()| self)
+    }
+
+    /// The runs of the rows that were taken. Masked rows cut an entry into several.
+    fn runs(&self) -> &Runs {
+        let Some(mask) = &self.entries.mask else { return &self.runs };
+        self.cut_runs.get_or_init(|| {
+            let starts = self.tile().series_starts().expect("its runs were made of their lengths");
+            mask.cut(self.tile(), starts, &self.runs)
+        })
+    }
+
     /// Only some of its rows, of which nothing else will be decoded.
     pub(super) fn only(&self, Picked { rows, counts }: Picked) -> Self {
-        let (mut picked, mut runs) = (Runs::default(), self.runs.iter());
+        let (mut picked, mut runs) = (Runs::default(), self.runs().iter());
         let (mut series, mut run, mut end) = (0, 0..0, 0);
         for row in rows {
             let taken = self.kept.as_ref().map_or(row, |kept| kept[row as usize]) as usize;
@@ -110,14 +126,14 @@ impl Slice {
                 .collect(),
             counts: counts.into_iter().filter(|&count| count > 0).collect(),
             are_whole: false,
-            holes: Holes::default(),
+            mask: None,
         };
         Self::of(entries, picked)
     }
 
     /// The runs that have just its rows, unless some rows have failed a condition.
     pub(super) fn unfiltered_runs(&self) -> Option<&Runs> {
-        self.kept.is_none().then_some(&self.runs)
+        self.kept.is_none().then(|| self.runs())
     }
 
     /// How many rows it has.
@@ -252,7 +268,7 @@ impl Slice {
     /// The series of each row that was taken.
     pub(crate) fn series_of_rows(&self) -> Vec<u32> {
         let mut series = Vec::with_capacity(self.rows);
-        self.runs
+        self.runs()
             .iter()
             .for_each(|(its, rows)| series.extend(iter::repeat_n(its as u32, rows.len())));
         series
@@ -266,7 +282,7 @@ impl Slice {
         let presence = self.tile().presence()?;
         let starts = self.tile().series_starts()?;
         let mut ticks = Vec::with_capacity(self.rows);
-        for (series, rows) in self.runs.iter() {
+        for (series, rows) in self.runs().iter() {
             presence.push_ticks(
                 series,
                 starts[series],
@@ -295,7 +311,7 @@ impl Slice {
 
     fn taken_positions(&self, starts: &[u32]) -> Vec<u32> {
         let mut positions = Vec::with_capacity(self.taken_rows);
-        for (series, rows) in self.runs.iter() {
+        for (series, rows) in self.runs().iter() {
             positions.extend(starts[series] + rows.start as u32..starts[series] + rows.end as u32);
         }
         positions
@@ -315,7 +331,7 @@ impl Slice {
             (Level::Row, None) => (count < tile.head().rows).then(positions),
             (Level::Row, Some(packed)) => {
                 let mut values = Vec::new();
-                packed.unpack(self.runs.iter(), &mut values);
+                packed.unpack(self.runs().iter(), &mut values);
                 let nulls = packed.nulls.as_ref().map(|nulls| {
                     let are_valid = positions().into_iter().map(|row| nulls.is_valid(row as usize));
                     NullBuffer::new(BooleanBuffer::from_iter(are_valid))
@@ -366,7 +382,7 @@ impl Slice {
             && let Some(packed) = tile.packed_column(column)?.filter(|it| it.nulls.is_none())
         {
             tile.note_work(self.rows);
-            let mut runs = self.runs.iter();
+            let mut runs = self.runs().iter();
             let mut values = Vec::new();
             for (entries, mut rows) in pieces(&self.entries.counts) {
                 let next = || (rows > 0).then(|| runs.next())?.inspect(|run| rows -= run.1.len());
@@ -435,6 +451,17 @@ impl Slice {
         self.rows = kept.len();
         self.kept = Some(kept);
     }
+}
+
+/// An entry for each series that some runs have, under no conditions.
+fn entries_of(tile: Arc<TileReader>, runs: &Runs) -> Entries {
+    let (mut places, mut counts) = (runs.series.clone(), runs.lengths.clone());
+    let are_whole = runs.skipped.is_none();
+    if !are_whole {
+        join_neighbours(&mut places, &mut counts);
+    }
+    let (stretch, axis) = (Arc::default(), Axis::Series);
+    Entries { tile, stretch, axis, places, counts, are_whole, mask: None }
 }
 
 /// Makes one entry of the runs that a series has.

@@ -9,15 +9,15 @@ use arrow::array::ArrayRef;
 use tallyfold_model::Result;
 
 use super::{
-    Buckets, Condition, Entries, Expression, Slice,
+    Buckets, Condition, Entries, Expression, Patch, Slice,
     condition::truths,
-    mask::{Holes, Mask},
+    mask::Mask,
     passing::unless_all,
     runs::Runs,
     stretch::{Stretch, value_of_zone},
 };
 use crate::{
-    block::{Axis, BlockReader, Level, TileReader, Total},
+    block::{Axis, BlockReader, FEWEST_ROWS_FOR_SUMS, Level, TileReader, Total},
     is_uniform,
 };
 
@@ -25,6 +25,9 @@ use crate::{
 const WORK_PER_VISIT: usize = 4096;
 /// A condition writes out at most so much of what a slice's rows share, unless that is a single row.
 const SHARED_BYTES_A_SLICE: usize = 32 << 20;
+
+/// A scan of fewer than one in so many series does not work out the true totals of all.
+const NARROW: usize = 32;
 
 /// The rows of a tile whose series and ticks have passed a scan's conditions.
 pub struct Tile {
@@ -34,7 +37,7 @@ pub struct Tile {
     /// Once it has been cut: all its rows, and the stretches that are still to come.
     cut: Option<(Arc<Stretch>, Vec<Stretch>)>,
     /// The rows that are left out whatever the conditions.
-    mask: Option<Mask>,
+    mask: Option<Arc<Mask>>,
     /// The rows that are left of the stretch, once any have been taken.
     runs: Option<Runs>,
     rows_covered: usize,
@@ -74,11 +77,11 @@ impl Tile {
         Ok(Self::open_all([self.reader.clone()], is_wanted, conditions)?.pop())
     }
 
-    /// Leaves out the rows at some positions, which are in order and apart. No condition is tried on
-    /// them. It is `None` if those are all its rows.
-    pub fn without(mut self, rows: Vec<Range<u32>>) -> Option<Self> {
-        (rows.first() != Some(&(0..self.rows() as u32))).then_some(())?;
-        self.mask = (!rows.is_empty()).then(|| Mask::new(rows, self.rows()));
+    /// Leaves out the rows of a patch. No condition is tried on them. It is `None` if those are all its rows.
+    pub fn without(mut self, patch: impl Patch + 'static) -> Option<Self> {
+        let rows = patch.rows();
+        (rows < self.rows()).then_some(())?;
+        self.mask = (rows > 0).then(|| Arc::new(Mask::new(Box::new(patch), self.rows())));
         Some(self)
     }
 
@@ -87,9 +90,8 @@ impl Tile {
         self.rows_covered = self.rows_covered.min(rows.iter().map(Range::len).sum());
         let starts = [0].into_iter().chain(rows.iter().map(|run| run.end));
         let ends = rows.iter().map(|run| run.start).chain([self.rows() as u32]);
-        let gaps =
-            starts.zip(ends).map(|(start, end)| start..end).filter(|gap| !gap.is_empty()).collect();
-        self.without(gaps)
+        let gaps = starts.zip(ends).map(|(start, end)| start..end).filter(|gap| !gap.is_empty());
+        self.without(Vec::from_iter(gaps))
     }
 
     pub(super) fn reader(&self) -> &TileReader {
@@ -390,28 +392,26 @@ impl Tile {
         {
             return Ok(None);
         }
-        let mut lengths = self.reader.lengths(Axis::Tick)?.to_vec();
-        let holes = match &self.mask {
+        let patched = match &self.mask {
             Some(mask) if !mask.is_sparse => return Ok(None),
-            Some(mask) => Some(mask.cut_ticks(&self.reader, &mut lengths)?),
-            None => None,
+            mask => mask.as_ref().map(|it| it.lengths(&self.reader, Axis::Tick)).transpose()?,
+        };
+        let lengths = match &patched {
+            Some(patched) => &patched.counts,
+            None => self.reader.lengths(Axis::Tick)?,
         };
         let mut places =
             self.stretch.ticks.clone().unwrap_or_else(|| (0..lengths.len() as u32).collect());
         places.retain(|&tick| lengths[tick as usize] > 0);
         let counts = places.iter().map(|&tick| lengths[tick as usize]).collect();
-        let tile = self.reader.clone();
-        let holes = holes.map_or_else(Holes::default, |it| it.among(&places, lengths.len()));
-        let stretch = self.stretch.clone();
-        Ok(Some(Entries {
-            tile,
-            stretch,
-            axis: Axis::Tick,
-            places,
-            counts,
-            are_whole: true,
-            holes,
-        }))
+        let (tile, stretch, mask) = (self.reader.clone(), self.stretch.clone(), self.mask.clone());
+        Ok(Some(Entries { tile, stretch, axis: Axis::Tick, places, counts, are_whole: true, mask }))
+    }
+
+    /// Whether its series keep their totals under a mask. Otherwise the masked rows are just cut out.
+    fn is_worth_patching(&self, mask: &Mask) -> bool {
+        let all = self.series_in_block();
+        mask.is_sparse && all <= self.series() * NARROW && all * FEWEST_ROWS_FOR_SUMS <= self.rows()
     }
 
     /// Whether a slice's entries are known without decoding any row.
@@ -422,9 +422,8 @@ impl Tile {
     /// Whether the entries of a slice of all its rows would have these totals stored.
     pub fn has_stored_totals(&self, column: usize, wanted: Total) -> bool {
         let are_whole = self.stretch.ticks.is_none() && self.stretch.conditions.is_empty();
-        let survive_holes =
-            self.mask.as_ref().is_none_or(|it| it.is_sparse && wanted != Total::Bounds);
-        are_whole && survive_holes && self.reader.has_totals(column, Axis::Series, wanted)
+        let are_true = self.mask.as_ref().is_none_or(|mask| self.is_worth_patching(mask));
+        are_whole && are_true && self.reader.has_totals(column, Axis::Series, wanted)
     }
 
     /// Takes at most so many rows, and returns those of them that meet the conditions.
@@ -445,8 +444,17 @@ impl Tile {
         let most_rows = fitting.fold(most_rows, usize::min);
         let most_rows = most_rows.min(self.reader.block.most_slice_rows).max(1);
         let runs = self.runs.insert(left).take_front(most_rows);
-        let sparse = self.mask.as_ref().filter(|mask| mask.is_sparse);
-        let slice = Slice::new(self.reader.clone(), runs, sparse, self.stretch.clone());
+        let (reader, stretch) = (self.reader.clone(), self.stretch.clone());
+        let slice = match self.mask.as_ref().filter(|mask| mask.is_sparse) {
+            None => Slice::new(reader, runs, stretch),
+            Some(mask) if runs.skipped.is_none() && self.is_worth_patching(mask) => {
+                Slice::patched(reader, runs, mask.clone(), stretch)
+            }
+            Some(mask) => {
+                let runs = mask.cut(&reader, reader.series_starts()?, &runs);
+                Slice::new(reader, runs, stretch)
+            }
+        };
         if self.runs.as_ref().is_some_and(Runs::is_empty) {
             self.begin_next_stretch();
         }

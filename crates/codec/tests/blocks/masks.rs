@@ -1,10 +1,14 @@
 //! A masked tile gives the rows and the totals that it would give had it never had the masked rows.
 
-use std::ops::Range;
+use std::{
+    collections::HashMap,
+    ops::Range,
+    sync::{Arc, Mutex},
+};
 
 use arrow::array::{Array, ArrayRef};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Random};
-use tallyfold_codec::{Slice, Tile, Total};
+use tallyfold_codec::{Patch, Patched, Slice, Tile, Total, Totals};
 
 use crate::{
     readings::*,
@@ -73,31 +77,80 @@ fn a_mask_takes_just_its_rows_out_of_slices_and_their_totals() {
     }
 }
 
+/// A patch that keeps its totals. Once it `is_warm` it must not be asked for its rows.
+#[derive(Clone)]
+struct Keeping {
+    rows: Vec<Range<u32>>,
+    totals: Arc<Mutex<HashMap<Patched, Arc<Totals>>>>,
+    is_warm: bool,
+}
+
+impl Patch for Keeping {
+    fn rows(&self) -> usize {
+        self.rows.rows()
+    }
+
+    fn ranges(&self) -> Vec<Range<u32>> {
+        assert!(!self.is_warm, "totals are worked out again");
+        self.rows.clone()
+    }
+
+    fn kept(&self, patched: Patched) -> Option<Arc<Totals>> {
+        self.totals.lock().unwrap().get(&patched).cloned()
+    }
+
+    fn keep(&self, patched: Patched, totals: &Arc<Totals>) {
+        self.totals.lock().unwrap().insert(patched, totals.clone());
+    }
+}
+
 #[test]
-fn a_tile_with_a_few_holes_still_has_stored_sums_along_both_axes() {
+fn a_patch_has_the_true_totals_along_both_axes_and_is_worked_out_once() {
     let batches = Shape { null_share: 0.1, ..Shape::STEADY }.batches(0);
     let block = open(&write(&batches, 1 << 19).unwrap(), &batches[0]);
+    let mut compared = [0; 2];
     for tile in Tile::all_of(&block, None, &[]).unwrap() {
-        let mask = Vec::from_iter((3..tile.rows() as u32).step_by(47).map(|row| row..row + 1));
+        // One series loses all its rows, and many series and ticks lose an extreme.
         let slice = all_rows(&tile);
-        let (values, of_batch) =
-            (integers(&slice.column(WH, None).unwrap()), slice.batches().unwrap());
-        let (left, ticks) = (unmasked(&slice, &mask), tile.batches().to_vec());
-        let has_sums = tile.has_stored_totals(WH, Total::Sum);
+        let first_rows = slice.entries().counts()[0];
+        let holes = (first_rows + 3..tile.rows() as u32).step_by(7).map(|row| row..row + 1);
+        let rows = Vec::from_iter(std::iter::once(0..first_rows).chain(holes));
+        let (values, left) = (integers(&slice.column(WH, None).unwrap()), unmasked(&slice, &rows));
+        let sets = [slice.batches().unwrap(), slice.spread(0..slice.rows() as u32)];
 
-        let mut masked = tile.without(mask).unwrap();
-        let by_tick = masked.whole_ticks().unwrap().unwrap();
-        let totals = by_tick.stored_totals(WH, Total::Squares).unwrap();
-        for (entry, batch) in ticks.into_iter().enumerate() {
-            let rows = left.iter().map(|&row| row as usize).filter(|&row| of_batch[row] == batch);
-            assert_eq!(by_tick.counts()[entry] as usize, rows.clone().count());
-            let present = rows.filter(|&row| values.is_valid(row)).map(|row| values.value(row));
-            assert_totals(&totals, entry, &Vec::from_iter(present));
+        let patch = Keeping { rows, totals: Arc::default(), is_warm: false };
+        for is_warm in [false, true] {
+            let masked = tile.reopened(None, &[]).unwrap().unwrap();
+            let mut masked = masked.without(Keeping { is_warm, ..patch.clone() }).unwrap();
+            let by_tick = masked.whole_ticks().unwrap().unwrap();
+            let by_series = masked.next_slice(usize::MAX).unwrap();
+            for (axis, entries) in [&by_tick, by_series.entries()].into_iter().enumerate() {
+                let mut left = Vec::from_iter(left.iter().map(|&row| row as usize));
+                left.sort_by_key(|&row| sets[axis][row]);
+                let left = Vec::from_iter(left.chunk_by(|&a, &b| sets[axis][a] == sets[axis][b]));
+                assert!(
+                    entries
+                        .counts()
+                        .iter()
+                        .map(|&it| it as usize)
+                        .eq(left.iter().map(|it| it.len()))
+                );
+                for wanted in [Total::Sum, Total::Squares, Total::Bounds] {
+                    let Some(totals) = entries.stored_totals(WH, wanted) else { continue };
+                    compared[axis] += usize::from(wanted == Total::Bounds);
+                    for (entry, rows) in left.iter().enumerate() {
+                        let present = rows.iter().filter(|&&row| values.is_valid(row));
+                        assert_totals(
+                            &totals,
+                            entry,
+                            &Vec::from_iter(present.map(|&it| values.value(it))),
+                        );
+                    }
+                }
+            }
         }
-        assert!(by_tick.stored_totals(WH, Total::Bounds).is_none());
-        let slice = masked.next_slice(usize::MAX).unwrap();
-        assert_eq!(slice.entries().stored_totals(WH, Total::Sum).is_some(), has_sums);
     }
+    assert!(!compared.contains(&0), "{compared:?}");
 }
 
 #[test]

@@ -2,9 +2,10 @@
 //!
 //! A deletion's predicate is tried on a tile once, and its rows are cached. So are a keyed table's [`losers`],
 //! which are looked up by their keys. Either way the tile is given a mask, and its reader sees only the rows
-//! that count.
+//! that count. Its totals are mended by a [`patch`].
 
 mod losers;
+mod patch;
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
@@ -13,6 +14,7 @@ use roaring::RoaringBitmap;
 use tallyfold_codec::{Condition, Expression, Tile};
 use tallyfold_model::{Result, RetentionWatermark, Snapshot, TimeSpan};
 
+use self::patch::CachedPatch;
 use crate::{
     blocks::{OpenBlock, Request},
     cache::Subject,
@@ -82,7 +84,8 @@ impl UnmaskedTile {
             }
             Some((masks, _)) => {
                 let rows = masks.losers(&tile)? | masks.deleted(&tile)?;
-                tile.without(ranges(&rows))
+                let place = (masks.block.id, tile.index());
+                tile.without(CachedPatch::new(&masks.request.shard.folder, place, rows))
             }
         })
     }

@@ -11,6 +11,7 @@ use arrow::{
     datatypes::Int64Type,
 };
 use parking_lot::Mutex;
+use tallyfold_codec::{Entries, Total};
 use tallyfold_host::{Host, MemoryMachine};
 use tallyfold_model::*;
 use tallyfold_store::{Morsels, Scan, ShardReader, Sign, Store, StoreConfig};
@@ -106,6 +107,12 @@ impl Replica {
             only(&now, &|_, saved| since < saved)
         );
 
+        let counting = only(&now, &|_, _| true);
+        for by_ticks in [false, true] {
+            let rows = reader.scan_where(all(Span::through(through)), &schema, Vec::new());
+            assert_eq!(totals(rows, by_ticks)?, totals_of(&counting), "at {through}");
+        }
+
         // Pruning may leave more than the wanted rows, but never fewer, nor one that does not count.
         let district = Scan {
             keys: KeySet::Only([ClusterKey::Number(1)].into()),
@@ -198,4 +205,40 @@ pub fn values(morsels: Morsels) -> Result<Vec<i64>> {
     }
     values.sort_unstable();
     Ok(values)
+}
+
+/// The count, the sum, the least and the greatest of some values.
+pub type AllTotals = (u32, i64, Option<i64>, Option<i64>);
+
+pub fn totals_of(values: &[i64]) -> AllTotals {
+    let all = || values.iter().copied();
+    (values.len() as u32, all().sum(), all().min(), all().max())
+}
+
+/// The same of a scan, from stored or patched totals wherever there are any.
+pub fn totals(morsels: Morsels, by_ticks: bool) -> Result<AllTotals> {
+    let (mut rows, mut sum, mut bounds) = (0, 0, Vec::new());
+    let mut add_stored = |entries: &Entries| {
+        let [sums, ends] = [Total::Sum, Total::Bounds].map(|it| entries.stored_totals(VALUE, it));
+        let Some((sums, ends)) = sums.zip(ends) else { return false };
+        rows += entries.counts().iter().sum::<u32>();
+        sum += sums.sums.iter().sum::<i64>();
+        bounds.extend([&ends.least[..], &ends.greatest].concat());
+        true
+    };
+    let mut others = Vec::new();
+    while let Some(mut tile) = morsels.next_tile()? {
+        if by_ticks && tile.whole_ticks()?.is_some_and(|ticks| add_stored(&ticks)) {
+            continue;
+        }
+        while !tile.is_finished() {
+            let slice = tile.next_slice(usize::MAX)?;
+            if !add_stored(slice.entries()) {
+                others.extend(slice.column(VALUE, None)?.as_primitive::<Int64Type>().values());
+            }
+        }
+    }
+    let (more_rows, more, ..) = totals_of(&others);
+    let (.., least, greatest) = totals_of(&[bounds, others].concat());
+    Ok((rows + more_rows, sum + more, least, greatest))
 }

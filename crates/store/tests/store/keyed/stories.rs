@@ -50,6 +50,42 @@ async fn a_restart_reads_no_rows_to_know_which_count() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_scan_pays_for_a_correction_once_and_sees_each_later_one() {
+    let config = StoreConfig { block_rows: 1 << 20, segment_batches: 64, ..tiny() };
+    let (mut model, replica) = corrected(900, 64, config).await;
+    let schema = model.table.spec.arrow_schema();
+    let read_bytes = async |model: &Model, at: Snapshot, by_ticks| {
+        let reader = replica.reader(model, at).await.unwrap();
+        let span = Span::through(at);
+        let scan = Scan { span, times: None, keys: KeySet::Any, columns: vec![VALUE] };
+        let before = replica.machine.read_bytes();
+        let found = totals(reader.scan_where(scan, &schema, Vec::new()), by_ticks).unwrap();
+        let counting = Vec::from_iter(model.winners(at).keys().map(|row| row.value));
+        assert_eq!(found, totals_of(&counting), "at {at}");
+        replica.machine.read_bytes() - before
+    };
+    for by_ticks in [false, true] {
+        let first = read_bytes(&model, model.newest, by_ticks).await;
+        let second = read_bytes(&model, model.newest, by_ticks).await;
+        assert!(second * 10 < first, "{second} bytes, and {first} at first");
+    }
+
+    // The greatest value is corrected, and comes back when that is retracted. Scans also look back.
+    let (began, greatest) = (model.newest, model.winners(model.newest).into_keys());
+    let greatest = greatest.max_by_key(|row| row.value).unwrap();
+    model.newest.0 += 1;
+    replica.put(model.save(1, vec![Row { value: 5, ..greatest }])).await;
+    model.newest.0 += 1;
+    model.retract(model.batches.len() - 1);
+    replica.feed(&model);
+    for later in [1, 0, 1, 2, 1, 0, 2] {
+        for by_ticks in [false, true] {
+            read_bytes(&model, Snapshot(began.0 + later), by_ticks).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_list_with_any_file_damaged_or_missing_is_worked_out_again() {
     let (model, mut replica) = corrected(4, 12, paged()).await;
     let (sound, files) = (replica.machine.image(), files_of_list(&replica));
