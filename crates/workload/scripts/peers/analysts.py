@@ -39,7 +39,17 @@ import pyarrow.ipc
 import report
 import tallyfold
 from analyst_queries import QUERIES, Query
-from analyst_tables import DAY_3, FEEDS, KEY, READINGS, TABLES, create, fill, open_clickhouse, open_duckdb
+from analyst_tables import (
+    DAY_3,
+    FEEDS,
+    KEY,
+    READINGS,
+    TABLES,
+    create,
+    fill,
+    open_clickhouse,
+    open_duckdb,
+)
 from beside_duckdb import ARROW, ask
 from usage import CORES, cpu_seconds
 
