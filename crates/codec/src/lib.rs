@@ -6,6 +6,7 @@
 //! `Corrupt` error, and it never makes a column larger than its limit.
 //!
 //! A [`Block`] stores many batches as a matrix of series by ticks, and a scan reads it as [`Tile`]s.
+//! A [`BlockGuide`] finds single rows in it.
 //!
 //! A [`SeriesDictionary`] numbers the things that rows report on, and a [`DeltaStream`] codes a batch
 //! against those that its reader has seen, for sending.
@@ -26,6 +27,7 @@ mod ipc;
 mod key_page;
 mod lazy;
 mod packing;
+mod points;
 mod prefetch;
 mod rows;
 mod scalars;
@@ -46,6 +48,7 @@ pub use coded::{coded_text, spelled_out, words_and_codes};
 pub use delta::{Decoded, DeltaStream, NumberedRows};
 pub use digest::digest;
 pub use key_page::PlacedKey;
+pub use points::{BlockGuide, CopyPoints, Point, PointReader, Value};
 pub use prefetch::{PREFETCH_ROWS, prefetch};
 pub use scalars::{Reader, Writer};
 pub use scan::{

@@ -112,7 +112,7 @@ impl Bits {
 }
 
 #[inline(always)]
-fn word(bytes: &[u8], bit: usize) -> u64 {
+pub fn word(bytes: &[u8], bit: usize) -> u64 {
     load(bytes, bit / 8) >> (bit % 8)
 }
 
@@ -133,6 +133,10 @@ impl Packed {
     /// `packed` must be [`packed_bytes`] long.
     pub fn new(packed: &[u8], count: usize, base: i64, width: u8) -> Self {
         Self { bits: Bits::new(packed), count, base, width: width.into(), mask: mask(width) }
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.bits.0.len()
     }
 
     pub fn is_constant(&self) -> bool {

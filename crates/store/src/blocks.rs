@@ -6,12 +6,12 @@ use std::{
 };
 
 use arrow::{
-    array::{RecordBatch, RecordBatchOptions},
+    array::{ArrayRef, RecordBatch, RecordBatchOptions},
     datatypes::{DataType, SchemaRef},
 };
 use bytes::Bytes;
 use tallyfold_codec::{BlockReader, Condition, Reader, Slice, Tile};
-use tallyfold_model::{Error, KeySet, Result, Span, TimeSpan};
+use tallyfold_model::{Error, KeySet, Result, Snapshot, Span, TimeSpan};
 
 use crate::{
     batch::{Batch, Position, Wanted},
@@ -56,8 +56,9 @@ pub struct OpenBlock {
     pub times: Option<TimeSpan>,
 }
 
-struct StoredSegment {
-    source: Arc<Source>,
+/// A segment that is open for one request.
+pub struct StoredSegment {
+    pub source: Arc<Source>,
     fingerprint: u64,
     batches: OnceLock<Arc<StoredBatches>>,
 }
@@ -66,12 +67,21 @@ struct StoredSegment {
 struct StoredBatches {
     /// In the order in which the units hold them.
     stored: Vec<Batch>,
-    /// In the ledger's order, the place of each among those.
-    places: Vec<u32>,
+    /// In the ledger's order, the snapshot of each and its place among those.
+    places: Vec<(Snapshot, u32)>,
 }
 
 impl StoredSegment {
-    fn batches(&self) -> Result<&StoredBatches> {
+    pub fn block_id(&self, at: usize) -> BlockId {
+        BlockId::Unit(self.fingerprint, at)
+    }
+
+    /// Its batches, in the order in which the units hold them.
+    pub fn batches(&self) -> Result<&[Batch]> {
+        Ok(&self.list()?.stored)
+    }
+
+    fn list(&self) -> Result<&StoredBatches> {
         if let Some(batches) = self.batches.get() {
             return Ok(batches);
         }
@@ -83,41 +93,68 @@ impl StoredSegment {
             let contents = source.contents()?;
             let count = contents.stored_order.len();
             let stored = contents.stored(0..count).map(|(batch, _)| batch.clone()).collect();
-            let mut places = vec![0; count];
-            (0..).zip(&contents.stored_order).for_each(|(place, &at)| places[at as usize] = place);
-            Ok((StoredBatches { stored, places }, count * size_of::<(Batch, u32)>()))
+            let mut places =
+                Vec::from_iter(contents.listing.batches.iter().map(|it| (it.id.snapshot, 0)));
+            (0..)
+                .zip(&contents.stored_order)
+                .for_each(|(place, &at)| places[at as usize].1 = place);
+            Ok((StoredBatches { stored, places }, count * size_of::<(Batch, Snapshot, u32)>()))
         })?;
         Ok(self.batches.get_or_init(|| batches))
     }
 
-    /// The units that have some batches.
+    /// The unit that has a batch.
+    pub fn unit_of(&self, batch: Position) -> Result<Option<usize>> {
+        let (units, StoredBatches { stored, places }) = (self.source.units()?, self.list()?);
+        let later = &places[places.partition_point(|it| it.0 < batch.0)..];
+        let together = &later[..later.partition_point(|it| it.0 == batch.0)];
+        let found = together.binary_search_by_key(&batch, |it| stored[it.1 as usize].id.position());
+        let place = found.ok().map(|at| together[at].1 as usize);
+        Ok(place.map(|place| units.partition_point(|it| it.places.end <= place)))
+    }
+
     fn units_with(&self, batches: impl Iterator<Item = Position>) -> Result<BTreeSet<usize>> {
-        let (units, mut found) = (self.source.units()?, BTreeSet::new());
-        for batch in batches {
-            let StoredBatches { stored, places } = self.batches()?;
-            let at = places.binary_search_by_key(&batch, |&it| stored[it as usize].id.position());
-            let unit_of =
-                |at: usize| units.partition_point(|it| it.places.end <= places[at] as usize);
-            found.extend(at.ok().map(unit_of));
-        }
-        Ok(found)
+        batches.filter_map(|batch| self.unit_of(batch).transpose()).collect()
     }
 }
 
 impl Request {
-    /// The units that neither their zone maps nor the key index rule out.
-    pub fn units_of(&self, segment: &Arc<Segment>) -> Result<Vec<UnitToRead>> {
-        let Self { shard, selection, .. } = self;
-        let source = match self.conditions.iter().any(|it| it.key_hashes.is_some()) {
-            true => Source::open_for_lookup(&shard.folder, segment)?,
-            false => Source::open(&shard.folder, segment)?,
+    pub fn open_segment(
+        &self,
+        segment: &Arc<Segment>,
+        is_lookup: bool,
+    ) -> Result<Arc<StoredSegment>> {
+        let folder = &self.shard.folder;
+        let source = match is_lookup {
+            true => Source::open_for_lookup(folder, segment)?,
+            false => Source::open(folder, segment)?,
         };
         // The file that has just been opened may already do without rows that this scan needs.
-        if selection.is_overtaken_by(shard.folder.shard_state.lock().removals.erasing()) {
-            return Err(shard.folder.overtaken());
+        if self.selection.is_overtaken_by(folder.shard_state.lock().removals.erasing()) {
+            return Err(folder.overtaken());
         }
         let fingerprint = segment.metadata.fingerprint();
-        let stored = Arc::new(StoredSegment { source, fingerprint, batches: OnceLock::new() });
+        Ok(Arc::new(StoredSegment { source, fingerprint, batches: OnceLock::new() }))
+    }
+
+    /// Some units of a segment, which are in order.
+    pub fn units(
+        &self,
+        segment: &Arc<StoredSegment>,
+        wanted: Vec<usize>,
+    ) -> Result<Vec<UnitToRead>> {
+        let filters = self.selection.filters();
+        let filters = filters_by_unit(filters, (&segment.source, segment.fingerprint), &wanted)?;
+        let units = wanted.into_iter().zip(filters);
+        Ok(units
+            .map(|(at, filters)| UnitToRead { segment: segment.clone(), at, filters })
+            .collect())
+    }
+
+    /// The units that neither their zone maps nor the key index rule out.
+    pub fn units_of(&self, segment: &Arc<Segment>) -> Result<Vec<UnitToRead>> {
+        let is_lookup = self.conditions.iter().any(|it| it.key_hashes.is_some());
+        let (selection, stored) = (&self.selection, self.open_segment(segment, is_lookup)?);
         let units = stored.source.units()?;
         let mut wanted: Vec<usize> = (0..units.len()).collect();
         wanted.retain(|&at| selection.touches_unit(&units[at].unit));
@@ -144,9 +181,7 @@ impl Request {
                 wanted.retain(|&at| may_have[at]);
             }
         }
-        let filters = filters_by_unit(selection.filters(), (&stored.source, fingerprint), &wanted)?;
-        let units = wanted.into_iter().zip(filters);
-        Ok(units.map(|(at, filters)| UnitToRead { segment: stored.clone(), at, filters }).collect())
+        self.units(&stored, wanted)
     }
 
     pub fn open_unit(
@@ -158,7 +193,7 @@ impl Request {
         let is_plain = unit.is_block()
             && selection.covers_unit(&unit.unit)
             && self.reads_every_row(unit.unit.span(), filters);
-        let batches = if is_plain { &[] } else { &segment.batches()?.stored[unit.places.clone()] };
+        let batches = if is_plain { &[] } else { &segment.batches()?[unit.places.clone()] };
         let role = |it| if selection.takes_stored(it) { selection.role_of(it) } else { Role::None };
         let roles = Vec::from_iter(batches.iter().map(|batch| (batch.id, role(batch))));
         if !is_plain && roles.iter().all(|(_, role)| *role == Role::None) {
@@ -179,7 +214,7 @@ impl Request {
         }
         Ok(vec![OpenBlock {
             reader,
-            id: BlockId::Unit(segment.fingerprint, *at),
+            id: segment.block_id(*at),
             batches: (!is_plain).then_some(roles),
             filters: filters.clone(),
             times: unit.unit.zone_map.times,
@@ -269,7 +304,11 @@ pub fn rows_of(
     schema: &SchemaRef,
 ) -> Result<RecordBatch> {
     let arrays = columns.map(|column| slice.column(column, None)).collect::<Result<_>>()?;
-    let options = RecordBatchOptions::new().with_row_count(Some(slice.rows()));
+    batch_of(schema, arrays, slice.rows())
+}
+
+pub fn batch_of(schema: &SchemaRef, arrays: Vec<ArrayRef>, rows: usize) -> Result<RecordBatch> {
+    let options = RecordBatchOptions::new().with_row_count(Some(rows));
     RecordBatch::try_new_with_options(schema.clone(), arrays, &options)
         .map_err(|error| Error::corrupt(format!("stored rows do not fit their table: {error}")))
 }

@@ -42,6 +42,8 @@ pub enum Subject {
     TrueTotals(BlockId, usize, Patched),
     /// The series of a block, by their keys.
     Series(BlockId),
+    /// Where its rows lie, for point reads.
+    Guide(BlockId),
     /// The page of the superseded list that has this hash.
     Page(u64),
     /// The batches that it has marks for.

@@ -2,6 +2,8 @@
 //!
 //! The superseded list keeps these on disk, so the way in which they are computed is part of its format.
 
+use std::ops::RangeInclusive;
+
 use arrow::{
     array::{Array, ArrayRef, AsArray},
     datatypes::{
@@ -40,6 +42,43 @@ pub const SCRAMBLER: u64 = 0x9e37_79b9_7f4a_7c15;
 pub fn hash_of(series: Fingerprint) -> u64 {
     let high = series.high.wrapping_sub(series.low as i64 >> 63);
     series.low ^ (high as u64).wrapping_mul(SCRAMBLER)
+}
+
+/// Lets some series pass, and by chance a few others, at the cost of one load.
+pub struct SeriesSieve {
+    bits: Vec<u64>,
+    shift: u32,
+}
+
+impl SeriesSieve {
+    pub fn of(series: impl ExactSizeIterator<Item = Fingerprint>) -> Self {
+        const WORDS: RangeInclusive<usize> = 64..=1 << 14;
+        let words = series.len().next_power_of_two().clamp(*WORDS.start(), *WORDS.end());
+        let shift = u64::BITS - (words * u64::BITS as usize).ilog2();
+        let mut sieve = Self { bits: vec![0; words], shift };
+        for series in series {
+            let (word, bit) = sieve.place_of(series);
+            sieve.bits[word] |= bit;
+        }
+        sieve
+    }
+
+    #[inline]
+    fn place_of(&self, series: Fingerprint) -> (usize, u64) {
+        let slot = hash_of(series).wrapping_mul(SCRAMBLER) >> self.shift;
+        ((slot / u64::from(u64::BITS)) as usize, 1 << (slot % u64::from(u64::BITS)))
+    }
+
+    #[inline]
+    pub fn passes(&self, series: Fingerprint) -> bool {
+        let (word, bit) = self.place_of(series);
+        self.bits[word] & bit != 0
+    }
+
+    /// Those that pass, each with its position.
+    pub fn sift(&self, series: impl Iterator<Item = Fingerprint>) -> Vec<(usize, Fingerprint)> {
+        series.enumerate().filter(|&(_, series)| self.passes(series)).collect()
+    }
 }
 
 /// A row's primary key.

@@ -3,27 +3,22 @@
 //! Where the key is a series and a tick, that costs a probe for each wanted key. Elsewhere, as in a
 //! copy, the rows are first sifted by their series.
 
-use std::{
-    hash::BuildHasher,
-    sync::{Arc, OnceLock},
-};
+use std::sync::Arc;
 
 use arrow::{array::BooleanArray, buffer::BooleanBuffer};
-use hashbrown::{DefaultHashBuilder, HashMap, HashTable};
+use hashbrown::HashMap;
 use tallyfold_codec::{Condition, Expression, Tile};
 use tallyfold_model::Result;
 
 use crate::{
-    cache::{BlockId, Subject},
+    cache::BlockId,
     folder::Folder,
-    key::{Fingerprint, Key, KeyColumns, SCRAMBLER, hash_of, series_of, times_of},
+    key::{Fingerprint, Key, KeyColumns, SeriesSieve, series_of, times_of},
+    series_map::{keys_of, places_in},
 };
 
 /// So many keys are computed at a time.
 const SLICE_ROWS: usize = 1 << 16;
-/// The size of the table by which unwanted series are ruled out.
-const SLOTS_PER_KEY: usize = 32;
-const MOST_SLOTS: usize = 1 << 20;
 
 /// A row that has one of the wanted keys.
 #[derive(Clone, Copy)]
@@ -39,47 +34,6 @@ pub struct Hit {
 pub struct KeyLookup {
     folder: Arc<Folder>,
     block: BlockId,
-    series: OnceLock<Arc<Option<SeriesIndex>>>,
-}
-
-/// The series of a block by their keys. Several have one key if a meter's other attributes change.
-struct SeriesIndex {
-    keys: Vec<Fingerprint>,
-    places: HashTable<u32>,
-    hasher: DefaultHashBuilder,
-}
-
-impl SeriesIndex {
-    fn of(tile: &Tile, columns: &KeyColumns) -> Result<Option<Self>> {
-        let values = columns.series.iter().map(|&column| tile.by_series(column));
-        let Some(values) = values.collect::<Result<Option<Vec<_>>>>()? else { return Ok(None) };
-        let keys = series_of(&values, tile.series_in_block());
-        let hasher = DefaultHashBuilder::default();
-        let hash = |&series: &u32| hasher.hash_one(keys[series as usize]);
-        let mut places = HashTable::with_capacity(keys.len());
-        for series in 0..keys.len() as u32 {
-            places.insert_unique(hash(&series), series, hash);
-        }
-        Ok(Some(Self { keys, places, hasher }))
-    }
-
-    fn bytes(&self) -> usize {
-        size_of_val(&self.keys[..]) + self.places.allocation_size()
-    }
-
-    /// The series that have one of some keys of one time, each with that key.
-    fn matches(&self, wanted: &[Key]) -> Vec<(usize, Key)> {
-        if self.keys.len() < wanted.len() {
-            let find = |series| wanted.binary_search_by_key(series, |key| key.series).ok();
-            let series = self.keys.iter().enumerate();
-            return series.filter_map(|(at, series)| Some((at, wanted[find(series)?]))).collect();
-        }
-        let candidates = wanted.iter().flat_map(|&key| {
-            let places = self.places.iter_hash(self.hasher.hash_one(key.series));
-            places.map(move |&series| (series as usize, key))
-        });
-        candidates.filter(|(series, key)| self.keys[*series] == key.series).collect()
-    }
 }
 
 /// Those of some sorted keys that have this time.
@@ -90,7 +44,7 @@ fn at_time(keys: &[Key], time: i64) -> &[Key] {
 
 impl KeyLookup {
     pub fn new(folder: &Arc<Folder>, block: BlockId) -> Self {
-        Self { folder: folder.clone(), block, series: OnceLock::new() }
+        Self { folder: folder.clone(), block }
     }
 
     /// The rows, in order, of which some may fail the tile's conditions. `wanted` gives the sorted keys that
@@ -102,8 +56,8 @@ impl KeyLookup {
         wanted: impl Fn(usize) -> &'a [Key],
     ) -> Result<Vec<Hit>> {
         let batches = Vec::from_iter(tile.batches().iter().map(|&batch| batch as usize));
-        let keys_of = |(&batch, is_wanted)| if is_wanted { wanted(batch) } else { &[][..] };
-        let mut by_tick = Vec::from_iter(batches.iter().zip(tile.are_ticks_wanted()).map(keys_of));
+        let of_tick = |(&batch, is_wanted)| if is_wanted { wanted(batch) } else { &[][..] };
+        let mut by_tick = Vec::from_iter(batches.iter().zip(tile.are_ticks_wanted()).map(of_tick));
         if by_tick.iter().all(|keys| keys.is_empty()) {
             return Ok(Vec::new());
         }
@@ -116,7 +70,25 @@ impl KeyLookup {
         if by_tick.iter().all(|keys| keys.is_empty()) {
             return Ok(Vec::new());
         }
-        let Some(index) = self.index(tile, columns)?.filter(|_| are_times_of_ticks) else {
+        // Each producer of a block has a tick for a time, and mostly the same keys are wanted of all.
+        let mut ticks_of = HashMap::<_, Vec<usize>>::new();
+        let mut lists = Vec::new();
+        for (tick, keys) in
+            by_tick.iter().enumerate().filter(|it| are_times_of_ticks && !it.1.is_empty())
+        {
+            let ticks = ticks_of.entry(keys.as_ptr_range()).or_default();
+            lists.extend(ticks.is_empty().then_some(*keys));
+            ticks.push(tick);
+        }
+        let keys = lists.iter().map(|keys| (keys, &ticks_of[&keys.as_ptr_range()]));
+        let keys = Vec::from_iter(
+            keys.flat_map(|(keys, ticks)| keys.iter().map(move |&key| (key, ticks))),
+        );
+        let mut series = keys.iter().map(|(key, _)| key.series).collect();
+        let read = || keys_of(tile, columns);
+        let places =
+            are_times_of_ticks.then(|| places_in(&self.folder, self.block, &mut series, read));
+        let Some(places) = places.transpose()?.flatten() else {
             let mut is_wanted = vec![false; batches.iter().max().map_or(0, |last| last + 1)];
             batches.iter().zip(&by_tick).for_each(|(&it, keys)| is_wanted[it] |= !keys.is_empty());
             let read = (0..is_wanted.len()).filter(|&batch| is_wanted[batch]);
@@ -127,39 +99,19 @@ impl KeyLookup {
                 wanted,
             );
         };
-        // Each producer of a block has a tick for a time, and mostly the same keys are wanted of all.
-        let (mut hits, mut matches) = (Vec::new(), HashMap::new());
-        for (tick, (keys, batch)) in by_tick.into_iter().zip(batches).enumerate() {
-            if keys.is_empty() {
-                continue;
-            }
-            let known = matches.entry(keys.as_ptr_range());
-            for &mut (series, key) in known.or_insert_with(|| index.matches(keys)) {
-                hits.extend(tile.cell(series, tick)?.map(|row| Hit { row, batch, key }));
+        let mut hits = Vec::new();
+        for (series, nth) in places {
+            let (key, ticks) = keys[nth];
+            for &tick in ticks {
+                hits.extend(tile.cell(series, tick)?.map(|row| Hit {
+                    row,
+                    batch: batches[tick],
+                    key,
+                }));
             }
         }
         hits.sort_unstable_by_key(|hit| hit.row);
         Ok(hits)
-    }
-
-    fn index(&self, tile: &Tile, columns: &KeyColumns) -> Result<Option<&SeriesIndex>> {
-        if self.series.get().is_none() {
-            let make = || {
-                let index = SeriesIndex::of(tile, columns)?;
-                let bytes = index.as_ref().map_or(0, SeriesIndex::bytes);
-                Ok((index, bytes))
-            };
-            let index = match self.block {
-                BlockId::Copy(..) => Arc::new(make()?.0),
-                unit => self
-                    .folder
-                    .context
-                    .cache
-                    .get_or_make((self.folder.shard, Subject::Series(unit)), make)?,
-            };
-            self.series.get_or_init(|| index);
-        }
-        Ok(self.series.get().and_then(|index| index.as_ref().as_ref()))
     }
 }
 
@@ -168,18 +120,14 @@ fn may_be_among(
     columns: &KeyColumns,
     series: impl Iterator<Item = Fingerprint>,
 ) -> Option<Condition> {
-    let hashes = Vec::from_iter(series.map(hash_of));
-    if let (Some(column), &[only]) = (columns.integer, &hashes[..]) {
+    let series = Vec::from_iter(series);
+    if let (Some(column), &[Fingerprint { low: only, .. }]) = (columns.integer, &series[..]) {
         return Some(Condition::within(column, only as i64..=only as i64));
     }
-    let mut is_marked =
-        vec![false; (hashes.len() * SLOTS_PER_KEY).next_power_of_two().min(MOST_SLOTS)];
-    let shift = u64::BITS - is_marked.len().ilog2();
-    let slot = move |hash: u64| (hash.wrapping_mul(SCRAMBLER) >> shift) as usize;
-    hashes.into_iter().for_each(|hash| is_marked[slot(hash)] = true);
+    let sieve = SeriesSieve::of(series.into_iter());
     let test = Expression::new(columns.series.clone(), move |values, rows| {
         let series = series_of(&values, rows);
-        let marked = BooleanBuffer::collect_bool(rows, |row| is_marked[slot(hash_of(series[row]))]);
+        let marked = BooleanBuffer::collect_bool(rows, |row| sieve.passes(series[row]));
         Ok(Arc::new(BooleanArray::new(marked, None)))
     });
     (!columns.series.is_empty()).then(|| Condition::new(test))

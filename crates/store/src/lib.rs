@@ -19,7 +19,7 @@
 //! | `store`, `recovery` | all shards of one node, as others see them and as a start finds them |
 //! | `maintenance` | a shard's tasks, which drive the next row |
 //! | `reader`, `compaction`, `alignment`, `erasure`, `quarantine`, `shipping`, `resolver` | what is done with a shard |
-//! | `masks`, `blocks`, `key_lookup`, `kept_rows` | how its rows are read, less those that do not count |
+//! | `masks`, `blocks`, `key_lookup`, `series_map`, `kept_rows` | how its rows are read, less those that do not count |
 //! | `shard` | a shard, put together from the next row |
 //! | `segment_set`, `wal`, `mark`, `notice` | each kind of file in a shard's folder, with its locks |
 //! | `source`, `folder`, `summaries`, `superseded`, `series_table` | what all of those share, and the reporting of damage |
@@ -65,6 +65,7 @@ mod notice;
 mod open_files;
 mod parity;
 mod peers;
+mod picked_rows;
 mod pin;
 mod quarantine;
 mod reader;
@@ -79,6 +80,7 @@ mod segment;
 mod segment_handle;
 mod segment_set;
 mod selection;
+mod series_map;
 mod series_table;
 mod shard;
 mod shard_state;

@@ -6,7 +6,10 @@
 //!
 //! Only the [resolver](crate::resolver) writes the table. None of it is kept on disk.
 
-use std::hash::BuildHasher;
+use std::{
+    hash::BuildHasher,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+};
 
 use hashbrown::{DefaultHashBuilder, HashTable};
 use tallyfold_model::{RetentionWatermark, Snapshot};
@@ -75,13 +78,21 @@ impl ProvenTime {
 }
 
 /// The keys of the series, by their numbers.
-#[derive(Default)]
 struct Keys {
+    edition: u64,
     lows: Vec<u64>,
     /// It is empty as long as every key is an integer of one word.
     highs: Vec<i64>,
     places: HashTable<Number>,
     hasher: DefaultHashBuilder,
+}
+
+impl Default for Keys {
+    fn default() -> Self {
+        static EDITIONS: AtomicU64 = AtomicU64::new(0);
+        let (lows, highs, places, hasher) = Default::default();
+        Self { edition: EDITIONS.fetch_add(1, Relaxed), lows, highs, places, hasher }
+    }
 }
 
 impl Keys {
@@ -139,6 +150,15 @@ impl SeriesTable {
     pub fn new(allowance: Allowance) -> Self {
         let (keys, newest, proven, cohorts, proven_under) = Default::default();
         Self { keys, newest, proven, cohorts, lowest_floor: i64::MIN, proven_under, allowance }
+    }
+
+    /// It stays the same for as long as each series keeps its number. No other table has it.
+    pub fn edition(&self) -> u64 {
+        self.keys.edition
+    }
+
+    pub fn number_of(&self, series: Fingerprint) -> Option<Number> {
+        self.keys.find(series)
     }
 
     /// The number of the next series of some rows, if it has one.

@@ -100,9 +100,13 @@ impl Source {
     /// The head of a block, and its body, which is read as it is needed.
     pub fn block(self: &Arc<Self>, unit: &UnitReader) -> Result<(Bytes, Arc<dyn Storage>)> {
         let head = unit.head().ok_or_else(|| self.report_damage(true))?;
+        Ok((head, Arc::new(self.body(unit))))
+    }
+
+    pub fn body(self: &Arc<Self>, unit: &UnitReader) -> WatchedUnit {
         let source = self.clone();
         let on_damage = Box::new(move |is_essential| source.report_damage(is_essential));
-        Ok((head, Arc::new(WatchedUnit { unit: unit.clone(), on_damage })))
+        WatchedUnit { unit: unit.clone(), on_damage }
     }
 
     pub fn copies(&self, unit: &UnitReader) -> Result<Vec<Bytes>> {

@@ -53,6 +53,7 @@ pub use write::{Block, hash_of_integer, hash_of_text};
 
 pub(crate) use head::{Axis, Zone};
 pub(crate) use reader::TileReader;
+pub(crate) use runs::PackedRuns;
 pub(crate) use totals::{FEWEST_ROWS_FOR_SUMS, SUMMABLE_BITS};
 
 /// No block has more rows than this, so a sum of 42-bit values over any of its rows fits 63 bits.

@@ -140,9 +140,9 @@ pub struct PackedRuns {
 
 /// How one series is packed.
 #[derive(Clone, Copy)]
-struct Frame {
-    base: i64,
-    unit: u32,
+pub struct Frame {
+    pub base: i64,
+    pub unit: u32,
     /// The offset of its run, or else the position of its first group.
     start: u32,
     width: u8,
@@ -188,6 +188,36 @@ impl PackedRuns {
             return Err(corrupt("its runs do not fit it"));
         }
         Ok(Self { nulls, bytes, series, groups })
+    }
+
+    /// The packed values, with which its part ends.
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    pub fn frames(&self) -> &[Frame] {
+        &self.series
+    }
+
+    pub fn has_groups(&self) -> bool {
+        !self.groups.is_empty()
+    }
+
+    /// Where the run of a series begins. It must have rows.
+    pub fn offset(&self, series: usize) -> u32 {
+        let start = self.series[series].start;
+        if self.has_groups() { self.groups[start as usize].0 } else { start }
+    }
+
+    /// Gives the width of each group in a series' run of so many rows, or the only one.
+    pub fn each_width(&self, series: usize, rows: usize, mut each: impl FnMut(u8)) {
+        let Frame { start, width, .. } = self.series[series];
+        if !self.has_groups() {
+            return each(width);
+        }
+        self.groups[start as usize..][..rows.div_ceil(GROUP_VALUES)]
+            .iter()
+            .for_each(|it| each(it.1));
     }
 
     /// Makes `values` those of some series, each in some rows that are counted from the start of its run.

@@ -5,5 +5,6 @@ mod damage;
 mod extremes;
 mod layout;
 mod masks;
+mod points;
 mod readings;
 mod scans;

@@ -8,10 +8,7 @@ use std::collections::{BTreeMap, btree_map::Entry};
 
 use tallyfold_model::{Result, Snapshot};
 
-use super::{
-    contested::Contested,
-    search::{Order, Version},
-};
+use super::{contested::Contested, finds::Version, search::Order};
 use crate::{batch::Position, key::Key, shard_state::Rivals, superseded::Mark};
 
 /// What an election has decided about a row.
@@ -65,6 +62,17 @@ impl<'a> Arrivals<'a> {
     pub fn len(&self) -> usize {
         self.rows.len()
     }
+
+    /// Takes out the rows of the keys that have arrived in more than one batch, and gives those keys in order.
+    pub fn take_rivals(&mut self) -> Vec<Key> {
+        let mut all = Vec::from_iter(self.rows.iter().map(|(row, _)| (row.key, row.batch)));
+        all.sort_unstable();
+        all.dedup();
+        let rivals = all.chunk_by(|a, b| a.0 == b.0).filter(|same| same.len() > 1);
+        let keys = Vec::from_iter(rivals.map(|same| same[0].0));
+        self.rows.retain(|(row, _)| keys.binary_search(&row.key).is_err());
+        keys
+    }
 }
 
 /// Lets a row stand for another too, if they have one key and one batch.
@@ -72,6 +80,7 @@ fn absorb((row, is_repeated): &mut (Version, bool), other: &Version) -> bool {
     let is_same = (row.key, row.batch) == (other.key, other.batch);
     if is_same {
         (row.number, row.values, *is_repeated) = (row.number.max(other.number), None, true);
+        row.include_cluster_keys(other);
     }
     is_same
 }
@@ -151,6 +160,7 @@ impl Election for Recount<'_> {
         };
         if best.rank() == row.rank() {
             row.marks.retain(|mark| !best.marks.contains(mark));
+            best.include_cluster_keys(&row);
             return best.marks.extend(row.marks);
         }
         let loser = if best.rank() < row.rank() { std::mem::replace(best, row) } else { row };

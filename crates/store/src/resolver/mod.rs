@@ -16,7 +16,9 @@
 
 mod contested;
 mod election;
+mod finds;
 mod outcome;
+mod points;
 mod proof;
 mod recent_keys;
 mod rivals;

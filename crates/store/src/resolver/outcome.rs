@@ -9,7 +9,7 @@ use arrow::array::RecordBatch;
 use tallyfold_codec::Reader;
 use tallyfold_model::{Result, TimeSpan};
 
-use super::{election::Verdict, rows::Rows, search::Version};
+use super::{election::Verdict, finds::Version, rows::Rows};
 use crate::{
     batch::{Position, Wanted},
     batch_copy::decode,
@@ -82,9 +82,16 @@ impl<'a> Outcome<'a> {
         let (mut changes, kept) =
             (std::mem::take(&mut self.changes), std::mem::take(&mut self.kept));
         let mut values = None;
-        if !kept.is_empty() {
-            let all = values.insert(Arc::new(gathered(kept.iter().map(|it| (&*it.2, it.3)))?));
-            for (place, &(change, key, ..)) in kept.iter().enumerate() {
+        if let [(_, _, first, _), ..] = &kept[..] {
+            // A search mostly gives all its rows together, and most of them lose.
+            let is_as_read = kept.iter().all(|it| Arc::ptr_eq(&it.2, first))
+                && first.num_rows() <= 2 * kept.len();
+            let all = values.insert(match is_as_read {
+                true => first.clone(),
+                false => Arc::new(gathered(kept.iter().map(|it| (&*it.2, it.3)))?),
+            });
+            for (nth, &(change, key, _, place)) in kept.iter().enumerate() {
+                let place = if is_as_read { place } else { nth };
                 changes[change].row = Some((key, Arc::downgrade(all), place));
             }
         }

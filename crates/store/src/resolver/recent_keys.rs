@@ -5,10 +5,10 @@
 //! come in *cohorts*, such as the meters of a collector, so one entry stands for all the rows that a batch has
 //! of one cohort at one time. Only where those are few, as corrections are, has each an entry of its own.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
-use hashbrown::{HashMap, HashTable};
-use tallyfold_model::Snapshot;
+use hashbrown::{HashMap, HashSet, HashTable};
+use tallyfold_model::{Snapshot, Span};
 
 use crate::{
     allowance::Allowance,
@@ -160,18 +160,14 @@ impl RecentKeys {
             tagged.extend(tags_of(key, cohort).map(|tag| (tag, key)));
         }
         tagged.sort_unstable();
-        let mut candidates = Candidates::default();
+        let (mut batches, mut start) = (Vec::new(), 0);
         for same in tagged.chunk_by(|a, b| a.0 == b.0) {
-            for source in self.sources(same[0].0) {
-                candidates
-                    .batches
-                    .entry(self.batches[source.batch()])
-                    .or_default()
-                    .push(candidates.groups.len());
-            }
-            candidates.groups.push(same.iter().map(|(_, key)| *key).collect());
+            let sources = self.sources(same[0].0);
+            batches.extend(sources.map(|it| (self.batches[it.batch()], start, start + same.len())));
+            start += same.len();
         }
-        candidates
+        batches.sort_unstable();
+        Candidates { tagged, batches }
     }
 }
 
@@ -181,16 +177,33 @@ fn tags_of(key: Key, cohort: Option<Cohort>) -> impl Iterator<Item = u32> {
 }
 
 /// Which batches may have which keys. A reading that is sent again and again has many of both.
-#[derive(Default)]
 pub struct Candidates {
-    groups: Vec<Vec<Key>>,
-    /// Each with the places of its groups.
-    pub batches: BTreeMap<Position, Vec<usize>>,
+    tagged: Vec<(u32, Key)>,
+    /// In order, each with where some of its keys begin and end.
+    batches: Vec<(Position, usize, usize)>,
 }
 
 impl Candidates {
-    pub fn keys_of(&self, batch: Position) -> impl Iterator<Item = Key> {
-        let groups = self.batches.get(&batch).into_iter().flatten();
-        groups.flat_map(|&group| self.groups[group].iter().copied())
+    pub fn batches(&self) -> BTreeSet<Position> {
+        self.batches.iter().map(|it| it.0).collect()
+    }
+
+    /// The unfinished keys that a batch may have, in order.
+    pub fn keys_of(&self, batch: Position, finished: &HashSet<Key>) -> Vec<Key> {
+        let later = &self.batches[self.batches.partition_point(|it| it.0 < batch)..];
+        let own = later.iter().take_while(|it| it.0 == batch);
+        let keys = own.flat_map(|&(_, start, end)| &self.tagged[start..end]).map(|it| it.1);
+        let mut keys = Vec::from_iter(keys.filter(|key| !finished.contains(key)));
+        keys.sort_unstable();
+        keys.dedup();
+        keys
+    }
+
+    /// The same for each batch of a span that may have any.
+    pub fn within(&self, span: Span, finished: &HashSet<Key>) -> Vec<(Position, Vec<Key>)> {
+        let end = |snapshot| self.batches.partition_point(|it| it.0.0 <= snapshot);
+        let batches = self.batches[end(span.after)..end(span.through)].chunk_by(|a, b| a.0 == b.0);
+        let each = batches.map(|own| (own[0].0, self.keys_of(own[0].0, finished)));
+        each.filter(|(_, keys)| !keys.is_empty()).collect()
     }
 }

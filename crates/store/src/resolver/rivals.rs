@@ -9,8 +9,9 @@ use tallyfold_codec::Reader;
 use tallyfold_model::{Entry, Error, Result, Span};
 
 use super::{
+    finds::Version,
     rows::Rows,
-    search::{Appetite, Order, Search, Version},
+    search::{Quest, Search},
     sightings::Sightings,
 };
 use crate::{
@@ -25,7 +26,7 @@ pub fn each_version(
     shard: &Arc<LocalShard>,
     mut keys: Vec<Key>,
     span: Span,
-    mut visit: impl FnMut(Version) -> Result<()>,
+    visit: impl FnMut(Version) -> Result<()>,
 ) -> Result<()> {
     let folder = &shard.folder;
     let Some(columns) = folder.key_columns()? else { return Ok(()) };
@@ -33,7 +34,7 @@ pub fn each_version(
     keys.dedup();
     let rows = Rows { shard, table: folder.table()?, columns, as_of: span.through, range: None };
     let search = Search { rows: &rows, sightings: &Sightings::new(folder), keeps_values: true };
-    search.run(keys, (span, Order::OldestFirst), |version| visit(version).map(|()| Appetite::More))
+    search.run(&keys, (span, Quest::All), visit)
 }
 
 /// The batches that a copy would correct, were it committed. See [`crate::Store::rivals`].
@@ -59,11 +60,11 @@ pub fn rivals(shard: &Arc<LocalShard>, name: CopyName, span: Span) -> Result<Vec
 
     let (sightings, mut found) = (&Sightings::new(folder), BTreeSet::new());
     let search = Search { rows: &rows, sightings, keeps_values: false };
-    search.run(greatest.keys().copied().collect(), (span, Order::OldestFirst), |version| {
+    search.run(&Vec::from_iter(greatest.keys().copied()), (span, Quest::All), |version| {
         // Between unequal versions, the order of arrival decides nothing.
         let is_tied = greatest.get(&version.key) == Some(&version.number);
         found.extend((is_tied && !version.is_superseded_at(span.through)).then_some(version.batch));
-        Ok(Appetite::More)
+        Ok(())
     })?;
     let Some((first, last)) = found.first().zip(found.last()) else { return Ok(Vec::new()) };
     let mut entries = shard.entries(Span { after: first.0.previous(), through: last.0 })?;

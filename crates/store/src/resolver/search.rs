@@ -1,56 +1,27 @@
 //! Finds the stored rows that have certain keys, and are not removed. All that is here blocks.
 
-use std::{borrow::Cow, ops::RangeInclusive, sync::Arc};
+use std::{ops::RangeInclusive, sync::Arc};
 
-use arrow::array::RecordBatch;
 use hashbrown::HashSet;
 use roaring::RoaringBitmap;
-use tallyfold_codec::{Condition, Expression, Tile, hash_of_integer};
+use tallyfold_codec::{Condition, Expression, Tile};
 use tallyfold_model::{KeySet, Result, RetentionWatermark, Snapshot, Span, TimeSpan};
 
 use super::{
     contested::KeyFilter,
+    finds::{Finds, MOST_KEPT_TEXT_BYTES, Version},
     recent_keys::Candidates,
     rows::{Rows, Stop, each_block, tiles_of},
     sightings::Sightings,
 };
 use crate::{
-    batch::{Listed, Position, positions},
-    blocks::{OpenBlock, Request, rows_of},
+    batch::Listed,
+    blocks::{OpenBlock, Request, UnitToRead, rows_of},
     key::{Key, versions_of},
     key_lookup::{Hit, KeyLookup, filter_rows},
     masks::{deleted, ranges},
     selection::Role,
-    superseded::Mark,
 };
-
-/// More series than this take longer to look up in a key index than the units take to open.
-const MOST_INDEXED_SERIES: usize = 64;
-/// The rows of one tile are not kept if their texts may take more.
-const MOST_KEPT_TEXT_BYTES: usize = 1 << 20;
-
-/// One stored row of a key.
-pub struct Version {
-    pub key: Key,
-    pub batch: Position,
-    pub number: i128,
-    /// Its `cluster_by` value is among these.
-    pub cluster_keys: Arc<KeySet>,
-    pub marks: Vec<Mark>,
-    /// Some rows with all their columns, and its place among them, if they were read.
-    pub values: Option<(Arc<RecordBatch>, usize)>,
-}
-
-impl Version {
-    /// Of a key's rows, the one with the greatest of these counts.
-    pub fn rank(&self) -> impl Ord + use<> {
-        (self.number, self.batch)
-    }
-
-    pub fn is_superseded_at(&self, snapshot: Snapshot) -> bool {
-        self.marks.iter().any(|mark| mark.holds_at(snapshot))
-    }
-}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Order {
@@ -58,11 +29,12 @@ pub enum Order {
     NewestFirst,
 }
 
-/// Whether a search has found what it needs of a key.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Appetite {
-    More,
-    Enough,
+/// Which rows of each key a search is for.
+#[derive(Clone, Copy)]
+pub enum Quest {
+    All,
+    /// The one that counts at a snapshot, which is looked for in this order.
+    Counting(Snapshot, Order),
 }
 
 /// Searches a shard with the help of what its resolver has seen.
@@ -80,67 +52,52 @@ impl Search<'_> {
             return Ok(false);
         }
         let mut request = self.rows.request(span, Some(TimeSpan::ALL));
-        self.aim(&mut request, &[], keys);
+        self.aim(&mut request, keys);
         Ok(!self.rows.stops(&mut request)?.is_empty())
     }
 
-    /// Gives the rows of a span that have some keys, which are sorted. A key of which the caller has had
-    /// enough is not looked for in further files.
+    /// Gives the rows of a span that have some keys, which are sorted.
     pub fn run(
         &self,
-        keys: Vec<Key>,
-        (span, order): (Span, Order),
-        mut found: impl FnMut(Version) -> Result<Appetite>,
+        keys: &[Key],
+        (span, quest): (Span, Quest),
+        mut found: impl FnMut(Version) -> Result<()>,
     ) -> Result<()> {
         if keys.is_empty() || span.is_empty() {
             return Ok(());
         }
         let times = TimeSpan { first: keys[0].time, last: keys[keys.len() - 1].time };
         let mut request = self.rows.request(span, Some(times));
-        let window = request.conditions.clone();
-        self.aim(&mut request, &window, &keys);
-        let indexed = Span {
-            after: self.sightings.unindexed(span.through).through,
-            through: Snapshot(u64::MAX),
-        };
-        let candidates = self.sightings.candidates(&keys);
-        let batches = candidates.batches.keys().copied().collect();
-        request.selection.listed = Some(Listed { span: indexed, batches });
-        let mut stops = self.rows.stops(&mut request)?;
-        if order == Order::NewestFirst {
-            stops.reverse();
+        self.aim(&mut request, keys);
+        let after = self.sightings.unindexed(span.through).through;
+        let indexed = Span { after, through: Snapshot(u64::MAX) };
+        let sought = &Sought { keys, indexed, candidates: self.sightings.candidates(keys) };
+        request.selection.listed =
+            Some(Listed { span: indexed, batches: sought.candidates.batches() });
+        let (mut stops, mut counting_at) = (self.rows.stops(&mut request)?, None);
+        if let Quest::Counting(at, order) = quest {
+            counting_at = Some(at);
+            (order == Order::NewestFirst).then(|| stops.reverse());
         }
-        let mut sought =
-            Sought { count: keys.len(), keys, finished: HashSet::new(), indexed, candidates };
+        let finds =
+            &mut Finds::new((self.rows, &request), (counting_at, self.keeps_values), &mut found);
         for stop in stops {
-            if sought.finished.len() == sought.count {
-                break;
+            match stop {
+                _ if finds.finished.len() == keys.len() => break,
+                Stop::Segment(segment) => self.in_segment((&request, &segment), sought, finds)?,
+                Stop::Logged(batch, place) => {
+                    let keys = match sought.covers(batch.span()) {
+                        true => sought.candidates.keys_of(batch.id.position(), &finds.finished),
+                        false => sought.during(None, &finds.finished),
+                    };
+                    if !keys.is_empty() {
+                        let copy = self.rows.shard.wal.read_verified(&batch, &place)?;
+                        self.in_copy((&batch, &copy.bytes), &keys, finds)?;
+                    }
+                }
             }
-            if stop.span().after < indexed.after && sought.forget_finished() {
-                self.aim(&mut request, &window, &sought.keys);
-            }
-            let listed = sought.candidates.batches.range(positions(stop.span())).map(|it| *it.0);
-            let batches =
-                listed.filter(|&batch| sought.unfinished_of(batch).next().is_some()).collect();
-            request.selection.listed = Some(Listed { span: indexed, batches });
-            let is_touched = match &stop {
-                Stop::Segment(segment) => request.selection.touches_segment(&segment.metadata),
-                Stop::Logged(batch, _) => request.selection.takes(batch),
-            };
-            let mut finished = Vec::new();
-            let mut visit = |block| {
-                self.sought_in(&request, &block, &sought, |version| {
-                    let key = version.key;
-                    finished.extend((found(version)? == Appetite::Enough).then_some(key));
-                    Ok(())
-                })
-            };
-            if is_touched {
-                each_block(&request, &stop, &mut visit)?;
-            }
-            sought.finished.extend(finished);
         }
-        Ok(())
+        finds.flush()
     }
 
     /// Gives the rows of a span whose keys a filter admits. It computes the keys of all that may be such.
@@ -159,7 +116,7 @@ impl Search<'_> {
                     let all = tile.shared(Some(&is_read), &[])?;
                     filter_rows(all, self.rows.columns, |_, key| filter.admits(key))
                 };
-                self.versions_in((&request, &block), &request.conditions, find, &mut found)
+                self.versions_in((&request, &block), find, &mut found)
             })?;
         }
         Ok(())
@@ -194,18 +151,16 @@ impl Search<'_> {
 
     fn request_for(&self, filter: &KeyFilter, span: Span) -> Request {
         let mut request = self.rows.request(span, filter.periods().reduce(TimeSpan::hull));
-        self.narrow(&mut request, filter.periods(), filter.series.clone(), None);
+        self.narrow(&mut request, filter.periods(), filter.series.clone());
         request
     }
 
-    /// Lets zone maps and key indexes rule out what has none of some keys.
-    fn aim(&self, request: &mut Request, window: &[Condition], keys: &[Key]) {
+    /// Lets zone maps rule out what has none of some keys.
+    fn aim(&self, request: &mut Request, keys: &[Key]) {
         let times = keys.chunk_by(|a, b| a.time == b.time).map(|same| same[0].time);
         let values = keys.iter().map(|key| key.series.low as i64);
         let range = values.clone().min().unwrap_or(0)..=values.max().unwrap_or(0);
-        let few = Some(keys).filter(|keys| keys.len() <= MOST_INDEXED_SERIES);
-        request.conditions = window.to_vec();
-        self.narrow(request, times.map(|time| TimeSpan { first: time, last: time }), range, few);
+        self.narrow(request, times.map(|time| TimeSpan { first: time, last: time }), range);
     }
 
     fn narrow(
@@ -213,42 +168,31 @@ impl Search<'_> {
         request: &mut Request,
         periods: impl Iterator<Item = TimeSpan>,
         series: RangeInclusive<i64>,
-        keys: Option<&[Key]>,
     ) {
         request.selection.periods = self.rows.columns.time.map(|_| periods.collect());
-        let Some(column) = self.rows.columns.integer else { return };
-        let hash = |key: &Key| hash_of_integer(column, key.series.low as i64);
-        let key_hashes = keys.map(|keys| keys.iter().map(hash).collect());
-        request.conditions.push(Condition { key_hashes, ..Condition::within(column, series) });
+        let column = self.rows.columns.integer;
+        request.conditions.extend(column.map(|column| Condition::within(column, series)));
     }
 
-    fn sought_in(
+    /// Finds some sorted keys in a unit that allows no point reads.
+    pub(super) fn by_scanning(
         &self,
-        request: &Request,
-        block: &OpenBlock,
-        sought: &Sought,
-        found: impl FnMut(Version) -> Result<()>,
+        (request, unit): (&Request, &UnitToRead),
+        keys: &[Key],
+        finds: &mut Finds,
     ) -> Result<()> {
-        let batches = block.batches.as_deref().unwrap_or_default();
-        let wanted = batches.iter().map(|(batch, role)| match role {
-            Role::None => Cow::default(),
-            _ => sought.keys_of(batch.position()),
-        });
-        let wanted = Vec::from_iter(wanted);
-        let lookup = KeyLookup::new(&self.rows.shard.folder, block.id);
-        let find = |tile: &Tile| lookup.find(tile, self.rows.columns, |batch| &wanted[batch]);
-        // Conditions are for zone maps to rule out tiles. The index has done better than they could.
-        let mut read = batches.iter().filter(|(_, role)| *role != Role::None);
-        let is_indexed = read.all(|(batch, _)| sought.indexed.contains(batch.snapshot));
-        let conditions = if is_indexed { &[] } else { &request.conditions[..] };
-        self.versions_in((request, block), conditions, find, found)
+        for block in request.open_unit(unit)? {
+            let lookup = KeyLookup::new(&self.rows.shard.folder, block.id);
+            let find = |tile: &Tile| lookup.find(tile, self.rows.columns, |_| keys);
+            self.versions_in((request, &block), find, |version| finds.give(version))?;
+        }
+        Ok(())
     }
 
-    /// Gives the rows that `find` picks from each tile, less the deleted and expired ones. They must meet the conditions.
+    /// Gives the rows that `find` picks from each tile, less the deleted and expired ones.
     fn versions_in(
         &self,
         (request, block): (&Request, &OpenBlock),
-        conditions: &[Condition],
         find: impl Fn(&Tile) -> Result<Vec<Hit>>,
         mut found: impl FnMut(Version) -> Result<()>,
     ) -> Result<()> {
@@ -260,7 +204,7 @@ impl Search<'_> {
         floors.newest = RetentionWatermark::NONE;
         let is_under_a_floor =
             |hit: &Hit| hit.key.time < floors.of(batches[hit.batch].0.snapshot).0;
-        for tile in tiles_of(block, conditions)? {
+        for tile in tiles_of(block, &request.conditions)? {
             let mut hits = find(&tile)?;
             if hits.is_empty() {
                 continue;
@@ -303,40 +247,26 @@ impl Search<'_> {
     }
 }
 
-/// The keys that a search is still looking for.
-struct Sought {
-    /// How many it began with.
-    count: usize,
-    /// In order, and perhaps with finished ones among them.
-    keys: Vec<Key>,
-    finished: HashSet<Key>,
+/// The keys that a search looks for.
+pub struct Sought<'a> {
+    /// In order.
+    keys: &'a [Key],
     /// The batches that have none of the keys unless they are candidates.
     indexed: Span,
-    candidates: Candidates,
+    pub candidates: Candidates,
 }
 
-impl Sought {
-    /// Says whether there were any.
-    fn forget_finished(&mut self) -> bool {
-        let has_finished = self.keys.len() + self.finished.len() > self.count;
-        if has_finished {
-            self.keys.retain(|key| !self.finished.contains(key));
-        }
-        has_finished
+impl Sought<'_> {
+    /// Whether the candidates are all that a span has.
+    pub fn covers(&self, span: Span) -> bool {
+        self.indexed.after <= span.after
     }
 
-    fn unfinished_of(&self, candidate: Position) -> impl Iterator<Item = Key> {
-        self.candidates.keys_of(candidate).filter(|key| !self.finished.contains(key))
-    }
-
-    /// Those that a batch may have, in order.
-    fn keys_of(&self, batch: Position) -> Cow<'_, [Key]> {
-        if !self.indexed.contains(batch.0) {
-            return Cow::Borrowed(&self.keys);
-        }
-        let mut keys = Vec::from_iter(self.unfinished_of(batch));
-        keys.sort_unstable();
-        keys.dedup();
-        Cow::Owned(keys)
+    /// Those that are unfinished and may have some times, in order.
+    pub fn during(&self, times: Option<TimeSpan>, finished: &HashSet<Key>) -> Vec<Key> {
+        let TimeSpan { first, last } = times.unwrap_or(TimeSpan::ALL);
+        let later = &self.keys[self.keys.partition_point(|key| key.time < first)..];
+        let within = later.iter().take_while(|key| key.time <= last);
+        within.filter(|key| !finished.contains(*key)).copied().collect()
     }
 }

@@ -10,7 +10,8 @@ use tallyfold_model::{Attempt, Code, KeySet, Result, Snapshot, Span, WriterId};
 use super::{
     contested::{KeyFilter, hash},
     election::{Election, Verdict},
-    search::{Search, Version},
+    finds::Version,
+    search::Search,
 };
 use crate::{
     batch::Position,

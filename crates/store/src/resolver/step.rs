@@ -7,7 +7,7 @@ use super::{
     election::{Arrivals, Election, Recount},
     outcome::Outcome,
     rows::Rows,
-    search::{Appetite, Order, Search},
+    search::{Order, Quest, Search},
     sightings::{Sightings, Suspect},
     sorted,
 };
@@ -143,27 +143,32 @@ impl Stepper {
         keys: &[(Key, Order)],
         span: Span,
     ) -> Result<Option<Arrivals<'static>>> {
-        let search = Search { keeps_values: keys.len() <= MOST_KEPT_ROWS, ..self.search(rows) };
         let (mut arrivals, most_arrivals) = (Arrivals::after(span.after), 4 * self.most_rows);
-        let all = keys.iter().map(|(key, _)| *key).collect();
-        let searched = search.run(all, (span, Order::OldestFirst), |row| {
+        let all = Vec::from_iter(keys.iter().map(|(key, _)| *key));
+        let searched = self.search(rows).run(&all, (span, Quest::All), |row| {
             arrivals.offer(row);
             let fits = arrivals.len() <= most_arrivals;
-            fits.then_some(Appetite::More)
-                .ok_or_else(|| Error::new(Code::TooLarge, "too many rows"))
+            fits.then_some(()).ok_or_else(|| Error::new(Code::TooLarge, "too many rows"))
         });
         if arrivals.len() > most_arrivals {
             return Ok(None);
         }
         searched?;
-        for order in [Order::NewestFirst, Order::OldestFirst] {
-            let keys = keys.iter().filter(|key| key.1 == order).map(|(key, _)| *key).collect();
-            search.run(keys, (Span::through(span.after), order), |row| {
-                if !arrivals.concerns(&row) {
-                    return Ok(Appetite::More);
-                }
+        let search = Search { keeps_values: keys.len() <= MOST_KEPT_ROWS, ..self.search(rows) };
+        // Only a row that counts before it loses has to be subtracted, and few new ones do.
+        if search.keeps_values {
+            search.run(&arrivals.take_rivals(), (span, Quest::All), |row| {
                 arrivals.offer(row);
-                Ok(Appetite::Enough)
+                Ok(())
+            })?;
+        }
+        for order in [Order::NewestFirst, Order::OldestFirst] {
+            let keys =
+                Vec::from_iter(keys.iter().filter(|key| key.1 == order).map(|(key, _)| *key));
+            let quest = Quest::Counting(Snapshot(span.after.0 + 1), order);
+            search.run(&keys, (Span::through(span.after), quest), |row| {
+                arrivals.offer(row);
+                Ok(())
             })?;
         }
         Ok(Some(arrivals))
@@ -193,10 +198,10 @@ impl Stepper {
             after = range.through;
         }
         for some in contested.take_listed().chunks(self.most_rows) {
-            let (mut recount, keys) = (begin(), some.iter().map(|(key, _)| *key).collect());
-            self.search(rows).run(keys, (Span::through(through), Order::OldestFirst), |row| {
+            let (mut recount, keys) = (begin(), Vec::from_iter(some.iter().map(|(key, _)| *key)));
+            self.search(rows).run(&keys, (Span::through(through), Quest::All), |row| {
                 recount.offer(row);
-                Ok(Appetite::More)
+                Ok(())
             })?;
             self.decide(rows, recount, some.len(), outcome)?;
         }

@@ -9,7 +9,7 @@ use tallyfold_model::{Result, RetentionWatermark, ShardChange, Snapshot, Span, T
 
 use super::{
     rows::Rows,
-    search::{Appetite, Order, Search},
+    search::{Quest, Search},
 };
 use crate::{
     batch::{Position, last_of},
@@ -83,12 +83,12 @@ impl Sweep {
             let keys = BTreeSet::from_iter(old.flat_map(|(_, marks)| marks.keys()));
             let rows = &Rows { range: Some(range), table: rows.table.clone(), ..*rows };
             let search = Search { rows, ..*search };
-            search.run(keys.into_iter().collect(), (searched, Order::OldestFirst), |row| {
+            search.run(&Vec::from_iter(keys), (searched, Quest::All), |row| {
                 let repeat = marks.get(&row.batch).and_then(|marks| marks.winner_of(row.key));
                 if !row.marks.is_empty() || repeat.is_some() {
                     remaining.entry(row.batch).or_default().push(row.key);
                 }
-                Ok(Appetite::More)
+                Ok(())
             })?;
             remaining.values_mut().for_each(|keys| keys.sort_unstable());
         }

@@ -62,11 +62,10 @@ impl BatchMarks {
         self.repeats.dedup_by_key(|repeat| repeat.key);
     }
 
-    /// Adds marks and repeats, each in the place of any that it is a newer form of.
+    /// Adds sorted marks and repeats, each in the place of any that it is a newer form of.
     pub fn update(&mut self, newer: &Self) {
-        self.marks.splice(..0, newer.marks.iter().copied());
-        self.repeats.extend(&newer.repeats);
-        self.sort();
+        merge(&mut self.marks, &newer.marks, |mark| (mark.key, mark.from));
+        merge(&mut self.repeats, &newer.repeats, |repeat| repeat.key);
     }
 
     pub fn len(&self) -> usize {
@@ -108,6 +107,21 @@ impl BatchMarks {
     pub fn newest(&self) -> Snapshot {
         self.marks.iter().map(Mark::newest).max().unwrap_or_default()
     }
+}
+
+/// Adds sorted items to others, from the back, so that a few new ones cost a search each and one move of the rest.
+fn merge<T: Copy, Name: Ord>(all: &mut Vec<T>, newer: &[T], name: impl Fn(&T) -> Name) {
+    let mut unmoved = all.len();
+    all.extend_from_slice(newer);
+    let mut moved = all.len();
+    for item in newer.iter().rev() {
+        let place = all[..unmoved].binary_search_by_key(&name(item), &name);
+        let later = place.map_or_else(|next| next, |same| same + 1)..unmoved;
+        moved -= later.len() + 1;
+        all.copy_within(later, moved + 1);
+        (all[moved], unmoved) = (*item, place.unwrap_or_else(|next| next));
+    }
+    all.drain(unmoved..moved);
 }
 
 /// The marks of some batches.

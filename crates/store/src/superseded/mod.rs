@@ -39,6 +39,7 @@ use crate::{
     batch::{BatchRange, Position, last_of, positions},
     blobs::Blobs,
     context::StoreContext,
+    key::Key,
 };
 
 /// How far a list has been worked out.
@@ -267,6 +268,20 @@ impl Superseded {
             }
             (stored, recent) => stored.or(recent),
         })
+    }
+
+    /// The marks of one key of a batch, and whether the batch repeats that key. It blocks, and is for the resolver.
+    pub fn marks_of_key(&self, batch: Position, key: Key) -> Result<(Vec<Mark>, bool)> {
+        let pick = |all: &BatchMarks| BatchMarks {
+            marks: all.of_key(key).copied().collect(),
+            repeats: Vec::from_iter(all.winner_of(key).map(|winner| Repeat { key, winner })),
+        };
+        let load = |page| self.load_batch(page, batch);
+        let (stored, recent) =
+            self.read(batch, None, load, |all| all.get(&batch).map(|it| pick(it)))?;
+        let mut own = stored.flatten().map(|it| pick(&it)).unwrap_or_default();
+        recent.inspect(|recent| own.update(recent));
+        Ok((own.marks, !own.repeats.is_empty()))
     }
 
     /// All the marks of the page with this range. It blocks, and is for the resolver.

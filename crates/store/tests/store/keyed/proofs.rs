@@ -55,6 +55,8 @@ async fn an_old_disk_proves_nothing_by_rows_that_have_been_erased_since() {
         replica.feed(&model);
     };
     assert_eq!(tokio::join!(replica.proven_meters(&model), feed).0, BTreeSet::from([1, 3]));
+    replica.check_recovers(&model, &replica).await;
+    assert_eq!(replica.proven_meters(&model).await, BTreeSet::from([1, 3]));
 }
 
 /// The shard is asked at once after each change, and with so few rows it must know of just the right meters.

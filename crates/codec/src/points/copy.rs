@@ -1,0 +1,64 @@
+//! Single values of a copy, whose columns are unpacked as they are needed.
+
+use std::cell::OnceCell;
+
+use arrow::array::ArrayRef;
+use tallyfold_model::Result;
+
+use super::Value;
+use crate::{
+    Reader,
+    column::carrier,
+    rows::CodedRows,
+    unpacked::{Unpacked, Values},
+};
+
+/// Reads what [`crate::Writer::rows`] wrote.
+pub struct CopyPoints<'a> {
+    coded: CodedRows<'a>,
+    columns: Vec<OnceCell<Unpacked>>,
+}
+
+impl<'a> CopyPoints<'a> {
+    /// Finds the columns, and decodes none.
+    pub fn of(copy: &'a [u8]) -> Result<Self> {
+        let coded = Reader::new(copy).coded_rows()?;
+        Ok(Self { columns: coded.columns.iter().map(|_| OnceCell::new()).collect(), coded })
+    }
+
+    /// How many rows there are.
+    pub fn rows(&self) -> usize {
+        self.coded.rows
+    }
+
+    fn unpacked(&self, at: usize) -> Result<&Unpacked> {
+        if let Some(known) = self.columns.get(at).and_then(OnceCell::get) {
+            return Ok(known);
+        }
+        let first_byte = Reader::new(self.coded.columns.get(at).unwrap_or(&&[][..])).u8()?;
+        let column = self.coded.unpack(at, &carrier(first_byte)?)?;
+        Ok(self.columns[at].get_or_init(|| column))
+    }
+
+    /// A whole column, in a type that can carry it. There must be rows.
+    pub fn column(&self, at: usize) -> Result<ArrayRef> {
+        self.unpacked(at)?.pick(None)
+    }
+
+    /// The same, if it is stored as integers and has no NULL.
+    pub fn integers(&self, at: usize) -> Result<Option<Vec<i64>>> {
+        Ok(match self.unpacked(at)? {
+            Unpacked { values: Values::Ints(ints), nulls: None, .. } => Some(ints.pick(None)),
+            _ => None,
+        })
+    }
+
+    /// One value. A column that was added to the table later is NULL.
+    pub fn value(&self, column: usize, row: usize) -> Result<Value<'_>> {
+        if column < self.columns.len() {
+            self.unpacked(column)?.value(row)
+        } else {
+            Ok(Value::Null)
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! Where a block has the series of its shard's [table](crate::series_table).
+//!
+//! Both list a producer's series in the order in which it sends them, so a few runs of numbers do for an index.
+
+use tallyfold_codec::Tile;
+use tallyfold_model::Result;
+
+use crate::{
+    cache::{BlockId, Subject},
+    folder::Folder,
+    key::{Fingerprint, KeyColumns, series_of},
+    series_table::{Cursor, Number, SeriesTable},
+};
+
+struct SeriesMap {
+    /// See [`SeriesTable::edition`].
+    edition: u64,
+    /// In the order of their numbers, and apart.
+    runs: Vec<Run>,
+    /// The places of the series that had no number, in order. So are the further ones of a key, which has several
+    /// if a meter's other attributes change.
+    others: Vec<(Fingerprint, u32)>,
+}
+
+struct Run {
+    number: Number,
+    place: u32,
+    length: u32,
+}
+
+/// The key of each series of a tile's block, unless rows have their own.
+pub fn keys_of(tile: &Tile, columns: &KeyColumns) -> Result<Option<Vec<Fingerprint>>> {
+    let values = columns.series.iter().map(|&column| tile.by_series(column));
+    let values = values.collect::<Result<Option<Vec<_>>>>()?;
+    Ok(values.map(|values| series_of(&values, tile.series_in_block())))
+}
+
+impl SeriesMap {
+    fn of(keys: &[Fingerprint], table: &SeriesTable) -> Self {
+        let (mut cursor, mut numbered, mut others) = (Cursor::default(), Vec::new(), Vec::new());
+        for (place, &series) in (0..).zip(keys) {
+            match table.find(&mut cursor, series) {
+                Some(number) => numbered.push((number, place)),
+                None => others.push((series, place)),
+            }
+        }
+        numbered.sort();
+        let mut runs = Vec::<Run>::new();
+        for (number, place) in numbered {
+            match runs.last_mut() {
+                Some(run) if number < run.number + run.length => {
+                    others.push((keys[place as usize], place))
+                }
+                Some(run)
+                    if (number, place) == (run.number + run.length, run.place + run.length) =>
+                {
+                    run.length += 1
+                }
+                _ => runs.push(Run { number, place, length: 1 }),
+            }
+        }
+        others.sort_unstable();
+        others.shrink_to_fit();
+        runs.shrink_to_fit();
+        Self { edition: table.edition(), runs, others }
+    }
+
+    /// Each place that it has for a wanted series, with which of them that is, in order.
+    fn places(&self, wanted: &mut WantedSeries, table: &SeriesTable) -> Vec<(usize, usize)> {
+        let (mut runs, mut numbers, mut places) =
+            (&self.runs[..], wanted.numbers(table), Vec::new());
+        while let ([run, ..], &[(number, nth), ..]) = (runs, numbers) {
+            if number < run.number {
+                numbers = &numbers[numbers.partition_point(|it| it.0 < run.number)..];
+            } else if number < run.number + run.length {
+                places.push(((run.place + (number - run.number)) as usize, nth));
+                numbers = &numbers[1..];
+            } else {
+                runs = &runs[runs.partition_point(|it| it.number + it.length <= number)..];
+            }
+        }
+        for (nth, &series) in wanted.series.iter().enumerate().filter(|_| !self.others.is_empty()) {
+            let later = &self.others[self.others.partition_point(|it| it.0 < series)..];
+            places.extend(
+                later.iter().take_while(|it| it.0 == series).map(|it| (it.1 as usize, nth)),
+            );
+        }
+        places.sort_unstable();
+        places
+    }
+}
+
+/// Some series that are looked for in several blocks.
+pub struct WantedSeries {
+    series: Vec<Fingerprint>,
+    /// Their numbers in some edition of the table, in order, each with which series it is.
+    numbers: Option<(u64, Vec<(Number, usize)>)>,
+}
+
+impl FromIterator<Fingerprint> for WantedSeries {
+    fn from_iter<All: IntoIterator<Item = Fingerprint>>(series: All) -> Self {
+        Self { series: series.into_iter().collect(), numbers: None }
+    }
+}
+
+impl WantedSeries {
+    fn numbers(&mut self, table: &SeriesTable) -> &[(Number, usize)] {
+        self.numbers.take_if(|(edition, _)| *edition != table.edition());
+        let find = || {
+            let each = self.series.iter().enumerate();
+            let mut numbers =
+                Vec::from_iter(each.filter_map(|(nth, &it)| Some((table.number_of(it)?, nth))));
+            numbers.sort_unstable();
+            (table.edition(), numbers)
+        };
+        &self.numbers.get_or_insert_with(find).1
+    }
+}
+
+/// Each place that a block has for one of some series, with which of them that is. It is `None` if the block's
+/// series do not go by the key. `read` gives [their keys](keys_of), unless the cache has the block's map. It blocks.
+pub fn places_in(
+    folder: &Folder,
+    block: BlockId,
+    wanted: &mut WantedSeries,
+    read: impl FnOnce() -> Result<Option<Vec<Fingerprint>>>,
+) -> Result<Option<Vec<(usize, usize)>>> {
+    let (cache, subject) = (&folder.context.cache, (folder.shard, Subject::Series(block)));
+    if let Some(known) = cache.get::<Option<SeriesMap>>(&subject) {
+        let (Some(map), table) = (&*known, folder.series.read()) else { return Ok(None) };
+        if map.edition == table.edition() {
+            return Ok(Some(map.places(wanted, &table)));
+        }
+    }
+    let keys = read()?;
+    let table = folder.series.read();
+    let map = keys.map(|keys| SeriesMap::of(&keys, &table));
+    let found = map.as_ref().map(|map| map.places(wanted, &table));
+    drop(table);
+    if !matches!(block, BlockId::Copy(..)) {
+        let bytes = map.as_ref().map(|it| size_of_val(&it.runs[..]) + size_of_val(&it.others[..]));
+        cache.insert(subject, map, bytes.unwrap_or(0));
+    }
+    Ok(found)
+}
