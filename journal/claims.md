@@ -48,7 +48,7 @@ An erasure is not done until the directory's files and the log are rewritten. A 
 
 ## The model
 
-[It](../crates/ledger/src/rules/claims/model.rs) runs the real rules under stateright, with stale senders, late commits, wrong clocks and releases: 2,023,859 states, and in none does a row lie outside its owner. Each of four rules was taken out once, and each time it found a violation.
+[It](../crates/ledger/src/rules/claims/model/mod.rs) runs the real rules under stateright, with stale senders, late commits, wrong clocks and releases: 2,023,859 states, and in none does a row lie outside its owner. Each of four rules was taken out once, and each time it found a violation.
 It also found a bug. A hand-over dropped the key's reservation, and vacating the new owner then left the reserved row without one.
 
 ## What it costs

@@ -15,6 +15,7 @@ use tallyfold_model::{
 
 use crate::{
     Claim, Commit, HandOver, KeySearch, Ledger,
+    exceptions::names_any,
     rules::{Command, Finding, KeyChange, LogPosition, dropped},
     storage::View,
 };
@@ -25,29 +26,13 @@ pub(crate) const MOST_KEYS_IN_FLIGHT: usize = 1 << 15;
 
 /// The answer to a [`Claim`].
 #[derive(Default, Serialize, Deserialize)]
-pub struct Claimed {
-    /// Those of each key, in the order of the request.
-    pub owners: Vec<Owners>,
-    /// For each of those partitions, a cession through which the owners are up to date.
-    pub last_cessions: BTreeMap<PartitionId, Snapshot>,
-}
-
-/// As much of the answer to a [`Claim`] as takes no command.
-#[derive(Default, Serialize, Deserialize)]
 pub struct LookedUp {
-    /// The answer for all keys but the unmet ones.
-    pub claimed: Claimed,
+    /// Those of each key but the unmet ones, in the order of the request.
+    pub owners: Vec<Owners>,
+    /// They are those of this snapshot or a later one.
+    pub as_of: Snapshot,
     /// The places in the request of the keys that are new, are in doubt or need a reservation, in order.
     pub unmet: Vec<u32>,
-}
-
-/// What a shard has given up between two of its cessions.
-#[derive(Serialize, Deserialize)]
-pub struct Ceded {
-    /// The later of the two.
-    pub through: Snapshot,
-    /// The keys, unless they are no longer known.
-    pub keys: Option<Vec<KeyFingerprint>>,
 }
 
 impl Ledger {
@@ -125,7 +110,7 @@ impl Ledger {
     }
 
     /// The owners of some keys. Only those that have none yet take a command.
-    pub async fn claim_keys(&self, table: TableId, claim: Claim) -> Result<Claimed> {
+    pub async fn claim_keys(&self, table: TableId, claim: Claim) -> Result<LookedUp> {
         if claim.homes.is_empty() {
             return Err(Error::unavailable("the cluster has no workers"));
         }
@@ -140,19 +125,20 @@ impl Ledger {
         }
     }
 
-    /// The keys that a shard has given up after one cession, through at least another snapshot.
-    pub async fn ceded(&self, shard: Shard, after: Snapshot, through: Snapshot) -> Result<Ceded> {
-        self.reached(through).await;
-        let read = move |view: &Arc<View>| {
-            let ownership = &view.head.state.ownership;
-            let lists = ownership.cessions_after(shard, after).map(|cessions| {
-                let lists = cessions.into_iter().map(|at| view.ceded_keys(shard, at));
-                lists.collect::<Result<Option<Vec<_>>>>()
-            });
-            let keys = lists.transpose()?.flatten().map(|lists| lists.concat());
-            Ok(Ceded { through: ownership.last_cession(shard), keys })
-        };
-        self.0.read_at_length(through, read).await
+    /// The keys whose owners have changed after a snapshot, and the snapshot through which that is known, unless
+    /// it is too long ago. They are those that had an owner, or else those that had this one.
+    pub fn changed_keys(
+        &self,
+        table: TableId,
+        owner: Option<PartitionId>,
+        after: Snapshot,
+    ) -> Option<(Vec<KeyFingerprint>, Snapshot)> {
+        let view = self.0.view().ok()?;
+        let was_owned = |before: &Owners| owner.is_none_or(|it| names_any(before, &[it]));
+        let keys = view.recent_changes(after, |it| {
+            (it.table == table && it.before.as_ref().is_some_and(was_owned)).then_some(it.key)
+        });
+        Some((keys?, view.head.snapshot()))
     }
 
     /// The position in the log that vouches for all that this replica has told so far.
@@ -239,12 +225,12 @@ impl Ledger {
 
 impl View {
     /// The answer to a claim, or else the part of it that would change something.
-    fn claimed(&self, table: TableId, claim: &Claim) -> Result<Result<Claimed, KeyChange>> {
-        let (LookedUp { claimed, unmet }, are_new) = self.look_up(table, claim)?;
-        if unmet.is_empty() {
-            return Ok(Ok(claimed));
+    fn claimed(&self, table: TableId, claim: &Claim) -> Result<Result<LookedUp, KeyChange>> {
+        let (answer, are_new) = self.look_up(table, claim)?;
+        if answer.unmet.is_empty() {
+            return Ok(Ok(answer));
         }
-        let keys = unmet.into_iter().map(|nth| claim.keys[nth as usize]).collect();
+        let keys = answer.unmet.into_iter().map(|nth| claim.keys[nth as usize]).collect();
         let unmet = Claim { keys, ..claim.clone() };
         Ok(Err(match are_new {
             true => KeyChange::ClaimNew(unmet, self.head.snapshot()),
@@ -254,22 +240,17 @@ impl View {
 
     /// It also says whether all the unmet keys are new.
     fn look_up(&self, table: TableId, claim: &Claim) -> Result<(LookedUp, bool)> {
-        let mut claimed = Claimed::default();
-        let (mut unmet, mut are_new) = (Vec::new(), true);
+        let (mut met, mut unmet, mut are_new) = (Vec::new(), Vec::new(), true);
         for ((nth, &key), owners) in (0..).zip(&claim.keys).zip(self.owners(table, &claim.keys)?) {
             let is_new = owners.is_none();
             match owners.filter(|it| claim.applied_to(key, Some(it.clone())).as_ref() == Some(it)) {
-                Some(owners) => claimed.owners.push(owners),
+                Some(owners) => met.push(owners),
                 None => {
                     unmet.push(nth);
                     are_new &= is_new;
                 }
             }
         }
-        for (_, partition) in claimed.owners.iter().flat_map(Owners::tenures) {
-            let last = || self.head.state.ownership.last_cession(Shard { table, partition });
-            claimed.last_cessions.entry(partition).or_insert_with(last);
-        }
-        Ok((LookedUp { claimed, unmet }, are_new))
+        Ok((LookedUp { owners: met, as_of: self.head.snapshot(), unmet }, are_new))
     }
 }

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
     Catalog, Deletion, Entry, Error, Layout, NodeId, PartitionId, Removals, Result, Shard,
-    Snapshot, Span, TableId, Tombstone,
+    Snapshot, Span, TableId, Tombstone, Version,
 };
 use tallyfold_net::Linger;
 use tokio::{
@@ -27,7 +27,8 @@ use tokio::{
 
 use crate::{
     Cursor, Fences,
-    cluster::message,
+    cluster::{Message, message},
+    exceptions::{self, ExceptionNews},
     high_water_mark::{given_up, rows_are_ahead},
     known_digests::{self, Checksum},
     node::Node,
@@ -81,6 +82,21 @@ message!(Follow => Page, 8, Feed, cancellable: true, {
         page.catalog.is_some() || page.layout.is_some() || !page.epochs.is_empty()
             || !page.removals.is_empty()
             || page.news.values().any(|news| news.cut.is_some())
+    }
+});
+
+/// A poll whose page comes with the changes to the worker's [`exceptions`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FollowV12(pub Follow);
+message!(FollowV12 => (Page, ExceptionNews), 243, Feed, cancellable: true, {
+    const SINCE: Version = Version::V12;
+
+    fn linger(&self) -> Linger {
+        self.0.linger()
+    }
+
+    fn is_pressing((page, _): &Self::Reply) -> bool {
+        Follow::is_pressing(page)
     }
 });
 
@@ -180,52 +196,55 @@ pub(crate) fn held(
 }
 
 pub(crate) fn serve(node: &Arc<Node>) {
-    node.serve(|node, worker, follow: Follow| async move {
-        node.note_observer(worker, follow.log_position);
-        let deadline = Instant::now() + if follow.hold { HOLD } else { Duration::ZERO };
-        // A worker must never be told an older layout than it has acted on, even in its last
-        // incarnation.
-        let seen = match follow.seen {
-            Some(seen) => seen,
-            None => node.submit(Vec::new()).await?.0,
-        };
-        let needed = follow.cursor.values().copied().fold(seen.max(follow.followed), Snapshot::max);
-        let _ = timeout(CATCH_UP_WAIT, node.reached(needed)).await;
-        if node.state(|state| state.timeline_ids.find(follow.log_position)) != Finding::Held {
-            node.hear_observer(worker, follow.log_position).await?;
-        }
-        if follow.seen.is_none() && needed > seen {
-            return Err(rows_are_ahead());
-        }
+    node.serve(
+        |node, worker, follow: Follow| async move { Ok(answer(node, worker, follow).await?.0) },
+    );
+    node.serve(|node, worker, FollowV12(follow)| answer(node, worker, follow));
+}
 
-        let bell = node.bells.hang(worker);
-        loop {
-            node.check_memory()?;
-            let view = node.view()?;
-            let has_seen_more =
-                view.head.state.timeline_ids.find(follow.log_position) != Finding::Held;
-            if view.head.snapshot() < needed || has_seen_more || !node.incarnation()?.is_in_touch()
-            {
-                return Err(Error::unavailable("this replica of the ledger is behind"));
-            }
-            // No timeline shows whether rows beyond its high-water mark are of the history that was
-            // given up.
-            let has_missed_a_loss =
-                follow.log_position.losses < view.head.state.timeline_ids.newest().losses;
-            if has_missed_a_loss && follow.log_position.snapshot < follow.followed {
-                return Err(given_up(worker));
-            }
-            if has_news(&view, worker, &follow) || Instant::now() >= deadline {
-                break;
-            }
-            drop(view);
-            let _ = timeout_at(deadline, bell.notify.notified()).await;
+async fn answer(node: Arc<Node>, worker: NodeId, follow: Follow) -> Result<(Page, ExceptionNews)> {
+    node.note_observer(worker, follow.log_position);
+    let deadline = Instant::now() + if follow.hold { HOLD } else { Duration::ZERO };
+    // A worker must never be told an older layout than it has acted on, even in its last
+    // incarnation.
+    let seen = match follow.seen {
+        Some(seen) => seen,
+        None => node.submit(Vec::new()).await?.0,
+    };
+    let needed = follow.cursor.values().copied().fold(seen.max(follow.followed), Snapshot::max);
+    let _ = timeout(CATCH_UP_WAIT, node.reached(needed)).await;
+    if node.state(|state| state.timeline_ids.find(follow.log_position)) != Finding::Held {
+        node.hear_observer(worker, follow.log_position).await?;
+    }
+    if follow.seen.is_none() && needed > seen {
+        return Err(rows_are_ahead());
+    }
+
+    let bell = node.bells.hang(worker);
+    loop {
+        node.check_memory()?;
+        let view = node.view()?;
+        let has_seen_more = view.head.state.timeline_ids.find(follow.log_position) != Finding::Held;
+        if view.head.snapshot() < needed || has_seen_more || !node.incarnation()?.is_in_touch() {
+            return Err(Error::unavailable("this replica of the ledger is behind"));
         }
-        let is_brief = is_nearly_level(&*node.view()?, worker, &follow);
-        let reader = node.clone();
-        let read = move || reader.read_view(needed, |view| page(view, worker, &follow));
-        if is_brief { read() } else { node.host.io(read).await }
-    });
+        // No timeline shows whether rows beyond its high-water mark are of the history that was
+        // given up.
+        let has_missed_a_loss =
+            follow.log_position.losses < view.head.state.timeline_ids.newest().losses;
+        if has_missed_a_loss && follow.log_position.snapshot < follow.followed {
+            return Err(given_up(worker));
+        }
+        if has_news(&view, worker, &follow) || Instant::now() >= deadline {
+            break;
+        }
+        drop(view);
+        let _ = timeout_at(deadline, bell.notify.notified()).await;
+    }
+    let is_brief = is_nearly_level(&*node.view()?, worker, &follow);
+    let reader = node.clone();
+    let read = move || reader.read_view(needed, |view| page(view, worker, &follow));
+    if is_brief { read() } else { node.host.io(read).await }
 }
 
 /// Whether a worker lacks only records that have just been written, and so are in memory. To have another
@@ -295,7 +314,7 @@ fn epochs(view: &View, shard: Shard, mut span: Span) -> Result<Epochs> {
     Ok(Epochs { shard, span, epochs, sealed, is_cut: beyond.is_some() })
 }
 
-fn page(view: &View, worker: NodeId, follow: &Follow) -> Result<Page> {
+fn page(view: &View, worker: NodeId, follow: &Follow) -> Result<(Page, ExceptionNews)> {
     let (state, through) = (&view.head.state, view.head.snapshot());
     let held: Vec<_> = held(&state.membership.layout, worker, &follow.cursor).collect();
     let mut all_news = BTreeMap::new();
@@ -308,7 +327,7 @@ fn page(view: &View, worker: NodeId, follow: &Follow) -> Result<Page> {
     let is_new = |version| Some(version) > follow.seen;
     let removals = BTreeMap::from_iter(new_removals(view, worker, follow));
     let needs_timeline_ids = is_new(state.definitions.catalog.version) || !removals.is_empty();
-    Ok(Page {
+    let page = Page {
         through,
         log_position: state.timeline_ids.newest(),
         timeline_ids: needs_timeline_ids.then(|| state.timeline_ids.clone()),
@@ -330,7 +349,9 @@ fn page(view: &View, worker: NodeId, follow: &Follow) -> Result<Page> {
         epochs: unlisted(view, worker, follow)
             .map(|(shard, span)| epochs(view, shard, span))
             .collect::<Result<_>>()?,
-    })
+    };
+    let held = Vec::from_iter(held.into_iter().map(|(partition, _)| partition));
+    Ok((page, exceptions::news(view, follow.seen, &held)))
 }
 
 /// A partition's next entries and tombstones, of all tables.

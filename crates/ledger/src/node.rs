@@ -18,6 +18,7 @@ use crate::{
     Config, LedgerHead, Outdated, Storage,
     cluster::{Cluster, Message},
     consensus::{Incarnation, LogEntry, LogId, PeerReports, Rivals, lease},
+    exceptions::listing::Listings,
     feed::Bells,
     high_water_mark::given_up,
     rules::{Change, Command, Finding, State},
@@ -33,13 +34,14 @@ pub(crate) struct Node {
     pub cluster: Arc<Cluster>,
     pub ticks: Ticks,
     pub bells: Bells,
+    pub listings: Listings,
     pub rivals: Rivals,
     /// By this a leader is found slow.
     pub consensus_lag: SchedulingLag,
     pub peer_reports: PeerReports,
     /// See [`crate::Ledger::note_sound_members`].
     pub sound_members: Mutex<BTreeSet<NodeId>>,
-    /// A permit for each key that it is claiming.
+    /// A permit for each key whose owners it is changing.
     pub keys_in_flight: Semaphore,
     /// How many of a gateway's [probes](crate::isolation) in a row have reached no majority.
     pub isolation: Mutex<crate::isolation::Isolation>,
@@ -98,6 +100,7 @@ impl Node {
             cluster,
             ticks,
             bells: Bells::default(),
+            listings: Listings::default(),
             rivals: Rivals::default(),
             peer_reports: PeerReports::default(),
             sound_members: Mutex::default(),

@@ -275,13 +275,14 @@ impl Node {
             }
             let opened = Arc::new(SetOnce::new());
             node.worker = Some((opened.clone(), follower.clone()));
-            let slot = node.replica.clone();
+            let (slot, intake) = (node.replica.clone(), node.intake.clone());
             let open = async move {
                 let mut former_stores = Vec::new();
                 for disk in quarantine {
                     former_stores.push(Store::open(disk, store.clone()).await?);
                 }
                 let store = Store::open(host.clone(), store).await?;
+                intake.inspect(|intake| intake.use_store(store.clone()));
                 PartWorker::start(
                     host.clone(),
                     &net,

@@ -149,14 +149,6 @@ impl LedgerClient {
         matches!(self, Self::Gateway { ledger, .. } if ledger.is_misrouted(commit))
     }
 
-    /// A snapshot that has all that this node knows of, if it keeps the ledger.
-    pub fn applied(&self) -> Snapshot {
-        match self {
-            Self::Gateway { ledger, .. } => ledger.applied(),
-            Self::Worker(_) => Snapshot::EMPTY,
-        }
-    }
-
     /// Says that the ledger has refused an attempt as fenced, so that the next gets a better name.
     pub async fn was_fenced(&self, attempt: Attempt) {
         match self {

@@ -14,6 +14,7 @@ mod delta;
 mod floor;
 mod hint;
 mod homes;
+mod known_owners;
 mod ledger;
 mod lost_parts;
 mod owner_cache;
@@ -26,6 +27,7 @@ mod relayed_keys;
 mod restore;
 mod restore_keyed;
 mod route;
+mod routing;
 mod stage;
 mod study;
 mod timetable;
@@ -34,7 +36,7 @@ mod window;
 mod write;
 pub(crate) mod writer;
 
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
 use parking_lot::RwLock;
@@ -42,8 +44,9 @@ use tallyfold_host::{Budget, Host};
 use tallyfold_ledger::{Clause, Ledger, Locker, too_old};
 use tallyfold_model::{BatchId, Code, Error, Result, Snapshot, Table};
 use tallyfold_net::Net;
+use tallyfold_store::Store;
 
-pub(crate) use self::route::KEYS_IN_A_COMMAND;
+pub(crate) use self::routing::KEYS_IN_A_COMMAND;
 use self::{
     delta::DeltaEncoder, hint::Urls, homes::LastBatches, ledger::LedgerClient,
     owner_cache::OwnerCache, pack::Packer, relayed::Relayed, stage::SqlProducer,
@@ -112,7 +115,9 @@ struct Shared {
     /// For the rows that open transactions have yet to stage.
     buffers: Budget,
     sql_producer: SqlProducer,
-    owners: Arc<RwLock<OwnerCache>>,
+    /// That of a worker, once it is open.
+    store: OnceLock<Store>,
+    owners: RwLock<OwnerCache>,
     visitors: Visitors,
     last_batches: LastBatches,
 }
@@ -155,6 +160,11 @@ impl Intake {
         Self::start(config, host, net, ledger, Some(dictionaries))
     }
 
+    /// Lets a worker tell its own keys by the rows in its store.
+    pub fn use_store(&self, store: Store) {
+        self.0.store.get_or_init(|| store);
+    }
+
     fn start(
         config: &Config,
         host: Host,
@@ -183,7 +193,8 @@ impl Intake {
             stragglers: host.budget(config.budget_bytes / 4),
             buffers: host.budget(config.budget_bytes / 4),
             sql_producer: SqlProducer::new(net.me(), &host),
-            owners: Arc::new(OwnerCache::new(config.delta_contexts_budget_bytes / 4).into()),
+            store: OnceLock::new(),
+            owners: OwnerCache::new(config.delta_contexts_budget_bytes / 4).into(),
             visitors: Visitors::new(),
             last_batches: LastBatches::new(),
             host,

@@ -8,14 +8,12 @@ use std::{borrow::Cow, sync::Arc};
 use arrow::{array::UInt32Array, compute::take_record_batch};
 use tallyfold_codec::Reader;
 use tallyfold_ledger::{Route, too_old};
-use tallyfold_model::{
-    Digest, Error, Part, PartitionId, Placement, Result, RowKeys, Snapshot, Table,
-};
+use tallyfold_model::{Digest, Error, Part, PartitionId, Placement, Result, Snapshot, Table};
 
 use super::{
     Shared,
     place::spread,
-    route::Share,
+    routing::{BatchKeys, Share},
     write::{Copier, Copies, Parcel, Piece},
     writer::OpenAttempt,
 };
@@ -55,7 +53,7 @@ impl Parcel {
 
 impl<'a> Copier<'a> {
     /// The parts of the batch, by the owners as they are known now.
-    pub(super) async fn parts(&mut self, keys: &Arc<RowKeys>) -> Result<Vec<Piece<'a>>> {
+    pub(super) async fn parts(&mut self, keys: &Arc<BatchKeys>) -> Result<Vec<Piece<'a>>> {
         self.shares = self.route(keys).await?;
         let Self { intake, table, parcel, .. } = *self;
         let parcels = match &self.shares[..] {
@@ -78,8 +76,7 @@ impl<'a> Copier<'a> {
     /// commits up to date and says so, since their copies will do.
     pub(super) async fn reroute(&mut self, copies: &mut Copies, through: Snapshot) -> Result<bool> {
         let Some(keys) = &self.parcel.keys else { return Ok(false) };
-        let partitions = self.shares.iter().map(|share| share.partition).collect();
-        self.intake.forget_ceded(self.table.id, partitions, through).await?;
+        self.intake.hear_of_cessions(self.table.id, through).await?;
         let shares = self.route(keys).await?;
         let rows = |share: &Share| (share.partition, share.rows.clone());
         if !shares.iter().map(rows).eq(self.shares.iter().map(rows)) {
@@ -95,7 +92,7 @@ impl<'a> Copier<'a> {
         Ok(true)
     }
 
-    async fn route(&self, keys: &Arc<RowKeys>) -> Result<Vec<Share>> {
+    async fn route(&self, keys: &Arc<BatchKeys>) -> Result<Vec<Share>> {
         let (Self { intake, table, parcel, .. }, limit) = (self, self.latest.limit);
         if limit.is_above(parcel.zone_map.times) {
             return Err(too_old(table));
@@ -106,16 +103,7 @@ impl<'a> Copier<'a> {
             rows.retain(|&row| limit.0 <= keys.times[row as usize]);
         }
         if rows.is_empty() {
-            // It rests on no claim, so no cession concerns it.
-            let (partition, last_cession) = (self.place()?, Snapshot(u64::MAX));
-            let (newest_unreserved, provisional) = (i64::MIN, Vec::new());
-            return Ok(vec![Share {
-                partition,
-                last_cession,
-                rows,
-                newest_unreserved,
-                provisional,
-            }]);
+            return Ok(vec![Share::empty(self.place()?)]);
         }
         intake.route(table, keys, rows, || self.homes_of_new_keys()).await
     }

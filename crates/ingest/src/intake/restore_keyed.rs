@@ -124,13 +124,7 @@ impl Intake {
             name: table.spec.name.clone(),
             tightenings: table.spec.declared.tightenings,
         };
-        let staged = Staged { commits: commits.clone(), ..Staged::default() };
-        if let Err(refusal) = ledger.transact_with(insert.into(), staged).await {
-            let misrouted = commits.iter().filter(|commit| ledger.is_misrouted(commit));
-            let misrouted = misrouted.map(|commit| commit.shard.partition).collect();
-            self.0.forget_ceded(table.id, misrouted, ledger.applied()).await?;
-            return Err(refusal);
-        }
+        ledger.transact_with(insert.into(), Staged { commits, ..Staged::default() }).await?;
         run.iter().flat_map(|copies| &copies.attempts).for_each(OpenAttempt::committed);
         Ok(restored)
     }

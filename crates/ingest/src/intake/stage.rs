@@ -297,19 +297,16 @@ impl Intake {
         for staged in batches {
             let Commit { shard, attempt, ref batch, .. } = staged.copies.parts.first;
             let ledger = &self.0.ledger;
-            let misrouted = staged.commits().filter(|commit| ledger.is_misrouted(commit));
-            let misrouted = BTreeSet::from_iter(misrouted.map(|commit| commit.shard.partition));
             let is_fenced = staged.commits().any(|commit| ledger.is_fenced(commit.attempt));
             if is_fenced {
                 ledger.was_fenced(attempt).await;
             }
             if is_fenced
-                || !misrouted.is_empty()
+                || staged.commits().any(|commit| ledger.is_misrouted(commit))
                 || staged.table.is_keyed() && Some(attempt) < previous
                 || staged.commits().any(|commit| not_durable.contains(&commit.attempt))
                 || self.abandon_if_taken(shard.table, batch).await
             {
-                self.0.forget_ceded(shard.table, misrouted, ledger.applied()).await?;
                 let rows = self.staged_rows(staged).await?;
                 let provenance = staged.provenance.clone();
                 *staged = Arc::new(self.stage_updated(&staged.table, rows, provenance).await?);

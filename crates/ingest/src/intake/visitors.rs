@@ -14,12 +14,12 @@ use std::{collections::BTreeSet, sync::Arc};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tallyfold_ledger::HandOver;
-use tallyfold_model::{KeyFingerprint, PartitionId, Result, RowKeys, TableId, TimeSpan};
+use tallyfold_model::{KeyFingerprint, PartitionId, Result, RowKeys, Snapshot, TableId, TimeSpan};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     Shared,
-    route::{KEYS_IN_A_COMMAND, Share},
+    routing::{BatchKeys, KEYS_IN_A_COMMAND, Share},
     write::Copier,
 };
 use crate::cache::Cache;
@@ -117,14 +117,13 @@ impl Copier<'_> {
     }
 
     /// Has the visitors of a batch that has been saved handed over, in the background.
-    pub(super) fn note_visitors(&self, keys: &Arc<RowKeys>) {
+    pub(super) fn note_visitors(&self, keys: &Arc<BatchKeys>) {
         let Some((to, away)) = self.home_and_strangers() else { return };
         let table = self.table.id;
         let name = (table, xxh3_64(self.parcel.batch.producer.as_bytes()));
         let earlier = self.intake.visitors.0.lock().take(&name);
         let Some(intake) = self.intake.this.upgrade().filter(|_| !away.is_empty()) else { return };
         let rows = Vec::from_iter(away.iter().flat_map(|share| &share.rows).copied());
-        let owners = BTreeSet::from_iter(away.iter().map(|share| share.partition));
         let (has_taken_rows, keys) = (away.len() < self.shares.len(), keys.clone());
         self.intake.host.spawn(async move {
             let visit = intake.work_on(keys.times.len(), move || Visit::among(&keys, &rows));
@@ -138,7 +137,7 @@ impl Copier<'_> {
                 let keys = visit.visitors.into_iter().map(|(key, _)| key).collect();
                 // If it fails, the visitors are due again with the next batch.
                 let hand_over = HandOver { keys, to, within };
-                intake.hand_over(table, hand_over, LEAD_MICROS, owners).await.ok();
+                intake.hand_over(table, hand_over, LEAD_MICROS).await.ok();
             }
         });
     }
@@ -148,35 +147,34 @@ impl Copier<'_> {
     pub(super) async fn take_over_from(&self, owner: PartitionId) -> bool {
         let Some((to, away)) = self.home_and_strangers() else { return false };
         let share = away.into_iter().find(|share| share.partition == owner);
-        let Some((share, RowKeys { fingerprints, times })) = share.zip(self.parcel.keys.as_deref())
-        else {
-            return false;
-        };
+        let Some((share, batch)) = share.zip(self.parcel.keys.as_ref()) else { return false };
         let rows = || share.rows.iter().map(|&row| row as usize);
-        let keys = Vec::from_iter(BTreeSet::from_iter(rows().map(|row| fingerprints[row])));
-        let Some(within) = rows().map(|row| times[row]).min() else { return false };
-        let handing =
-            self.intake.hand_over(self.table.id, HandOver { keys, to, within }, 0, [owner].into());
-        self.intake.has_quorum(to).await && handing.await == Ok(true)
+        let keys = Vec::from_iter(BTreeSet::from_iter(rows().map(|row| batch.fingerprints[row])));
+        let Some(within) = rows().map(|row| batch.times[row]).min() else { return false };
+        let (intake, table) = (self.intake, self.table.id);
+        if intake.has_quorum(to).await
+            && let Ok(Some(at)) = intake.hand_over(table, HandOver { keys, to, within }, 0).await
+        {
+            return intake.hear_of_cessions(table, at).await.is_ok();
+        }
+        false
     }
 }
 
 impl Shared {
-    /// Says whether any key has changed hands.
+    /// Gives the last snapshot at which any key has changed hands.
     async fn hand_over(
         &self,
         table: TableId,
         HandOver { keys, to, within }: HandOver,
         lead_micros: i64,
-        owners: BTreeSet<PartitionId>,
-    ) -> Result<bool> {
+    ) -> Result<Option<Snapshot>> {
         let mut last = None;
         for keys in keys.chunks(KEYS_IN_A_COMMAND) {
             let some = HandOver { keys: keys.to_vec(), to, within };
             last = self.ledger.hand_over(table, some, lead_micros).await?.or(last);
         }
-        let Some(at) = last else { return Ok(false) };
-        self.forget_ceded(table, owners, at).await.map(|()| true)
+        Ok(last)
     }
 }
 

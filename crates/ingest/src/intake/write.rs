@@ -11,7 +11,7 @@ use futures::future::join_all;
 use tallyfold_ledger::{Clause, Commit, Outcome, Parts, Premises, Route};
 use tallyfold_model::{
     Attempt, BatchId, ClusterKey, Code, Digest, Error, Partition, PartitionId, Result,
-    RetentionWatermark, RowKeys, Shard, Snapshot, Table, WriterId, ZoneMap,
+    RetentionWatermark, Shard, Snapshot, Table, WriterId, ZoneMap,
 };
 use tokio::time::sleep;
 
@@ -21,7 +21,7 @@ use super::{
     homes::main_key,
     parts::{Rest, Within},
     place::place,
-    route::Share,
+    routing::{BatchKeys, Share},
     timetable::{CommitTiming, Slot},
     window::Permit,
     writer::OpenAttempt,
@@ -42,7 +42,7 @@ pub struct Parcel {
     pub main_key: Option<ClusterKey>,
     pub copy: Bytes,
     /// Present for a whole batch of a keyed table.
-    pub keys: Option<Arc<RowKeys>>,
+    pub keys: Option<Arc<BatchKeys>>,
     /// Present if such a batch is restored without some of the rows that were sent.
     pub within: Option<Arc<Within>>,
     /// Present for a whole batch whose rows expire by their own times.
@@ -54,7 +54,7 @@ pub struct Parcel {
 impl Parcel {
     /// `rows` have the table's schema.
     pub fn of(table: &Table, batch: BatchId, rows: RecordBatch) -> Result<Self> {
-        let keys = table.is_keyed().then(|| RowKeys::of(table, &rows)).transpose()?;
+        let keys = table.is_keyed().then(|| BatchKeys::of(table, &rows)).transpose()?;
         let times = table.spec.row_expiry_column().map(|at| rows.column(at).clone());
         let parcel = Self { keys: keys.map(Arc::new), times, ..Self::unkeyed(table, batch, rows)? };
         Ok(Self { expired_rows: parcel.rows_expired_in(table), ..parcel })
@@ -96,7 +96,7 @@ impl Parcel {
 
     /// About the memory that it takes while it is saved, with the parts that may be cut from it.
     pub fn heap_bytes(&self) -> usize {
-        const ROUTING_BYTES: usize = 24;
+        const ROUTING_BYTES: usize = 32;
         let routed = self.copy.len() + ROUTING_BYTES * self.rows as usize;
         self.copy.len() + self.keys.as_ref().map_or(0, |_| routed)
     }

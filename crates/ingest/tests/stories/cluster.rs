@@ -189,6 +189,7 @@ impl Cluster {
             let relay = Relay::new(net.clone(), follower.clone());
             let intake =
                 Intake::on_worker(config, host.clone(), net.clone(), relay, dictionaries.clone());
+            intake.use_store(store.clone());
             let stores = (store.clone(), std::mem::take(&mut self.former_stores));
             let replica = Replica::start(
                 config,

@@ -2,6 +2,7 @@
 
 mod homes;
 mod look_ups;
+mod own_keys;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -73,6 +74,37 @@ impl Story {
         }
         assert_eq!(BTreeSet::from_iter([0, 10, 20].map(|meter| self.owner(meter, 0))).len(), 3);
         self
+    }
+
+    /// A settled one, in which removed rows are erased within seconds.
+    async fn erasing() -> Self {
+        let mut cluster = Cluster::of(9).await;
+        cluster.config.erase_within = Duration::from_secs(3);
+        for gateway in 0..3 {
+            let machine = cluster.kill(gateway);
+            cluster.start(gateway, machine).await;
+            cluster.heal().await;
+        }
+        Self::of(cluster, spec(&[0, 1])).await.settled().await
+    }
+
+    /// Retracts a batch, and waits until it is erased.
+    async fn erase(&self, batch: &BatchId) {
+        self.cluster.intake(0).retract("t", batch).await.unwrap();
+        for waited_s in 0.. {
+            let erasures = self.cluster.controller(0).erasures().await;
+            if erasures.iter().all(|erasure| erasure.done) {
+                break;
+            }
+            // These workers keep no summaries, and nobody else says so.
+            for store in (3..12).map(|worker| self.cluster.store(worker)) {
+                let readers =
+                    store.shards().into_iter().filter_map(|it| store.local_reader(it).ok());
+                readers.for_each(|reader| reader.note_summaries_erased());
+            }
+            assert!(waited_s < 60, "{erasures:?}, {:?}", self.cluster.ledger(0).key_searches());
+            seconds(1).await;
+        }
     }
 
     fn table(&self) -> Arc<Table> {
@@ -597,14 +629,7 @@ async fn rows_expire_by_their_own_times_and_those_that_have_are_not_saved() {
 
 #[tokio::test(start_paused = true)]
 async fn an_erasure_releases_the_claims_of_the_keys_that_it_has_taken() {
-    let mut cluster = Cluster::of(9).await;
-    cluster.config.erase_within = Duration::from_secs(3);
-    for gateway in 0..3 {
-        let machine = cluster.kill(gateway);
-        cluster.start(gateway, machine).await;
-        cluster.heal().await;
-    }
-    let story = Story::of(cluster, spec(&[0, 1])).await.settled().await;
+    let story = Story::erasing().await;
     story.save(4, id("a", 1), &readings([77, 3], 1)).await.unwrap();
     let table = story.table();
     let keys = RowKeys::of(&table, &story.arrow(&readings([77, 3], 1))).unwrap().fingerprints;
@@ -619,20 +644,7 @@ async fn an_erasure_releases_the_claims_of_the_keys_that_it_has_taken() {
     };
     assert!(traces() >= 3);
 
-    story.cluster.intake(0).retract("t", &id("a", 1)).await.unwrap();
-    for waited_s in 0.. {
-        let erasures = story.cluster.controller(0).erasures().await;
-        if erasures.iter().all(|erasure| erasure.done) {
-            break;
-        }
-        // These workers keep no summaries, and nobody else says so.
-        for store in (3..12).map(|worker| story.cluster.store(worker)) {
-            let readers = store.shards().into_iter().filter_map(|it| store.local_reader(it).ok());
-            readers.for_each(|reader| reader.note_summaries_erased());
-        }
-        assert!(waited_s < 60, "{erasures:?}, {:?}", story.cluster.ledger(0).key_searches());
-        seconds(1).await;
-    }
+    story.erase(&id("a", 1)).await;
     let owners = story.cluster.ledger(0).owners(table.id, &keys).unwrap();
     assert_eq!(owners, [None, Some(Owners::only(story.owner(0, 0)))]);
     assert_eq!(traces(), 0);

@@ -2,12 +2,13 @@
 //!
 //! It asks one replica, its `source`, for news in one long `poll` after another.
 
+mod exceptions;
 mod poll;
 mod source;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tallyfold_host::Host;
 use tallyfold_model::{
     Attempt, Catalog, Digest, Entry, Error, Layout, NodeId, PartitionId, Removals, Result, Shard,
@@ -23,6 +24,7 @@ use self::source::Hurries;
 use crate::{
     Config, Fences, Outdated,
     cluster::{Cluster, Introduce},
+    exceptions::mirror::Mirror,
     feed::HOLD,
     high_water_mark::{AskWorker, LossAccepted},
     known_digests::KnownDigests,
@@ -86,6 +88,11 @@ struct Inner {
     shunned: Mutex<BTreeMap<NodeId, Instant>>,
     hurries: Mutex<Hurries>,
     digests: Mutex<KnownDigests>,
+    mirror: RwLock<Mirror>,
+    /// Held while exceptions are listed.
+    listing: tokio::sync::Mutex<()>,
+    /// Ends the poll that is held, for one that is answered at once.
+    page_wanted: Notify,
 }
 
 #[derive(Default)]
@@ -129,6 +136,9 @@ impl Follower {
             shunned: Mutex::default(),
             hurries: Mutex::default(),
             digests: Mutex::default(),
+            mirror: RwLock::default(),
+            listing: Default::default(),
+            page_wanted: Notify::new(),
         });
         inner.cluster.serve(&inner, |inner, _, LossAccepted(timeline_ids)| async move {
             let Inner { cluster, known, .. } = &*inner;

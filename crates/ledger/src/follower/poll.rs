@@ -9,7 +9,9 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{Cursor, Follower, Inner, Known, Progress, REPLY_TIMEOUT, Update};
 use crate::{
     Outdated,
-    feed::{Follow, HOLD, Page, held},
+    cluster::Message,
+    exceptions::ExceptionNews,
+    feed::{Follow, FollowV12, HOLD, Page, held},
     tails::{COMPARISON_TIMEOUT, Compare, Tail},
 };
 
@@ -117,25 +119,41 @@ impl Follower {
             sleep(PATIENCE).await;
             self.0.expected.send_replace(Snapshot::EMPTY);
         };
-        let mut page = tokio::select! {
+        let (mut page, mut exceptions) = tokio::select! {
             biased;
-            page = cluster.call(source, follow, limit) => page?,
+            page = self.ask(source, follow, limit) => page?,
+            () = self.0.page_wanted.notified(), if hold => {
+                self.ask(source, in_full(), REPLY_TIMEOUT + slack).await?
+            }
             () = overdue, if hold && seen.is_some() => return Ok(None),
         };
         if may_linger {
             self.0.hurries.lock().note(was_hurried);
         }
         if !self.0.digests.lock().fill_in(&mut page.news, page.digests) {
-            page = cluster.call(source, in_full(), REPLY_TIMEOUT + slack).await?;
+            (page, exceptions) = self.ask(source, in_full(), REPLY_TIMEOUT + slack).await?;
         }
         // The page moves the high-water mark on, which then vouches for all rows.
         self.compare_tails(source, page.through, slack).await?;
         let catalog = page.catalog.clone().unwrap_or_else(|| self.catalog());
         self.0.lineage.cover(cluster, &catalog, page.log_position).await;
         let was_away = seen.is_some() && self.is_adrift();
-        let update = self.take(page, cursor);
+        let update = self.take(page, exceptions, cursor);
         self.give_way_to_twin(&update.layout, was_away);
         Ok(Some(update))
+    }
+
+    async fn ask(
+        &self,
+        source: NodeId,
+        poll: Follow,
+        limit: Duration,
+    ) -> Result<(Page, Option<ExceptionNews>)> {
+        let cluster = &self.0.cluster;
+        match cluster.net.versions().has(FollowV12::SINCE) {
+            true => cluster.call(source, FollowV12(poll), limit).await.map(|it| (it.0, Some(it.1))),
+            false => cluster.call(source, poll, limit).await.map(|page| (page, None)),
+        }
     }
 
     async fn compare_tails(&self, source: NodeId, newest: Snapshot, slack: Duration) -> Result<()> {
@@ -177,7 +195,7 @@ impl Follower {
         }
     }
 
-    fn take(&self, page: Page, cursor: &Cursor) -> Update {
+    fn take(&self, page: Page, exceptions: Option<ExceptionNews>, cursor: &Cursor) -> Update {
         let Page {
             through,
             log_position,
@@ -199,6 +217,10 @@ impl Follower {
             amendment.active.inspect(|&version| self.0.cluster.net.activate(version));
             amendment.apply(Arc::make_mut(&mut known.layout));
             self.0.cluster.learn(&known.layout);
+        }
+        if let Some(news) = exceptions {
+            let held = held(&known.layout, self.0.cluster.me.id, cursor).map(|it| it.0).collect();
+            self.0.mirror.write().advance((known.seen, through), held, catalog.as_deref(), news);
         }
         known.catalog = catalog.unwrap_or_else(|| known.catalog.clone());
         known.fences = fences.unwrap_or_else(|| known.fences.clone());

@@ -50,6 +50,7 @@ impl Ledger {
         consensus::serve(&node);
         ticks::serve(&node);
         feed::serve(&node);
+        crate::exceptions::listing::serve(&node);
         tails::serve(&node);
         time::start(&node);
         retention::start(&node);

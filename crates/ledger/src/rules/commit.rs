@@ -62,7 +62,7 @@ impl Premises {
 /// Why some rows of a keyed table belong in their shard. See [`super::Ownership`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Route {
-    /// The shard still owned all of them after its cession at this snapshot.
+    /// The shard owned all of them at this snapshot or a later one.
     pub last_cession: Snapshot,
     /// The newest of their times that is not reserved, unless that is the last of the zone map.
     pub newest_unreserved: Option<i64>,

@@ -85,13 +85,11 @@ pub trait Directory {
         unclaimed_at: Option<Snapshot>,
         amend: impl FnOnce(Option<Owners>) -> Option<Owners>,
     ) -> Result<()>;
-    /// Adds a key to the list of those that a shard has given up at a snapshot.
-    fn list_cession(&mut self, shard: Shard, at: Snapshot, key: KeyFingerprint);
-    /// Deletes that list.
+    /// Deletes the list of the keys that a shard gave up at a snapshot, which the last release kept.
     fn forget_cession(&mut self, shard: Shard, at: Snapshot);
 }
 
-/// The directory of one table, which keeps no lists of cessions.
+/// The directory of one table, in memory.
 #[cfg(test)]
 pub(crate) type MemoryDirectory = std::collections::BTreeMap<KeyFingerprint, Owners>;
 
@@ -108,8 +106,6 @@ impl Directory for MemoryDirectory {
         self.extend(owners.map(|owners| (key, owners)));
         Ok(())
     }
-
-    fn list_cession(&mut self, _: Shard, _: Snapshot, _: KeyFingerprint) {}
 
     fn forget_cession(&mut self, _: Shard, _: Snapshot) {}
 }

@@ -12,7 +12,7 @@
 //! | 7, partition, last snapshot | a resealed epoch, with its new manifest |
 //! | 8, 9 | as 0 and 1, for a tombstone |
 //! | 10, least fingerprint | a page of the key directory |
-//! | 11, partition, snapshot | the keys that the shard gave up then |
+//! | 11, partition, snapshot | the keys that the shard gave up then, which only the last release wrote |
 //! | 12, snapshot | a record in the journal of the key directory |
 //! | 13 | the layout of its pages |
 //! | 20, partition, last snapshot | an epoch's outline, in place of its timeline |

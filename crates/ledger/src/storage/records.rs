@@ -195,7 +195,7 @@ pub(super) struct Additions<'a> {
     time_notes: Writes,
     /// By their keys.
     resealings: BTreeMap<Bytes, Resealing>,
-    directory: Amendments<'a>,
+    pub directory: Amendments<'a>,
 }
 
 impl<'a> Additions<'a> {

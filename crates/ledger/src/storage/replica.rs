@@ -76,6 +76,7 @@ impl View {
         let mut additions = Additions::to(self);
         let (view, answers) = self.after(entries, &mut additions)?;
         self.index.write(additions.writes()?)?;
+        self.note_changes(std::mem::take(&mut additions.directory.recent));
         Ok((view, answers, additions.partitions()))
     }
 

@@ -10,19 +10,24 @@ use super::*;
 const PLAIN_COMMIT: u8 = 54;
 const PROBE: u8 = 55;
 const LOOK_UP: u8 = 175;
-const LIST_CEDED: u8 = 176;
 const PROVISIONAL_COMMIT: u8 = 177;
+const LIST_EXCEPTIONS: u8 = 179;
 
 impl Story {
     /// Each message takes a millisecond, so a call's request and reply are seen before the next call.
-    fn calm(self) -> Self {
+    pub(super) fn calm(self) -> Self {
         let delay = Duration::from_millis(1);
         self.cluster.wires.set_weather(Weather { delay: delay..=delay, ..Weather::default() });
         self
     }
 
     /// The calls that a batch takes of each of those kinds, and how long it takes.
-    async fn cost(&self, worker: u32, batch: BatchId, rows: &Rows) -> ([usize; 4], Duration) {
+    pub(super) async fn cost(
+        &self,
+        worker: u32,
+        batch: BatchId,
+        rows: &Rows,
+    ) -> ([usize; 4], Duration) {
         let seen = Arc::new(Mutex::new(Vec::new()));
         let noted = seen.clone();
         self.cluster.wires.set_meddler(move |method, body| {
@@ -33,6 +38,17 @@ impl Story {
         self.save(worker, batch, rows).await.unwrap();
         let calls = |id| seen.lock().iter().filter(|&&it| it == id).count() / 2;
         ([LOOK_UP, PROBE, PROVISIONAL_COMMIT, PLAIN_COMMIT].map(calls), began.elapsed())
+    }
+
+    pub(super) async fn hand_over(&self, meter: i64, to: PartitionId, lead_micros: i64) {
+        let keys = RowKeys::of(&self.table(), &self.arrow(&readings([meter], 0))).unwrap();
+        let keys = HandOver { keys: keys.fingerprints, to, within: i64::MAX };
+        self.cluster
+            .ledger(0)
+            .hand_over(self.table().id, keys, lead_micros)
+            .await
+            .unwrap()
+            .unwrap();
     }
 
     /// A worker that holds none of the partitions of the producers `a` and `b`.
@@ -110,9 +126,9 @@ async fn known_keys_take_one_call_and_no_wait_and_only_new_ones_take_a_probe() {
 
     seconds(3).await;
     story.save(0, id("a", 2), &readings(0..10, 2)).await.unwrap();
-    let (calls, from_cache) = story.cost(worker, id("c", 3), &readings([1, 11, 20], 3)).await;
+    let (calls, at_home) = story.cost(worker, id("c", 3), &readings([20, 21, 22], 3)).await;
     assert_eq!(calls, [0, 0, 0, 1]);
-    assert!(looking_up < from_cache + Duration::from_millis(50), "{looking_up:?}, {from_cache:?}");
+    assert!(looking_up < at_home + Duration::from_millis(50), "{looking_up:?}, {at_home:?}");
 
     let ([look_ups, probes, ..], _) = story.cost(worker, id("c", 4), &readings([2, 99], 4)).await;
     assert!(look_ups == 2 && probes > 0, "{look_ups} look-ups, {probes} probes");
@@ -148,27 +164,21 @@ async fn a_forgotten_claim_is_refused_although_the_log_is_as_long_again() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_forgotten_cession_hides_no_other_that_has_taken_its_place() {
+async fn a_forgotten_listing_hides_no_cession_that_has_taken_its_place() {
     let mut story = Story::new().await.settled().await.calm();
-    let worker = story.stranger();
-    story.save(worker, id("editor", 0), &readings([1, 2], 1)).await.unwrap();
-    seconds(3).await;
-    let hand_over = async |story: &Story, meter| {
-        let keys = RowKeys::of(&story.table(), &story.arrow(&readings([meter], 0))).unwrap();
-        let keys = HandOver { keys: keys.fingerprints, to: story.owner(10, 0), within: i64::MAX };
-        story.cluster.ledger(0).hand_over(story.table().id, keys, 0).await.unwrap().unwrap();
-    };
+    story.restart_workers().await;
+    let (worker, to) = (story.stranger(), story.owner(10, 0));
     let late = async |story: &Story| {
         for _ in 0..10 {
             story.cluster.ledger(0).fence_writer(WriterId(0)).await.unwrap();
         }
-        hand_over(story, 1).await;
+        story.hand_over(21, to, 0).await;
     };
-    let batch = (id("editor", 1), readings([2], 9));
-    let early = async |story: &Story| hand_over(story, 2).await;
-    story.save_across_a_loss((worker, LIST_CEDED, 1), batch, late, early).await;
+    let batch = (id("editor", 1), readings([21, 22], 9));
+    let early = async |story: &Story| story.hand_over(22, to, 0).await;
+    story.save_across_a_loss((worker, LIST_EXCEPTIONS, 1), batch, late, early).await;
     seconds(3).await;
-    story.save(worker, id("editor", 2), &readings([2], 10)).await.unwrap();
-    assert_eq!(story.owner(2, 9), story.owner(10, 0));
+    story.save(worker, id("editor", 2), &readings([21, 22], 10)).await.unwrap();
+    assert_eq!([story.owner(21, 9), story.owner(22, 9)], [story.owner(20, 0), to]);
     assert_eq!(story.rows_at_their_owners().await, 34);
 }

@@ -1,10 +1,9 @@
 //! Claims: which partition owns each series key of a keyed table, and how that may change.
 //!
 //! A sender has the ledger *claim* a key before it sends the key's first row, and is told the
-//! [`Owners`], whoever those are. It remembers them, so later commits name no key. Instead, each shard
-//! keeps a list of its *cessions*: the snapshots at which it gave up some keys, and from which time. A
-//! commit says through which cession its sender knew the shard, and is refused if a later one may
-//! concern its rows.
+//! [`Owners`], whoever those are. Commits name no key. Instead, each shard keeps a list of its *cessions*:
+//! the snapshots at which it gave up some keys, and from which time. A commit names a snapshot at which its
+//! rows were the shard's, and is refused if a later cession may concern them.
 //!
 //! A key is *handed over* from a time at which it has no row yet. The ledger knows such a time without
 //! asking any worker: the one after the newest in the shard. So that one meter with a wrong clock does
@@ -31,8 +30,11 @@ use tallyfold_model::{
 
 use super::{commit::Commit, records::Directory};
 
-/// A sender that is further behind than this must forget all that it knew of the shard.
+/// A commit that was routed before so many cessions is refused, whatever its times.
 const REMEMBERED_CESSIONS: usize = 64;
+/// Cessions from times that are so close are kept as one. So the list reaches back a minute of readings, however
+/// many keys change hands.
+const CESSION_GRAIN_MICROS: i64 = 1_000_000;
 /// A key stays with its second owner for at least so long, and with each later one for twice as long
 /// as with the last. So two collectors that both read a meter cannot pass it back and forth for ever.
 const SHORTEST_TENURE_MICROS: i64 = 60_000_000;
@@ -151,19 +153,6 @@ pub struct KeySearch {
 }
 
 impl Ownership {
-    /// The snapshot of a shard's last cession, or the empty one.
-    pub fn last_cession(&self, shard: Shard) -> Snapshot {
-        let last = |it: &ShardOwnership| it.cessions.back().map_or(it.forgotten, |&(at, _)| at);
-        self.of(shard).map_or(Snapshot::EMPTY, last)
-    }
-
-    /// The snapshots of a shard's cessions after one, unless some of them are forgotten.
-    pub fn cessions_after(&self, shard: Shard, known: Snapshot) -> Option<Vec<Snapshot>> {
-        let Some(ownership) = self.of(shard) else { return Some(Vec::new()) };
-        let later = ownership.cessions.iter().map(|&(at, _)| at).filter(|&at| known < at);
-        (ownership.forgotten <= known).then(|| later.collect())
-    }
-
     /// Whether a shard may have given up the key of some row of a commit, since that was routed.
     pub fn is_misrouted(&self, commit: &Commit) -> bool {
         let Some((route, ownership)) = commit.route.as_ref().zip(self.of(commit.shard)) else {
@@ -227,13 +216,15 @@ impl Ownership {
                 }
             }
             KeyChange::HandOver(hand_over) => {
-                for &key in &hand_over.keys {
-                    self.hand_over(at, table, key, (&hand_over, 0), directory)?;
+                for (partition, from) in self.hand_over(at, table, (&hand_over, 0), directory)? {
+                    self.cede(at, shard(partition), from, directory, |last| last.0 == at);
                 }
             }
-            KeyChange::HandOverWithLead(hand_over, lead_micros) => {
-                for &key in &hand_over.keys {
-                    self.hand_over(at, table, key, (&hand_over, lead_micros), directory)?;
+            KeyChange::HandOverWithLead(hand_over, lead) => {
+                for (partition, from) in self.hand_over(at, table, (&hand_over, lead), directory)? {
+                    let is_close =
+                        |last: &(_, i64)| from.saturating_sub(last.1) < CESSION_GRAIN_MICROS;
+                    self.cede(at, shard(partition), from, directory, is_close);
                 }
             }
             KeyChange::Doubt(keys) => {
@@ -241,7 +232,7 @@ impl Ownership {
                     directory.amend(at, id, key, |owners| Some(owners?.doubted(Some(at))))?;
                 }
             }
-            KeyChange::Fence(partition) => self.cede_unlisted(at, shard(partition), directory),
+            KeyChange::Fence(partition) => self.fence(at, shard(partition), directory),
             KeyChange::Vacate { partition, keys, fence } => {
                 let vacated = |owners: Owners| match owners.doubted_at() {
                     Some(doubted_at) if doubted_at < fence => owners.without(partition),
@@ -262,45 +253,57 @@ impl Ownership {
         Ok(())
     }
 
+    /// Gives each key's old owner, and the first time that it has lost.
     fn hand_over(
         &mut self,
         at: Snapshot,
         table: &Table,
-        key: KeyFingerprint,
-        hand_over: (&HandOver, i64),
+        request @ (hand_over, _): (&HandOver, i64),
         directory: &mut impl Directory,
-    ) -> Result<()> {
-        let mut ceded = None;
-        directory.amend(at, table.id, key, |owners| {
-            let owners = owners?;
-            let Some(from) = self.hand_over_time(table, &owners, hand_over) else {
-                return Some(owners);
-            };
-            ceded = Some((owners.last().1, from));
-            Some(owners.handed_over(from, hand_over.0.to, table.watermark))
-        })?;
-        let Some((partition, from)) = ceded else { return Ok(()) };
-        let shard = Shard { table: table.id, partition };
-        directory.list_cession(shard, at, key);
-        self.0.entry(table.id).or_default().last_hand_over = at;
+    ) -> Result<Vec<(PartitionId, i64)>> {
+        let mut ceded = Vec::new();
+        for &key in &hand_over.keys {
+            directory.amend(at, table.id, key, |owners| {
+                let owners = owners?;
+                let Some(from) = self.hand_over_time(table, &owners, request) else {
+                    return Some(owners);
+                };
+                ceded.push((owners.last().1, from));
+                Some(owners.handed_over(from, hand_over.to, table.watermark))
+            })?;
+        }
+        if !ceded.is_empty() {
+            self.0.entry(table.id).or_default().last_hand_over = at;
+        }
+        Ok(ceded)
+    }
+
+    /// Records a cession from a time. It takes in the last ones that it `absorbs`.
+    fn cede(
+        &mut self,
+        at: Snapshot,
+        shard: Shard,
+        mut from: i64,
+        directory: &mut impl Directory,
+        absorbs: impl Fn(&(Snapshot, i64)) -> bool,
+    ) {
         let ownership = self.of_mut(shard);
         let cessions = Arc::make_mut(&mut ownership.cessions);
-        match cessions.back_mut().filter(|(last, _)| *last == at) {
-            Some((_, earliest)) => *earliest = from.min(*earliest),
-            None => cessions.push_back((at, from)),
+        while let Some((earlier, earlier_from)) = cessions.pop_back_if(|last| absorbs(last)) {
+            from = from.min(earlier_from);
+            directory.forget_cession(shard, earlier);
         }
+        cessions.push_back((at, from));
         if cessions.len() > REMEMBERED_CESSIONS
             && let Some((oldest, _)) = cessions.pop_front()
         {
             ownership.forgotten = oldest;
             directory.forget_cession(shard, oldest);
         }
-        Ok(())
     }
 
-    /// Records a cession without saying which keys it is about, and forgets those of the earlier
-    /// ones, since the keys may be erased ones.
-    fn cede_unlisted(&mut self, at: Snapshot, shard: Shard, directory: &mut impl Directory) {
+    /// Records a cession that concerns all times.
+    fn fence(&mut self, at: Snapshot, shard: Shard, directory: &mut impl Directory) {
         let ownership = self.of_mut(shard);
         for &(earlier, _) in std::mem::take(&mut ownership.cessions).iter() {
             directory.forget_cession(shard, earlier);

@@ -9,10 +9,11 @@ use tallyfold_model::{KeyFingerprint, Owners, Result, Shard, Snapshot, TableId};
 use super::{
     buffer::Freshness,
     page::{Change, Page},
+    recent::OwnersChange,
 };
 use crate::{
     rules::Directory,
-    storage::{View, Writes, encode, keys},
+    storage::{View, Writes, keys},
 };
 
 /// The directory of a view, and what has been changed in it since.
@@ -22,13 +23,15 @@ pub(in crate::storage) struct Amendments<'a> {
     /// The same by entry, oldest first.
     journal: BTreeMap<(TableId, Snapshot), Vec<Change>>,
     /// By their keys in the index.
-    cessions: BTreeMap<Bytes, Option<BTreeSet<KeyFingerprint>>>,
+    forgotten_cessions: BTreeSet<Bytes>,
+    /// All the changes but the claims of plain new keys.
+    pub recent: Vec<OwnersChange>,
 }
 
 impl<'a> Amendments<'a> {
     pub fn to(view: &'a View) -> Self {
-        let (changed, journal, cessions) = Default::default();
-        Self { view, changed, journal, cessions }
+        let (changed, journal, forgotten_cessions, recent) = Default::default();
+        Self { view, changed, journal, forgotten_cessions, recent }
     }
 
     pub fn writes(&mut self) -> Writes {
@@ -38,9 +41,7 @@ impl<'a> Amendments<'a> {
             changes.dedup_by_key(|&mut (key, _)| key);
             (keys::directory_journal(table, at), Some(Page::encode(changes)))
         });
-        let listed = |keys: &Option<_>| keys.as_ref().map(|keys| encode(keys).into());
-        let cessions = self.cessions.iter().map(|(key, keys)| (key.clone(), listed(keys)));
-        records.chain(cessions).collect()
+        records.chain(self.forgotten_cessions.iter().map(|key| (key.clone(), None))).collect()
     }
 
     fn owners(
@@ -74,17 +75,15 @@ impl Directory for Amendments<'_> {
         let after = amend(before.clone());
         if after != before {
             self.journal.entry((table, at)).or_default().push((key, after.clone()));
+            if before.is_some() || after.as_ref().and_then(Owners::sole).is_none() {
+                self.recent.push(OwnersChange { at, table, key, before, after: after.clone() });
+            }
             self.changed.insert((table, key), after);
         }
         Ok(())
     }
 
-    fn list_cession(&mut self, shard: Shard, at: Snapshot, key: KeyFingerprint) {
-        let listed = self.cessions.entry(keys::cession(shard, at)).or_default();
-        listed.get_or_insert_default().insert(key);
-    }
-
     fn forget_cession(&mut self, shard: Shard, at: Snapshot) {
-        self.cessions.insert(keys::cession(shard, at), None);
+        self.forgotten_cessions.insert(keys::cession(shard, at));
     }
 }

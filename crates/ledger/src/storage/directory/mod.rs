@@ -13,6 +13,7 @@ mod amendments;
 mod buffer;
 mod fold;
 mod page;
+mod recent;
 #[cfg(test)]
 mod tests;
 
@@ -25,6 +26,7 @@ pub(super) use self::amendments::Amendments;
 use self::{
     buffer::{Buffer, Freshness},
     page::{Change, Layout, overlay},
+    recent::RecentChanges,
 };
 use super::{Pairs, View, decode, keys};
 
@@ -37,6 +39,7 @@ pub(super) struct Directories {
     /// Whoever holds it for reading finds the pages, their layout and the journal in step.
     folding: RwLock<()>,
     buffers: Mutex<BTreeMap<TableId, Buffer>>,
+    recent: RwLock<RecentChanges>,
 }
 
 impl View {
@@ -65,9 +68,32 @@ impl View {
         Ok(all)
     }
 
-    /// The keys that a shard gave up at a snapshot, unless the list has been deleted.
-    pub fn ceded_keys(&self, shard: Shard, at: Snapshot) -> Result<Option<Vec<KeyFingerprint>>> {
-        self.index.get(&keys::cession(shard, at))?.map(|bytes| decode(&bytes)).transpose()
+    /// Every key that has no [sole](Owners::sole) owner, as of this view or a later one.
+    pub fn exceptions(
+        &self,
+        table: TableId,
+        mut visit: impl FnMut(KeyFingerprint, &Owners),
+    ) -> Result<()> {
+        let (pages, mut changes) = {
+            let _no_fold_meanwhile = self.directories.folding.read();
+            let changes: Vec<_> =
+                self.with_buffer(table, Freshness::AtLeast, |it| it.changes().collect())?;
+            (self.directory_pages(table, 0), changes)
+        };
+        changes.sort_unstable_by_key(|&(key, _)| key);
+        let mut visit = |(key, owners): &Change| {
+            owners.iter().filter(|it| it.sole().is_none()).for_each(|it| visit(*key, it));
+        };
+        for pair in pages {
+            let is_unchanged =
+                |it: &&Change| changes.binary_search_by_key(&it.0, |it| it.0).is_err();
+            page::Page::decode_exceptions(&pair?.1)?
+                .iter()
+                .filter(is_unchanged)
+                .for_each(&mut visit);
+        }
+        changes.iter().for_each(visit);
+        Ok(())
     }
 
     /// See [`crate::Ledger::keys_of`].

@@ -89,6 +89,9 @@ impl World {
 
         let mut moved = self.truth.clone();
         moved.retain(|_, owners| owners.sole().is_none());
+        let mut exceptions = BTreeMap::new();
+        self.view.exceptions(TABLE, |key, it| drop(exceptions.insert(key, it.clone()))).unwrap();
+        assert!(exceptions == moved);
         self.view.handed_over(TABLE, Snapshot::EMPTY, |key, _| drop(moved.remove(&key))).unwrap();
         assert!(moved.is_empty());
     }

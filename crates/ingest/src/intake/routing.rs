@@ -1,0 +1,193 @@
+//! The division of a batch's rows among their keys' owners, as far as those are known.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Deref,
+    sync::Arc,
+};
+
+use arrow::array::{ArrayRef, RecordBatch};
+use rustc_hash::FxHashMap;
+use tallyfold_ledger::{Claim, LogPosition};
+use tallyfold_model::{
+    Error, KeyFingerprint, Owners, PartitionId, Result, RowKeys, Snapshot, Table,
+};
+
+/// Other commands wait while the ledger enters so many keys, which takes some tens of milliseconds.
+pub const KEYS_IN_A_COMMAND: usize = 8192;
+/// A row that is further ahead of this node's clock has its time reserved for its key.
+const AHEAD_MICROS: i64 = 600_000_000;
+
+/// The keys of a batch's rows, as the ledger knows them and as the store does.
+pub struct BatchKeys {
+    rows: RowKeys,
+    /// The columns of the series key.
+    pub series: Vec<ArrayRef>,
+}
+
+impl BatchKeys {
+    pub fn of(table: &Table, rows: &RecordBatch) -> Result<Self> {
+        let series = table.spec.series_key().unwrap_or_default().into_iter();
+        let series = series.map(|at| rows.column(at).clone()).collect();
+        Ok(Self { rows: RowKeys::of(table, rows)?, series })
+    }
+}
+
+impl Deref for BatchKeys {
+    type Target = RowKeys;
+
+    fn deref(&self) -> &RowKeys {
+        &self.rows
+    }
+}
+
+/// The rows of a batch that one partition owns.
+#[derive(Clone)]
+pub struct Share {
+    pub partition: PartitionId,
+    /// See [`tallyfold_ledger::Route::last_cession`].
+    pub last_cession: Snapshot,
+    /// Their positions in the batch.
+    pub rows: Vec<u32>,
+    /// The newest of their times that is not reserved.
+    pub newest_unreserved: i64,
+    /// The positions in the log of the [provisional](super::relayed_keys) answers that it rests on.
+    pub provisional: BTreeSet<LogPosition>,
+}
+
+impl Share {
+    /// One without rows. It rests on no claim, so no cession concerns it.
+    pub fn empty(partition: PartitionId) -> Self {
+        let (rows, provisional) = Default::default();
+        let (last_cession, newest_unreserved) = (Snapshot(u64::MAX), i64::MIN);
+        Self { partition, last_cession, rows, newest_unreserved, provisional }
+    }
+}
+
+/// What some owners rest on.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Basis {
+    /// They were right at this snapshot or a later one.
+    pub as_of: Snapshot,
+    /// See [`Share::provisional`].
+    pub provisional: Option<LogPosition>,
+}
+
+impl From<Snapshot> for Basis {
+    fn from(as_of: Snapshot) -> Self {
+        Self { as_of, provisional: None }
+    }
+}
+
+/// What is known of a key's owners.
+pub enum Known<'a> {
+    Sole(PartitionId),
+    Owners(&'a Owners),
+}
+
+impl Known<'_> {
+    /// The owner of a row, unless it takes a claim. A row `is_ahead` if its time must be reserved.
+    fn owner(self, time: i64, is_ahead: bool) -> Option<PartitionId> {
+        match self {
+            Self::Sole(partition) => (!is_ahead).then_some(partition),
+            Self::Owners(owners) => {
+                let is_reserved = !is_ahead || Some(time) <= owners.reserved_through();
+                (is_reserved && owners.doubted_at().is_none()).then(|| owners.at(time))
+            }
+        }
+    }
+}
+
+/// The shares of a batch as far as they are known.
+pub struct Routing {
+    keys: Arc<BatchKeys>,
+    /// Later times must be reserved.
+    horizon: i64,
+    shares: BTreeMap<PartitionId, Share>,
+    /// The rows that are in no share yet.
+    unknown: Vec<u32>,
+}
+
+impl Routing {
+    /// That of some rows of a batch, of which nothing is known yet.
+    pub fn new(keys: Arc<BatchKeys>, rows: Vec<u32>, wall_clock_micros: i64) -> Self {
+        let horizon = wall_clock_micros.max(0).saturating_add(AHEAD_MICROS);
+        Self { keys, horizon, shares: BTreeMap::new(), unknown: rows }
+    }
+
+    pub fn keys(&self) -> &BatchKeys {
+        &self.keys
+    }
+
+    pub fn unknown_rows(&self) -> usize {
+        self.unknown.len()
+    }
+
+    /// The key of each of those.
+    pub fn unknown_keys(&self) -> impl Iterator<Item = KeyFingerprint> {
+        self.unknown.iter().map(|&row| self.keys.fingerprints[row as usize])
+    }
+
+    /// Adds to the shares those of the unknown rows of whose keys a function knows.
+    pub fn assign<'a>(
+        &mut self,
+        known: impl Fn(usize, KeyFingerprint) -> Option<(Known<'a>, Basis)>,
+    ) {
+        let RowKeys { fingerprints, times } = &self.keys.rows;
+        let mut last: Option<(&mut Share, Basis)> = None;
+        for row in std::mem::take(&mut self.unknown) {
+            let (key, time) = (fingerprints[row as usize], times[row as usize]);
+            let is_ahead = self.horizon < time;
+            let owner = |(known, basis): (Known, _)| Some((known.owner(time, is_ahead)?, basis));
+            let Some((partition, basis)) = known(row as usize, key).and_then(owner) else {
+                self.unknown.push(row);
+                continue;
+            };
+            let share = match last.take() {
+                Some((share, same)) if share.partition == partition && same == basis => share,
+                _ => {
+                    let share = self.shares.entry(partition).or_insert(Share::empty(partition));
+                    share.last_cession = share.last_cession.min(basis.as_of);
+                    share.provisional.extend(basis.provisional);
+                    share
+                }
+            };
+            share.rows.push(row);
+            if !is_ahead {
+                share.newest_unreserved = share.newest_unreserved.max(time);
+            }
+            last = Some((share, basis));
+        }
+    }
+
+    /// The claims that it takes to know the other rows. The keys are in order.
+    pub fn claims(&self, homes: &[PartitionId]) -> Vec<Claim> {
+        let mut newest = FxHashMap::default();
+        for (&row, key) in self.unknown.iter().zip(self.unknown_keys()) {
+            let time = self.keys.times[row as usize];
+            let known = newest.entry(key).or_insert(time);
+            *known = time.max(*known);
+        }
+        let mut newest = Vec::from_iter(newest);
+        newest.sort_unstable();
+        // A clock that stays wrong needs a new reservation only once it has gone as far again.
+        let reservation = |&(key, time): &(_, i64)| {
+            (self.horizon < time).then(|| (key, time.saturating_add(time - self.horizon)))
+        };
+        let claim = |keys: &[(KeyFingerprint, i64)]| Claim {
+            keys: keys.iter().map(|&(key, _)| key).collect(),
+            reservations: keys.iter().filter_map(reservation).collect(),
+            homes: homes.to_vec(),
+        };
+        newest.chunks(KEYS_IN_A_COMMAND).map(claim).collect()
+    }
+
+    pub fn finish(self) -> Result<Vec<Share>> {
+        if !self.unknown.is_empty() {
+            return Err(Error::corrupt("the ledger has not named the owner of every key"));
+        }
+        let mut shares = Vec::from_iter(self.shares.into_values());
+        shares.iter_mut().for_each(|share| share.rows.sort());
+        Ok(shares)
+    }
+}
