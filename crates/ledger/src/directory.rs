@@ -10,7 +10,8 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tallyfold_codec::PlacedKey;
 use tallyfold_model::{
-    Error, KeyFingerprint, Owners, PartitionId, Result, RowKeys, Shard, Snapshot, TableId, Version,
+    Error, KeyFingerprint, Owners, PartitionId, Result, RowKeys, Shard, Snapshot, TableId,
+    TimeSpan, Version,
 };
 
 use crate::{
@@ -123,6 +124,25 @@ impl Ledger {
                 Err(unmet) => self.change_keys(table, unmet).await?,
             };
         }
+    }
+
+    /// The same as [`Self::claim_keys`] for only some times of each key.
+    pub async fn claim_times(
+        &self,
+        table: TableId,
+        claim: Claim,
+        times: Vec<TimeSpan>,
+    ) -> Result<LookedUp> {
+        let asked = Arc::new((claim.clone(), times.clone()));
+        let is_met = move |view: &Arc<View>| {
+            let (claim, times) = &*asked;
+            let mut all = claim.keys.iter().zip(times).zip(view.owners(table, &claim.keys)?);
+            Ok(all.all(|((&key, &times), it)| claim.applied_during(key, times, it.clone()) == it))
+        };
+        if !self.0.read_at_length(self.0.furthest(), is_met).await? {
+            self.change_keys(table, KeyChange::ClaimTimes(claim.clone(), times)).await?;
+        }
+        self.claim_keys(table, claim).await
     }
 
     /// The keys whose owners have changed after a snapshot, and the snapshot through which that is known, unless

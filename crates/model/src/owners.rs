@@ -10,7 +10,7 @@
 //!
 //! So a stored row never changes its owner, and the newest [`Owners`] are right for every snapshot.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{PartitionId, RetentionWatermark, Snapshot, TimeSpan};
 
@@ -18,6 +18,7 @@ use crate::{PartitionId, RetentionWatermark, Snapshot, TimeSpan};
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Owners {
     first: PartitionId,
+    #[serde(serialize_with = "store", deserialize_with = "load")]
     details: Option<Box<Details>>,
 }
 
@@ -27,6 +28,34 @@ struct Details {
     hand_overs: Vec<(i64, PartitionId)>,
     reserved_through: Option<i64>,
     doubted_at: Option<Snapshot>,
+    #[serde(skip)]
+    bounds: Option<TimeSpan>,
+}
+
+/// How details are stored. By position, the first two are the `Option` of version 11.
+#[derive(Serialize, Deserialize)]
+enum Stored<D> {
+    Nothing,
+    Details(D),
+    DetailsAndBounds(D, TimeSpan),
+}
+
+fn store<S: Serializer>(details: &Option<Box<Details>>, out: S) -> Result<S::Ok, S::Error> {
+    let stored = |details| match details {
+        &Details { bounds: Some(bounds), .. } => Stored::DetailsAndBounds(details, bounds),
+        _ => Stored::Details(details),
+    };
+    details.as_deref().map_or(Stored::Nothing, stored).serialize(out)
+}
+
+fn load<'de, D: Deserializer<'de>>(input: D) -> Result<Option<Box<Details>>, D::Error> {
+    Ok(match Stored::<Details>::deserialize(input)? {
+        Stored::Nothing => None,
+        Stored::Details(details) => Some(details.into()),
+        Stored::DetailsAndBounds(details, it) => {
+            Some(Details { bounds: Some(it), ..details }.into())
+        }
+    })
 }
 
 impl Owners {
@@ -73,6 +102,36 @@ impl Owners {
     /// row for it must claim it again, or else that owner vacates it.
     pub fn doubted_at(&self) -> Option<Snapshot> {
         self.details.as_ref()?.doubted_at
+    }
+
+    /// The times that have been claimed, which are nearly always all. The key has no row at any other, and
+    /// whoever brings the first takes all the times on that side.
+    pub fn claimed(&self) -> TimeSpan {
+        self.details.as_ref().and_then(|details| details.bounds).unwrap_or(TimeSpan::ALL)
+    }
+
+    /// One partition, which has [claimed](Self::claimed) only some times.
+    pub fn only_during(partition: PartitionId, times: TimeSpan) -> Self {
+        Self::only(partition).bounded(times)
+    }
+
+    /// The owners after a partition has taken the unclaimed times on each side that some times reach into.
+    pub fn extended(self, times: TimeSpan, to: PartitionId) -> Self {
+        let (mut claimed, mut tenures) = (self.claimed(), Vec::from_iter(self.tenures()));
+        if times.first < claimed.first {
+            tenures[0].0 = std::mem::replace(&mut claimed.first, i64::MIN);
+            tenures.insert(0, (i64::MIN, to));
+        }
+        if claimed.last < times.last {
+            tenures.push((std::mem::replace(&mut claimed.last, i64::MAX) + 1, to));
+        }
+        tenures.dedup_by_key(|(_, owner)| *owner);
+        let (_, first) = tenures.remove(0);
+        Self { first, ..self }.amended(|details| details.hand_overs = tenures).bounded(claimed)
+    }
+
+    fn bounded(self, claimed: TimeSpan) -> Self {
+        self.amended(|details| details.bounds = Some(claimed).filter(|&it| it != TimeSpan::ALL))
     }
 
     /// The same owners, who must keep the key through at least this time.
@@ -128,6 +187,27 @@ mod tests {
         assert_eq!(owners.without(B), Some(Owners::only(A)));
         assert_eq!(owners.without(A), Some(Owners::only(B)));
         assert_eq!(Owners::only(A).without(A), None);
+    }
+
+    #[test]
+    fn two_partitions_that_claim_their_own_times_agree_in_either_order() {
+        let [until, from] =
+            [(i64::MIN, 9), (10, i64::MAX)].map(|(first, last)| TimeSpan { first, last });
+        let moved = Owners::only(A).handed_over(10, B, NONE);
+        assert_eq!(Owners::only_during(A, until).extended(from, B), moved);
+        assert_eq!(Owners::only_during(B, from).extended(until, A), moved);
+        assert_eq!(Owners::only_during(A, until).extended(from, A), Owners::only(A));
+        assert_eq!(moved.clone().extended(TimeSpan::ALL, PartitionId(3)), moved);
+    }
+
+    #[test]
+    fn owners_are_stored_as_version_11_did_unless_they_have_bounds() {
+        let doubted = Owners::only(A).doubted(Some(Snapshot(7)));
+        let bounded = Owners::only_during(B, TimeSpan { first: 0, last: 1 });
+        let all = [Owners::only(A), doubted, bounded];
+        let bytes = crate::encoding::encode(&all).unwrap();
+        assert_eq!(bytes[..8], [1, 0, 1, 1, 0, 0, 1, 7]);
+        assert_eq!(crate::encoding::take::<[Owners; 3]>(&bytes).unwrap().0, all);
     }
 
     #[test]

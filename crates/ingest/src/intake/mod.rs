@@ -17,6 +17,7 @@ mod homes;
 mod known_owners;
 mod ledger;
 mod lost_parts;
+mod movers;
 mod owner_cache;
 mod pack;
 mod parts;

@@ -7,11 +7,12 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use rustc_hash::FxHashMap;
-use tallyfold_ledger::LookedUp;
-use tallyfold_model::{KeyFingerprint, Owners, PartitionId, Result, Table, TableId};
+use tallyfold_ledger::{Claim, LookedUp};
+use tallyfold_model::{KeyFingerprint, Owners, PartitionId, Result, Table, TableId, Version};
 
 use super::{
     Shared,
+    movers::take_movers,
     relayed_keys::{Told, Unmet},
     routing::{Basis, BatchKeys, KEYS_IN_A_COMMAND, Known, Routing, Share},
 };
@@ -26,6 +27,41 @@ const QUICK_ROWS: usize = 16_384;
 struct Answer {
     owners: Vec<(KeyFingerprint, Owners)>,
     basis: Basis,
+}
+
+/// What the ledger is asked about the unknown rows.
+#[derive(Clone, Copy)]
+enum Question {
+    /// Who owns them. It changes nothing.
+    Owners,
+    /// The same, and new keys are claimed.
+    Claim,
+    /// The same, but [movers](super::movers) only for their own times.
+    ClaimOwnTimes,
+    /// Their keys have owners, who have left those times open.
+    ClaimOpenTimes,
+}
+
+impl Question {
+    fn requests(self, routing: &Routing, homes: &[PartitionId]) -> Vec<(Claim, Unmet)> {
+        let (mut whole, mut requests) = (routing.wanted(), Vec::new());
+        let in_part = match self {
+            Self::Owners | Self::Claim => Vec::new(),
+            Self::ClaimOwnTimes => take_movers(&routing.keys().times, &mut whole),
+            Self::ClaimOpenTimes => {
+                std::mem::take(&mut whole).into_iter().map(|it| (it, it.1)).collect()
+            }
+        };
+        for wanted in whole.chunks(KEYS_IN_A_COMMAND) {
+            let unmet = if let Self::Owners = self { Unmet::List } else { Unmet::Claim };
+            requests.push((routing.claim(wanted, homes), unmet));
+        }
+        for some in in_part.chunks(KEYS_IN_A_COMMAND) {
+            let (wanted, times): (Vec<_>, _) = some.iter().copied().unzip();
+            requests.push((routing.claim(&wanted, homes), Unmet::ClaimTimes(times)));
+        }
+        requests
+    }
 }
 
 impl Shared {
@@ -43,12 +79,17 @@ impl Shared {
         // Only new keys need a home, and so a probe. For very many, that costs less than to ask twice.
         let has_choice = || self.ledger.layout().partitions.len() > 1;
         if (1..=KEYS_IN_A_COMMAND).contains(&routing.unknown_rows()) && has_choice() {
-            routing = self.ask(table.id, routing, Vec::new(), Unmet::List).await?;
+            routing = self.ask(table.id, routing, Vec::new(), Question::Owners).await?;
         }
         if routing.unknown_rows() > 0 {
             let homes =
                 if has_choice() { self.answering_homes(&routing, homes).await } else { homes() };
-            routing = self.ask(table.id, routing, homes, Unmet::Claim).await?;
+            let leaves_times = has_choice() && self.net.versions().has(Version::V12);
+            let question = if leaves_times { Question::ClaimOwnTimes } else { Question::Claim };
+            routing = self.ask(table.id, routing, homes.clone(), question).await?;
+            if routing.unknown_rows() > 0 {
+                routing = self.ask(table.id, routing, homes, Question::ClaimOpenTimes).await?;
+            }
         }
         self.work_on(count, || routing.finish()).await
     }
@@ -59,12 +100,12 @@ impl Shared {
         table: TableId,
         routing: Routing,
         homes: Vec<PartitionId>,
-        unmet: Unmet,
+        question: Question,
     ) -> Result<Routing> {
         let count = routing.unknown_rows();
         let (claims, mut routing) =
-            self.work_on(count, move || (routing.claims(&homes), routing)).await;
-        let asked = Vec::from_iter(claims.into_iter().map(|claim| async move {
+            self.work_on(count, move || (question.requests(&routing, &homes), routing)).await;
+        let asked = Vec::from_iter(claims.into_iter().map(|(claim, unmet)| async move {
             let keys = (0..).zip(claim.keys.clone());
             let Told { answer: LookedUp { owners, as_of, unmet }, provisional } =
                 self.ledger.look_up(table, claim, unmet).await?;

@@ -10,7 +10,7 @@ use arrow::array::{ArrayRef, RecordBatch};
 use rustc_hash::FxHashMap;
 use tallyfold_ledger::{Claim, LogPosition};
 use tallyfold_model::{
-    Error, KeyFingerprint, Owners, PartitionId, Result, RowKeys, Snapshot, Table,
+    Error, KeyFingerprint, Owners, PartitionId, Result, RowKeys, Snapshot, Table, TimeSpan,
 };
 
 /// Other commands wait while the ledger enters so many keys, which takes some tens of milliseconds.
@@ -20,7 +20,7 @@ const AHEAD_MICROS: i64 = 600_000_000;
 
 /// The keys of a batch's rows, as the ledger knows them and as the store does.
 pub struct BatchKeys {
-    rows: RowKeys,
+    pub rows: RowKeys,
     /// The columns of the series key.
     pub series: Vec<ArrayRef>,
 }
@@ -30,6 +30,21 @@ impl BatchKeys {
         let series = table.spec.series_key().unwrap_or_default().into_iter();
         let series = series.map(|at| rows.column(at).clone()).collect();
         Ok(Self { rows: RowKeys::of(table, rows)?, series })
+    }
+
+    /// The first and the last time of each key among some rows.
+    pub fn times_by_key(
+        &self,
+        rows: impl Iterator<Item = u32>,
+    ) -> FxHashMap<KeyFingerprint, TimeSpan> {
+        let mut spans = FxHashMap::<_, TimeSpan>::default();
+        for (key, time) in
+            rows.map(|row| (self.fingerprints[row as usize], self.times[row as usize]))
+        {
+            let row = TimeSpan { first: time, last: time };
+            spans.entry(key).and_modify(|it| *it = it.hull(row)).or_insert(row);
+        }
+        spans
     }
 }
 
@@ -92,7 +107,9 @@ impl Known<'_> {
             Self::Sole(partition) => (!is_ahead).then_some(partition),
             Self::Owners(owners) => {
                 let is_reserved = !is_ahead || Some(time) <= owners.reserved_through();
-                (is_reserved && owners.doubted_at().is_none()).then(|| owners.at(time))
+                let is_claimed = owners.claimed().overlaps(TimeSpan { first: time, last: time });
+                (is_reserved && is_claimed && owners.doubted_at().is_none())
+                    .then(|| owners.at(time))
             }
         }
     }
@@ -160,26 +177,24 @@ impl Routing {
         }
     }
 
-    /// The claims that it takes to know the other rows. The keys are in order.
-    pub fn claims(&self, homes: &[PartitionId]) -> Vec<Claim> {
-        let mut newest = FxHashMap::default();
-        for (&row, key) in self.unknown.iter().zip(self.unknown_keys()) {
-            let time = self.keys.times[row as usize];
-            let known = newest.entry(key).or_insert(time);
-            *known = time.max(*known);
-        }
-        let mut newest = Vec::from_iter(newest);
-        newest.sort_unstable();
+    /// Each key of those rows with their times, in order.
+    pub fn wanted(&self) -> Vec<(KeyFingerprint, TimeSpan)> {
+        let mut wanted = Vec::from_iter(self.keys.times_by_key(self.unknown.iter().copied()));
+        wanted.sort_unstable_by_key(|&(key, _)| key);
+        wanted
+    }
+
+    /// The claim that it takes to know the owners of some wanted keys.
+    pub fn claim(&self, wanted: &[(KeyFingerprint, TimeSpan)], homes: &[PartitionId]) -> Claim {
         // A clock that stays wrong needs a new reservation only once it has gone as far again.
-        let reservation = |&(key, time): &(_, i64)| {
-            (self.horizon < time).then(|| (key, time.saturating_add(time - self.horizon)))
+        let reservation = |&(key, TimeSpan { last, .. }): &(_, _)| {
+            (self.horizon < last).then(|| (key, last.saturating_add(last - self.horizon)))
         };
-        let claim = |keys: &[(KeyFingerprint, i64)]| Claim {
-            keys: keys.iter().map(|&(key, _)| key).collect(),
-            reservations: keys.iter().filter_map(reservation).collect(),
+        Claim {
+            keys: wanted.iter().map(|&(key, _)| key).collect(),
+            reservations: wanted.iter().filter_map(reservation).collect(),
             homes: homes.to_vec(),
-        };
-        newest.chunks(KEYS_IN_A_COMMAND).map(claim).collect()
+        }
     }
 
     pub fn finish(self) -> Result<Vec<Share>> {

@@ -12,9 +12,8 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use tallyfold_ledger::HandOver;
-use tallyfold_model::{KeyFingerprint, PartitionId, Result, RowKeys, Snapshot, TableId, TimeSpan};
+use tallyfold_model::{KeyFingerprint, PartitionId, Result, Snapshot, TableId, TimeSpan};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
@@ -62,13 +61,8 @@ impl Visitors {
 
 impl Visit {
     /// The visitors among some rows of a batch, if there are any.
-    fn among(keys: &RowKeys, away: &[u32]) -> Option<Self> {
-        let mut times_of = FxHashMap::<_, TimeSpan>::default();
-        times_of.reserve(keys.times.len());
-        for (&key, &time) in keys.fingerprints.iter().zip(&keys.times) {
-            let row = TimeSpan { first: time, last: time };
-            times_of.entry(key).and_modify(|it| *it = it.hull(row)).or_insert(row);
-        }
+    fn among(keys: &BatchKeys, away: &[u32]) -> Option<Self> {
+        let times_of = keys.times_by_key(0..keys.times.len() as u32);
         let round = last_round(times_of.values().map(|it| it.last).collect())?;
         let rows = away.iter().map(|&at| (keys.fingerprints[at as usize], keys.times[at as usize]));
         let is_live = |(key, time): &(_, i64)| round <= *time && times_of[key].last == *time;
@@ -180,6 +174,8 @@ impl Shared {
 
 #[cfg(test)]
 mod tests {
+    use tallyfold_model::RowKeys;
+
     use super::*;
 
     const MINUTE: i64 = 60_000_000;
@@ -190,7 +186,8 @@ mod tests {
             rows.into_iter().map(|(key, minute)| (KeyFingerprint(key), minute * MINUTE)).unzip();
         let away = (0..fingerprints.len() as u32).filter(|&it| fingerprints[it as usize].0 >= 100);
         let away = Vec::from_iter(away);
-        Visit::among(&RowKeys { fingerprints, times: times.into() }, &away)
+        let rows = RowKeys { fingerprints, times: times.into() };
+        Visit::among(&BatchKeys { rows, series: Vec::new() }, &away)
     }
 
     fn round(keys: std::ops::Range<u64>, minute: i64) -> impl Iterator<Item = (u64, i64)> {

@@ -29,6 +29,8 @@ use super::{
 use crate::copies::{self, Form, Keep};
 
 const MOST_TRIES: u32 = 6;
+/// A smaller part travels whole. Its few rows seldom come again, and a delta would open a stream at each replica.
+const FEWEST_ROWS_OF_A_DELTA_PART: u32 = 32;
 const OVERLOAD_PAUSE: Duration = Duration::from_millis(250);
 
 /// A checked batch, or a part of one, ready to travel.
@@ -116,6 +118,12 @@ pub struct Piece<'a> {
     pub partition: PartitionId,
     pub parcel: Cow<'a, Parcel>,
     pub route: Option<Route>,
+}
+
+impl Piece<'_> {
+    fn is_part(&self) -> bool {
+        self.route.as_ref().is_some_and(|route| route.part.is_some())
+    }
 }
 
 /// A batch that is durable on its replicas, who keep it for as long as this value lives.
@@ -303,6 +311,7 @@ impl<'a> Copier<'a> {
         // A replica stores a delta under the hash of its rows, which the digest of remains is not.
         if self.transfer == Transfer::Produced
             && !parcel.digest.is_of_remains()
+            && !(piece.is_part() && parcel.rows < FEWEST_ROWS_OF_A_DELTA_PART)
             && self.failures.is_empty()
             && partition.replicas != [intake.net.me()]
         {

@@ -428,6 +428,41 @@ async fn a_meter_that_has_moved_is_handed_over_and_its_past_stays() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_meter_that_has_moved_within_its_history_takes_no_part_whichever_producer_comes_first() {
+    for (order, node) in [(["a", "b"], 0), (["b", "a"], 0), (["a", "b"], 7), (["b", "a"], 7)] {
+        let story = Story::new().await.settled().await;
+        for producer in order {
+            let (own, times) = if producer == "a" { (0..10, 1..4) } else { (10..20, 4..8) };
+            let round =
+                |time| readings(own.clone().chain(times.contains(&time).then_some(77)), time);
+            story.save(node, id(producer, 1), &(1..8).flat_map(round).collect()).await.unwrap();
+        }
+        story.save(node, id("a", 2), &readings([0, 77], -100)).await.unwrap();
+        story.save(node, id("b", 2), &readings([10, 77], 100)).await.unwrap();
+        for batch in [id("a", 1), id("a", 2), id("b", 1), id("b", 2)] {
+            assert_eq!(story.parts(&batch).await.len(), 1, "{batch} of {order:?}");
+        }
+        assert_eq!(story.rows_at_their_owners().await, 30 + 147 + 4);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_times_that_a_mover_has_left_open_go_to_whoever_brings_one() {
+    let story = Story::new().await.settled().await;
+    let round = |time| readings((0..10).chain((3..5).contains(&time).then_some(77)), time);
+    story.save(7, id("a", 1), &(1..8).flat_map(round).collect()).await.unwrap();
+    seconds(3).await;
+    let save = |node, producer, time| {
+        let story = &story;
+        async move { story.save(node, id(producer, time as u64), &readings([77], time)).await.unwrap() }
+    };
+    join_all([save(7, "b", 2), save(0, "c", 2), save(4, "b", 5), save(1, "c", 6)]).await;
+    assert_eq!(story.owner(77, 3), story.owner(0, 0));
+    assert!([2, 5].iter().all(|&time| story.owner(77, time) != story.owner(0, 0)));
+    assert_eq!(story.rows_at_their_owners().await, 30 + 72 + 4);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_meter_whose_old_owner_is_away_is_taken_over_for_the_very_batch() {
     let mut story = Story::new().await.settled().await;
     let (old, home) = (story.owner(3, 0), story.owner(10, 0));

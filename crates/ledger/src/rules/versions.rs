@@ -172,7 +172,7 @@ impl KeyChange {
             | Self::Vacate { .. }
             | Self::Searched(..)
             | Self::ClaimNew(..) => Version::FIRST,
-            Self::HandOverWithLead(..) => Version::V12,
+            Self::HandOverWithLead(..) | Self::ClaimTimes(..) => Version::V12,
         }
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tallyfold_ledger::{Claim, HandOver, Ledger, LogPosition, LookedUp};
-use tallyfold_model::{BatchId, Entry, PartitionId, Result, Snapshot, TableId, Version};
+use tallyfold_model::{BatchId, Entry, PartitionId, Result, Snapshot, TableId, TimeSpan, Version};
 use tallyfold_net::{Method, Net, Purpose, Request};
 use tokio::time::timeout;
 
@@ -47,10 +47,12 @@ pub struct Told {
 }
 
 /// What is to be done about keys whose claim would change the directory.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(PartialEq, Eq, Serialize, Deserialize)]
 pub enum Unmet {
     List,
     Claim,
+    /// Only these times of each are claimed.
+    ClaimTimes(Vec<TimeSpan>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -93,6 +95,7 @@ async fn look_up(ledger: &Ledger, table: TableId, claim: Claim, unmet: Unmet) ->
     match unmet {
         Unmet::List => ledger.look_up_keys(table, claim).await,
         Unmet::Claim => ledger.claim_keys(table, claim).await,
+        Unmet::ClaimTimes(times) => ledger.claim_times(table, claim, times).await,
     }
 }
 

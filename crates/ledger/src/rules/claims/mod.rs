@@ -9,6 +9,9 @@
 //! asking any worker: the one after the newest in the shard. So that one meter with a wrong clock does
 //! not push that into the far future, a sender *reserves* such times for their key alone.
 //!
+//! A meter may have moved before its history is loaded. Each of its producers then claims only its own times,
+//! so neither has rows at the other's home, whichever comes first.
+//!
 //! A key whose rows have all been erased or have expired is released in three steps. It is *doubted*, so
 //! that whoever looks it up must claim it again. The shard is *fenced*, which is a cession, so that
 //! everybody looks it up. If a replica that is complete through the fence still has no row of the key,
@@ -25,7 +28,7 @@ use std::{
 use rpds::RedBlackTreeMapSync as SharedMap;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    KeyFingerprint, Owners, PartitionId, Result, Shard, Snapshot, Table, TableId,
+    KeyFingerprint, Owners, PartitionId, Result, Shard, Snapshot, Table, TableId, TimeSpan,
 };
 
 use super::{commit::Commit, records::Directory};
@@ -67,6 +70,8 @@ pub enum KeyChange {
     /// Gives their later times to another partition, as far as that is worth it. The old owner keeps so many
     /// microseconds beyond its newest row, in which the senders can hear of it.
     HandOverWithLead(HandOver, i64),
+    /// A [`Self::Claim`] of only some [times](Owners::claimed) of each key.
+    ClaimTimes(Claim, Vec<TimeSpan>),
 }
 
 /// A request for the owners of some keys, which must have one afterwards.
@@ -98,6 +103,7 @@ impl KeyChange {
         match self {
             Self::Claim(Claim { keys, .. })
             | Self::ClaimNew(Claim { keys, .. }, _)
+            | Self::ClaimTimes(Claim { keys, .. }, _)
             | Self::HandOver(HandOver { keys, .. })
             | Self::HandOverWithLead(HandOver { keys, .. }, _)
             | Self::Doubt(keys)
@@ -110,9 +116,24 @@ impl KeyChange {
 impl Claim {
     /// The owners of a key after this claim. It has none only if there is no home.
     pub fn applied_to(&self, key: KeyFingerprint, owners: Option<Owners>) -> Option<Owners> {
-        let home = || self.homes.get(key.slot().checked_rem(self.homes.len())?).copied();
-        let owners = owners.or_else(|| home().map(Owners::only))?;
+        let owners = owners.or_else(|| self.home_of(key).map(Owners::only))?;
         Some(owners.doubted(None).reserving(self.reservations.get(&key).copied()))
+    }
+
+    /// The same for a claim of only some of its times.
+    pub fn applied_during(
+        &self,
+        key: KeyFingerprint,
+        times: TimeSpan,
+        owners: Option<Owners>,
+    ) -> Option<Owners> {
+        let Some(home) = self.home_of(key) else { return owners };
+        let owners = owners.map_or(Owners::only_during(home, times), |it| it.extended(times, home));
+        self.applied_to(key, Some(owners))
+    }
+
+    fn home_of(&self, key: KeyFingerprint) -> Option<PartitionId> {
+        self.homes.get(key.slot().checked_rem(self.homes.len())?).copied()
     }
 }
 
@@ -213,6 +234,20 @@ impl Ownership {
                 for &key in &claim.keys {
                     let claimed = |owners| claim.applied_to(key, owners);
                     directory.amend_knowing(at, (id, key), Some(unclaimed_at), claimed)?;
+                }
+            }
+            KeyChange::ClaimTimes(claim, times) => {
+                let tenures =
+                    |owners: &Option<Owners>| owners.iter().flat_map(Owners::tenures).count();
+                for (&key, times) in claim.keys.iter().zip(times) {
+                    directory.amend(at, id, key, |owners| {
+                        let before = tenures(&owners).max(1);
+                        let owners = claim.applied_during(key, times, owners);
+                        if before < tenures(&owners) {
+                            self.0.entry(id).or_default().last_hand_over = at;
+                        }
+                        owners
+                    })?;
                 }
             }
             KeyChange::HandOver(hand_over) => {
