@@ -85,6 +85,15 @@ impl Owners {
         self.tenures().rfind(|&(from, _)| from <= time).map_or(self.first, |(_, owner)| owner)
     }
 
+    /// The same for a row that is to be saved, unless that takes a claim first. A row `is_ahead` if its time
+    /// must be reserved.
+    pub fn of_new_row(&self, time: i64, is_ahead: bool) -> Option<PartitionId> {
+        let is_reserved = !is_ahead || Some(time) <= self.reserved_through();
+        let TimeSpan { first, last } = self.claimed();
+        let is_claimed = (first..=last).contains(&time) && self.doubted_at().is_none();
+        (is_reserved && is_claimed).then(|| self.at(time))
+    }
+
     /// The partitions that may have a row within some times. One may come more than once.
     pub fn during(&self, times: TimeSpan) -> impl Iterator<Item = PartitionId> {
         let later =

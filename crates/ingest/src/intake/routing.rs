@@ -105,12 +105,7 @@ impl Known<'_> {
     fn owner(self, time: i64, is_ahead: bool) -> Option<PartitionId> {
         match self {
             Self::Sole(partition) => (!is_ahead).then_some(partition),
-            Self::Owners(owners) => {
-                let is_reserved = !is_ahead || Some(time) <= owners.reserved_through();
-                let is_claimed = owners.claimed().overlaps(TimeSpan { first: time, last: time });
-                (is_reserved && is_claimed && owners.doubted_at().is_none())
-                    .then(|| owners.at(time))
-            }
+            Self::Owners(owners) => owners.of_new_row(time, is_ahead),
         }
     }
 }
@@ -199,7 +194,7 @@ impl Routing {
 
     pub fn finish(self) -> Result<Vec<Share>> {
         if !self.unknown.is_empty() {
-            return Err(Error::corrupt("the ledger has not named the owner of every key"));
+            return Err(Error::unavailable("the owners of this batch's keys kept changing"));
         }
         let mut shares = Vec::from_iter(self.shares.into_values());
         shares.iter_mut().for_each(|share| share.rows.sort());

@@ -7,7 +7,8 @@ use tallyfold_model::{Catalog, KeyFingerprint, Owners, PartitionId, Snapshot, Ta
 
 use super::{ExceptionNews, names_any};
 
-#[derive(Clone, Default)]
+#[derive(Default)]
+#[cfg_attr(test, derive(Clone, Debug, PartialEq, Eq, Hash))]
 pub(crate) struct Mirror {
     /// There is none until a page has had news of exceptions.
     through: Option<Snapshot>,
@@ -15,7 +16,8 @@ pub(crate) struct Mirror {
     tables: BTreeMap<TableId, Mirrored>,
 }
 
-#[derive(Clone, Default)]
+#[derive(Default)]
+#[cfg_attr(test, derive(Clone, Debug, PartialEq, Eq))]
 struct Mirrored {
     owners: FxHashMap<KeyFingerprint, Owners>,
     last_loss: Snapshot,
@@ -131,5 +133,13 @@ impl Mirrored {
         }
         let after = after.filter(|it| it.sole().is_none() && names_any(it, held));
         self.owners.extend(after.map(|owners| (key, owners)));
+    }
+}
+
+#[cfg(test)]
+impl std::hash::Hash for Mirrored {
+    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+        let listing = self.listing.as_ref().map(|(since, changed)| (since, changed.len()));
+        (BTreeMap::from_iter(&self.owners), self.last_loss, listing).hash(state);
     }
 }

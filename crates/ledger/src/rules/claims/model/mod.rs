@@ -4,12 +4,18 @@
 //! long ago, and their commits arrive at any later time. Meanwhile the key is handed over, its rows are
 //! erased, and its claim is released by a leader whose commands are just as late. A row has one of three
 //! times, of which the last is ahead of the clock. Once, the ledger may forget a claim that it has answered.
+//!
+//! The states would be too many with all else at once. So a second [search](Scope) has keys that are claimed for
+//! only some times, and a third a [`worker`] that routes by its own rows.
+
+mod worker;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 use tallyfold_model::*;
 
+use self::worker::{OWN, Step, Worker};
 use super::{Claim, HandOver, KeyChange, Ownership};
 use crate::rules::{Commit, Finding, MemoryDirectory, Route, TimelineHistory, TimelineId};
 
@@ -18,8 +24,6 @@ const HOUR: i64 = 3_600_000_000;
 const AHEAD: i64 = 2 * HOUR;
 const TIMES: [i64; 3] = [0, HOUR, AHEAD];
 const PARTITIONS: [PartitionId; 2] = [PartitionId(0), PartitionId(1)];
-/// The search ends with this snapshot.
-const LAST: Snapshot = Snapshot(8);
 const MOST_ROWS_SENT: u8 = 3;
 
 /// All the rules, or all but one.
@@ -36,14 +40,57 @@ enum Rules {
     NoSecondSearch,
     /// A commit's position in the log passes for held once the log is as long.
     NoTimelines,
+    /// A row is sent to the nearest owner although its time is not claimed.
+    NoBounds,
+    /// A worker takes a copy for a proof before it is committed.
+    CopiesProve,
+    /// It takes a row for a proof although its store may not have heard of an erasure.
+    ErasedRowsProve,
+    /// Its store knows of rows that are newer than its exceptions.
+    RowsAheadOfMirror,
+    /// After a restart it is told only the exceptions that are newer than its rows. A correction may be
+    /// committed after its key's hand-over.
+    OnlyNewestExceptions,
+    /// It uses a listing before its feed has come as far.
+    ListingAheadOfFeed,
+}
+
+/// What may happen besides claims, commits, hand-overs, erasures and releases.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Scope {
+    Forgetting,
+    Movers,
+    /// No clock is wrong. Any number of rows are sent, but one at a time.
+    Worker,
+}
+
+impl Scope {
+    /// Its search ends with this snapshot.
+    fn last(self) -> Snapshot {
+        Snapshot(match self {
+            Self::Forgetting => 8,
+            Self::Movers | Self::Worker => 5,
+        })
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Search {
+    scope: Scope,
+    rules: Rules,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Action {
     /// A sender claims the key for a partition, and routes a row with this time.
     Route(PartitionId, i64),
-    /// The same, and the ledger then goes back to before the claim.
+    /// The same, but it claims only that time.
+    RouteMover(PartitionId, i64),
+    /// The same as [`Self::Route`], and the ledger then goes back to before the claim.
     RouteAndForget(PartitionId, i64),
+    /// The worker routes a row with this time by what it knows.
+    Prove(i64),
+    Worker(Step),
     /// The commit of the nth routed row arrives.
     Commit(usize),
     HandOver(PartitionId),
@@ -82,6 +129,7 @@ struct World {
     stored: BTreeSet<(i64, PartitionId)>,
     release: Release,
     was_released: bool,
+    worker: Worker,
 }
 
 fn table() -> Table {
@@ -99,23 +147,34 @@ fn shard(partition: PartitionId) -> Shard {
 impl World {
     fn change(&mut self, change: KeyChange) {
         self.at.0 += 1;
+        let before = self.directory.get(&KEY).cloned();
         self.ownership.apply(self.at, &table(), change, &mut self.directory).unwrap();
+        self.worker.note_change(before.as_ref(), self.directory.get(&KEY));
     }
 
-    fn route(&mut self, home: PartitionId, time: i64, rules: Rules) -> Routed {
+    fn route(&mut self, home: PartitionId, time: i64, is_mover: bool, rules: Rules) -> Routed {
         let is_reserved = time == AHEAD && rules != Rules::NoReservation;
         let reservations = BTreeMap::from_iter(is_reserved.then_some((KEY, time)));
         let claim = Claim { keys: vec![KEY], reservations, homes: vec![home] };
         let known = self.directory.get(&KEY).cloned();
-        if claim.applied_to(KEY, known.clone()) != known {
+        let times = TimeSpan { first: time, last: time };
+        let is_open =
+            |it: &Owners| !it.claimed().overlaps(times) && (is_mover || rules != Rules::NoBounds);
+        if known.as_ref().map_or(is_mover, is_open) {
+            self.change(KeyChange::ClaimTimes(claim, vec![times]));
+        } else if claim.applied_to(KEY, known.clone()) != known {
             self.change(KeyChange::Claim(claim));
         }
-        let partition = self.directory[&KEY].at(time);
-        let last_cession = self.ownership.last_cession(shard(partition));
+        let (partition, last_cession) = (self.directory[&KEY].at(time), self.at);
         Routed { time, partition, last_cession, forgotten: None }
     }
 
-    fn send(&mut self, row: Routed) {
+    fn send(&mut self, mut row: Routed, rules: Rules) {
+        // The snapshots between two cessions are all alike to the ledger, so one stands for them.
+        let shard = self.ownership.of(shard(row.partition)).into_iter();
+        let cessions = shard.flat_map(|it| it.cessions.iter().map(|it| it.0).chain([it.forgotten]));
+        row.last_cession = cessions.filter(|&at| at <= row.last_cession).max().unwrap_or_default();
+        self.worker.has_copy |= row.partition == OWN && rules == Rules::CopiesProve;
         self.routed.insert(row);
         self.sent += 1;
     }
@@ -158,6 +217,8 @@ impl World {
         if rules == Rules::NoCessionCheck || !self.ownership.is_misrouted(&commit) {
             self.ownership.count(&commit);
             self.stored.insert((time, partition));
+            self.worker.has_row_since_change |=
+                partition == OWN && rules == Rules::OnlyNewestExceptions;
         }
     }
 
@@ -194,7 +255,7 @@ impl World {
     }
 }
 
-impl Model for Rules {
+impl Model for Search {
     type State = World;
     type Action = Action;
 
@@ -205,41 +266,54 @@ impl Model for Rules {
     fn actions(&self, world: &World, actions: &mut Vec<Action>) {
         actions.extend((0..world.routed.len()).map(Action::Commit));
         actions.push(Action::Erase);
-        for partition in PARTITIONS.into_iter().filter(|_| world.at < LAST) {
-            let times = TIMES.into_iter().filter(|_| world.sent < MOST_ROWS_SENT);
+        let has_worker = self.scope == Scope::Worker;
+        let may_send =
+            if has_worker { world.routed.is_empty() } else { world.sent < MOST_ROWS_SENT };
+        let times = TIMES.into_iter().filter(|&time| may_send && (time != AHEAD || !has_worker));
+        if has_worker {
+            actions.extend(times.clone().map(Action::Prove));
+            actions
+                .extend([Step::Page, Step::FeedStore, Step::Start, Step::List].map(Action::Worker));
+        }
+        for partition in PARTITIONS.into_iter().filter(|_| world.at < self.scope.last()) {
             actions.extend(times.clone().map(|time| Action::Route(partition, time)));
-            let times = times.filter(|_| !world.has_forgotten);
-            actions.extend(times.map(|time| Action::RouteAndForget(partition, time)));
+            actions.extend(times.clone().filter_map(|time| match self.scope {
+                Scope::Forgetting if !world.has_forgotten => {
+                    Some(Action::RouteAndForget(partition, time))
+                }
+                Scope::Movers => Some(Action::RouteMover(partition, time)),
+                _ => None,
+            }));
             actions.extend([Action::HandOver(partition), Action::Release(partition)]);
         }
     }
 
     fn next_state(&self, world: &World, action: Action) -> Option<World> {
-        let mut next = world.clone();
+        let (mut next, rules) = (world.clone(), self.rules);
         match action {
-            Action::Route(home, time) => {
-                let row = next.route(home, time, *self);
-                next.send(row);
+            Action::Route(home, time) | Action::RouteMover(home, time) => {
+                let row = next.route(home, time, matches!(action, Action::RouteMover(..)), rules);
+                next.send(row, rules);
             }
             Action::RouteAndForget(home, time) => {
                 let mut lost = world.clone();
-                let row = lost.route(home, time, *self);
+                let row = lost.route(home, time, false, rules);
                 (world.at < lost.at).then_some(())?;
-                next.send(Routed { forgotten: Some(lost.at), ..row });
+                next.send(Routed { forgotten: Some(lost.at), ..row }, rules);
                 next.has_forgotten = true;
             }
-            Action::Commit(nth) => next.commit(*world.routed.iter().nth(nth)?, *self),
+            Action::Prove(time) => next.send(world.prove(time, rules)?, rules),
+            Action::Worker(step) => next.step_worker(step, rules),
+            Action::Commit(nth) => next.commit(*world.routed.iter().nth(nth)?, rules),
             Action::HandOver(to) => {
-                next.change(KeyChange::HandOver(HandOver {
-                    keys: vec![KEY],
-                    to,
-                    within: i64::MAX,
-                }));
+                let hand_over = HandOver { keys: vec![KEY], to, within: i64::MAX };
+                next.change(KeyChange::HandOverWithLead(hand_over, HOUR / 2));
                 (next.directory != world.directory).then_some(())?;
             }
             Action::Erase => next.stored.clear(),
-            Action::Release(partition) => next.release(partition, *self),
+            Action::Release(partition) => next.release(partition, rules),
         }
+        next.sent *= u8::from(self.scope != Scope::Worker);
         (next != *world).then_some(next)
     }
 
@@ -252,6 +326,10 @@ impl Model for Rules {
             Property::sometimes("both partitions have rows of the key", |_, it: &World| {
                 BTreeSet::from_iter(it.stored.iter().map(|(_, partition)| partition)).len() == 2
             }),
+            Property::sometimes("a worker proves the key its own", |search: &Self, it: &World| {
+                let is_sole = it.directory.get(&KEY).and_then(Owners::sole).is_some();
+                search.scope != Scope::Worker || is_sole && it.prove(0, search.rules).is_some()
+            }),
             Property::sometimes("a key that was released comes back", |_, it: &World| {
                 it.was_released && !it.stored.is_empty()
             }),
@@ -262,23 +340,40 @@ impl Model for Rules {
 const AT_ITS_OWNER: &str =
     "every stored row is where the directory says, and so meets all its versions";
 
-fn search(rules: Rules) -> impl Checker<Rules> {
-    let checker =
-        rules.checker().finish_when(HasDiscoveries::AnyFailures).threads(4).spawn_bfs().join();
+fn search(scope: Scope, rules: Rules) -> impl Checker<Search> {
+    let checker = Search { scope, rules }.checker().finish_when(HasDiscoveries::AnyFailures);
+    let checker = checker.threads(4).spawn_bfs().join();
     let broken = checker.discovery(AT_ITS_OWNER).map(|path| path.into_actions());
-    println!("{rules:?}: {} states, {broken:?}", checker.unique_state_count());
+    println!("{scope:?}, {rules:?}: {} states, {broken:?}", checker.unique_state_count());
     checker
 }
 
 #[test]
 fn no_row_ever_lies_apart_from_its_other_versions() {
-    search(Rules::All).assert_properties();
+    search(Scope::Forgetting, Rules::All).assert_properties();
+    search(Scope::Movers, Rules::All).assert_properties();
+}
+
+#[test]
+fn nor_does_one_that_a_worker_routes_by_its_own_rows() {
+    search(Scope::Worker, Rules::All).assert_properties();
 }
 
 #[test]
 fn each_rule_is_needed() {
     use Rules::*;
     for rules in [NoCessionCheck, NoReservation, NoFence, NoSecondSearch, NoTimelines] {
-        assert!(search(rules).discovery(AT_ITS_OWNER).is_some(), "{rules:?}");
+        assert!(search(Scope::Forgetting, rules).discovery(AT_ITS_OWNER).is_some(), "{rules:?}");
+    }
+    assert!(search(Scope::Movers, NoBounds).discovery(AT_ITS_OWNER).is_some());
+}
+
+#[test]
+fn each_rule_of_a_workers_proof_is_needed() {
+    use Rules::*;
+    for rules in
+        [CopiesProve, ErasedRowsProve, RowsAheadOfMirror, OnlyNewestExceptions, ListingAheadOfFeed]
+    {
+        assert!(search(Scope::Worker, rules).discovery(AT_ITS_OWNER).is_some(), "{rules:?}");
     }
 }
