@@ -27,7 +27,7 @@ use tokio::{
 
 use crate::{
     Cursor, Fences,
-    cluster::{Message, message},
+    cluster::message,
     exceptions::{self, ExceptionNews},
     high_water_mark::{given_up, rows_are_ahead},
     known_digests::{self, Checksum},
