@@ -162,7 +162,8 @@ Entries name releases by commit, and the [changelog](../CHANGELOG.md) has their 
 | [series-order](series-order.md) | It read windows and exports in the order of series, without a sort. | Never released |
 | [joins](joins.md) | The large table stays where it is, and the small side becomes lookups in its fragment. | Yes |
 | [partitioned-joins](partitioned-joins.md) | Each partition fetches its own share of a side that is too large for the gateway. | Yes |
-| [many-to-many-joins](many-to-many-joins.md) | It joined two large tables that both repeat their keys. | Never released |
+| [many-to-many-joins](many-to-many-joins.md) | Workers pair a row with each of its matches. | Yes, but for full joins |
+| [what-was-in-force](what-was-in-force.md) | Ranges are searched, `ASOF JOIN` is a window over its side, and joins follow windows on the workers. | Yes |
 
 ## Distributed queries and caches
 

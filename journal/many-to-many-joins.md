@@ -1,6 +1,6 @@
 # Joining many rows to many
 
-*This is about work that was [never released](unreleased-work.md).*
+*This is about work that was [never released](unreleased-work.md). Pairs [have come back](what-was-in-force.md), and full joins of two large tables have not.*
 
 **The problem.** A [partitioned join](partitioned-joins.md) reads the other table through a lookup, which gives one value for a row. So two large tables were refused unless one had a single row for each key.
 That ruled out readings with the visits to their meters, a self-join on a range of time, and any `FULL JOIN`.

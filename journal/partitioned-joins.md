@@ -12,7 +12,7 @@ one meter failed with a 413 after 21 seconds, since text was taken for 8 bytes.
 | **Each partition fetches the rows of its own keys, from the workers that store them** | The side is still a lookup, so levels, caches and rollups work. No node holds all of it. |
 | **Carry filters across the join** | One meter's name reads one customer. A key that every arm of an `OR` repeats counts as a key. Only [conditions that cannot fail](../crates/sql/src/joins/implied.rs) are carried. |
 
-A [share](../crates/query/src/worker/stored_sides.rs) is read through an ordinary cursor, so another replica goes on where one failed.
+A [share](../crates/query/src/tree/side_share.rs) is read through an ordinary cursor, so another replica goes on where one failed.
 
 ## The first trial at full size failed
 

@@ -291,6 +291,9 @@ pub struct StoredSide {
     pub family: SideVersion,
     pub task: Task,
     pub pieces: Vec<Piece>,
+    /// The [windows](tallyfold_sql::RowStream::encode_windows) that make the side of those rows, if any.
+    #[serde(default, with = "tallyfold_model::since_v12")]
+    pub windows: Option<Bytes>,
 }
 
 /// From a worker to another: how have a stored side's rows changed in this piece's span?

@@ -12,7 +12,7 @@ use arrow::{
 use bytes::Bytes;
 use tallyfold_codec::{Best, Condition, Expression};
 use tallyfold_model::{Error, Result, Table};
-use tallyfold_sql::{Fragment, Planner, Shape, Weight};
+use tallyfold_sql::{Fragment, Planner, Shape, Weight, split_at_pairs};
 use tallyfold_summary::{Kind, States};
 
 use crate::{
@@ -108,8 +108,11 @@ impl Plan {
     pub fn compile(planner: &Planner, table: Arc<Table>, fragment: Fragment) -> Result<Self> {
         let schema = table.spec.arrow_schema();
         let output = fragment.output_schema(&table)?;
+        let (_, tests) =
+            window(&fragment.filter, table.spec.time_column_name().unwrap_or_default());
+        let (tests, joins) = split_at_pairs(&tests);
         let select =
-            |outputs: &[_]| Selection::compile(planner, &schema, &[], outputs).map(Arc::new);
+            |outputs: &[_]| Selection::after_joins(planner, &schema, joins, outputs).map(Arc::new);
         let (selection, target) = match &fragment.shape {
             Shape::Groups { keys, measures } => {
                 let grouping = Grouping::new(keys, measures);
@@ -145,7 +148,7 @@ impl Plan {
                     passes,
                     finished,
                 };
-                groups.rounds = Method::of(&fragment, &groups);
+                groups.rounds = Method::of(&fragment, &groups).filter(|_| joins.is_empty());
                 (selection, Target::Groups(Arc::new(groups)))
             }
             Shape::Rows { columns, order, limit } => {
@@ -172,8 +175,6 @@ impl Plan {
                 (selection, Target::Stream(Arc::new(compiled)))
             }
         };
-        let (_, tests) =
-            window(&fragment.filter, table.spec.time_column_name().unwrap_or_default());
         let conditions = tests.iter().map(|test| condition(planner, &schema, test));
         let conditions = conditions.collect::<Result<_>>()?;
         let (region, encoded) =

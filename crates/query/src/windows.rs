@@ -4,6 +4,9 @@
 //! merges a range, evaluates the functions, and filters and aggregates their results, all in one step.
 //! Any other pass, and a partition that is too large to have in hand, is streamed through a sandbox.
 
+mod joins;
+mod passes;
+
 use std::sync::Arc;
 
 use arrow::{array::RecordBatch, datatypes::SchemaRef};
@@ -12,6 +15,7 @@ use parking_lot::Mutex;
 use tallyfold_model::Result;
 use tallyfold_sql::{Planner, SandboxedPass, WindowFunctions, WindowPass};
 
+pub use self::passes::Windows;
 use crate::{
     error::OrModelError,
     fold::{Cells, Grouping, Selected, Selection, batch_of},
@@ -24,7 +28,7 @@ use crate::{
 /// Called after each step, for those who wonder if this node is stuck.
 pub type NoteProgress = Arc<dyn Fn() + Send + Sync>;
 
-pub struct Pass {
+struct Pass {
     sandboxed: SandboxedPass,
     in_node: Option<Arc<InNode>>,
     independent_keys: usize,
@@ -45,7 +49,7 @@ struct Sorters {
 }
 
 impl Pass {
-    pub fn compile(planner: &Planner, pass: &WindowPass, input: &SchemaRef) -> Result<Self> {
+    fn compile(planner: &Planner, pass: &WindowPass, input: &SchemaRef) -> Result<Self> {
         let in_node = WindowFunctions::of_known_cost(pass, input).map(|functions| {
             let grouping = pass.measures.as_ref().map(|it| Grouping::new(&pass.outputs, it));
             let outputs = grouping.as_ref().map_or_else(|| pass.outputs.clone(), Grouping::inputs);
@@ -61,7 +65,7 @@ impl Pass {
     }
 
     /// The pass's output in the order of the second format. Its input has that of the first.
-    pub async fn run(
+    async fn run(
         &self,
         tree: &Tree,
         sorted: SortedRows,
@@ -106,7 +110,7 @@ impl Pass {
     }
 
     /// The same for rows that come from elsewhere, all through a sandbox.
-    pub async fn stream(
+    async fn stream(
         &self,
         tree: &Tree,
         sorted: Rows,
@@ -149,14 +153,19 @@ impl InNode {
         let Some(grouping) = &self.grouping else { return batch_of(output, columns, rows) };
         let mut cells = Cells::new(&grouping.cell_types(&self.selection.types), |_| false)?;
         cells.add(&columns, &[])?;
-        let (mut columns, groups) = (cells.keys().all()?, Vec::from_iter(0..cells.keys().len()));
-        // A grouping without keys has a constant one, which is no part of the output.
-        columns.truncate(output.fields().len() - grouping.statistics.len());
-        for (statistic, state) in &grouping.statistics {
-            columns.push(cells.states()[*state].summaries().finish(statistic, &groups)?);
-        }
-        batch_of(output, columns, groups.len())
+        finished(&cells, grouping, output)
     }
+}
+
+/// The keys and the statistics of some groups.
+fn finished(cells: &Cells, grouping: &Grouping, output: &SchemaRef) -> Result<RecordBatch> {
+    let (mut columns, groups) = (cells.keys().all()?, Vec::from_iter(0..cells.keys().len()));
+    // A grouping without keys has a constant one, which is no part of the output.
+    columns.truncate(output.fields().len() - grouping.statistics.len());
+    for (statistic, state) in &grouping.statistics {
+        columns.push(cells.states()[*state].summaries().finish(statistic, &groups)?);
+    }
+    batch_of(output, columns, groups.len())
 }
 
 impl Sorters {

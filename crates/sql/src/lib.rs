@@ -111,12 +111,12 @@ pub use declare::rules::timed_defaults;
 pub use error::error_of;
 pub use fragment::{Fragment, GroupingSet, Measure, Shape, as_key};
 pub use insert::{InsertSource, InsertTokens, RepeatedInsert, Values, encode_rows, listed_columns};
-pub use joins::{InputSize, JoinInput, JoinLimits, JoinSite, JoinStatistics};
+pub use joins::{InputSize, JoinInput, JoinLimits, JoinSite, JoinStatistics, Pairing};
 pub use layout::stored_rows;
 pub use listed::{among, lists_exclude_each_other};
 pub use lookup::{
-    SideBuilder, SidePool, SideStore, SideUse, SideVersion, SmallSide, looked_up_bytes,
-    may_match_several, sides_of,
+    HashJoins, SideBuilder, SidePool, SideStore, SideUse, SideVersion, SmallSide, looked_up_bytes,
+    may_match_several, sides_of, split_at_pairs,
 };
 pub use names::table_of;
 pub use parts::{ExpressionParts, affine_columns};

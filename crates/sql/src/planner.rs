@@ -87,6 +87,11 @@ impl Planner {
         &self.sides
     }
 
+    /// A planner whose programs find only the sides that it is given, and which shares this one's sandboxes.
+    pub fn with_own_sides(&self) -> Self {
+        Self { sandboxed: self.sandboxed.clone(), ..Self::default() }
+    }
+
     /// Plans one statement. A number of microseconds stands for that time in a session in UTC.
     pub fn plan(&self, sql: &str, catalog: &Catalog, clock: impl Into<Clock>) -> Result<Statement> {
         let clock = clock.into();

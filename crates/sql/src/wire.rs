@@ -469,7 +469,7 @@ impl<'a> Decoder<'a> {
         let nulls = self.list(depth)?;
         let side = Side { name: SideName::Known(version), types: self.types(&nulls)?.into() };
         let keys_agree = given.get(..keys).is_some_and(|keys| side.types.starts_with(keys));
-        let is_beyond = matches!(output, Output::Column(at) if at >= side.types.len());
+        let is_beyond = Output::column(output).is_some_and(|at| at >= side.types.len());
         if !keys_agree || is_beyond || side.types.is_empty() || output == Output::In {
             return Err(malformed());
         }

@@ -1,5 +1,7 @@
 //! What joins move, what they refuse, and what they do when nodes are lost.
 
+mod in_force;
+
 use std::{ops::Range, time::Duration};
 
 use anyhow::{Context, Result, ensure};
@@ -32,6 +34,12 @@ pub const STORIES: &[(&str, Story)] = &[
     }),
     ("a_large_side_lacks_the_rows_that_its_transaction_deleted", || own_delete().boxed_local()),
     ("restarted_workers_fetch_the_side_again", || restarts().boxed_local()),
+    ("three_charges_leave_the_readings_in_place", || in_force::charges(&WHOLE).boxed_local()),
+    ("three_charges_of_a_large_side_do_too", || in_force::charges(&in_force::STORED).boxed_local()),
+    ("three_charges_are_fetched_in_passes", || in_force::charges_in_passes().boxed_local()),
+    ("the_nearest_of_many_periods_is_found_on_the_workers", || in_force::nearest().boxed_local()),
+    ("steps_of_strays_and_others_meet_their_charges", || in_force::steps().boxed_local()),
+    ("few_visits_are_sent_only_their_nearest_readings", || in_force::visits().boxed_local()),
     ("a_long_joined_text_is_computed_with", || a_long_text().boxed_local()),
 ];
 
@@ -206,8 +214,9 @@ async fn worker_to_worker() -> Result<()> {
 
     // A lookup cannot give a reading two rows, and must not drop one of them.
     utility.0.ask("INSERT INTO customers VALUES (5, 4)", None).await?;
-    let refusal = utility.0.ask(BY_SEGMENT, None).await.err().context("it is not refused")?;
-    ensure!(refusal.code == Code::Unsupported, "{refusal}");
+    let twice = "SELECT segment, count(*), sum(wh) FROM (SELECT tariff AS segment, wh FROM readings WHERE meter < 4003 \
+                 UNION ALL SELECT 4, wh FROM readings WHERE meter = 5) u GROUP BY 1 ORDER BY 1";
+    ensure!(utility.ask(BY_SEGMENT).await?.0 == utility.ask(twice).await?.0);
     Ok(())
 }
 
@@ -356,7 +365,9 @@ async fn implied_conditions() -> Result<()> {
 async fn two_large_tables() -> Result<()> {
     let utility = Utility::start(&WHOLE).await?;
     let pairs = "SELECT count(*) FROM readings a JOIN readings b USING (meter)";
-    let refusal = utility.0.ask(pairs, None).await.err().context("it is not refused")?;
+    ensure!(utility.ask(pairs).await?.0 == [[(METERS * HOURS * HOURS).to_string()]]);
+    let unequal = "SELECT count(*) FROM readings a JOIN readings b ON a.meter < b.meter";
+    let refusal = utility.0.ask(unequal, None).await.err().context("it is not refused")?;
     let sizes = refusal.message.matches("\"readings\" (about 32000 rows, 250 KiB)").count();
     ensure!(refusal.code == Code::Unsupported && sizes == 2, "{refusal}");
 

@@ -8,12 +8,12 @@ use arrow::{
     datatypes::{DataType, Schema, SchemaRef},
 };
 use datafusion::logical_expr::Expr;
-use tallyfold_codec::{Slice, Writer};
-use tallyfold_model::Result;
-use tallyfold_sql::{Planner, Program};
+use tallyfold_codec::{Slice, Tile, Writer};
+use tallyfold_model::{Error, Result};
+use tallyfold_sql::{HashJoins, Planner, Program};
 
 use super::batch_of;
-use crate::error::OrModelError;
+use crate::{error::OrModelError, tuning::worker::ROWS_AT_ONCE};
 
 /// Keeps the rows that pass a filter, and computes columns from them.
 pub struct Selection {
@@ -26,6 +26,7 @@ pub struct Selection {
     outputs: Program,
     /// What it is given, though with NULL allowed everywhere.
     schema: SchemaRef,
+    joins: Option<HashJoins>,
 }
 
 /// Columns of equal length, which is known even when there are none.
@@ -51,7 +52,41 @@ impl Selection {
         let types = outputs.types.clone();
         let fields = schema.fields().iter().map(|field| (**field).clone().with_nullable(true));
         let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
-        Ok(Self { reads, types, conjuncts, outputs, schema })
+        Ok(Self { reads, types, conjuncts, outputs, schema, joins: None })
+    }
+
+    /// A fragment's outputs. If it has `joins`, which are [conjuncts](tallyfold_sql::split_at_pairs), they can be
+    /// had only [for each pair](Self::for_each_pair).
+    pub fn after_joins(
+        planner: &Planner,
+        table: &Schema,
+        joins: &[Expr],
+        outputs: &[Expr],
+    ) -> Result<Self> {
+        let mut selection = Self::compile(planner, table, joins, outputs)?;
+        if !joins.is_empty() {
+            selection.joins = Some(HashJoins::compile(planner, table, joins, outputs)?);
+        }
+        Ok(selection)
+    }
+
+    pub fn makes_pairs(&self) -> bool {
+        self.joins.is_some()
+    }
+
+    /// Takes some of a tile's rows, and hands their pairs on a batch at a time. One row may have any number of
+    /// matches, so `take` must keep to its memory after each batch.
+    pub fn for_each_pair(
+        &self,
+        tile: &mut Tile,
+        most_rows: usize,
+        mut take: impl FnMut(Selected) -> Result<()>,
+    ) -> Result<()> {
+        let joins = self.joins.as_ref().ok_or_else(Error::met_a_bug)?;
+        let slice = tile.next_slice(most_rows.min(ROWS_AT_ONCE))?;
+        let columns = joins.reads.iter().map(|&column| slice.column(column, None));
+        let columns = columns.collect::<Result<_>>()?;
+        joins.apply(columns, slice.rows(), &mut |columns, rows| take(Selected { columns, rows }))
     }
 
     pub fn apply(&self, batch: &RecordBatch) -> Result<Selected> {

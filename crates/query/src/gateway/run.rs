@@ -8,15 +8,14 @@ use tallyfold_model::{
     Catalog, Code, Error, PartitionId, Reason, Result, Snapshot, Table, TableId,
 };
 use tallyfold_sql::{
-    Accuracy, Caveat, Fragment, JoinSite, JoinStatistics, OutputColumn, PlannedQuery, Shape,
-    Weight, may_match_several,
+    Accuracy, Caveat, Fragment, OutputColumn, PlannedQuery, Shape, Weight, may_match_several,
 };
 use tokio::time::{Instant, timeout_at};
 
 use super::{
     Answer, Missing, OnUnreachable, Overlay, QueryRequest, Shared, Stats,
     admitter::Admitter,
-    joins::{PlannedSide, holding, join_statistics, small_side, stored_side},
+    joins::{PlannedSide, holding, small_side, stored_side},
     later_folds::LaterFolds,
     overtaken::for_reader,
     pins::Pins,
@@ -151,30 +150,12 @@ impl<'a> Run<'a> {
         if query.join_inputs().is_empty() {
             return self.stages(query).await;
         }
-        let statistics = Box::pin(join_statistics(self, query)).await?;
-        let at = |site| JoinStatistics { site: Some(site), ..statistics.clone() };
-        let guessed = query.with_statistics(statistics.clone()).await?;
-        let mut outcome = self.stages(&guessed).await;
-        // A table that was taken for a list of keys, and is none, may also be too large to fetch.
-        let may_be_swapped =
-            |error: &Error| error.is(Reason::SeveralMatches) || error.code == Code::TooLarge;
-        if statistics.site.is_none() && outcome.as_ref().is_err_and(may_be_swapped) {
-            let by_size = query.with_statistics(at(JoinSite::AtTheLarger)).await?;
-            if by_size.join_steps() != guessed.join_steps() {
-                outcome = self.stages(&by_size).await;
-            }
-        }
-        match outcome {
-            Err(error) if error.is(Reason::SeveralMatches) => {
-                self.stages(&query.with_statistics(at(JoinSite::Gateway)).await?).await
-            }
-            outcome => outcome,
-        }
+        Box::pin(self.with_joins(query)).await
     }
 
     /// Runs each stage of a query. If a partition drops out after one fragment has counted it, the
     /// query begins again, so that no part of the answer knows more than another.
-    async fn stages(&mut self, query: &PlannedQuery) -> Result<Rows> {
+    pub(super) async fn stages(&mut self, query: &PlannedQuery) -> Result<Rows> {
         if let Some(profile) = &mut self.stats.costs().profile {
             profile.extend(query.join_steps().iter().cloned());
         }

@@ -7,6 +7,7 @@
 
 mod replies;
 mod shares;
+pub mod side_share;
 
 use std::{collections::BTreeSet, sync::Arc};
 

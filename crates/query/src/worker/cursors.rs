@@ -87,15 +87,22 @@ impl Worker {
         }
         let plan = self.plan(task).await?;
         let stream = plan.stream().ok_or_else(|| Error::corrupt("only rows can be streamed"))?;
+        let shard = Shard { table: task.table, partition: piece.partition };
+        let (origin, through) = (task.origin, piece.span.through);
+        let scan =
+            ShardScan { worker: &self, origin, plan: &plan, shard, reader: &reader, through };
+        let sides = sides_for(&scan).await?;
         let (mut rows, rows_scanned) = self.sort_input(&plan, stream, reader, &request).await?;
         let mut format = stream.input();
         if stream.has_windows() && request.share == Share::Private {
             let scanner = self.scanner.clone();
             rows = stream
-                .run_windows(&self.tree, rows, Arc::new(move || scanner.note_progress()))
+                .windows
+                .run(&self.tree, rows, Arc::new(move || scanner.note_progress()))
                 .await?;
             format = stream.output();
         }
+        drop(sides);
         let cursor = Cursor {
             rows,
             format: format.clone(),
@@ -130,7 +137,6 @@ impl Worker {
         reader: ShardReader,
         OpenRows { task, piece, span, share, consumer, .. }: &OpenRows,
     ) -> Result<(SortedRows, u64)> {
-        let shard = Shard { table: task.table, partition: piece.partition };
         if piece.listings.iter().any(|listing| listing.registered < piece.span.through) {
             return Err(Error::corrupt("a stream began before its directory refresh had ended"));
         }
@@ -146,10 +152,6 @@ impl Worker {
             }
             _ => None,
         };
-        let through = piece.span.through;
-        let scan =
-            ShardScan { worker: self, origin: task.origin, plan, shard, reader: &reader, through };
-        let _sides = sides_for(&scan).await?;
         let _admitted = self.admit_scan(false)?;
         let input = stream.input().clone();
         let wanted = match (consumer, &plan.fragment.shape) {

@@ -4,13 +4,16 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use tallyfold_codec::{Condition, Expression, Tile};
-use tallyfold_model::{Result, Span, TimeSpan};
+use tallyfold_model::{Error, Result, Span, TimeSpan};
 use tallyfold_store::{Morsels, Scan, ShardReader};
 use tallyfold_summary::Kind;
 
 use super::{AggregationBypass, dictionary::KeyDictionary};
 use crate::{
-    fold::{Argument, Cells, Numbering, RowFolding, TEXT_BYTES_A_SLICE, Tail, TextMeter, TileFold},
+    fold::{
+        Argument, Cells, Numbering, RowFolding, Selected, TEXT_BYTES_A_SLICE, Tail, TextMeter,
+        TileFold,
+    },
     plan::{GroupPlan, Plan},
 };
 
@@ -64,7 +67,10 @@ impl Folder {
 
     /// Folds some or all of a tile's rows, and grows by no more than `most_rows` rows could make it.
     pub fn add(&self, cells: &mut Cells, tile: &mut Tile, most_rows: usize) -> Result<()> {
-        let GroupPlan { inputs, types, sets, passes, .. } = &*self.plan;
+        let GroupPlan { inputs, types, sets, passes, selection, .. } = &*self.plan;
+        if selection.makes_pairs() {
+            return Err(Error::met_a_bug());
+        }
         let Some(pass) = passes.get(tile.pass()) else {
             return self.add_by(&inputs[..types.keys.len()], 1, cells, tile, most_rows);
         };
@@ -134,7 +140,17 @@ impl Folder {
 
     /// What its cells take of some rows that have passed the filter: their keys, then their arguments.
     pub fn inputs_of(&self, passed: &RecordBatch) -> Result<Vec<ArrayRef>> {
-        let mut columns = self.plan.selection.apply(passed)?.columns;
+        self.inputs(self.plan.selection.apply(passed)?.columns)
+    }
+
+    /// Folds a batch of [pairs](crate::fold::Selection::for_each_pair), which [`Self::add`] cannot make.
+    pub fn add_pairs(&self, cells: &mut Cells, pairs: Selected) -> Result<()> {
+        let columns = self.inputs(pairs.columns)?;
+        let (keys, arguments) = columns.split_at(self.plan.types.keys.len());
+        self.plan.sets.for_each(keys, |keys| cells.add(&[keys, arguments].concat(), &[]).map(drop))
+    }
+
+    fn inputs(&self, mut columns: Vec<ArrayRef>) -> Result<Vec<ArrayRef>> {
         let arguments = &mut columns[self.plan.types.keys.len()..];
         for (state, values) in arguments.iter_mut().enumerate() {
             *values = self.numbered(state, values.clone())?;

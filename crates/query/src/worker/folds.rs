@@ -37,7 +37,13 @@ impl GroupsFold {
 
 impl Fold for GroupsFold {
     fn add(&mut self, tile: &mut Tile, most_rows: usize) -> Result<Appetite> {
-        self.export.folder.add(&mut self.cells, tile, most_rows)?;
+        if self.export.folder.plan.selection.makes_pairs() {
+            self.export.folder.plan.selection.clone().for_each_pair(tile, most_rows, |pairs| {
+                self.export.folder.add_pairs(&mut self.cells, pairs).and_then(|()| self.fit())
+            })?;
+        } else {
+            self.export.folder.add(&mut self.cells, tile, most_rows)?;
+        }
         self.fit().map(|()| Appetite::More)
     }
 
@@ -75,8 +81,11 @@ impl RowsFold {
 
 impl Fold for RowsFold {
     fn add(&mut self, tile: &mut Tile, most_rows: usize) -> Result<Appetite> {
-        let slice = self.first.candidates(tile, most_rows.min(ROWS_AT_ONCE))?;
-        if slice.rows() > 0 {
+        if self.plan.selection.makes_pairs() {
+            self.plan.selection.clone().for_each_pair(tile, most_rows, |pairs| self.keep(pairs))?;
+        } else if let slice = self.first.candidates(tile, most_rows.min(ROWS_AT_ONCE))?
+            && slice.rows() > 0
+        {
             self.keep(self.plan.selection.of_slice(&slice)?)?;
         }
         Ok(if self.first.is_full() { Appetite::Enough } else { Appetite::More })

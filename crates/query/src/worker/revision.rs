@@ -270,7 +270,13 @@ pub fn too_large() -> Error {
 
 impl Fold for LimitedFold {
     fn add(&mut self, tile: &mut Tile, most_rows: usize) -> Result<Appetite> {
-        self.folder.add(&mut self.cells, tile, most_rows)?;
+        if self.folder.plan.selection.makes_pairs() {
+            self.folder.plan.selection.clone().for_each_pair(tile, most_rows, |pairs| {
+                self.folder.add_pairs(&mut self.cells, pairs).and_then(|()| self.check_limit())
+            })?;
+        } else {
+            self.folder.add(&mut self.cells, tile, most_rows)?;
+        }
         self.check_limit().map(|()| Appetite::More)
     }
 

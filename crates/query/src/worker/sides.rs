@@ -12,20 +12,18 @@ use std::{
 };
 
 use arrow::{
-    array::{ArrayRef, BooleanArray, RecordBatch},
+    array::{ArrayRef, BooleanArray},
     compute::filter_record_batch,
-    datatypes::{Field, Schema, SchemaRef},
 };
 use bytes::Bytes;
-use futures::TryStreamExt;
 use roaring::RoaringBitmap;
-use tallyfold_codec::Reader;
-use tallyfold_model::{Code, Error, Result, Shard, Snapshot};
-use tallyfold_sql::{SideBuilder, SideStore, SideUse, SideVersion, SmallSide, sides_of};
+use tallyfold_model::{Layout, Result, Shard, Snapshot};
+use tallyfold_net::Net;
+use tallyfold_sql::{Planner, SideBuilder, SideStore, SideUse, SideVersion, SmallSide, sides_of};
 use tallyfold_store::ShardReader;
 use tokio::{sync::Mutex, time::timeout};
 
-use super::{Worker, stored_sides::Fetch};
+use super::Worker;
 use crate::{
     error::OrModelError,
     fingerprint,
@@ -33,6 +31,10 @@ use crate::{
     messages::{FetchSide, Origin, Piece, SideChanges, SidePage},
     plan::Plan,
     recent::Recent,
+    tree::{
+        Tree,
+        side_share::{Fetch, Fetcher, covering, decoded, schema_of, with_page},
+    },
     tuning::{
         hedge::STUCK,
         joins::{MOST_SIDES, PAGE_TIMEOUT, SLICE_ROWS},
@@ -236,62 +238,27 @@ fn changed(
     Ok(if old.is_whole() { side } else { covering(side, keys.clone()) })
 }
 
-fn schema_of(used: &SideUse) -> SchemaRef {
-    let fields = used.types.iter().map(|data_type| Field::new("", data_type.clone(), true));
-    Arc::new(Schema::new(Vec::from_iter(fields)))
-}
-
-fn decoded(rows: &[u8], schema: &SchemaRef) -> impl Iterator<Item = Result<RecordBatch>> {
-    let mut input = Reader::new(rows);
-    std::iter::from_fn(move || (input.remaining() > 0).then(|| input.rows(schema, None)))
-}
-
 /// The rows with some first keys, or else all.
 async fn fetch(scan: &ShardScan<'_>, used: &SideUse, keys: Option<Bytes>) -> Result<SideBuilder> {
     let ShardScan { worker, origin, .. } = *scan;
-    let schema = schema_of(used);
-    let mut side = SideBuilder::new(&used.types, used.keys, Some(used.version))?;
     if used.version.is_stored {
         let fetch = Fetch::begin(worker, origin, used.version).await?;
-        let mut pages = fetch.pages(keys);
-        while let Some(rows) = pages.try_next().await? {
-            side = extended(worker, side, &schema, rows).await?;
-        }
-        fetch.report().await;
+        let side = fetch.share(used, keys).await?;
         worker.side_shares.note_latest(used.version, &fetch);
         return Ok(side);
     }
+    let schema = schema_of(used);
+    let mut side = SideBuilder::new(&used.types, used.keys, Some(used.version))?;
     let mut request = FetchSide { origin, version: used.version, keys, from: None };
     loop {
         let SidePage { rows, next } =
             worker.net.call(origin.gateway, &request, PAGE_TIMEOUT).await?;
-        side = extended(worker, side, &schema, rows).await?;
+        side = with_page(&worker.tree, side, &schema, rows).await?;
         if next.is_none() {
             return Ok(side);
         }
         request.from = next;
     }
-}
-
-/// The side with some more batches of rows.
-async fn extended(
-    worker: &Worker,
-    mut side: SideBuilder,
-    schema: &SchemaRef,
-    rows: Bytes,
-) -> Result<SideBuilder> {
-    let schema = schema.clone();
-    let decode = move || -> Result<_> {
-        decoded(&rows, &schema).try_for_each(|rows| side.push(rows?.columns()))?;
-        Ok(side)
-    };
-    let side = worker.tree.host.compute(decode).await?;
-    if side.heap_bytes() as u64 > worker.tree.config.joins.budget_bytes {
-        let message =
-            "the rows of a join's side that one partition needs do not fit a worker's memory";
-        return Err(Error::new(Code::TooLarge, message));
-    }
-    Ok(side)
 }
 
 /// Its rows, but for some.
@@ -306,11 +273,20 @@ fn batches_of(
     })
 }
 
-/// A side that has the rows for the keys with these fingerprints.
-fn covering(side: SmallSide, covered: RoaringBitmap) -> SmallSide {
-    side.covering(move |keys| {
-        let mut known =
-            (0..).zip(fingerprint::of_column(keys)).filter(|(row, _)| keys.is_valid(*row));
-        known.all(|(_, fingerprint)| covered.contains(fingerprint))
-    })
+impl Fetcher for Worker {
+    fn net(&self) -> &Net {
+        &self.net
+    }
+
+    fn tree(&self) -> &Tree {
+        &self.tree
+    }
+
+    fn planner(&self) -> &Planner {
+        &self.planner
+    }
+
+    fn layout(&self) -> Arc<Layout> {
+        self.follower.layout()
+    }
 }

@@ -64,6 +64,14 @@ impl SortFold {
         Ok(slice)
     }
 
+    fn keep(&mut self, rows: RecordBatch) -> Result<()> {
+        let rows = self.own_share(rows)?;
+        // A row that was confirmed must be sent whatever its size, but a computed one may be refused.
+        let _copies =
+            if self.stream.is_as_stored { None } else { self.sorter.reserve_for(&rows)? };
+        self.sorter.add(&rows)
+    }
+
     fn own_share(&self, rows: RecordBatch) -> Result<RecordBatch> {
         let Some(strays) = &self.strays else { return Ok(rows) };
         let mut is_stray = BooleanBuffer::new_set(rows.num_rows());
@@ -95,16 +103,19 @@ impl Fold for SortFold {
         if let Some(wanted) = self.wanted.as_ref().filter(|_| tile.is_untouched()) {
             wanted.narrow(tile);
         }
-        let (slice, layout) = (self.candidates(tile, most_rows)?, &self.stream.columns);
-        if slice.rows() > 0 {
+        if let Some(joins) = self.stream.joins.clone() {
+            joins.for_each_pair(tile, most_rows, |it| {
+                self.keep(coded_batch(it.columns, it.rows)?)
+            })?;
+        } else if let slice = self.candidates(tile, most_rows)?
+            && slice.rows() > 0
+        {
+            let layout = &self.stream.columns;
             let distinct = layout.of_slice(&slice, false)?;
             let columns = layout.inputs.iter().map(|&at| distinct[at].clone()).collect();
-            let rows = self.own_share(coded_batch(columns, slice.rows())?)?;
+            let rows = coded_batch(columns, slice.rows())?;
             drop((distinct, slice));
-            // A row that was confirmed must be sent whatever its size, but a computed one may be refused.
-            let _copies =
-                if self.stream.is_as_stored { None } else { self.sorter.reserve_for(&rows)? };
-            self.sorter.add(&rows)?;
+            self.keep(rows)?;
         }
         Ok(if self.is_fork && self.sorter.has_wide_rows() {
             Appetite::Enough

@@ -196,6 +196,7 @@ impl Cutter {
     }
 
     fn over_rows(&mut self, step: &LogicalPlan, schema: &DFSchema, mut rows: Rows) -> Result<Part> {
+        rows.windows.note_lookups(&step.expressions());
         let mut on_rows = |expr: &Expr| self.on_rows(expr, schema, &rows);
         match step {
             LogicalPlan::SubqueryAlias(_) | LogicalPlan::Subquery(_) => {}

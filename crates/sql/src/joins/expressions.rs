@@ -92,7 +92,7 @@ pub(super) fn may_fail(expr: &Expr, schema: &DFSchema) -> bool {
 }
 
 /// The parts of an `AND`, in order, without the guards that [`conjoin`] puts around them.
-pub(super) fn conjuncts(condition: Expr) -> Vec<Expr> {
+pub(crate) fn conjuncts(condition: Expr) -> Vec<Expr> {
     let mut parts: Vec<Expr> = Vec::new();
     for part in split_conjunction_owned(condition.unalias()) {
         let unguarded = guarded(&part).filter(|&(guard, decisive, _)| {

@@ -88,6 +88,24 @@ impl FirstMatches {
         }))
     }
 
+    /// The one row that comes first in an order, of those that meet some conditions.
+    pub(super) fn only(
+        rows: LogicalPlan,
+        conditions: Vec<Expr>,
+        order: SortExpr,
+        values: Vec<Expr>,
+    ) -> Self {
+        Self {
+            rows,
+            conditions,
+            order: vec![order],
+            skipped: 0,
+            count: 1,
+            afterwards: Vec::new(),
+            values,
+        }
+    }
+
     /// The join, and the subquery's columns in terms of the join's.
     pub(super) fn joined_to(
         self,

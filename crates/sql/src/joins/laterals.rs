@@ -12,6 +12,7 @@ use datafusion::{
 };
 
 use super::{
+    asof::nearest_match,
     expressions::{columns_of, conjuncts, has_subquery, substitute},
     first_matches::{FirstMatches, has_sort},
     hidden::Names,
@@ -29,6 +30,9 @@ pub(crate) fn without_laterals(plan: LogicalPlan) -> Result<LogicalPlan> {
     });
     let rewritten = plan.data()?.transform_up_with_subqueries(|step| {
         let joined = match &step {
+            LogicalPlan::Join(join) if let Some(joined) = nearest_match(join, &mut names)? => {
+                Some(joined)
+            }
             LogicalPlan::Join(join) => match row_functions::applied(join, &mut names)? {
                 None => lateral_join(join, &mut names)?,
                 applied => applied,

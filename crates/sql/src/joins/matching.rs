@@ -214,7 +214,7 @@ pub(super) fn key_of<'a>(condition: &'a Expr, schema: &DFSchema) -> Option<(&'a 
 }
 
 /// Decimals of two scales may be compared in a type that is wider than any that a side can hold.
-fn is_for_comparing(data_type: &DataType) -> bool {
+pub(super) fn is_for_comparing(data_type: &DataType) -> bool {
     matches!(data_type, DataType::Decimal256(..))
 }
 

@@ -12,12 +12,13 @@
 //! would be too large, the join runs in several passes.
 //!
 //! A lookup gives one value for a row, so it cannot join a row to several. A query that meets such
-//! a row is planned again, with its joins at the gateway.
+//! a row is planned again, with workers that make [pairs](crate::HashJoins), or with its joins at the gateway.
 //!
 //! The rewrite has two passes. `pushdown` moves each filter to the table that it is about, which
 //! shows what each input costs. `placement` then goes up the plan and decides each join, with the
 //! help of `subqueries` and `preaggregation`. What comes out is an ordinary plan for `cut`.
 
+mod asof;
 mod combine;
 mod expressions;
 mod first_matches;
@@ -35,7 +36,7 @@ mod subqueries;
 
 pub(crate) use self::{
     combine::combine,
-    expressions::{columns_of, is_correlated, outer_columns},
+    expressions::{columns_of, conjuncts, is_correlated, outer_columns},
     guards::guard_subqueries,
     laterals::without_laterals,
 };
@@ -47,9 +48,9 @@ use datafusion::{
     logical_expr::{Expr, Limit, LogicalPlan, lit},
 };
 
-pub use self::size::{InputSize, JoinInput, JoinLimits, JoinSite, JoinStatistics};
+pub use self::size::{InputSize, JoinInput, JoinLimits, JoinSite, JoinStatistics, Pairing};
 use self::{expressions::has_subquery, placement::Placer, pushdown::Pushdown};
-use crate::{pruning::pruned, table_of, typing::renamed};
+use crate::{RankFunction, lookup::makes_pairs, pruning::pruned, table_of, typing::renamed};
 
 /// What the rewrite of a query's joins needs to know, and what it decided.
 #[derive(Clone, Debug, Default)]
@@ -119,7 +120,32 @@ fn is_rows(plan: &LogicalPlan) -> bool {
     }
 }
 
-/// The same, but they may have gained the results of window functions, which no lookup can read.
+/// The same, but they may have gained the results of windows that each partition runs for its own keys. Where a
+/// filter follows a rank, the cut may instead keep the first rows of each key, which the gateway merges.
+#[recursive::recursive]
+fn is_windowed_rows(plan: &LogicalPlan, is_filtered: bool) -> bool {
+    use LogicalPlan::{Filter, Projection, Sort, SubqueryAlias, Window};
+    match plan {
+        Filter(filter) => is_windowed_rows(&filter.input, !makes_pairs(&filter.predicate)),
+        Projection(_) | Sort(_) | SubqueryAlias(_) => {
+            is_windowed_rows(plan.inputs()[0], is_filtered)
+        }
+        Window(window) => {
+            let stays = |call: &Expr| match call.clone().unalias_nested().data {
+                Expr::WindowFunction(call) => {
+                    let may_keep_first =
+                        is_filtered && RankFunction::named(call.fun.name()).is_some();
+                    !call.params.partition_by.is_empty() && !may_keep_first
+                }
+                _ => false,
+            };
+            window.window_expr.iter().all(stays) && is_windowed_rows(&window.input, false)
+        }
+        _ => is_table(plan),
+    }
+}
+
+/// The same for any window functions.
 #[recursive::recursive]
 pub(crate) fn is_in_place(plan: &LogicalPlan) -> bool {
     use LogicalPlan::{Filter, Projection, Sort, SubqueryAlias, Window};

@@ -15,22 +15,22 @@ use datafusion::{
 };
 
 use super::{
-    JoinSite, JoinStatistics,
+    JoinSite, JoinStatistics, Pairing,
     expressions::{
-        as_correlated, as_own, columns_of, conjuncts, filtered, has_subquery, reads_only,
+        as_correlated, as_own, columns_of, conjuncts, filtered, has_subquery, may_fail, reads_only,
         without_copies,
     },
-    gather, has_rows, is_in_place, is_rows,
+    gather, has_rows, is_in_place, is_rows, is_windowed_rows,
     matching::Matching,
     preaggregation::preaggregate,
     pushdown::{is_plain, join_of, padded_sides},
-    size::{Estimate, check_movable, choose_site, is_worth_sending},
+    size::{Estimate, check_movable, choose_site, is_worth_sending, passes_of},
     subqueries,
 };
 use crate::{
     cut::position,
     error::unsupported,
-    lookup::{Output, Side, SideRole},
+    lookup::{Output, Side, SideRole, makes_pairs},
     scalar,
     typing::renamed,
 };
@@ -40,6 +40,15 @@ pub(super) struct Placer<'a> {
     names_made: usize,
     sides: Vec<(LogicalPlan, SideRole)>,
     pub(super) steps: Vec<String>,
+}
+
+/// How workers join their rows to a side.
+#[derive(Clone, Copy)]
+struct Manner {
+    keeps_unmatched: bool,
+    /// As [`SideRole::stays_on_workers`].
+    stays_on_workers: bool,
+    makes_pairs: bool,
 }
 
 impl<'a> Placer<'a> {
@@ -82,6 +91,22 @@ impl<'a> Placer<'a> {
 
     pub(super) fn estimate(&self, plan: &LogicalPlan) -> Estimate {
         Estimate::of(plan, &self.statistics.limits)
+    }
+
+    /// Whether a join may leave some rows on their workers.
+    fn can_stay(&self, plan: &LogicalPlan) -> bool {
+        is_rows(plan) || self.statistics.pairing != Pairing::Never && is_windowed_rows(plan, false)
+    }
+
+    /// The same for the subqueries of the step above them, which may itself filter them by a rank.
+    pub(super) fn can_look_up(&self, plan: &LogicalPlan) -> bool {
+        self.can_stay(plan) && is_windowed_rows(plan, true)
+    }
+
+    /// An [estimate](Self::estimate) by which rows that can stay are as many as their table's, and no guess.
+    fn size(&self, plan: &LogicalPlan) -> Estimate {
+        let source = self.can_stay(plan).then(|| steps_down(plan).last()).flatten();
+        self.estimate(source.unwrap_or(plan))
     }
 
     /// A name that no other column has.
@@ -127,7 +152,7 @@ impl<'a> Placer<'a> {
         let mut inputs =
             unplaced.into_iter().map(|it| self.place(it)).collect::<Result<Vec<_>>>()?;
         inputs.sort_by_cached_key(|input| {
-            Reverse((self.estimate(input).cost_of_moving(&self.statistics.limits), has_rows(input)))
+            Reverse((self.size(input).cost_of_moving(&self.statistics.limits), has_rows(input)))
         });
         let mut joined = inputs.remove(0);
         while !inputs.is_empty() {
@@ -151,12 +176,10 @@ impl<'a> Placer<'a> {
         smaller: &LogicalPlan,
         on: &[Expr],
     ) -> Result<bool> {
-        Ok(self.statistics.site.is_none()
-            && is_rows(larger)
-            && is_rows(smaller)
-            && self
-                .estimate(larger)
-                .is_likely_side_of(&self.estimate(smaller), &self.statistics.limits)
+        Ok(matches!(self.statistics.site, None | Some(JoinSite::InPasses))
+            && self.can_stay(larger)
+            && self.can_stay(smaller)
+            && self.size(larger).is_likely_side_of(&self.size(smaller), &self.statistics.limits)
             && matching(smaller, larger, on.to_vec())?.keys > 0)
     }
 
@@ -178,33 +201,44 @@ impl<'a> Placer<'a> {
         on: Vec<Expr>,
         is_padded: [bool; 2],
     ) -> Result<LogicalPlan> {
-        let rows = self.estimate(&first);
-        let side = self.estimate(&second);
-        if is_rows(&first)
-            && is_rows(&second)
-            && !is_padded[0]
-            && self.statistics.site != Some(JoinSite::Gateway)
-            && let Some(passes) = match side.is_best_fetched_by(&rows, &self.statistics.limits) {
-                true => Some(1),
-                false => side.passes_for(&rows, &self.statistics.limits),
-            }
-            && matching(&first, &second, on.clone())?.keys > 0
+        let JoinStatistics { limits, pairing, .. } = self.statistics;
+        let (rows, side) = (self.size(&first), self.size(&second));
+        let can_stay = self.can_stay(&first) && !is_padded[0];
+        let matched = can_stay.then(|| matching(&first, &second, on.clone())).transpose()?;
+        let had_best_pair = *pairing != Pairing::Never
+            && (!side.is_small(limits)
+                || matched.as_ref().is_some_and(|it| !it.residual.is_empty()));
+        let mut manner = Manner {
+            keeps_unmatched: is_padded[1],
+            stays_on_workers: true,
+            makes_pairs: match pairing {
+                Pairing::Always => true,
+                Pairing::WhereCheaper if had_best_pair => true,
+                _ => !is_rows(&first),
+            },
+        };
+        let on_several = match had_best_pair {
+            _ if manner.makes_pairs => "a row is paired with each of its matches",
+            true => "if a row has several matches: it is paired with each",
+            false => "if a row has several matches: GatewayJoin",
+        };
+        if matched.is_some_and(|it| it.keys > 0)
+            && self.can_stay(&second)
+            && let Some(passes) = passes_of(&rows, &side, self.statistics)
         {
-            let manner = if passes > 1 { format!(" in {passes} passes") } else { String::new() };
+            let in_passes = if passes > 1 { format!(" in {passes} passes") } else { String::new() };
             self.steps.push(format!(
-                "PartitionedJoin: each partition of {rows} fetches its keys of {side}{manner}; if a row has several matches: GatewayJoin"
+                "PartitionedJoin: each partition of {rows} fetches its keys of {side}{in_passes}; {on_several}"
             ));
-            return self.in_passes(passes as i32, [first, second], on, is_padded[1]);
+            return self.in_passes(passes as i32, [first, second], on, manner);
         }
-        check_movable(&rows, &side, &self.statistics.limits)?;
-        if is_rows(&first)
-            && !is_padded[0]
-            && choose_site(&rows, &side, self.statistics) == JoinSite::Workers
-        {
+        check_movable(&self.estimate(&first), &self.estimate(&second), limits)?;
+        if can_stay && choose_site(&rows, &side, self.statistics) == JoinSite::Workers {
             self.steps.push(format!(
-                "BroadcastJoin: send {side} to the partitions of {rows}; if a row has several matches: GatewayJoin"
+                "BroadcastJoin: send {side} to the partitions of {rows}; {on_several}"
             ));
-            return self.broadcast(first, second, on, is_padded[1], false);
+            manner.stays_on_workers = false;
+            return self.broadcast(first, second, on, manner);
         }
         self.steps.push(format!("GatewayJoin of {rows} and {side}"));
         let (first, second) = match is_padded {
@@ -232,10 +266,10 @@ impl<'a> Placer<'a> {
         passes: i32,
         [rows, side]: [LogicalPlan; 2],
         on: Vec<Expr>,
-        keeps_unmatched: bool,
+        manner: Manner,
     ) -> Result<LogicalPlan> {
         if passes == 1 {
-            return self.broadcast(rows, side, on, keeps_unmatched, true);
+            return self.broadcast(rows, side, on, manner);
         }
         let Matching { arguments, columns, .. } = matching(&rows, &side, on.clone())?;
         let (names, argument) = (rows.schema().join(side.schema())?, as_own(arguments[0].clone())?);
@@ -249,7 +283,7 @@ impl<'a> Placer<'a> {
                 filtered(plan.clone(), vec![range.eq(lit(pass))])
             };
             let (rows, side) = (own(&rows, &argument)?, own(&side, &columns[0])?);
-            let joined = self.broadcast(rows, side, on.clone(), keeps_unmatched, true)?;
+            let joined = self.broadcast(rows, side, on.clone(), manner)?;
             let joined = Projection::try_new(apart.clone(), Arc::new(joined))?;
             joins.push(Arc::new(gather(LogicalPlan::Projection(joined))?));
         }
@@ -266,15 +300,21 @@ impl<'a> Placer<'a> {
     ) -> Result<LogicalPlan> {
         let estimate = self.estimate(side);
         // The side is read twice, and only a table's own rows are sure to be the same both times.
-        if !is_rows(&rows)
+        if !self.can_stay(&rows)
             || !is_rows(side)
-            || !is_worth_sending(&self.estimate(&rows), &estimate, &self.statistics.limits)
+            || !is_worth_sending(&self.size(&rows), &estimate, &self.statistics.limits)
         {
             return Ok(rows);
         }
-        let matching = matching(&rows, side, on.to_vec())?.by_keys_alone();
+        let mut matching = matching(&rows, side, on.to_vec())?;
         if matching.keys == 0 {
             return Ok(rows);
+        }
+        // Of a key's windowed rows often only one is wanted, such as a meter's last reading before some day.
+        let both = merge_schema(&[&rows, side]);
+        let fails = |test: &Expr| may_fail(test, &both);
+        if is_rows(&rows) || on.iter().any(fails) {
+            matching = matching.by_keys_alone();
         }
         self.steps.push(format!("BroadcastSemiJoin: send the keys of {estimate}"));
         let keys = self.new_side(matching.witnesses(side.clone())?, matching.keys)?;
@@ -287,14 +327,16 @@ impl<'a> Placer<'a> {
         rows: LogicalPlan,
         side: LogicalPlan,
         on: Vec<Expr>,
-        keeps_unmatched: bool,
-        stays_on_workers: bool,
+        Manner { keeps_unmatched, stays_on_workers, makes_pairs }: Manner,
     ) -> Result<LogicalPlan> {
         let names = rows.schema().join(side.schema())?;
         let mut matching = matching(&rows, &side, on)?;
+        let join = makes_pairs.then(|| pairing_joins(&rows));
+        let read =
+            |column| join.map_or(Output::Column(column), |join| Output::Paired { join, column });
         let outputs = side.schema().iter().map(|field| {
             let has_values = !field.1.data_type().is_null();
-            has_values.then(|| Output::Column(matching.add_column(Expr::from(field))))
+            has_values.then(|| read(matching.add_column(Expr::from(field))))
         });
         let outputs = Vec::from_iter(outputs);
         let role = SideRole { keys: matching.keys, stays_on_workers };
@@ -305,8 +347,12 @@ impl<'a> Placer<'a> {
             columns
                 .push(output.map_or(Ok(lit(ScalarValue::Null)), |it| matching.lookup(&side, it))?);
         }
-        let test = matching
-            .lookup(&side, if keeps_unmatched { Output::AtMostOne } else { Output::ExactlyOne })?;
+        let test = match join {
+            Some(join) => Output::Pairs { join, keeps_unmatched },
+            None if keeps_unmatched => Output::AtMostOne,
+            None => Output::ExactlyOne,
+        };
+        let test = matching.lookup(&side, test)?;
         renamed(columns, Arc::new(filtered(rows, vec![test])?), &names)
     }
 
@@ -326,6 +372,18 @@ impl<'a> Placer<'a> {
         }
         LogicalPlan::Join(join).map_children(|it| gather(it).map(Transformed::yes)).data()
     }
+}
+
+/// A step, its first input, and so on.
+fn steps_down(plan: &LogicalPlan) -> impl Iterator<Item = &LogicalPlan> {
+    std::iter::successors(Some(plan), |step| step.inputs().first().copied())
+}
+
+/// How many joins have made pairs of some rows so far.
+fn pairing_joins(rows: &LogicalPlan) -> usize {
+    steps_down(rows)
+        .filter(|step| matches!(step, LogicalPlan::Filter(it) if makes_pairs(&it.predicate)))
+        .count()
 }
 
 fn matching(rows: &LogicalPlan, side: &LogicalPlan, on: Vec<Expr>) -> Result<Matching> {

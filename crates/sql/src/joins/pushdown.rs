@@ -29,7 +29,7 @@ use super::{
     },
     has_rows,
     implied::{carried_to, keys_in_every_arm},
-    is_rows,
+    is_in_place,
 };
 use crate::{Fragment, names::with_size, table_of, typing::renamed, wire};
 
@@ -143,8 +143,11 @@ impl<'a> Pushdown<'a> {
         for (at, (side, carried)) in sides.into_iter().zip(carried).enumerate() {
             let schema = side.schema().clone();
             let is_own = |it: &mut Expr| reads_only(it, &schema);
-            let mut own =
-                if is_rows(&side) && self.should_narrow_next_scan() { carried } else { Vec::new() };
+            let mut own = if is_in_place(&side) && self.should_narrow_next_scan() {
+                carried
+            } else {
+                Vec::new()
+            };
             if !is_padded[1 - at] {
                 own.extend(on.extract_if(.., is_own));
             }

@@ -60,6 +60,23 @@ pub enum JoinSite {
     Gateway,
     /// As if no site were given, but a table with a time column may be the one that describes keys.
     AtTheLarger,
+    /// As if no site were given, but no partition is hoped to want only a little of a large side.
+    InPasses,
+}
+
+/// Which joins on the workers pair a row with each of its matches. The others give up at a second match, but
+/// can use the totals of tiles and rollups.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Pairing {
+    /// None, as under version 11. Nor does a join on the workers then follow a window, or run one on its side.
+    #[default]
+    Never,
+    /// Those that follow a window, which has no use for totals.
+    AfterWindows,
+    /// Also those that would bring much to the gateway: joins by a range, and joins to a large side.
+    WhereCheaper,
+    /// All of them.
+    Always,
 }
 
 /// How much a join may move.
@@ -83,6 +100,8 @@ pub struct JoinStatistics {
     pub limits: JoinLimits,
     /// Where every join runs that can, whatever that moves.
     pub site: Option<JoinSite>,
+    /// Which joins make pairs.
+    pub pairing: Pairing,
 }
 
 /// About how large the result of a plan is.
@@ -180,7 +199,7 @@ impl Estimate {
 
     /// Whether the workers of some rows had best fetch their shares of this table from its own workers.
     /// Each must name its keys to every partition, so that is only done if it is cheap, or the only way.
-    pub(super) fn is_best_fetched_by(&self, rows: &Self, limits: &JoinLimits) -> bool {
+    fn is_best_fetched_by(&self, rows: &Self, limits: &JoinLimits) -> bool {
         let InputSize { rows: count, bytes, partitions, .. } = self.size;
         let is_cheap = partitions.saturating_mul(LISTED_KEY_BYTES).saturating_mul(count) <= bytes;
         !self.is_small(limits)
@@ -189,14 +208,13 @@ impl Estimate {
             && (is_cheap || bytes.saturating_mul(MOST_UNDERESTIMATE) > limits.budget_bytes)
     }
 
-    /// In how many passes the workers of some rows can fetch their shares of this table, if neither may
-    /// move whole. The most passes do only if the partitions want different keys.
-    pub(super) fn passes_for(&self, rows: &Self, limits: &JoinLimits) -> Option<u64> {
+    /// In how many passes the workers of some rows can fetch their shares of this table.
+    /// The most passes do only if the partitions want different keys.
+    fn passes_for(&self, rows: &Self, limits: &JoinLimits) -> Option<u64> {
         let bytes = self.size.bytes.saturating_mul(MOST_UNDERESTIMATE);
         let passes = bytes.div_ceil(limits.budget_bytes.max(1));
         let may_fit = passes <= MOST_PASSES.saturating_mul(rows.size.partitions);
-        (may_fit && check_movable(self, rows, limits).is_err())
-            .then(|| passes.clamp(1, MOST_PASSES))
+        may_fit.then(|| passes.clamp(1, MOST_PASSES))
     }
 }
 
@@ -220,6 +238,21 @@ pub(super) fn check_movable(one: &Estimate, other: &Estimate, limits: &JoinLimit
          to {} MiB, select fewer of its columns, or aggregate it by the join key in a subquery",
         limits.small_bytes >> 20
     )))
+}
+
+/// In how many passes each partition of some rows fetches its keys of a side, if that suits them.
+pub(super) fn passes_of(
+    rows: &Estimate,
+    side: &Estimate,
+    statistics: &JoinStatistics,
+) -> Option<u64> {
+    let JoinStatistics { limits, site, .. } = statistics;
+    match side.is_best_fetched_by(rows, limits) {
+        _ if *site == Some(JoinSite::Gateway) => None,
+        true if *site == Some(JoinSite::InPasses) => side.passes_for(rows, limits).or(Some(1)),
+        true => Some(1),
+        false => check_movable(rows, side, limits).err().and(side.passes_for(rows, limits)),
+    }
 }
 
 /// Whether broadcasting a side moves less than bringing a table's rows to the gateway would.

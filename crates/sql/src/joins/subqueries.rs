@@ -31,7 +31,7 @@ use super::{
     },
     gather,
     guards::guard_lookups,
-    has_rows, is_in_place, is_rows,
+    has_rows, is_in_place,
     matching::Matching,
     placement::Placer,
     reads_table,
@@ -63,7 +63,7 @@ pub(super) fn rewrite(placer: &mut Placer, step: LogicalPlan) -> Result<LogicalP
     if !reads_outer_row && exprs.iter().all(are_constants) {
         return with_subqueries(step, |node, _| placed(placer, node));
     }
-    if matches!(step.inputs()[..], [input] if is_rows(input)) && !reads_outer_row {
+    if matches!(step.inputs()[..], [input] if placer.can_look_up(input)) && !reads_outer_row {
         let steps_before = placer.steps.len();
         let mut is_complete = true;
         let looked_up = with_subqueries(step.clone(), |node, is_conjunct| {

@@ -135,6 +135,24 @@ impl Index {
         self.next.get(row as usize).copied().unwrap_or(NONE)
     }
 
+    /// A row, and those after it in its chain.
+    pub(super) fn chain(&self, head: u32) -> impl Iterator<Item = u32> {
+        std::iter::successors(Some(head), |&row| Some(self.next(row)))
+            .take_while(|&row| row != NONE)
+    }
+
+    /// The rows of each chain that has at least so many, which is more than one.
+    pub(super) fn chains_from(&self, length: usize) -> impl Iterator<Item = Vec<u32>> {
+        let mut are_heads = vec![true; self.next.len()];
+        self.next
+            .iter()
+            .filter(|&&row| row != NONE)
+            .for_each(|&row| are_heads[row as usize] = false);
+        let heads = (0..).zip(are_heads).filter_map(|(row, is_head)| is_head.then_some(row));
+        let long = heads.filter(move |&head| self.chain(head).nth(length - 1).is_some());
+        long.map(|head| self.chain(head).collect())
+    }
+
     pub(super) fn has_duplicates(&self) -> bool {
         self.links > 0
     }

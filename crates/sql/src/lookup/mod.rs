@@ -15,14 +15,16 @@ mod builder;
 mod column;
 mod distinct;
 mod index;
+mod pairs;
 mod probe;
+mod ranges;
 mod side;
 pub(crate) mod stages;
 mod store;
 
 use std::{
     hash::{Hash, Hasher},
-    sync::Arc,
+    sync::{Arc, LazyLock},
 };
 
 use arrow::{
@@ -34,21 +36,23 @@ use datafusion::{
     error::Result,
     logical_expr::{
         ColumnarValue, Expr, LogicalPlan, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
+        Volatility,
     },
 };
 use tallyfold_model::{Code, Error, Reason};
 
 pub(crate) use self::column::MOST_TAKEN_BYTES;
-pub(crate) use self::probe::Probes;
 pub use self::{
     builder::SideBuilder,
+    pairs::{HashJoins, split_at_pairs},
     side::{SideVersion, SmallSide},
     store::{SidePool, SideStore},
 };
-use crate::{Fragment, error_of, scalar, types::canonical};
+pub(crate) use self::{pairs::makes_pairs, probe::Probes};
+use crate::{Fragment, Shape, error_of, scalar, types::canonical};
 
 /// The error of a lookup that meets a row with more than one match. For a join, the gateway takes
-/// it as the sign to join by itself, so a client hears it only of a subquery.
+/// it as the sign to join in another way, so a client hears it only of a subquery.
 pub(crate) fn several_matches() -> Error {
     Error::new(Code::BadValue, "a subquery that stands for a value has several rows for some row")
         .because(Reason::SeveralMatches)
@@ -82,6 +86,28 @@ pub(crate) enum Output {
     AtMostOne,
     /// This column of its match, or NULL.
     Column(usize),
+    /// As a conjunct, it makes a [pair](pairs) of the row with each of its matches. Such joins are numbered.
+    Pairs { join: usize, keeps_unmatched: bool },
+    /// This column of the match that that join has paired it with.
+    Paired { join: usize, column: usize },
+}
+
+impl Output {
+    /// The side's column that it gives, if any.
+    pub(crate) fn column(self) -> Option<usize> {
+        match self {
+            Self::Column(column) | Self::Paired { column, .. } => Some(column),
+            _ => None,
+        }
+    }
+
+    /// The number of its join, if that makes pairs.
+    pub(crate) fn join(self) -> Option<usize> {
+        match self {
+            Self::Pairs { join, .. } | Self::Paired { join, .. } => Some(join),
+            _ => None,
+        }
+    }
 }
 
 /// The small side of a lookup.
@@ -158,10 +184,7 @@ impl Lookup {
     }
 
     pub(crate) fn result_type(&self) -> DataType {
-        match self.output {
-            Output::Column(at) => self.side.types[at].clone(),
-            _ => DataType::Boolean,
-        }
+        self.output.column().map_or(DataType::Boolean, |at| self.side.types[at].clone())
     }
 
     /// All that its residual may read: the arguments, and then the side's columns.
@@ -181,6 +204,8 @@ impl Lookup {
         let arguments = Vec::from_iter(arguments.iter().map(Expr::to_string)).join(", ");
         match self.output {
             Output::Column(at) => format!("lookup({arguments}).c{at}"),
+            Output::Pairs { .. } => format!("each_match({arguments})"),
+            Output::Paired { column, .. } => format!("each_match({arguments}).c{column}"),
             _ => format!("matches({arguments})"),
         }
     }
@@ -192,7 +217,12 @@ impl ScalarUDFImpl for Lookup {
     }
 
     fn signature(&self) -> &Signature {
-        &scalar::ANY_ARGUMENTS
+        // What is read of a pair does not follow from the row, so no rollup of the rows can give it.
+        static OF_PAIRS: LazyLock<Signature> = LazyLock::new(|| Signature {
+            volatility: Volatility::Volatile,
+            ..scalar::ANY_ARGUMENTS.clone()
+        });
+        if self.output.join().is_some() { &OF_PAIRS } else { &scalar::ANY_ARGUMENTS }
     }
 
     fn return_type(&self, _: &[DataType]) -> Result<DataType> {
@@ -216,8 +246,10 @@ pub struct SideUse {
     pub types: Arc<[DataType]>,
     /// How many of those are keys.
     pub keys: usize,
-    /// What the first key is matched with.
+    /// What the first key is matched with, if that is known of a row of the table.
     pub first_argument: Option<Expr>,
+    /// Whether it is read wherever the fragment's windows run, which for strays is the gateway.
+    pub follows_window: bool,
 }
 
 /// Each call of a lookup in some expressions.
@@ -251,18 +283,31 @@ pub fn looked_up_bytes(exprs: &[Expr], sides: Arc<SideStore>) -> impl Fn() -> us
 
 /// The small sides that a fragment reads.
 pub fn sides_of(fragment: &Fragment) -> Vec<SideUse> {
-    let calls = lookups_in(fragment.expressions()).into_iter().filter_map(Lookup::of);
-    let uses = calls.filter_map(|(lookup, arguments)| {
-        let SideName::Known(version) = lookup.side.name else { return None };
-        let first_argument = arguments[..lookup.keys].first().cloned();
-        Some(SideUse {
-            version,
-            types: lookup.side.types.clone(),
-            keys: lookup.keys,
-            first_argument,
-        })
-    });
-    uses.collect()
+    let uses = |exprs: Vec<&Expr>| {
+        let calls = lookups_in(exprs).into_iter().filter_map(Lookup::of);
+        Vec::from_iter(calls.filter_map(|(lookup, arguments)| {
+            let SideName::Known(version) = lookup.side.name else { return None };
+            Some(SideUse {
+                version,
+                types: lookup.side.types.clone(),
+                keys: lookup.keys,
+                first_argument: arguments[..lookup.keys].first().cloned(),
+                follows_window: false,
+            })
+        }))
+    };
+    let Shape::Stream(stream) = &fragment.shape else {
+        return uses(fragment.expressions().collect());
+    };
+    let mut all = uses(fragment.filter.iter().chain(&stream.columns).collect());
+    for (at, pass) in stream.passes.iter().enumerate() {
+        all.extend(uses(pass.later_expressions().collect()).into_iter().map(|used| {
+            let source = used.first_argument.as_ref().and_then(|key| stream.source_of(at, key));
+            let first_argument = source.map(|at| stream.columns[at].clone());
+            SideUse { first_argument, follows_window: true, ..used }
+        }));
+    }
+    all
 }
 
 /// Whether a join in the fragment may yet meet a row with several matches.

@@ -16,13 +16,14 @@ use datafusion::{
     logical_expr::{Expr, ident},
 };
 use tallyfold_host::job;
-use tallyfold_model::{Error, Result};
+use tallyfold_model::{Code, Error, Result};
 
 use super::{
     Lookup, Output, SideName, SideStore, SideVersion, SmallSide,
     distinct::{Numbered, Numbering},
     failed,
     index::NONE,
+    ranges::Bounds,
     several_matches,
 };
 use crate::{Planner, Program, cut::position, error_of, program::abandoned, session::BATCH_ROWS};
@@ -37,7 +38,7 @@ pub(crate) struct Probes {
     pub(crate) schema: SchemaRef,
 }
 
-struct Probe {
+pub(super) struct Probe {
     sides: Arc<SideStore>,
     version: SideVersion,
     lookup: Lookup,
@@ -47,12 +48,17 @@ struct Probe {
 
 struct Residual {
     test: Program,
+    bounds: Option<Bounds>,
     /// The positions that it reads among the arguments and the side's columns.
     reads: Vec<usize>,
     schema: SchemaRef,
 }
 
-fn batch_of(schema: &SchemaRef, columns: Vec<ArrayRef>, rows: usize) -> Result<RecordBatch> {
+pub(super) fn batch_of(
+    schema: &SchemaRef,
+    columns: Vec<ArrayRef>,
+    rows: usize,
+) -> Result<RecordBatch> {
     let options = RecordBatchOptions::new().with_row_count(Some(rows));
     RecordBatch::try_new_with_options(schema.clone(), columns, &options).map_err(failed)
 }
@@ -116,7 +122,7 @@ impl Probes {
 }
 
 impl Probe {
-    fn new(planner: &Planner, lookup: &Lookup, arguments: Program) -> Result<Self> {
+    pub(super) fn new(planner: &Planner, lookup: &Lookup, arguments: Program) -> Result<Self> {
         let SideName::Known(version) = lookup.side.name else { return Err(Error::met_a_bug()) };
         let pair = lookup.pair_schema(&arguments.types);
         let residual = lookup.residual.as_ref().map(|test| -> Result<_> {
@@ -127,6 +133,7 @@ impl Probe {
             let schema = Arc::new(pair.project(&reads).map_err(failed)?);
             Ok(Residual {
                 test: planner.compile(std::slice::from_ref(test), &schema)?,
+                bounds: Bounds::of(test, &pair, arguments.types.len()),
                 reads,
                 schema,
             })
@@ -141,8 +148,7 @@ impl Probe {
         })
     }
 
-    /// The side, and for each row one of its matches there, or [`NONE`].
-    fn matches(&self, rows: &RecordBatch) -> Result<(Arc<SmallSide>, Vec<u32>)> {
+    pub(super) fn side(&self) -> Result<Arc<SmallSide>> {
         let side = self.sides.get(self.version);
         let side =
             side.ok_or_else(|| Error::unavailable("a node has dropped a join's small side"))?;
@@ -150,13 +156,33 @@ impl Probe {
         if side.keys().len() != self.lookup.keys || !types.eq(self.lookup.side.types.iter()) {
             return Err(Error::corrupt("a lookup does not fit its side"));
         }
+        Ok(side)
+    }
+
+    /// The arguments of some rows, and for each the first of the side's rows that has its keys.
+    pub(super) fn candidates(
+        &self,
+        side: &SmallSide,
+        rows: &RecordBatch,
+    ) -> Result<(Vec<ArrayRef>, Vec<u32>)> {
         let arguments = self.arguments.evaluate(rows)?;
         let heads = side.heads(&arguments[..self.lookup.keys], rows.num_rows())?;
+        Ok((arguments, heads))
+    }
+
+    /// The side, and for each row one of its matches there, or [`NONE`].
+    fn matches(&self, rows: &RecordBatch) -> Result<(Arc<SmallSide>, Vec<u32>)> {
+        if self.lookup.output.join().is_some() {
+            let message = "a join of many rows to many is not supported in this place";
+            return Err(Error::new(Code::Unsupported, message));
+        }
+        let side = self.side()?;
+        let (arguments, heads) = self.candidates(&side, rows)?;
         let matches = match &self.residual {
-            Some(residual) if side.index.mean_chain() >= LONG_CHAIN => {
-                self.once_for_each_value(&side, residual, &arguments, heads)?
+            Some(_) if side.index.mean_chain() >= LONG_CHAIN => {
+                self.once_for_each_value(&side, &arguments, heads)?
             }
-            Some(residual) => self.tested(&side, residual, &arguments, &heads)?,
+            Some(_) => self.tested(&side, &arguments, &heads)?,
             None => {
                 let has_more = |&head: &u32| side.index.next(head) != NONE;
                 if self.needs_one() && side.has_duplicates() && heads.iter().any(has_more) {
@@ -176,7 +202,6 @@ impl Probe {
     fn once_for_each_value(
         &self,
         side: &SmallSide,
-        residual: &Residual,
         arguments: &[ArrayRef],
         heads: Vec<u32>,
     ) -> Result<Vec<u32>> {
@@ -188,32 +213,61 @@ impl Probe {
         let heads = Vec::from_iter(new_rows.iter().map(|&row| heads[row as usize]));
         let arguments =
             take_arrays(arguments, &UInt32Array::from(new_rows), None).map_err(failed)?;
-        let matches = self.tested(side, residual, &arguments, &heads)?;
+        let matches = self.tested(side, &arguments, &heads)?;
         Ok(numbers.into_iter().map(|number| matches[number as usize]).collect())
     }
 
-    /// Tests each row against the chain of its candidates, a batch of pairs at a time.
-    fn tested(
+    /// For each row, a candidate that passes the residual.
+    fn tested(&self, side: &SmallSide, arguments: &[ArrayRef], heads: &[u32]) -> Result<Vec<u32>> {
+        let mut matches = vec![NONE; heads.len()];
+        self.for_each_match(side, (arguments, heads), BATCH_ROWS, |rows, others| {
+            for (row, other) in rows.into_iter().zip(others) {
+                if std::mem::replace(&mut matches[row as usize], other) != NONE && self.needs_one()
+                {
+                    return Err(several_matches());
+                }
+            }
+            Ok(())
+        })?;
+        Ok(matches)
+    }
+
+    /// Tests each row against its candidates, so many pairs at a time. `found` is given the
+    /// positions of those that match: among the rows, and in the side.
+    pub(super) fn for_each_match(
         &self,
         side: &SmallSide,
-        residual: &Residual,
-        arguments: &[ArrayRef],
-        heads: &[u32],
-    ) -> Result<Vec<u32>> {
-        let mut matches = vec![NONE; heads.len()];
-        let chain = |head| {
-            std::iter::successors(Some(head), |&row| Some(side.index.next(row)))
-                .take_while(|&row| row != NONE)
-        };
-        let mut pairs =
-            (0..).zip(heads).flat_map(|(row, &head)| chain(head).map(move |other| (row, other)));
+        (arguments, heads): (&[ArrayRef], &[u32]),
+        most_pairs: usize,
+        mut found: impl FnMut(Vec<u32>, Vec<u32>) -> Result<()>,
+    ) -> Result<()> {
+        let bounds =
+            self.residual.as_ref().and_then(|it| it.bounds).filter(|_| side.has_duplicates());
+        let ranges = bounds.map(|it| side.ranges(it.edges())).transpose()?;
+        let ranges = ranges.filter(|it| !it.is_empty()).zip(bounds);
+        let search = ranges.map(|(index, it)| it.sought(arguments).map(|sought| (index, sought)));
+        let search = search.transpose()?;
+        let mut pairs = (0..).zip(heads).flat_map(|(row, &head)| {
+            let (head, searched) =
+                match search.as_ref().map(|(index, it)| (index, it[row as usize])) {
+                    Some((_, None)) => (NONE, None),
+                    Some((index, Some(limits))) => (head, index.search(head, limits)),
+                    None => (head, None),
+                };
+            let chain = side.index.chain(if searched.is_some() { NONE } else { head });
+            searched.into_iter().flatten().chain(chain).map(move |other| (row, other))
+        });
         loop {
-            let (rows, others): (Vec<u32>, Vec<u32>) = pairs.by_ref().take(BATCH_ROWS).unzip();
+            let (rows, others): (Vec<u32>, Vec<u32>) = pairs.by_ref().take(most_pairs).unzip();
             if rows.is_empty() {
-                return Ok(matches);
+                return Ok(());
             } else if job::is_abandoned() {
                 return Err(abandoned());
             }
+            let Some(residual) = &self.residual else {
+                found(rows, others)?;
+                continue;
+            };
             let rows = UInt32Array::from(rows);
             let columns = residual.reads.iter().map(|&at| match arguments.get(at) {
                 Some(argument) => take(argument, &rows, None).map_err(failed),
@@ -224,13 +278,9 @@ impl Probe {
             let truths = truths
                 .as_boolean_opt()
                 .ok_or_else(|| Error::corrupt("a join's condition is no boolean"))?;
-            for pair in truths.values().set_indices().filter(|&pair| truths.is_valid(pair)) {
-                let earlier =
-                    std::mem::replace(&mut matches[rows.value(pair) as usize], others[pair]);
-                if earlier != NONE && self.needs_one() {
-                    return Err(several_matches());
-                }
-            }
+            let passed = truths.values().set_indices().filter(|&pair| truths.is_valid(pair));
+            let (rows, others) = passed.map(|pair| (rows.value(pair), others[pair])).unzip();
+            found(rows, others)?;
         }
     }
 

@@ -1,11 +1,18 @@
 //! The rows of a small side, indexed by their keys.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
 
 use arrow::{
     array::{Array, ArrayRef, UInt32Array},
     compute::take,
 };
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Code, Error, Result};
 use tallyfold_summary::hash_seed;
@@ -15,6 +22,7 @@ use super::{
     column::SideColumn,
     failed,
     index::{Index, NONE},
+    ranges::{Edge, RangeIndex},
 };
 use crate::row_hashes;
 
@@ -39,6 +47,15 @@ impl SideVersion {
 /// Says whether the rows with all of these first keys are present.
 type KeyTest = Arc<dyn Fn(&dyn Array) -> bool + Send + Sync>;
 
+/// The indexes that lookups have asked for, each by the starts and the ends of its ranges.
+#[derive(Default)]
+struct RangeIndexes {
+    built: Mutex<Vec<(Edges, Arc<RangeIndex>)>>,
+    heap_bytes: AtomicUsize,
+}
+
+type Edges = [Option<Edge>; 2];
+
 /// All the rows of a small side, or those with some of the first keys.
 #[derive(Clone)]
 pub struct SmallSide {
@@ -50,6 +67,7 @@ pub struct SmallSide {
     /// The keys, and then the others.
     pub(super) columns: Arc<[SideColumn]>,
     pub(super) index: Arc<Index>,
+    ranges: Arc<RangeIndexes>,
     /// `None` if it is whole.
     is_covered: Option<KeyTest>,
 }
@@ -71,6 +89,7 @@ impl SmallSide {
             index: Index::new(&keys, rows).map_err(failed)?.into(),
             columns: keys.iter().cloned().map(SideColumn::plain).chain(others).collect(),
             keys,
+            ranges: Arc::default(),
             is_covered: None,
         })
     }
@@ -133,9 +152,21 @@ impl SmallSide {
         self.index.has_duplicates()
     }
 
-    /// About the memory that it takes.
+    /// About the memory that it takes. That grows when a lookup first searches its ranges.
     pub fn heap_bytes(&self) -> usize {
-        self.index.heap_bytes() + self.columns.iter().map(SideColumn::heap_bytes).sum::<usize>()
+        let columns: usize = self.columns.iter().map(SideColumn::heap_bytes).sum();
+        columns + self.index.heap_bytes() + self.ranges.heap_bytes.load(Relaxed)
+    }
+
+    /// Its rows in the order of their ranges. The first caller sorts them, and the others wait for that.
+    pub(super) fn ranges(&self, edges: Edges) -> Result<Arc<RangeIndex>> {
+        let mut built = self.ranges.built.lock();
+        if let Some((_, index)) = built.iter().find(|(known, _)| *known == edges) {
+            return Ok(index.clone());
+        }
+        let index = Arc::new(RangeIndex::new(self, edges)?);
+        self.ranges.heap_bytes.fetch_add(index.heap_bytes(), Relaxed);
+        Ok(built.push_mut((edges, index)).1.clone())
     }
 
     /// For each of some keys, the first row that has them, or [`NONE`].

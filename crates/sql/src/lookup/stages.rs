@@ -36,9 +36,7 @@ impl Unstaged {
         })?;
         let mut kept = BTreeSet::from_iter(0..first.keys.max(1));
         for lookup in lookups().filter(|it| it.side == first.side) {
-            if let Output::Column(at) = lookup.output {
-                kept.insert(at);
-            }
+            kept.extend(lookup.output.column());
             let read = Vec::from_iter(lookup.residual.iter().flat_map(Expr::column_refs));
             let is_read = |at: &usize| read.iter().any(|column| column.name == column_name(*at));
             kept.extend((0..first.side.types.len()).filter(is_read));
@@ -71,7 +69,7 @@ impl Unstaged {
                 lookup.side = Side { name: SideName::Staged(stage), types };
                 lookup.residual =
                     lookup.residual.map(|it| it.transform_up(renumbered).data()).transpose()?;
-                if let Output::Column(at) = &mut lookup.output {
+                if let Output::Column(at) | Output::Paired { column: at, .. } = &mut lookup.output {
                     *at = self.kept.partition_point(|kept| kept < at);
                 }
                 Ok(lookup.call(arguments))
@@ -126,8 +124,13 @@ pub(crate) fn supply(fragment: &mut Fragment, stage: usize, facts: &SideFacts) -
             filter.push(conjunct);
             continue;
         };
-        let drops_unmatched =
-            matches!(lookup.output, Output::Exists | Output::ExactlyOne | Output::In);
+        let drops_unmatched = matches!(
+            lookup.output,
+            Output::Exists
+                | Output::ExactlyOne
+                | Output::In
+                | Output::Pairs { keeps_unmatched: false, .. }
+        );
         let list = arguments[..lookup.keys].first().filter(|_| drops_unmatched).and_then(is_listed);
         let is_certain = is_unique || matches!(lookup.output, Output::Exists | Output::In);
         let list_decides =
@@ -149,8 +152,13 @@ pub(crate) fn supply(fragment: &mut Fragment, stage: usize, facts: &SideFacts) -
                 {
                     return Err(carry(several_matches()));
                 }
-                Output::AtMostOne if is_unique => lit(true),
-                Output::ExactlyOne if is_unique => {
+                Output::AtMostOne | Output::Pairs { keeps_unmatched: true, .. } if is_unique => {
+                    lit(true)
+                }
+                Output::Paired { column, .. } if is_unique => {
+                    Lookup { output: Output::Column(column), ..lookup }.call(arguments)
+                }
+                Output::ExactlyOne | Output::Pairs { .. } if is_unique => {
                     Lookup { output: Output::Exists, ..lookup }.call(arguments)
                 }
                 Output::In if facts.version.rows == 0 => lit(false),

@@ -47,8 +47,7 @@ pub struct SideStore {
 
 struct Stored {
     side: Arc<SmallSide>,
-    heap_bytes: usize,
-    /// The part of that which is borrowed.
+    /// The part of its memory that is borrowed.
     loan: Reservation,
     added: Instant,
     used: Instant,
@@ -94,9 +93,10 @@ impl SideStore {
         let mut loan = pool.lender.empty_reservation();
         loop {
             let others = || sides.iter().filter(|(other, _)| **other != version);
-            let all_bytes = others().map(|(_, it)| it.heap_bytes).sum::<usize>() + heap_bytes;
+            let all_bytes =
+                others().map(|(_, it)| it.side.heap_bytes()).sum::<usize>() + heap_bytes;
             let lent_bytes: usize = others().map(|(_, it)| it.loan.bytes()).sum();
-            let lacking_bytes = (all_bytes - lent_bytes).saturating_sub(pool.own_bytes);
+            let lacking_bytes = all_bytes.saturating_sub(lent_bytes).saturating_sub(pool.own_bytes);
             if lacking_bytes == 0 && all_bytes <= budget_bytes {
                 break;
             }
@@ -117,10 +117,7 @@ impl SideStore {
         side.edition = self.editions.fetch_add(1, Relaxed);
         let side = Arc::new(side);
         let now = Instant::now();
-        sides.insert(
-            version,
-            Stored { side: side.clone(), heap_bytes, loan, added: now, used: now },
-        );
+        sides.insert(version, Stored { side: side.clone(), loan, added: now, used: now });
         Ok(side)
     }
 

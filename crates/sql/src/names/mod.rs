@@ -281,7 +281,9 @@ impl ContextProvider for Names<'_> {
     }
 
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
-        let internal = [syntax::LABEL, syntax::LISTED_ROWS].into_iter().find(|it| *it == name);
+        let internal = [syntax::LABEL, syntax::LISTED_ROWS, syntax::MATCH_CONDITION]
+            .into_iter()
+            .find(|it| *it == name);
         FUNCTIONS.scalars.get(name).cloned().or_else(|| internal.map(scalar::untyped))
     }
 

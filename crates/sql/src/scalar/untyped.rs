@@ -12,7 +12,7 @@ use datafusion::{
 use super::ANY_ARGUMENTS;
 use crate::{
     error::bad_sql,
-    syntax::{LABEL, LISTED_ROWS},
+    syntax::{LABEL, LISTED_ROWS, MATCH_CONDITION},
     types::common,
 };
 
@@ -34,6 +34,9 @@ impl ScalarUDFImpl for Untyped {
     }
 
     fn return_type(&self, given: &[DataType]) -> Result<DataType> {
+        if self.0 == MATCH_CONDITION {
+            return Ok(DataType::Boolean);
+        }
         let wider = |one: DataType, other: DataType| match common(&one, &other) {
             _ if self.0 == LABEL && other.is_null() => other,
             _ if self.0 == LABEL || self.0 == LISTED_ROWS => one,

@@ -3,12 +3,13 @@
 //!
 //! This file has the description that workers are sent. `windows` builds its window passes while a
 //! plan is cut, `cut` gives a stream its slot, `wire` encodes it, and `evaluate` runs one pass,
-//! whose calls are in `functions`, `frames` and `shifts`.
+//! whose calls are in `functions`, `frames` and `shifts`. `joins` has what a join needs of passes.
 
 pub(crate) mod cut;
 pub(crate) mod evaluate;
 mod frames;
 mod functions;
+mod joins;
 mod shifts;
 pub(crate) mod windows;
 pub(crate) mod wire;
@@ -109,10 +110,8 @@ impl RowStream {
     }
 
     pub(crate) fn expressions(&self) -> impl Iterator<Item = &Expr> {
-        let of_passes = self.passes.iter().flat_map(|pass| {
-            let arguments = pass.measures.iter().flatten().map(|measure| &measure.argument);
-            pass.calls.iter().chain(&pass.filter).chain(&pass.outputs).chain(arguments)
-        });
+        let of_passes =
+            self.passes.iter().flat_map(|pass| pass.calls.iter().chain(pass.later_expressions()));
         self.columns.iter().chain(of_passes)
     }
 
@@ -139,7 +138,8 @@ impl WindowPass {
         Ok(positional(given.chain(types_of(&self.calls, input)?)))
     }
 
-    fn output_schema(&self, input: &Schema) -> Result<SchemaRef> {
+    /// The columns that it gives.
+    pub fn output_schema(&self, input: &Schema) -> Result<SchemaRef> {
         let windowed = self.windowed_schema(input)?;
         let mut types = types_of(&self.outputs, &windowed)?;
         for Measure { statistic, argument } in self.measures.iter().flatten() {
@@ -150,6 +150,10 @@ impl WindowPass {
 }
 
 impl RankFunction {
+    pub(crate) fn named(name: &str) -> Option<Self> {
+        [Self::RowNumber, Self::Rank, Self::DenseRank].into_iter().find(|it| it.name() == name)
+    }
+
     /// What SQL calls it.
     pub fn name(self) -> &'static str {
         match self {

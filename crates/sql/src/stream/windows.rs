@@ -21,7 +21,11 @@ use datafusion::{
 };
 
 use super::{RankFunction, RowStream, Top, WindowPass, column_name};
-use crate::{Measure, cut::position, lookup::Lookup};
+use crate::{
+    Measure,
+    cut::position,
+    lookup::{Lookup, lookups_in},
+};
 
 /// How the name of a call's result begins. No name in a query can begin so.
 const RESULT: &str = "\0window ";
@@ -39,6 +43,8 @@ struct OpenPass {
     /// The order that the rows came in, which decides among those that tie in the window's.
     earlier_order: Vec<SortExpr>,
     filter: Vec<Expr>,
+    /// The lookups that follow the calls, without their arguments.
+    lookups: Vec<Lookup>,
 }
 
 /// A last pass that only ranks rows, of which a filter keeps the first.
@@ -88,9 +94,23 @@ impl Windows {
                 calls.push((call.clone(), Field::new(name, data_type, true)));
             }
             let earlier_order = earlier_order.to_vec();
-            self.passes.push(OpenPass { calls, earlier_order, filter: Vec::new() });
+            self.passes.push(OpenPass {
+                calls,
+                earlier_order,
+                filter: Vec::new(),
+                lookups: Vec::new(),
+            });
         }
         Ok(results)
+    }
+
+    /// Has the lookups of a step that follows the last pass made in that pass. Before it, they would lack its results,
+    /// and meet rows that its filters drop.
+    pub(crate) fn note_lookups(&mut self, exprs: &[Expr]) {
+        if let Some(last) = self.passes.last_mut() {
+            let lookups = lookups_in(exprs).into_iter().filter_map(Lookup::of);
+            last.lookups.extend(lookups.map(|(lookup, _)| lookup.clone()));
+        }
     }
 
     /// Applies a condition after the last pass, or gives it back if it can be applied to the table.
@@ -130,9 +150,7 @@ impl Windows {
         else {
             return None;
         };
-        let mut rankings =
-            [RankFunction::RowNumber, RankFunction::Rank, RankFunction::DenseRank].into_iter();
-        let ranking = rankings.find(|ranking| ranking.name() == call.fun.name())?;
+        let ranking = RankFunction::named(call.fun.name())?;
         let rank = ident(result.name());
         let (limit, is_exact) = conditions.iter().filter_map(|it| rank_limit(it, &rank)).min()?;
         Some(Ranked {
@@ -171,7 +189,7 @@ impl OpenPass {
         outputs: Vec<Expr>,
         mut measures: Option<Vec<Measure>>,
     ) -> Result<(WindowPass, Vec<Expr>)> {
-        let Self { calls, earlier_order, filter } = self;
+        let Self { calls, earlier_order, filter, lookups } = self;
         let (mut calls, results): (Vec<_>, Vec<_>) = calls.into_iter().unzip();
         let results = Vec::from_iter(results.iter().map(|field| ident(field.name())));
 
@@ -187,9 +205,13 @@ impl OpenPass {
             .iter()
             .flat_map(|call| call.params.args.iter().chain(call.params.filter.as_deref()));
         let arguments = measures.iter().flatten().map(|measure| &measure.argument);
-        for expr in operands.chain(&filter).chain(&outputs).chain(arguments) {
+        let is_own = |it: &Expr| {
+            results.contains(it) || Lookup::of(it).is_some_and(|(it, _)| lookups.contains(it))
+        };
+        let later = filter.iter().chain(&outputs).chain(arguments).map(|it| (it, true));
+        for (expr, is_later) in operands.map(|it| (it, false)).chain(later) {
             expr.apply(|node| {
-                if is_input(node) && !results.contains(node) {
+                if is_input(node) && !(is_later && node.exists(|it| Ok(is_own(it)))?) {
                     position(&mut inputs, node.clone());
                     return Ok(TreeNodeRecursion::Jump);
                 }

@@ -33,6 +33,7 @@ pub(crate) fn spell_out(query: &mut Query, tables: Tables) -> Result<Lookalikes>
         lookalikes: Lookalikes::default(),
     };
     query.walk_mut(&mut dialect).break_value().map_or(Ok(()), Err)?;
+    super::asof::mark(query);
     super::hiding::mend(query, tables)?;
     super::labels::add(query);
     Ok(dialect.lookalikes)

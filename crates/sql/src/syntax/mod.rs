@@ -2,6 +2,7 @@
 
 mod aliases;
 mod ambiguity;
+mod asof;
 mod brackets;
 mod calls;
 mod casts;
@@ -34,6 +35,7 @@ mod windows;
 
 use std::{collections::BTreeMap, ops::ControlFlow};
 
+pub(crate) use asof::MATCH_CONDITION;
 pub(crate) use calls::OF_MANY_ROWS;
 pub(crate) use calls::plain_arguments;
 pub(crate) use casts::is_any_numeric;

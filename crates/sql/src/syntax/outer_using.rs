@@ -1,4 +1,4 @@
-//! `USING` in a `RIGHT` or `FULL` join, and `NATURAL` in any outer join, written out with `ON` and `coalesce`.
+//! `USING` in a `RIGHT` or `FULL` join or an `ASOF` one, and `NATURAL` in any outer join, written out with `ON` and `coalesce`.
 //!
 //! DataFusion takes a shared column's bare name for the left side's, which is NULL where only the right has a row.
 
@@ -129,8 +129,12 @@ impl Writer<'_> {
     fn joined(&self, from: &mut TableWithJoins) -> Result<Columns> {
         let mut left = self.table(&mut from.relation)?;
         for Join { relation, join_operator, .. } in &mut from.joins {
-            use JoinOperator::{FullOuter, Inner, Left, LeftOuter, Right, RightOuter};
+            use JoinOperator::{AsOf, FullOuter, Inner, Left, LeftOuter, Right, RightOuter};
             let mut right = self.table(relation)?;
+            let is_asof = matches!(join_operator, AsOf { .. });
+            if let AsOf { match_condition, .. } = join_operator {
+                substitute(match_condition, &[&left[..], &right].concat());
+            }
             let mut merged = Columns::new();
             if let JoinOperator::Join(by)
             | Inner(by)
@@ -138,6 +142,7 @@ impl Writer<'_> {
             | LeftOuter(by)
             | Right(by)
             | RightOuter(by)
+            | AsOf { constraint: by, .. }
             | FullOuter(by) = join_operator
             {
                 let shared: Vec<_> = match by {
@@ -157,7 +162,13 @@ impl Writer<'_> {
                 for name in shared {
                     let (one, other) = (take(&mut left, &name)?, take(&mut right, &name)?);
                     equalities.push(binary(one.clone(), BinaryOperator::Eq, other.clone()));
-                    merged.push((name, call("coalesce", vec![one, other])));
+                    // Workers fetch only their own keys of a later join's side if they are a plain column.
+                    let value = if is_asof {
+                        Expr::Nested(one.into())
+                    } else {
+                        call("coalesce", vec![one, other])
+                    };
+                    merged.push((name, value));
                 }
                 let all = equalities
                     .into_iter()
@@ -197,9 +208,11 @@ fn needs_writing_out(from: &TableWithJoins) -> bool {
 /// Whether DataFusion would give a wrong value for a column that the join shares.
 pub(super) fn is_misread(join: &Join) -> bool {
     use JoinConstraint::{Natural, Using};
-    use JoinOperator::{FullOuter, Left, LeftOuter, Right, RightOuter};
+    use JoinOperator::{AsOf, FullOuter, Left, LeftOuter, Right, RightOuter};
     match &join.join_operator {
-        Right(by) | RightOuter(by) | FullOuter(by) => matches!(by, Using(_) | Natural),
+        AsOf { constraint: by, .. } | Right(by) | RightOuter(by) | FullOuter(by) => {
+            matches!(by, Using(_) | Natural)
+        }
         other => matches!(other, Left(Natural) | LeftOuter(Natural)),
     }
 }
@@ -208,7 +221,7 @@ pub(super) fn is_misread(join: &Join) -> bool {
 fn substitute(part: &mut impl WalkMut, columns: &Columns) {
     visit_outside_subqueries(part, |expr| {
         if let Expr::Identifier(name) = expr
-            && let [(_, shared @ Expr::Function(_))] =
+            && let [(_, shared @ (Expr::Function(_) | Expr::Nested(_)))] =
                 Vec::from_iter(columns.iter().filter(|it| it.0 == name_of(name)))[..]
         {
             *expr = shared.clone();

@@ -89,18 +89,18 @@ pub fn stored_side(
     };
     let (gateway, table) = (run.gateway, run.table_of(fragment)?);
     let Shape::Stream(stream) = &fragment.shape else { return Ok(None) };
-    let is_plain = stream.passes.is_empty() && stream.top.is_none();
-    if !is_plain || !sides_of(fragment).is_empty() {
+    let split = stream.as_side(picks, &table.spec.arrow_schema())?;
+    let Some((plain, windows)) = split.filter(|_| sides_of(fragment).is_empty()) else {
+        return Ok(None);
+    };
+    let plain = Fragment::new(table.id, fragment.filter.clone(), Shape::Stream(plain.into()));
+    let plan = Plan::compile(&gateway.planner, table.clone(), plain)?;
+    let given = fragment.output_schema(&table)?;
+    let mut fields = picks.iter().zip(schema.fields());
+    if !fields.all(|(&at, wanted)| given.field(at).data_type() == wanted.data_type()) {
         return Ok(None);
     }
-    let columns = picks.iter().map(|&at| stream.columns[at].clone()).collect();
-    let picked = RowStream { columns, order: Vec::new(), ..(**stream).clone() };
-    let picked = Fragment::new(table.id, fragment.filter.clone(), Shape::Stream(picked.into()));
-    let plan = Plan::compile(&gateway.planner, table.clone(), picked)?;
-    let mut fields = plan.output.fields().iter().zip(schema.fields());
-    if !fields.all(|(stored, wanted)| stored.data_type() == wanted.data_type()) {
-        return Ok(None);
-    }
+    let windows = windows.as_ref().map(RowStream::encode_windows).transpose()?;
 
     run.check_retained(fragment, &table)?;
     let erased = run.check_readable(&plan)?;
@@ -112,7 +112,8 @@ pub fn stored_side(
     let is_pinned = run.pins.has(&table);
     let owner = is_pinned.then(|| (gateway.origin, run.stats.query().serial));
     let family = postcard::to_stdvec(&(metadata.keys, &plan.encoded, table.generation(), owner));
-    let family = SideVersion::of_stored(&family.expect("it is plain data"), 0);
+    let family = [&family.expect("it is plain data"), windows.as_deref().unwrap_or_default()];
+    let family = SideVersion::of_stored(&family.concat(), 0);
     let description = postcard::to_stdvec(&(family, &pieces));
     let rows = scope.asked.iter().map(|shard| shard.rows).sum();
     let version = SideVersion::of_stored(&description.expect("it is plain data"), rows);
@@ -127,7 +128,7 @@ pub fn stored_side(
         privacy: Privacy::Alone,
         extensions: Vec::new(),
     };
-    let side = StoredSide { family, task, pieces };
+    let side = StoredSide { family, task, pieces, windows };
     let side = run.stored_sides.push_mut(Arc::new(PlannedSide {
         side,
         plan,

@@ -50,6 +50,8 @@ const RULES: [Rule; 7] = [
     rules::extend_aligned_window,
     rules::cache_as_written,
 ];
+/// The other rules rest on what single rows give.
+const RULES_OF_PAIRS: [Rule; 1] = [rules::cache_as_written];
 
 /// All that the planner knows besides the fragment.
 pub struct Statistics {
@@ -112,7 +114,7 @@ pub fn plan(
 
     let context = Context { compiler, statistics, plan: &plan, compiled: &compiled, key };
     let mut steps = Vec::new();
-    for rule in RULES {
+    for rule in if plan.selection.makes_pairs() { &RULES_OF_PAIRS[..] } else { &RULES } {
         steps.extend(rule(&context)?);
         if steps.last().is_some_and(|step| !step.often_gives_up()) {
             break;

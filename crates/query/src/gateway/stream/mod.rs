@@ -33,7 +33,7 @@ use self::{
     prefetch::prefetched,
     source::{Received, Source, Terms},
 };
-use super::{run::Run, scope::Scope};
+use super::{Shared, joins::windows_of_strays, run::Run, scope::Scope};
 use crate::{
     error::OrModelError,
     memory::Grant,
@@ -178,7 +178,7 @@ fn shares_of(piece: &Piece, privacy: &Privacy, stream: &StreamPlan) -> &'static 
     }
 }
 
-fn combined(run: &Run, plan: &Plan, stream: &Arc<StreamPlan>, sources: Vec<Source>) -> Rows {
+fn combined(run: &Run, plan: &Arc<Plan>, stream: &Arc<StreamPlan>, sources: Vec<Source>) -> Rows {
     let tree = &run.gateway.tree;
     let deadline = run.deadline;
     let host = &tree.host;
@@ -186,7 +186,7 @@ fn combined(run: &Run, plan: &Plan, stream: &Arc<StreamPlan>, sources: Vec<Sourc
         sources.into_iter().partition(|source| source.share() == Share::Strays);
     let of_strays = (!strays.is_empty()).then(|| {
         let strays = strays.into_iter().map(Source::into_pages).collect();
-        prefetched(host, deadline, windows_of(tree.clone(), stream.clone(), strays))
+        prefetched(host, deadline, windows_of(run.gateway.clone(), plan.clone(), stream, strays))
     });
     let format = stream.output().clone();
     // The rows of a single source need no merge.
@@ -210,14 +210,18 @@ fn combined(run: &Run, plan: &Plan, stream: &Arc<StreamPlan>, sources: Vec<Sourc
 }
 
 /// The output of the window passes for the strays of all partitions.
-fn windows_of(tree: Tree, stream: Arc<StreamPlan>, strays: Vec<Pages>) -> Pages {
+fn windows_of(
+    gateway: Arc<Shared>,
+    plan: Arc<Plan>,
+    stream: &StreamPlan,
+    strays: Vec<Pages>,
+) -> Pages {
+    let input = stream.input().clone();
     let output = async move {
-        let input = stream.input().clone();
-        let host = &tree.host;
+        let host = &gateway.tree.host;
         let pages = merged(host, strays).map_ok(Received::SetAside).boxed();
         let sorted = ranked_rows(host, pages, input.clone(), input.schema.clone());
-        let sorted = stream.stream_windows(&tree, sorted).await;
-        sorted.map(|rows| rows.into_pages(host))
+        windows_of_strays(&gateway, &plan, sorted).await.map(|rows| rows.into_pages(host))
     };
     stream::once(output).try_flatten().boxed()
 }

@@ -132,6 +132,17 @@ impl Aggregator {
         self.progress.export.folder.add_rows(&mut self.table, rows)
     }
 
+    fn fold_pairs(&mut self, tile: &mut Tile, most_rows: usize) -> Result<()> {
+        let progress = self.progress.clone();
+        let folder = &progress.export.folder;
+        folder.plan.selection.for_each_pair(tile, most_rows, |pairs| {
+            self.strategy.note_folded(pairs.rows);
+            folder.add_pairs(&mut self.table, pairs)?;
+            progress.scanner.note_progress();
+            self.fit()
+        })
+    }
+
     /// Makes a run of the buffer, apart from its hot keys.
     fn sort_buffer(&mut self) -> Result<()> {
         if self.buffer.is_empty() {
@@ -177,9 +188,11 @@ impl Aggregator {
         self.progress.export.folder.empty_like(&self.table)
     }
 
-    /// A row has a key in each grouping set, and large values are better kept once in a table.
+    /// A row has a key in each grouping set and each pair, and large values are better kept once in a table.
     fn may_sort_rows(&self) -> bool {
-        self.progress.export.folder.plan.sets.is_empty()
+        let plan = &self.progress.export.folder.plan;
+        plan.sets.is_empty()
+            && !plan.selection.makes_pairs()
             && self.table.heap_bytes() <= LARGEST_SORTED_GROUP_BYTES * self.table.keys().len()
     }
 
@@ -238,7 +251,9 @@ impl Aggregator {
 impl Fold for Aggregator {
     fn add(&mut self, tile: &mut Tile, most_rows: usize) -> Result<Appetite> {
         self.seen_rows += if tile.is_untouched() { tile.rows() } else { 0 };
-        if self.strategy.mode == Mode::Sorting {
+        if self.progress.export.folder.plan.selection.makes_pairs() {
+            self.fold_pairs(tile, most_rows)?;
+        } else if self.strategy.mode == Mode::Sorting {
             self.buffer_rows(tile, most_rows)?;
         } else {
             self.progress.export.folder.add(&mut self.table, tile, most_rows)?;

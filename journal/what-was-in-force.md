@@ -1,0 +1,60 @@
+# Readings join what was in force
+
+**The problem.** A settlement joins each reading to its contract, its charges and its price, each of which holds for a range of time.
+On 7.6 million readings, one overlapping period among four million was a 413. Three charges for each meter moved 5,200,678 bytes, where one moved 1,224.
+A join after `lag` moved 15,884,330. The price among 28 months of quarter hours gave no answer in 100 s.
+There were three causes: a second match sent the join to the gateway, a range tested every row of its key, and no lookup could follow a window.
+
+## Several matches
+
+| option | |
+| --- | --- |
+| A lookup of the nth match, and a union over n | Totals and rollups would serve it. But all replicas must number the matches alike, the most matches must be known, and one overlap costs a second scan. Not built. |
+| Pairs for every range join | Nearly all have one match, and would lose the totals of tiles. Not built. |
+| **[Pairs](many-to-many-joins.md), once a lookup has met a second match** | The sides of the first try stay on the workers. The price is that try's scan, which each refresh repeats. |
+
+Pairs now come before the gateway if the join has a range or a side that is not small. Equal keys with a small side are still aggregated first, which rollups serve.
+Unlike the first version, a fragment with pairs is cached as it is written, and takes deltas and subtractions. It gets no rounds, buckets or sliding windows, which rest on single rows.
+A side whose share does not fit is now fetched in passes, as a last try. [`attempts.rs`](../crates/query/src/gateway/joins/attempts.rs) has the order.
+
+## Searching ranges
+
+A key with eight rows or more has them sorted by their starts, when a lookup first asks. A binary search finds the last start, and a walk backwards finds the ends.
+
+| option for that walk | |
+| --- | --- |
+| The greatest end so far | One old period that is still open makes every walk as long as the key. |
+| An interval tree from a library | It has no open ends or ties of ours, and would be one tree for each key. |
+| **A pointer to the last earlier row that ends later** | It takes 4 of the 24 bytes of a row, and passes an open period in one step. Deeply nested ranges take a step each. |
+
+The whole condition is still tested on what the search finds, so the search may be coarse, and no fragment has changed. Doubles and texts are not searched.
+The index counts against the sides' memory only from the next side's arrival.
+
+## ASOF JOIN
+
+| option | |
+| --- | --- |
+| A lookup of the nearest row | It needs a wire form, a rule for ties, and second versions for the gateway and for `verify`. |
+| Respell it as `LATERAL … LIMIT 1` | The syntax tree does not say whose column a bare name is. |
+| **Mark a `LEFT JOIN`, and rewrite the typed plan as a [first match](first-matches-and-recursion.md)** | `lag` gives each row of the side its end, and the rest is a range join. It works under version 11 too. |
+
+That window kept a large side from staying on the workers. The workers that store it cannot run it, since a meter's periods may lie in several partitions.
+So a worker fetches the plain rows of its keys, and runs the window on its share. That also serves `LATERAL` and a `lead(valid_from)` that a user writes.
+Such a share is fetched anew after any change, since a new row changes its neighbour.
+If the readings are the right side, as for the last reading before a switch, the small left side is sent to them, and only rows that match travel.
+
+`verify` shares the rewrite, so DuckDB is the judge, in `users/joins-in-force-match-duckdb`.
+
+## Joins after a window
+
+| option | |
+| --- | --- |
+| Look up before the window, and carry the columns through it | It cannot read the window's results or give several matches, and it fails on rows that a later filter drops. |
+| **Join in the node, after the pass's functions** | The windowed rows are sorted once more. The gateway does the same for strays, and fetches their share of a large side. |
+
+A filter on a rank keeps its own plan, in which partitions send only their first rows, and the gateway joins those.
+The groups of such a join do not spill: unless they include the window's keys, they must fit a worker's memory.
+
+## A wrong guess
+
+The first tests gave the joins 40 KB for sides, and expected few bytes. The planner rightly took many passes, which fetched 273 to 555 KB for 32,000 readings on every try. Passes cost a fetch each time, since no worker holds two of their shares.
