@@ -46,8 +46,8 @@ pub use dictionaries::Dictionaries;
 pub use expiry::serve_folds;
 pub use fetcher::{CopyDecoder, Fetcher};
 pub use intake::{
-    CopiedRows, Intake, KeyedBatch, Original, Provenance, Receipt, Restored, StagedBatch,
-    with_token,
+    CopiedRows, Intake, KeyedBatch, Original, Provenance, Receipt, Restored, RoutingCounts,
+    StagedBatch, with_token,
 };
 pub use permits::{Permit, Permits};
 pub use positions::Placed;

@@ -57,6 +57,7 @@ pub use self::{
     relayed::with_token,
     restore::Original,
     restore_keyed::{KeyedBatch, Restored},
+    route::RoutingCounts,
     stage::{Provenance, StagedBatch},
     writer::CopiedRows,
 };
@@ -119,6 +120,7 @@ struct Shared {
     /// That of a worker, once it is open.
     store: OnceLock<Store>,
     owners: RwLock<OwnerCache>,
+    counts: RoutingCounts,
     visitors: Visitors,
     last_batches: LastBatches,
 }
@@ -166,6 +168,11 @@ impl Intake {
         self.0.store.get_or_init(|| store);
     }
 
+    /// For the node's metrics.
+    pub fn routing_counts(&self) -> &RoutingCounts {
+        &self.0.counts
+    }
+
     fn start(
         config: &Config,
         host: Host,
@@ -196,6 +203,7 @@ impl Intake {
             sql_producer: SqlProducer::new(net.me(), &host),
             store: OnceLock::new(),
             owners: OwnerCache::new(config.delta_contexts_budget_bytes / 4).into(),
+            counts: RoutingCounts::default(),
             visitors: Visitors::new(),
             last_batches: LastBatches::new(),
             host,

@@ -3,7 +3,13 @@
 //! The usual batch has only keys whose owners are [known](super::known_owners), and takes no message.
 //! The others are looked up first, and claimed for the producer's home if they are new.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use rustc_hash::FxHashMap;
@@ -22,6 +28,19 @@ const CLAIMS_AT_ONCE: usize = 4;
 const CHOICES_OF_HOMES: usize = 3;
 /// Routing more rows than this is no work for a socket's thread.
 const QUICK_ROWS: usize = 16_384;
+
+/// What keys have cost a node beyond batches at home, since it started.
+#[derive(Default)]
+pub struct RoutingCounts {
+    /// The requests to the key directory.
+    pub look_ups: AtomicU64,
+    /// The keys in those.
+    pub looked_up_keys: AtomicU64,
+    /// The parts of saved batches, but for the first of each.
+    pub further_parts: AtomicU64,
+    /// The commits that were refused because of a cession.
+    pub misrouted_commits: AtomicU64,
+}
 
 /// The owners that a look-up has named.
 struct Answer {
@@ -106,6 +125,8 @@ impl Shared {
         let (claims, mut routing) =
             self.work_on(count, move || (question.requests(&routing, &homes), routing)).await;
         let asked = Vec::from_iter(claims.into_iter().map(|(claim, unmet)| async move {
+            self.counts.look_ups.fetch_add(1, Relaxed);
+            self.counts.looked_up_keys.fetch_add(claim.keys.len() as u64, Relaxed);
             let keys = (0..).zip(claim.keys.clone());
             let Told { answer: LookedUp { owners, as_of, unmet }, provisional } =
                 self.ledger.look_up(table, claim, unmet).await?;

@@ -3,7 +3,13 @@
 //! Every try is a new attempt, under the layout as it is then. Whatever an earlier try left on some
 //! disks was never committed, so it does not count and will be collected.
 
-use std::{borrow::Cow, collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
+use std::{
+    borrow::Cow,
+    collections::BTreeMap,
+    ops::Range,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use arrow::array::{ArrayRef, RecordBatch};
 use bytes::Bytes;
@@ -408,6 +414,7 @@ impl Shared {
                 Outcome::Saved(snapshot) => {
                     copies.attempts.iter().for_each(OpenAttempt::committed);
                     permit.into_iter().for_each(Permit::committed);
+                    self.counts.further_parts.fetch_add(copies.parts.others.len() as u64, Relaxed);
                     self.note_parts(&copies.parts);
                     parcel.keys.iter().for_each(|keys| copier.note_visitors(keys));
                     let expired_rows = parcel.rows_expired_in(&copier.latest);
@@ -426,6 +433,7 @@ impl Shared {
                 }
                 Outcome::Fenced => self.ledger.was_fenced(copies.parts.first.attempt).await,
                 Outcome::Misrouted(at) => {
+                    self.counts.misrouted_commits.fetch_add(1, Relaxed);
                     if copier.reroute(&mut copies, at).await? {
                         copier.tries.next().ok_or_else(kept_changing)?;
                         continue;

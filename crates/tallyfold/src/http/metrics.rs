@@ -1,6 +1,9 @@
 //! `/metrics`. Apart from the requests' own times, all is read when the page is asked for.
 
-use std::{sync::atomic::AtomicU64, time::Duration};
+use std::{
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
 
 use axum::{
     extract::State,
@@ -82,6 +85,16 @@ fn node(registry: &mut Registry, node: &Node) {
     let region = ("region", node.region().to_owned());
     info.get_or_create(&vec![("id", me.id.to_string()), ("site", me.site.clone()), region]).set(1);
     registry.register("node_info", "Who this node is", info);
+    if let Ok(counts) = node.intake().map(|intake| intake.routing_counts()) {
+        for (name, help, count) in [
+            ("keys_look_ups", "Requests for the owners of keys", &counts.look_ups),
+            ("keys_looked_up", "Keys in those requests", &counts.looked_up_keys),
+            ("keys_further_parts", "Parts of batches beyond their first", &counts.further_parts),
+            ("keys_misrouted", "Commits refused as keys had moved", &counts.misrouted_commits),
+        ] {
+            registry.register(name, help, ConstCounter::new(count.load(Relaxed)));
+        }
+    }
     if let Ok(ledger) = node.ledger() {
         let applied = ConstGauge::new(ledger.applied().0 as i64);
         registry.register("ledger_snapshot", "The newest snapshot that this node knows", applied);

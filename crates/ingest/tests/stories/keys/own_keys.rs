@@ -63,6 +63,9 @@ async fn a_commit_that_is_refused_takes_no_look_up_and_no_wait_for_the_feed() {
     story.hand_over(3, story.owner(10, 0), 0).await;
     let (calls, took) = story.cost(worker, id("a", 1), &readings(0..10, 1)).await;
     assert!(calls == [0, 0, 0, 2] && took < Duration::from_millis(140), "{calls:?}, {took:?}");
+    let counts = story.cluster.intake(worker).routing_counts();
+    let counts = [&counts.look_ups, &counts.misrouted_commits, &counts.further_parts];
+    assert_eq!(counts.map(|it| it.load(std::sync::atomic::Ordering::Relaxed)), [0, 1, 1]);
     assert_eq!(story.rows_at_their_owners().await, 40);
 }
 
