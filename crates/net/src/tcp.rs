@@ -7,9 +7,11 @@
 
 mod arithmetic;
 mod connection;
+mod contexts;
 mod frame;
 mod header_compression;
 mod hello;
+mod history;
 mod inbox;
 mod outbox;
 mod pool;
@@ -18,6 +20,7 @@ mod resolver;
 mod session;
 mod socket;
 mod tls;
+mod version_11;
 
 use std::sync::Arc;
 

@@ -3,41 +3,44 @@
 //! Both ends narrow the same interval in the same way. So the decoder knows where the encoder
 //! stopped, and coded bytes need no length and may be followed by anything.
 
-/// How often a bit has been set lately, in 65,536ths.
+/// How often a bit has been set lately, in 4,096ths. The low four bits count how often it has been seen.
 #[derive(Clone, Copy)]
 pub struct Odds(u16);
 
 impl Odds {
     pub const EVEN: Self = Self(1 << 15);
+    const MOST_SEEN: u16 = 15;
+    /// The 256ths by which a bit moves the odds. The first bits count most, since many connections
+    /// carry only a few messages a second.
+    const STEPS: [i32; 16] = [150, 100, 74, 58, 47, 40, 34, 30, 27, 24, 22, 20, 18, 16, 14, 8];
 
-    /// Steps get too small to make before either end of the scale is reached.
+    fn in_65536ths(self) -> u16 {
+        self.0 | Self::MOST_SEEN
+    }
+
+    /// It aims beyond the ends of the scale, or its steps would be rounded to nothing far from them.
     fn learn(&mut self, bit: bool) {
-        if bit { self.0 += (u16::MAX - self.0) >> 5 } else { self.0 -= self.0 >> 5 }
+        let (share, seen) = (i32::from(self.0 >> 4), self.0 & Self::MOST_SEEN);
+        let aim = if bit { 4095 + 24 } else { -24 };
+        let share = (share + (aim - share) * Self::STEPS[usize::from(seen)] / 256).clamp(8, 4087);
+        self.0 = (share as u16) << 4 | (seen + 1).min(Self::MOST_SEEN);
     }
 }
 
 /// Either end. What is written once against this trait cannot be understood in two ways.
 pub trait Coder {
-    /// An encoder is given the bit and returns it. A decoder ignores it, and returns the true one.
-    fn bit(&mut self, odds: Odds, bit: bool) -> bool;
+    /// A bit that is set in so many cases of 65,536. An encoder is given the bit and returns it. A decoder
+    /// ignores it, and returns the true one.
+    fn bit(&mut self, odds: u16, bit: bool) -> bool;
 
     /// How many bytes all the bits so far have filled.
     fn filled_bytes(&self) -> usize;
 
     /// A bit whose odds are learnt as they go.
     fn flag(&mut self, odds: &mut Odds, bit: bool) -> bool {
-        let bit = self.bit(*odds, bit);
+        let bit = self.bit(odds.in_65536ths(), bit);
         odds.learn(bit);
         bit
-    }
-
-    /// A number below `odds.len()`, a power of two, whose odds are learnt as they go.
-    fn choice(&mut self, odds: &mut [Odds], number: u8) -> u8 {
-        let mut node = 1;
-        for place in (0..odds.len().ilog2()).rev() {
-            node = node << 1 | usize::from(self.flag(&mut odds[node], number >> place & 1 == 1));
-        }
-        (node - odds.len()) as u8
     }
 
     /// A byte of which nothing is known.
@@ -45,7 +48,7 @@ pub trait Coder {
 
     /// The same a bit at a time, for an interval that is too narrow to be cut evenly.
     fn noise_by_bits(&mut self, byte: u8) -> u8 {
-        let bit = |place: u8| u8::from(self.bit(Odds::EVEN, byte >> place & 1 == 1)) << place;
+        let bit = |place: u8| u8::from(self.bit(1 << 15, byte >> place & 1 == 1)) << place;
         (0..8).map(bit).sum()
     }
 }
@@ -61,8 +64,8 @@ impl Interval {
     const WHOLE: Self = Self { low: 0, high: u32::MAX, filled_bytes: 0 };
 
     /// The highest value that stands for a set bit.
-    fn divide(&self, odds: Odds) -> u32 {
-        self.low + ((u64::from(self.high - self.low) * u64::from(odds.0)) >> 16) as u32
+    fn divide(&self, odds: u16) -> u32 {
+        self.low + ((u64::from(self.high - self.low) * u64::from(odds)) >> 16) as u32
     }
 
     /// Keeps the bit's share, and hands over the leading bytes that this settles.
@@ -103,23 +106,24 @@ impl Interval {
     }
 }
 
-pub struct Encoder<'a> {
+pub struct Encoder {
     interval: Interval,
-    out: &'a mut Vec<u8>,
+    out: Vec<u8>,
 }
 
-impl<'a> Encoder<'a> {
-    pub fn new(out: &'a mut Vec<u8>) -> Self {
-        Self { interval: Interval::WHOLE, out }
+impl Encoder {
+    pub fn new() -> Self {
+        Self { interval: Interval::WHOLE, out: Vec::with_capacity(512) }
     }
 
-    pub fn finish(self) {
+    pub fn finish(mut self) -> Vec<u8> {
         self.out.extend(self.interval.ending());
+        self.out
     }
 }
 
-impl Coder for Encoder<'_> {
-    fn bit(&mut self, odds: Odds, bit: bool) -> bool {
+impl Coder for Encoder {
+    fn bit(&mut self, odds: u16, bit: bool) -> bool {
         self.interval.narrow(self.interval.divide(odds), bit, |byte| self.out.push(byte));
         bit
     }
@@ -160,7 +164,7 @@ fn shift_in(value: &mut u32, ahead: &mut std::slice::Iter<u8>) {
 }
 
 impl Coder for Decoder<'_> {
-    fn bit(&mut self, odds: Odds, _: bool) -> bool {
+    fn bit(&mut self, odds: u16, _: bool) -> bool {
         let divide = self.interval.divide(odds);
         let bit = self.value <= divide;
         self.interval.narrow(divide, bit, |_| shift_in(&mut self.value, &mut self.ahead));

@@ -123,7 +123,8 @@ impl Connection {
                 continue;
             }
             let packet = packets.seal(&frames);
-            sizes[0].1 += packet.len() - frames.len() + overhead(packet.len());
+            let counted_bytes: usize = sizes.iter().map(|(_, bytes)| bytes).sum();
+            sizes[0].1 += packet.len() - counted_bytes + overhead(packet.len());
             for (purpose, bytes) in sizes {
                 endpoint.traffic.lock().count(purpose, site, bytes);
             }
@@ -162,24 +163,32 @@ impl Connection {
             let mut packet = packets.read(&mut stream).await?;
             self.session.lock().pulse.heard(Instant::now());
             while !packet.is_empty() {
-                let frame = self.session.lock().read(&mut packet)?;
-                match frame {
-                    Frame::Piece { call, leg, body, last } => {
-                        let Some(message) = inbox.add((call, leg), body, last)? else { continue };
-                        match leg {
-                            Leg::Request { method } => self.serve(endpoint, call, method, message),
-                            Leg::Reply => {
-                                self.session.lock().replied(call, message.map(|m| m.body))
-                            }
-                        }?;
-                    }
-                    Frame::Cancel(call) => self.session.lock().cancel_serving(call),
-                    Frame::Ping => self.send(Session::pong),
-                    Frame::Pong => {}
-                    Frame::Hurry => self.send(Session::be_hurried),
-                }
+                let frames = self.session.lock().read(&mut packet)?;
+                frames.into_iter().try_for_each(|frame| self.take(frame, endpoint, &mut inbox))?;
             }
         }
+    }
+
+    fn take(
+        self: &Arc<Self>,
+        frame: Frame,
+        endpoint: &Endpoint,
+        inbox: &mut Inbox,
+    ) -> io::Result<()> {
+        match frame {
+            Frame::Piece { call, leg, body, last } => {
+                let Some(message) = inbox.add((call, leg), body, last)? else { return Ok(()) };
+                match leg {
+                    Leg::Request { method } => self.serve(endpoint, call, method, message),
+                    Leg::Reply => self.session.lock().replied(call, message.map(|it| it.body)),
+                }?;
+            }
+            Frame::Cancel(call) => self.session.lock().cancel_serving(call),
+            Frame::Ping => self.send(Session::pong),
+            Frame::Pong => {}
+            Frame::Hurry => self.send(Session::be_hurried),
+        }
+        Ok(())
     }
 
     fn serve(

@@ -1,26 +1,30 @@
 //! The bytes on a connection, after the hellos.
 //!
 //! ```text
-//! packet = length:varint  frame...  crc32c:4        one write
-//! frame  = (call << 3 | kind):varint  [method:1]  [length:varint  [is_list:1]  body]
+//! packet = length:varint  frames  tail...  crc32c:4        one write
 //! ```
 //!
-//! Each checksum continues the one before, so a packet that is lost or repeated is caught as surely
-//! as one that is damaged. A small call costs 8 bytes of framing there and 7 back. The length is
-//! the body's own; a small one is [compressed](super::header_compression) against earlier ones.
-//! So is a longer one that says it is a list, as the commits of a busy tick are.
+//! The frames are [compressed](super::header_compression) together, and the tails of their bodies follow
+//! in the same order. Each checksum continues the one before, so a packet that is lost or repeated is
+//! caught as surely as one that is damaged.
 
 use std::io::{Error, ErrorKind, Result};
 
 use bytes::{Buf, Bytes};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-use super::header_compression::{HeaderCompressor, Kind, MAX_GROWTH_BYTES, USUAL_GUESSES};
+use super::{
+    arithmetic::{Coder, Decoder, Encoder},
+    header_compression::{Head, HeaderCompressor},
+    version_11,
+};
 
 /// The most that the frames of one packet may take. It fits one segment of a loopback interface.
 pub const MAX_PACKET_BYTES: usize = 59_000;
-/// The most that one frame adds to its body.
-pub const MAX_FRAME_OVERHEAD_BYTES: usize = 9 + MAX_GROWTH_BYTES;
+/// The most that one frame adds to its body, if all of it defies the odds.
+pub const MAX_FRAME_OVERHEAD_BYTES: usize = 256;
+/// What a frame counts as besides its body, however little it takes on the wire.
+const PLAIN_HEAD_BYTES: usize = 8;
 /// Messages up to this size are never cut.
 pub const SMALL_BYTES: usize = 16 << 10;
 /// Calls that one side may have open on a connection.
@@ -34,16 +38,6 @@ pub type CallId = u16;
 pub enum Leg {
     Request { method: u8 },
     Reply,
-}
-
-impl Leg {
-    /// A reply does not name its method, which both ends know.
-    fn kind(self, answers: impl FnOnce() -> Option<u8>) -> Kind {
-        match self {
-            Self::Request { method } => (method, false),
-            Self::Reply => (answers().unwrap_or(0), true),
-        }
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -64,73 +58,149 @@ pub enum Frame {
 }
 
 impl Frame {
-    /// `method_of` knows the other side's open calls. `is_list` if the message is made of like records.
-    pub fn write(
-        &self,
-        is_list: bool,
-        said: &mut HeaderCompressor,
-        method_of: impl FnOnce(CallId) -> Option<u8>,
-        out: &mut Vec<u8>,
-    ) {
-        let mut head = |call: CallId, kind: usize| put_varint(out, usize::from(call) << 3 | kind);
+    /// A reply has the `method` of its call.
+    fn head(&self, method: u8, is_list: bool) -> Head {
+        let signal = |tag, call| Head { tag, call, ..Head::default() };
         match *self {
-            Self::Piece { call, leg, ref body, last } => {
-                head(call, usize::from(leg == Leg::Reply) << 1 | usize::from(!last));
-                if let Leg::Request { method } = leg {
-                    out.push(method);
-                }
-                put_varint(out, body.len());
+            Self::Piece { call, leg, ref body, last } => Head {
+                tag: u8::from(leg == Leg::Reply) << 1 | u8::from(!last),
+                method: if let Leg::Request { method } = leg { method } else { method },
+                call,
+                length: body.len() as u16,
                 // Only a message's last piece counts as one, which bounds the work on a transfer.
-                let is_list = is_list && last;
-                out.extend((body.len() > USUAL_GUESSES).then_some(u8::from(is_list)));
-                match guesses(body.len(), is_list) {
-                    0 => out.extend_from_slice(body),
-                    guesses => said.write(leg.kind(|| method_of(call)), guesses, body, out),
-                }
-            }
-            Self::Cancel(call) => head(call, 4),
-            Self::Ping => head(0, 5),
-            Self::Pong => head(0, 6),
-            Self::Hurry => head(0, 7),
+                is_list: is_list && last,
+            },
+            Self::Cancel(call) => signal(4, call),
+            Self::Ping => signal(5, 0),
+            Self::Pong => signal(6, 0),
+            Self::Hurry => signal(7, 0),
         }
     }
 
-    /// Takes the next frame off the front of a packet. `method_of` knows this side's open calls.
-    pub fn read(
-        heard: &mut HeaderCompressor,
-        method_of: impl FnOnce(CallId) -> Option<u8>,
-        packet: &mut Bytes,
-    ) -> Result<Self> {
-        let head = take_varint(packet)?;
-        if head >> 3 >= MAX_CALLS {
-            return Err(violation("a call's number is too large"));
-        }
-        let call = (head >> 3) as CallId;
-        let leg = match head & 7 {
-            0 | 1 => Leg::Request { method: packet.try_get_u8()? },
+    fn of(Head { tag, method, call, .. }: Head, body: Bytes) -> Self {
+        let leg = match tag {
+            0 | 1 => Leg::Request { method },
             2 | 3 => Leg::Reply,
-            4 => return Ok(Self::Cancel(call)),
-            5 => return Ok(Self::Ping),
-            6 => return Ok(Self::Pong),
-            _ => return Ok(Self::Hurry),
+            4 => return Self::Cancel(call),
+            5 => return Self::Ping,
+            6 => return Self::Pong,
+            _ => return Self::Hurry,
         };
-        let length = take_varint(packet)?;
-        let is_list = length > USUAL_GUESSES && packet.try_get_u8()? != 0;
-        let body = match guesses(length, is_list) {
-            0 if length <= packet.len() => packet.split_to(length),
-            0 => return Err(violation("a frame is longer than its packet")),
-            guesses => heard.read(leg.kind(|| method_of(call)), guesses, length, packet)?,
+        Self::Piece { call, leg, body, last: tag & 1 == 0 }
+    }
+
+    /// All those of a packet.
+    fn read_all(heard: &mut HeaderCompressor, mut packet: Bytes) -> Result<Vec<Self>> {
+        let (mut decoder, mut begun, mut plain_bytes) = (Decoder::new(&packet), Vec::new(), 0);
+        while begun.is_empty() || !heard.code_end(&mut decoder, false) {
+            let (head, start) = heard.code(&mut decoder, Head::default(), &[]);
+            plain_bytes += PLAIN_HEAD_BYTES + usize::from(head.length);
+            if plain_bytes > MAX_PACKET_BYTES || usize::from(head.call) >= MAX_CALLS {
+                return Err(violation(
+                    "a packet unpacks to too much, or a call's number is too large",
+                ));
+            }
+            begun.push((head, start));
+        }
+        let coded_bytes = decoder.finish();
+        let mut take = |bytes: usize| match bytes <= packet.len() {
+            true => Ok(packet.split_to(bytes)),
+            false => Err(violation("a frame is longer than its packet")),
         };
-        Ok(Self::Piece { call, leg, body, last: head & 1 == 0 })
+        take(coded_bytes)?;
+        let join = |(head, start): (Head, Vec<u8>)| {
+            let body = match take(usize::from(head.length) - start.len())? {
+                tail if start.is_empty() => tail,
+                tail if tail.is_empty() => start.into(),
+                tail => [&start[..], &tail].concat().into(),
+            };
+            Ok(Self::of(head, body))
+        };
+        begun.into_iter().map(join).collect()
     }
 }
 
-/// How many of a body's first bytes may be compressed.
-fn guesses(length: usize, is_list: bool) -> usize {
-    match length {
-        ..=MAX_PACKET_BYTES if is_list => length,
-        ..=SMALL_BYTES => length.min(USUAL_GUESSES),
-        _ => 0,
+/// What one direction of a connection has learned from its frames.
+pub enum Framing {
+    Shared(HeaderCompressor),
+    OfVersion11(Box<version_11::HeaderCompressor>),
+}
+
+impl Default for Framing {
+    fn default() -> Self {
+        Self::Shared(HeaderCompressor::default())
+    }
+}
+
+impl Framing {
+    /// Takes some frames off the front of a packet. `method_of` knows this side's open calls.
+    pub fn read(
+        &mut self,
+        method_of: impl FnOnce(CallId) -> Option<u8>,
+        packet: &mut Bytes,
+    ) -> Result<Vec<Frame>> {
+        match self {
+            Self::Shared(heard) => Frame::read_all(heard, std::mem::take(packet)),
+            Self::OfVersion11(heard) => {
+                heard.read(method_of, packet).map(|(head, body)| vec![Frame::of(head, body)])
+            }
+        }
+    }
+}
+
+/// The frames of one packet, while they are written.
+pub struct FrameWriter<'a> {
+    said: &'a mut Framing,
+    encoder: Encoder,
+    tails: Vec<Bytes>,
+    tail_bytes: usize,
+    /// What they would take without compression.
+    plain_bytes: usize,
+}
+
+impl<'a> FrameWriter<'a> {
+    pub fn new(said: &'a mut Framing) -> Self {
+        Self { said, encoder: Encoder::new(), tails: Vec::new(), tail_bytes: 0, plain_bytes: 0 }
+    }
+
+    pub fn wire_bytes(&self) -> usize {
+        self.encoder.filled_bytes() + self.tail_bytes
+    }
+
+    /// How full the packet is. Its limit holds with and without compression.
+    pub fn used_bytes(&self) -> usize {
+        self.wire_bytes().max(self.plain_bytes)
+    }
+
+    /// A reply is given the `method` of its call. `is_list` if the message is made of like records.
+    pub fn add(&mut self, frame: &Frame, method: u8, is_list: bool) {
+        let body = if let Frame::Piece { body, .. } = frame { body } else { &Bytes::new() };
+        let head = frame.head(method, is_list);
+        let tail = match self.said {
+            Framing::Shared(said) => {
+                if self.plain_bytes > 0 {
+                    said.code_end(&mut self.encoder, false);
+                }
+                body.slice(said.code(&mut self.encoder, head, body).1.len()..)
+            }
+            Framing::OfVersion11(said) => said.write(head, body).into(),
+        };
+        self.tail_bytes += tail.len();
+        self.tails.extend((!tail.is_empty()).then_some(tail));
+        self.plain_bytes += PLAIN_HEAD_BYTES + body.len();
+    }
+
+    /// It is empty if no frame was added.
+    pub fn finish(mut self) -> Vec<u8> {
+        if let Framing::Shared(said) = self.said
+            && self.plain_bytes > 0
+        {
+            said.code_end(&mut self.encoder, true);
+        }
+        let mut bytes = self.encoder.finish();
+        bytes.reserve_exact(self.tail_bytes);
+        self.tails.iter().for_each(|tail| bytes.extend_from_slice(tail));
+        bytes
     }
 }
 
@@ -175,7 +245,7 @@ pub fn violation(what: impl Into<String>) -> Error {
     Error::new(ErrorKind::InvalidData, what.into())
 }
 
-fn put_varint(out: &mut Vec<u8>, mut number: usize) {
+pub fn put_varint(out: &mut Vec<u8>, mut number: usize) {
     while number >= 0x80 {
         out.push(number as u8 | 0x80);
         number >>= 7;
@@ -183,7 +253,7 @@ fn put_varint(out: &mut Vec<u8>, mut number: usize) {
     out.push(number as u8);
 }
 
-fn take_varint(bytes: &mut impl Buf) -> Result<usize> {
+pub fn take_varint(bytes: &mut impl Buf) -> Result<usize> {
     let mut number = 0;
     for shift in [0, 7, 14] {
         let digit = bytes.try_get_u8()?;
@@ -198,6 +268,7 @@ fn take_varint(bytes: &mut impl Buf) -> Result<usize> {
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
+    use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
     use super::*;
 
@@ -220,33 +291,110 @@ mod tests {
         assert!(packets.read(&mut stream).await.is_err());
     }
 
+    fn request(call: usize, body: Vec<u8>) -> Frame {
+        let call = (call % MAX_CALLS) as CallId;
+        Frame::Piece { call, leg: Leg::Request { method: 1 }, body: body.into(), last: true }
+    }
+
+    /// Sends some packets over one connection, and says what each took.
+    fn send<'a>(packets: impl Iterator<Item = &'a [Frame]>, is_list: bool) -> Vec<usize> {
+        let (mut said, mut heard) = (Framing::default(), HeaderCompressor::default());
+        let pass = |frames: &[Frame]| {
+            let mut writer = FrameWriter::new(&mut said);
+            frames.iter().for_each(|frame| writer.add(frame, 7, is_list));
+            let most_bytes = writer.plain_bytes + frames.len() * MAX_FRAME_OVERHEAD_BYTES / 2;
+            let packet = Bytes::from(writer.finish());
+            assert!(packet.len() <= most_bytes);
+            assert_eq!(Frame::read_all(&mut heard, packet.clone()).unwrap(), frames);
+            packet.len()
+        };
+        packets.map(pass).collect()
+    }
+
     #[test]
     fn a_long_list_is_compressed_to_its_end() {
         let record =
             |serial: u16| [&serial.to_le_bytes()[..], b"and the usual rest of a record"].concat();
-        let body = Bytes::from_iter((0..1500).flat_map(record));
-        let frame = Frame::Piece { call: 0, leg: Leg::Reply, body, last: true };
-        let size = |is_list| {
-            let mut bytes = Vec::new();
-            frame.write(is_list, &mut HeaderCompressor::default(), |_| None, &mut bytes);
-            let (size, mut packet) = (bytes.len(), Bytes::from(bytes));
-            let read = Frame::read(&mut HeaderCompressor::default(), |_| None, &mut packet);
-            assert!(read.unwrap() == frame && packet.is_empty());
-            size
-        };
+        let frames = [request(0, (0..1500).flat_map(record).collect())];
+        let size = |is_list| send(frames.chunks(1), is_list)[0];
         assert!(size(true) < 6000 && size(false) > 48_000, "{}", size(true));
+    }
+
+    #[test]
+    fn a_message_costs_little_more_than_its_news() {
+        let mut chance = SmallRng::seed_from_u64(1);
+        let message = |serial: u32| {
+            let (name, hash) = (chance.random_range(0..200), chance.random::<[u8; 16]>());
+            let name = format!("collector-{name}, of the usual table");
+            request(
+                0,
+                [&serial.to_le_bytes()[..], name.as_bytes(), &hash, b"and the usual end"].concat(),
+            )
+        };
+        let sizes = send(Vec::from_iter((0..1100).map(message)).chunks(1), false);
+        let bytes: usize = sizes[100..].iter().sum();
+        assert!(bytes < 1000 * (16 + 8), "{bytes}");
+    }
+
+    #[test]
+    fn frames_without_news_take_less_than_a_byte_each() {
+        let frames = Vec::from_iter((0..2000).map(|call| request(call % 20, vec![0, 0])));
+        let bytes: usize = send(frames.chunks(20), false).iter().sum();
+        assert!(bytes < 600, "{bytes}");
+    }
+
+    #[test]
+    fn noise_hardly_grows() {
+        let mut chance = SmallRng::seed_from_u64(1);
+        let noise = |_| request(0, (0..3000).map(|_| chance.random()).collect());
+        let bytes: usize = send(Vec::from_iter((0..100).map(noise)).chunks(1), false).iter().sum();
+        assert!(bytes < 100 * 3003, "{bytes}");
+    }
+
+    #[test]
+    fn frames_for_version_11_have_the_bytes_that_its_release_gives_them() {
+        let mut chance = SmallRng::seed_from_u64(1);
+        let [mut said, mut heard] = [(); 2].map(|()| Framing::OfVersion11(Box::default()));
+        let mut checksum = 0;
+        for serial in 0..400 {
+            let length = [0, 30, 31, 5000, 17_000][chance.random_range(..5usize)];
+            let byte = |at: usize| {
+                if at.is_multiple_of(7) { chance.random() } else { (at % 7 * serial) as u8 }
+            };
+            let body = (0..length).map(byte).collect();
+            let head = Head { tag: serial as u8 % 8, call: serial as u16, ..Head::default() };
+            let frame = Frame::of(head, body);
+            let mut writer = FrameWriter::new(&mut said);
+            writer.add(&frame, 7, serial % 3 == 0);
+            let mut packet = Bytes::from(writer.finish());
+            checksum = crc32c::crc32c_append(checksum, &packet);
+            assert_eq!(heard.read(|_| Some(7), &mut packet).unwrap(), [frame]);
+            assert!(packet.is_empty());
+        }
+        assert_eq!(checksum, 4_263_189_035);
+    }
+
+    fn bytes() -> impl Strategy<Value = Vec<u8>> {
+        prop::collection::vec(prop_oneof![Just(0), Just(255), 0..20u8, any::<u8>()], 0..300)
+    }
+
+    fn frame() -> impl Strategy<Value = Frame> {
+        (0..8u8, 0..3u8, 0..MAX_CALLS as CallId, bytes()).prop_map(|(tag, method, call, body)| {
+            Frame::of(Head { tag, method, call, ..Head::default() }, body.into())
+        })
     }
 
     proptest! {
         #[test]
-        fn whatever_is_read_survives_a_round_trip(noise: Vec<u8>, is_list: bool) {
-            let mut packet = Bytes::from(noise);
-            let [mut first, mut said, mut heard] = [(); 3].map(|()| HeaderCompressor::default());
-            while let Ok(frame) = Frame::read(&mut first, |_| None, &mut packet) {
-                let mut bytes = Vec::new();
-                frame.write(is_list, &mut said, |_| None, &mut bytes);
-                let read = Frame::read(&mut heard, |_| None, &mut bytes.into());
-                prop_assert_eq!(read.unwrap(), frame);
+        fn every_frame_comes_back(frames in prop::collection::vec(frame(), 0..40), each in 1..9usize) {
+            send(frames.chunks(each), true);
+        }
+
+        #[test]
+        fn any_bytes_are_refused_or_survive_a_round_trip(packet in bytes(), is_list: bool) {
+            for mut heard in [Framing::default(), Framing::OfVersion11(Box::default())] {
+                let frames = heard.read(|_| None, &mut packet.clone().into());
+                send(frames.iter().map(Vec::as_slice), is_list);
             }
         }
     }

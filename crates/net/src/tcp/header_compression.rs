@@ -1,251 +1,107 @@
-//! Codes each small message against the earlier ones of its kind on the same connection.
+//! Codes each frame against the earlier ones on the same connection.
 //!
 //! Most of a call says again what the last one said: the same ballot, table or query, and counters
-//! that have moved a little. So each byte is *guessed* to be the one at the same place in an earlier
-//! message, and the wire says only whether it was that, a little more, or something else. A place
-//! remembers how the guesses there have fared, which teaches both ends a message's layout: its
-//! constants cost next to nothing, and its hashes no more than their length. Nothing here knows what
-//! a message means.
+//! that have moved a little. Frames also follow each other in much the same order, with the same lengths.
+//! So all the frames of a packet share one arithmetic code, in which a reply that says only "done" takes
+//! a few bits.
 //!
-//! Both ends see the same messages in the same order, or the connection ends. Where guessing stops
-//! paying, as in the rows of a copy, the rest of the message follows as it is.
+//! Both ends see the same frames in the same order, or the connection ends. Where [guessing](super::history)
+//! stops paying, as in the rows of a copy, the rest of a body is its *tail*, and is sent as it is.
 
-use std::{collections::BTreeMap, io::Result};
+use std::collections::BTreeMap;
 
-use bytes::{Buf, Bytes};
+use super::{arithmetic::Coder, contexts::Contexts, history::History};
 
-use super::{
-    arithmetic::{Coder, Decoder, Encoder, Odds},
-    frame::violation,
-};
+/// Bounds the work on one message, unless it is a list.
+const USUAL_GUESSES: usize = 4096;
+/// A longer body that is no list is taken for a piece of a transfer.
+const LONGEST_GUESSED_BYTES: usize = 16 << 10;
 
-/// The most that coding adds to a message: the loss that ends it, one more byte, and the ending.
-pub const MAX_GROWTH_BYTES: usize = MOST_LOST_BYTES + 48;
-const MOST_LOST_BYTES: usize = 8;
-/// Bounds the work on one message, unless it is a list of like records to its end.
-pub const USUAL_GUESSES: usize = 4096;
-/// So many wrong guesses in a row end the guessing. A hash and its neighbours must not.
-const MOST_WRONG_IN_A_ROW: usize = 28;
-const REMEMBERED_BYTES: usize = 1024;
-const REMEMBERED_STARTS: usize = 4;
-/// A byte is *near* if it is above its guess by no more than this.
-const NEAR: usize = 16;
-
-/// A method's number, and whether these are its replies.
-pub type Kind = (u8, bool);
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Outcome {
-    Far,
-    Near,
-    Same,
+/// All that a frame says besides its body.
+#[derive(Clone, Copy, Default)]
+pub struct Head {
+    /// What sort of frame it is, in three bits. Sorts that differ in the lowest are guessed alike.
+    pub tag: u8,
+    /// That of its call, if it has a body.
+    pub method: u8,
+    pub call: u16,
+    pub length: u16,
+    /// Whether its body is made of like records to its end.
+    pub is_list: bool,
 }
 
-/// The last three outcomes at one place, as digits of base 3 with the newest lowest.
-#[derive(Clone, Copy, Default)]
-struct Record(u8);
+impl Head {
+    pub fn has_body(self) -> bool {
+        self.tag < 4
+    }
 
-impl Record {
-    const COUNT: usize = 27;
+    pub fn is_reply(self) -> bool {
+        self.tag >> 1 == 1
+    }
+}
 
-    fn then(self, outcome: Outcome) -> Self {
-        Self(self.0 % 9 * 3 + outcome as u8)
+/// What a number in a head stands for.
+#[derive(Clone, Copy)]
+enum Part {
+    FirstKind,
+    Kind,
+    Call,
+    KnownLength,
+    Length,
+    IsList,
+    IsLast,
+}
+
+impl Part {
+    fn after(self, kind: u32) -> u32 {
+        kind << 3 | self as u32
     }
 }
 
 /// One direction of one connection.
+#[derive(Default)]
 pub struct HeaderCompressor {
-    /// By the record of the place, and the outcome of the byte before: is it the same, or else near?
-    outcomes: [[[Odds; 2]; 3]; Record::COUNT],
-    steps: [Odds; NEAR],
-    pasts: BTreeMap<Kind, Box<Past>>,
-}
-
-/// The last bytes that were guessed in messages of one kind, in a ring.
-struct Past {
-    ring: Vec<(u8, Record)>,
-    next: usize,
-    /// Where the last messages began, newest first, and how long they were.
-    starts: [(usize, usize); REMEMBERED_STARTS],
-    /// By a hash of two bytes, the place that last came after them.
-    sequels: [u16; 256],
-}
-
-impl Default for HeaderCompressor {
-    fn default() -> Self {
-        let outcomes = [[[Odds::EVEN; 2]; 3]; Record::COUNT];
-        Self { outcomes, steps: [Odds::EVEN; NEAR], pasts: BTreeMap::new() }
-    }
+    heads: Contexts,
+    /// The last frame's tag and method.
+    kind: u32,
+    is_within_packet: bool,
+    /// For each kind of frame, the call of its last and the bodies of all.
+    pasts: BTreeMap<u32, (u16, Box<History>)>,
 }
 
 impl HeaderCompressor {
-    /// Guesses no more than the first `most_guesses` bytes.
-    pub fn write(&mut self, kind: Kind, most_guesses: usize, body: &[u8], out: &mut Vec<u8>) {
-        let mut encoder = Encoder::new(out);
-        let guessed = self.guess(kind, most_guesses, body.len(), &mut encoder, |at| body[at]).len();
-        encoder.finish();
-        out.extend_from_slice(&body[guessed..]);
-    }
+    /// Codes a head and the body up to its tail, and returns those. A decoder ignores what it is given.
+    pub fn code(&mut self, coder: &mut impl Coder, head: Head, body: &[u8]) -> (Head, Vec<u8>) {
+        let Self { heads, kind, is_within_packet, pasts } = self;
+        let part = if *is_within_packet { Part::Kind } else { Part::FirstKind };
+        let given = u32::from(head.method) << 3 | u32::from(head.tag);
+        *kind = heads.bits(coder, part.after(*kind), 11, given);
+        let (call, history) = pasts.entry(*kind >> 1).or_default();
+        *call = heads.near(coder, Part::Call.after(*kind), *call, head.call);
 
-    /// Takes a body of this length off the front of a packet.
-    pub fn read(
-        &mut self,
-        kind: Kind,
-        most_guesses: usize,
-        length: usize,
-        packet: &mut Bytes,
-    ) -> Result<Bytes> {
-        let mut decoder = Decoder::new(packet);
-        let mut body = self.guess(kind, most_guesses, length, &mut decoder, |_| 0);
-        let start = decoder.finish();
-        let end = start + length - body.len();
-        let rest = packet.get(start..end);
-        body.extend_from_slice(rest.ok_or_else(|| violation("a frame is longer than its packet"))?);
-        packet.advance(end);
-        Ok(body.into())
-    }
-
-    /// Codes the first bytes of a message, and returns them. Only an encoder needs `given`.
-    fn guess(
-        &mut self,
-        kind: Kind,
-        most_guesses: usize,
-        length: usize,
-        coder: &mut impl Coder,
-        given: impl Fn(usize) -> u8,
-    ) -> Vec<u8> {
-        let past = self.pasts.entry(kind).or_insert_with(Past::new);
-        let mut place = past.begin(length);
-        let (mut bytes, mut before, mut wrong) = (Vec::with_capacity(length), Outcome::Same, 0);
-        while bytes.len() < length.min(most_guesses)
-            && wrong < MOST_WRONG_IN_A_ROW
-            && coder.filled_bytes() < bytes.len() + MOST_LOST_BYTES
-        {
-            let (guess, record) = past.at(place);
-            let [same, near] = &mut self.outcomes[usize::from(record.0)][before as usize];
-            let byte = given(bytes.len());
-            let step = byte.wrapping_sub(guess).wrapping_sub(1);
-            let (outcome, byte) = if coder.flag(same, byte == guess) {
-                (Outcome::Same, guess)
-            } else if coder.flag(near, usize::from(step) < NEAR) {
-                (Outcome::Near, guess.wrapping_add(coder.choice(&mut self.steps, step) + 1))
-            } else {
-                (Outcome::Far, coder.noise(byte))
+        let known = history.lengths();
+        let mut untried = (0..known.len()).filter(|&nth| !known[..nth].contains(&known[nth]));
+        let context = |nth: usize| Part::KnownLength.after(*kind << 2 | nth as u32);
+        let length =
+            match untried.find(|&nth| heads.flag(coder, context(nth), head.length == known[nth])) {
+                Some(nth) => known[nth],
+                None => heads.near(coder, Part::Length.after(*kind), known[0], head.length),
             };
-            bytes.push(byte);
-            (before, wrong) = (outcome, if outcome == Outcome::Same { 0 } else { wrong + 1 });
-            let sequel = past.push(byte, record.then(outcome));
-            // Several wrong guesses may mean that a field of another length has shifted the rest.
-            place = sequel.filter(|_| wrong > 1).unwrap_or((place + 1) % REMEMBERED_BYTES);
-        }
-        bytes
-    }
-}
-
-impl Past {
-    fn new() -> Box<Self> {
-        let starts = [(0, 0); REMEMBERED_STARTS];
-        Box::new(Self { ring: Vec::new(), next: 0, starts, sequels: [0; 256] })
-    }
-
-    /// Where to guess a new message from: one of about its length is likely to be of its shape.
-    fn begin(&mut self, length: usize) -> usize {
-        let closest = self.starts.into_iter().min_by_key(|(_, other)| other.abs_diff(length));
-        self.starts.rotate_right(1);
-        self.starts[0] = (self.next, length);
-        closest.map_or(0, |(start, _)| start)
-    }
-
-    fn at(&self, place: usize) -> (u8, Record) {
-        self.ring.get(place).copied().unwrap_or_default()
-    }
-
-    fn two_before(&self, place: usize) -> [u8; 2] {
-        [2, 1].map(|back| self.at((place + REMEMBERED_BYTES - back) % REMEMBERED_BYTES).0)
-    }
-
-    /// Adds a byte, and gives the place that came after it and the one before it the last time.
-    fn push(&mut self, byte: u8, record: Record) -> Option<usize> {
-        match self.ring.get_mut(self.next) {
-            Some(oldest) => *oldest = (byte, record),
-            None => self.ring.push((byte, record)),
-        }
-        self.next = (self.next + 1) % REMEMBERED_BYTES;
-        let pair = self.two_before(self.next);
-        let sequel = &mut self.sequels[usize::from(pair[0].wrapping_mul(37).wrapping_add(pair[1]))];
-        let last = std::mem::replace(sequel, self.next as u16).into();
-        (last != self.next && self.two_before(last) == pair).then_some(last)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use proptest::prelude::*;
-    use rand::{RngExt, SeedableRng, rngs::SmallRng};
-
-    use super::*;
-
-    /// Sends all in one packet, and says what each took.
-    fn send(messages: &[Vec<u8>]) -> Vec<usize> {
-        let (mut said, mut heard, mut packet) =
-            (HeaderCompressor::default(), HeaderCompressor::default(), Vec::new());
-        let write = |message: &Vec<u8>| {
-            let start = packet.len();
-            said.write((1, false), USUAL_GUESSES, message, &mut packet);
-            packet.len() - start
+        let is_list = usize::from(length) > USUAL_GUESSES
+            && heads.flag(coder, Part::IsList.after(*kind), head.is_list);
+        let most_guesses = match length.into() {
+            all if is_list => all,
+            all @ ..=LONGEST_GUESSED_BYTES => USUAL_GUESSES.min(all),
+            _ => 0,
         };
-        let sizes = messages.iter().map(write).collect();
-        let mut packet = Bytes::from(packet);
-        for message in messages {
-            assert_eq!(
-                &heard.read((1, false), USUAL_GUESSES, message.len(), &mut packet).unwrap(),
-                message
-            );
-        }
-        assert!(packet.is_empty());
-        sizes
+        let head =
+            Head { tag: *kind as u8 & 7, method: (*kind >> 3) as u8, call: *call, length, is_list };
+        (head, history.code(coder, (length, most_guesses), body))
     }
 
-    #[test]
-    fn a_message_costs_little_more_than_its_news() {
-        let mut chance = SmallRng::seed_from_u64(1);
-        let message = |serial: u32| {
-            let (name, hash) = (chance.random_range(0..200), chance.random::<[u8; 16]>());
-            let name = format!("collector-{name}, of the usual table");
-            [&serial.to_le_bytes()[..], name.as_bytes(), &hash, b"and the usual end"].concat()
-        };
-        let sizes = send(&Vec::from_iter((0..1100).map(message)));
-        let bytes: usize = sizes[100..].iter().sum();
-        assert!(bytes < 1000 * (16 + 10), "{bytes}");
-    }
-
-    #[test]
-    fn noise_hardly_grows() {
-        let mut chance = SmallRng::seed_from_u64(1);
-        let noise = |_| Vec::from_iter((0..3000).map(|_| chance.random()));
-        let bytes: usize = send(&Vec::from_iter((0..100).map(noise))).iter().sum();
-        assert!(bytes < 100 * 3003, "{bytes}");
-    }
-
-    fn bytes() -> impl Strategy<Value = Vec<u8>> {
-        prop::collection::vec(prop_oneof![Just(0), Just(255), 0..20u8, any::<u8>()], 0..300)
-    }
-
-    proptest! {
-        #[test]
-        fn every_message_comes_back(messages in prop::collection::vec(bytes(), 0..20)) {
-            for (size, message) in send(&messages).into_iter().zip(&messages) {
-                prop_assert!(size <= message.len() + MAX_GROWTH_BYTES);
-            }
-        }
-
-        #[test]
-        fn any_bytes_are_read_or_refused(packet in bytes(), lengths: [u8; 8]) {
-            let (mut heard, mut packet) = (HeaderCompressor::default(), Bytes::from(packet));
-            for length in lengths.map(usize::from) {
-                let body = heard.read((1, true), USUAL_GUESSES, length, &mut packet);
-                prop_assert!(body.ok().is_none_or(|body| body.len() == length));
-            }
-        }
+    /// Codes whether the frame before is the last of its packet.
+    pub fn code_end(&mut self, coder: &mut impl Coder, is_last: bool) -> bool {
+        self.is_within_packet = !self.heads.flag(coder, Part::IsLast.after(self.kind), is_last);
+        !self.is_within_packet
     }
 }

@@ -17,8 +17,8 @@ use crate::{
 };
 
 const MAGIC: [u8; 4] = *b"TFLD";
-/// Covers the hello and the framing. Nodes that differ in it cannot talk at all, so messages change by
-/// [`Versions`] instead.
+/// Covers the hello and the packets. Nodes that differ in it cannot talk at all, so frames and messages
+/// change by [`Versions`] instead.
 const VERSION: u8 = 10;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -13,8 +13,7 @@ use tallyfold_model::{Code, Error, Result};
 use tokio::{sync::oneshot, time::Instant};
 
 use super::{
-    frame::{CallId, Frame, Leg, MAX_CALLS, SMALL_BYTES, violation},
-    header_compression::HeaderCompressor,
+    frame::{CallId, Frame, FrameWriter, Framing, Leg, MAX_CALLS, SMALL_BYTES, violation},
     outbox::Outbox,
     pulse::{PATIENCE, Pulse},
 };
@@ -28,8 +27,8 @@ pub struct Session {
     outbox: Outbox,
     /// When the outbox must be written, if it holds anything.
     due: Option<Instant>,
-    said: HeaderCompressor,
-    heard: HeaderCompressor,
+    said: Framing,
+    heard: Framing,
     /// Our calls, by their numbers.
     calls: Vec<Option<Call>>,
     /// How many of them should be answered soon.
@@ -60,8 +59,8 @@ impl Session {
             pulse: Pulse::new(now),
             outbox: Outbox::default(),
             due: None,
-            said: HeaderCompressor::default(),
-            heard: HeaderCompressor::default(),
+            said: Framing::default(),
+            heard: Framing::default(),
             calls: Vec::new(),
             urgent_calls: 0,
             serving: BTreeMap::new(),
@@ -167,29 +166,34 @@ impl Session {
         self.due
     }
 
-    /// Takes the next frame off the front of a packet.
-    pub fn read(&mut self, packet: &mut Bytes) -> io::Result<Frame> {
-        let method_of = |id| Some(self.calls.get(usize::from(id))?.as_ref()?.method);
-        Frame::read(&mut self.heard, method_of, packet)
+    /// Says, before any packet has passed, that one of the two nodes knows no later version.
+    pub fn keep_to_version_11(&mut self) {
+        [self.said, self.heard] = [(); 2].map(|()| Framing::OfVersion11(Box::default()));
     }
 
-    /// The frames of the next packet, and what each of them is for and takes.
+    /// Takes some frames off the front of a packet.
+    pub fn read(&mut self, packet: &mut Bytes) -> io::Result<Vec<Frame>> {
+        let method_of = |id| Some(self.calls.get(usize::from(id))?.as_ref()?.method);
+        self.heard.read(method_of, packet)
+    }
+
+    /// The frames of the next packet, and what each of them is for and takes, less the end of their code.
     pub fn next_packet(&mut self) -> (Vec<u8>, Vec<(Purpose, usize)>) {
-        let (mut frames, mut sizes) = (Vec::new(), Vec::new());
-        while let Some((purpose, frame)) = self.outbox.pop(frames.len()) {
-            let start = frames.len();
+        let (mut frames, mut sizes) = (FrameWriter::new(&mut self.said), Vec::new());
+        while let Some((purpose, frame)) = self.outbox.pop(frames.used_bytes()) {
+            let start = frames.wire_bytes();
+            let served = match frame {
+                Frame::Piece { call, leg: Leg::Reply, .. } => self.serving.get(&call),
+                _ => None,
+            };
             let is_list = matches!(purpose, Purpose::Ledger | Purpose::Feed);
-            frame.write(
-                is_list,
-                &mut self.said,
-                |id| Some(self.serving.get(&id)?.method),
-                &mut frames,
-            );
-            sizes.push((purpose, frames.len() - start));
+            frames.add(&frame, served.map_or(0, |it| it.method), is_list);
+            sizes.push((purpose, frames.wire_bytes() - start));
             if let Frame::Piece { call, leg: Leg::Reply, last: true, .. } = frame {
                 self.serving.remove(&call);
             }
         }
+        let frames = frames.finish();
         self.due = self.due.filter(|_| !self.outbox.is_empty());
         if !frames.is_empty() {
             self.pulse.wrote(Instant::now());

@@ -1,5 +1,5 @@
 use futures::future::join_all;
-use tallyfold_model::Code;
+use tallyfold_model::{Code, Version, VersionRange};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
@@ -36,7 +36,21 @@ async fn repeat_echo(net: &Net) {
 
 #[tokio::test]
 async fn messages_of_every_size_arrive_whole_and_unmixed() {
-    let (a, _b) = pair().await;
+    assert_every_size_arrives(&pair().await.0).await;
+}
+
+#[tokio::test]
+async fn so_they_do_at_a_node_of_version_11() {
+    let (a, b) = pair().await;
+    b.net.set_supported(VersionRange { oldest: Version::FIRST, newest: Version::V11 });
+    assert_every_size_arrives(&a).await;
+    repeat_echo(&a.net).await;
+    let before = a.net.traffic().bytes_for(Purpose::Copy);
+    repeat_echo(&a.net).await;
+    assert_eq!(a.net.traffic().bytes_for(Purpose::Copy) - before, 100 * (1 + 8));
+}
+
+async fn assert_every_size_arrives(a: &Node) {
     let sizes = [0, 1, 127, 16_381, 16_383, 58_990, 59_001, 3 << 20].repeat(4);
     let calls = sizes.into_iter().enumerate().map(async |(call, size)| {
         let body: Bytes = (0..size).map(|at: usize| (at / 7 + call) as u8).collect();
@@ -46,14 +60,14 @@ async fn messages_of_every_size_arrive_whole_and_unmixed() {
 }
 
 #[tokio::test]
-async fn a_round_trip_takes_15_bytes_of_framing_and_the_kernel_agrees() {
+async fn a_round_trip_takes_10_bytes_of_framing_and_the_kernel_agrees() {
     let (a, b) = pair().await;
     let spent = || [&a, &b].map(|it| it.net.traffic().bytes_for(Purpose::Copy)).iter().sum::<u64>();
     repeat_echo(&a.net).await;
     let before = spent();
     repeat_echo(&a.net).await;
-    // Each body says nothing new, and so takes one byte.
-    assert_eq!(spent() - before, 100 * (2 + 15));
+    // Each frame says nothing new, and so takes one byte.
+    assert_eq!(spent() - before, 100 * (2 + 10));
     let (there, back) = (a.net.traffic(), b.net.traffic());
     if cfg!(target_os = "linux") {
         let kernel = there.kernel["s1"];
@@ -70,7 +84,8 @@ async fn calls_that_are_ready_together_share_a_packet() {
     repeat_echo(&a.net).await;
     let before = a.net.traffic().bytes_for(Purpose::Copy);
     join_all((0..10).map(|_| echo(&a.net, 1))).await;
-    assert_eq!(a.net.traffic().bytes_for(Purpose::Copy) - before, 10 * (3 + 1) + 5);
+    // Each further packet would add five bytes.
+    assert_eq!(a.net.traffic().bytes_for(Purpose::Copy) - before, 11 + 5);
 }
 
 #[tokio::test]
