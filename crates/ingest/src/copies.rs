@@ -98,10 +98,16 @@ pub struct Keep {
 pub enum Form {
     /// The bytes to store.
     Whole { digest: Digest, copy: Bytes },
-    /// The replica stores it whole, so that every stored copy stands alone.
-    Delta(DeltaMessage),
+    /// A delta in a coding that this release lacks. The replica asks for the copy whole.
+    DeltaOfVersion11(DeltaMessage),
     /// The bytes to store, from a transaction that has changed the table and not yet committed.
     Uncommitted { table: Arc<Table>, digest: Digest, copy: Bytes },
+    /// The replica stores it whole, so that every stored copy stands alone. It needs version 12.
+    Delta {
+        message: DeltaMessage,
+        /// Whether the receiver has yet to answer the stream's first delta, which this one may overtake.
+        may_overtake_opening: bool,
+    },
 }
 
 /// One delta of a [stream](crate::dictionaries).
@@ -138,7 +144,8 @@ pub struct NewPage {
 impl Form {
     pub fn bytes(&self) -> &Bytes {
         let (Self::Whole { copy: bytes, .. }
-        | Self::Delta(DeltaMessage { coded: bytes, .. })
+        | Self::DeltaOfVersion11(DeltaMessage { coded: bytes, .. })
+        | Self::Delta { message: DeltaMessage { coded: bytes, .. }, .. }
         | Self::Uncommitted { copy: bytes, .. }) = self;
         bytes
     }

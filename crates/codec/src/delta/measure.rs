@@ -1,6 +1,7 @@
 //! One measure of a batch.
 //!
-//! A value that all rows share, such as their time, is written as its distance from the last such.
+//! A value that all rows share, such as their time, is written as its distance from the last such. So is
+//! one that nearly all share, and the others, such as the times of corrections, as their distances from it.
 //! Other numbers go through the model of [`values`](super::values), less what their [`Plan`] takes
 //! from them. Anything else is sent as its copy has it, and so is a column that is already tiny.
 
@@ -11,6 +12,7 @@ use tallyfold_model::Result;
 
 use super::{
     LARGEST_BYTES,
+    exceptions::{Exceptions, exceptions},
     grades::{DOUBLING, log},
     numbers::{Naturals, RoundNumbers},
     plan::Plan,
@@ -34,6 +36,7 @@ const CONSTANT: usize = 1;
 /// Modelled, in the same frame as last time. That is mostly empty, or says how many decimals doubles have.
 const MODELLED: usize = 2;
 const MODELLED_IN_A_NEW_FRAME: usize = 3;
+const NEARLY_CONSTANT: usize = 4;
 /// A longer frame has NULLs or corrections, and is not remembered.
 const LONGEST_KEPT_FRAME: usize = 8;
 
@@ -51,6 +54,8 @@ const SHIFT_STEP: i32 = 32;
 pub enum Column {
     AsInCopy(Vec<u8>),
     Constant(i64),
+    /// With the rows that have other values, in order.
+    NearlyConstant(i64, Vec<(usize, i64)>),
     Numbers(Numbers),
 }
 
@@ -80,10 +85,15 @@ impl Column {
         let is_constant = column.is_constant();
         Ok(match column.values {
             unpacked::Values::Ints(ints) if is_constant => Self::Constant(ints.pick(Some(&[0]))[0]),
-            _ if is_tiny || is_constant => Self::AsInCopy(coded.to_vec()),
             unpacked::Values::Ints(ints) => {
-                Self::Numbers(Numbers { values: ints.into_vec(), nulls, scale: None })
+                let values = ints.into_vec();
+                match nulls.is_none().then(|| exceptions(&values, coded.len())).flatten() {
+                    Some(exceptions) => Self::NearlyConstant(values[0], exceptions),
+                    None if is_tiny => Self::AsInCopy(coded.to_vec()),
+                    None => Self::Numbers(Numbers { values, nulls, scale: None }),
+                }
             }
+            _ if is_tiny || is_constant => Self::AsInCopy(coded.to_vec()),
             unpacked::Values::Array(array) if column.data_type == DataType::Float64 => {
                 let (scale, wholes) = Scale::of(&present(&array));
                 Self::Numbers(Numbers { values: spread(wholes, &nulls), nulls, scale: Some(scale) })
@@ -105,6 +115,11 @@ impl Column {
                 return Ok(());
             }
             Self::Constant(value) => Numbers { values: vec![value; rows], ..Numbers::default() },
+            Self::NearlyConstant(usual, exceptions) => {
+                let mut values = vec![usual; rows];
+                exceptions.into_iter().for_each(|(row, value)| values[row] = value);
+                Numbers { values, ..Numbers::default() }
+            }
             Self::Numbers(numbers) => numbers,
         };
         let Some(scale) = scale else {
@@ -169,6 +184,7 @@ struct Settings {
     plans: Naturals,
     lengths: Naturals,
     constants: RoundNumbers,
+    exceptions: Exceptions,
     units: RoundNumbers,
     signs: Table,
     shifts: Naturals,
@@ -212,6 +228,7 @@ impl Measure {
         let (kind, bytes, constant) = match &given {
             Some((Column::AsInCopy(coded), _)) => (AS_IN_COPY, coded.clone(), 0),
             Some((Column::Constant(value), _)) => (CONSTANT, Vec::new(), *value),
+            Some((Column::NearlyConstant(usual, _), _)) => (NEARLY_CONSTANT, Vec::new(), *usual),
             Some((Column::Numbers(numbers), _)) => {
                 let frame = numbers.frame();
                 (if frame == self.frame { MODELLED } else { MODELLED_IN_A_NEW_FRAME }, frame, 0)
@@ -221,6 +238,15 @@ impl Measure {
         let frame = match settings.kinds.code_any(coder, kind) {
             AS_IN_COPY => return settings.lengths.bytes(coder, &bytes).map(Column::AsInCopy),
             CONSTANT => return Ok(Column::Constant(self.code_constant(coder, constant))),
+            NEARLY_CONSTANT => {
+                let usual = self.code_constant(coder, constant);
+                let known = match given {
+                    Some((Column::NearlyConstant(_, exceptions), _)) => exceptions,
+                    _ => Vec::new(),
+                };
+                let exceptions = self.settings.exceptions.code(coder, usual, known, rows);
+                return Ok(Column::NearlyConstant(usual, exceptions));
+            }
             MODELLED => self.frame.clone(),
             MODELLED_IN_A_NEW_FRAME => settings.lengths.bytes(coder, &bytes)?,
             _ => return Err(corrupt("a measure has no known coding")),

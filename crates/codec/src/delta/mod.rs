@@ -16,6 +16,7 @@
 //! other rows, so the caller must check a digest. No delta is ever stored, so this coding is free to
 //! change between versions.
 
+mod exceptions;
 mod grades;
 mod measure;
 mod numbers;
@@ -155,16 +156,15 @@ impl DeltaStream {
             + self.trials.iter().map(Trials::heap_bytes).sum::<usize>()
     }
 
-    /// Whether it can code some rows without giving slots to more series.
-    pub fn has_series_of(&self, rows: &NumberedRows, dictionary: &PagedDictionary) -> bool {
-        rows.pages.iter().all(|&page| self.pages.contains_key(&dictionary.names()[page]))
+    /// The pages of some rows that it has yet to give slots to.
+    pub fn unmentioned(&self, rows: &NumberedRows, dictionary: &PagedDictionary) -> Vec<PageName> {
+        let names = rows.pages.iter().map(|&page| dictionary.names()[page]);
+        names.filter(|name| !self.pages.contains_key(name)).collect()
     }
 
-    /// How many series it could hand on to `heir`, if that were to code some rows.
-    pub fn legacy(&self, heir: &Self, rows: &NumberedRows, dictionary: &PagedDictionary) -> usize {
-        let names = rows.pages.iter().map(|&page| dictionary.names()[page]);
-        let new = names.filter(|name| !heir.pages.contains_key(name));
-        new.filter_map(|name| self.slots_of(name)).map(|slots| slots.len()).sum()
+    /// How many series of these pages it could hand on to another stream.
+    pub fn legacy(&self, pages: &[PageName]) -> usize {
+        pages.iter().filter_map(|&name| self.slots_of(name)).map(|slots| slots.len()).sum()
     }
 
     /// Codes the next delta. The series that are new to this stream take over what a `donor` knows of

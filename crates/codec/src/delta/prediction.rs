@@ -104,6 +104,13 @@ impl Prediction {
         (self.count > 0).then_some(self.level)
     }
 
+    /// The mean of a few values is mostly chance, so it is drawn towards the level of all series.
+    #[inline(always)]
+    pub fn expected_level(self, usual_level: i32) -> i32 {
+        let weight = whole(4096.0 / (2 * self.count + 1) as f32);
+        self.level + (((usual_level - self.level) * weight) >> 12)
+    }
+
     /// The number that all its values are taken to be multiples of, or 0.
     #[inline(always)]
     pub fn unit(self) -> u64 {

@@ -38,6 +38,19 @@ impl Table {
         &self.counts
     }
 
+    /// How many symbols a prior should weigh. It is the more, the less the counts differ from it by more than
+    /// chance, so tables that are all alike share what they learn. Every machine rounds these steps alike.
+    pub fn weight_of(&self, prior: &Prior) -> u32 {
+        let seen = total(&self.counts) as f32;
+        let scale = seen / total(prior) as f32;
+        let excess: [f32; SYMBOLS] = std::array::from_fn(|at| {
+            let (count, expected) = (f32::from(self.counts[at]), scale * f32::from(prior[at]));
+            ((count - expected) * (count - expected) - count) / (expected + 1.0)
+        });
+        let chi_squared = excess.iter().sum::<f32>().max(0.0);
+        (16.0 * (seen + 16.0) / (chi_squared + 8.0)).max(4.0) as u32
+    }
+
     /// Works out the shares from the counts, and from a prior that weighs as much as so many symbols.
     #[inline(never)]
     pub fn learn(&mut self, prior: &Prior, weight: u32) {

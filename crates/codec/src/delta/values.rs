@@ -36,7 +36,7 @@ const WINDOW: i32 = SYMBOLS as i32 - FIRST_GRADE;
 const WAVE_ROWS: usize = 64;
 /// One value in so many is tried for a unit, although its series has shown none.
 const RETRY_EVERY: usize = 127;
-/// So many symbols weigh as much as what a table expects of itself.
+/// So many symbols weigh as much as what a pool expects of itself.
 const PRIOR_WEIGHT: u32 = 32;
 
 /// What all the values of one batch have in common.
@@ -65,8 +65,10 @@ pub struct Values {
     /// For each context, the position of its table. The first table stands for one that is not yet made.
     places: Vec<u16>,
     tables: Vec<Table>,
-    /// By the class of the last value, what young tables have seen. A new one expects the same.
+    /// By the class of the last value, what all tables have seen. Each expects the same, until it has seen otherwise.
     pooled: Vec<[u16; SYMBOLS]>,
+    /// For each table, its counts when it last added to its pool.
+    told: Vec<[u16; SYMBOLS]>,
     /// By the sign of the last value, and by whether it was small.
     signs: [Table; 6],
     escapes: Naturals,
@@ -81,6 +83,7 @@ impl Default for Values {
             places: vec![0; (LASTS * CONTEXTS_PER_LAST) as usize],
             tables: vec![Table::UNTAUGHT],
             pooled: vec![[0; SYMBOLS]; LASTS as usize],
+            told: vec![[0; SYMBOLS]],
             signs: Default::default(),
             escapes: Naturals::default(),
             usual_level: 0,
@@ -206,7 +209,7 @@ impl Wave {
         for row in self.rows() {
             let series = self.series(row);
             self.units[row] = series.unit().max(common.unit);
-            let own_level = series.level().unwrap_or(model.usual_level) + self.biases[row];
+            let own_level = series.expected_level(model.usual_level) + self.biases[row];
             self.centres[row] = grade_at(common.level.unwrap_or(own_level) - log(self.units[row]));
         }
         for row in self.rows() {
@@ -363,7 +366,7 @@ impl Values {
     pub fn heap_bytes(&self) -> usize {
         size_of_val(&*self.places)
             + size_of_val(&*self.pooled)
-            + self.tables.capacity() * size_of::<Table>()
+            + self.tables.capacity() * size_of::<(Table, Prior)>()
     }
 
     /// Brings a context's table up to date, and gives its position.
@@ -378,17 +381,21 @@ impl Values {
             self.places[context] = self.tables.len() as u16;
             crate::series::reserve_gently(&mut self.tables, 1);
             self.tables.push(Table::UNTAUGHT);
+            crate::series::reserve_gently(&mut self.told, 1);
+            self.told.push([0; SYMBOLS]);
         }
         let place = usize::from(self.places[context]);
         let table = &mut self.tables[place];
         let pooled = &mut self.pooled[context / CONTEXTS_PER_LAST as usize];
-        // Each time adds all of the table's counts, so the pool is halved before it could overflow.
-        let add = |(pooled, &count): (&mut u16, &u16)| *pooled += count / 4;
         if pooled.iter().any(|&count| count > 4096) {
             pooled.iter_mut().for_each(|count| *count /= 2);
         }
-        pooled.iter_mut().zip(table.counts()).for_each(add);
-        table.learn(&blend(pooled, &BELL, PRIOR_WEIGHT), PRIOR_WEIGHT);
+        for ((pooled, count), told) in pooled.iter_mut().zip(table.counts()).zip(self.told[place]) {
+            *pooled += count - told;
+        }
+        let prior = blend(pooled, &BELL, PRIOR_WEIGHT);
+        table.learn(&prior, table.weight_of(&prior));
+        self.told[place] = *table.counts();
         place
     }
 }

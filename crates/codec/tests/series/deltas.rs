@@ -54,6 +54,7 @@ fn meter_readings_keep_to_their_byte_budgets() {
             1.12,
         ),
         ("shuffled", Shape { meters: 200, producers: 10, order: Order::Shuffled, ..plain }, 2.1),
+        ("corrected", Shape { meters: 200, producers: 10, corrections: 0.02, ..plain }, 1.19),
         ("jittered", Shape { clock_micros: 1_000_000, ..plain }, 1.35),
         ("six decimals", Shape { scale: 1000, ..plain }, 1.08),
         ("oddities", Shape { oddities: 0.002, ..plain }, 1.16),

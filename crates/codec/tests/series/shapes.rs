@@ -42,6 +42,8 @@ pub struct Shape<'a> {
     pub scale: i64,
     /// The share of the rows that is negative, of those with a wrong clock, and of those from a new meter.
     pub oddities: f64,
+    /// The share of a batch's meters for which an earlier reading is appended.
+    pub corrections: f64,
     /// The readings of real meters, in Wh. Without any, they are lognormal.
     pub homes: &'a [Vec<i64>],
 }
@@ -78,6 +80,7 @@ impl Shape<'_> {
         is_wide: false,
         scale: 1,
         oddities: 0.0,
+        corrections: 0.0,
         homes: &[],
     };
 
@@ -118,6 +121,11 @@ impl Shape<'_> {
                 Order::Shuffled => rows.shuffle(random),
                 Order::Phased | Order::Random => rows.sort_by_key(|row| row.arrival_micros),
                 Order::Steady | Order::Concentrated(_) => {}
+            }
+            for _ in 0..(self.corrections * self.meters as f64) as usize {
+                let (meter, round) =
+                    (random.random_range(..self.meters), random.random_range(..=first));
+                rows.extend(self.read(&mut meters[meter], round, random));
             }
             let batch_rows = if self.is_topic() { 2000 } else { usize::MAX };
             batches.extend(rows.chunks(batch_rows).map(|rows| self.batch(rows)));

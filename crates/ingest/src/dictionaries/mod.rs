@@ -15,6 +15,7 @@
 
 mod file;
 mod shard;
+mod streams;
 mod turns;
 
 use std::{

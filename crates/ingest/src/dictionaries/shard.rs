@@ -18,6 +18,7 @@ use tokio::time::Instant;
 use super::{
     DictionaryGeneration, Expiry, ProducerHash, StreamId,
     file::Record,
+    streams::{Stream, Streams},
     turns::{Turn, Turns},
 };
 
@@ -47,7 +48,7 @@ pub struct ShardDictionary {
 /// The series under one choice of labels, and the streams that use them.
 pub struct Context {
     pub dictionary: PagedDictionary,
-    pub streams: BTreeMap<StreamId, Stream>,
+    pub streams: Streams,
     pub begun: Instant,
     /// How often a delta has given other rows than it should.
     pub mismatches: u32,
@@ -59,23 +60,12 @@ pub struct Context {
     stored_pages: usize,
 }
 
-pub struct Stream {
-    pub state: DeltaStream,
-    /// How many deltas it has had.
-    pub seq: u64,
-    /// It is none for this node's own.
-    sender: Option<NodeId>,
-    /// Whether all replicas are taken to have it.
-    pub is_shared: bool,
-    used: Instant,
-}
-
 impl Context {
     fn new(labels: Labels, columns: Vec<ColumnType>, now: Instant) -> Result<Self> {
         let fields = columns.iter().map(|column| Field::new("", column.arrow(), true));
         Ok(Self {
             dictionary: PagedDictionary::new(labels, &Schema::new(Vec::from_iter(fields)))?,
-            streams: BTreeMap::new(),
+            streams: Streams::default(),
             begun: now,
             mismatches: 0,
             columns,
@@ -87,7 +77,7 @@ impl Context {
 
     /// Begins a stream, in place of any that its sender has had.
     pub fn open(&mut self, id: StreamId, sender: Option<NodeId>, limit_bytes: usize, now: Instant) {
-        self.streams.retain(|_, stream| stream.sender != sender);
+        self.streams.remove_if(|stream| stream.sender == sender);
         let state = DeltaStream::within(limit_bytes);
         self.streams.insert(id, Stream { state, seq: 0, sender, is_shared: true, used: now });
     }
@@ -106,8 +96,7 @@ impl Context {
     }
 
     fn heap_bytes(&self) -> usize {
-        let streams = self.streams.values().map(|stream| stream.state.heap_bytes());
-        self.dictionary.heap_bytes() + streams.sum::<usize>()
+        self.dictionary.heap_bytes() + self.streams.heap_bytes()
     }
 
     fn has_news(&self) -> bool {
@@ -146,8 +135,8 @@ impl ShardDictionary {
     /// Says that a stream is not to be waited for, and drops it. It blocks.
     pub fn end(&self, id: StreamId) {
         self.change(|contexts| {
-            contexts.values_mut().for_each(|context| drop(context.streams.remove(&id)));
-            self.turns.end(id);
+            contexts.values_mut().for_each(|context| drop(context.streams.remove(id)));
+            self.turns.set(id, Turn::Ended);
         });
     }
 
@@ -159,9 +148,11 @@ impl ShardDictionary {
         self.all_bytes.fetch_add(bytes.wrapping_sub(self.bytes.swap(bytes, Relaxed)), Relaxed);
         self.is_proven.store(contexts.values().any(|it| it.is_proven), Relaxed);
         self.has_news.store(contexts.values().any(Context::has_news), Relaxed);
-        self.turns.update(contexts.iter().flat_map(|(&labels, context)| {
-            context.streams.iter().map(move |(&id, it)| (id, Turn::Next { labels, seq: it.seq }))
-        }));
+        for (&labels, context) in contexts.iter_mut() {
+            for (id, seq) in context.streams.take_changes() {
+                self.turns.set(id, seq.map_or(Turn::Ended, |seq| Turn::Next { labels, seq }));
+            }
+        }
         outcome
     }
 
@@ -195,9 +186,11 @@ impl ShardDictionary {
         let patience = if is_crowded { UNUSED_IN_A_CROWD } else { UNUSED };
         let in_use = self.last_proven().map(|(_, labels)| labels);
         self.change(|contexts| {
-            contexts
-                .values_mut()
-                .for_each(|it| it.streams.retain(|_, it| now < it.used + patience));
+            for context in contexts.values_mut() {
+                context.streams.remove_if(|stream| now >= stream.used + patience);
+            }
+        });
+        self.change(|contexts| {
             let is_unused = |labels: &Labels, context: &mut Context| {
                 now >= context.used + if Some(*labels) == in_use { UNUSED } else { patience }
             };

@@ -4,11 +4,18 @@
 //! may still be being decoded, or have been overtaken on the way, and is worth a short wait. In a
 //! backfill hundreds wait at once, and only the next is woken.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use tallyfold_codec::Labels;
-use tokio::{sync::oneshot, time::timeout};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, timeout},
+};
 
 use super::StreamId;
 
@@ -16,12 +23,14 @@ use super::StreamId;
 const ARRIVAL_WAIT: Duration = Duration::from_millis(10);
 /// How long it then waits while its stream does not move.
 const LONGEST_WAIT: Duration = Duration::from_millis(300);
+/// The same if the delta that is due has arrived, and only waits for a core.
+const LONGEST_DECODING: Duration = Duration::from_secs(5);
 /// So many streams are remembered to have ended.
 const MOST_ENDED_STREAMS: usize = 64;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Turn {
-    /// Its first delta has arrived, and is yet to be decoded.
+    /// Its first delta is yet to be decoded.
     Opening,
     Next {
         labels: Labels,
@@ -31,13 +40,29 @@ pub enum Turn {
 }
 
 #[derive(Default)]
-pub struct Turns(Mutex<State>);
+pub struct Turns(Arc<Mutex<State>>);
 
 #[derive(Default)]
 struct State {
     turns: BTreeMap<StreamId, Turn>,
+    /// The last streams that have ended, oldest first.
+    ended: VecDeque<StreamId>,
     /// By the stream and the number of deltas that they wait for. Dropping one wakes it.
     waiting: BTreeMap<(StreamId, u64), Vec<oneshot::Sender<()>>>,
+    /// The deltas that this node has in hand.
+    arrived: BTreeSet<(StreamId, u64)>,
+}
+
+/// Shows that a delta is in hand, until it is dropped.
+pub struct Arrived {
+    turns: Arc<Mutex<State>>,
+    delta: (StreamId, u64),
+}
+
+impl Drop for Arrived {
+    fn drop(&mut self) {
+        self.turns.lock().arrived.remove(&self.delta);
+    }
 }
 
 impl Turns {
@@ -45,54 +70,82 @@ impl Turns {
         self.0.lock().turns.get(&id).copied()
     }
 
-    /// Says that a stream's first delta has arrived.
+    pub fn arrive(&self, id: StreamId, seq: u64) -> Arrived {
+        self.0.lock().arrived.insert((id, seq));
+        Arrived { turns: self.0.clone(), delta: (id, seq) }
+    }
+
+    /// Says that a stream's first delta has arrived, or is on its way.
     pub fn announce(&self, id: StreamId) {
         self.0.lock().turns.entry(id).or_insert(Turn::Opening);
     }
 
-    pub(super) fn end(&self, id: StreamId) {
-        self.0.lock().turns.insert(id, Turn::Ended);
-    }
-
-    /// Takes in the turns of all streams that are live, and wakes those who have waited for them.
-    pub(super) fn update(&self, live: impl Iterator<Item = (StreamId, Turn)>) {
-        let State { turns, waiting } = &mut *self.0.lock();
-        let begun = turns.values_mut().filter(|turn| **turn != Turn::Opening);
-        if begun.map(|turn| *turn = Turn::Ended).count() > MOST_ENDED_STREAMS {
-            turns.retain(|_, turn| *turn == Turn::Opening);
+    /// Takes in how far a stream has got, and wakes those who have waited for that.
+    pub(super) fn set(&self, id: StreamId, turn: Turn) {
+        let State { turns, ended, waiting, .. } = &mut *self.0.lock();
+        if turns.insert(id, turn) != Some(Turn::Ended) && turn == Turn::Ended {
+            ended.push_back(id);
         }
-        turns.extend(live);
-        for (&id, turn) in turns.iter() {
-            let reached = match *turn {
-                Turn::Opening => continue,
-                Turn::Next { seq, .. } => seq,
-                Turn::Ended => u64::MAX,
-            };
-            waiting.extract_if((id, 0)..=(id, reached), |_, _| true).for_each(drop);
+        if ended.len() > MOST_ENDED_STREAMS
+            && let Some(oldest) = ended.pop_front()
+            && turns.get(&oldest) == Some(&Turn::Ended)
+        {
+            turns.remove(&oldest);
         }
+        let reached = if let Turn::Next { seq, .. } = turn { seq } else { u64::MAX };
+        waiting.extract_if((id, 0)..=(id, reached), |_, _| true).for_each(drop);
     }
 
     /// Waits until a stream has had so many deltas, for as long as it moves, and says whether it has.
     pub async fn reach(&self, id: StreamId, wanted: u64) -> bool {
-        let mut stuck_at = None;
+        let (mut last, mut moved) = (None, Instant::now());
         loop {
             let (wake, woken) = oneshot::channel();
-            let turn = {
-                let State { turns, waiting } = &mut *self.0.lock();
-                match turns.get(&id).copied() {
-                    Some(Turn::Next { seq, .. }) if seq >= wanted => return true,
-                    turn if turn == Some(Turn::Ended) || stuck_at == Some(turn) => {
-                        waiting.remove(&(id, wanted));
-                        return false;
-                    }
-                    turn => {
-                        waiting.entry((id, wanted)).or_default().push(wake);
-                        turn
-                    }
+            let deadline = {
+                let State { turns, waiting, arrived, .. } = &mut *self.0.lock();
+                let turn = turns.get(&id).copied();
+                if std::mem::replace(&mut last, turn) != turn {
+                    moved = Instant::now();
                 }
+                let due = if let Some(Turn::Next { seq, .. }) = turn { seq } else { 0 };
+                let deadline = moved
+                    + match turn {
+                        Some(Turn::Next { .. }) if due >= wanted => return true,
+                        Some(Turn::Ended) => Duration::ZERO,
+                        None => ARRIVAL_WAIT,
+                        Some(_) if arrived.contains(&(id, due)) => LONGEST_DECODING,
+                        Some(_) => LONGEST_WAIT,
+                    };
+                if deadline <= Instant::now() {
+                    waiting.remove(&(id, wanted));
+                    return false;
+                }
+                waiting.entry((id, wanted)).or_default().push(wake);
+                deadline
             };
-            let patience = if turn.is_some() { LONGEST_WAIT } else { ARRIVAL_WAIT };
-            stuck_at = timeout(patience, woken).await.is_err().then_some(turn);
+            let _ = timeout(LONGEST_WAIT.min(deadline - Instant::now()), woken).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_delta_waits_long_only_for_one_that_has_arrived() {
+        for has_arrived in [false, true] {
+            let (turns, id) = (Turns::default(), StreamId(1));
+            let move_to = |seq| turns.set(id, Turn::Next { labels: Labels(1), seq });
+            move_to(3);
+            let _in_hand = has_arrived.then(|| turns.arrive(id, 3));
+            let decode_slowly = async {
+                sleep(4 * LONGEST_WAIT).await;
+                move_to(4);
+            };
+            assert_eq!(tokio::join!(turns.reach(id, 4), decode_slowly).0, has_arrived);
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Turns a delta back into its copy, when its turn in its stream has come.
 
-use std::{collections::btree_map::Entry, sync::Arc};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use tallyfold_codec::{Decoded, DeltaStream, Labels, Reader};
@@ -41,6 +41,7 @@ impl Replica {
         shard: Shard,
         attempt: Attempt,
         delta: DeltaMessage,
+        may_overtake_opening: bool,
     ) -> Result<Kept> {
         let (dictionaries, id) = (self.dictionaries.clone(), delta.stream);
         dictionaries.hold(shard);
@@ -54,8 +55,9 @@ impl Replica {
                 let may_open = generation == dictionary.generation && dictionaries.has_room();
                 (dictionary, may_open)
             }
-            None => self.await_turn(shard, &delta).await,
+            None => self.await_turn(shard, &delta, may_overtake_opening).await,
         };
+        let _in_hand = dictionary.turns.arrive(id, delta.seq);
         if let Some((donor, seq)) = extras.donor {
             is_its_turn = is_its_turn && dictionary.turns.reach(donor, seq).await;
         }
@@ -83,9 +85,17 @@ impl Replica {
 
     /// A shard's dictionary, and whether a delta's turn has come in it. The stream's first delta may
     /// have been overtaken, and begin another generation meanwhile.
-    async fn await_turn(&self, shard: Shard, delta: &DeltaMessage) -> (Arc<ShardDictionary>, bool) {
+    async fn await_turn(
+        &self,
+        shard: Shard,
+        delta: &DeltaMessage,
+        may_overtake_opening: bool,
+    ) -> (Arc<ShardDictionary>, bool) {
         loop {
             let dictionary = self.dictionaries.of(shard);
+            if may_overtake_opening {
+                dictionary.turns.announce(delta.stream);
+            }
             let has_come = dictionary.turns.reach(delta.stream, delta.seq).await;
             if has_come || Arc::ptr_eq(&dictionary, &self.dictionaries.of(shard)) {
                 return (dictionary, has_come);
@@ -194,12 +204,12 @@ impl Decoding {
         if extras.opening.is_some() && !context.streams.contains_key(id) {
             context.open(*id, Some(self.from), budget_bytes, self.now);
         }
-        let Entry::Occupied(stream) = context.streams.entry(*id) else { return Err(lost()) };
         // A message that has come twice is asked for whole, and does its stream no harm.
-        if stream.get().seq > *seq {
+        if context.streams.get(id).ok_or_else(lost)?.seq > *seq {
             return Ok(Decoded::Lacking(Vec::new()));
         }
-        let mut stream = Some(stream.remove()).filter(|it| it.seq == *seq).ok_or_else(lost)?;
+        let mut stream =
+            context.streams.remove(*id).filter(|it| it.seq == *seq).ok_or_else(lost)?;
         let donor = extras.donor.map(|(donor, _)| context.streams.get(&donor).ok_or_else(lost));
         let donor = donor.transpose()?.map(|donor| &donor.state);
         let decoded = stream.state.decode(coded, &schema, &context.dictionary, donor)?;

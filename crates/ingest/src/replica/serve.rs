@@ -142,7 +142,12 @@ impl Replica {
             }
             Form::Whole { digest, copy } => (table, digest, copy),
             Form::Uncommitted { table, digest, copy } => (table, digest, copy),
-            Form::Delta(delta) => return self.keep_delta(from, table, shard, attempt, delta).await,
+            Form::DeltaOfVersion11(_) => return Ok(Kept::Lacking(Vec::new())),
+            Form::Delta { message, may_overtake_opening } => {
+                return self
+                    .keep_delta(from, table, shard, attempt, message, may_overtake_opening)
+                    .await;
+            }
         };
         let check = move || {
             let hash = CopyHash::of(&copy);

@@ -114,6 +114,20 @@ async fn batches_that_do_not_wait_for_each_other_are_deltas_too() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_burst_of_deltas_may_overtake_the_first_of_its_stream() {
+    let cluster = cluster_with_a_home().await;
+    let delay = Duration::from_millis(1)..=Duration::from_millis(80);
+    cluster.wires.set_weather(Weather { delay, ..Weather::default() });
+    let before = cluster.sent_bytes(Purpose::Copy);
+    let send = async |seq| cluster.save_csv(4 + seq as u32 % 2, seq, &csv(seq)).await.unwrap();
+    join_all((12..42).map(send)).await;
+    seconds(1).await;
+    let bytes = (cluster.sent_bytes(Purpose::Copy) - before) as f64 / (2 * METERS * 30) as f64;
+    assert!(bytes < 1.2, "{bytes}");
+    assert_all_are_held(&cluster, 42).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_that_has_forgotten_is_sent_whole_copies_and_soon_short_ones_again() {
     let mut cluster = cluster().await;
     save(&cluster, 0..12).await;

@@ -1,9 +1,11 @@
 //! Codes a copy as the next delta of this node's [stream](crate::dictionaries) to its shard's replicas.
 //!
 //! The next delta is coded as soon as the last one is, without a wait for the replicas, so a backfill
-//! gains as much as live batches do. A replica that drops out of the stream is sent each delta alone,
-//! without predictions, until a new stream begins. That costs all replicas their predictions, so it
-//! is done ever more seldom for one that keeps dropping out.
+//! gains as much as live batches do. A new stream begins for the sake of a replica that has
+//! [dropped out](delivery). That costs all replicas their predictions, so it is done ever more seldom for
+//! one that keeps dropping out.
+
+mod delivery;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,16 +18,16 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tallyfold_codec::{DeltaStream, Labels, NumberedRows, PageName, PagedDictionary};
+use tallyfold_codec::{DeltaStream, Labels, NumberedRows, PagedDictionary};
 use tallyfold_host::Host;
-use tallyfold_model::{Attempt, Catalog, Error, NodeId, Result, Shard, Table, TableId};
-use tallyfold_net::Net;
-use tokio::time::Instant;
+use tallyfold_model::{Attempt, Catalog, Error, NodeId, Result, Shard, Table, TableId, Version};
+use tallyfold_net::Versions;
+use tokio::{sync::watch, time::Instant};
 
 use super::{study::Study, write::Parcel};
 use crate::{
     Dictionaries,
-    copies::{DeltaExtras, DeltaMessage, DigestPrefix, Form, Keep, Kept, NewPage, TakePages},
+    copies::{DeltaExtras, DeltaMessage, DigestPrefix, NewPage},
     dictionaries::{
         Context, DictionaryGeneration, Expiry, ProducerHash, Room, ShardDictionary, StreamId,
     },
@@ -46,8 +48,6 @@ const LONGEST_CROWDED_LIFE: Duration = Duration::from_secs(2 * 24 * 3600);
 const ROWS_PER_NEWCOMER: usize = 8;
 /// Producers share this many bits. Of two that clash, the second spells its series one batch later.
 const INTRODUCED_BITS: usize = 1 << 24;
-/// The pages that a replica lacks are sent up to about this size at a time.
-const PAGES_BYTES: usize = 4 << 20;
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -55,6 +55,7 @@ pub struct DeltaEncoder(Arc<Shared>);
 
 struct Shared {
     host: Host,
+    versions: watch::Receiver<Versions>,
     dictionaries: Dictionaries,
     studies: Mutex<BTreeMap<TableId, Arc<Mutex<Option<Study>>>>>,
     streams: Mutex<BTreeMap<Shard, Arc<Outgoing>>>,
@@ -70,6 +71,8 @@ struct Outgoing {
     pause: Duration,
     /// Whether one of its deltas was never sent, so that no replica can go on.
     is_broken: AtomicBool,
+    /// The replicas that have answered any of its deltas, or failed to.
+    opened: Mutex<BTreeSet<NodeId>>,
     /// The replicas that have dropped out, each with whether it cannot even take a delta alone.
     dropped_out: Mutex<BTreeMap<NodeId, bool>>,
     /// When a replica last said that it has no memory for more series.
@@ -109,9 +112,14 @@ struct Encoding {
 }
 
 impl DeltaEncoder {
-    pub fn new(host: Host, dictionaries: Dictionaries) -> Self {
+    pub fn new(
+        host: Host,
+        versions: watch::Receiver<Versions>,
+        dictionaries: Dictionaries,
+    ) -> Self {
         Self(Arc::new(Shared {
             host,
+            versions,
             dictionaries,
             studies: Mutex::default(),
             streams: Mutex::default(),
@@ -137,6 +145,10 @@ impl DeltaEncoder {
         parcel: &Parcel,
         is_replica: bool,
     ) -> Option<Delta> {
+        // Version 11 codes deltas in another way.
+        if !self.0.versions.borrow().has(Version::V12) {
+            return None;
+        }
         // A batch that is too old to count would only have the dictionary emptied.
         let expiry = Expiry::of(parcel.zone_map.times);
         if parcel.copy.len() > LARGEST_COPY_BYTES || expiry.is_passed_by(table.limit) {
@@ -235,17 +247,21 @@ impl Encoding {
             last => self.begin(last.as_deref(), context),
         };
         if room == Room::Full
-            && !context.streams[&outgoing.id].state.has_series_of(&rows, &context.dictionary)
+            && !context.streams[&outgoing.id]
+                .state
+                .unmentioned(&rows, &context.dictionary)
+                .is_empty()
         {
             return Ok(None);
         }
         // Should anything fail from here on, the stream is gone, and the next copy begins another.
-        let mut stream = context.streams.remove(&outgoing.id).expect("it has just been found");
+        let mut stream = context.streams.remove(outgoing.id).expect("it has just been found");
         let may_inherit = outgoing.pause.is_zero() || self.now > outgoing.begun + CALM;
-        let donors = context.streams.iter().filter(|(_, it)| may_inherit && it.is_shared);
-        let donors = donors.map(|(&id, it)| {
-            (it.state.legacy(&stream.state, &rows, &context.dictionary), it.seq, id)
-        });
+        let wanted = stream.state.unmentioned(&rows, &context.dictionary);
+        let is_sought = may_inherit && !wanted.is_empty();
+        let donors = is_sought.then(|| context.streams.iter()).into_iter().flatten();
+        let donors = donors.filter(|(_, it)| it.is_shared);
+        let donors = donors.map(|(&id, it)| (it.state.legacy(&wanted), it.seq, id));
         let donor = donors.filter(|it| it.0 > 0).max().map(|(_, seq, id)| (id, seq));
         let extras = DeltaExtras {
             opening: (stream.seq == 0).then_some((dictionary.generation, labels.0)),
@@ -333,6 +349,7 @@ impl Encoding {
             begun: self.now,
             pause,
             is_broken: false.into(),
+            opened: Mutex::default(),
             dropped_out: Mutex::default(),
             crowded: crowded.into(),
             underway: Mutex::default(),
@@ -350,7 +367,7 @@ impl Encoding {
             .filter(|it| context.streams.contains_key(&it.id) && !it.dropped_out.lock().is_empty());
         if failed.is_some() {
             // A replica that has dropped out of this stream may have lost the others too.
-            context.streams.values_mut().for_each(|stream| stream.is_shared = false);
+            context.streams.doubt_all();
         }
         let pause = failed.map_or(Duration::ZERO, |it| match self.now < it.begun + CALM {
             true => (2 * it.pause).clamp(LEAST_PAUSE, LONGEST_PAUSE),
@@ -360,117 +377,6 @@ impl Encoding {
         let stream = self.outgoing(pause, last.and_then(|it| *it.crowded.lock()));
         streams.lock().insert(self.shard, stream.clone());
         stream
-    }
-}
-
-impl Delta {
-    /// Sends it to a replica in place of the `whole` copy, and says whether that has made it durable.
-    pub async fn offer(
-        &self,
-        net: &Net,
-        to: NodeId,
-        whole: &Keep,
-        timeout: Duration,
-    ) -> Result<bool> {
-        let Coded { encoding, message, stream, is_offered, .. } = &*self.0;
-        let Shared { host, dictionaries, .. } = &*encoding.encoder.0;
-        // A replica on this node takes the whole copy, which costs no network and no decoding.
-        if to == net.me() {
-            return Ok(false);
-        }
-        is_offered.store(true, Relaxed);
-        loop {
-            let is_forgetful = stream.dropped_out.lock().get(&to).copied();
-            let message = match is_forgetful {
-                None => Some(message.clone()),
-                Some(false) => self.alone().await,
-                Some(true) => None,
-            };
-            let Some(message) = message else { return Ok(false) };
-            let keep = Keep { form: Form::Delta(message), ..whole.clone() };
-            match net.call(to, &keep, timeout).await? {
-                Kept::Durable => return Ok(true),
-                Kept::Crowded => {
-                    *stream.crowded.lock() = Some(Instant::now());
-                    return Ok(true);
-                }
-                Kept::Lacking(names) => {
-                    host.spawn(self.clone().send_pages(net.clone(), to, names, timeout));
-                    return Ok(false);
-                }
-                Kept::OutOfStream(generation) => {
-                    dictionaries.join(whole.shard, generation);
-                    *stream.dropped_out.lock().entry(to).or_default() |= is_forgetful.is_some();
-                }
-            }
-        }
-    }
-
-    /// Works on its dictionary, unless a later generation has begun.
-    async fn with_context<T: Send + 'static>(
-        &self,
-        work: impl FnOnce(&Coded, &mut Context, Expiry) -> Result<T> + Send + 'static,
-    ) -> Option<T> {
-        let coded = self.0.clone();
-        let job = move || {
-            let (Encoding { encoder, table, shard, now, .. }, (generation, labels)) =
-                (&coded.encoding, coded.dictionary);
-            let dictionary =
-                Some(encoder.0.dictionaries.of(*shard)).filter(|it| it.generation == generation);
-            let done = dictionary.map(|dictionary| {
-                let work = |context: &mut Context| work(&coded, context, dictionary.expiry());
-                dictionary.with_context(&table.spec, Labels(labels), *now, work)
-            });
-            done.transpose()
-        };
-        self.0.encoding.encoder.0.host.bulk(|| Error::instead_of_panic(job)).await.ok()?
-    }
-
-    /// The same copy as the only delta of a stream.
-    async fn alone(&self) -> Option<DeltaMessage> {
-        let encode = |Coded { encoding, .. }: &Coded, context: &mut Context, _| {
-            let schema = encoding.table.spec.arrow_schema();
-            let mut stream = DeltaStream::within(encoding.encoder.0.dictionaries.budget_bytes());
-            let rows = NumberedRows::of(&encoding.copy, &schema, &mut context.dictionary, 0)?;
-            rows.map(|rows| stream.encode(rows, &context.dictionary, None)).transpose()
-        };
-        let coded = self.with_context(encode).await??;
-        let page = self.0.message.extras.as_ref().and_then(|extras| extras.page.clone());
-        Some(self.0.encoding.alone(self.0.dictionary, page, coded))
-    }
-
-    async fn send_pages(self, net: Net, to: NodeId, mut names: Vec<u64>, timeout: Duration) {
-        let Coded { encoding, dictionary, stream, .. } = &*self.0;
-        names.retain(|&name| stream.underway.lock().insert((to, name)));
-        let wanted = names.clone();
-        let spell = move |_: &Coded, context: &mut Context, expiry| {
-            let (mut pages, mut bytes) = (Vec::new(), 0);
-            for &name in &wanted {
-                if bytes < PAGES_BYTES
-                    && let Some(page) = context.dictionary.page(PageName(name))?
-                {
-                    bytes += page.len();
-                    pages.push(Bytes::from(page));
-                }
-            }
-            Ok((pages, expiry))
-        };
-        if !names.is_empty()
-            && let Some((pages, expiry)) = self.with_context(spell).await
-        {
-            // The replica asks again if these do not reach it.
-            let pages = TakePages { shard: encoding.shard, dictionary: *dictionary, expiry, pages };
-            let _ = net.call(to, &pages, timeout).await;
-        }
-        names.iter().for_each(|&name| _ = stream.underway.lock().remove(&(to, name)));
-    }
-}
-
-impl Drop for Coded {
-    fn drop(&mut self) {
-        if !*self.is_offered.get_mut() {
-            self.stream.is_broken.store(true, Relaxed);
-        }
     }
 }
 
@@ -486,7 +392,9 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_panic_in_coding_a_delta_costs_only_that_delta() {
         let dictionaries = Dictionaries::in_memory(&Config::default());
-        let encoder = DeltaEncoder::new(Host::new(MemoryMachine::new(0)), dictionaries);
+        let versions =
+            watch::channel(Versions { active: Some(Version::V12), ..Versions::default() }).1;
+        let encoder = DeltaEncoder::new(Host::new(MemoryMachine::new(0)), versions, dictionaries);
         for (name, is_coded) in [("cursed", false), ("t", true)] {
             let table = table_of_integers(name);
             let values = Arc::new(Int64Array::from_iter_values(0..500));
