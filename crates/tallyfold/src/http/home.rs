@@ -2,16 +2,11 @@
 //!
 //! A producer may keep it for long, and the address may go to a node of another cluster meanwhile.
 
-use axum::{
-    extract::{Request, State},
-    http::Uri,
-    middleware::Next,
-    response::{IntoResponse, Response},
-};
+use axum::http::Uri;
 use tallyfold_model::Code;
 use tallyfold_node::Node;
 
-use super::{Failure, Shared, body};
+use super::Failure;
 
 const PREFIX: &str = "/c/";
 
@@ -21,18 +16,14 @@ pub fn hint(node: &Node, url: &str) -> Option<String> {
 }
 
 /// Takes the cluster's id off a path that has one, and turns away a request for another cluster.
-pub async fn check(State(app): Shared, mut request: Request, next: Next) -> Response {
-    if let Some((id, rest)) = split(request.uri()) {
-        if app.node.cluster_id() != Some(id) {
-            let why =
-                format!("this node is not of cluster {id:08x}; send the request to a gateway");
-            return body::decline(request, Failure::new(Code::Unavailable, why))
-                .await
-                .into_response();
-        }
-        *request.uri_mut() = rest;
+pub fn check(node: &Node, uri: &mut Uri) -> Result<(), Failure> {
+    let Some((id, rest)) = split(uri) else { return Ok(()) };
+    if node.cluster_id() != Some(id) {
+        let why = format!("this node is not of cluster {id:08x}; send the request to a gateway");
+        return Err(Failure::new(Code::Unavailable, why));
     }
-    next.run(request).await
+    *uri = rest;
+    Ok(())
 }
 
 fn split(uri: &Uri) -> Option<(u32, Uri)> {

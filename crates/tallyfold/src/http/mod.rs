@@ -23,13 +23,19 @@ use std::{panic::AssertUnwindSafe, sync::Arc, time::Duration};
 
 use axum::{
     RequestExt, Router,
+    body::Body,
     extract::{MatchedPath, RawPathParams, Request, State},
     http::Method,
-    middleware::{Next, from_fn_with_state, map_request},
+    middleware::{Next, from_fn_with_state},
     response::{IntoResponse, Response},
     routing::{get, post, put},
 };
 use futures::FutureExt;
+use hyper::{
+    body::Incoming,
+    service::{Service, service_fn},
+};
+use hyper_util::service::TowerToHyperService;
 use tallyfold_host::{Budget, limit_of_a_use};
 use tallyfold_migrate::Migration;
 use tallyfold_model::{Code, Error, Result, Right};
@@ -51,6 +57,7 @@ use self::{
     metrics::Metrics,
     repeats::RequestIds,
     replies::{OnlyRead, Replies},
+    server::Routes,
 };
 use crate::{security::Guard, settings::Settings};
 
@@ -88,7 +95,7 @@ pub fn router(
     guard: Guard,
     migration: Arc<Migration>,
     draining: CancellationToken,
-) -> Router {
+) -> impl Routes + use<> {
     let memory = &node.host().memory().clone();
     let queries_bytes = (limit_of_a_use(settings.memory_bytes) / 2).min(MOST_QUERIES_BYTES);
     let uploads = Uploads::new(
@@ -158,10 +165,16 @@ pub fn router(
         .route("/v1/tokens/{name}/revoke", post(access::revoke))
         .layer(from_fn_with_state(app.clone(), attend))
         .with_state(app.clone());
-    Router::new()
-        .fallback_service(routes)
-        .layer(map_request(table_parameter::move_into_path))
-        .layer(from_fn_with_state(app, home::check))
+    // As middleware these two steps would need a second router, which would cost as much as the first.
+    let routes = TowerToHyperService::new(routes);
+    service_fn(move |mut request: Request<Incoming>| {
+        if let Err(why) = home::check(&app.node, request.uri_mut()) {
+            let declining = body::decline(request.map(Body::new), why);
+            return declining.map(|why| Ok(why.into_response())).boxed().left_future();
+        }
+        table_parameter::move_into_path(request.uri_mut());
+        routes.call(request).right_future()
+    })
 }
 
 /// Surrounds every request: lets it in or not, gives each error the one form, and counts the outcome.

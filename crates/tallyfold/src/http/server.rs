@@ -1,8 +1,8 @@
 //! Clients' connections: how many, for how long, and how they end when the node stops.
 
-use std::{sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use axum::Router;
+use axum::response::Response;
 use futures::TryFutureExt;
 use hyper::{
     Request,
@@ -14,7 +14,6 @@ use hyper::{
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
     server::graceful::GracefulShutdown,
-    service::TowerToHyperService,
 };
 use parking_lot::Mutex;
 use tallyfold_net::Lobby;
@@ -55,6 +54,23 @@ const BUFFER_BYTES: usize = 64 << 10;
 /// Each request has its connection's among its extensions.
 pub type SharedCadence = Arc<Mutex<Cadence>>;
 
+/// Whatever answers a server's requests.
+pub trait Routes:
+    Service<Request<Incoming>, Response = Response, Error = Infallible, Future: Send>
+    + Clone
+    + Send
+    + 'static
+{
+}
+
+impl<S> Routes for S where
+    S: Service<Request<Incoming>, Response = Response, Error = Infallible, Future: Send>
+        + Clone
+        + Send
+        + 'static
+{
+}
+
 pub struct Server {
     closing: CancellationToken,
     serving: JoinHandle<()>,
@@ -64,7 +80,7 @@ impl Server {
     pub fn start(
         listener: TcpListener,
         tls: Option<TlsAcceptor>,
-        router: Router,
+        routes: impl Routes,
         memory_bytes: usize,
     ) -> Self {
         let permits = memory_bytes / MEMORY_FOR_A_PERMIT_BYTES;
@@ -74,7 +90,7 @@ impl Server {
         let told_to_close = closing.clone();
         let serving = tokio::spawn(async move {
             let connections = GracefulShutdown::new();
-            accept(lobby, tls, router, &connections, told_to_close).await;
+            accept(lobby, tls, routes, &connections, told_to_close).await;
             let closed = Instant::now();
             while connections.count() > 0 && closed.elapsed() < LINGER {
                 sleep(LINGER / 100).await;
@@ -94,7 +110,7 @@ impl Server {
 async fn accept(
     lobby: Lobby,
     tls: Option<TlsAcceptor>,
-    router: Router,
+    routes: impl Routes,
     connections: &GracefulShutdown,
     closing: CancellationToken,
 ) {
@@ -109,7 +125,7 @@ async fn accept(
             () = closing.cancelled() => return,
         };
         prepare(&stream).ok();
-        let routes = TowerToHyperService::new(router.clone());
+        let routes = routes.clone();
         let cadence = SharedCadence::default();
         let (sender, closing) = (visitor.clone(), closing.clone());
         let (large_permits, large_permit) = (large_permits.clone(), Mutex::new(None));

@@ -3,13 +3,12 @@
 //! Clients and proxies fold the names `.` and `..` out of a path, even if they are escaped. The name is put
 //! in its place before the request is routed, so that rights are checked on the very table that is served.
 
-use axum::{extract::Request, http::Uri};
+use axum::http::Uri;
 
-pub async fn move_into_path(mut request: Request) -> Request {
-    if let Some(uri) = with_table_in_path(request.uri()) {
-        *request.uri_mut() = uri;
+pub fn move_into_path(uri: &mut Uri) {
+    if let Some(moved) = with_table_in_path(uri) {
+        *uri = moved;
     }
-    request
 }
 
 fn with_table_in_path(uri: &Uri) -> Option<Uri> {

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, convert::Infallible, net::SocketAddr, sync::Arc
 
 use anyhow::{Context, Result};
 use axum::{Router, extract::State, response::IntoResponse, routing::get};
+use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use prometheus_client::{
     metrics::{counter::Counter, family::Family, gauge::Gauge},
@@ -153,7 +154,7 @@ impl Progress {
     pub async fn serve(self: &Arc<Self>, address: SocketAddr) -> Result<Server> {
         let listener = TcpListener::bind(address).await.context(format!("--metrics {address}"))?;
         let router = Router::new().route("/metrics", get(page)).with_state(self.clone());
-        Ok(Server::start(listener, None, router, DEFAULT_MEMORY_BYTES))
+        Ok(Server::start(listener, None, TowerToHyperService::new(router), DEFAULT_MEMORY_BYTES))
     }
 }
 
