@@ -1,14 +1,19 @@
 //! A replica's side of the feed: it holds a worker's poll until there is news for that worker.
 //!
-//! The poll says how far the worker has come, so the replica remembers nothing and any other can
+//! The poll says how far the worker has come, so the replica need remember nothing, and any other can
 //! answer the next one.
 //!
 //! News of a batch matters only once a query needs it, and that query most often comes from
 //! the very gateway that is polled. So a page lingers until something else goes to the worker, and
 //! the next poll leaves with the worker's answer: the feed then sends no packets of its own.
+//!
+//! Under a steady load such a page would leave with the reply to some commit, and be stale when a query
+//! came. So batches then *gather*, and the page is made just as it can leave: with a query, or after a
+//! while with any reply, or in the end by itself.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     sync::Arc,
     time::Duration,
 };
@@ -39,6 +44,9 @@ use crate::{
 
 /// How long a poll is held when there is no news. It bounds how long a dead replica goes unnoticed.
 pub(crate) const HOLD: Duration = Duration::from_secs(2);
+/// How long batches gather at least, unless a query needs them, and at most. A worker must learn within a
+/// second that it has missed a copy, and the page has yet to travel.
+const GATHERING: Range<Duration> = Duration::from_millis(300)..Duration::from_millis(700);
 /// How long a poll waits for this replica to get as far as the worker has.
 const CATCH_UP_WAIT: Duration = Duration::from_millis(300);
 /// The longest that a query waits for pages to be made, so as to leave in one packet with them.
@@ -79,7 +87,8 @@ message!(Follow => Page, 8, Feed, cancellable: true, {
     }
 
     fn is_pressing(page: &Page) -> bool {
-        page.catalog.is_some() || page.layout.is_some() || !page.epochs.is_empty()
+        page.has_gathered
+            || page.catalog.is_some() || page.layout.is_some() || !page.epochs.is_empty()
             || !page.removals.is_empty()
             || page.news.values().any(|news| news.cut.is_some())
     }
@@ -87,18 +96,28 @@ message!(Follow => Page, 8, Feed, cancellable: true, {
 
 /// A poll whose page comes with the changes to the worker's [`exceptions`].
 #[derive(Serialize, Deserialize)]
-pub(crate) struct FollowV12(pub Follow);
+pub(crate) struct FollowV12 {
+    pub follow: Follow,
+    /// Whether new batches are no news until a query needs them, or they have [gathered](GATHERING).
+    pub may_gather: bool,
+}
 message!(FollowV12 => (Page, ExceptionNews), 243, Feed, cancellable: true, {
     const SINCE: Version = Version::V12;
 
     fn linger(&self) -> Linger {
-        self.0.linger()
+        self.follow.linger()
     }
 
     fn is_pressing((page, _): &Self::Reply) -> bool {
         Follow::is_pressing(page)
     }
 });
+
+impl From<Follow> for FollowV12 {
+    fn from(follow: Follow) -> Self {
+        Self { follow, may_gather: false }
+    }
+}
 
 /// The catalog, layout and fences are left out unless they have changed since the last page.
 #[derive(Serialize, Deserialize)]
@@ -119,6 +138,9 @@ pub(crate) struct Page {
     /// Only the tables whose removals have changed for this worker, with the deletions that concern
     /// it. Those that it has been sent are left out, unless the page changes one of its partitions.
     pub removals: BTreeMap<TableId, Removals>,
+    /// Whether it has waited enough, or a message waits to leave with it.
+    #[serde(skip)]
+    pub has_gathered: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -137,6 +159,8 @@ pub(crate) struct Bells {
     by_worker: Mutex<BTreeMap<NodeId, Arc<Notify>>>,
     /// The workers whose bells have rung, and whose pages are not yet on their way.
     rung: watch::Sender<BTreeSet<NodeId>>,
+    /// When each worker's oldest news came, of that which has been in no page.
+    gathering_since: Mutex<BTreeMap<NodeId, Instant>>,
 }
 
 /// A poll's bell, until this is dropped.
@@ -148,7 +172,8 @@ struct Bell<'a> {
 
 impl Bells {
     pub fn ring(&self, workers: impl Iterator<Item = NodeId>) {
-        let bells = self.by_worker.lock();
+        let (bells, mut since) = (self.by_worker.lock(), self.gathering_since.lock());
+        let workers = workers.inspect(|&it| _ = since.entry(it).or_insert_with(Instant::now));
         for (worker, bell) in workers.filter_map(|worker| Some((worker, bells.get(&worker)?))) {
             self.rung.send_if_modified(|rung| rung.insert(worker));
             bell.notify_one();
@@ -175,13 +200,24 @@ impl Bells {
     }
 }
 
+impl Bell<'_> {
+    fn gathering_since(&self) -> Option<Instant> {
+        self.bells.gathering_since.lock().get(&self.worker).copied()
+    }
+
+    /// Says that no query should wait for this worker's page.
+    fn silence(&self) {
+        self.bells.rung.send_if_modified(|rung| rung.remove(&self.worker));
+    }
+}
+
 impl Drop for Bell<'_> {
     fn drop(&mut self) {
         let mut bells = self.bells.by_worker.lock();
         if bells.get(&self.worker).is_some_and(|it| Arc::ptr_eq(it, &self.notify)) {
             bells.remove(&self.worker);
         }
-        self.bells.rung.send_if_modified(|rung| rung.remove(&self.worker));
+        self.silence();
     }
 }
 
@@ -196,13 +232,14 @@ pub(crate) fn held(
 }
 
 pub(crate) fn serve(node: &Arc<Node>) {
-    node.serve(
-        |node, worker, follow: Follow| async move { Ok(answer(node, worker, follow).await?.0) },
-    );
-    node.serve(|node, worker, FollowV12(follow)| answer(node, worker, follow));
+    node.serve(|node, worker, follow: Follow| async move {
+        Ok(answer(node, worker, follow.into()).await?.0)
+    });
+    node.serve(answer);
 }
 
-async fn answer(node: Arc<Node>, worker: NodeId, follow: Follow) -> Result<(Page, ExceptionNews)> {
+async fn answer(node: Arc<Node>, worker: NodeId, poll: FollowV12) -> Result<(Page, ExceptionNews)> {
+    let FollowV12 { follow, may_gather } = poll;
     node.note_observer(worker, follow.log_position);
     let deadline = Instant::now() + if follow.hold { HOLD } else { Duration::ZERO };
     // A worker must never be told an older layout than it has acted on, even in its last
@@ -220,7 +257,7 @@ async fn answer(node: Arc<Node>, worker: NodeId, follow: Follow) -> Result<(Page
         return Err(rows_are_ahead());
     }
 
-    let bell = node.bells.hang(worker);
+    let (bell, mut has_gathered) = (node.bells.hang(worker), false);
     loop {
         node.check_memory()?;
         let view = node.view()?;
@@ -235,16 +272,31 @@ async fn answer(node: Arc<Node>, worker: NodeId, follow: Follow) -> Result<(Page
         if has_missed_a_loss && follow.log_position.snapshot < follow.followed {
             return Err(given_up(worker));
         }
-        if has_news(&view, worker, &follow) || Instant::now() >= deadline {
+        let has_batches = has_new_batches(&view, worker, &follow);
+        let since = bell.gathering_since().filter(|_| may_gather && has_batches);
+        let is_due = has_batches && (since.is_none() || has_gathered);
+        if is_due || has_pressing_news(&view, worker, &follow) || Instant::now() >= deadline {
             break;
         }
         drop(view);
-        let _ = timeout_at(deadline, bell.notify.notified()).await;
+        let Some(since) = since else {
+            let _ = timeout_at(deadline, bell.notify.notified()).await;
+            continue;
+        };
+        let lift = node.cluster.net.next_lift_to(worker, since + GATHERING.start);
+        bell.silence();
+        has_gathered = tokio::select! {
+            biased;
+            _ = timeout_at(deadline.min(since + GATHERING.end), lift) => true,
+            () = bell.notify.notified() => false,
+        };
     }
+    node.bells.gathering_since.lock().remove(&worker);
     let is_brief = is_nearly_level(&*node.view()?, worker, &follow);
     let reader = node.clone();
     let read = move || reader.read_view(needed, |view| page(view, worker, &follow));
-    if is_brief { read() } else { node.host.io(read).await }
+    let (page, exceptions) = if is_brief { read() } else { node.host.io(read).await }?;
+    Ok((Page { has_gathered, ..page }, exceptions))
 }
 
 /// Whether a worker lacks only records that have just been written, and so are in memory. To have another
@@ -258,15 +310,19 @@ fn is_nearly_level(view: &View, worker: NodeId, follow: &Follow) -> bool {
         && unlisted(view, worker, follow).next().is_none()
 }
 
-fn has_news(view: &View, worker: NodeId, follow: &Follow) -> bool {
+fn has_pressing_news(view: &View, worker: NodeId, follow: &Follow) -> bool {
     let state = &view.head.state;
     Some(state.definitions.catalog.version.max(state.membership.layout.version)) > follow.seen
         || new_removals(view, worker, follow).next().is_some()
-        || held(&state.membership.layout, worker, &follow.cursor).any(|(partition, after)| {
-            let retracted = state.retracted.changed_shards(partition, after);
-            state.shards.changed_shards(partition, after).chain(retracted).next().is_some()
-        })
         || unlisted(view, worker, follow).next().is_some()
+}
+
+fn has_new_batches(view: &View, worker: NodeId, follow: &Follow) -> bool {
+    let state = &view.head.state;
+    held(&state.membership.layout, worker, &follow.cursor).any(|(partition, after)| {
+        let retracted = state.retracted.changed_shards(partition, after);
+        state.shards.changed_shards(partition, after).chain(retracted).next().is_some()
+    })
 }
 
 /// The removals of the tables in which something has happened that a worker must know of. A partition
@@ -332,6 +388,7 @@ fn page(view: &View, worker: NodeId, follow: &Follow) -> Result<(Page, Exception
         log_position: state.timeline_ids.newest(),
         timeline_ids: needs_timeline_ids.then(|| state.timeline_ids.clone()),
         removals,
+        has_gathered: false,
         catalog: is_new(state.definitions.catalog.version)
             .then(|| state.definitions.catalog.clone()),
         layout: is_new(state.membership.layout.version).then(|| {

@@ -6,6 +6,7 @@
 //! things on purpose.
 
 mod endpoint;
+mod lifts;
 mod lobby;
 mod losses;
 mod memory;

@@ -19,6 +19,7 @@ use tokio::{
 use crate::{
     Method, Purpose, Request, Traffic, Versions,
     endpoint::{Destination, Endpoint, Transport},
+    lifts::Lifts,
     losses::Losses,
     request::{Letter, Outcome, decode_reply, encode, refusal, refusal_with_reason},
 };
@@ -36,6 +37,7 @@ pub struct Net {
     transport: Arc<dyn Transport>,
     last_failures: Arc<Mutex<BTreeMap<NodeId, Instant>>>,
     last_queried: Arc<Mutex<Option<Instant>>>,
+    lifts: Lifts,
     /// The nodes that were slow to answer their last probe.
     far: Arc<Mutex<BTreeSet<NodeId>>>,
     losses: Losses,
@@ -48,6 +50,7 @@ impl Net {
             transport,
             last_failures: Arc::default(),
             last_queried: Arc::default(),
+            lifts: Lifts::default(),
             far: Arc::default(),
             losses: Losses::default(),
         }
@@ -119,7 +122,7 @@ impl Net {
         R: Request,
         F: Future<Output = Result<R::Reply>> + Send + 'static,
     {
-        let last_queried = self.last_queried.clone();
+        let (last_queried, lifts) = (self.last_queried.clone(), self.lifts.clone());
         let (losses, versions, me) = (self.losses.clone(), self.watch_versions(), self.me());
         self.endpoint.consensus_methods.write().extend(R::IS_CONSENSUS.then_some(R::METHOD.id));
         self.endpoint.register(
@@ -133,12 +136,14 @@ impl Net {
                     .map(|request: R| (request.linger(), handler(from, request)));
                 let knows_reasons = from == me || versions.borrow().has(Version::V12);
                 let refusal = if knows_reasons { refusal_with_reason } else { refusal };
+                let lifts = (R::METHOD.purpose == Purpose::Ledger).then(|| lifts.clone());
                 Box::pin(async move {
                     let reply = async {
                         let (linger, work) = work?;
                         let reply = work.await?;
                         let linger =
                             if R::is_pressing(&reply) { Duration::ZERO } else { linger.reply };
+                        let linger = lifts.map_or(linger, |it| linger.max(it.offer_reply(from)));
                         Ok(Letter { linger, ..Letter::of(encode(&Outcome::Done(&reply))?) })
                     };
                     if R::METHOD.purpose != Purpose::Query {
@@ -171,9 +176,12 @@ impl Net {
         request: &R,
         timeout: Duration,
     ) -> impl Future<Output = Result<R::Reply>> + Send + use<R> {
-        let (net, body, linger) = (self.clone(), self.encode(request), request.linger());
+        let (net, body, mut linger) = (self.clone(), self.encode(request), request.linger());
         async move {
             let body = body?;
+            if R::METHOD.purpose == Purpose::Query {
+                linger.request = linger.request.max(net.lifts.offer_query(to));
+            }
             if to == net.me() {
                 return decode_reply(&within(timeout, to, net.call_self(R::METHOD, body)).await?);
             }
@@ -263,6 +271,17 @@ impl Net {
     /// a reply that lingers on its way here can share their packets.
     pub fn is_being_queried(&self) -> bool {
         self.last_queried.lock().is_some_and(|at| at.elapsed() < QUERIES_GO_ON_FOR)
+    }
+
+    /// Completes when this node next makes a request for a query to another, or from some moment on gives it
+    /// a reply of the ledger's. That message then lingers briefly, so what the caller sends that way at once
+    /// shares its packet. Only the last caller for a node is served.
+    pub fn next_lift_to(
+        &self,
+        node: NodeId,
+        replies_from: Instant,
+    ) -> impl Future<Output = ()> + Send + use<> {
+        self.lifts.await_next(node, replies_from)
     }
 
     /// What this node has sent since it started.

@@ -103,6 +103,8 @@ struct Known {
     /// Those that the ledger has yet to compare.
     tails: BTreeMap<Shard, Tail>,
     heard: Option<Instant>,
+    /// How many of the last pages in a row have had entries.
+    pages_with_batches: u32,
     catalog: Arc<Catalog>,
     layout: Arc<Layout>,
     fences: Arc<Fences>,

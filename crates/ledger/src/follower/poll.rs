@@ -1,10 +1,10 @@
 //! One poll for news after another, and what each page makes known.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use tallyfold_model::{Code, Error, Layout, Member, NodeId, Reason, Result, Snapshot, Span};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use super::{Cursor, Follower, Inner, Known, Progress, REPLY_TIMEOUT, Update};
 use crate::{
@@ -22,6 +22,8 @@ const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 /// How long a snapshot that someone waits for may take to arrive, before another replica is asked.
 const PATIENCE: Duration = Duration::from_millis(150);
+/// After so many pages in a row with batches, further ones may gather.
+const STEADY_PAGES: u32 = 2;
 const TAILS_AT_ONCE: usize = 32;
 
 impl Follower {
@@ -104,34 +106,46 @@ impl Follower {
             may_linger: false,
             knows_digests: false,
         };
-        let knows_digests = source != cluster.me.id && self.0.digests.lock().are_complete();
+        let has_all_copies = self.0.digests.lock().are_complete();
+        let knows_digests = source != cluster.me.id && has_all_copies;
+        let is_steady = self.0.known.lock().pages_with_batches >= STEADY_PAGES;
+        let may_gather = may_linger && has_all_copies && is_steady;
         let follow = Follow { hold, may_linger, knows_digests, ..in_full() };
-        let mut was_hurried = false;
         // The first poll waits for a read of the newest snapshot.
         let limit =
             REPLY_TIMEOUT + slack + if hold || seen.is_none() { HOLD } else { Duration::ZERO };
-        let overdue = async {
-            let _ = self.0.expected.subscribe().wait_for(|&expected| Some(expected) > seen).await;
-            if may_linger {
-                cluster.net.hurry(source);
-                was_hurried = true;
-            }
-            sleep(PATIENCE).await;
-            self.0.expected.send_replace(Snapshot::EMPTY);
-        };
-        let (mut page, mut exceptions) = tokio::select! {
+        let mut expected = self.0.expected.subscribe();
+        let awaited = expected.wait_for(|&expected| Some(expected) > seen).map(drop);
+        let mut call = pin!(self.ask(source, FollowV12 { follow, may_gather }, limit));
+        let unhurried = tokio::select! {
             biased;
-            page = self.ask(source, follow, limit) => page?,
+            page = &mut call => Some(page?),
             () = self.0.page_wanted.notified(), if hold => {
-                self.ask(source, in_full(), REPLY_TIMEOUT + slack).await?
+                call.set(self.ask(source, in_full().into(), REPLY_TIMEOUT + slack));
+                Some(call.as_mut().await?)
             }
-            () = overdue, if hold && seen.is_some() => return Ok(None),
+            () = awaited, if hold && seen.is_some() => None,
+        };
+        let was_hurried = unhurried.is_none() && may_linger;
+        if was_hurried && may_gather {
+            // No page has been made yet that could be hurried.
+            call.set(self.ask(source, Follow { hold, knows_digests, ..in_full() }.into(), limit));
+        } else if was_hurried {
+            cluster.net.hurry(source);
+        }
+        let (mut page, mut exceptions) = match unhurried {
+            Some(page) => page,
+            None if let Ok(page) = timeout(PATIENCE, &mut call).await => page?,
+            None => {
+                self.0.expected.send_replace(Snapshot::EMPTY);
+                return Ok(None);
+            }
         };
         if may_linger {
             self.0.hurries.lock().note(was_hurried);
         }
         if !self.0.digests.lock().fill_in(&mut page.news, page.digests) {
-            (page, exceptions) = self.ask(source, in_full(), REPLY_TIMEOUT + slack).await?;
+            (page, exceptions) = self.ask(source, in_full().into(), REPLY_TIMEOUT + slack).await?;
         }
         // The page moves the high-water mark on, which then vouches for all rows.
         self.compare_tails(source, page.through, slack).await?;
@@ -146,13 +160,13 @@ impl Follower {
     async fn ask(
         &self,
         source: NodeId,
-        poll: Follow,
+        poll: FollowV12,
         limit: Duration,
     ) -> Result<(Page, Option<ExceptionNews>)> {
         let cluster = &self.0.cluster;
         match cluster.net.versions().has(FollowV12::SINCE) {
-            true => cluster.call(source, FollowV12(poll), limit).await.map(|it| (it.0, Some(it.1))),
-            false => cluster.call(source, poll, limit).await.map(|page| (page, None)),
+            true => cluster.call(source, poll, limit).await.map(|it| (it.0, Some(it.1))),
+            false => cluster.call(source, poll.follow, limit).await.map(|page| (page, None)),
         }
     }
 
@@ -207,6 +221,7 @@ impl Follower {
             digests: _,
             epochs,
             removals,
+            has_gathered: _,
         } = page;
         self.0.cluster.high_water_mark.see(log_position);
         let changed = catalog.is_some() || layout.is_some();
@@ -226,6 +241,9 @@ impl Follower {
         known.fences = fences.unwrap_or_else(|| known.fences.clone());
         known.timeline_ids = timeline_ids.unwrap_or_else(|| known.timeline_ids.clone());
         known.seen = Some(through);
+        let has_batches = news.values().any(|news| !news.entries.is_empty());
+        known.pages_with_batches =
+            if has_batches { known.pages_with_batches.saturating_add(1) } else { 0 };
         known.heard = Some(Instant::now());
         let Known { catalog, removals: all_removals, .. } = &mut *known;
         for (table, mut removals) in removals {

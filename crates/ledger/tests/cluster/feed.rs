@@ -47,6 +47,43 @@ async fn a_poll_wakes_for_its_own_partition_alone_and_at_once_if_someone_waits()
 }
 
 #[tokio::test(start_paused = true)]
+async fn batches_gather_for_a_worker_unless_someone_waits_or_it_has_missed_a_copy() {
+    let cluster = Cluster::new(1, 9, 6, |_| {}).await;
+    let (follower, mut cursor) = (&cluster.nodes[&8].follower, Cursor::new());
+    let (writer, mut own_seqs) = (Writer::open(cluster.ledger(0)).await, (0..).step_by(3));
+    step(follower, &mut cursor).await;
+    // It gives the number of entries in the page, and how long that came after the last.
+    let mut page_after = async |batches, has_copies, is_awaited| {
+        let saves = async {
+            let mut last = Snapshot::EMPTY;
+            for seq in own_seqs.by_ref().take(batches) {
+                let commit = writer.request(seq);
+                if has_copies {
+                    follower.note_copy(commit.shard, commit.attempt, commit.digest);
+                }
+                last = writer.save(seq).await.unwrap();
+            }
+            sleep(ms(50)).await;
+            if is_awaited {
+                follower.expect(last);
+            }
+            Instant::now()
+        };
+        let (update, saved) = tokio::join!(step(follower, &mut cursor), saves);
+        (seqs(&update).len(), saved.elapsed())
+    };
+    for _ in 0..2 {
+        assert!(page_after(1, true, false).await.1 < ms(500));
+    }
+    for (has_copies, is_awaited) in [(true, true), (false, false)] {
+        let (entries, took) = page_after(3, has_copies, is_awaited).await;
+        let expected = if is_awaited { ms(0)..ms(50) } else { ms(400)..ms(700) };
+        assert!(entries == 3 && expected.contains(&took), "{entries} after {took:?}");
+    }
+    assert!(page_after(1, false, false).await.1 < ms(500));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_worker_that_expects_a_snapshot_leaves_a_silent_replica() {
     let cluster = Cluster::new(2, 9, 6, |_| {}).await;
     let (follower, mut cursor) = (&cluster.nodes[&8].follower, Cursor::new());

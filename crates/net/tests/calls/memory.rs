@@ -48,6 +48,49 @@ async fn a_lingering_call_leaves_with_another_or_when_hurried() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn what_is_sent_upon_word_of_a_query_leaves_with_it() {
+    #[derive(Serialize, Deserialize)]
+    struct Query;
+    impl Request for Query {
+        type Reply = ();
+        const METHOD: Method = Method { id: 9, purpose: Purpose::Query, cancellable: true };
+    }
+    let (network, caller, _) = pair(0);
+    let query = caller.next_lift_to(NodeId(1), tokio::time::Instant::now() + LONG);
+    let ask = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        caller.call(NodeId(1), &Query, LONG).await
+    };
+    let accompany = async {
+        query.await;
+        caller.call(NodeId(1), &Wait, LONG).await
+    };
+    drop(tokio::join!(ask, accompany));
+    assert_eq!(network.messages(), 2, "one there, and the query's reply");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reply_of_the_ledger_gives_a_lift_only_from_the_moment_that_was_named() {
+    #[derive(Serialize, Deserialize)]
+    struct Commit;
+    impl Request for Commit {
+        type Reply = ();
+        const METHOD: Method = Method { id: 9, purpose: Purpose::Ledger, cancellable: true };
+    }
+    let network = MemoryNetwork::new(0);
+    let [worker, gateway] = [0, 1].map(|id| network.attach(&member(id, id), host()));
+    worker.learn(&member(1, 1));
+    gateway.serve(|_, Commit| async { Ok(()) });
+    let second = Duration::from_secs(1);
+    let mut lift = Box::pin(gateway.next_lift_to(NodeId(0), tokio::time::Instant::now() + second));
+    for is_late_enough in [false, true] {
+        worker.call(NodeId(1), &Commit, LONG).await.unwrap();
+        assert_eq!(futures::poll!(&mut lift).is_ready(), is_late_enough);
+        tokio::time::sleep(second).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_paused_node_answers_when_it_resumes() {
     let (network, caller, _) = pair(0);
     network.pause(NodeId(1));
