@@ -1,6 +1,6 @@
 # What a batch costs besides its readings
 
-*This is about work that was [never released](unreleased-work.md).*
+*This is about work that was [never released](unreleased-work.md). [Most of it came back](fewer-wake-ups.md) under version 12.*
 
 **The problem.** At the small scale a batch moved 1,550 B, of which its values' entropy in two copies is 460. In batches of 50 it moved 410 B against 120.
 We recorded every `send` of three clusters and decoded the frames: the small scale, batches of 50 on nine nodes, and twelve nodes at the full scale's density.

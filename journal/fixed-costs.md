@@ -1,6 +1,6 @@
 # What a request, a tick and a wake-up cost
 
-*This is about work that was [never released](unreleased-work.md).*
+*This is about work that was [never released](unreleased-work.md). [Most of it came back](fewer-wake-ups.md) under version 12.*
 
 **The problem.** The small scale took 155 KB/s and 1.47 cores, against marks of 140 and 1.2. The full scale took 11.6 cores, against 7. Little of that is work on readings.
 

@@ -39,6 +39,6 @@ The history check has its fleet of 40,000 meters, `--throng`, `--upgrade-to` and
 All of this is in `7c508f85`, and its entries say so under their headings.
 
 - **Features:** [everyday statements](everyday-statements.md), [joins of many rows to many](many-to-many-joins.md), and the ledger's usage by kind.
-- **Speed:** the feed's delay and other [fixed costs](fixed-costs.md), [those of a batch](fixed-cost-of-a-batch.md), [series order](series-order.md), [aggregation](rooflines-of-aggregation.md), point queries, [corrections](corrections-at-the-mark.md), and the patience of overloaded nodes. `a_burst_of_deltas_may_overtake…`, which failed there, belongs to that work.
-- **Bugs that cost only speed:** [a second home](bugs/ledger/a-correction-gives-a-second-home.md), [an overtaken opening](bugs/saving/overtaken-opening-ends-a-stream.md) and [lost ticks](bugs/scan/a-tiny-first-batch-loses-the-ticks.md).
+- **Speed:** [series order](series-order.md), [aggregation](rooflines-of-aggregation.md), point queries, [corrections](corrections-at-the-mark.md), and the patience of overloaded nodes. The fixed costs of a batch [have come back](fewer-wake-ups.md).
+- **Bugs that cost only speed:** [a second home](bugs/ledger/a-correction-gives-a-second-home.md) and [lost ticks](bugs/scan/a-tiny-first-batch-loses-the-ticks.md).
 - **Its measurements:** [timings](runs-of-0.2.md) and [the national fleet](national-fleet.md).
