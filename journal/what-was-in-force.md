@@ -55,6 +55,37 @@ If the readings are the right side, as for the last reading before a switch, the
 A filter on a rank keeps its own plan, in which partitions send only their first rows, and the gateway joins those.
 The groups of such a join do not spill: unless they include the window's keys, they must fit a worker's memory.
 
+## Measured
+
+These are single runs of a build for tests, on a machine with three times more work than cores, so only the bytes and the ratios mean much. The earlier code was not run beside it.
+
+`tests/promises/benchmarks/settlement.py --hours 4` has 6 million readings of 1.5 million meters, on six nodes with default memory and no caches. The second run finds its shares on the workers.
+
+| readings joined to | first run, s | bytes | second run, s | bytes |
+| --- | --- | --- | --- | --- |
+| one of three charges | 3.5 | 16,491 | 2.9 | 7,866 |
+| all three, 4.5 million rows | 10.9 | 831,380 | 4.1 | 174 |
+| the same by equal keys alone | 4.1 | 541,362 | 0.9 | 142 |
+| 3 million periods | 6.3 | 1,297,923 | 2.4 | 179 |
+| the same by `ASOF JOIN` | 7.4 | 829,225 | 2.7 | 179 |
+| the periods, after `lag` | 6.5 | 859 | 6.5 | 859 |
+| `ASOF JOIN`, after `lag` | 3.2 | 859 | 2.0 | 859 |
+| three charges, after `lag` | 1.8 | 858 | 2.8 | 858 |
+| the periods, with one overlap | 1.3 | 368 | 0.6 | 195 |
+
+The last four found their shares at once. A first fetch costs about as much with three matches as with the periods' one. It is 50 times that of one charge, whose side is so regular that it packs to almost nothing.
+
+The price among 81,700 quarter hours, in three runs each:
+
+| | one reading, s | 960,000 readings, s |
+| --- | --- | --- |
+| by equality with `time_bucket` | 0.04 to 0.05 | 0.20 to 0.85 |
+| by a range | 0.03 to 0.11 | 0.21 to 0.32 |
+| by `ASOF JOIN` | 0.40 to 0.59 | 0.21 to 0.33 |
+| by `LATERAL … LIMIT 1` | 0.34 to 0.43 | 0.33 to 0.60 |
+
+The last two pay for the window over all prices, however few the readings are, unless the gateway has that side cached.
+
 ## A wrong guess
 
 The first tests gave the joins 40 KB for sides, and expected few bytes. The planner rightly took many passes, which fetched 273 to 555 KB for 32,000 readings on every try. Passes cost a fetch each time, since no worker holds two of their shares.
