@@ -1,7 +1,7 @@
 //! Works out which rows of a keyed shard are [superseded](crate::superseded).
 //!
 //! The outcome depends only on the rows and on the ledger's order, so replicas agree without a word. The
-//! resolver follows the shard in *steps*: at once when a reader waits, and otherwise a few times a second.
+//! resolver follows the shard in *steps*: at once when a reader waits, and otherwise [now and then](pace).
 //!
 //! 1. If the step begins with a removal, the marks that name a removed row are [decided again](election).
 //! 2. The keys of the new rows are compared with the [newest time](crate::series_table) of their series. Nearly all are
@@ -18,6 +18,7 @@ mod contested;
 mod election;
 mod finds;
 mod outcome;
+mod pace;
 mod points;
 mod proof;
 mod recent_keys;
@@ -29,21 +30,26 @@ mod sorted;
 mod step;
 mod sweep;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use tallyfold_model::{Error, Result, RetentionWatermark, Snapshot, Span};
 use tokio::time::{sleep, timeout};
 
 pub(crate) use self::rows::{Stop, each_block, stops_of};
-use self::{proof::Proof, rows::Rows, step::Stepper, sweep::Sweep};
 pub use self::{
+    pace::note_committed,
     proof::has_series,
     rivals::{each_version, rivals},
 };
+use self::{
+    pace::{REST, gather_news},
+    proof::Proof,
+    rows::Rows,
+    step::Stepper,
+    sweep::Sweep,
+};
 use crate::{key::KeyColumns, shard::LocalShard, shard_state::Rivals, superseded::Progress};
 
-/// Unless a reader waits, news gathers for this long. Rollups look once a second, and must find it taken in.
-const REST: Duration = Duration::from_millis(400);
 /// A checkpoint is written after the rows of so many blocks, which bounds what a restart reads again.
 const UNSAVED_BLOCKS: usize = 16;
 /// A row that had to be searched for counts as so many.
@@ -95,11 +101,10 @@ pub async fn keep_resolved(shard: &Arc<LocalShard>) {
         let Some(chore) = resolver.next_chore() else {
             watchdog.note(None);
             let news = async {
-                tokio::pin!(wanted);
                 tokio::select! {
                     biased;
-                    () = &mut wanted => {}
-                    () = advanced => drop(timeout(REST, wanted).await),
+                    () = wanted => {}
+                    () = gather_news(folder, advanced) => {}
                 }
             };
             folder.removed.run_until_cancelled(news).await;

@@ -114,7 +114,11 @@ pub async fn has_series(folder: &Folder, series_key: &[ArrayRef], rows: usize) -
             Some(losses) => folder.series.read().are_proven(&series, (losses, watermark)).collect(),
             None => BooleanBuffer::new_unset(rows),
         };
-        if is_complete || found.count_set_bits() == rows {
+        if found.count_set_bits() == rows {
+            return found;
+        } else if is_complete {
+            // Rows that have gathered may prove more for the next batch.
+            folder.superseded.wanted.notify_one();
             return found;
         }
         let deadline =

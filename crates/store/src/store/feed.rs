@@ -8,6 +8,7 @@ use super::Store;
 use crate::{
     batch::{Batch, Listing},
     removed::RemovalNews,
+    resolver::note_committed,
 };
 
 impl Store {
@@ -26,9 +27,11 @@ impl Store {
         let new = Span { after: cursor, ..span };
         let batches =
             Batch::from_entries(entries.iter().filter(|entry| new.contains(entry.snapshot)));
+        let rows = batches.iter().map(|batch| u64::from(batch.rows)).sum();
         shard_state.learn(Listing { span, batches });
         shard_state.quarantine.hear_ledger();
         let was_fed = std::mem::replace(&mut shard_state.is_fed, true);
+        note_committed(&folder, rows);
         if shard_state.has_news() || !was_fed {
             folder.may_need_maintenance.notify_one();
         }

@@ -19,7 +19,10 @@ mod files;
 mod lag;
 mod marks;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::AtomicU64},
+};
 
 use arrow::array::RecordBatch;
 use hashbrown::HashSet;
@@ -155,6 +158,8 @@ pub struct Superseded {
     pub oversized: Mutex<Option<u64>>,
     /// Tells the resolver that somebody waits for it.
     pub wanted: Notify,
+    /// The rows that have been committed since it was last idle.
+    pub gathered_rows: AtomicU64,
     pub lag: Mutex<Lag>,
 }
 
@@ -162,8 +167,8 @@ impl Superseded {
     pub fn new(context: Arc<StoreContext>, shard: Shard, shard_path: &str) -> Self {
         let blobs = Blobs::new(context.host.clone(), format!("{shard_path}/{FOLDER}"));
         let state = Mutex::new(State::new(&context, Snapshot::EMPTY));
-        let (erased_on_disk, oversized, wanted, lag) = Default::default();
-        Self { context, shard, blobs, state, erased_on_disk, oversized, wanted, lag }
+        let (erased_on_disk, oversized, wanted, gathered_rows, lag) = Default::default();
+        Self { context, shard, blobs, state, erased_on_disk, oversized, wanted, gathered_rows, lag }
     }
 
     pub fn progress(&self) -> Option<Progress> {

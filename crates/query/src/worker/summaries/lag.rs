@@ -31,7 +31,10 @@ impl Lag {
         self.0.retain(|shard, _| shards.contains(shard));
         let step = |&shard: &Shard| {
             let now = store.local_reader(shard).ok()?;
-            Some((shard, self.0.entry(shard).or_default().step(now, store.cursor(shard))))
+            // A keyed shard that nobody asks lets its batches gather before it resolves them.
+            let is_resting = store.resolver_lag(shard).is_zero();
+            let held = if is_resting { store.followed(shard) } else { now.through() };
+            Some((shard, self.0.entry(shard).or_default().step(now, held, store.cursor(shard))))
         };
         shards.iter().filter_map(step).collect()
     }
@@ -43,13 +46,13 @@ impl Lag {
 }
 
 impl Past {
-    fn step(&mut self, now: ShardReader, cursor: Snapshot) -> ShardReader {
+    fn step(&mut self, now: ShardReader, held: Snapshot, cursor: Snapshot) -> ShardReader {
         let (due, past) = (std::mem::replace(&mut self.due, cursor), &mut self.readers);
         // What was read under another watermark, or before a loss or an erasure, can be read no
         // more.
         let terms = |reader: &ShardReader| (reader.generation(), reader.erasing());
         past.retain(|then| terms(then) == terms(&now));
-        if Snapshot::EMPTY < due && due <= now.through() {
+        if Snapshot::EMPTY < due && due <= held {
             let unchanged = past.iter().filter(|then| then.changed() == now.changed()).count();
             past.push_back(now.clone());
             let kept = if unchanged >= QUIET { unchanged } else { BEHIND };
