@@ -6,6 +6,7 @@ use parking_lot::Mutex;
 use quick_cache::{Weighter, unsync};
 use tallyfold_codec::Patched;
 use tallyfold_model::{Result, Shard, Snapshot};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::batch::Position;
 
@@ -22,6 +23,16 @@ pub enum BlockId {
     Copy(Position, usize),
     /// The [run](crate::coalesced) of the log with this hash.
     Run(u128),
+}
+
+/// Stands for the path of a file of the log, which is never used again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct LogFileId(u64);
+
+impl LogFileId {
+    pub fn of(path: &str) -> Self {
+        Self(xxh3_64(path.as_bytes()))
+    }
 }
 
 /// A deletion's snapshot, and its place among those of that snapshot.
@@ -44,6 +55,8 @@ pub enum Subject {
     Series(BlockId),
     /// Where its rows lie, for point reads.
     Guide(BlockId),
+    /// The same for the copy at an offset of a file of the log.
+    CopyGuide(LogFileId, u64),
     /// The page of the superseded list that has this hash.
     Page(u64),
     /// The batches that it has marks for.
@@ -95,6 +108,11 @@ impl Cache {
         let value = Arc::new(value);
         self.0.lock().insert(key, (value.clone(), bytes));
         value
+    }
+
+    /// Drops the guides to the copies in a file that has gone.
+    pub fn forget_copies(&self, file: LogFileId) {
+        self.0.lock().retain(|(_, it), _| !matches!(it, Subject::CopyGuide(of, _) if *of == file));
     }
 
     pub fn has(&self, key: &Key) -> bool {

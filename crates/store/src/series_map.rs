@@ -12,7 +12,7 @@ use crate::{
     series_table::{Cursor, Number, SeriesTable},
 };
 
-struct SeriesMap {
+pub struct SeriesMap {
     /// See [`SeriesTable::edition`].
     edition: u64,
     /// In the order of their numbers, and apart.
@@ -36,33 +36,55 @@ pub fn keys_of(tile: &Tile, columns: &KeyColumns) -> Result<Option<Vec<Fingerpri
 }
 
 impl SeriesMap {
-    fn of(keys: &[Fingerprint], table: &SeriesTable) -> Self {
-        let (mut cursor, mut numbered, mut others) = (Cursor::default(), Vec::new(), Vec::new());
+    pub fn of(keys: &[Fingerprint], table: &SeriesTable) -> Self {
+        let (mut cursor, mut runs, mut others) = (Cursor::default(), Vec::<Run>::new(), Vec::new());
         for (place, &series) in (0..).zip(keys) {
-            match table.find(&mut cursor, series) {
-                Some(number) => numbered.push((number, place)),
-                None => others.push((series, place)),
-            }
-        }
-        numbered.sort();
-        let mut runs = Vec::<Run>::new();
-        for (number, place) in numbered {
-            match runs.last_mut() {
-                Some(run) if number < run.number + run.length => {
-                    others.push((keys[place as usize], place))
-                }
-                Some(run)
+            match (table.find(&mut cursor, series), runs.last_mut()) {
+                (Some(number), Some(run))
                     if (number, place) == (run.number + run.length, run.place + run.length) =>
                 {
                     run.length += 1
                 }
-                _ => runs.push(Run { number, place, length: 1 }),
+                (Some(number), _) => runs.push(Run { number, place, length: 1 }),
+                (None, _) => others.push((series, place)),
             }
         }
+        runs.sort_unstable_by_key(|run| run.number);
+        let mut end = 0;
+        runs.retain_mut(|Run { number, place, length }| {
+            let repeated = Number::saturating_sub(end, *number).min(*length);
+            others.extend((*place..*place + repeated).map(|it| (keys[it as usize], it)));
+            (*number, *place, *length) =
+                (*number + repeated, *place + repeated, *length - repeated);
+            end = end.max(*number + *length);
+            *length > 0
+        });
         others.sort_unstable();
         others.shrink_to_fit();
         runs.shrink_to_fit();
         Self { edition: table.edition(), runs, others }
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        size_of_val(&self.runs[..]) + size_of_val(&self.others[..])
+    }
+
+    /// The places of one series. The table must be of the map's edition.
+    pub fn places_of(
+        &self,
+        series: Fingerprint,
+        table: &SeriesTable,
+    ) -> impl Iterator<Item = usize> {
+        let numbered = table.number_of(series).and_then(|number| {
+            let run = self.runs[..self.runs.partition_point(|it| it.number <= number)].last()?;
+            (number - run.number < run.length).then(|| (run.place + (number - run.number)) as usize)
+        });
+        numbered.into_iter().chain(self.other_places(series))
+    }
+
+    fn other_places(&self, series: Fingerprint) -> impl Iterator<Item = usize> {
+        let later = &self.others[self.others.partition_point(|it| it.0 < series)..];
+        later.iter().take_while(move |it| it.0 == series).map(|it| it.1 as usize)
     }
 
     /// Each place that it has for a wanted series, with which of them that is, in order.
@@ -80,10 +102,7 @@ impl SeriesMap {
             }
         }
         for (nth, &series) in wanted.series.iter().enumerate().filter(|_| !self.others.is_empty()) {
-            let later = &self.others[self.others.partition_point(|it| it.0 < series)..];
-            places.extend(
-                later.iter().take_while(|it| it.0 == series).map(|it| (it.1 as usize, nth)),
-            );
+            places.extend(self.other_places(series).map(|place| (place, nth)));
         }
         places.sort_unstable();
         places
@@ -138,8 +157,8 @@ pub fn places_in(
     let found = map.as_ref().map(|map| map.places(wanted, &table));
     drop(table);
     if !matches!(block, BlockId::Copy(..)) {
-        let bytes = map.as_ref().map(|it| size_of_val(&it.runs[..]) + size_of_val(&it.others[..]));
-        cache.insert(subject, map, bytes.unwrap_or(0));
+        let bytes = map.as_ref().map_or(0, SeriesMap::heap_bytes);
+        cache.insert(subject, map, bytes);
     }
     Ok(found)
 }

@@ -17,6 +17,7 @@ use tallyfold_model::{Digest, Result, Snapshot, ZoneMap};
 use crate::{
     batch::{Batch, CopyName},
     batch_copy::{BatchCopy, CopyHash},
+    cache::LogFileId,
     folder::Folder,
     index_verification::zone_map_of,
     log::{Log, LogCopy, LogFile, Place, Salvage},
@@ -255,6 +256,7 @@ impl Wal {
         file.is_spent.store(true, SeqCst);
         file.keep_open();
         self.folder.delete(&file.path)?;
+        self.folder.context.cache.forget_copies(LogFileId::of(&file.path));
         self.log.lock().files.retain(|other| !Arc::ptr_eq(other, file));
         Ok(())
     }

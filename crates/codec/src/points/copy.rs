@@ -53,6 +53,14 @@ impl<'a> CopyPoints<'a> {
         })
     }
 
+    /// All its columns but one that is `left_out`, in little memory. There must be rows.
+    pub fn kept(&self, left_out: Option<usize>) -> Result<KeptCopy> {
+        let keep = |at| {
+            (Some(at) != left_out).then(|| self.unpacked(at).map(Unpacked::compact)).transpose()
+        };
+        Ok(KeptCopy((0..self.columns.len()).map(keep).collect::<Result<_>>()?))
+    }
+
     /// One value. A column that was added to the table later is NULL.
     pub fn value(&self, column: usize, row: usize) -> Result<Value<'_>> {
         if column < self.columns.len() {
@@ -60,5 +68,21 @@ impl<'a> CopyPoints<'a> {
         } else {
             Ok(Value::Null)
         }
+    }
+}
+
+/// The columns of a copy, each with its size, in a form in which any value is found at once.
+pub struct KeptCopy(Vec<Option<(Unpacked, usize)>>);
+
+impl KeptCopy {
+    /// The memory that it takes.
+    pub fn heap_bytes(&self) -> usize {
+        size_of_val(&self.0[..]) + self.0.iter().flatten().map(|(_, bytes)| bytes).sum::<usize>()
+    }
+
+    /// See [`CopyPoints::value`].
+    pub fn value(&self, column: usize, row: usize) -> Result<Value<'_>> {
+        let Some(column) = self.0.get(column) else { return Ok(Value::Null) };
+        column.as_ref().expect("it is not left out").0.value(row)
     }
 }

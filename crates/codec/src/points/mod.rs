@@ -10,6 +10,6 @@ mod guide;
 mod series_rows;
 mod value;
 
-pub use copy::CopyPoints;
+pub use copy::{CopyPoints, KeptCopy};
 pub use guide::{BlockGuide, Point, PointReader};
 pub use value::Value;

@@ -15,6 +15,7 @@
 //! is true of all the versions of a key or of none, so it needs no marks of its own.
 
 mod contested;
+mod copy_guide;
 mod election;
 mod finds;
 mod outcome;

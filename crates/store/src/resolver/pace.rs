@@ -45,7 +45,6 @@ pub async fn gather_news(folder: &Folder, advanced: impl Future<Output = ()>) {
     while let newest = newest_batch()
         && std::mem::replace(&mut last_batch, newest) < newest
         && began.elapsed() < LONGEST_REST - LULL
-        && std::env::var_os("EAGER").is_none()
     {
         rest(folder.context.host.erasure_pause(LULL)).await;
     }

@@ -72,7 +72,7 @@ impl Search<'_> {
     }
 
     /// What one step of the key's time column stands for.
-    fn micros_a_time(&self) -> i64 {
+    pub(super) fn micros_a_time(&self) -> i64 {
         let column = self.rows.columns.time.map(|at| &self.rows.table.spec.columns[at]);
         let is_date = column.is_some_and(|it| it.column_type.arrow() == DataType::Date32);
         if is_date { TimeSpan::MICROS_PER_DAY } else { 1 }

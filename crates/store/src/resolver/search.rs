@@ -90,7 +90,11 @@ impl Search<'_> {
                         true => sought.candidates.keys_of(batch.id.position(), &finds.finished),
                         false => sought.during(None, &finds.finished),
                     };
-                    if !keys.is_empty() {
+                    // The search for a key's winner is the one that comes again and again.
+                    let is_done = keys.is_empty()
+                        || counting_at.is_some()
+                            && self.by_copy_guide((&batch, &place), &keys, finds)?;
+                    if !is_done {
                         let copy = self.rows.shard.wal.read_verified(&batch, &place)?;
                         self.in_copy((&batch, &copy.bytes), &keys, finds)?;
                     }

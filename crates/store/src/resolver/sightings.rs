@@ -17,7 +17,7 @@ use crate::{
     key::{Fingerprint, Key, KeyColumns, series_of, times_of},
     segment::SegmentMetadata,
     selection::Role,
-    series_table::{Cursor, SeriesTable, Standing},
+    series_table::{Cohort, Cursor, SeriesTable, Standing},
 };
 
 /// So many keys are computed at a time.
@@ -36,6 +36,7 @@ pub struct Suspect {
     pub key: Key,
     pub batch: Position,
     pub standing: Standing,
+    cohort: Option<Cohort>,
 }
 
 pub struct Sightings {
@@ -118,7 +119,12 @@ impl Sightings {
                         recent.show(source.of_suspects(standing != Standing::First), key, cohort);
                     }
                     if standing != Standing::First {
-                        suspect(Suspect { key, batch: batches[batch].0.position(), standing });
+                        suspect(Suspect {
+                            key,
+                            batch: batches[batch].0.position(),
+                            standing,
+                            cohort,
+                        });
                     }
                     row += 1;
                 });
@@ -224,8 +230,8 @@ impl Sightings {
     }
 
     /// Whether the index knows of another row that may have a suspect's key, other than a suspect of its batch.
-    pub fn has_seen_a_rival(&self, Suspect { key, batch, .. }: &Suspect) -> bool {
-        self.recent.may_have(*key, self.table.read().cohort_of(key.series), *batch)
+    pub fn has_seen_a_rival(&self, Suspect { key, batch, cohort, .. }: &Suspect) -> bool {
+        self.recent.may_have(*key, *cohort, *batch)
     }
 
     /// The batches that the index knows nothing of.

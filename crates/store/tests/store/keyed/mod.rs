@@ -1,6 +1,8 @@
 //! Replicas of a keyed shard agree with a naive model about which rows count, whatever befalls them.
 
 mod model;
+mod pace;
+mod points;
 mod proofs;
 mod replica;
 mod stories;
