@@ -92,7 +92,10 @@ impl KeyLookup {
             let mut is_wanted = vec![false; batches.iter().max().map_or(0, |last| last + 1)];
             batches.iter().zip(&by_tick).for_each(|(&it, keys)| is_wanted[it] |= !keys.is_empty());
             let read = (0..is_wanted.len()).filter(|&batch| is_wanted[batch]);
-            let condition = may_be_among(columns, read.flat_map(&wanted).map(|key| key.series));
+            let mut lists = Vec::from_iter(read.map(&wanted));
+            lists.dedup_by_key(|keys| keys.as_ptr_range());
+            let condition =
+                may_be_among(columns, lists.into_iter().flatten().map(|key| key.series));
             return find_by_row(
                 tile.shared(Some(&is_wanted), condition.as_slice())?,
                 columns,

@@ -78,9 +78,17 @@ pub struct Point {
 
 impl BlockGuide {
     /// Reads all of a block once. A column that is `left_out` cannot be read through the guide.
-    /// A block with long texts gets none, since they would have to be kept.
-    pub fn of(block: &Arc<BlockReader>, left_out: Option<usize>) -> Result<Option<Self>> {
-        if !block.head.long_texts.is_empty() {
+    ///
+    /// A block gets none if it has long texts, which would have to be kept, or many rows with a `time` of their
+    /// own, which would have to be read one by one.
+    pub fn of(
+        block: &Arc<BlockReader>,
+        left_out: Option<usize>,
+        time: Option<usize>,
+    ) -> Result<Option<Self>> {
+        let has_own_times = time.is_some_and(|at| block.head.levels.get(at) == Some(&Level::Row));
+        let is_small = (0..block.head.tiles.len()).all(|tile| has_few_rows(block, tile));
+        if !block.head.long_texts.is_empty() || has_own_times && !is_small {
             return Ok(None);
         }
         let (levels, mut heap_bytes) = (block.head.levels.clone(), 0);
@@ -103,6 +111,10 @@ impl BlockGuide {
     }
 }
 
+fn has_few_rows(block: &BlockReader, tile: usize) -> bool {
+    block.head.tiles[tile].rows <= FEW_ROWS.max(FEW_ROWS_A_SERIES * block.head.series)
+}
+
 fn keep(column: &Unpacked, heap_bytes: &mut usize) -> Unpacked {
     let (column, bytes) = column.compact();
     *heap_bytes += bytes;
@@ -112,7 +124,6 @@ fn keep(column: &Unpacked, heap_bytes: &mut usize) -> Unpacked {
 impl TileGuide {
     fn of(tile: &TileReader, heap_bytes: &mut usize) -> Result<Self> {
         let (head, mut packed, mut columns) = (tile.head(), Vec::new(), Vec::new());
-        let has_few_rows = head.rows <= FEW_ROWS.max(FEW_ROWS_A_SERIES * tile.block.head.series);
         for (at, stored) in head.columns.iter().enumerate() {
             columns.push(match (tile.level(at), tile.packed_column(at)?) {
                 (Level::Constant | Level::Series, _) => Column::Shared,
@@ -125,7 +136,7 @@ impl TileGuide {
                     packed.push(runs);
                     Column::Paged(Pages { nth: packed.len() - 1, range, checksums, nulls })
                 }
-                (Level::Row, None) if !has_few_rows => Column::Stored,
+                (Level::Row, None) if !has_few_rows(&tile.block, tile.index) => Column::Stored,
                 (_, None) => Column::Kept(keep(tile.column(at)?, heap_bytes)),
             });
         }

@@ -40,15 +40,60 @@ pub struct Run<'a> {
     /// Their positions in the tile.
     pub rows: Range<u32>,
     band: Range<u32>,
-    /// Where its record begins.
-    record: Reader<'a>,
+    steps: Steps<'a>,
+    /// The rest of its record.
+    frames: Reader<'a>,
     /// Where its values begin in the packed column that it was found for.
     offset: usize,
 }
 
-/// How many numbers say which ticks a series has, and whether those are the ticks or the gaps.
-fn presence_of(input: &mut Reader) -> Result<(u32, bool)> {
-    input.varint().map(|both| ((both / 2) as u32, both % 2 == 1))
+/// The numbers that say which ticks a series has, each as a step from the last.
+struct Steps<'a> {
+    count: u32,
+    /// Whether they name its ticks, and not the gaps in its stripe's band.
+    are_ticks: bool,
+    bytes: &'a [u8],
+}
+
+impl<'a> Steps<'a> {
+    fn write(ticks: &[u32], band: &Range<u32>, scratch: &mut Writer, out: &mut Writer) {
+        let gaps = band.len().checked_sub(ticks.len()).filter(|&gaps| gaps < ticks.len());
+        let (gaps, mut last) = (gaps.filter(|_| ticks.is_sorted_by(|a, b| a < b)), band.start);
+        scratch.out.clear();
+        let mut name =
+            |tick: u32| scratch.varint((tick - std::mem::replace(&mut last, tick)).into());
+        match gaps {
+            Some(0) => {}
+            Some(_) => {
+                let starts = [band.start].into_iter().chain(ticks.iter().map(|tick| tick + 1));
+                starts
+                    .zip(ticks.iter().chain([&band.end]))
+                    .flat_map(|(start, &end)| start..end)
+                    .for_each(name)
+            }
+            None => ticks.iter().for_each(|&tick| name(tick)),
+        }
+        let count = gaps.unwrap_or(ticks.len());
+        let has_long_steps = scratch.len() > count;
+        out.varint(
+            (4 * count + 2 * usize::from(has_long_steps) + usize::from(gaps.is_none())) as u64,
+        );
+        has_long_steps.then(|| out.varint((scratch.len() - count) as u64));
+        out.raw(&scratch.out);
+    }
+
+    /// It takes no longer for many than for one.
+    #[inline]
+    fn read(input: &mut Reader<'a>) -> Result<Self> {
+        let head = input.varint()?;
+        let (count, further_bytes) = (head / 4, if head & 2 != 0 { input.varint()? } else { 0 });
+        let bytes = input.raw((count + further_bytes) as usize)?;
+        Ok(Self { count: count as u32, are_ticks: head & 1 != 0, bytes })
+    }
+
+    fn rows(&self, band: &Range<u32>) -> u32 {
+        if self.are_ticks { self.count } else { band.end - band.start - self.count }
+    }
 }
 
 impl SeriesRows {
@@ -60,6 +105,7 @@ impl SeriesRows {
             group_values: if runs.has_groups() { GROUP_VALUES } else { usize::MAX },
         }));
         let (mut out, mut starts, mut ticks) = (Writer::new(), vec![0], Vec::new());
+        let mut scratch = Writer::new();
         for first in (0..row_starts.len() - 1).step_by(STRIPE_SERIES) {
             let stripe = first..(first + STRIPE_SERIES).min(row_starts.len() - 1);
             let runs = stripe.map(|series| (series, row_starts[series]..row_starts[series + 1]));
@@ -76,7 +122,7 @@ impl SeriesRows {
                 for (series, rows) in runs {
                     ticks.clear();
                     presence.push_ticks(series, rows.start, 0..rows.end - rows.start, &mut ticks);
-                    write_ticks(&ticks, &band, &mut out);
+                    Steps::write(&ticks, &band, &mut scratch, &mut out);
                     for (runs, column) in packed.iter().zip(&columns) {
                         let frame = runs.frames()[series];
                         out.varint(frame.base.abs_diff(column.least));
@@ -113,44 +159,17 @@ impl SeriesRows {
             offset = if nth == nth_packed { own } else { offset };
         }
         for _ in 0..(present & (bit - 1)).count_ones() {
-            let rows = skip_ticks(&mut input, &band)?;
+            let rows = Steps::read(&mut input)?.rows(&band);
             for (nth, column) in self.packed.iter().enumerate() {
                 let (.., widths) = column.frame(&mut input, rows)?;
                 offset += if nth == nth_packed { column.bytes(widths, rows as usize) } else { 0 };
             }
             row += rows;
         }
-        let rows = row..row + skip_ticks(&mut input.clone(), &band)?;
-        Ok(Some(Run { all: self, rows, band, record: input, offset }))
+        let steps = Steps::read(&mut input)?;
+        let rows = row..row + steps.rows(&band);
+        Ok(Some(Run { all: self, rows, band, steps, frames: input, offset }))
     }
-}
-
-fn write_ticks(ticks: &[u32], band: &Range<u32>, out: &mut Writer) {
-    let gaps = band.len().checked_sub(ticks.len()).filter(|&gaps| gaps < ticks.len());
-    let mut last = band.start;
-    match gaps.filter(|_| ticks.is_sorted_by(|a, b| a < b)) {
-        Some(gaps) => {
-            out.varint(2 * gaps as u64);
-            let mut next = band.start;
-            for &tick in ticks.iter().chain([&band.end]).filter(|_| gaps > 0) {
-                (next..tick)
-                    .for_each(|it| out.varint((it - std::mem::replace(&mut last, it)).into()));
-                next = tick + 1;
-            }
-        }
-        None => {
-            out.varint(2 * ticks.len() as u64 + 1);
-            ticks.iter().for_each(|&it| out.varint((it - std::mem::replace(&mut last, it)).into()));
-        }
-    }
-}
-
-/// Gives how many there are.
-#[inline]
-fn skip_ticks(input: &mut Reader, band: &Range<u32>) -> Result<u32> {
-    let (count, are_listed) = presence_of(input)?;
-    (0..count).try_for_each(|_| input.varint().map(drop))?;
-    Ok(if are_listed { count } else { band.end - band.start - count })
 }
 
 impl PackedColumn {
@@ -180,14 +199,13 @@ impl Run<'_> {
     /// Gives the position and the tick of each row.
     #[inline]
     pub fn each_tick(&self, mut each: impl FnMut(u32, u32)) -> Result<()> {
-        let (mut input, mut rows) = (self.record.clone(), self.rows.clone());
-        let (count, are_listed) = presence_of(&mut input)?;
+        let (mut input, mut rows) = (Reader::new(self.steps.bytes), self.rows.clone());
         let mut give =
             |ticks: Range<u32>| ticks.zip(&mut rows).for_each(|(tick, row)| each(row, tick));
         let (mut named, mut next) = (self.band.start, self.band.start);
-        for _ in 0..count {
+        for _ in 0..self.steps.count {
             named += input.varint()? as u32;
-            give(if are_listed { named..named + 1 } else { next..named });
+            give(if self.steps.are_ticks { named..named + 1 } else { next..named });
             next = named + 1;
         }
         give(next..self.band.end);
@@ -196,8 +214,8 @@ impl Run<'_> {
 
     /// Where the value of one of its rows lies in the packed column that it was found for.
     pub fn stretch(&self, nth_packed: usize, row: u32) -> Result<Stretch> {
-        let (mut input, columns) = (self.record.clone(), &self.all.packed);
-        let rows = skip_ticks(&mut input, &self.band)?;
+        let (mut input, columns) = (self.frames.clone(), &self.all.packed);
+        let rows = self.rows.end - self.rows.start;
         columns[..nth_packed].iter().try_for_each(|it| it.frame(&mut input, rows).map(drop))?;
         let (column, within) = (&columns[nth_packed], (row - self.rows.start) as usize);
         let (base, unit, widths) = column.frame(&mut input, rows)?;

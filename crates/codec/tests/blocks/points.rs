@@ -57,7 +57,7 @@ fn reader_of(block: &Block) -> Result<Arc<BlockReader>> {
 /// The rows with some times, as point reads give them.
 fn found(block: &Block, times: Range<i64>) -> Vec<Row> {
     let (open, opened) = (|| reader_of(block), reader_of(block).unwrap());
-    let guide = BlockGuide::of(&opened, None).unwrap().unwrap();
+    let guide = BlockGuide::of(&opened, None, None).unwrap().unwrap();
     let (reader, mut points) = (PointReader::new(&guide, &block.body, &open), Vec::new());
     for series in 0..Tile::all_of(&opened, None, &[]).unwrap()[0].series_in_block() {
         reader.find(series, Some((TIME, times.start..=times.end - 1)), &mut points).unwrap();
@@ -105,6 +105,17 @@ fn so_is_each_row_of_a_run_that_has_a_unit_or_widths_of_its_own() {
 }
 
 #[test]
+fn many_rows_with_times_of_their_own_are_left_to_a_scan() {
+    for (has_own_times, has_guide) in [(false, true), (true, false)] {
+        let block =
+            write(&Shape { has_own_times, round_micros: 1, ..Shape::STEADY }.batches(0), 1 << 19)
+                .unwrap();
+        let guide = BlockGuide::of(&reader_of(&block).unwrap(), None, Some(TIME)).unwrap();
+        assert_eq!(guide.is_some(), has_guide);
+    }
+}
+
+#[test]
 fn a_copy_gives_each_value_and_null_for_a_later_column() {
     for seed in 0..20 {
         let batch = Shape::any(seed).batches(seed).pop().unwrap();
@@ -135,7 +146,7 @@ impl Storage for Counted {
 #[test]
 fn a_measure_takes_one_small_read_and_no_flaw_changes_it() {
     let block = write(&Shape::STEADY.batches(0), 1 << 19).unwrap();
-    let guide = BlockGuide::of(&reader_of(&block).unwrap(), None).unwrap().unwrap();
+    let guide = BlockGuide::of(&reader_of(&block).unwrap(), None, None).unwrap().unwrap();
     let measures = |body: &Counted| {
         let each = (0..300).map(|series| {
             let open = || panic!("no column is decoded whole");

@@ -193,7 +193,7 @@ impl Search<'_> {
             return Ok(true);
         }
         let guide = folder.context.cache.get_or_make((folder.shard, Subject::Guide(id)), || {
-            let guide = BlockGuide::of(&open()?, columns.integer)?;
+            let guide = BlockGuide::of(&open()?, columns.integer, columns.time)?;
             let bytes = guide.as_ref().map_or(0, BlockGuide::heap_bytes);
             Ok((guide, bytes))
         })?;
