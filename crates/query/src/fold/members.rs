@@ -128,6 +128,11 @@ impl Members {
         self.change(group, |set| *set -= &*set & known);
     }
 
+    pub fn clear(&mut self, group: usize) {
+        self.last_groups.clear();
+        self.change(group, RoaringBitmap::clear);
+    }
+
     fn change(&mut self, group: usize, change: impl FnOnce(&mut RoaringBitmap)) {
         let set = &mut self.sets[group];
         let before = owned_bytes(set);

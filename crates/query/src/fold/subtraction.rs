@@ -91,7 +91,7 @@ impl Cells {
         for column in self.states_mut() {
             groups.iter().for_each(|&group| match column {
                 StateColumn::Summaries(states) => states.clear(group),
-                StateColumn::Members(members) => members.exclude(group, &members.of(group).clone()),
+                StateColumn::Members(members) => members.clear(group),
             });
         }
     }

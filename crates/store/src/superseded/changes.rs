@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// About so many changes are remembered. A reader that is further behind looks at all marks.
-const MOST_CHANGES: usize = 16_384;
+const MOST_CHANGES: usize = 32_768;
 /// More zone maps than this are reported as one.
 const MOST_ZONE_MAPS: usize = 256;
 

@@ -146,7 +146,7 @@ impl<'a> Maintenance<'a> {
         let mut shards = context.store.shards();
         // Until it has heard from the ledger a worker knows of no views, and would think itself warm.
         shards.retain(|shard| catalog.tables.contains_key(&shard.table));
-        self.readers = self.lag.step(&context.store, &shards);
+        self.readers = self.lag.step(&context.host, &context.store, &shards);
         self.summaries.shards.lock().retain(|_, summaries| !summaries.is_removed());
         self.built.retain(|shard| shards.contains(shard));
         self.activity.retain(|shard, _| shards.contains(shard));
