@@ -210,7 +210,7 @@ impl Refresher {
             outcome = request.stats.work().run(refresh) => outcome,
             never = watch => never,
         };
-        self.subscriber.note_own_refresh(&request.stats.costs().edges[calls_before..]);
+        self.subscriber.note_own_refresh(began, &request.stats.costs().edges[calls_before..]);
         // The workers may only be slow, so the next refresh has twice as long as this one took.
         self.patience = LONGEST_PATIENCE.min(2 * began.elapsed());
         outcome

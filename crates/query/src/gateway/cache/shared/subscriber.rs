@@ -51,20 +51,23 @@ struct Subscription {
 struct Traffic {
     refreshes: u32,
     last: Option<Instant>,
+    /// From the end of one to the start of the next, so that slow refreshes are not taken for rare ones.
     gap_seconds: f32,
+    seconds: f32,
     calls: f32,
     bytes: f32,
 }
 
 impl Traffic {
     /// The first refresh brings all groups, and is left out.
-    fn note(&mut self, calls: &[Edge]) {
+    fn note(&mut self, began: Instant, calls: &[Edge]) {
         let Some(last) = self.last.replace(Instant::now()) else { return };
         self.refreshes = REFRESHES_AVERAGED.min(self.refreshes + 1);
         let sent = calls.iter().filter(|call| call.parent != call.child);
         let bytes: u64 = sent.clone().map(|call| call.bytes + CALL_BYTES).sum();
         let average = |mean: &mut f32, value: f32| *mean += (value - *mean) / self.refreshes as f32;
-        average(&mut self.gap_seconds, last.elapsed().as_secs_f32());
+        average(&mut self.gap_seconds, (began - last).as_secs_f32());
+        average(&mut self.seconds, began.elapsed().min(LONGEST_WAIT).as_secs_f32());
         average(&mut self.calls, sent.count() as f32);
         average(&mut self.bytes, bytes as f32);
     }
@@ -76,8 +79,8 @@ impl Traffic {
 
 impl Subscriber {
     /// Takes note of the calls of a refresh that has asked the workers.
-    pub fn note_own_refresh(&mut self, calls: &[Edge]) {
-        self.own.note(calls);
+    pub fn note_own_refresh(&mut self, began: Instant, calls: &[Edge]) {
+        self.own.note(began, calls);
     }
 
     /// The snapshot that the hub has reached, as far as is known.
@@ -186,9 +189,12 @@ impl Subscriber {
                 sleep(OVERDUE).await;
             }
         };
+        // To leave costs a whole gathering, and the hub's workers may be as slow as they were for this gateway.
+        let wait = ledger.stretched(LONGEST_WAIT) + 2 * Duration::from_secs_f32(self.own.seconds);
+        let sent = Instant::now();
         let reply = tokio::select! {
             biased;
-            reply = net.call(hub, &request, ledger.stretched(LONGEST_WAIT)) => reply.ok()?.pay(),
+            reply = net.call(hub, &request, wait) => reply.ok()?.pay(),
             () = silence => return None,
             () = suspicion => return None,
         };
@@ -211,7 +217,7 @@ impl Subscriber {
             Some(current) => (current.began, current.traffic),
             None => (Instant::now(), Traffic::default()),
         };
-        traffic.note(&[call]);
+        traffic.note(sent, &[call]);
         self.current = Some(Subscription { hub, began, snapshot, sheet: sheet.clone(), traffic });
         Some((snapshot, sheet))
     }
