@@ -254,12 +254,12 @@ impl Args {
             stores_readings || !self.phases.contains(&Phase::CatchUp),
             "the phase `catch-up` is for the scales regional and national"
         );
-        if self.variant == Variant::Kafka {
+        if self.variant.has_topic() {
             let fits = !stores_readings && self.scale != Scale::Deep;
-            ensure!(fits, "the variant `kafka` is for the scales tiny, small and full");
+            ensure!(fits, "the variants with a topic are for the scales tiny, small and full");
             ensure!(
                 self.hot_spot_moves.is_none(),
-                "the hot spot cannot move in the variant `kafka`"
+                "the hot spot cannot move in a variant with a topic"
             );
         }
         if self.variant.is_keyed() {

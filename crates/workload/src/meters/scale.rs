@@ -141,7 +141,7 @@ impl Scale {
 
 /// How kind the data is to an engine that would finish its groups where they are stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ValueEnum)]
-#[serde(rename_all = "lowercase")]
+#[serde(rename_all = "kebab-case")]
 pub enum Variant {
     /// Each meter always reports through one collector
     Plain,
@@ -155,11 +155,23 @@ pub enum Variant {
     Keyed,
     /// Keyed and roaming, and 2% of the readings come again with other values
     Corrected,
+    /// The topic feeds a keyed table, and 2% of its records are corrections
+    KafkaCorrected,
 }
 
 impl Variant {
     /// Whether the table has a primary key.
     pub fn is_keyed(self) -> bool {
-        matches!(self, Self::Keyed | Self::Corrected)
+        self == Self::Keyed || self.has_corrections()
+    }
+
+    /// Whether some readings come again with other values.
+    pub fn has_corrections(self) -> bool {
+        matches!(self, Self::Corrected | Self::KafkaCorrected)
+    }
+
+    /// Whether the batches come from a topic, and not from collectors.
+    pub fn has_topic(self) -> bool {
+        matches!(self, Self::Kafka | Self::KafkaCorrected)
     }
 }

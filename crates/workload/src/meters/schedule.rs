@@ -85,8 +85,7 @@ impl Schedule {
             next_backfill: 0,
             caught_up: 0,
             mistakes: Vec::new(),
-            corrector: (fleet.variant() == Variant::Corrected)
-                .then(|| Corrector::new(&fleet, first_s)),
+            corrector: fleet.variant().has_corrections().then(|| Corrector::new(&fleet, first_s)),
             editor: (fleet.producers(), 0),
             fleet,
         }
@@ -111,7 +110,7 @@ impl Schedule {
 
     /// What is left of the history up to `now_s`, in the order in which it arrives.
     pub fn history(&mut self, now_s: i64) -> Vec<Delivery> {
-        let is_bundled = !matches!(self.fleet.variant(), Variant::Scattered | Variant::Kafka);
+        let is_bundled = self.fleet.variant() != Variant::Scattered && self.fleet.topic().is_none();
         // A collector that reports seldom sends at least two batches. Only the second goes to its home, which
         // would otherwise first meet it while the run is measured.
         let size = self.fleet.size();
@@ -139,12 +138,13 @@ impl Schedule {
     pub fn live(&mut self, now_s: i64) -> Delivery {
         let producer = take_turn(&mut self.next_live, &self.producers);
         let time_s = now_s - self.lateness_s();
-        self.report(producer, now_s, self.report_at(time_s), CORRECTED_SHARE * (1.0 - EDITED_SHARE))
+        let edited = self.edits_per_s().map_or(0.0, |_| EDITED_SHARE);
+        self.report(producer, now_s, self.report_at(time_s), CORRECTED_SHARE * (1.0 - edited))
     }
 
     /// How many batches the editing producer sends in a second, if there is one.
     pub fn edits_per_s(&self) -> Option<f64> {
-        self.corrector.as_ref().map(|_| 1.0 / f64::from(REPORT_EVERY_S))
+        (self.fleet.variant() == Variant::Corrected).then(|| 1.0 / f64::from(REPORT_EVERY_S))
     }
 
     /// The editing producer's next batch, which has only corrections.
@@ -244,10 +244,8 @@ impl Schedule {
     fn report(&mut self, producer: u32, sent_s: i64, rounds: Rounds, share: f64) -> Delivery {
         let delivery = self.deliver(producer, sent_s, rounds);
         let Some(corrector) = &mut self.corrector else { return delivery };
-        let count = share * f64::from(rounds.count) * f64::from(self.fleet.size().meters_each);
         let corrections =
-            corrector.pick(&self.fleet, producer..producer + 1, count, &mut self.random);
-        rounds.times_s().for_each(|time_s| corrector.note(producer, time_s));
+            corrector.corrections_in(&self.fleet, &delivery.batch, share, &mut self.random);
         Delivery { corrections, ..delivery }
     }
 
@@ -335,6 +333,25 @@ mod tests {
             batch.rounds.times_s().map(|time_s| (batch.producer, time_s))
         }));
         assert!(all.iter().all(|row| rounds.contains(&(row.meter / 200, row.time_ms / 1_000))));
+    }
+
+    #[test]
+    fn two_in_a_hundred_of_a_topics_records_correct_earlier_ones() {
+        let mut schedule = schedule(Variant::KafkaCorrected, 0);
+        let mut sent = schedule.history(NOW_S);
+        let history = sent.len();
+        sent.extend((0..500).map(|nth| schedule.live(NOW_S + 2 * nth)));
+        assert!(schedule.edit(NOW_S).is_none());
+        let all = Vec::from_iter(sent[history..].iter().flat_map(|it| &it.corrections));
+        assert!((19_400..19_800).contains(&all.len()), "{}", all.len());
+        let recent = all.iter().filter(|row| row.time_ms > (NOW_S - HOUR_S) * 1_000).count();
+        assert!((0.49..0.55).contains(&(recent as f64 / all.len() as f64)));
+        let mut unread = BTreeSet::from_iter(all.iter().map(|row| (row.meter, row.time_ms)));
+        for Delivery { batch, .. } in &sent {
+            schedule.fleet.read(batch, |row| _ = unread.remove(&(row.meter, row.time_ms)));
+        }
+        // Only those that were missing at first are new.
+        assert!((300..500).contains(&unread.len()), "{}", unread.len());
     }
 
     #[test]

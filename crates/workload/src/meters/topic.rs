@@ -3,6 +3,8 @@
 //! Each partition is a producer, and has meters of all districts. In each round it carries every
 //! one of its meters once, in a new random order, and is cut into batches.
 
+use std::ops::Range;
+
 use super::shuffle::{mix, shuffled};
 
 const METERS_A_PARTITION: u32 = 100_000;
@@ -30,15 +32,22 @@ impl Topic {
         meter % self.partitions
     }
 
-    /// The meters of a partition's batch, in the order of its rows.
-    pub(super) fn meters(&self, partition: u32, seq: u32) -> impl ExactSizeIterator<Item = u32> {
-        let count = (self.meters - partition).div_ceil(self.partitions);
-        let (round, nth) = (seq / self.batches_a_round, seq % self.batches_a_round);
+    /// Which places of its round a partition's batch has, in the order of its rows.
+    pub(super) fn places(&self, partition: u32, seq: u32) -> Range<u32> {
+        let (count, nth) = (self.meters_of(partition), seq % self.batches_a_round);
+        nth * count / self.batches_a_round..(nth + 1) * count / self.batches_a_round
+    }
+
+    /// The meter at one of those places.
+    pub(super) fn meter_at(&self, partition: u32, seq: u32, place: u32) -> u32 {
+        let round = seq / self.batches_a_round;
         let key = mix(self.seed ^ (u64::from(partition) << 32 | u64::from(round)));
-        let places = nth * count / self.batches_a_round..(nth + 1) * count / self.batches_a_round;
-        places.map(move |place| {
-            shuffled(place.into(), count.into(), key) as u32 * self.partitions + partition
-        })
+        let nth = shuffled(place.into(), self.meters_of(partition).into(), key) as u32;
+        nth * self.partitions + partition
+    }
+
+    fn meters_of(&self, partition: u32) -> u32 {
+        (self.meters - partition).div_ceil(self.partitions)
     }
 
     /// The entropy of a round's order, for each of its n meters: log2(n!) / n, by Stirling's formula.

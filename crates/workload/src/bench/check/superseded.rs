@@ -2,6 +2,7 @@
 //!
 //! A meter has one collector at any time, so all versions of a reading belong to one *round*: a
 //! collector and a time. Most rounds are written once. The others are replayed row by row.
+//! A topic's times are in no rounds, so each of its partitions is replayed whole.
 
 use std::ops::Range;
 
@@ -14,8 +15,8 @@ use crate::meters::{Batch, Fleet, Reading};
 const COLLECTORS_AT_ONCE: u32 = 250_000;
 
 enum Write<'a> {
-    /// The usual rows of a batch.
-    Round(&'a Batch),
+    /// The usual rows of a batch, at one of its times.
+    Round(&'a Batch, i64),
     Correction(Reading),
 }
 
@@ -39,23 +40,26 @@ fn losers(
 ) -> Vec<(usize, Reading)> {
     let mut rounds = FxHashMap::<(u32, i64), Vec<(usize, Write)>>::default();
     for (nth, &(batch, corrections)) in batches.iter().enumerate() {
-        let usual = batch.rounds.times_s().map(|it| ((batch.producer, it), Write::Round(batch)));
+        let usual =
+            batch.rounds.times_s().map(|it| ((batch.producer, it), Write::Round(batch, it)));
         let corrected = corrections.iter().map(|&row| {
             let time_s = row.time_ms / 1_000;
             ((fleet.collector_at(row.meter, time_s), time_s), Write::Correction(row))
         });
         for (round, write) in usual.chain(corrected).filter(|it| collectors.contains(&it.0.0)) {
+            let round = if fleet.topic().is_some() { (batch.producer, 0) } else { round };
             rounds.entry(round).or_default().push((nth, write));
         }
     }
 
-    let replay = |((_, time_s), writes): ((u32, i64), Vec<(usize, Write)>)| {
+    let replay = |(_, writes): ((u32, i64), Vec<(usize, Write)>)| {
         let (mut winners, mut losers) = (FxHashMap::default(), Vec::new());
         for (nth, write) in writes {
-            let mut upsert =
-                |row: Reading| losers.extend(winners.insert(row.meter, row).map(|old| (nth, old)));
+            let mut upsert = |row: Reading| {
+                losers.extend(winners.insert((row.meter, row.time_ms), row).map(|old| (nth, old)));
+            };
             match write {
-                Write::Round(batch) => fleet.read(&batch.round_at(time_s), upsert),
+                Write::Round(batch, time_s) => fleet.read(&batch.round_at(time_s), upsert),
                 Write::Correction(row) => upsert(row),
             }
         }

@@ -66,7 +66,7 @@ impl Fleet {
         collectors.shuffle(&mut random);
 
         let seed = random.random();
-        let topic = (variant == Variant::Kafka).then(|| Topic::new(size.meters(), seed));
+        let topic = variant.has_topic().then(|| Topic::new(size.meters(), seed));
         if let Some(Topic { partitions, batches_a_round, .. }) = topic {
             // The same readings travel in other batches.
             size.batches_per_s *=
@@ -188,7 +188,7 @@ impl Fleet {
     pub fn read_since(&self, batch: &Batch, from_s: i64, mut visit: impl FnMut(Reading)) {
         let rounds = batch.rounds.times_s().zip(batch.rounds_before..);
         for (time_s, number) in rounds.filter(|&(time_s, _)| time_s >= from_s) {
-            let hash = mix(mix(self.seed ^ time_s as u64) ^ u64::from(batch.seq));
+            let hash = self.hash_of_round(batch, time_s);
             let round = Round { number, time_s, hash, curve: daily_curve(time_s) };
             let visit = |row: Reading| {
                 if row.time_ms >= from_s * 1_000 {
@@ -207,6 +207,26 @@ impl Fleet {
         let collector = self.collector_at(meter, time_s);
         let round = Round { number: hash as u32, time_s, hash, curve: daily_curve(time_s) };
         self.reading(meter, round, self.district(collector), &self.feeders(collector))
+    }
+
+    /// Another value for the row at a place of a topic's batch, unless it is missing.
+    pub(super) fn read_record_again(
+        &self,
+        topic: Topic,
+        batch: &Batch,
+        place: u32,
+        hash: u64,
+    ) -> Option<Reading> {
+        let (time_s, places) = (batch.rounds.first_s, topic.places(batch.producer, batch.seq));
+        let mut ages_ms = ages_ms(batch, self.hash_of_round(batch, time_s), places.len());
+        let age_ms = *ages_ms.select_nth_unstable((places.end - 1 - place) as usize).1;
+        let meter = topic.meter_at(batch.producer, batch.seq, place);
+        let row = self.read_again(meter, time_s, hash)?;
+        Some(Reading { time_ms: row.time_ms - age_ms, ..row })
+    }
+
+    fn hash_of_round(&self, batch: &Batch, time_s: i64) -> u64 {
+        mix(mix(self.seed ^ time_s as u64) ^ u64::from(batch.seq))
     }
 
     fn read_collector(&self, batch: &Batch, round: Round, mut visit: impl FnMut(Reading)) {
@@ -236,13 +256,12 @@ impl Fleet {
         mut visit: impl FnMut(Reading),
     ) {
         let round = Round { number: batch.seq / topic.batches_a_round, ..round };
-        let meters = topic.meters(batch.producer, batch.seq);
-        let span_ms = u64::from(batch.rounds.step_ms.max(1));
-        let age_ms = |nth| (mix(!round.hash ^ nth as u64) % span_ms) as i64;
-        let mut ages_ms = Vec::from_iter((0..meters.len()).map(age_ms));
+        let places = topic.places(batch.producer, batch.seq);
+        let mut ages_ms = ages_ms(batch, round.hash, places.len());
         ages_ms.sort_unstable();
 
-        for (meter, age_ms) in meters.zip(ages_ms.into_iter().rev()) {
+        for (place, age_ms) in places.zip(ages_ms.into_iter().rev()) {
+            let meter = topic.meter_at(batch.producer, batch.seq, place);
             let collector = meter / self.size.meters_each;
             let (district, feeders) = (self.district(collector), self.feeders(collector));
             if let Some(row) = self.reading(meter, round, district, &feeders) {
@@ -292,6 +311,12 @@ struct Round {
     time_s: i64,
     hash: u64,
     curve: f32,
+}
+
+/// How long before its time the rows of a topic's batch are read, in no order.
+fn ages_ms(batch: &Batch, round_hash: u64, rows: usize) -> Vec<i64> {
+    let span_ms = u64::from(batch.rounds.step_ms.max(1));
+    (0..rows as u64).map(|nth| (mix(!round_hash ^ nth) % span_ms) as i64).collect()
 }
 
 /// Each collector's district, in order of the districts.
