@@ -54,8 +54,8 @@ pub struct Config {
     pub undrop_grace: Duration,
     /// The memory up to which the catalog may grow through this node. With none, it only has to fit a message.
     pub catalog_bytes: Option<u64>,
-    /// Once the newest claims of keyed tables take this much memory, they are folded into those on disk.
-    pub new_claims_bytes: u64,
+    /// The memory for a keyed table's newest claims, and for the filters of its others.
+    pub directory_bytes: u64,
 }
 
 impl Config {
@@ -92,7 +92,7 @@ impl Config {
             seal_without_after: Duration::from_secs(60),
             undrop_grace: Self::USUAL_UNDROP_GRACE,
             catalog_bytes: None,
-            new_claims_bytes: 128 << 20,
+            directory_bytes: 128 << 20,
         }
     }
 

@@ -102,7 +102,7 @@ impl Config {
     /// The memory that its roles count for themselves. Any worker may come to keep the ledger.
     fn own_memory_bytes(&self) -> usize {
         let Self { ledger, store, ingest, query, .. } = self;
-        let of_ledger = (ledger.catalog_bytes.unwrap_or(0) + ledger.new_claims_bytes) as usize;
+        let of_ledger = (ledger.catalog_bytes.unwrap_or(0) + ledger.directory_bytes) as usize;
         let of_store = if ledger.me.roles.worker { store.own_memory_bytes() } else { 0 };
         of_ledger
             + of_store

@@ -203,6 +203,7 @@ impl World {
         config.ledger.epoch_batches = state.epoch_batches;
         if state.is_cramped {
             config.ledger.checkpoint_entries = 8;
+            config.ledger.directory_bytes = 512;
             config.store.segment_batches = 4;
             config.store.merge_fan_in = 4;
             config.store.quiet_segment_bytes = 256;

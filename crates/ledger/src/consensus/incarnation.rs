@@ -198,7 +198,7 @@ pub(crate) async fn live(node: Arc<Node>) {
         node.reserve_space().await;
         let replica = Arc::new(
             Replica::new(node.host.clone(), node.storage.clone(), folder.clone())
-                .with_new_claims_bytes(node.config.new_claims_bytes),
+                .with_directory_bytes(node.config.directory_bytes),
         );
         let incarnation = one_incarnation(&node, &folder, replica.clone(), &mut promises);
         let Err(error) = OnHost::scope(node.host.clone(), incarnation).await;

@@ -3,6 +3,7 @@
 //! - `log/` and `vote`: Raft's log and ballot, synced before anything is promised;
 //! - `index-N`: records, epochs, sealed identities and the key directory, written as the log is applied and synced at checkpoints;
 //! - `index-N-spare`: a second copy of that index's files;
+//! - `index-N-keys`: the runs of the key directory, which are derived from that index;
 //! - `head`: all the rest of the state as of the last checkpoint, and which index goes with it.
 //!
 //! Every part is checksummed, and checked from time to time. What can be neither read nor mended is

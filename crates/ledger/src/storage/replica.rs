@@ -20,7 +20,7 @@ use tallyfold_model::{Code, PartitionId, Result, Snapshot, Version, encoding::po
 
 use super::{
     Index, decode,
-    directory::Directories,
+    directory::{Directories, RUNS_SUFFIX},
     frame::{self, Salt},
     index,
     outlines::Recalled,
@@ -131,8 +131,8 @@ pub struct Replica {
     swept: Mutex<Snapshot>,
     /// The `applied_bytes` of the view on disk.
     saved_bytes: AtomicU64,
-    /// See [`crate::Config::new_claims_bytes`].
-    new_claims_bytes: u64,
+    /// See [`crate::Config::directory_bytes`].
+    directory_bytes: u64,
 }
 
 impl Replica {
@@ -144,13 +144,13 @@ impl Replica {
             saved: Mutex::default(),
             swept: Mutex::default(),
             saved_bytes: AtomicU64::new(0),
-            new_claims_bytes: u64::MAX,
+            directory_bytes: u64::MAX,
         }
     }
 
-    /// The same with a limit on the memory of the claims that its sweeps have yet to fold.
-    pub fn with_new_claims_bytes(self, new_claims_bytes: u64) -> Self {
-        Self { new_claims_bytes, ..self }
+    /// The same with a limit on the memory of a key directory.
+    pub fn with_directory_bytes(self, directory_bytes: u64) -> Self {
+        Self { directory_bytes, ..self }
     }
 
     /// The last checkpoint, if there is one and either of its copies can be read.
@@ -192,7 +192,11 @@ impl Replica {
         Ok(View {
             head,
             index: self.open_index(generation)?,
-            directories: Arc::default(),
+            directories: Arc::new(Directories::new(
+                self.host.clone(),
+                &self.index_path(generation),
+                self.directory_bytes,
+            )),
             recalled: Recalled::default(),
             generation,
             applied_bytes: 0,
@@ -236,9 +240,7 @@ impl Replica {
         if may_hold_garbage || !view.head.state.ownership.0.is_empty() {
             view.index.begin_sweep(view.head.snapshot())?;
         }
-        for table in view.unfolded_tables(self.new_claims_bytes) {
-            view.fold_directory(table)?;
-        }
+        view.tend_directories()?;
         if view.needs_purge()? {
             view.purge_directory()?;
         }
@@ -281,7 +283,7 @@ impl Replica {
         let replay_bytes = view.applied_bytes.saturating_sub(self.saved_bytes.load(Relaxed));
         replay_bytes > MOST_REPLAY_BYTES
             || self.may_hold_garbage(view)
-            || !view.unfolded_tables(self.new_claims_bytes).is_empty()
+            || view.directories_need_tending()
             || view.needs_purge() != Ok(false)
     }
 
@@ -298,7 +300,7 @@ impl Replica {
             let is_stale_copy = name == HEAD_COPY && !view.head.state.is_extended();
             if is_stale_copy
                 || name.starts_with("index-")
-                    && path.trim_end_matches(spare_files::SUFFIX)
+                    && path.trim_end_matches(spare_files::SUFFIX).trim_end_matches(RUNS_SUFFIX)
                         != self.index_path(view.generation)
             {
                 self.host.remove(&path)?;

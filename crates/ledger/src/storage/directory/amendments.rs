@@ -53,13 +53,9 @@ impl<'a> Amendments<'a> {
         if let Some(owners) = self.changed.get(&(table, key)) {
             return Ok(owners.clone());
         }
-        let _no_fold_meanwhile = self.view.directories.folding.read();
-        match self.view.with_buffer(table, Freshness::Exactly, |it| (it.get(key), it.layout))? {
-            (Some(owners), _) => Ok(owners),
-            // Any later claim would be in the journal.
-            (None, layout) if Some(layout.folded) <= unclaimed_at => Ok(None),
-            (None, layout) => Ok(self.view.directory_page(table, layout, key)?.owners(key)),
-        }
+        // Any later claim is in a later run.
+        let after = unclaimed_at.unwrap_or(Snapshot::EMPTY);
+        Ok(self.view.last_owners(table, &[key], after, Freshness::Exactly)?.pop().flatten())
     }
 }
 

@@ -1,21 +1,30 @@
-//! A directory's journal as a hash table. It is only a cache, which each reader brings up to its own view.
+//! What is derived from a table's pages and journal: its runs, and a hash table of the newest changes.
+//!
+//! Each reader brings that up to its own view. If any of it is damaged, it is made again.
 
+use std::sync::Arc;
+
+use parking_lot::MutexGuard;
 use rustc_hash::FxHashMap;
-use tallyfold_model::{KeyFingerprint, Owners, PartitionId, Result, Snapshot, TableId};
+use tallyfold_model::{Code, KeyFingerprint, Owners, Result, Snapshot, Span, TableId};
 
-use super::page::{Change, Layout, Page};
+use super::{
+    Buffers,
+    page::Page,
+    run::{Run, RunWriter},
+    run_files::{end_of, keys_in, unfolded_in},
+};
 use crate::storage::View;
 
-/// About what a key of the journal takes here, and while it is folded.
-pub const BYTES_A_KEY: u64 = 64;
-
-/// The last owners of each key that has changed after [`Layout::folded`].
 pub struct Buffer {
-    pub layout: Layout,
+    /// They follow each other from the log's start.
+    pub runs: Vec<Arc<Run>>,
     /// How far it has read the journal.
     through: Snapshot,
-    sole: FxHashMap<KeyFingerprint, PartitionId>,
-    others: FxHashMap<KeyFingerprint, Option<Owners>>,
+    /// The last owners of each key that has changed after the runs.
+    newest: FxHashMap<KeyFingerprint, Option<Owners>>,
+    /// How many changes that took.
+    unfolded: u64,
 }
 
 /// Whether a reader may be told of changes that are later than its view.
@@ -26,35 +35,41 @@ pub enum Freshness {
 }
 
 impl Buffer {
-    /// `None` if the key has not changed.
+    pub fn after(runs: Vec<Arc<Run>>) -> Self {
+        Self { through: end_of(&runs), runs, newest: FxHashMap::default(), unfolded: 0 }
+    }
+
+    /// `None` if the key has not changed after the runs.
     pub fn get(&self, key: KeyFingerprint) -> Option<Option<Owners>> {
-        let sole = self.sole.get(&key).map(|&owner| Some(Owners::only(owner)));
-        sole.or_else(|| self.others.get(&key).cloned())
+        self.newest.get(&key).cloned()
     }
 
-    pub fn keys(&self) -> u64 {
-        (self.sole.len() + self.others.len()) as u64
+    /// At least how many keys the table has, and how many changes its journal has.
+    pub fn keys_and_unfolded(&self) -> (u64, u64) {
+        (keys_in(&self.runs) + self.newest.len() as u64, unfolded_in(&self.runs) + self.unfolded)
     }
 
-    /// In no order.
-    pub fn changes(&self) -> impl Iterator<Item = Change> {
-        let sole = self.sole.iter().map(|(&key, &owner)| (key, Some(Owners::only(owner))));
-        sole.chain(self.others.iter().map(|(&key, owners)| (key, owners.clone())))
+    /// Its runs, and one in memory of the newest changes.
+    pub fn all_runs(&self) -> Result<Vec<Arc<Run>>> {
+        let mut changes = Vec::from_iter(self.newest.iter().map(|(&key, it)| (key, it.clone())));
+        changes.sort_unstable_by_key(|&(key, _)| key);
+        let span = Span { after: end_of(&self.runs), through: self.through };
+        let mut writer = RunWriter::new(span, (changes.len() as u64, self.unfolded), true, None);
+        writer.add(changes)?;
+        Ok([self.runs.clone(), vec![Arc::new(writer.finish()?)]].concat())
     }
 
-    fn insert(&mut self, (key, owners): Change) {
-        if let Some(owner) = owners.as_ref().and_then(Owners::sole) {
-            self.others.remove(&key);
-            self.sole.insert(key, owner);
-        } else {
-            self.sole.remove(&key);
-            self.others.insert(key, owners);
+    /// Puts a run in the place of those that it was merged from, unless they have gone meanwhile.
+    pub fn replace(&mut self, old: &[Arc<Run>], new: Arc<Run>) {
+        let are_old = |some: &[Arc<Run>]| some.iter().zip(old).all(|(a, b)| Arc::ptr_eq(a, b));
+        if let Some(first) = self.runs.windows(old.len()).position(are_old) {
+            self.runs.splice(first..first + old.len(), [new]);
         }
     }
 }
 
 impl View {
-    /// Reads a table's buffer. The caller must keep folds away meanwhile.
+    /// Reads a table's buffer. Nobody else can meanwhile, so runs had better be read afterwards.
     pub(super) fn with_buffer<T>(
         &self,
         table: TableId,
@@ -63,17 +78,70 @@ impl View {
     ) -> Result<T> {
         let (at, mut buffers) = (self.head.snapshot(), self.directories.buffers.lock());
         let is_usable = |it: &Buffer| freshness == Freshness::AtLeast || it.through <= at;
-        let mut buffer = match buffers.remove(&table).filter(is_usable) {
-            Some(buffer) => buffer,
-            None => {
-                let (layout, (sole, others)) = (self.directory_layout(table)?, Default::default());
-                Buffer { layout, through: layout.folded, sole, others }
-            }
-        };
-        for pair in self.directory_journal(table, buffer.through) {
-            Page::decode(&pair?.1)?.into_changes().into_iter().for_each(|it| buffer.insert(it));
+        if let Some(buffer) = buffers.get(&table).filter(|it| is_usable(it) && at <= it.through) {
+            return Ok(read(buffer));
         }
-        buffer.through = buffer.through.max(at);
+        let buffer = match buffers.remove(&table).filter(is_usable) {
+            Some(buffer) => self.read_journal(table, buffer, false)?,
+            None => self.read_journal(table, self.load_buffer(table, &buffers)?, true)?,
+        };
         Ok(read(buffers.entry(table).or_insert(buffer)))
+    }
+
+    /// Reads a table's runs. If one cannot be read, they are made anew and it is tried once more.
+    pub(super) fn with_sound_runs<T>(
+        &self,
+        table: TableId,
+        mut read: impl FnMut() -> Result<T>,
+    ) -> Result<T> {
+        read().or_else(|error| {
+            if error.code != Code::Corrupt {
+                return Err(error);
+            }
+            tracing::warn!("the runs of a key directory are made again: {}", error.for_log());
+            let mut buffers = self.directories.buffers.lock();
+            buffers.remove(&table);
+            self.directories.files.remove_all(table)?;
+            drop(buffers);
+            read()
+        })
+    }
+
+    /// The runs on disk, or else one of the pages, which no fold may change meanwhile.
+    fn load_buffer(&self, table: TableId, _locked: &MutexGuard<Buffers>) -> Result<Buffer> {
+        let (files, layout) = (&self.directories.files, self.directory_layout(table)?);
+        let mut runs = files.load(table, self.head.snapshot().max(layout.folded))?;
+        if end_of(&runs) < layout.folded {
+            let pages =
+                self.directory_pages(table).map(|it| Ok(Page::decode(&it?.1)?.into_changes()));
+            let span = Span { after: Snapshot::EMPTY, through: layout.folded };
+            runs = vec![files.write(table, span, (layout.keys, 0), pages)?];
+        }
+        Ok(Buffer::after(runs))
+    }
+
+    /// Merging is left to sweeps, unless the buffer `is_new`, and all of the journal may be before it.
+    pub(super) fn read_journal(
+        &self,
+        table: TableId,
+        mut buffer: Buffer,
+        is_new: bool,
+    ) -> Result<Buffer> {
+        let files = &self.directories.files;
+        for record in self.directory_journal(table, buffer.through) {
+            let (at, bytes) = record?;
+            let changes = Page::decode(&bytes)?.into_changes();
+            (buffer.through, buffer.unfolded) = (at, buffer.unfolded + changes.len() as u64);
+            buffer.newest.extend(changes);
+            if buffer.newest.len() as u64 >= files.buffered_keys() {
+                buffer = Buffer::after(buffer.all_runs()?);
+                if is_new && let Some((old, new)) = files.merge_due(table, &buffer.runs)? {
+                    buffer.replace(&old, new);
+                    old.iter().try_for_each(|run| files.remove(run))?;
+                }
+            }
+        }
+        buffer.through = buffer.through.max(self.head.snapshot());
+        Ok(buffer)
     }
 }

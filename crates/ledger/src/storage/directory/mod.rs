@@ -2,9 +2,11 @@
 //!
 //! Fingerprints are spread evenly, so the keys of one batch share no page, and to rewrite a page for
 //! each would cost every replica some ten microseconds a key. An entry of the log therefore only appends
-//! its changes to a *journal* (`amendments`). Once the journal has grown by a share of the directory, a
-//! sweep folds it into the pages in one pass (`fold`). A `buffer` has the journal in memory, so a look-up
-//! is at most one read of the index.
+//! its changes to a *journal* in the index (`amendments`). A sweep folds that into the index's *pages*
+//! only once most of it is outdated (`fold`).
+//!
+//! Look-ups read neither. They read a `buffer` of the newest changes, and a few sorted `run`s of the
+//! others, which are derived from the pages and the journal, and merged in tiers (`run_files`).
 //!
 //! A record of the journal never changes, so it does no harm if it is ahead of the head after a crash.
 //! Pages take in only changes before which no replay of the log can begin.
@@ -12,88 +14,89 @@
 mod amendments;
 mod buffer;
 mod fold;
+#[cfg(test)]
+mod measure;
 mod page;
 mod recent;
+mod run;
+mod run_files;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
+use tallyfold_host::Host;
 use tallyfold_model::{KeyFingerprint, Owners, Result, Shard, Snapshot, TableId};
 
 pub(super) use self::amendments::Amendments;
 use self::{
     buffer::{Buffer, Freshness},
-    page::{Change, Layout, overlay},
+    page::{Change, Layout},
     recent::RecentChanges,
+    run::merged,
+    run_files::RunFiles,
 };
 use super::{Pairs, View, decode, keys};
 
-/// A fold waits while so many keys are looked up, and all other readers wait behind it.
-const KEYS_AT_ONCE: usize = 1024;
+/// After an index's path, it names the folder of its directories' runs.
+pub(super) const RUNS_SUFFIX: &str = "-keys";
+/// The log waits while so many keys are looked for in a buffer.
+const KEYS_AT_ONCE: usize = 4096;
+
+type Buffers = BTreeMap<TableId, Buffer>;
+type Claims = Vec<(KeyFingerprint, Owners)>;
 
 /// What all views of one index share of its directories.
-#[derive(Default)]
 pub(super) struct Directories {
-    /// Whoever holds it for reading finds the pages, their layout and the journal in step.
-    folding: RwLock<()>,
-    buffers: Mutex<BTreeMap<TableId, Buffer>>,
+    /// Whoever holds it finds the journal whole after the pages' [`Layout::folded`].
+    buffers: Mutex<Buffers>,
+    files: RunFiles,
     recent: RwLock<RecentChanges>,
+}
+
+impl Directories {
+    /// See [`crate::Config::directory_bytes`].
+    pub fn new(host: Host, index_path: &str, budget_bytes: u64) -> Self {
+        let files = RunFiles::new(host, format!("{index_path}{RUNS_SUFFIX}"), budget_bytes);
+        Self { buffers: Mutex::default(), files, recent: RwLock::default() }
+    }
 }
 
 impl View {
     /// The owners of each of some keys, as of this view or a later one.
     pub fn owners(&self, table: TableId, keys: &[KeyFingerprint]) -> Result<Vec<Option<Owners>>> {
-        let mut in_order = Vec::from_iter(keys.iter().copied().zip(0..));
-        in_order.sort_unstable();
-        let mut all = vec![None; keys.len()];
-        for some in in_order.chunks(KEYS_AT_ONCE) {
-            let _no_fold_meanwhile = self.directories.folding.read();
-            let mut unchanged = Vec::new();
-            let layout = self.with_buffer(table, Freshness::AtLeast, |buffer| {
-                for &(key, nth) in some {
-                    match buffer.get(key) {
-                        Some(owners) => all[nth] = owners,
-                        None => unchanged.push((buffer.layout.page_of(key).start, key, nth)),
-                    }
-                }
-                buffer.layout
-            })?;
-            for of_page in unchanged.chunk_by(|one, next| one.0 == next.0) {
-                let page = self.directory_page(table, layout, of_page[0].1)?;
-                of_page.iter().for_each(|&(_, key, nth)| all[nth] = page.owners(key));
-            }
+        let mut all = Vec::with_capacity(keys.len());
+        for some in keys.chunks(KEYS_AT_ONCE) {
+            all.extend(self.last_owners(table, some, Snapshot::EMPTY, Freshness::AtLeast)?);
         }
         Ok(all)
     }
 
-    /// Every key that has no [sole](Owners::sole) owner, as of this view or a later one.
-    pub fn exceptions(
+    /// It may take a key for unclaimed that has not changed after a snapshot.
+    fn last_owners(
         &self,
         table: TableId,
-        mut visit: impl FnMut(KeyFingerprint, &Owners),
-    ) -> Result<()> {
-        let (pages, mut changes) = {
-            let _no_fold_meanwhile = self.directories.folding.read();
-            let changes: Vec<_> =
-                self.with_buffer(table, Freshness::AtLeast, |it| it.changes().collect())?;
-            (self.directory_pages(table, 0), changes)
-        };
-        changes.sort_unstable_by_key(|&(key, _)| key);
-        let mut visit = |(key, owners): &Change| {
-            owners.iter().filter(|it| it.sole().is_none()).for_each(|it| visit(*key, it));
-        };
-        for pair in pages {
-            let is_unchanged =
-                |it: &&Change| changes.binary_search_by_key(&it.0, |it| it.0).is_err();
-            page::Page::decode_exceptions(&pair?.1)?
-                .iter()
-                .filter(is_unchanged)
-                .for_each(&mut visit);
-        }
-        changes.iter().for_each(visit);
-        Ok(())
+        keys: &[KeyFingerprint],
+        after: Snapshot,
+        freshness: Freshness,
+    ) -> Result<Vec<Option<Owners>>> {
+        self.with_sound_runs(table, || {
+            let (mut all, runs) = self.with_buffer(table, freshness, |buffer| {
+                let runs = buffer.runs.iter().filter(|run| after < run.span().through).cloned();
+                (Vec::from_iter(keys.iter().map(|&key| buffer.get(key))), Vec::from_iter(runs))
+            })?;
+            if !runs.is_empty() {
+                let numbered = keys.iter().copied().zip(0..);
+                let mut sought = Vec::from_iter(numbered.filter(|&(_, nth)| all[nth].is_none()));
+                sought.sort_unstable();
+                for run in runs.iter().rev() {
+                    run.take(&mut sought, |nth: usize, owners| all[nth] = Some(owners))?;
+                }
+            }
+            Ok(all.into_iter().map(Option::flatten).collect())
+        })
     }
 
     /// See [`crate::Ledger::keys_of`].
@@ -103,31 +106,44 @@ impl View {
         from: KeyFingerprint,
         most: usize,
     ) -> Result<(Vec<KeyFingerprint>, Option<KeyFingerprint>)> {
-        let (pages, mut changes) = {
-            let _no_fold_meanwhile = self.directories.folding.read();
-            let later = |buffer: &Buffer| buffer.changes().filter(|it| from <= it.0).collect();
-            let changes: Vec<_> = self.with_buffer(table, Freshness::AtLeast, later)?;
-            let start = self.directory_layout(table)?.page_of(from).start;
-            (self.directory_pages(table, start), changes)
-        };
-        changes.sort_unstable_by_key(|&(key, _)| key);
-        let is_owned = |(key, owners): Change| {
-            (from <= key && owners?.tenures().any(|(_, it)| it == partition)).then_some(key)
-        };
-        let (mut changes, mut claims, mut owned) = (&changes[..], Vec::new(), Vec::new());
-        for pair in pages {
-            let (key, bytes) = pair?;
-            let start = KeyFingerprint(keys::fingerprint_in(&key));
-            let before;
-            (before, changes) = changes.split_at(changes.partition_point(|it| it.0 < start));
-            owned.extend(overlay(claims, before).into_iter().filter_map(is_owned));
-            if owned.len() >= most {
-                return Ok((owned, Some(start)));
+        let is_owned = |(_, owners): &(_, Owners)| owners.tenures().any(|(_, it)| it == partition);
+        let (owned, next) = self.claims_where(table, from, most, is_owned)?;
+        Ok((owned.into_iter().map(|(key, _)| key).collect(), next))
+    }
+
+    /// The keys that have no [sole](Owners::sole) owner, as of this view or a later one. It reads all keys.
+    pub fn exceptions(
+        &self,
+        table: TableId,
+        mut visit: impl FnMut(KeyFingerprint, &Owners),
+    ) -> Result<()> {
+        let is_exception = |(_, owners): &(_, Owners)| owners.sole().is_none();
+        let (all, _) = self.claims_where(table, KeyFingerprint(0), usize::MAX, is_exception)?;
+        all.iter().for_each(|(key, owners)| visit(*key, owners));
+        Ok(())
+    }
+
+    /// About so many claims that pass a test, from a fingerprint on, and the one from which there may be more.
+    fn claims_where(
+        &self,
+        table: TableId,
+        from: KeyFingerprint,
+        most: usize,
+        passes: impl Fn(&(KeyFingerprint, Owners)) -> bool,
+    ) -> Result<(Claims, Option<KeyFingerprint>)> {
+        self.with_sound_runs(table, || {
+            let runs = self.with_buffer(table, Freshness::AtLeast, Buffer::all_runs)??;
+            let mut claims = Vec::new();
+            for chunk in merged(&runs, from.0) {
+                let (changes, end) = chunk?;
+                let claimed = changes.into_iter().filter_map(|(key, it): Change| Some((key, it?)));
+                claims.extend(claimed.filter(&passes));
+                if claims.len() >= most && end < Layout::END {
+                    return Ok((claims, Some(KeyFingerprint(end))));
+                }
             }
-            claims = page::Page::decode(&bytes)?.into_changes();
-        }
-        owned.extend(overlay(claims, changes).into_iter().filter_map(is_owned));
-        Ok((owned, None))
+            Ok((claims, None))
+        })
     }
 
     /// At least those keys that have several owners, and have been handed over after a snapshot. One may
@@ -139,10 +155,10 @@ impl View {
         mut visit: impl FnMut(KeyFingerprint, &Owners),
     ) -> Result<()> {
         let records: Pairs = {
-            let _no_fold_meanwhile = self.directories.folding.read();
-            let journal = self.directory_journal(table, after);
+            let _no_fold_meanwhile = self.directories.buffers.lock();
+            let journal = self.journal_pairs(table, after);
             match after < self.directory_layout(table)?.folded {
-                true => Box::new(self.directory_pages(table, 0).chain(journal)),
+                true => Box::new(self.directory_pages(table).chain(journal)),
                 false => journal,
             }
         };
@@ -159,23 +175,21 @@ impl View {
         stored.map_or(Ok(Layout::default()), |bytes| decode::<Layout>(&bytes)?.checked())
     }
 
-    /// The page that has a key, if any has.
-    fn directory_page(
+    fn directory_pages(&self, table: TableId) -> Pairs {
+        self.index.range(keys::directory_page(table, 0)..keys::directory_page(table, u64::MAX))
+    }
+
+    /// The records from after a snapshot through this view's, each with its own.
+    fn directory_journal(
         &self,
         table: TableId,
-        layout: Layout,
-        key: KeyFingerprint,
-    ) -> Result<page::Page> {
-        let stored = self.index.get(&keys::directory_page(table, layout.page_of(key).start))?;
-        stored.map_or(Ok(page::Page::default()), |bytes| page::Page::decode(&bytes))
+        after: Snapshot,
+    ) -> impl Iterator<Item = Result<(Snapshot, Bytes)>> {
+        let pairs = self.journal_pairs(table, after);
+        pairs.map(|pair| pair.map(|(key, record)| (keys::snapshot_in(&key), record)))
     }
 
-    fn directory_pages(&self, table: TableId, start: u64) -> Pairs {
-        self.index.range(keys::directory_page(table, start)..keys::directory_page(table, u64::MAX))
-    }
-
-    /// The records from after a snapshot through this view's.
-    fn directory_journal(&self, table: TableId, after: Snapshot) -> Pairs {
+    fn journal_pairs(&self, table: TableId, after: Snapshot) -> Pairs {
         let end = |at: Snapshot| keys::directory_journal(table, Snapshot(at.0.saturating_add(1)));
         match after < self.head.snapshot() {
             true => self.index.range(end(after)..end(self.head.snapshot())),

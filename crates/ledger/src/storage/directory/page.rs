@@ -1,4 +1,4 @@
-//! The form of a directory's pages, which the records of its journal have too, and which keys each has.
+//! The form of a directory's pages, which its runs and the records of its journal have too, and which keys each has.
 
 use std::ops::Range;
 
@@ -9,7 +9,7 @@ use tallyfold_model::{Error, KeyFingerprint, Owners, Result, Snapshot};
 
 use crate::storage::{decode, encode};
 
-/// A look-up decodes a whole page, and each page takes some thirty bytes besides its keys.
+/// Each page of the index takes some thirty bytes besides its keys.
 const MOST_KEYS_A_PAGE: u64 = 256;
 
 /// A key and its owners. One without any has been released.
@@ -49,10 +49,11 @@ impl Page {
         decode(Reader::new(bytes).bytes()?)
     }
 
-    pub fn owners(&self, key: KeyFingerprint) -> Option<Owners> {
+    /// `None` if it lacks the key.
+    pub fn change(&self, key: KeyFingerprint) -> Option<Option<Owners>> {
         match self.sole.binary_search_by_key(&key.0, |&(key, _)| key) {
-            Ok(at) => Some(Owners::only(self.sole[at].1)),
-            Err(_) => self.exceptions.iter().find(|(other, _)| *other == key)?.1.clone(),
+            Ok(at) => Some(Some(Owners::only(self.sole[at].1))),
+            Err(_) => Some(self.exceptions.iter().find(|(other, _)| *other == key)?.1.clone()),
         }
     }
 
@@ -60,12 +61,12 @@ impl Page {
     pub fn into_changes(self) -> Vec<Change> {
         let sole = self.sole.into_iter();
         let sole = sole.map(|(key, owner)| (KeyFingerprint(key), Some(Owners::only(owner))));
-        overlay(sole.collect(), &self.exceptions)
+        overlay(sole.collect(), self.exceptions)
     }
 }
 
 /// Merges two lists that are in order. A key that is in both has the owners of the later.
-pub fn overlay(earlier: Vec<Change>, later: &[Change]) -> Vec<Change> {
+pub fn overlay(earlier: Vec<Change>, later: Vec<Change>) -> Vec<Change> {
     if later.is_empty() {
         return earlier;
     }
@@ -74,7 +75,7 @@ pub fn overlay(earlier: Vec<Change>, later: &[Change]) -> Vec<Change> {
     for change in later {
         all.extend(std::iter::from_fn(|| earlier.next_if(|it| it.0 < change.0)));
         earlier.next_if(|it| it.0 == change.0);
-        all.push(change.clone());
+        all.push(change);
     }
     all.extend(earlier);
     all
@@ -110,9 +111,9 @@ impl Layout {
         start..start.saturating_add(length)
     }
 
-    /// Begins a split if so many more keys call for one, unless a crash has left another unfinished.
-    pub fn make_room(&mut self, more_keys: u64) {
-        let bits = (self.keys + more_keys).div_ceil(MOST_KEYS_A_PAGE).next_power_of_two().ilog2();
+    /// Begins a split if so many keys call for one, unless a crash has left another unfinished.
+    pub fn make_room(&mut self, keys: u64) {
+        let bits = keys.div_ceil(MOST_KEYS_A_PAGE).next_power_of_two().ilog2();
         self.split = self.split.or((self.bits < bits).then_some((bits, 0)));
     }
 

@@ -1,23 +1,28 @@
-//! The directory on disk against a plain map, through folds, splits and replays.
+//! The directory on disk against a plain map, through merges, folds, replays, crashes and rot.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
-use tallyfold_host::{Host, MemoryMachine};
-use tallyfold_model::{Code, Error, NodeId, PartitionId, RetentionWatermark};
+use tallyfold_host::{Disk, Host, MemoryMachine};
+use tallyfold_model::{Code, Error, NodeId, PartitionId, RetentionWatermark, Version};
 
 use super::*;
 use crate::{
     Storage,
     consensus::{Ballot, LogId},
-    rules::Directory,
+    rules::{ClusterVersion, Directory},
     storage::{Index, Replica, Writes},
 };
 
 const TABLE: TableId = TableId(1);
 
+/// A buffer then takes 64 keys, and only runs of up to 3,276 have filters.
+const BUDGET_BYTES: u64 = 16 << 10;
+
 struct World {
+    machine: MemoryMachine,
+    replica: Replica,
     view: View,
     truth: BTreeMap<KeyFingerprint, Owners>,
     released: Vec<KeyFingerprint>,
@@ -26,11 +31,34 @@ struct World {
 
 impl World {
     fn new(seed: u64) -> Self {
-        let replica = Replica::new(Host::new(MemoryMachine::new(0)), Storage::Plain, "l".into());
+        let machine = MemoryMachine::new(seed);
+        let replica = replica_on(&machine);
         let mut view = replica.empty_view().unwrap();
         view.head.state.ownership.0.entry(TABLE).or_default();
+        view.head.state.membership.version = ClusterVersion::at(Version::V12);
         let (truth, released) = Default::default();
-        Self { view, truth, released, random: Xoshiro256PlusPlus::seed_from_u64(seed) }
+        let random = Xoshiro256PlusPlus::seed_from_u64(seed);
+        Self { machine, replica, view, truth, released, random }
+    }
+
+    fn sweep(&self) -> Result<()> {
+        self.replica.sweep(&self.view, u64::MAX)
+    }
+
+    /// Goes on from the last checkpoint, which must be of the present view.
+    fn lose_power(&mut self) {
+        self.machine = self.machine.power_loss();
+        self.replica = replica_on(&self.machine);
+        self.view = self.replica.load().unwrap().unwrap();
+        self.replica.keep_only(&self.view).unwrap();
+    }
+
+    fn folder_of_runs(&self) -> String {
+        format!("l/index-{:016x}{RUNS_SUFFIX}", self.view.generation)
+    }
+
+    fn files_of_runs(&self) -> Vec<String> {
+        self.machine.list(&self.folder_of_runs()).unwrap()
     }
 
     /// Applies an entry that claims some new keys, and hands over or releases one in so many of the others.
@@ -97,6 +125,11 @@ impl World {
     }
 }
 
+fn replica_on(machine: &MemoryMachine) -> Replica {
+    let replica = Replica::new(Host::new(machine.clone()), Storage::Plain, "l".into());
+    replica.with_directory_bytes(BUDGET_BYTES)
+}
+
 /// An index that takes only so many more writes.
 struct Failing(Arc<dyn Index>, Mutex<usize>);
 
@@ -133,20 +166,107 @@ impl Index for Failing {
 }
 
 #[test]
-fn owners_are_the_same_whenever_the_journal_is_folded() {
+fn owners_are_the_same_whenever_runs_are_merged_and_the_journal_is_folded() {
     for seed in 0..4 {
         let mut world = World::new(seed);
-        for _ in 0..20 {
+        for _ in 0..40 {
             let (earlier, new_keys) = (world.view.clone(), world.random.random_range(..200));
             world.advance(new_keys, 20);
-            match world.random.random_range(0..4) {
+            match world.random.random_range(0..16) {
                 0 => world.view.fold_directory(TABLE).unwrap(),
                 1 => earlier.fold_directory(TABLE).unwrap(),
+                2..5 => earlier.tend_directories().unwrap(),
+                5..10 => world.view.tend_directories().unwrap(),
                 _ => {}
             }
             world.check();
         }
     }
+}
+
+#[test]
+fn runs_outlive_a_power_loss_at_any_step_of_a_sweep() {
+    for steps in 0..60 {
+        let mut world = World::new(steps);
+        for round in 0..3 {
+            (0..4).for_each(|_| world.advance(70, 4));
+            world.view.head.state.ownership.0.get_mut(&TABLE).unwrap().vacated_at = Snapshot(1);
+            world.replica.checkpoint(&world.view).unwrap();
+            world.machine.halt_after(steps / 2);
+            _ = world.sweep();
+            if round == 1 && steps % 2 == 0 {
+                _ = world.view.purge_directory();
+            }
+            world.lose_power();
+            world.check();
+        }
+    }
+}
+
+#[test]
+fn a_restart_uses_the_runs_that_it_finds_and_makes_damaged_ones_again() {
+    let mut world = World::new(1);
+    for _ in 0..30 {
+        world.advance(100, 50);
+        world.sweep().unwrap();
+    }
+    world.machine.sync_folder(&world.folder_of_runs()).unwrap();
+    let files = world.files_of_runs();
+    world.lose_power();
+    world.check();
+    world.sweep().unwrap();
+    assert!(files.len() > 1 && files == world.files_of_runs());
+
+    for round in 0..20 {
+        let files = world.files_of_runs();
+        world.machine.flip_bit(&world.folder_of_runs()).unwrap();
+        if round % 2 == 0 {
+            world.lose_power();
+        }
+        world.check();
+        world.sweep().unwrap();
+        assert!(round % 2 == 1 || files != world.files_of_runs());
+    }
+}
+
+#[test]
+fn a_disk_that_takes_no_run_stops_no_look_up() {
+    let mut world = World::new(2);
+    (0..8).for_each(|_| world.advance(100, 50));
+    world.replica.checkpoint(&world.view).unwrap();
+    world.lose_power();
+    world.machine.set_capacity(Some(world.machine.used_bytes()));
+    world.check();
+    world.view.tend_directories().unwrap();
+    world.check();
+}
+
+#[test]
+fn growth_is_never_folded_and_no_run_outlives_a_purge_or_its_table() {
+    let mut world = World::new(3);
+    for _ in 0..60 {
+        world.advance(100, 200);
+        world.sweep().unwrap();
+    }
+    assert_eq!(world.view.directory_layout(TABLE).unwrap().folded, Snapshot::EMPTY);
+    let runs = |view: &View| view.with_buffer(TABLE, Freshness::AtLeast, Buffer::all_runs);
+    let traces = |world: &World| {
+        let runs = runs(&world.view).unwrap().unwrap();
+        let all = runs.chunks(1).flat_map(|run| merged(run, 0)).flat_map(|it| it.unwrap().0);
+        all.filter(|(key, _)| world.released.contains(key)).count()
+    };
+    assert!(traces(&world) > 0 && world.files_of_runs().len() < 8);
+
+    let at = world.view.head.snapshot();
+    world.view.head.state.ownership.0.get_mut(&TABLE).unwrap().vacated_at = at;
+    world.view.purge_directory().unwrap();
+    assert_eq!((traces(&world), world.files_of_runs().len()), (0, 1));
+    world.check();
+
+    world.view.head.state.ownership.0.clear();
+    assert!(world.replica.needs_sweep(&world.view));
+    world.sweep().unwrap();
+    assert!(world.files_of_runs().is_empty());
 }
 
 #[test]
