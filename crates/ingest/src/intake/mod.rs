@@ -25,6 +25,7 @@ mod place;
 mod quorum;
 mod relayed;
 mod relayed_keys;
+mod relayed_parts;
 mod restore;
 mod restore_keyed;
 mod route;
@@ -138,7 +139,10 @@ impl Intake {
         let writer = Writer::start(&host, net.clone(), ledger.clone(), config.erasure_grace());
         relayed::serve(&net, &ledger, &writer);
         relayed_keys::serve(&net, &ledger);
-        Self::start(config, host, net, LedgerClient::Gateway { ledger, writer }, dictionaries)
+        let ledger = LedgerClient::Gateway { ledger, writer };
+        let intake = Self::start(config, host, net, ledger, dictionaries);
+        intake.serve_parts();
+        intake
     }
 
     /// Has a gateway carry out the [expiries](crate::expiry) that the ledger's leader gives it.

@@ -10,13 +10,16 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tallyfold_ledger::{Claim, HandOver, Ledger, LogPosition, LookedUp};
-use tallyfold_model::{BatchId, Entry, PartitionId, Result, Snapshot, TableId, TimeSpan, Version};
-use tallyfold_net::{Method, Net, Purpose, Request};
+use tallyfold_model::{
+    BatchId, Entry, Error, PartitionId, Result, Snapshot, TableId, TimeSpan, Version,
+};
+use tallyfold_net::{Linger, Method, Net, Purpose, Request};
 use tokio::time::timeout;
 
 use super::ledger::LedgerClient;
 
 const FEED_TIMEOUT: Duration = Duration::from_secs(5);
+const HAND_OVER_LINGER: Duration = Duration::from_millis(500);
 
 const fn method(id: u8) -> Method {
     Method { id, purpose: Purpose::Ledger, cancellable: true }
@@ -29,6 +32,12 @@ impl Request for HandOverWithLead {
     type Reply = Option<Snapshot>;
     const METHOD: Method = method(178);
     const SINCE: Version = Version::V12;
+
+    /// Nobody waits for a hand-over with a lead, so it shares the packets of commits.
+    fn linger(&self) -> Linger {
+        let linger = if self.2 > 0 { HAND_OVER_LINGER } else { Duration::ZERO };
+        Linger { request: linger, reply: linger }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -131,7 +140,11 @@ impl LedgerClient {
         match self {
             Self::Gateway { ledger, .. } => ledger.hand_over(table, keys, lead_micros).await,
             Self::Worker(worker) if worker.relay.net.versions().has(HandOverWithLead::SINCE) => {
-                worker.relay.call(&HandOverWithLead(table, keys, lead_micros)).await
+                // If it fails, the next batch asks again.
+                let gateway =
+                    self.relaying_gateway().ok_or_else(|| Error::unavailable("no gateway"))?;
+                let request = HandOverWithLead(table, keys, lead_micros);
+                worker.relay.net.call(gateway, &request, FEED_TIMEOUT).await
             }
             Self::Worker(worker) => worker.relay.call(&version_11::HandOverKeys(table, keys)).await,
         }

@@ -127,8 +127,9 @@ pub struct Piece<'a> {
 }
 
 impl Piece<'_> {
-    fn is_part(&self) -> bool {
-        self.route.as_ref().is_some_and(|route| route.part.is_some())
+    fn is_small_part(&self) -> bool {
+        self.parcel.rows < FEWEST_ROWS_OF_A_DELTA_PART
+            && self.route.as_ref().is_some_and(|route| route.part.is_some())
     }
 }
 
@@ -317,7 +318,7 @@ impl<'a> Copier<'a> {
         // A replica stores a delta under the hash of its rows, which the digest of remains is not.
         if self.transfer == Transfer::Produced
             && !parcel.digest.is_of_remains()
-            && !(piece.is_part() && parcel.rows < FEWEST_ROWS_OF_A_DELTA_PART)
+            && !piece.is_small_part()
             && self.failures.is_empty()
             && partition.replicas != [intake.net.me()]
         {
@@ -325,7 +326,9 @@ impl<'a> Copier<'a> {
             intake.deltas.forget_dropped_tables(&intake.ledger.catalog());
             delta = intake.deltas.encode(table, shard, attempt, parcel, is_replica).await;
         }
-        intake.copy(&layout, partition, &keep, delta.as_ref(), tries, slot).await?;
+        if !(piece.is_small_part() && tries == 0 && intake.relay_part(partition, &keep).await) {
+            intake.copy(&layout, partition, &keep, delta.as_ref(), tries, slot).await?;
+        }
         let Parcel { batch, digest, rows, zone_map, .. } = parcel;
         Ok(Commit {
             shard,

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use tallyfold_model::{Error, Result, Snapshot, TableId};
 use tokio::time::{sleep, timeout};
 
@@ -10,6 +11,8 @@ use crate::exceptions::{Exceptions, listing::ListExceptions};
 
 /// A listing may have to wait for one pass over the key directory, and takes another.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(10);
+/// Batches wait for a listing, so a replica that has frozen meanwhile is noticed this soon.
+const SOURCE_CHECK: Duration = Duration::from_millis(250);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 /// The pause before a replica that lags is asked again.
 const FETCH_PAUSE: Duration = Duration::from_millis(20);
@@ -41,7 +44,18 @@ impl Follower {
             return Ok(());
         };
         let request = ListExceptions { table, partitions, at_least };
-        let (listed, position) = self.0.cluster.call(source, request, LISTING_TIMEOUT).await?;
+        let falls_silent = async {
+            while !self.0.cluster.net.is_suspect(source) {
+                sleep(SOURCE_CHECK).await;
+            }
+        };
+        let (listed, position) = tokio::select! {
+            biased;
+            reply = self.0.cluster.call(source, request, LISTING_TIMEOUT) => reply?,
+            () = sleep(SOURCE_CHECK).then(|()| falls_silent) => {
+                return Err(Error::unavailable(format!("{source} does not answer")));
+            }
+        };
         self.fetch_exceptions_through(position.snapshot).await?;
         // The ledger may have forgotten what was listed.
         if self.covers(position) {

@@ -94,9 +94,11 @@ impl Story {
         forgotten(self).await;
         let frozen = self.freeze_at_reply(worker, id, nth);
         let (intake, body) = (self.cluster.intake(worker).clone(), stream_of(&self.arrow(&rows)));
+        let first = batch.clone();
         let saving =
-            tokio::spawn(async move { intake.save("t", batch, Format::Arrow, body).await });
+            tokio::spawn(async move { intake.save("t", first, Format::Arrow, body).await });
         frozen.notified().await;
+        let frozen_at = Instant::now();
         sleep(Duration::from_millis(5)).await;
         let told = self.cluster.ledger(0).newest().await.unwrap();
         let machines = [0, 1, 2].map(|voter| self.cluster.kill(voter));
@@ -109,7 +111,12 @@ impl Story {
             self.cluster.ledger(0).fence_writer(WriterId(0)).await.unwrap();
         }
         self.cluster.wires.resume(NodeId(worker));
-        saving.await.unwrap().unwrap();
+        let was_cut_off = frozen_at.elapsed() > Duration::from_secs(4);
+        if let Err(error) = saving.await.unwrap() {
+            // Now and then the election takes so long that the worker rightly turns its producer away.
+            assert!(was_cut_off && error.message.contains("can reach no gateway"), "{error}");
+            self.save(worker, batch, &rows).await.unwrap();
+        }
     }
 }
 

@@ -89,3 +89,37 @@ async fn an_erased_row_on_an_old_disk_proves_nothing() {
         assert_eq!(story.fetch(&id("a", seq), Some(story.owner(10, 0))).await.unwrap(), [(77, 1)]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_small_part_goes_through_a_gateway_unless_that_fails() {
+    let story = Story::new().await.settled().await.calm();
+    let (worker, strangers) = (story.home_of(0), story.cluster.replicas(story.owner(10, 0).0));
+    let rows = |time| [readings(0..10, time), vec![(10, 0)]].concat();
+    strangers.iter().for_each(|&it| story.cluster.wires.cut(NodeId(worker), NodeId(it)));
+    story.save(worker, id("a", 1), &rows(1)).await.unwrap();
+
+    let story = Story::new().await.settled().await.calm();
+    let (worker, strangers) = (story.home_of(0), story.cluster.replicas(story.owner(10, 0).0));
+    for (gateway, stranger) in (0..3).flat_map(|it| strangers.iter().map(move |&other| (it, other)))
+    {
+        story.cluster.wires.cut(NodeId(gateway), NodeId(stranger));
+    }
+    let began = tokio::time::Instant::now();
+    story.save(worker, id("a", 1), &rows(1)).await.unwrap();
+    assert!(began.elapsed() < Duration::from_secs(1), "{:?}", began.elapsed());
+    assert_eq!(story.parts(&id("a", 1)).await.len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_freezes_during_a_listing_holds_no_batch_up_for_long() {
+    let mut story = Story::new().await.settled().await.calm();
+    story.restart_workers().await;
+    let worker = story.home_of(0);
+    let site = story.cluster.ledger(0).layout();
+    let gateway =
+        (0..3).map(NodeId).find(|&it| site.site(it) == site.site(NodeId(worker))).unwrap();
+    story.cluster.wires.pause(gateway);
+    let began = tokio::time::Instant::now();
+    story.save(worker, id("a", 1), &readings(0..10, 1)).await.unwrap();
+    assert!(began.elapsed() < Duration::from_secs(4), "{:?}", began.elapsed());
+}
