@@ -159,7 +159,7 @@ impl Ledger {
                 .into_iter()
                 .find_map(|now| Some((now, state.raised_limit(table, now)?)));
             let Some((now, limit)) = step else { return Ok(None) };
-            let mut shards = view.shards(id, snapshot)?;
+            let mut shards = view.shards(id, snapshot)?.to_vec();
             shards.retain(|status| status.has_rows_below(table, limit));
             let state_tables = state.definitions.catalog.state_tables(id).cloned().collect();
             Ok(Some(Expiry { table: table.clone(), state_tables, limit, shards, now, snapshot }))

@@ -45,6 +45,7 @@ mod scheduling_lag;
 pub mod rules;
 #[doc(hidden)]
 pub mod sealing;
+mod shared_shards;
 #[doc(hidden)]
 pub mod storage;
 mod tails;
@@ -77,6 +78,7 @@ pub use scheduling_lag::is_slow_beside;
 pub use sealing::{
     FindUnlisted, FirstSaved, Inventory, Lost, Quarantined, TakeInventory, UnlistedCopy,
 };
+pub use shared_shards::Statuses;
 pub use storage::IdentitySet;
 pub use tails::Tail;
 pub use ticks::{TOKEN_RECHECK, unless_revoked};

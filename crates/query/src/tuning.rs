@@ -67,6 +67,9 @@ pub mod cache {
     pub const POPULAR_FOR: Duration = Duration::from_secs(10);
     /// With more new batches than this, a partition is taken to have changed without a look at each.
     pub const MOST_BATCHES_LOOKED_AT: usize = 64;
+    /// A gateway remembers so many verdicts on whether a footprint has changed, each for a few keys at most.
+    pub const MOST_VERDICTS: usize = 1024;
+    pub const MOST_KEYS_IN_A_VERDICT: usize = 16;
 
     /// With more void groups than this, their keys alone would cost about as much as to begin again.
     pub const MOST_VOID_GROUPS: usize = 4096;

@@ -34,10 +34,10 @@ impl Ledger {
         })
     }
 
-    /// Each of a table's shards that holds anything at a snapshot. Reads the disk only for those that
-    /// have changed since. Here and in all that follows, batches that have expired by now are left out.
+    /// Each of a table's shards that holds anything at a snapshot. It reads the disk only for an old
+    /// one that has not been [recalled](Self::recall). Here and in all that follows, batches that have expired by now are left out.
     pub fn shards(&self, table: TableId, at: Snapshot) -> Result<Vec<ShardStatus>> {
-        self.0.read_view(at.max(self.catalog().version), |view| view.shards(table, at))
+        self.shared_shards(table, at).map(|shards| shards.to_vec())
     }
 
     /// Zone maps of the batches in a span that counted at its end, and have expired, been given up
@@ -125,11 +125,6 @@ impl Ledger {
     pub async fn snapshot_at(&self, micros: i64) -> Result<Snapshot> {
         let newest = self.newest().await?;
         self.0.read_at_length(newest, move |view| view.snapshot_at(micros)).await
-    }
-
-    /// Fetches what it takes to count a table's [shards](Self::shards) at an old snapshot.
-    pub async fn recall(&self, table: TableId, at: Snapshot) -> Result<()> {
-        self.0.recall(table, at).await
     }
 
     /// The producers that have lately sent a table rows from over a day ahead, if it has a retention.

@@ -1,15 +1,20 @@
 //! Reading a shard's past, of which one part is in records and the other in sealed epochs.
 
-use std::{collections::BTreeSet, sync::Arc};
+mod recent_records;
+mod statuses;
 
-use tallyfold_model::{
-    Amount, Error, KeySet, Result, Shard, Snapshot, Span, TableId, TimeSpan, ZoneMap,
+use std::collections::BTreeSet;
+
+use tallyfold_model::{Amount, Error, KeySet, Result, Shard, Snapshot, Span, TimeSpan, ZoneMap};
+
+use self::{
+    recent_records::{RecentRecord, RecentRecords},
+    statuses::{FetchedCounts, KeptStatuses},
 };
-
 use super::{Detail, EpochTimeline, View, decode, keys};
 use crate::{
     ShardStatus,
-    rules::{Epoch, Resealing},
+    rules::{Epoch, Record, Resealing},
 };
 
 /// A shard's running totals at one of its batches. They count expired batches too.
@@ -19,7 +24,25 @@ struct Totals {
     rows: u64,
 }
 
+/// What spares queries the index. Like that, it is shared by all views since a restart or a transfer of the state.
+#[derive(Default)]
+pub(super) struct InMemory {
+    records: RecentRecords,
+    counts: FetchedCounts,
+    statuses: KeptStatuses,
+}
+
 impl View {
+    /// Takes note of the records that the next view adds.
+    pub(super) fn remember<'a>(&self, added: impl Iterator<Item = &'a (Shard, Record)>) {
+        self.in_memory().records.extend(self, added);
+        self.in_memory().statuses.clear();
+    }
+
+    fn in_memory(&self) -> &InMemory {
+        &self.recalled.in_memory
+    }
+
     /// The closed epochs that overlap a span, oldest first, unless all their batches have expired.
     pub fn epochs(&self, shard: Shard, span: Span) -> impl Iterator<Item = Result<Epoch>> + use<> {
         let watermarks = self.head.state.definitions.watermarks(shard.table);
@@ -113,7 +136,11 @@ impl View {
                 zone_maps.push(ZoneMap { times: epoch.times, keys: KeySet::Any });
             }
         }
-        for record in self.live_records(shard, span).take(limit - zone_maps.len()) {
+        let limit = limit - zone_maps.len();
+        if let Some(recent) = self.recent_zone_maps(shard, span, limit) {
+            return Ok([zone_maps, recent].concat());
+        }
+        for record in self.live_records(shard, span).take(limit) {
             zone_maps.push(record?.entry.zone_map);
         }
         Ok(zone_maps)
@@ -145,33 +172,6 @@ impl View {
             }
         }
         Ok(times.into_iter().reduce(TimeSpan::hull))
-    }
-
-    pub fn shards(&self, table: TableId, at: Snapshot) -> Result<Vec<ShardStatus>> {
-        let state = &self.head.state;
-        let then = |now: &ShardStatus| {
-            let (shard, described) = (
-                Shard { table, partition: now.partition },
-                &state.definitions.catalog.tables[&table],
-            );
-            let counted = self.countable_for(described, shard, at)?;
-            let then = self.look_back(shard, now, counted)?;
-            let changed = then.changed.max(state.removals_changed(table, now.partition, at));
-            self.without_losses(ShardStatus { changed, ..then }, described, counted)
-        };
-        let mut shards = state.statuses(table)?.map(then).collect::<Result<Vec<_>>>()?;
-        shards.retain(|status| status.batches > 0);
-        // A worker answers only once it has followed a shard this far, and so knows all its columns.
-        let altered = state.definitions.catalog.tables[&table].history.last_altered_through(at);
-        let is_erased = state.removals.of(table).is_some_and(|removals| at < removals.erasing);
-        for status in &mut shards {
-            status.changed = status.changed.max(altered);
-            // An erasure may have taken values out of the zone map, of which that snapshot had rows.
-            if is_erased && status.key_spans.has_forgotten_since(at) {
-                Arc::make_mut(&mut status.zone_map).keys = KeySet::Any;
-            }
-        }
-        Ok(shards)
     }
 
     /// See [`crate::Ledger::end_of_first_rows`].
@@ -236,6 +236,11 @@ impl View {
     /// The totals at the last batch through a snapshot that has not expired. They may be too high if
     /// a later batch has expired, since its epoch may not list that one.
     fn last_totals(&self, shard: Shard, at: Snapshot) -> Result<Option<Totals>> {
+        if let Some(RecentRecord { snapshot, batches, rows, .. }) =
+            self.last_recent_record(shard, at)
+        {
+            return Ok(Some(Totals { snapshot, batches, rows }));
+        }
         if let Some(record) = self.live_records(shard, Span::through(at)).next_back() {
             let record = record?;
             let snapshot = record.entry.snapshot;

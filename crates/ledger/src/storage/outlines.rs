@@ -21,7 +21,9 @@ use tallyfold_model::{
     Amount, Entry, Error, Result, RetentionWatermark, Shard, Snapshot, Span, Table,
 };
 
-use super::{EpochTimeline, Mark, View, Writes, decode, encode, fingerprint, keys};
+use super::{
+    EpochTimeline, Mark, View, Writes, decode, encode, epochs::InMemory, fingerprint, keys,
+};
 use crate::{ShardStatus, rules::Epoch};
 
 /// A look back needs one for each shard that it reads. Each takes about 10 KB.
@@ -68,20 +70,24 @@ impl Outline {
     }
 }
 
-/// The marks that were last worked out from manifests, by shard and by the end of their epoch.
+/// What the views of one index keep in memory of their shards' past.
 #[derive(Clone, Default)]
-pub struct Recalled(Arc<Mutex<VecDeque<(Shard, Snapshot, Bytes)>>>);
+pub struct Recalled {
+    /// Those that were last worked out from manifests, by shard and by the end of their epoch.
+    marks: Arc<Mutex<VecDeque<(Shard, Snapshot, Bytes)>>>,
+    pub(super) in_memory: Arc<InMemory>,
+}
 
 impl Recalled {
     pub fn put(&self, shard: Shard, epoch: &Epoch, marks: &[Mark]) {
         let bytes = EpochTimeline::encode(marks, &[], epoch.span.after);
-        let mut all = self.0.lock();
+        let mut all = self.marks.lock();
         all.truncate(MOST_RECALLED - 1);
         all.push_front((shard, epoch.span.through, bytes));
     }
 
     fn get(&self, shard: Shard, epoch: &Epoch) -> Option<Bytes> {
-        let mut all = self.0.lock();
+        let mut all = self.marks.lock();
         let at = all.iter().position(|it| (it.0, it.1) == (shard, epoch.span.through))?;
         let found = all.remove(at)?;
         all.push_front(found.clone());

@@ -221,7 +221,9 @@ impl<'a> Additions<'a> {
             .collect()
     }
 
+    /// What the index must be given. Its [copy in memory](super::epochs) has the records from now on.
     pub fn writes(&mut self) -> Result<Writes> {
+        self.view.remember(self.added.values());
         let mut writes = self.directory.writes();
         let batches = self.added.values().flat_map(|(shard, record)| pairs_of(*shard, record));
         let tombstones = self.tombstones.values().flat_map(|(shard, it)| pairs_of(*shard, it));

@@ -155,7 +155,7 @@ impl Run<'_> {
                 Err(Stop::GaveUp) => return Err(Error::met_a_bug()),
             };
             let rows = self.admitter.metered(rows, &self.stats)?;
-            self.note_covered(&planned.plan, &statistics.shards);
+            self.note_covered(&planned.plan, &statistics);
             return Ok(match planned.plan.grand_totals_of_nothing()? {
                 Some(totals) => or_if_empty(rows, totals),
                 None => rows,

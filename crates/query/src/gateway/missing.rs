@@ -64,11 +64,10 @@ impl Run<'_> {
         let ledger = &self.gateway.ledger;
         let mut missing = Vec::new();
         for table in self.tables.iter().filter(|_| !self.left_out.is_empty()) {
-            let shards =
-                self.gateway.shards(&self.catalog.tables[table], self.snapshot)?.into_iter();
+            let shards = self.gateway.shards(&self.catalog.tables[table], self.snapshot)?;
             let removals = ledger.removals(*table);
             let has_deleted = removals.state().is_some_and(|it| it.may_have_trimmed(self.snapshot));
-            for shard in shards.filter(|shard| self.left_out.contains(&shard.partition)) {
+            for shard in shards.iter().filter(|shard| self.left_out.contains(&shard.partition)) {
                 let partition = shard.partition;
                 let removed = removals.amount(partition, self.snapshot)?;
                 if shard.batches <= removed.batches {
@@ -81,8 +80,7 @@ impl Run<'_> {
                     );
                     return Err(Error::new(Code::WouldGoBackwards, message));
                 }
-                let times =
-                    self.missing_times(&self.catalog.tables[table], &shard, removed).await?;
+                let times = self.missing_times(&self.catalog.tables[table], shard, removed).await?;
                 missing.push(Missing {
                     table: self.catalog.tables[table].clone(),
                     partition,

@@ -66,6 +66,7 @@ use self::{
     places::Places,
     results::ResultCache,
     scans::Scans,
+    validity::Verdicts,
 };
 use crate::{
     Memory, QueryConfig,
@@ -90,6 +91,7 @@ struct Shared {
     directories: Directories,
     is_warm: watch::Sender<bool>,
     cache: Cache,
+    verdicts: Verdicts,
     hub: Hub,
     sides: SideVersions,
     lookups: Lookups,
@@ -130,6 +132,7 @@ impl Gateway {
             // So that ids differ from those of its last incarnation.
             asked: AtomicU32::new(host.random() as u32),
             cache: Cache::new(config.cache_budget_bytes - results_bytes, &memory),
+            verdicts: Verdicts::default(),
             hub: Hub::new(&host, 2 * config.cache_budget_bytes),
             net: net.clone(),
             tree: Tree::new(host.clone(), net.clone(), config, memory),

@@ -13,7 +13,7 @@ use std::{
 };
 
 use futures::{StreamExt, future::try_join_all};
-use tallyfold_ledger::{ShardStatus, Transaction};
+use tallyfold_ledger::{ShardStatus, Statuses, Transaction};
 use tallyfold_model::{PartitionId, Result, Shard, Snapshot, Table, TableId};
 use tallyfold_sql::{Fragment, PlannedQuery};
 
@@ -33,7 +33,7 @@ pub const OVERTAKINGS_BEFORE_PINS: u32 = 2;
 #[derive(Default)]
 pub struct Pins {
     /// With their shards at its snapshot.
-    tables: BTreeMap<TableId, Arc<(Vec<ShardStatus>, Lease)>>,
+    tables: BTreeMap<TableId, Arc<(Statuses, Lease)>>,
     /// The partitions that it was doing without by then, and what it lacks of them.
     left_out: BTreeSet<PartitionId>,
     missing: Vec<Missing>,
@@ -49,12 +49,7 @@ impl Pins {
     }
 
     /// See [`Shared::shards`].
-    pub fn shards(
-        &self,
-        gateway: &Shared,
-        table: &Table,
-        at: Snapshot,
-    ) -> Result<Vec<ShardStatus>> {
+    pub fn shards(&self, gateway: &Shared, table: &Table, at: Snapshot) -> Result<Statuses> {
         self.tables.get(&table.id).map_or_else(|| gateway.shards(table, at), |it| Ok(it.0.clone()))
     }
 

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use tallyfold_host::aside;
-use tallyfold_ledger::{ShardStatus, Transaction};
+use tallyfold_ledger::Transaction;
 use tallyfold_model::{
     Catalog, Code, Error, PartitionId, Reason, Result, Snapshot, Table, TableId,
 };
@@ -19,6 +19,7 @@ use super::{
     later_folds::LaterFolds,
     overtaken::for_reader,
     pins::Pins,
+    planner::Statistics,
     session::Session,
     stream::{LongTexts, PageReservation},
     survivors::Survivors,
@@ -211,8 +212,11 @@ impl<'a> Run<'a> {
     }
 
     pub fn count_all_partitions(&mut self) {
-        let layout = self.gateway.ledger.layout();
-        self.counted.extend(layout.partitions.keys().filter(|it| !self.left_out.contains(it)));
+        // No other query ever leaves a partition out.
+        if self.on_unreachable == OnUnreachable::Partial {
+            let layout = self.gateway.ledger.layout();
+            self.counted.extend(layout.partitions.keys().filter(|it| !self.left_out.contains(it)));
+        }
     }
 
     pub async fn finish(&mut self, query: &PlannedQuery) -> Result<Rows> {
@@ -246,9 +250,9 @@ impl<'a> Run<'a> {
         Ok(texts.within(&stand_ins.output).put_back(rows, query.schema(), &self.page_reservation))
     }
 
-    pub fn note_covered(&self, plan: &Plan, shards: &[ShardStatus]) {
-        let rows =
-            shards.iter().map(|shard| plan.region.rows_in(shard)).sum::<f64>().round() as u64;
+    pub fn note_covered(&self, plan: &Plan, statistics: &Statistics) {
+        let shards = statistics.holders.shards_in(&plan.region, &statistics.shards);
+        let rows = shards.map(|shard| plan.region.rows_in(shard)).sum::<f64>().round() as u64;
         let time = plan.region.times.and(plan.table.spec.time_column);
         let tested = plan.conditions.iter().flat_map(|condition| condition.test.columns());
         let read = BTreeSet::from_iter(tested.chain(&plan.selection.reads).chain(time.as_ref()))

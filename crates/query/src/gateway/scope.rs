@@ -6,12 +6,12 @@ use std::{
     sync::Arc,
 };
 
-use tallyfold_ledger::ShardStatus;
+use tallyfold_ledger::{ShardStatus, Statuses};
 use tallyfold_model::{Code, Error, PartitionId, Result, Snapshot, Span, TimeSpan};
 
 use super::{
     Shared, Stats,
-    directory::{Directory, Holders},
+    directory::{Directory, Holders, shards_of},
     pins::Pins,
     run::Run,
 };
@@ -49,7 +49,7 @@ pub struct Widening<'a> {
 
 /// The shards that a query must ask, and the terms on which.
 pub struct Scope {
-    pub all: Vec<ShardStatus>,
+    pub all: Statuses,
     pub asked: Vec<ShardStatus>,
     pub directories: Vec<Arc<Directory>>,
 }
@@ -85,10 +85,8 @@ impl Scope {
         for region in extended.chain([plan.region.clone()]) {
             needed.extend(holders.shards_in(&region, &all).map(|shard| shard.partition));
         }
-        let asked = all.iter().filter(|shard| {
-            plan.region.meets(&shard.zone_map)
-                && needed.contains(&shard.partition)
-                && !left_out.contains(&shard.partition)
+        let asked = shards_of(needed, &all).filter(|shard| {
+            plan.region.meets(&shard.zone_map) && !left_out.contains(&shard.partition)
         });
         let asked: Vec<_> = asked.cloned().collect();
         let earliest = plan.region.times.map(|it| it.first.min(extended_to.unwrap_or(i64::MAX)));

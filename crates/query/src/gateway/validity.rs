@@ -3,13 +3,20 @@
 //! It holds if the changes that the ledger lists between the two have no [`Effect`] on the result's
 //! footprint. No timer and no message from a worker takes part in that decision.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
-use tallyfold_model::{Code, Error, Result, Shard, Snapshot, Span, Table};
+use quick_cache::sync::Cache;
+use tallyfold_model::{
+    ClusterKey, Code, Error, Result, Shard, Snapshot, Span, Table, TableId, TimeSpan,
+};
 use tallyfold_sql::Fragment;
 
 use super::Shared;
-use crate::{effect::Effect, region::Region, tuning::cache::MOST_BATCHES_LOOKED_AT};
+use crate::{
+    effect::Effect,
+    region::Region,
+    tuning::cache::{MOST_BATCHES_LOOKED_AT, MOST_KEYS_IN_A_VERDICT, MOST_VERDICTS},
+};
 
 /// The rows that a result can depend on.
 #[derive(Clone, Debug, PartialEq)]
@@ -33,6 +40,25 @@ impl Footprint {
     }
 }
 
+/// Whether some spans have left some footprints unchanged. All who wait for one refresh ask the same.
+pub struct Verdicts(Cache<Question, bool>);
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Question {
+    table: TableId,
+    times: Option<TimeSpan>,
+    keys: Option<BTreeSet<ClusterKey>>,
+    span: Span,
+    /// A verdict lasts only until the next entry, which may be an expiry or an erasure.
+    applied: Snapshot,
+}
+
+impl Default for Verdicts {
+    fn default() -> Self {
+        Self(Cache::new(MOST_VERDICTS))
+    }
+}
+
 impl Shared {
     /// Whether two snapshots, in either order, have the same rows within a footprint. Fails with
     /// `Expired` if the table's retention watermark has risen, or batches have been given up.
@@ -43,12 +69,30 @@ impl Shared {
         other: Snapshot,
     ) -> Result<bool> {
         let span = Span { after: one.min(other), through: one.max(other) };
+        let keys = region.keys.values();
+        let question = keys.is_none_or(|it| it.len() <= MOST_KEYS_IN_A_VERDICT).then(|| Question {
+            table: table.id,
+            times: region.times,
+            keys: keys.cloned(),
+            span,
+            applied: self.ledger.applied(),
+        });
+        let known = question.as_ref().and_then(|it| self.verdicts.0.get(it));
+        let verdict = known.map_or_else(|| self.has_no_effect(table, region, span), Ok)?;
+        self.check_generation(table)?;
+        if let (Some(question), None) = (question, known) {
+            self.verdicts.0.insert(question, verdict);
+        }
+        Ok(verdict)
+    }
+
+    fn has_no_effect(&self, table: &Table, region: &Region, span: Span) -> Result<bool> {
         for effect in self.effects_by_shard(table, region, span)? {
             if !effect?.is_none() {
                 return Ok(false);
             }
         }
-        self.check_generation(table).map(|()| true)
+        Ok(true)
     }
 
     /// What the changes of a span, in all shards, mean for a result with this footprint.
@@ -66,16 +110,15 @@ impl Shared {
         region: &Region,
         span: Span,
     ) -> Result<impl Iterator<Item = Result<Effect>>> {
-        let shards = self.shards(table, span.through)?.into_iter();
+        let shards = self.shards(table, span.through)?;
         // An erasure takes values out of a zone map, of which an earlier snapshot had rows.
         let is_narrowed = span.after < self.ledger.removals(table.id).erasing();
-        let changed = shards.filter(move |it| {
-            span.after < it.changed && (is_narrowed || region.meets(&it.zone_map))
-        });
-        Ok(changed.map(move |status| {
+        Ok((0..shards.len()).filter_map(move |at| {
+            let status = &shards[at];
             let shard = Shard { table: table.id, partition: status.partition };
             let span = Span { through: status.changed, ..span };
-            self.effect_in(shard, region, span, MOST_BATCHES_LOOKED_AT)
+            (span.after < span.through && (is_narrowed || region.meets(&status.zone_map)))
+                .then(|| self.effect_in(shard, region, span, MOST_BATCHES_LOOKED_AT))
         }))
     }
 

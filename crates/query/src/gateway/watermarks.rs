@@ -15,7 +15,7 @@
 
 use std::{mem::replace, sync::Arc};
 
-use tallyfold_ledger::{Gap, ShardStatus, Transaction};
+use tallyfold_ledger::{Gap, Statuses, Transaction};
 use tallyfold_model::{Catalog, Code, Error, Result, Snapshot, Span, Table, TableId, TimeSpan};
 use tallyfold_sql::{Fragment, PlannedQuery};
 
@@ -240,11 +240,11 @@ impl Shared {
     }
 
     /// The shards of a table at a snapshot, under that very watermark.
-    pub(super) fn shards(&self, table: &Table, at: Snapshot) -> Result<Vec<ShardStatus>> {
+    pub(super) fn shards(&self, table: &Table, at: Snapshot) -> Result<Statuses> {
         if Transaction::is_pending(table.id) {
-            return Ok(Vec::new());
+            return Ok(Statuses::default());
         }
-        let shards = self.ledger.shards(table.id, at)?;
+        let shards = self.ledger.shared_shards(table.id, at)?;
         self.check_generation(table).map(|()| shards)
     }
 

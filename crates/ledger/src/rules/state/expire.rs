@@ -88,7 +88,9 @@ impl State {
         span: Span,
         times: TimeSpan,
     ) -> impl Iterator<Item = ZoneMap> {
-        let batches = self.shards.in_table(table).filter_map(move |status| status.lost(span));
+        // Every expiry of batches is a discard, so a query of a later snapshot need not look at each shard.
+        let statuses = (span.through < self.last_discard).then(|| self.shards.in_table(table));
+        let batches = statuses.into_iter().flatten().filter_map(move |status| status.lost(span));
         let rows = (span.through < self.ownership.rows_expired_at(table)).then(|| ZoneMap {
             times: self.definitions.table(table).map(|it| it.highest_watermark().times_below()),
             keys: KeySet::Any,

@@ -1,6 +1,6 @@
 //! Which partitions may have the keys that a filter names, within a window of time.
 
-use std::{borrow::Cow, collections::BTreeSet};
+use std::collections::BTreeSet;
 
 use tallyfold_ledger::ShardStatus;
 use tallyfold_model::{Owners, PartitionId, Result, Table, TimeSpan};
@@ -28,18 +28,25 @@ impl Holders {
         shards: &'a [ShardStatus],
     ) -> impl Iterator<Item = &'a ShardStatus> {
         let times = region.times.unwrap_or(TimeSpan::ALL);
-        let partitions: Option<Cow<BTreeSet<PartitionId>>> = match self {
-            Self::Any => None,
-            Self::Among(partitions) => Some(Cow::Borrowed(partitions)),
+        let (all, partitions) = match self {
+            Self::Any => (shards, BTreeSet::new()),
+            Self::Among(partitions) => (&[][..], partitions.clone()),
             Self::Owners(owners) => {
-                Some(Cow::Owned(owners.iter().flat_map(|it| it.during(times)).collect()))
+                (&[][..], owners.iter().flat_map(|it| it.during(times)).collect())
             }
         };
-        shards.iter().filter(move |shard| {
-            region.meets(&shard.zone_map)
-                && partitions.as_ref().is_none_or(|it| it.contains(&shard.partition))
-        })
+        let held = all.iter().chain(shards_of(partitions, shards));
+        held.filter(|shard| region.meets(&shard.zone_map))
     }
+}
+
+/// The shards of some partitions, without a look at the others. `shards` are in the order of their partitions.
+pub fn shards_of(
+    partitions: BTreeSet<PartitionId>,
+    shards: &[ShardStatus],
+) -> impl Iterator<Item = &ShardStatus> {
+    let find = |partition| shards.binary_search_by_key(&partition, |it| it.partition).ok();
+    partitions.into_iter().filter_map(find).map(|at| &shards[at])
 }
 
 impl Directories {

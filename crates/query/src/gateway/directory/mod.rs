@@ -35,7 +35,11 @@ use tallyfold_ledger::ShardStatus;
 use tallyfold_model::{Code, Error, PartitionId, Snapshot, TableId};
 use tokio::sync::OnceCell;
 
-pub use self::{all::Directories, census::is_routed_by_census, holders::Holders};
+pub use self::{
+    all::Directories,
+    census::is_routed_by_census,
+    holders::{Holders, shards_of},
+};
 use self::{basis::Basis, register::Register, run::RunStore, sources::Inbox, stored::Manifest};
 use crate::fingerprint::Fingerprinting;
 

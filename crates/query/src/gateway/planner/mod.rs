@@ -20,7 +20,7 @@ mod window;
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use tallyfold_ledger::ShardStatus;
+use tallyfold_ledger::{ShardStatus, Statuses};
 use tallyfold_model::{PartitionId, Result, Table, TimeSpan};
 use tallyfold_sql::{Fragment, Planner as Compiler};
 
@@ -57,7 +57,7 @@ const RULES_OF_PAIRS: [Rule; 1] = [rules::cache_as_written];
 pub struct Statistics {
     pub table: Arc<Table>,
     /// Every shard of the table at the query's snapshot.
-    pub shards: Vec<ShardStatus>,
+    pub shards: Statuses,
     /// Which of them may have the keys that the fragment names.
     pub holders: Holders,
     /// The partitions that a partial answer does without.

@@ -75,9 +75,12 @@ pub fn reuse_partial(context: &Context) -> Result<Option<Step>> {
 /// and unless a full merge of the same fragment has turned out cheaper.
 pub fn use_rounds(context: &Context) -> Result<Option<Step>> {
     let Context { statistics, plan, key, .. } = context;
+    if plan.groups().is_none_or(|it| it.rounds.is_none()) {
+        return Ok(None);
+    }
     let rows = Vec::from_iter(statistics.shards_in(&plan.region).map(|it| plan.region.rows_in(it)));
     let is_large = rows.iter().any(|&rows| rows >= statistics.rounds.from_entries as f64);
-    if plan.groups().is_none_or(|it| it.rounds.is_none()) || rows.len() < 2 || !is_large {
+    if rows.len() < 2 || !is_large {
         return Ok(None);
     }
     if !context.may_cache() {

@@ -109,7 +109,8 @@ impl Case {
             }
             ("gap ends", time) => self.statistics.gap_end = Some(micros(time)),
             ("rows", rows) => {
-                self.statistics.shards.iter_mut().for_each(|it| it.rows = rows.parse().unwrap());
+                let shards = Arc::make_mut(&mut self.statistics.shards);
+                shards.iter_mut().for_each(|it| it.rows = rows.parse().unwrap());
             }
             ("no cache", _) => self.statistics.may_cache = false,
             _ => assert!(line.starts_with('#'), "{line} is no statistic"),
