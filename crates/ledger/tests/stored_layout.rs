@@ -30,7 +30,7 @@ fn registry(is_tagged: bool) -> Registry {
     // The tracer finds all the variants only of an enum that it is given.
     trace!(
         ClusterKey,
-        Code, ColumnDefault, ColumnType, Expiry, OnCommit, Placement, Priority, Right
+        Code, ColumnDefault, ColumnType, Expiry, OnCommit, Placement, Priority, Right, Space
     );
     // The enum in which rights are stored is private.
     while tracer.trace_simple_type::<Rights>().is_ok()

@@ -39,8 +39,32 @@ pub struct Member {
     pub retiring: bool,
 }
 
+/// How much space a partition has for new rows, beside the others of its region.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Space {
+    /// It takes its share, if only because no other is better off.
+    #[default]
+    Ample,
+    /// It takes no new producer, and keeps few.
+    Short,
+    /// It takes only the rows that no other may have.
+    Full,
+}
+
+impl Space {
+    /// The rows that it should get, for each that a partition with ample space does.
+    pub fn share(self) -> f64 {
+        match self {
+            Self::Ample => 1.0,
+            Self::Short => 0.25,
+            Self::Full => 0.0,
+        }
+    }
+}
+
 /// Where one partition is kept.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Partition {
     /// The snapshot at which `replicas` last changed. A commit made under an older one is refused.
     pub epoch: Snapshot,
@@ -48,6 +72,9 @@ pub struct Partition {
     pub replicas: Vec<NodeId>,
     /// Former replicas, which keep their copies until their successors hold everything.
     pub leaving: Vec<NodeId>,
+    /// What the placement controller has last found on the replicas' disks.
+    #[serde(default, with = "crate::since_v12")]
+    pub space: Space,
 }
 
 impl Partition {

@@ -49,7 +49,7 @@ pub use floor::{Floor, Watermarks};
 pub use history::{Alteration, Hidden, HiddenReason, History};
 pub use ids::{NodeId, PartitionId, Shard, Snapshot, TableId, ViewId, WriterId};
 pub use key::{KeyFingerprint, PrimaryKey, RowKeys};
-pub use layout::{Layout, Member, Partition, Regions, Roles};
+pub use layout::{Layout, Member, Partition, Regions, Roles, Space};
 pub use limits::{Limits, Priority};
 pub use loss::{Amount, InheritedLoss, Loss, LostBatches};
 pub use names::NameHistory;

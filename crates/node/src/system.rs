@@ -181,7 +181,13 @@ impl Known {
             table(
                 "nodes",
                 nodes,
-                [("id site peer", Utf8), ("roles", texts()), (flags, Boolean), ("region", Utf8)],
+                [
+                    ("id site peer", Utf8),
+                    ("roles", texts()),
+                    (flags, Boolean),
+                    ("region", Utf8),
+                    ("disk_free_bytes disk_full_in_s", Int64),
+                ],
             ),
             table(
                 "partitions",
@@ -191,7 +197,7 @@ impl Known {
                     ("replicas leaving", texts()),
                     ("rows", Int64),
                     ("under_replicated", Boolean),
-                    ("region", Utf8),
+                    ("region space", Utf8),
                 ],
             ),
             table(

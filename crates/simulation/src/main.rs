@@ -21,6 +21,7 @@
 //! - [`lasting`] adds, from seed 30,000,000 on, a view that outlives its rows to the troubles of [`keyed`].
 //! - [`edits`] adds to those, from seed 40,000,000 on, `UPDATE`, `MERGE` and `ALTER TABLE` on a keyed table that expires,
 //!   and from seed 41,000,000 on a large `UPDATE` whose keys are being corrected.
+//! - [`growth`] is the trouble from seed 50,000,000 on: disks fill, workers join, and keys change hands amid faults.
 //! - [`fading`] adds, in every other seed, a table whose batches expire within seconds.
 //!
 //! `cargo simulate 0 --count 10000` runs many seeds, and `cargo simulate 812 --log debug` looks
@@ -34,6 +35,7 @@ mod doors;
 mod edits;
 mod fading;
 mod forgetting;
+mod growth;
 mod keyed;
 mod lasting;
 mod mixing;
@@ -210,6 +212,11 @@ mod tests {
     #[test]
     fn large_updates_are_redone_in_a_few_seeds() {
         all_pass(edits::FIRST_SWEEPING_SEED..edits::FIRST_SWEEPING_SEED + 2);
+    }
+
+    #[test]
+    fn keys_leave_full_disks_in_a_few_seeds() {
+        all_pass(growth::FIRST_SEED + 1..growth::FIRST_SEED + 3);
     }
 
     #[test]

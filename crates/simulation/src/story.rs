@@ -11,7 +11,7 @@ use crate::{
     audit, clocks,
     edits::{self, Edits},
     fading::Fading,
-    forgetting,
+    forgetting, growth,
     keyed::{self, Keyed},
     lasting::{self, Lasting},
     mixing, outages, reconfiguration, regions, scene, sealing, stalls, storm,
@@ -43,6 +43,7 @@ enum Plot {
     AcceptedLoss,
     Stalls,
     Regions,
+    Growth,
 }
 
 /// What the clients saw, and whether the cluster came out of it whole.
@@ -54,6 +55,7 @@ pub async fn tell(seed: u64) -> Result<(History, Result<()>)> {
     let load = Load::start(world.clone(), seed, pace).await?.with_transactions().await?;
     let plot = match seed {
         regions::FIRST_SEED..lasting::FIRST_SEED => Regions,
+        growth::FIRST_SEED.. => Growth,
         keyed::FIRST_SEED.. => [
             Storm,
             Storm,
@@ -99,6 +101,12 @@ pub async fn tell(seed: u64) -> Result<(History, Result<()>)> {
         }
     });
     let trouble = match seed {
+        growth::FIRST_SEED.. if seed % 4 < 2 => {
+            Keyed::during(&world, Box::pin(Edits::during(&world, seed, trouble))).await
+        }
+        growth::FIRST_SEED.. => {
+            Keyed::during(&world, Box::pin(Lasting::during(&world, trouble))).await
+        }
         edits::FIRST_SEED.. if plot == Forgetting => {
             Edits::during(&world, seed, Box::pin(Tailing::during(&world, trouble))).await
         }
@@ -133,6 +141,7 @@ async fn trouble(world: &World, load: &Load<World>, plot: Plot, is_unruly: bool)
         Plot::Outages => return outages::play(world, load).await,
         Plot::Sealing => return sealing::play(world, load).await,
         Plot::Stalls => return stalls::play(world, load).await,
+        Plot::Growth => return growth::play(world, load).await,
         Plot::Regions => return regions::play(world, load).await,
         _ => {}
     }

@@ -80,9 +80,15 @@ impl SegmentSet {
             let span = to_trim
                 .or_else(|| shard_state.take_span_to_align(&self.folder.context.config))
                 .or_else(|| shard_state.compaction_candidate(config, is_quiet));
-            span.map(|span| (span, shard_state.watermark()))
+            let merged =
+                span.filter(|_| to_trim.is_none()).and_then(|it| shard_state.bytes_of_merge(it));
+            span.map(|span| (span, shard_state.watermark(), merged))
         };
-        self.empty_trash().map(|()| chosen)
+        self.empty_trash()?;
+        // A merge can wait, and must not take the last space from new copies, not even for a moment.
+        let fits =
+            |bytes| !self.folder.context.host.free_bytes().is_ok_and(|free| free / 2 < bytes);
+        Ok(chosen.filter(|it| it.2.is_none_or(fits)).map(|(span, watermark, _)| (span, watermark)))
     }
 
     /// The caller must hold the lock of [`Self::span_in_compaction`].

@@ -7,14 +7,17 @@
 
 pub(crate) mod correction;
 pub(crate) mod erasure;
+pub(crate) mod forecasts;
 pub(crate) mod keys;
 pub(crate) mod losses;
+mod overload;
 mod plan;
 pub(crate) mod release;
 mod report;
 pub(crate) mod restart;
 mod sightings;
 pub(crate) mod sizes;
+mod space;
 pub(crate) mod stalls;
 mod status;
 pub(crate) mod survey;
@@ -26,10 +29,10 @@ use std::{
     time::Duration,
 };
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use tallyfold_host::{Host, rest};
 use tallyfold_ledger::Ledger;
-use tallyfold_model::{Catalog, Error, Layout, NodeId, Result, Shard, Snapshot, TableId};
+use tallyfold_model::{Catalog, Error, Layout, NodeId, Result, Shard, Snapshot, TableId, Version};
 use tallyfold_net::Net;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
@@ -39,8 +42,9 @@ pub use self::{
     status::{ClusterStatus, NodeStatus, PartitionStatus},
 };
 use self::{
+    overload::Overloads,
     plan::{Change, Facts, Standing, plan},
-    survey::{LedgerReport, ProbeLedger, Survey},
+    survey::{Answer, LedgerReport, ProbeLedger, Survey},
 };
 use crate::Config;
 
@@ -53,7 +57,7 @@ const BUSY_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Replaces dead workers, makes use of new ones, sees retiring ones off, and tells how the cluster
+/// Replaces dead workers, makes use of new ones, relieves full ones, sees retiring ones off, and tells how the cluster
 /// stands. Cheap to clone.
 #[derive(Clone)]
 pub struct PlacementController {
@@ -179,7 +183,14 @@ impl PlacementController {
                  `tallyfold cluster set-time`"
             ));
         }
-        status.problems.extend(self.stalls_at(survey.answers.keys().copied().collect()).await);
+        let stalls = self.stalls_at(survey.answers.keys().copied().collect());
+        let (stalls, forecasts) =
+            join(stalls, forecasts::gather(&self.net, &self.ledger, &survey)).await;
+        status.problems.extend(stalls);
+        for (id, node) in survey.layout.members.keys().zip(&mut status.nodes) {
+            node.disk_free_bytes = forecasts.get(id).map(|it| it.free_bytes);
+            node.disk_full_in_s = forecasts.get(id).and_then(|it| it.full_in_s);
+        }
         for table in self.ledger.catalog().visible_tables() {
             let (name, producers) = (&table.spec.name, self.ledger.producers_ahead(table.id));
             status.clocks_ahead.extend((!producers.is_empty()).then(|| (name.clone(), producers)));
@@ -202,6 +213,7 @@ impl PlacementController {
         let me = Some(self.net.me());
         let mut streaks = Streaks { replace_after, idle_pause, of: BTreeMap::new() };
         let watchdog = self.host.watchdog("the layout of partitions cannot be changed", None);
+        let mut overloads = Overloads::new(&self.host);
         let (mut surveyed, mut version) = (Instant::now(), None);
         loop {
             rest(BUSY_PAUSE).await;
@@ -210,6 +222,7 @@ impl PlacementController {
             if self.ledger.leader() != me {
                 streaks.of.clear();
                 watchdog.note(None);
+                overloads.forget();
                 is_amiss.send_replace(false);
             } else if is_busy || surveyed.elapsed() >= idle_pause {
                 let survey = Survey::take(&self.net, &self.ledger).await;
@@ -224,6 +237,7 @@ impl PlacementController {
                 is_amiss.send_replace(!status.problems.is_empty());
                 if leader == me {
                     incomplete.send_replace(survey.incomplete_everywhere());
+                    overloads.note(&survey.layout, &survey.rows);
                     let acted =
                         self.act(&survey, streaks.update(&survey, surveyed.elapsed())).await;
                     watchdog.note(acted.as_ref().err().map(|error| error.message.as_str()));
@@ -261,11 +275,23 @@ impl PlacementController {
         let Layout { partitions, members, .. } = &*survey.layout;
         let replicas =
             partitions.iter().flat_map(|(&id, it)| it.replicas.iter().map(move |&node| (id, node)));
+        let has_spaces = self.ledger.version().has(Version::V12);
         Facts {
             standings,
             whole: partitions.keys().copied().filter(|&id| survey.is_whole(id)).collect(),
             complete: replicas.filter(|&(id, node)| survey.lacking(id, node) == Some(0)).collect(),
             failing: survey.failing(),
+            full: survey
+                .answers
+                .iter()
+                .filter(|(_, it)| it.is_only_full())
+                .map(|(&id, _)| id)
+                .collect(),
+            usages: partitions
+                .keys()
+                .filter(|_| has_spaces)
+                .filter_map(|&id| Some((id, survey.usage(id)?)))
+                .collect(),
             voters: members.keys().copied().filter(|&node| self.ledger.may_vote(node)).collect(),
             has_accepted_loss: self.ledger.catalog().has_accepted_loss(),
             sizes_kib: partitions.keys().map(|&id| (id, survey.size_kib(id))).collect(),
@@ -284,6 +310,9 @@ impl PlacementController {
                 ledger.release(partition, epoch, node).await
             }
             Change::Remove(node) => ledger.remove(node).await,
+            Change::SetSpace { partition, space, seen } => {
+                ledger.set_space(partition, space, seen).await
+            }
         };
         match &made {
             Ok(_) => tracing::info!(?change, "changed the layout"),
@@ -311,8 +340,11 @@ impl Streaks {
         let watched = elapsed.min(self.idle_pause + LEDGER_TIMEOUT);
         self.of.retain(|node, _| survey.layout.members.contains_key(node));
         let standing = |&node| {
-            let is_up = survey.answers.get(&node).is_some_and(|answer| !answer.is_disk_failing);
+            let answer = survey.answers.get(&node);
+            let is_up = answer.is_some_and(|answer| !answer.is_disk_failing);
             let streak = match self.of.get(&node) {
+                // Its producers are moved, and to copy its rows would only fill another disk.
+                _ if answer.is_some_and(Answer::lives_on_its_reserve) => Duration::ZERO,
                 Some(&(was_up, streak)) if was_up == is_up => streak + watched,
                 _ => Duration::ZERO,
             };

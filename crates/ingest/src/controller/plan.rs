@@ -6,7 +6,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tallyfold_model::{Layout, Member, NodeId, Partition, PartitionId, Snapshot};
+use tallyfold_model::{Layout, Member, NodeId, Partition, PartitionId, Snapshot, Space};
+
+use super::space::{self, Usage};
 
 /// Evening out is never urgent, so it waits while this many partitions are on the move.
 const MOST_MOVING: usize = 8;
@@ -37,6 +39,8 @@ pub struct Facts {
     pub complete: BTreeSet<(PartitionId, NodeId)>,
     /// The workers that are down only in that their disks take no copies. They can still give some.
     pub failing: BTreeSet<NodeId>,
+    /// Those of them that are merely full, and lack no batch.
+    pub full: BTreeSet<NodeId>,
     /// The nodes whose votes the ledger may still need.
     pub voters: BTreeSet<NodeId>,
     /// Whether a loss of the ledger has been accepted, so that any worker may have quarantined
@@ -45,6 +49,8 @@ pub struct Facts {
     pub sizes_kib: BTreeMap<PartitionId, u64>,
     /// A worker that is not listed is taken to have space.
     pub space_kib: BTreeMap<NodeId, u64>,
+    /// A partition that is not listed keeps its [`Space`].
+    pub usages: BTreeMap<PartitionId, Usage>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -66,6 +72,23 @@ pub enum Change {
         node: NodeId,
     },
     Remove(NodeId),
+    SetSpace {
+        partition: PartitionId,
+        space: Space,
+        seen: Snapshot,
+    },
+}
+
+impl Change {
+    fn partition(&self) -> Option<PartitionId> {
+        match *self {
+            Self::Add { partition, .. }
+            | Self::Replace { partition, .. }
+            | Self::Release { partition, .. }
+            | Self::SetSpace { partition, .. } => Some(partition),
+            Self::Remove(_) => None,
+        }
+    }
 }
 
 /// The next steps, at most one for each partition.
@@ -81,6 +104,12 @@ pub fn plan(layout: &Layout, facts: &Facts) -> Vec<Change> {
         let moves = at_rest.filter_map(|(id, it)| planner.even_out(id, it));
         changes.extend(moves.take(MOST_MOVING.saturating_sub(moving)));
     }
+
+    let moving = BTreeSet::from_iter(changes.iter().filter_map(Change::partition));
+    let spaces =
+        space::changes(layout, &facts.usages).into_iter().filter(|(id, _)| !moving.contains(id));
+    let seen = layout.version;
+    changes.extend(spaces.map(|(partition, space)| Change::SetSpace { partition, space, seen }));
 
     let holders: BTreeSet<_> = partitions().flat_map(|(_, it)| it.holders()).collect();
     let may_take_back =
@@ -153,7 +182,7 @@ impl<'a> Planner<'a> {
 
     /// Replaces a dead or retiring replica, adds a missing one, or lets a former one go.
     fn mend(&mut self, id: PartitionId, partition: &Partition) -> Option<Change> {
-        let Partition { epoch, replicas, leaving } = partition;
+        let Partition { epoch, replicas, leaving, .. } = partition;
         // With nobody to copy from, new replicas could only make the partition look healthy.
         let can_give =
             |node| self.standing(node) >= Standing::Up || self.facts.failing.contains(&node);
@@ -163,6 +192,10 @@ impl<'a> Planner<'a> {
         let is_filling = !leaving.is_empty() && !self.facts.whole.contains(&id);
         // A former replica has most of the partition already.
         let fits = |node| leaving.contains(&node) || self.has_capacity(node, self.size_kib(id));
+        let has_other_workers = || {
+            let takers = self.takers_in(self.layout.region_of(partition));
+            takers.map(|(_, site)| site.len()).sum::<usize>() >= Partition::REPLICAS
+        };
         let replacement = replicas.iter().find_map(|&from| {
             let is_retiring = self.layout.members.get(&from).is_none_or(|it| it.retiring);
             if !is_retiring && self.standing(from) > Standing::Dead {
@@ -172,6 +205,12 @@ impl<'a> Planner<'a> {
             if is_filling && self.facts.complete.contains(&(id, from)) {
                 return None;
             }
+            // Workers that can take new rows must not be filled with the old ones.
+            let is_unforced =
+                !is_retiring && self.facts.full.contains(&from) && has_other_workers();
+            let has_space_to_grow =
+                |node| self.has_capacity(node, SPACE_TO_GROW * self.size_kib(id));
+            let fits = |node| if is_unforced { has_space_to_grow(node) } else { fits(node) };
             let (to, neighbours_now) = self.best_instead_of(from, partition, fits)?;
             // A site that is down comes back. Two replicas in one site would then be a weakness.
             let is_for_good = is_retiring || self.standing(from) == Standing::LongDead;
@@ -230,7 +269,10 @@ impl<'a> Planner<'a> {
         }
         let is_stuck =
             has_workers && !present().any(|(_, it)| is_writable(it, &self.facts.failing));
-        let missing = Partition::count_for(steady.into_iter()).saturating_sub(present().count());
+        // A partition whose disks are full leaves no work for others.
+        let is_in_use = |it: &Partition| !has_workers || is_writable(it, &self.facts.full);
+        let in_use = present().filter(|(_, it)| is_in_use(it)).count();
+        let missing = Partition::count_for(steady.into_iter()).saturating_sub(in_use);
         missing.max(is_stuck.into())
     }
 

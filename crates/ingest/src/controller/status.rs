@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 use tallyfold_ledger::Ledger;
-use tallyfold_model::{Catalog, Member, NodeId, Partition, PartitionId, Shard, Version};
+use tallyfold_model::{Catalog, Member, NodeId, Partition, PartitionId, Shard, Space, Version};
 
 use super::{plan::is_writable, survey::Survey};
 
@@ -79,6 +79,10 @@ pub struct NodeStatus {
     pub serving: bool,
     /// Whether its disk refuses copies, or has stopped answering.
     pub disk_failing: bool,
+    /// How much space a worker's disk has.
+    pub disk_free_bytes: Option<u64>,
+    /// When it will refuse new readings, if its rows go on growing as in the last hour.
+    pub disk_full_in_s: Option<u64>,
     /// How many of its files cannot be read, or have missed an erasure, and are kept until their
     /// batches are held again.
     #[serde(rename = "files_set_aside")]
@@ -100,6 +104,8 @@ pub struct PartitionStatus {
     pub leaving: Vec<String>,
     /// Its rows, of all tables.
     pub rows: u64,
+    /// Whether it takes its share of new rows, or has given producers up for want of space.
+    pub space: Space,
     /// How many batches each replica lacks, or `None` if it is down, behind the ledger, or checking its disk.
     pub lacking: BTreeMap<String, Option<u64>>,
     /// False only if it has all its replicas, and each has just shown that it holds every batch.
@@ -132,6 +138,7 @@ impl ClusterStatus {
                 replicas: names(&partition.replicas),
                 leaving: names(&partition.leaving),
                 rows: survey.rows.get(&id).copied().unwrap_or(0),
+                space: partition.space,
                 lacking: partition.replicas.iter().map(lacking).collect(),
                 under_replicated: leader.is_none()
                     || partition.replicas.len() < copies
@@ -239,6 +246,8 @@ impl NodeStatus {
             caught_up: whole.is_some_and(|it| !it.fitness.is_checking_disk),
             serving: whole.is_some_and(|it| !it.fitness.is_resolving),
             disk_failing: answer.is_some_and(|it| it.is_disk_failing),
+            disk_free_bytes: None,
+            disk_full_in_s: None,
             files_quarantined: answer.map_or(0, |it| it.files_quarantined),
             retiring: member.retiring,
         }

@@ -16,9 +16,12 @@ use tallyfold_ledger::{Ledger, is_slow_beside};
 use tallyfold_model::{Layout, Member, NodeId, PartitionId, Result, Shard, Snapshot};
 use tallyfold_net::{Method, Net, Purpose, Request};
 
-use super::plan::SPACE_TO_GROW;
+use super::{plan::SPACE_TO_GROW, space::Usage};
+use crate::replica::room::reserve_bytes;
 
 const TIMEOUT: Duration = Duration::from_secs(1);
+/// A disk that refuses copies is taken to be broken, not full, if it has room for the largest batch.
+const LARGEST_BATCH_KIB: u64 = 64 << 10;
 
 /// Asks a worker how many batches it lacks in each of these partitions, through these snapshots.
 #[derive(Serialize, Deserialize)]
@@ -121,6 +124,25 @@ pub struct Answer {
     pub scheduling_lag: Duration,
     pub free_kib: Option<u64>,
     pub used_kib: BTreeMap<PartitionId, u64>,
+}
+
+impl Answer {
+    /// The reserve that the worker keeps if all its rows have keys.
+    fn reserve_kib(&self) -> u64 {
+        reserve_bytes(self.used_kib.values().sum::<u64>().saturating_mul(1024)) / 1024
+    }
+
+    /// Whether its disk refuses copies for want of space, and it has all that were saved.
+    pub fn is_only_full(&self) -> bool {
+        self.is_disk_failing
+            && self.free_kib.is_some_and(|free| free < self.reserve_kib() + LARGEST_BATCH_KIB)
+            && self.lacking.values().all(|&lacking| lacking == Some(0))
+    }
+
+    /// Whether it can still take the rows that no other partition may have.
+    pub fn lives_on_its_reserve(&self) -> bool {
+        self.is_only_full() && self.free_kib > Some(self.reserve_kib() / 4)
+    }
 }
 
 impl Survey {
@@ -255,6 +277,18 @@ impl Survey {
         let replicas = self.layout.partitions[&partition].replicas.iter();
         let used = replicas.filter_map(|node| self.answers.get(node)?.used_kib.get(&partition));
         used.copied().max().unwrap_or(0)
+    }
+
+    /// How a partition stands on the disks of the replicas that have answered, if any has.
+    pub fn usage(&self, partition: PartitionId) -> Option<Usage> {
+        let room_kib = |&node: &NodeId| {
+            let answer = self.answers.get(&node)?;
+            let room_kib = self.space_kib(node)?.saturating_sub(answer.reserve_kib());
+            room_kib.checked_div(answer.used_kib.len() as u64)
+        };
+        let room_kib =
+            self.layout.partitions[&partition].replicas.iter().filter_map(room_kib).min()?;
+        Some(Usage { size_kib: self.size_kib(partition), room_kib })
     }
 
     /// How much space a worker will have once it has fetched what it lacks, if that is known.

@@ -1,13 +1,13 @@
 //! Which partition a try at a batch goes to. Only ever a hint: no answer rests on it.
 //!
-//! It goes to the home that the ledger gave its producer. While that is out of reach, each other
+//! It goes to the home that the ledger gave its producer. While that is out of reach or full, each other
 //! partition of its region draws a lot for the producer and the highest wins, so the stray batches of one producer
 //! stay together and those of many are spread. A batch of a scattered table has no home, and lots
 //! are drawn for it alone.
 
 use std::cmp::Reverse;
 
-use tallyfold_model::{BatchId, Layout, NodeId, Partition, PartitionId, TableId};
+use tallyfold_model::{BatchId, Layout, NodeId, Partition, PartitionId, Space, TableId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The best partition among those with the least `handicap`. It lies in the region of the home, or else
@@ -22,7 +22,9 @@ pub fn place<'a, H: Ord>(
     let key = xxh3_64_with_seed(batch.producer.as_bytes(), home.map_or(batch.seq, |_| 0));
     let lot =
         |id: PartitionId| (Some(id) == home, xxh3_64_with_seed(&key.to_le_bytes(), id.0.into()));
-    let rank = |&(id, partition): &(_, &Partition)| (handicap(id, partition), Reverse(lot(id)));
+    let rank = |&(id, partition): &(_, &Partition)| {
+        (handicap(id, partition), partition.space == Space::Full, Reverse(lot(id)))
+    };
     let of_home = home.and_then(|home| layout.partitions.get(&home)).map(|it| layout.region_of(it));
     let region = of_home.or(layout.region(entry));
     let all = layout.partitions.iter().map(|(&id, partition)| (id, partition));
@@ -35,7 +37,8 @@ pub fn spread<H: Ord>(
     table: TableId,
     handicap: impl Fn(&Partition) -> H,
 ) -> Vec<PartitionId> {
-    let least = layout.partitions.values().map(&handicap).min();
+    let handicap = |it: &Partition| (handicap(it), it.space == Space::Full);
+    let least = layout.partitions.values().map(handicap).min();
     let best = layout.partitions.iter().filter(|(_, it)| Some(handicap(it)) <= least);
     let mut best = Vec::from_iter(best.map(|(&id, _)| id));
     best.sort_by_key(|id| xxh3_64_with_seed(&table.0.to_le_bytes(), id.0.into()));
@@ -50,7 +53,7 @@ mod tests {
 
     /// The partitions, of eight, that 100 batches of each producer reach while partition 0 is down.
     fn reached(home: Option<u32>, producers: u32) -> BTreeSet<u32> {
-        let partition = Partition { epoch: Default::default(), replicas: vec![], leaving: vec![] };
+        let partition = Partition::default();
         let partitions = (0..8).map(|id| (PartitionId(id), partition.clone())).collect();
         let layout = Layout { partitions, ..Layout::default() };
         let placed = |turn: u32| {

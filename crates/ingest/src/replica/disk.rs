@@ -19,7 +19,7 @@ const TRIAL_FILE: &str = "disk-trial";
 /// Enough that a disk which is all but full does not pass.
 const TRIAL_BYTES: usize = 8 << 20;
 /// No write has to leave more room than this.
-const AMPLE_BYTES: u64 = 1 << 30;
+pub const AMPLE_BYTES: u64 = 1 << 30;
 
 /// Cheap to clone.
 #[derive(Clone, Default)]
@@ -75,7 +75,8 @@ impl DiskHealth {
             .map(after)
             .is_some_and(|left| left < AMPLE_BYTES && left < room_bytes())
         {
-            let message = "No space left on device, but for the states of expiring rows";
+            let message =
+                "No space left on device, but for corrections and the states of expiring rows";
             return Err(Error::new(Code::Disk, message));
         }
         let mut state = self.0.lock();

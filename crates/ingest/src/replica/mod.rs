@@ -18,6 +18,7 @@ mod repair;
 mod replay;
 mod report;
 pub(crate) mod resent;
+pub(crate) mod room;
 mod scrub;
 mod serve;
 mod shipping;
@@ -76,6 +77,7 @@ pub struct Replica {
     /// Tells the feed to go back for a shard whose entries it has been passing over.
     feed_must_rewind: Notify,
     disk: DiskHealth,
+    weighings: Mutex<room::Weighings>,
     announced: Mutex<Option<Announcement>>,
     must_announce: Notify,
     /// Whether all that was on the disk at the start has been read.
@@ -138,6 +140,7 @@ impl Replica {
             most_lacking_batches: config.most_lacking_batches,
             feed_must_rewind: Notify::new(),
             disk: DiskHealth::start(&host),
+            weighings: Mutex::default(),
             announced: Mutex::default(),
             must_announce: Notify::new(),
             unlistable: Mutex::default(),
@@ -153,6 +156,7 @@ impl Replica {
         host.spawn(replica.clone().repair_damage());
         host.spawn(replica.clone().keep_comparing_segments());
         host.spawn(replica.clone().watch_for_unlistable());
+        host.spawn(replica.clone().keep_weighing());
         if config.scrub_bytes_per_second > 0 {
             host.spawn(replica.clone().keep_scrubbing(config.scrub_bytes_per_second));
         }

@@ -1,6 +1,6 @@
 //! What a worker answers: a new copy, a peer's call for old ones, the placement controller's probe.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tallyfold_codec::Reader;
@@ -17,6 +17,7 @@ use crate::{
     Relay, budget,
     controller::{
         erasure::ProbeErasure,
+        forecasts::AskForecast,
         keys::ListKeys,
         sizes::ProbeSizes,
         survey::{Probe, ProbeFitness},
@@ -27,9 +28,6 @@ use crate::{
 
 /// How long a copy waits for this worker to hear of a new table or layout.
 const NEWS_TIMEOUT: Duration = Duration::from_secs(3);
-const LEAST_ROOM_FOR_FOLDS_BYTES: u64 = 8 << 20;
-/// A step takes about a 24th of a table's rows at most, and their states are usually a small part of that.
-const ROOM_FOR_FOLDS_ONE_PART_IN: u64 = 256;
 
 impl Replica {
     pub(super) fn serve(self: &Arc<Self>) {
@@ -65,6 +63,9 @@ impl Replica {
         self.net.serve(move |_, ProbeErasure(table)| std::future::ready(Ok(replica.erased(table))));
         let replica = self.clone();
         self.net.serve(move |_, take: TakeInventory| replica.clone().inventory(take));
+        self.net.serve_with(self.clone(), |replica, _, AskForecast| {
+            std::future::ready(Ok(replica.forecast()))
+        });
         self.serve_absent_keys();
         taken::serve(&self.net, &self.store);
         self.net.serve_with(
@@ -169,27 +170,18 @@ impl Replica {
         self.apply_backpressure(shard, digest, &copy).await?;
         self.follower.note_copy(shard, attempt, digest);
         let bytes = copy.len();
-        let put = self.store.put_verified(shard, attempt, digest, BatchCopy::whole(copy), verified);
+        let put = self.store.put_verified(
+            shard,
+            attempt,
+            digest,
+            BatchCopy::whole(copy.clone()),
+            verified,
+        );
         let admitted = async {
-            self.disk.take_space(bytes, || self.room_for_folds(shard))?;
+            self.disk.take_space(bytes, || self.room_to_leave(shard, &copy))?;
             put.await
         };
         self.disk.watch(bytes, admitted).await
-    }
-
-    /// The space that a shard's new copies must leave. Rows that a view outlives free theirs only once their
-    /// replicas are whole and have stored their states, so a disk that was quite full would stay so.
-    fn room_for_folds(&self, shard: Shard) -> u64 {
-        let catalog = self.follower.catalog();
-        let sources =
-            catalog.tables.values().filter_map(|it| Some((it.id, it.state_source()?.table)));
-        let (state_tables, sources): (BTreeSet<_>, BTreeSet<_>) = sources.unzip();
-        if sources.is_empty() || state_tables.contains(&shard.table) {
-            return 0;
-        }
-        let folded = self.store.shards().into_iter().filter(|it| sources.contains(&it.table));
-        let bytes: u64 = folded.filter_map(|it| Some(self.store.status(it)?.disk_bytes)).sum();
-        LEAST_ROOM_FOR_FOLDS_BYTES + bytes / ROOM_FOR_FOLDS_ONE_PART_IN
     }
 
     /// Whether a whole copy needs no check here. This node's own intake has just made the copy and

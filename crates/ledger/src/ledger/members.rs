@@ -8,7 +8,7 @@ use std::{
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use tallyfold_host::rest;
 use tallyfold_model::{
-    Code, Error, Member, NodeId, PartitionId, Reason, Regions, Result, Snapshot,
+    Code, Error, Member, NodeId, PartitionId, Reason, Regions, Result, Snapshot, Space,
 };
 
 use super::Ledger;
@@ -128,6 +128,17 @@ impl Ledger {
         node: NodeId,
     ) -> Result<Snapshot> {
         self.change(Change::Membership(MembershipChange::Release { partition, epoch, node })).await
+    }
+
+    /// Says how much space a partition has, which moves producers. `Conflict` if the partition has changed
+    /// since the layout of `seen`.
+    pub async fn set_space(
+        &self,
+        partition: PartitionId,
+        space: Space,
+        seen: Snapshot,
+    ) -> Result<Snapshot> {
+        self.change(Change::Membership(MembershipChange::SetSpace { partition, space, seen })).await
     }
 
     /// Tells a worker where the replicas are, in case all that it knows of have gone.

@@ -60,8 +60,7 @@ fn partitions_of<'a>(region: impl Iterator<Item = &'a Member>) -> Vec<Partition>
         }
         replicas
     };
-    let partitions = (0..Partition::count_for(sites.iter().map(Vec::len))).map(|number| {
-        Partition { epoch: Default::default(), replicas: replicas_of(number), leaving: Vec::new() }
-    });
+    let partitions = (0..Partition::count_for(sites.iter().map(Vec::len)))
+        .map(|number| Partition { replicas: replicas_of(number), ..Partition::default() });
     partitions.collect()
 }

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
     Code, Error, Layout, Member, NodeId, Partition, PartitionId, Reason, Result, Roles, Snapshot,
-    Version,
+    Space, Version,
 };
 
 use super::{amendment::Stamps, versions::ClusterVersion, voter_set::FEWEST_SAFE_VOTERS};
@@ -58,6 +58,12 @@ pub enum MembershipChange {
     Declare(NodeId, Version),
     /// Makes a version the active one.
     Finalize(Version),
+    /// Says how much space a partition has. The sender has seen it in the layout of `seen`.
+    SetSpace {
+        partition: PartitionId,
+        space: Space,
+        seen: Snapshot,
+    },
 }
 
 /// What a node is told that has left for good.
@@ -86,6 +92,9 @@ impl Membership {
             }
             MembershipChange::Release { partition, epoch, node } => {
                 self.release(at, partition, epoch, node)
+            }
+            MembershipChange::SetSpace { partition, space, seen } => {
+                self.set_space(at, partition, space, seen)
             }
             MembershipChange::Declare(node, newest) => {
                 if self.layout.members.contains_key(&node) {
@@ -229,7 +238,7 @@ impl Membership {
         if self.layout.partitions.contains_key(&id) {
             return Err(conflict(format!("partition {id} already exists")));
         }
-        self.place(at, id, Partition { epoch: at, replicas, leaving: Vec::new() })
+        self.place(at, id, Partition { epoch: at, replicas, ..Partition::default() })
     }
 
     fn replace_replica(
@@ -240,7 +249,7 @@ impl Membership {
         from: Option<NodeId>,
         to: Option<NodeId>,
     ) -> Result<()> {
-        let Partition { mut replicas, mut leaving, .. } = self.partition(id, epoch)?;
+        let Partition { mut replicas, mut leaving, space, .. } = self.partition(id, epoch)?;
         if let Some(from) = from.filter(|from| !replicas.contains(from)) {
             return Err(conflict(format!("{from} is not a replica of partition {id}")));
         }
@@ -248,7 +257,7 @@ impl Membership {
         replicas.extend(to);
         leaving.extend(from);
         leaving.retain(|&node| Some(node) != to);
-        self.place(at, id, Partition { epoch: at, replicas, leaving })
+        self.place(at, id, Partition { epoch: at, replicas, leaving, space })
     }
 
     fn release(
@@ -261,6 +270,22 @@ impl Membership {
         let mut partition = self.partition(id, epoch)?;
         partition.leaving.retain(|&leaving| leaving != node);
         self.place(at, id, partition)
+    }
+
+    /// The replicas stay as they are, and so does the epoch.
+    fn set_space(
+        &mut self,
+        at: Snapshot,
+        id: PartitionId,
+        space: Space,
+        seen: Snapshot,
+    ) -> Result<()> {
+        let is_unchanged = self.stamps.partitions.get(&id) <= Some(&seen);
+        let found = self.layout.partitions.get(&id).filter(|_| is_unchanged).cloned();
+        let found =
+            found.ok_or_else(|| conflict(format!("partition {id} has changed meanwhile")))?;
+        self.set_partition(at, id, Partition { space, ..found });
+        Ok(())
     }
 
     /// The partition, provided that it has not moved since the caller looked.

@@ -190,6 +190,7 @@ impl MembershipChange {
             | Self::Release { .. }
             | Self::Declare(..)
             | Self::Finalize(..) => Version::FIRST,
+            Self::SetSpace { .. } => Version::V12,
         }
     }
 }

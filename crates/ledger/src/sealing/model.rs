@@ -86,9 +86,9 @@ fn partition(log: &[Record]) -> Partition {
     let replicas = if is_moved { [1, 2, 3] } else { [0, 1, 2] };
     let is_leaving = is_moved && !log.contains(&Record::Release);
     Partition {
-        epoch: Default::default(),
         replicas: replicas.map(NodeId).into(),
         leaving: Vec::from_iter(is_leaving.then_some(NodeId(0))),
+        ..Partition::default()
     }
 }
 

@@ -180,6 +180,15 @@ impl ShardState {
         }
     }
 
+    pub fn newest_time(&self) -> Option<i64> {
+        let flushed = self.segments.values().map(|segment| segment.metadata.zone_map.times);
+        flushed
+            .chain(self.loose.values().map(|batch| batch.times))
+            .flatten()
+            .map(|it| it.last)
+            .max()
+    }
+
     pub fn live_bytes(&self) -> u64 {
         self.copies.values().map(|place| u64::from(place.length)).sum()
     }

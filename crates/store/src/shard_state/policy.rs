@@ -41,6 +41,13 @@ impl ShardState {
             .or_else(|| self.small_neighbours(config))
     }
 
+    /// What a span's segments take, if writing it anew would do nothing but merge them.
+    pub fn bytes_of_merge(&self, span: Span) -> Option<u64> {
+        let is_needed = |it: &Arc<Segment>| self.rewrite_candidates.contains(&it.span().through);
+        let is_merge = self.loose(span).next().is_none() && !self.segments(span).any(is_needed);
+        is_merge.then(|| self.segments(span).map(|it| it.metadata.size_bytes).sum())
+    }
+
     fn is_held(&self, span: &Span) -> bool {
         self.lacking.range(positions(*span)).next().is_none()
     }

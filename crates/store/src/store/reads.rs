@@ -174,6 +174,11 @@ impl Store {
         self.folder(shard).map_or(Duration::ZERO, |folder| folder.superseded.lag.lock().get())
     }
 
+    /// The newest time among a shard's committed rows.
+    pub fn newest_time(&self, shard: Shard) -> Option<i64> {
+        self.inspect(shard, ShardState::newest_time)?
+    }
+
     /// How a shard stands, if it is here.
     pub fn status(&self, shard: Shard) -> Option<Status> {
         self.inspect(shard, ShardState::status)

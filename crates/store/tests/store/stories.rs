@@ -4,7 +4,7 @@ use arrow::{array::AsArray, datatypes::Int64Type};
 use futures::{FutureExt, future::join_all};
 use tallyfold_host::{Host, LocalMachine, MemoryMachine};
 use tallyfold_model::*;
-use tallyfold_store::{Scan, Store, StoreConfig, Wanted};
+use tallyfold_store::{Scan, Status, Store, StoreConfig, Wanted};
 
 use crate::world::*;
 
@@ -168,6 +168,27 @@ async fn a_disk_that_is_full_of_fenced_copies_frees_itself() {
     world.store.collect(world.newest, |_| true);
     rest().await;
     assert_eq!(world.send(1).await, [Ok(())]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_merge_waits_until_it_takes_no_more_than_half_of_the_free_space() {
+    let mut world = World::of(APART, 0).await;
+    for _ in 0..3 {
+        world.save(4).await;
+        rest().await;
+    }
+    let Status { segments: 3, disk_bytes, .. } = world.status() else {
+        panic!("none is merged yet")
+    };
+    world.machine.set_capacity(Some(world.machine.used_bytes() + 5 * disk_bytes / 2));
+    world.save(4).await;
+    rest().await;
+    assert_eq!(world.status().segments, 4);
+
+    world.machine.set_capacity(None);
+    world.save(1).await;
+    rest().await;
+    assert_eq!(world.status().segments, 1);
 }
 
 #[tokio::test(start_paused = true)]

@@ -41,7 +41,7 @@ impl World {
         for change in changes.iter().cloned() {
             match change {
                 Change::Add { partition, replicas } => {
-                    let new = Partition { epoch: Snapshot(1), replicas, leaving: Vec::new() };
+                    let new = Partition { epoch: Snapshot(1), replicas, ..Partition::default() };
                     assert!(partitions.insert(partition, new).is_none());
                 }
                 Change::Replace { partition, from, to, .. } => {
@@ -56,6 +56,9 @@ impl World {
                 }
                 Change::Release { partition, node, .. } => {
                     partitions.get_mut(&partition).unwrap().leaving.retain(|&it| it != node);
+                }
+                Change::SetSpace { partition, space, .. } => {
+                    partitions.get_mut(&partition).unwrap().space = space
                 }
                 Change::Remove(node) => drop(self.layout.members.remove(&node)),
             }

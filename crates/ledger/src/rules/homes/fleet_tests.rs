@@ -3,10 +3,13 @@
 use std::{collections::BTreeMap, time::Instant};
 
 use rand::{SeedableRng, rngs::Xoshiro256PlusPlus, seq::SliceRandom};
-use tallyfold_model::{NodeId, Regions};
+use tallyfold_model::{NodeId, Regions, Space};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{tests::districts, *};
+use super::{
+    tests::{districts, set_space},
+    *,
+};
 use crate::{
     rules::{founding_layout, tests::members},
     storage::encode,
@@ -185,6 +188,16 @@ fn pools_follow_growth_and_a_value_that_turns_hot() {
     let hot = fleet.producers.iter_mut().filter(|it| it.request.stream.value == Some(5));
     hot.for_each(|it| it.request.rows *= 20);
     fleet.rounds(9).forget_the_past().rounds(3).assert_even_and_settled();
+}
+
+#[test]
+fn pools_leave_full_partitions_at_once() {
+    let mut fleet = Fleet::new(layout(12, 3, 1), districts(60_000), 3).shuffled(6);
+    fleet.rounds(1).layout = layout(24, 3, 1);
+    set_space(&mut fleet.homes, &mut fleet.layout, 0..4, Space::Full);
+    assert_eq!(fleet.forget_the_past().rounds(5).rows.keys().next(), Some(&PartitionId(4)));
+    // Half of the partitions take all the rows.
+    assert!(fleet.forget_the_past().rounds(2).fullest() <= 2.0 * 1.5, "{:?}", fleet.rows);
 }
 
 #[test]

@@ -11,7 +11,7 @@
 //!
 //! Only a table's first streams get homes of their own. They are a [`sample`] of what each value
 //! weighs, by which [`pools`] are laid out for all later producers. Only the [`review`] moves anybody,
-//! and only to mend a clear imbalance.
+//! and only to mend a clear imbalance, or because a partition is running out of space.
 
 mod areas;
 #[cfg(test)]
@@ -236,7 +236,7 @@ impl Homes {
     }
 
     fn choose(&self, origin: Origin, value: Option<Value>, weight: f64) -> Option<PartitionId> {
-        let mean = self.loads.mean(&self.areas.regions[&origin.region]);
+        let mean = self.areas.mean(&self.loads, origin.region);
         // While streams are few, a partition is ahead of the others by luck alone.
         let luck = (mean * weight).sqrt();
         let most_space = SPACE_FOR_A_WHOLE_VALUE * mean + 2.5 * luck;

@@ -13,7 +13,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use rpds::RedBlackTreeMapSync as SharedMap;
 use serde::{Deserialize, Serialize};
-use tallyfold_model::PartitionId;
+use tallyfold_model::{PartitionId, Space};
 
 use super::{
     Stream, Value,
@@ -207,7 +207,7 @@ impl Pools {
         let ((pool, first), from) = (id, self.slots[&id].partition);
         let origin = areas.origin_beside(from, Some(pool.area));
         let region = &areas.regions[&origin.region];
-        let mean = loads.mean(region);
+        let mean = areas.mean(loads, origin.region);
         let next = self.slots.range(id..=(pool, u32::MAX)).nth(1);
         let hashes = next.map_or(HASHES, |(next, _)| next.1.into()) - f64::from(first);
         let mut left = weight;
@@ -227,6 +227,26 @@ impl Pools {
             loads.add(from, -moved);
             loads.add(to, moved);
             left = if moved < excess { left - moved } else { 0.0 };
+        }
+    }
+
+    /// Deals the slots of a region's full partitions to others. What each weighs is known only at the end of a
+    /// period, so they count as equal, and the next review mends that.
+    pub fn vacate(&mut self, areas: &Areas, region: Area) {
+        let shares = Arc::make_mut(&mut self.shares);
+        for &(from, _) in areas.cramped(region).iter().filter(|(_, space)| *space == Space::Full) {
+            let own = self.slots.iter().filter(|(_, slot)| slot.partition == from);
+            let own = Vec::from_iter(own.map(|(&id, _)| id));
+            let (share, mean) = (shares.of(from) / own.len() as f64, areas.mean(shares, region));
+            for id in own {
+                let near = areas.near(areas.origin_beside(from, Some(id.0.area)).site);
+                let Some(to) = shares.emptiest_of(near, mean, &areas.regions[&region]) else {
+                    return;
+                };
+                self.slots.insert_mut(id, Slot { partition: to, ..self.slots[&id] });
+                shares.add(from, -share);
+                shares.add(to, share);
+            }
         }
     }
 

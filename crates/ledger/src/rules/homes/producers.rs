@@ -52,9 +52,9 @@ impl Homes {
 
     /// The streams that move with this one, itself among them, the heaviest first.
     pub(super) fn household(&self, stream: Stream) -> Vec<Stream> {
-        let partition = self.streams[&stream].lanes[0];
+        let lanes = &self.streams[&stream].lanes;
         let mut own = self.streams_of_settler(stream.producer);
-        own.retain(|(_, home)| home.lanes[0] == partition);
+        own.retain(|(_, home)| home.lanes == *lanes);
         own.sort_by(|(_, a), (_, b)| b.weight.total_cmp(&a.weight));
         if own.is_empty() { vec![stream] } else { own.into_iter().map(|(&it, _)| it).collect() }
     }

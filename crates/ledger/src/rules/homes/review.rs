@@ -2,13 +2,13 @@
 //! are clearly uneven.
 //!
 //! Claims stop short of the load at which a review steps in, and a review leaves the loads well within
-//! it. So producers move only when the traffic has changed, and never to another region.
+//! it. So producers move only when the traffic or the free space has changed, and never to another region.
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tallyfold_model::{PartitionId, Version};
+use tallyfold_model::{Layout, PartitionId, Space, Version};
 
-use super::{Area, ClusterVersion, Home, Homes, Loads, SharedMap, Stream};
+use super::{Area, Areas, ClusterVersion, Home, Homes, Loads, SharedMap, Stream};
 
 /// Loads, in means. A crowded partition is relieved, and a starved one (a new one, mostly) is fed.
 const CROWDED: f64 = 1.4;
@@ -21,15 +21,29 @@ const LANE: f64 = 0.2;
 /// The load that each of some partitions is to come down to.
 type Goals = BTreeMap<PartitionId, f64>;
 
+/// The load that a partition without ample space may keep. A full one does not even keep those that
+/// weigh nothing.
+fn goal_of(space: Space, mean: f64) -> f64 {
+    if space == Space::Full { f64::NEG_INFINITY } else { space.share() * mean }
+}
+
 /// `batches` is how many the loads of the region were measured over.
-fn goals(loads: &Loads, region: &[PartitionId], batches: f64) -> Goals {
-    let mean = loads.mean(region);
+fn goals(areas: &Areas, loads: &Loads, region: Area, batches: f64) -> Goals {
+    let (mean, cramped) = (areas.mean(loads, region), areas.cramped(region));
+    let region = &areas.regions[&region];
     let all = || region.iter().map(|&id| (id, loads.of(id)));
     let luck = mean / (batches / region.len() as f64).sqrt();
     let crowded = all().filter(|&(_, load)| load > CROWDED * mean + luck);
     let mut goals: Goals = crowded.map(|(id, _)| (id, RELIEVED * mean)).collect();
     let starved = all().filter(|&(_, load)| load < STARVED * mean - luck);
-    let hunger: f64 = starved.map(|(_, load)| FED * mean - load).sum();
+    let mut hunger: f64 = starved.map(|(_, load)| FED * mean - load).sum();
+    for &(id, space) in cramped {
+        let share = space.share() * mean;
+        if loads.of(id) > CROWDED * share {
+            goals.insert(id, goal_of(space, mean));
+            hunger -= loads.of(id) - share;
+        }
+    }
     if hunger > 0.0 {
         // Each partition above the mean gives the same part of what it has to spare.
         let rich = || all().filter(|&(_, load)| load > mean);
@@ -52,9 +66,10 @@ impl Homes {
         // Until the recount below, the loads include those of the pools.
         self.loads = Arc::new(self.loads_with_pools(rounds));
         let (areas, total) = (self.areas.clone(), self.loads.total());
-        for region in areas.regions.values() {
-            let (share, mean) = (self.loads.sum(region) / total, self.loads.mean(region));
-            let goals = (share > 0.0).then(|| goals(&self.loads, region, share * batches));
+        for &region in areas.regions.keys() {
+            let share = areas.sum(&self.loads, region) / total;
+            let mean = areas.mean(&self.loads, region);
+            let goals = (share > 0.0).then(|| goals(&areas, &self.loads, region, share * batches));
             if let Some(goals) = goals.filter(|goals| !goals.is_empty()) {
                 self.shed(&goals, mean, version);
                 self.pools.shed(&areas, Arc::make_mut(&mut self.loads), &goals, rounds);
@@ -70,6 +85,23 @@ impl Homes {
         self.pools.begin_period(&areas, &of_pools);
     }
 
+    /// Moves producers out of a partition whose space has just changed. That cannot wait for a review, since
+    /// none falls due while full disks keep all batches from being saved.
+    pub(in crate::rules) fn relieve(
+        &mut self,
+        (layout, version): (&Arc<Layout>, &ClusterVersion),
+        partition: PartitionId,
+    ) {
+        self.follow(layout);
+        let areas = self.areas.clone();
+        let region = areas.region_of(partition);
+        let mean = areas.mean(&self.loads, region);
+        let cramped = areas.cramped(region).iter();
+        self.shed(&cramped.map(|&(id, space)| (id, goal_of(space, mean))).collect(), mean, version);
+        self.recount();
+        self.pools.vacate(&areas, region);
+    }
+
     fn loads_with_pools(&self, rounds: f64) -> Loads {
         let mut loads = Loads::clone(&self.loads);
         self.pools.new_rows().for_each(|(partition, rows)| loads.add(partition, rows / rounds));
@@ -77,7 +109,7 @@ impl Homes {
     }
 
     fn means(&self, loads: &Loads) -> BTreeMap<Area, f64> {
-        self.areas.regions.iter().map(|(&id, region)| (id, loads.mean(region))).collect()
+        self.areas.regions.keys().map(|&id| (id, self.areas.mean(loads, id))).collect()
     }
 
     /// Blends the period's rows into the weights, which remember a few periods.

@@ -1,9 +1,9 @@
 //! Each skew that a table may have, played through the rules.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::SliceRandom};
-use tallyfold_model::{Member, NodeId, Partition, Roles};
+use tallyfold_model::{Member, NodeId, Partition, Roles, Space};
 
 use super::*;
 
@@ -26,7 +26,7 @@ impl Table {
     }
 
     fn grow_to(&mut self, partitions: u32) {
-        let partition = Partition { epoch: Default::default(), replicas: vec![], leaving: vec![] };
+        let partition = Partition::default();
         Arc::make_mut(&mut self.layout).partitions =
             (0..partitions).map(|id| (PartitionId(id), partition.clone())).collect();
     }
@@ -261,4 +261,40 @@ fn new_partitions_get_their_share_and_little_else_moves() {
         assert!(least >= 0.6 && most <= 1.5, "{least} to {most}");
         assert!(table.moved_producers() <= most_moved, "{}", table.moved_producers());
     }
+}
+
+/// Gives some partitions a space, as the ledger does.
+pub fn set_space(homes: &mut Homes, layout: &mut Arc<Layout>, ids: Range<u32>, space: Space) {
+    for id in ids.map(PartitionId) {
+        Arc::make_mut(layout).partitions.get_mut(&id).unwrap().space = space;
+        homes.relieve((layout, &ClusterVersion::at(Version::V12)), id);
+    }
+}
+
+#[test]
+fn partitions_give_producers_up_at_once_as_they_fill_and_get_some_back_with_their_space() {
+    let (mut table, streams) = (Table::with(4), shuffled(districts(2000), 1));
+    table.rounds(4, &streams);
+    table.grow_to(8);
+    for (space, old_share) in [(Space::Short, 0.1..0.22), (Space::Full, 0.0..1e-9)] {
+        set_space(&mut table.homes, &mut table.layout, 0..4, space);
+        for rounds in [1, 8] {
+            table.rows.clear();
+            table.of_producer.clear();
+            table.rounds(rounds, &streams);
+            let old: u64 = table.rows.range(..PartitionId(4)).map(|(_, rows)| rows).sum();
+            let all: u64 = table.rows.values().sum();
+            assert!(old_share.contains(&(old as f64 / all as f64)), "{:?}", table.rows);
+            assert!(table.rows.values().all(|&rows| rows < all * 3 / 8), "{:?}", table.rows);
+            assert_eq!(table.moved_producers(), 0);
+        }
+    }
+    table.rounds(1, &fleet(2200, |_| Some(7))[2000..]);
+    assert_eq!(table.rows.len(), 4, "new producers keep away too");
+
+    set_space(&mut table.homes, &mut table.layout, 0..4, Space::Ample);
+    table.rounds(8, &streams);
+    table.rows.clear();
+    table.rounds(4, &streams);
+    table.assert_even();
 }

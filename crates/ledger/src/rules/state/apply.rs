@@ -9,7 +9,7 @@ use crate::rules::{
     claims::KeyChange,
     command::{Change, Command, Done},
     commit::Clause,
-    membership::MembershipChange,
+    membership::{Membership, MembershipChange},
     records::Records,
     refusals::dropped,
     versions::ClusterVersion,
@@ -206,6 +206,11 @@ impl State {
             Change::Membership(change @ MembershipChange::Remove(node)) => {
                 self.membership.apply(at, change)?;
                 Arc::make_mut(&mut self.fences).close(at, |_, owner| owner == node);
+            }
+            Change::Membership(change @ MembershipChange::SetSpace { partition, .. }) => {
+                self.membership.apply(at, change)?;
+                let Membership { layout, version, .. } = &self.membership;
+                self.homes.values_mut().for_each(|it| it.relieve((layout, version), partition));
             }
             Change::Membership(change) => {
                 let (was_extended, had_keyed_floors) =
