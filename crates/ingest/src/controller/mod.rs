@@ -5,6 +5,7 @@
 //! epoch that it was planned for, so the ledger refuses the plans of a placement controller that
 //! has fallen behind.
 
+pub(crate) mod alarms;
 pub(crate) mod correction;
 pub(crate) mod erasure;
 pub(crate) mod forecasts;
@@ -25,11 +26,12 @@ pub(crate) mod taken;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    pin::pin,
     sync::Arc,
     time::Duration,
 };
 
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, select};
 use tallyfold_host::{Host, rest};
 use tallyfold_ledger::Ledger;
 use tallyfold_model::{Catalog, Error, Layout, NodeId, Result, Shard, Snapshot, TableId, Version};
@@ -37,14 +39,15 @@ use tallyfold_net::Net;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
-pub use self::{
-    erasure::ErasureStatus,
-    status::{ClusterStatus, NodeStatus, PartitionStatus},
-};
 use self::{
+    alarms::Alarms,
     overload::Overloads,
     plan::{Change, Facts, Standing, plan},
     survey::{Answer, LedgerReport, ProbeLedger, Survey},
+};
+pub use self::{
+    erasure::ErasureStatus,
+    status::{ClusterStatus, NodeStatus, PartitionStatus},
 };
 use crate::Config;
 
@@ -66,6 +69,7 @@ pub struct PlacementController {
     ledger: Ledger,
     has_quarantined: bool,
     has_undeleted_spills: bool,
+    alarms: Arc<Alarms>,
     /// The last status, and when work on it began.
     last_status: Arc<tokio::sync::Mutex<Option<(Instant, ClusterStatus)>>>,
 }
@@ -96,8 +100,12 @@ impl PlacementController {
             ledger,
             has_quarantined,
             has_undeleted_spills,
+            alarms: Arc::default(),
             last_status: Arc::default(),
         };
+        controller
+            .net
+            .serve_with(controller.clone(), |controller, _, alarm| controller.hear(alarm));
         controller.net.serve_with(
             controller.clone(),
             |controller, _, erasure::ProbeLogErasure(table)| {
@@ -216,9 +224,11 @@ impl PlacementController {
         let mut overloads = Overloads::new(&self.host);
         let (mut surveyed, mut version) = (Instant::now(), None);
         loop {
-            rest(BUSY_PAUSE).await;
+            select(pin!(rest(BUSY_PAUSE)), pin!(self.alarms.raised.notified())).await;
+            let alarms = self.alarms.take();
             let layout = self.ledger.layout();
-            let is_busy = version != Some(layout.version) || is_on_the_move(&layout);
+            let is_busy =
+                version != Some(layout.version) || is_on_the_move(&layout) || !alarms.is_empty();
             if self.ledger.leader() != me {
                 streaks.of.clear();
                 watchdog.note(None);
@@ -238,8 +248,11 @@ impl PlacementController {
                 if leader == me {
                     incomplete.send_replace(survey.incomplete_everywhere());
                     overloads.note(&survey.layout, &survey.rows);
-                    let acted =
-                        self.act(&survey, streaks.update(&survey, surveyed.elapsed())).await;
+                    let standings = streaks.update(&survey, surveyed.elapsed());
+                    let stranded = self.alarms.stranded(&alarms, &survey);
+                    let acted = self
+                        .act(&survey, Facts { stranded, ..self.facts(&survey, standings) })
+                        .await;
                     watchdog.note(acted.as_ref().err().map(|error| error.message.as_str()));
                 } else {
                     streaks.of.clear();
@@ -249,19 +262,18 @@ impl PlacementController {
         }
     }
 
-    async fn act(&self, survey: &Survey, standings: BTreeMap<NodeId, Standing>) -> Result<()> {
+    async fn act(&self, survey: &Survey, facts: Facts) -> Result<()> {
         let layout = &survey.layout;
         let fences = self.ledger.fences();
         let is_gone = |node| {
             !survey.answers.contains_key(&node)
-                && standings.get(&node).is_none_or(|&it| it <= Standing::Dead)
+                && facts.standings.get(&node).is_none_or(|&it| it <= Standing::Dead)
         };
         // Fencing a live gateway by mistake only makes it open a new writer.
         let orphans = fences.writers().filter(|&(_, node)| is_gone(node));
         let orphans: Vec<_> = orphans.map(|(writer, _)| self.ledger.fence_writer(writer)).collect();
 
-        let changes =
-            plan(layout, &self.facts(survey, standings)).into_iter().map(|it| self.make(it));
+        let changes = plan(layout, &facts).into_iter().map(|it| self.make(it));
         let adrift = survey.answers.iter().filter(|(_, answer)| answer.is_adrift);
         let adrift = Vec::from_iter(adrift.map(|(&worker, _)| self.ledger.introduce_to(worker)));
         let all = futures::future::join3(join_all(orphans), join_all(changes), join_all(adrift));
@@ -278,6 +290,7 @@ impl PlacementController {
         let has_spaces = self.ledger.version().has(Version::V12);
         Facts {
             standings,
+            stranded: BTreeSet::new(),
             whole: partitions.keys().copied().filter(|&id| survey.is_whole(id)).collect(),
             complete: replicas.filter(|&(id, node)| survey.lacking(id, node) == Some(0)).collect(),
             failing: survey.failing(),

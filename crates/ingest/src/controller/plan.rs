@@ -33,6 +33,8 @@ pub enum Standing {
 pub struct Facts {
     /// A member that is not listed is down.
     pub standings: BTreeMap<NodeId, Standing>,
+    /// The partitions that have lost their quorum, and for which batches wait.
+    pub stranded: BTreeSet<PartitionId>,
     /// The partitions whose replicas have all just shown that they hold every batch.
     pub whole: BTreeSet<PartitionId>,
     /// The replicas that have just shown it.
@@ -198,7 +200,8 @@ impl<'a> Planner<'a> {
         };
         let replacement = replicas.iter().find_map(|&from| {
             let is_retiring = self.layout.members.get(&from).is_none_or(|it| it.retiring);
-            if !is_retiring && self.standing(from) > Standing::Dead {
+            let is_missed = self.facts.stranded.contains(&id) && !can_give(from);
+            if !is_retiring && !is_missed && self.standing(from) > Standing::Dead {
                 return None;
             }
             // Those that can answer for the partition go one at a time.

@@ -9,6 +9,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::{Shared, delta::Delta, hint::AskUrl, timetable::Slot};
 use crate::{
     budget,
+    controller::alarms::Alarm,
     copies::{Keep, Kept, until},
 };
 
@@ -142,6 +143,17 @@ impl Shared {
             needed -= usize::from(reply.is_ok());
         }
         needed == 0
+    }
+
+    /// Asks that a partition which has lost its quorum get a new replica, and says whether it has got one.
+    pub(super) async fn raise_alarm(&self, partition: PartitionId, layout: &Layout) -> bool {
+        let Some(&Partition { epoch, .. }) = layout.partitions.get(&partition) else {
+            return false;
+        };
+        let alarm = Alarm { partition, epoch, is_forwarded: false };
+        let to = self.ledger.relaying_gateway().unwrap_or(self.net.me());
+        self.net.call(to, &alarm, Alarm::TIMEOUT).await == Ok(true)
+            && self.ledger.newest().await.is_ok()
     }
 
     pub(super) fn seems_reachable(&self, partition: &Partition) -> bool {

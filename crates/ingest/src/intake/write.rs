@@ -208,6 +208,7 @@ impl<'a> Copier<'a> {
                 }
             };
             let attempts = self.attempts(pieces.len()).await?;
+            let layout = intake.ledger.layout();
             let (id, error) = match self.copy_pieces(&pieces, &attempts, tries).await {
                 Ok(mut others) => {
                     let beside = self.rest.as_ref().map(|rest| rest.beside);
@@ -234,7 +235,9 @@ impl<'a> Copier<'a> {
             last_error = error.at(format_args!("too few replicas of partition {id} took it"));
             // No other partition can take an owner's rows, and a producer can wait better than we can.
             let must_wait = parcel.keys.is_some() && parcel.rows > 0 && !intake.seems_to_reach(id);
-            if (must_wait || last_error.code == Code::Disk) && self.take_over_from(id).await {
+            if must_wait && intake.raise_alarm(id, &layout).await
+                || (must_wait || last_error.code == Code::Disk) && self.take_over_from(id).await
+            {
                 continue;
             } else if must_wait && self.transfer == Transfer::Produced {
                 let cause = last_error.message;

@@ -1,5 +1,6 @@
 //! Every version of a key lies in one partition, and a batch in parts is still one batch.
 
+mod alarms;
 mod growth;
 mod homes;
 mod look_ups;
