@@ -32,6 +32,7 @@ Entries name releases by commit, and the [changelog](../CHANGELOG.md) has their 
 | [pools](pools.md) | Beyond a table's first producers, homes go by ranges of hashes. | Yes |
 | [homes](homes.md) | A batch enters at one of its replicas, so it crosses the network twice and not three times. | Yes |
 | [regions](regions.md) | A partition's replicas, repair and diverted batches stay in one region. | Yes |
+| [space of partitions](space-of-partitions.md) | Producers and their keys leave a partition before its disks fill, and a reserve takes the corrections. | Yes |
 | [growth](growth.md) | New workers take over producers, old rows stay, and the key directory knows since when. | Yes |
 | [copies](copies.md) | A copy travels as a delta against what its replica has seen. | In part. A [dictionary](series-dictionary.md) replaced each producer's context. |
 | [series-dictionary](series-dictionary.md) | Each shard has one dictionary of series, which all producers' deltas use. | Yes |

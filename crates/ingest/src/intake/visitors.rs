@@ -13,7 +13,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use parking_lot::Mutex;
 use tallyfold_ledger::HandOver;
-use tallyfold_model::{KeyFingerprint, PartitionId, Result, Snapshot, TableId, TimeSpan};
+use tallyfold_model::{KeyFingerprint, PartitionId, Result, Snapshot, Space, TableId, TimeSpan};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
@@ -50,7 +50,8 @@ struct Visit {
     visitors: Vec<(KeyFingerprint, i64)>,
     /// From the first to the last time of a typical visitor.
     times: TimeSpan,
-    are_few: bool,
+    /// Whether they are few, or their owners are full.
+    is_due_at_once: bool,
 }
 
 impl Visitors {
@@ -72,7 +73,11 @@ impl Visit {
         let mut times = Vec::from_iter(visitors.iter().map(|(key, _)| times_of[key]));
         let middle = times.len().checked_sub(1)? / 2;
         let times = *times.select_nth_unstable_by_key(middle, |it| it.last).1;
-        Some(Self { are_few: FEW_ARE_ONE_IN * visitors.len() <= times_of.len(), visitors, times })
+        Some(Self {
+            is_due_at_once: FEW_ARE_ONE_IN * visitors.len() <= times_of.len(),
+            visitors,
+            times,
+        })
     }
 
     /// The stay that it goes on or begins, and the time to which its producer will soon have come, if its
@@ -89,7 +94,7 @@ impl Visit {
         let since = earlier.as_ref().map_or(first, |it| it.since.min(first));
         let soon = last.saturating_sub(since).saturating_add(LIVE_MICROS + LEAD_MICROS);
         let sample = self.visitors.iter().take(SAMPLED_VISITORS).copied().collect();
-        let is_due = self.are_few || earlier.is_some();
+        let is_due = self.is_due_at_once || earlier.is_some();
         (Stay { since, sample }, is_due.then_some(last.saturating_add(soon)))
     }
 }
@@ -106,8 +111,22 @@ impl Copier<'_> {
     /// The partition to which this batch's keys may be handed over, and the shares that others own.
     fn home_and_strangers(&self) -> Option<(PartitionId, Vec<&Share>)> {
         self.table.spec.key_time_column()?;
-        let home = self.intake.home_of_producer(self.table.id, &self.parcel.batch.producer)?;
-        Some((home, self.shares.iter().filter(|share| share.partition != home).collect()))
+        let home = self.intake.home_of_producer(self.table.id, &self.parcel.batch.producer);
+        let mut strangers = Vec::from_iter(&self.shares);
+        // Even a producer that has no one home takes its keys from owners that are full.
+        strangers.retain(|share| home.is_some() || self.is_full(share.partition));
+        let to = home.or_else(|| self.place().ok().filter(|_| !strangers.is_empty()))?;
+        strangers.retain(|share| share.partition != to);
+        Some((to, strangers))
+    }
+
+    fn is_full(&self, partition: PartitionId) -> bool {
+        self.intake
+            .ledger
+            .layout()
+            .partitions
+            .get(&partition)
+            .is_some_and(|it| it.space == Space::Full)
     }
 
     /// Has the visitors of a batch that has been saved handed over, in the background.
@@ -119,9 +138,11 @@ impl Copier<'_> {
         let Some(intake) = self.intake.this.upgrade().filter(|_| !away.is_empty()) else { return };
         let rows = Vec::from_iter(away.iter().flat_map(|share| &share.rows).copied());
         let (has_taken_rows, keys) = (away.len() < self.shares.len(), keys.clone());
+        let is_urgent = away.iter().all(|share| self.is_full(share.partition));
         self.intake.host.spawn(async move {
             let visit = intake.work_on(keys.times.len(), move || Visit::among(&keys, &rows));
-            let Some(visit) = visit.await else { return };
+            let Some(mut visit) = visit.await else { return };
+            visit.is_due_at_once |= is_urgent;
             let (stay, within) = visit.after(earlier);
             intake.visitors.0.lock().put(name, stay, SAMPLED_VISITORS * size_of::<[i64; 2]>());
             // A home that takes no batches would keep these keys from being saved anywhere.

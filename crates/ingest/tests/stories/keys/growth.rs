@@ -20,6 +20,7 @@ impl Story {
         for meter in meters.clone() {
             rows.extend((1..each).map(|_| (meter, end - chance.random_range(1..ROUND_S))));
         }
+        rows.sort();
         rows.push((meters.start, FIRST_TIME));
         self.save(0, id(&format!("c{collector}"), round as u64), &rows).await
     }
@@ -99,6 +100,19 @@ async fn keys_leave_a_partition_before_its_disks_are_full() {
     assert_eq!(rows[0], 34 * COLLECTORS as u64, "only the corrections");
     let status = story.cluster.status(0).await;
     assert!(status.healthy && status.partitions[0].space == Space::Full, "{status:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_topic_whose_batches_never_repeat_their_keys_takes_them_from_a_full_owner() {
+    let (mut story, capacity) = Story::three_quarters_full().await;
+    story.rounds(30..37, |_| 100).await;
+    story.add_workers(6..9, Some(4 * capacity)).await;
+    for nth in 0..COLLECTORS {
+        let rows = readings(nth * METERS_EACH..(nth + 1) * METERS_EACH, nth);
+        story.save(0, id("topic", nth as u64), &rows).await.unwrap();
+        seconds(1).await;
+        assert_eq!(story.owner(nth * METERS_EACH, 60), PartitionId(1));
+    }
 }
 
 #[tokio::test(start_paused = true)]
