@@ -24,3 +24,16 @@ The floor for a lookup is one search among the sorted statuses, under a microsec
 - **A look back** has its counts read on a thread for the disk before it begins. They are kept while the table's definition, its removals and its last retraction stay the same. If one of those changes in the middle of the query, or the query is over 256 snapshots late, the index is read in place, as before.
 
 A random history of commits, expiries, retractions, deletions, erasures, seals and losses compares all of it with the index alone.
+
+## Measurements
+
+`tests/promises/benchmarks/wide-gateway.py` is the wide slice. These are single runs of `f42ef69f`, before this change, on six cores of a busy machine, beside 400 batches a second.
+
+| ms of CPU: at the gateway; in all | 33 partitions | 333 partitions |
+| --- | --- | --- |
+| a lookup, 600 a second | 0.71; 1.59 | 0.98; 2.10 |
+| a dashboard, 300 a second | 1.07; 1.74 | 1.16; 1.95 |
+| a look back, 100 a second | 2.99; 5.17 | 9.67; 12.04 |
+
+The change itself has not been measured yet, nor has an error been planted for the random history. On 33 partitions a lookup already took three times its aim of 0.5 ms, so most of that gap lies elsewhere.
+A dashboard that must run again still passes over all statuses in memory a few times, for its zone maps and its `rows_covered`.
