@@ -131,6 +131,7 @@ Entries name releases by commit, and the [changelog](../CHANGELOG.md) has their 
 | [writes](writes.md) | Rows are copied to their replicas at once, and one command names them all. | Yes |
 | [corrections-through-sql](corrections-through-sql.md) | `UPDATE`, `MERGE` and `ON CONFLICT` find their rows by a query, and check them before the commit. | Yes |
 | [redoing-keys](redoing-keys.md) | A large `UPDATE` redoes only the keys that others have changed, and locks only for the last of them. | Yes |
+| [binding](binding.md) | A statement is bound once, all its queries run under that catalog, and one cache keeps the plans. | Yes |
 | [statement-context](statement-context.md) | A statement's inner requests share one record of reads, and one deadline. | Yes |
 | [lifetime-of-updated-rows](lifetime-of-updated-rows.md) | An updated row expires when its first batch would have. | Yes |
 | [retracting-updated-batches](retracting-updated-batches.md) | Updated rows get a new batch whose identity names the old one. | Yes |

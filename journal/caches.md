@@ -15,9 +15,9 @@ the result cache, cached partials or small sides.
 
 | cache | what can change its value | where that is |
 | --- | --- | --- |
-| [plans](../crates/query/src/gateway/results/entry.rs) | the text; the tables that the token sees; the catalog; the clock | Text and scope are the key. The whole catalog is compared, and so are the plan's readings of the clock. |
-| [results](../crates/query/src/gateway/results/result.rs) | the plan; batches and removals; floors and losses; DDL; partitions left out | A result lives in its plan. It moves to a later snapshot only if [the ledger shows](../crates/query/src/gateway/validity.rs) no change in its footprints, and [no DDL](../crates/query/src/gateway/names.rs) lies between. A partial answer is not kept. |
-| [encoded rows](../crates/query/src/gateway/results/encoding.rs) | the values; the format | The format's name is the key, and values are compared. |
+| [plans](../crates/query/src/gateway/bound/entry.rs) | the text but for its parameters; the zone; the tables that the token sees; the catalog; the clock | The text or its outline is the key, with zone and scope. The rest of the text and the whole catalog are compared, and so are the plan's readings of the clock. |
+| [results](../crates/query/src/gateway/bound/result.rs) | the plan; batches and removals; floors and losses; DDL; partitions left out | A result lives in its plan. It moves to a later snapshot only if [the ledger shows](../crates/query/src/gateway/validity.rs) no change in its footprints, and [no DDL](../crates/query/src/gateway/names.rs) lies between. A partial answer is not kept. |
+| [encoded rows](../crates/query/src/gateway/bound/encoding.rs) | the values; the format | The format's name is the key, and values are compared. |
 | [partials and rounds](../crates/query/src/gateway/cache/key.rs) | the fragment, with the versions of its sides; its window; the table's columns, floor and losses; partitions left out; batches and removals; strays | All but the last two are the key. Batches and removals are checked as for results. A gathering begins again under other directories, or new strays among its keys. A wider partial serves only a query that holds all its sides. |
 | [small sides](../crates/query/src/gateway/joins/sides.rs) | the fragments; the steps after them; rows in memory; the tables; partitions left out; batches and removals | Fragments, steps and partitions are the key. A stage with rows in memory is not kept. The tables are compared, and the rest is checked as for results. |
 | [placed joins and filled stages](../crates/sql/src/sandboxed/query.rs) | the plan; the sizes of its inputs; the results of earlier stages | They live in the plan, and both are compared. |

@@ -105,16 +105,15 @@ impl Front {
         request: QueryRequest,
         caller: Caller<'_>,
     ) -> Result<(Answer, Option<Facts>)> {
-        let mut request = self.within(writes, request);
-        writes.statement_delay_micros = self.statement_delay_micros(&request);
-        request.sql = writes.with_statement_time(request.sql)?;
+        let delay_micros = self.statement_delay_micros(&request);
+        let request = self.within(writes, QueryRequest { delay_micros, ..request });
         self.answer(Some(writes), request, caller).await
     }
 
-    /// How long after the start of its transaction a statement comes, unless it is the first.
-    pub(crate) fn statement_delay_micros(&self, request: &QueryRequest) -> Option<i64> {
-        let began_micros = request.began_micros.as_ref()?.get()?;
-        Some(self.host.wall_clock_micros().saturating_sub(*began_micros).max(0))
+    /// How long after the start of its transaction a statement comes.
+    pub(crate) fn statement_delay_micros(&self, request: &QueryRequest) -> i64 {
+        let began_micros = request.began_micros.as_ref().and_then(|it| it.get());
+        began_micros.map_or(0, |it| self.host.wall_clock_micros().saturating_sub(*it).max(0))
     }
 
     /// The request as part of a transaction that has made these changes.
@@ -287,24 +286,13 @@ impl Front {
         let rows = stream::try_unfold((rows, permit), move |(mut rows, permit)| async move {
             Ok(before(deadline, rows.try_next()).await?.map(|batch| (batch, (rows, permit))))
         });
+        let session = request.session.unwrap_or_default();
         Ok(Answer {
-            tables: Vec::new(),
-            names: Arc::default(),
             columns: query.columns,
             caveats: query.caveats,
             rows: rows.boxed(),
-            cached: None,
-            snapshot: self.ledger.applied(),
-            missing: Vec::new(),
-            session: request.session.unwrap_or_default(),
-            stats: Stats::default(),
-            uncommitted: None,
-            dependencies: Default::default(),
-            write: None,
-            parts: Vec::new(),
-            rows_affected: None,
-            counted_through: None,
             is_read: true,
+            ..Answer::without_rows(self.ledger.applied(), session, Stats::default())
         })
     }
 }

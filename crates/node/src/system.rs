@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use tallyfold_ingest::{ClusterStatus, ErasureStatus};
 use tallyfold_model::{Catalog, Code, Error, Result, Right, Table};
 use tallyfold_query::{OnUnreachable, QueryRequest};
-use tallyfold_sql::{Caveat, Clock, PlannedQuery, System, SystemQuery, stored_rows};
+use tallyfold_sql::{Caveat, PlannedQuery, System, SystemQuery, stored_rows};
 
 use crate::{
     Caller, Front,
@@ -83,7 +83,7 @@ impl Front {
             rights: request.rights.clone(),
             table_bytes,
         };
-        let clock = Clock::new(request.now_micros(self.host.wall_clock_micros()), request.zone);
+        let clock = request.clock(self.host.wall_clock_micros());
         let mut query = self.sandboxed.plan_system(sql, &catalog, &system, clock).await?;
         query.caveats.extend((!has_all_gateways).then_some(Caveat::WithoutSomeGateways));
         for signal in signals {

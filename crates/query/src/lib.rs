@@ -46,9 +46,9 @@ mod worker;
 
 pub use error::HIDDEN_BUGS;
 pub use gateway::{
-    Answer, CachedRows, CommitSent, EncodedRows, Gateway, Missing, OnUnreachable, Overlay, OwnRows,
-    QueryRequest, ReadSet, RefreshSharing, Stats, authorize_step, check_renames, redefined,
-    shape_of,
+    Answer, Binding, CachedRows, Change, CommitSent, EncodedRows, Gateway, Missing, OnUnreachable,
+    Order, Outcome, Overlay, OwnRows, QueryRequest, ReadAt, ReadSet, RefreshSharing, Stats,
+    authorize_step, check_renames, shape_of,
 };
 pub use log::{QueryId, StatementLine};
 pub use memory::Memory;

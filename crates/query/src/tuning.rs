@@ -241,8 +241,7 @@ pub mod lookups {
     pub const MOST_ROUTED_KEYS: usize = 1024;
     /// A lookup does not wait longer for the partitions that have changed to register.
     pub const LONGEST_REFRESH: Duration = Duration::from_millis(250);
-    /// With the next, this bounds the memory of plans.
-    pub const MOST_OUTLINES: usize = 64;
+    /// So many plans are kept for texts that differ only in their constants.
     pub const PLANS_AN_OUTLINE: usize = 8;
 }
 

@@ -5,7 +5,10 @@
 //! a *reading* of the clock, and a plan holds at any time at which all its readings have the same
 //! values. Evaluating them takes microseconds, and assumes nothing about calendars or time zones.
 
-use std::sync::{Arc, LazyLock};
+use std::{
+    ops::ControlFlow,
+    sync::{Arc, LazyLock},
+};
 
 use arrow::{
     array::{ArrayRef, RecordBatch, TimestampMicrosecondArray},
@@ -18,6 +21,7 @@ use datafusion::{
         tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion},
     },
     logical_expr::{EmptyRelation, Expr, ExprSchemable, LogicalPlan, Projection, ident},
+    sql::sqlparser::ast,
 };
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Result, Version, VersionRange, time::SessionZone};
@@ -28,8 +32,10 @@ use crate::{
     program::Compiled,
     scalar,
     size::is_fixed,
+    syntax::{parse_expr, parts_of},
+    text::STATEMENT_TIME,
     types::{TIMESTAMP, wall_clock},
-    typing, wire,
+    typing, walk_expressions_mut, wire,
 };
 
 /// A reading may be made of these. Each has the same value and type for a column as for a constant.
@@ -45,10 +51,12 @@ static COLUMNS: LazyLock<DFSchemaRef> =
     LazyLock::new(|| Arc::new(DFSchema::try_from(SCHEMA.clone()).expect("it has one column")));
 
 /// When a statement is asked, in which zone, and under which version of its cluster.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Clock {
     /// What `now()` stands for.
     pub(crate) now_micros: i64,
+    /// How much later than that `statement_timestamp()` is.
+    pub(crate) delay_micros: i64,
     pub(crate) zone: SessionZone,
     /// The zone of a constant instant that has no offset. It is UTC within a view, which must mean
     /// the same instant to all its readers.
@@ -60,7 +68,26 @@ pub struct Clock {
 impl Clock {
     /// So many microseconds after the start of 1970, in a session with this zone.
     pub fn new(now_micros: i64, zone: SessionZone) -> Self {
-        Self { now_micros, zone, zone_of_constants: zone, version: VersionRange::SUPPORTED.newest }
+        let version = VersionRange::SUPPORTED.newest;
+        Self { now_micros, delay_micros: 0, zone, zone_of_constants: zone, version }
+    }
+
+    /// The same for a statement that comes so long after its transaction began.
+    pub fn delayed(self, delay_micros: i64) -> Self {
+        Self { delay_micros, ..self }
+    }
+
+    /// Gives each `statement_timestamp()` its value as an argument.
+    pub(crate) fn date_statement(self, query: &mut ast::Query) {
+        let call =
+            format!("{STATEMENT_TIME}(now() + INTERVAL '{} microseconds')", self.delay_micros);
+        let _ = walk_expressions_mut(query, |expr| {
+            if matches!(expr, ast::Expr::Function(it) if parts_of(&it.name).ends_with(&[STATEMENT_TIME.into()]))
+            {
+                *expr = parse_expr(&call).expect("it is valid");
+            }
+            ControlFlow::<()>::Continue(())
+        });
     }
 
     /// The same in a cluster whose active version may be an earlier one than this binary's.

@@ -110,7 +110,7 @@ pub use declare::columns::{FIRST_FLAW, flaw_probes};
 pub use declare::rules::timed_defaults;
 pub use error::error_of;
 pub use fragment::{Fragment, GroupingSet, Measure, Shape, as_key};
-pub use insert::{InsertSource, InsertTokens, RepeatedInsert, Values, encode_rows, listed_columns};
+pub use insert::{RepeatedInsert, Values, encode_rows, listed_columns};
 pub use joins::{InputSize, JoinInput, JoinLimits, JoinSite, JoinStatistics, Pairing};
 pub use layout::stored_rows;
 pub use listed::{among, lists_exclude_each_other};
@@ -143,9 +143,11 @@ pub use tallyfold_summary::{Moment, Numeric, Regression, Statistic};
 pub use text::{
     LONG_TEXT_BYTES, bind, elements, full_name, has_returning, locate, mentions,
     operand_parameters, parameter_count, query_keyword, quoted, quoted_name, repeated_parameters,
-    statements, token_places, with_statement_time, without_constants, words, writing_verb,
+    statements, token_places, without_constants, words, writing_verb,
 };
 pub use types::{PostgresType, postgres_type, type_name};
 pub use walk::{WalkMut, walk_expressions_mut};
 pub use weight::Weight;
-pub use write::{Given, OnConflict, Part, Returning, Verb, Write, table_to_write, unnamed_rows};
+pub use write::{
+    Given, OnConflict, Part, Returning, Select, Verb, Write, table_to_write, unnamed_rows,
+};

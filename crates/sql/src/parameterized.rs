@@ -28,12 +28,48 @@ const LONGEST_CONSTANT_BYTES: usize = 256;
 /// A constant of a statement that may be exchanged.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Parameter {
-    /// Where it stands in the text, without its quotes.
-    bytes: Range<usize>,
-    is_quoted: bool,
+    place: Place,
     /// The conjunct of the filter that ends in it.
     conjunct: usize,
     reading: Reading,
+}
+
+/// Where a constant stands in the text of a statement, without its quotes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Place {
+    bytes: Range<usize>,
+    is_quoted: bool,
+}
+
+impl Place {
+    /// That of a number or a text, if the statement spells it just so.
+    pub fn of(constant: &ast::ValueWithSpan, sql: &str) -> Option<Self> {
+        let (spelled, is_quoted) = spelling(constant)?;
+        let Location { line, column } = constant.span.start;
+        let [line, column] = [line, column].map(|it| (it as usize).checked_sub(1));
+        let line_start: usize = sql.split_inclusive('\n').take(line?).map(str::len).sum();
+        let (offset, _) = sql[line_start..].char_indices().nth(column?)?;
+        let start = line_start + offset + usize::from(is_quoted);
+        let is_opened = !is_quoted || sql[line_start + offset..].starts_with('\'');
+        let text = constant_at(sql.get(start..)?, is_quoted)?;
+        (is_opened && text == spelled)
+            .then_some(Self { bytes: start..start + text.len(), is_quoted })
+    }
+}
+
+/// The constants that `sql` has at some places of the `planned` text, if it differs in nothing else.
+pub(crate) fn constants_at<'a>(
+    planned: &str,
+    places: impl Iterator<Item = &'a Place>,
+    mut sql: &'a str,
+) -> Option<Vec<&'a str>> {
+    let (mut constants, mut end) = (Vec::new(), 0);
+    for Place { bytes, is_quoted } in places {
+        sql = sql.strip_prefix(planned.get(end..bytes.start)?)?;
+        let text = *constants.push_mut(constant_at(sql, *is_quoted)?);
+        (sql, end) = (&sql[text.len()..], bytes.end);
+    }
+    (sql == planned.get(end..)?).then_some(constants)
 }
 
 /// How a constant's text becomes a value of its column. Whatever else the planner reads is left to it.
@@ -69,14 +105,12 @@ impl Reading {
     }
 
     fn read(self, text: &str) -> Option<ScalarValue> {
-        let is_odd = |it: char| it.is_control() || it == '\\';
-        let is_plain = text.len() <= LONGEST_CONSTANT_BYTES && !text.contains(is_odd);
         let digits = Some(text).filter(|it| it.bytes().all(|byte| byte.is_ascii_digit()));
         let dated =
             Some(text).filter(|it| matches!(it.as_bytes(), [b'1' | b'2', _, _, _, b'-', ..]));
         let instant = |micros| ScalarValue::TimestampMicrosecond(Some(micros), None);
         match self {
-            _ if !is_plain => None,
+            _ if text.len() > LONGEST_CONSTANT_BYTES => None,
             Self::Int => digits?.parse::<i32>().ok().map(Into::into),
             Self::BigInt { most } => digits?.parse().ok().filter(|it| *it <= most).map(i64::into),
             Self::Text => Some(text.into()),
@@ -94,19 +128,14 @@ impl Reading {
 struct Constant<'a> {
     text: &'a str,
     is_quoted: bool,
-    start: Location,
+    written: &'a ast::ValueWithSpan,
     cast: Option<&'a ast::DataType>,
 }
 
 impl<'a> Constant<'a> {
     fn of(expr: &'a ast::Expr) -> Option<Self> {
-        let written = |value: &'a ast::ValueWithSpan, cast| {
-            let (text, is_quoted) = match &value.value {
-                ast::Value::Number(digits, false) => (digits, false),
-                ast::Value::SingleQuotedString(text) => (text, true),
-                _ => return None,
-            };
-            Some(Self { text, is_quoted, start: value.span.start, cast })
+        let written = |written, cast| {
+            spelling(written).map(|(text, is_quoted)| Self { text, is_quoted, written, cast })
         };
         match bare(expr) {
             ast::Expr::Value(value) => written(value, None),
@@ -118,24 +147,24 @@ impl<'a> Constant<'a> {
             _ => None,
         }
     }
+}
 
-    /// Where its text stands in the statement, if that spells it just so.
-    fn bytes_in(&self, sql: &str) -> Option<Range<usize>> {
-        let [line, column] =
-            [self.start.line, self.start.column].map(|it| (it as usize).checked_sub(1));
-        let line_start: usize = sql.split_inclusive('\n').take(line?).map(str::len).sum();
-        let (offset, _) = sql[line_start..].char_indices().nth(column?)?;
-        let start = line_start + offset + usize::from(self.is_quoted);
-        let is_opened = !self.is_quoted || sql[line_start + offset..].starts_with('\'');
-        let text = constant_at(sql.get(start..)?, self.is_quoted);
-        (is_opened && text == self.text).then_some(start..start + text.len())
+/// The text of a number or of a string, and whether it has quotes.
+fn spelling(constant: &ast::ValueWithSpan) -> Option<(&str, bool)> {
+    match &constant.value {
+        ast::Value::Number(digits, false) => Some((digits, false)),
+        ast::Value::SingleQuotedString(text) => Some((text, true)),
+        _ => None,
     }
 }
 
-/// The constant with which a text begins, once any quote has been opened.
-fn constant_at(text: &str, is_quoted: bool) -> &str {
-    let is_end = |it: char| if is_quoted { it == '\'' } else { !it.is_ascii_digit() };
-    &text[..text.find(is_end).unwrap_or(text.len())]
+/// The constant with which a text begins, once any quote has been opened, if it is a plain one.
+fn constant_at(text: &str, is_quoted: bool) -> Option<&str> {
+    let is_end = |it: char| if is_quoted { it == '\'' } else { !it.is_ascii_digit() && it != '.' };
+    let constant = &text[..text.find(is_end).unwrap_or(text.len())];
+    let is_number = || constant.parse::<f64>().is_ok();
+    let is_odd = |it: char| it.is_control() || it == '\\';
+    (if is_quoted { !constant.contains(is_odd) } else { is_number() }).then_some(constant)
 }
 
 fn bare(expr: &ast::Expr) -> &ast::Expr {
@@ -229,13 +258,14 @@ pub(crate) fn find(
                         && left.try_as_col().is_some_and(|it| it.name == column.name)
                         && right.as_literal() == Some(&value))
             };
-            let (bytes, conjunct) = (constant.bytes_in(sql)?, planned.clone().find(is_it)?);
-            Some(Parameter { bytes, is_quoted: constant.is_quoted, conjunct, reading })
+            let (place, conjunct) =
+                (Place::of(constant.written, sql)?, planned.clone().find(is_it)?);
+            Some(Parameter { place, conjunct, reading })
         };
         parameters
             .extend(own.clone().map(parameter).collect::<Option<Vec<_>>>().unwrap_or_default());
     }
-    parameters.sort_by_key(|parameter| parameter.bytes.start);
+    parameters.sort_by_key(|parameter| parameter.place.bytes.start);
     parameters
 }
 
@@ -244,19 +274,13 @@ pub(crate) fn bind(
     planned: &str,
     parameters: &[Parameter],
     filter: &[Expr],
-    mut sql: &str,
+    sql: &str,
 ) -> Option<Vec<Expr>> {
-    let (mut values, mut end) = (Vec::new(), 0);
-    for parameter in parameters {
-        sql = sql.strip_prefix(planned.get(end..parameter.bytes.start)?)?;
-        let text = constant_at(sql, parameter.is_quoted);
-        values.push(parameter.reading.read(text)?);
-        (sql, end) = (&sql[text.len()..], parameter.bytes.end);
-    }
-    let mut filter = (sql == planned.get(end..)?).then(|| filter.to_vec())?;
-    for (parameter, value) in parameters.iter().zip(values) {
+    let constants = constants_at(planned, parameters.iter().map(|it| &it.place), sql)?;
+    let mut filter = filter.to_vec();
+    for (parameter, text) in parameters.iter().zip(constants) {
         let Expr::BinaryExpr(comparison) = filter.get_mut(parameter.conjunct)? else { return None };
-        *comparison.right = Expr::Literal(value, None);
+        *comparison.right = Expr::Literal(parameter.reading.read(text)?, None);
     }
     Some(filter)
 }

@@ -30,6 +30,7 @@ use crate::{
     parameterized,
     planner::guarded,
     syntax,
+    text::{STATEMENT_TIME, mentions},
     walk::{Walk, WalkMut},
 };
 
@@ -59,7 +60,7 @@ impl Templates {
         catalog: &Catalog,
         clock: Clock,
     ) -> Option<Query> {
-        if sql.len() > LONGEST_STATEMENT_BYTES {
+        if sql.len() > LONGEST_STATEMENT_BYTES || mentions(sql, STATEMENT_TIME) {
             return None;
         }
         let planning = || {

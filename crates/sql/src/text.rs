@@ -232,33 +232,6 @@ pub fn bind(sql: &str, expressions: &[String]) -> Result<String> {
     Ok(bound + &sql[copied..])
 }
 
-/// The text of a statement that comes so long after its transaction began, which is what `now()`
-/// gives. Each `statement_timestamp()` in it is given its value as an argument.
-pub fn with_statement_time(sql: String, since_micros: i64) -> Result<String> {
-    // What `CREATE` keeps must not hold the time of one statement.
-    if !mentions(&sql, STATEMENT_TIME) || words(&sql)?.first().is_some_and(|verb| verb == "create")
-    {
-        return Ok(sql);
-    }
-    let tokens = Vec::from_iter(tokens(&sql)?);
-    let (mut timed, mut copied) = (String::new(), 0);
-    let is = |token: &Token, word| matches!(token, Token::Word(it) if it.quote_style.is_none() && it.value.eq_ignore_ascii_case(word));
-    let (alters, mut is_kept) = (tokens.first().is_some_and(|it| is(&it.0, "alter")), false);
-    for call in tokens.windows(3) {
-        // `ALTER TABLE` keeps a default too, but runs a `USING` only once.
-        is_kept = alters && is(&call[0].0, "default") || is_kept && !is(&call[0].0, "using");
-        if let [(Token::Word(name), _), (Token::LParen, _), (Token::RParen, closing)] = call
-            && !is_kept
-            && name.value.eq_ignore_ascii_case(STATEMENT_TIME)
-        {
-            timed += &sql[copied..closing.start];
-            timed += &format!("now() + INTERVAL '{since_micros} microseconds'");
-            copied = closing.start;
-        }
-    }
-    Ok(timed + &sql[copied..])
-}
-
 /// Whether a text has this word, if only in a constant or a comment. This needs no tokens.
 pub fn mentions(sql: &str, word: &str) -> bool {
     let mut words = sql.as_bytes().split(|&byte| !byte.is_ascii_alphanumeric() && byte != b'_');

@@ -21,8 +21,8 @@ use tallyfold_model::{
     BatchId, Code, Deletion, Entry, Error, PartitionId, Result, Shard, Snapshot, Span, Table,
     TimeSpan, ZoneMap,
 };
-use tallyfold_query::{Answer, Overlay, QueryRequest};
-use tallyfold_sql::{InsertSource, Part, Verb, Write, batch_bytes};
+use tallyfold_query::{Answer, Overlay};
+use tallyfold_sql::{Part, Select, Verb, Write, batch_bytes};
 use tokio::time::sleep;
 
 use super::{
@@ -136,12 +136,10 @@ impl<'a> Writer<'a> {
         outcome: &mut Answer,
     ) -> Result<Option<(Vec<Parts>, u64)>> {
         let (front, at) = (self.front, self.snapshot());
-        let is_fit = write.verb == Verb::Update
-            && write.is_row_by_row
-            && !self.table.is_keyed()
-            && !self.request.looks_back();
+        let is_fit = write.verb == Verb::Update && write.is_row_by_row && !self.table.is_keyed();
         let Some(count) = write.count.as_ref().filter(|_| is_fit) else { return Ok(None) };
-        let Some(taken) = front.gateway.rows_by_where(&self.request, write, at).await? else {
+        let Some(taken) = self.binding.rows_by_where(&self.request, self.table, write, at).await?
+        else {
             return Ok(None);
         };
         let rows = self.count_by(count, outcome).await?;
@@ -209,22 +207,12 @@ impl<'a> Writer<'a> {
     /// What a part of the statement would do if the table had just these rows.
     pub(super) async fn changes_among(&self, part: &Part, rows: &RecordBatch) -> Result<HeldRows> {
         let (front, table) = (self.front, self.table);
-        let InsertSource::Query(select) = part.values.source()? else {
-            return Err(Error::met_a_bug());
-        };
-        let request = QueryRequest {
-            overlay: Overlay::default().replacing(table, rows)?,
-            own_rows: None,
-            cache: false,
-            ..self.request.part(self.writes.with_statement_time(select.into())?)
-        };
-        let found = Box::pin(front.gateway.ask(request)).await;
-        self.require_same_columns()?;
+        let found = self.read(part.select()?, Overlay::default().replacing(table, rows)?).await;
         let mut changes = found?.rows.map(|rows| part.changes(&table.spec, &rows?));
         HeldRows::read(&front.sandboxed, &mut changes, usize::MAX).await
     }
 
-    pub(super) async fn count_by(&mut self, select: &str, outcome: &mut Answer) -> Result<u64> {
+    pub(super) async fn count_by(&mut self, select: &Select, outcome: &mut Answer) -> Result<u64> {
         let row = self.query(select, outcome).await?.try_next().await?;
         Ok(row.ok_or_else(Error::met_a_bug)?.column(0).as_primitive::<Int64Type>().value(0) as u64)
     }

@@ -10,7 +10,7 @@ use futures::{
 use tallyfold_ingest::{CheckEvaluator, conform};
 use tallyfold_ledger::{Step, Transaction};
 use tallyfold_model::{Code, ColumnDefault, Error, Result, Right, Snapshot, Table, TableId};
-use tallyfold_query::QueryRequest;
+use tallyfold_query::{QueryRequest, ReadAt};
 use tallyfold_sql::{batch_bytes, table_to_write};
 use tokio::time::timeout;
 
@@ -32,7 +32,6 @@ pub struct CopyIn {
     pub table: Arc<Table>,
     /// The newest snapshot as it began.
     pub snapshot: Snapshot,
-    delay_micros: Option<i64>,
     listing: Listing,
 }
 
@@ -45,13 +44,13 @@ impl Front {
         caller: Caller<'_>,
     ) -> Result<CopyIn> {
         let mut listing = self.activity.list(request, &caller);
-        let delay_micros = self.statement_delay_micros(request);
+        request.delay_micros = self.statement_delay_micros(request);
         let admitting = async {
             listing.hold(self.activity.place_of_token(request).await?);
             self.table_to_write(name, request).await
         };
         let table = admitting.await.inspect_err(|error| listing.end(Some(error)))?;
-        Ok(CopyIn { table, snapshot: self.ledger.applied(), delay_micros, listing })
+        Ok(CopyIn { table, snapshot: self.ledger.applied(), listing })
     }
 
     /// Fails unless the client may add rows to it.
@@ -77,8 +76,9 @@ impl Front {
         rows: impl Stream<Item = Result<RecordBatch>> + Send,
         request: &QueryRequest,
     ) -> Result<u64> {
-        (writes.statement_delay_micros, writes.lone) = (copy.delay_micros, None);
-        let mut writer = Writer::new(self, writes, &copy.table, None, request);
+        writes.lone = None;
+        let binding = self.gateway.binding(ReadAt::present(request.pinned));
+        let mut writer = Writer::new(self, writes, &copy.table, None, &binding, request);
         let added = match request.rights.limits().max_time_ms {
             None => writer.insert(rows).await,
             Some(ms) => {

@@ -16,7 +16,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use hashbrown::{HashMap, HashSet};
 use tallyfold_model::{Catalog, Code, Error, PrimaryKey, Reason, Result, Snapshot};
 use tallyfold_query::Overlay;
-use tallyfold_sql::{Given, InsertSource, OnConflict, Part, RowSet, Verb, batch_bytes, row_hashes};
+use tallyfold_sql::{Given, OnConflict, Part, RowSet, Verb, batch_bytes, row_hashes};
 
 use super::{
     buffer::joined,
@@ -257,9 +257,9 @@ impl Writer<'_> {
         part: &Part,
     ) -> Result<HeldRows> {
         let (table, sandboxed) = (self.table, &self.front.sandboxed);
-        let (InsertSource::Query(select), false) = (part.values.source()?, taken.is_empty()) else {
+        if taken.is_empty() {
             return Ok(HeldRows::new(sandboxed));
-        };
+        }
         let own_keys = &self.reads().own_keys;
         let mut holders = proposed.committed.clone();
         if taken.iter().any(|&row| own_keys.get(proposed.hashes[row]).is_some()) {
@@ -278,7 +278,7 @@ impl Writer<'_> {
         let overlay = Overlay::default()
             .giving(Given::Proposed, table, numbered(&proposed.rows, &numbers)?)?
             .giving(Given::Conflicting, table, numbered(&holders, &held_by)?)?;
-        let rows = self.query_given(select, overlay).await?.rows;
+        let rows = self.read(part.select()?, overlay).await?.rows;
         let mut changes =
             rows.and_then(|it| std::future::ready(part.changes(&table.spec, &it))).boxed();
         HeldRows::read(sandboxed, &mut changes, usize::MAX).await

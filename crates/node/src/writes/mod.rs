@@ -28,7 +28,6 @@ mod own_rows;
 mod reads;
 mod redo;
 mod removal;
-mod repeated;
 mod reserved;
 mod retry;
 mod revivals;
@@ -48,8 +47,8 @@ use futures::{FutureExt, TryStreamExt};
 use tallyfold_ingest::{CopiedRows, Provenance, StagedBatch};
 use tallyfold_ledger::{AdvisoryLock, AlterTable, Step, Transaction, WriteSet};
 use tallyfold_model::{Code, Error, Reason, Result, Snapshot, Span, Table, TableId, TimeSpan};
-use tallyfold_query::{Answer, QueryRequest, redefined};
-use tallyfold_sql::{Verb, with_statement_time};
+use tallyfold_query::{Answer, Binding, Change, Order, Overlay, QueryRequest, ReadAt};
+use tallyfold_sql::{Verb, Write};
 use tokio::time::Instant;
 
 pub(crate) use self::own_rows::RowsSoFar;
@@ -75,14 +74,10 @@ pub struct Writes {
     reads: BTreeMap<TableId, Reads>,
     /// The snapshot at which it first altered or dropped each table.
     claimed: BTreeMap<TableId, Snapshot>,
-    /// The most recent first.
-    inserts: Vec<repeated::Kept>,
     /// Its only statement, if that is better redone key by key than begun again.
     lone: Option<Arc<LoneWrite>>,
     /// Its advisory locks, by their keys.
     locks: BTreeMap<i64, Arc<AdvisoryLock>>,
-    /// See [`Front::statement_delay_micros`].
-    pub(crate) statement_delay_micros: Option<i64>,
 }
 
 /// The rows that a transaction has added to one table.
@@ -128,14 +123,6 @@ impl Writes {
         last_keys(self) != last_keys(earlier) || self.steps.has_truncated(table)
     }
 
-    /// Gives `statement_timestamp()` its value in the statement in hand, or in any text that is run for that.
-    pub(crate) fn with_statement_time(&self, sql: String) -> Result<String> {
-        match self.statement_delay_micros {
-            Some(micros) => with_statement_time(sql, micros),
-            None => Ok(sql),
-        }
-    }
-
     pub(crate) fn holds_lock(&self, key: i64) -> bool {
         self.locks.contains_key(&key)
     }
@@ -147,9 +134,26 @@ impl Writes {
         Ok(())
     }
 
-    /// Takes note of a step that removes rows which nobody has read, from the only one of some tables.
-    fn note_removal(&mut self, step: &Step, tables: &[Arc<Table>]) {
-        match (step, tables) {
+    /// The statements that follow an `ALTER TABLE` see to the rows, and would miss those that come later or come back.
+    fn guard_rows(&mut self, table: &Table, alter: &AlterTable, since: Snapshot) -> Result<()> {
+        if table.spec.declared.tightenings != alter.spec.declared.tightenings {
+            return self.require_unchanged(table, since);
+        }
+        let guard = Step::NoRetraction { id: table.id, name: table.spec.name.clone(), since };
+        if table.is_keyed() { self.steps.push(guard) } else { Ok(()) }
+    }
+
+    /// Adds a statement's step, and takes note of the rows that it removes unread.
+    fn add_step(&mut self, step: Step, answer: &Answer) -> Result<()> {
+        match (&step, &answer.tables[..]) {
+            (
+                Step::DropTable { id, .. }
+                | Step::SoftDropTable { id, .. }
+                | Step::AlterTable(AlterTable { id, .. }),
+                _,
+            ) => {
+                self.claimed.entry(*id).or_insert(answer.snapshot);
+            }
             (Step::Truncate { id, .. }, _) => {
                 self.forget_rows(*id);
                 self.reads.remove(id);
@@ -164,6 +168,7 @@ impl Writes {
             }
             _ => {}
         }
+        self.steps.push(step)
     }
 
     /// What its commit would have to lock.
@@ -184,123 +189,110 @@ impl Writes {
 }
 
 impl Front {
-    /// Adds what a statement changes to its transaction.
+    /// Adds what a statement changes to its transaction, and completes its answer.
     async fn carry_out(
         &self,
+        Order { mut binding, change }: Order,
         answer: &mut Answer,
         writes: &mut Writes,
         request: &QueryRequest,
         deadline: Instant,
     ) -> Result<()> {
-        let planned_at = request.planned_at.unwrap_or(answer.snapshot);
-        let request = &QueryRequest { planned_at: Some(planned_at), ..request.clone() };
-        // A cascade has listed the view for what it read then.
-        if let Some(Step::DropView { name, .. } | Step::DropViewIfExists { name, .. }) =
-            &answer.uncommitted
-            && planned_at < answer.snapshot
-            && self.ledger.catalog().names.has_passed_since(name, planned_at)
-        {
-            return Err(redefined());
-        }
-        let altered = match &answer.uncommitted {
-            Some(Step::AlterTable(alter)) => Some((alter.id, alter.spec.clone())),
-            _ => None,
+        writes.lone = None;
+        let (mut altered, mut deletes) = (None, answer.counted_through.is_some());
+        let parts = match change {
+            Change::Several(parts) => parts,
+            Change::Write(table, write) => {
+                deletes = write.parts.iter().any(|part| part.verb == Verb::Delete);
+                let writing = self.write_rows(table, write, &binding, answer, writes, request);
+                before(deadline, Box::pin(writing)).await.map(|()| Vec::new())?
+            }
+            Change::Step(step, dependencies, then) => {
+                if let Step::AlterTable(alter) = &*step {
+                    // A new declaration must hold for the rows of the present.
+                    altered = Some((alter.id, alter.spec.clone()));
+                    binding.at = ReadAt::present(request.pinned);
+                    if let Some(table) =
+                        binding.committed.tables.get(&alter.id).filter(|_| !then.is_empty())
+                    {
+                        writes.guard_rows(
+                            table,
+                            alter,
+                            request.pinned.unwrap_or(answer.snapshot),
+                        )?;
+                    }
+                }
+                writes.add_step(*step, answer)?;
+                writes.steps.depend_on(dependencies);
+                then
+            }
         };
-        let alters = altered.is_some();
-        if let Some(Step::AlterTable(alter)) =
-            answer.uncommitted.as_ref().filter(|_| !answer.parts.is_empty())
-            && let Some(table) = self.ledger.catalog().tables.get(&alter.id)
+        if let Some(table) = answer.tables.first().filter(|_| deletes)
+            && let Some(step) = self.ledger.trimming(table.id, Some(&writes.steps))
         {
-            // The statements that follow see to the rows, and would miss those that come later or come back.
-            let since = request.pinned.unwrap_or(answer.snapshot);
-            if table.spec.declared.tightenings != alter.spec.declared.tightenings {
-                writes.require_unchanged(table, since)?;
-            } else if table.is_keyed() {
-                let (id, name) = (table.id, table.spec.name.clone());
-                writes.steps.push(Step::NoRetraction { id, name, since })?;
-            }
+            writes.steps.push(step)?;
         }
-        self.add_change(writes, answer, request, deadline).await?;
-        for sql in std::mem::take(&mut answer.parts) {
-            let sql = writes.with_statement_time(sql)?;
-            // A new declaration must hold for the rows of the present.
-            let part = if alters { request.part(sql).at_present() } else { request.part(sql) };
-            let part = self.within(writes, part);
-            *answer = before(deadline, Box::pin(self.gateway.ask(part.clone()))).await?;
+        for sql in parts {
+            let part = self.within(writes, request.part(sql));
+            let mut order;
+            (*answer, order) = before(deadline, binding.run(&part, Overlay::default())).await?;
             before(deadline, require_no_flaw(answer)).await?;
-            if let Some((id, spec)) = &altered
-                && spec.primary_key.is_some()
-                && before(deadline, Box::pin(self.finds_superseded_flaw(writes, *id, &part)))
+            if let Some((id, spec)) = &altered {
+                if spec.primary_key.is_some()
+                    && before(
+                        deadline,
+                        self.finds_superseded_flaw(writes, *id, &binding, &part).boxed(),
+                    )
                     .await?
-            {
-                writes.steps.push(Step::BarRetractions { id: *id, name: spec.name.clone() })?;
+                {
+                    writes.steps.push(Step::BarRetractions { id: *id, name: spec.name.clone() })?;
+                }
+                let filling = self.fill_by_successors(writes, order.as_ref(), answer, &part);
+                if before(deadline, filling.boxed()).await? {
+                    order = None;
+                }
             }
-            if alters {
-                before(deadline, self.fill_by_successors(writes, answer, &part).boxed()).await?;
+            if let Some(order) = order {
+                Box::pin(self.carry_out(order, answer, writes, &part, deadline)).await?;
             }
-            Box::pin(self.carry_out(answer, writes, &part, deadline)).await?;
+            binding.required = binding.required.max(answer.snapshot);
         }
-        answer.rows_affected.take_if(|_| alters);
+        answer.rows_affected.take_if(|_| altered.is_some());
         request.reads.lock().describe(answer);
         Ok(())
     }
 
-    /// Adds what one statement changes to a transaction.
-    async fn add_change(
+    async fn write_rows(
         &self,
-        writes: &mut Writes,
+        table: Arc<Table>,
+        write: Box<Write>,
+        binding: &Binding,
         answer: &mut Answer,
+        writes: &mut Writes,
         request: &QueryRequest,
-        deadline: Instant,
     ) -> Result<()> {
-        let deletes = match &answer.write {
-            Some(write) => write.parts.iter().any(|part| part.verb == Verb::Delete),
-            None => answer.counted_through.is_some(),
-        };
         let (began, is_lone) = (Instant::now(), writes.is_empty() && !request.is_part);
-        writes.lone = None;
-        let deleted_from = answer.tables.first().map(|table| table.id).filter(|_| deletes);
-        if let Some(step) = answer.uncommitted.take() {
-            if let Step::DropTable { id, .. }
-            | Step::SoftDropTable { id, .. }
-            | Step::AlterTable(AlterTable { id, .. }) = step
-            {
-                writes.claimed.entry(id).or_insert(answer.snapshot);
-            }
-            writes.note_removal(&step, &answer.tables);
-            writes.steps.push(step)?;
-            writes.steps.depend_on(std::mem::take(&mut answer.dependencies));
-        }
-        if let Some(write) = answer.write.take() {
-            let table = answer.tables.first().cloned().ok_or_else(Error::met_a_bug)?;
-            let writer = Writer::new(self, writes, &table, Some(&write), request);
-            let outcome = before(deadline, Box::pin(writer.run(&write, answer))).await;
-            let has_read_table = table.is_keyed() || write.verb != Verb::Insert;
-            if outcome.as_ref().is_err_and(|error| error.code == Code::Expired)
-                && has_read_table
-                && self.ledger.has_expired(table.id, Span::through(answer.snapshot), TimeSpan::ALL)
-            {
-                return Err(overtaken_by_expiry());
-            }
-            let returned = outcome?;
-            let is_large = |it: &Reads| it.has_many_keys() || began.elapsed() >= LONGEST_UNDER_LOCK;
-            if is_lone
-                && write.is_key_by_key(&table.spec)
-                && writes
-                    .reads
-                    .get(&table.id)
-                    .is_some_and(|it| it.written.is_some() && is_large(it))
-            {
-                let request = request.part(&request.sql);
-                let request = QueryRequest { pinned: Some(answer.snapshot), ..request };
-                let count = answer.rows_affected.unwrap_or(0);
-                writes.lone = Some(Arc::new(LoneWrite { request, table, write, count, returned }));
-            }
-        }
-        if let Some(step) =
-            deleted_from.and_then(|id| self.ledger.trimming(id, Some(&writes.steps)))
+        let writer = Writer::new(self, writes, &table, Some(&write), binding, request);
+        let outcome = writer.run(&write, answer).await;
+        let has_read_table = table.is_keyed() || write.verb != Verb::Insert;
+        if outcome.as_ref().is_err_and(|error| error.code == Code::Expired)
+            && has_read_table
+            && self.ledger.has_expired(table.id, Span::through(answer.snapshot), TimeSpan::ALL)
         {
-            writes.steps.push(step)?;
+            return Err(overtaken_by_expiry());
+        }
+        let returned = outcome?;
+        let is_large = |it: &Reads| it.has_many_keys() || began.elapsed() >= LONGEST_UNDER_LOCK;
+        if is_lone
+            && write.is_key_by_key(&table.spec)
+            && writes.reads.get(&table.id).is_some_and(|it| it.written.is_some() && is_large(it))
+        {
+            let request =
+                QueryRequest { pinned: Some(answer.snapshot), ..request.part(&request.sql) };
+            let (mut binding, count) = (binding.clone(), answer.rows_affected.unwrap_or(0));
+            binding.pin(answer.snapshot);
+            writes.lone =
+                Some(Arc::new(LoneWrite { binding, request, table, write, count, returned }));
         }
         Ok(())
     }

@@ -17,7 +17,7 @@ use tallyfold_host::aside;
 use tallyfold_ingest::{CopiedRows, StagedBatch};
 use tallyfold_ledger::conflict;
 use tallyfold_model::{Code, Error, PrimaryKey, Result, Snapshot, Span, Table};
-use tallyfold_query::{Answer, Overlay, QueryRequest};
+use tallyfold_query::{Answer, Binding, Change, Order, Overlay, QueryRequest};
 use tallyfold_sql::{Given, Part, RowSet, Verb, Write};
 
 use super::{
@@ -40,6 +40,7 @@ const FEWEST_ROWS_A_PIECE: usize = 2048;
 
 /// A statement that can be redone key by key, and is all that its transaction has done.
 pub(super) struct LoneWrite {
+    pub binding: Binding,
     /// Pinned to the snapshot at which it has found its rows.
     pub request: QueryRequest,
     pub table: Arc<Table>,
@@ -141,8 +142,9 @@ impl<'a> Redo<'a> {
         if self.returned.is_empty() {
             return Ok(false);
         }
-        let (LoneWrite { table, write, returned, .. }, none) = (self.lone, &mut Writes::default());
-        let mut writer = Writer::new(self.front, none, table, Some(write), &self.request);
+        let (LoneWrite { binding, table, write, returned, .. }, none) =
+            (self.lone, &mut Writes::default());
+        let mut writer = Writer::new(self.front, none, table, Some(write), binding, &self.request);
         for (run, held) in [returned].into_iter().chain(&self.returned).enumerate() {
             for rows in held.pieces() {
                 let fresh = async { self.fresh(rows, &key_hashes(self.key, rows)?, run) };
@@ -206,12 +208,13 @@ impl<'a> Redo<'a> {
             return Err(self.overtaken());
         }
         let overlay = Overlay::default().giving(Given::Touched, table, rows.columns().to_vec())?;
-        let request = QueryRequest { overlay, ..self.request.clone() };
-        let mut answer = Box::pin(front.gateway.ask(request.clone())).await?;
-        let write = answer.write.take().filter(|it| it.table == table.id);
-        let mut write = write.ok_or_else(|| self.overtaken())?;
+        let (mut answer, Some(Order { binding, change: Change::Write(_, mut write) })) =
+            self.lone.binding.run(&self.request, overlay).await?
+        else {
+            return Err(Error::met_a_bug());
+        };
         write.parts.retain(|it| it.verb == Verb::Update);
-        let writer = Writer::new(front, writes, table, Some(&write), &request);
+        let writer = Writer::new(front, writes, table, Some(&write), &binding, &self.request);
         Box::pin(writer.run(&write, &mut answer)).await
     }
 

@@ -94,7 +94,9 @@ impl Writer<'_> {
         predicate.partitions = self.owners_of(rows).await?;
         let (id, name, are_all) = (table.id, table.spec.name.clone(), columns.is_empty());
         let by_where = match self.write.filter(|it| it.verb == Verb::Delete) {
-            Some(write) => self.front.gateway.rows_by_where(&self.request, write, through).await?,
+            Some(write) => {
+                self.binding.rows_by_where(&self.request, self.table, write, through).await?
+            }
             None => None,
         };
         // A list of keys takes all the rows of a key or none, whatever has picked them.
@@ -125,7 +127,7 @@ impl Writer<'_> {
         if !self.is_removed_by_where
             && self.sees_committed_rows()
             && let Some(rows) =
-                self.front.gateway.rows_by_where(&self.request, write, through).await?
+                self.binding.rows_by_where(&self.request, self.table, write, through).await?
         {
             let nth = self.writes.steps.deletions(rows.id).count();
             self.writes.reads.entry(rows.id).or_default().deletions_by_where.insert(nth);

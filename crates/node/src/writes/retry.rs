@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use tallyfold_ledger::{Lock, WriteSet};
 use tallyfold_model::{Code, Error, Reason, Result};
-use tallyfold_query::{Answer, QueryRequest};
-use tallyfold_sql::{Verb, Write};
+use tallyfold_query::{Answer, Change, Outcome, QueryRequest};
+use tallyfold_sql::Verb;
 use tokio::time::{Instant, sleep};
 
 use super::Writes;
@@ -33,56 +33,49 @@ impl Front {
             ..request.clone()
         };
         let Some(writes) = open else {
-            let answer = self.gateway.ask(request.clone()).await?;
-            return match has_changes(&answer) {
-                true => Box::pin(self.run_alone(answer, request.clone(), deadline)).await,
-                false => Ok(answer),
+            return match self.gateway.run(request).await? {
+                (answer, None) => Ok(answer),
+                first => Box::pin(self.run_alone(first, request.clone(), deadline)).await,
             };
         };
-        let mut answer = match self.answer_by_kept_plan(writes, request).await? {
-            Some(answer) => answer,
-            None => self
-                .gateway
-                .ask(request.clone())
-                .await
-                .inspect(|it| writes.keep_plan(it, request))?,
-        };
-        while has_changes(&answer) {
-            let (before, is_compound) = (writes.clone(), is_compound(&answer));
-            match Box::pin(self.carry_out(&mut answer, writes, request, deadline)).await {
+        loop {
+            let (mut answer, order) = self.gateway.run(request).await?;
+            let Some(order) = order else { return Ok(answer) };
+            let before = writes.clone();
+            match Box::pin(self.carry_out(order, &mut answer, writes, request, deadline)).await {
                 Err(ref error @ Error { code: Code::SerializationFailure, .. })
                     if request.pinned.is_none()
                         && Instant::now() < deadline
-                        && (is_outdated(error)
-                            || is_compound
-                                && writes.steps.applied_to(self.ledger.catalog()).is_err()) =>
+                        && is_outdated(error) =>
                 {
                     *writes = before
                 }
                 outcome => return outcome.map(|()| answer),
             }
             self.pause().await;
-            answer = self.gateway.ask(request.clone()).await?;
         }
-        Ok(answer)
     }
 
     async fn run_alone(
         &self,
-        mut answer: Answer,
+        (mut answer, mut next): Outcome,
         mut request: QueryRequest,
         deadline: Instant,
     ) -> Result<Answer> {
         request.is_looping = true;
         let mut lock = None;
-        while has_changes(&answer) {
+        while let Some(order) = next {
             let is_keyed = answer.tables.iter().any(|it| it.is_keyed());
-            let reads_again =
-                |it: &Write| is_keyed || it.verb != Verb::Insert || it.returning.is_some();
-            let may_repeat =
-                is_compound(&answer) || answer.write.as_deref().is_some_and(reads_again);
+            let may_repeat = match &order.change {
+                Change::Write(_, it) => {
+                    is_keyed || it.verb != Verb::Insert || it.returning.is_some()
+                }
+                // If a rival changes the catalog under several statements, they begin again.
+                other => matches!(other, Change::Several(_)),
+            };
             let (began, mut writes) = (Instant::now(), Writes::default());
-            let mut outcome = self.carry_out(&mut answer, &mut writes, &request, deadline).await;
+            let mut outcome =
+                self.carry_out(order, &mut answer, &mut writes, &request, deadline).await;
             let (sets, is_quick) = (writes.write_sets(), began.elapsed() < LONGEST_UNDER_LOCK);
             if outcome.is_ok() && !writes.is_empty() {
                 let committing =
@@ -105,7 +98,7 @@ impl Front {
             lock = before(deadline, self.wait_for_lock(sets)).await?;
             // Each try is a transaction of its own, with its own `now()`.
             (request.began_micros, request.reads) = (Some(Default::default()), Default::default());
-            answer = self.gateway.ask(request.clone()).await?;
+            (answer, next) = self.gateway.run(&request).await?;
         }
         Ok(answer)
     }
@@ -125,16 +118,6 @@ impl Front {
     pub(crate) async fn pause(&self) {
         sleep(Duration::from_micros(self.host.random() % LONGEST_PAUSE.as_micros() as u64)).await;
     }
-}
-
-/// Whether a statement stands for several. If a rival changes the catalog between those, it begins again.
-fn is_compound(answer: &Answer) -> bool {
-    answer.uncommitted.is_none() && !answer.parts.is_empty()
-}
-
-/// Whether the gateway has left anything for its caller to do.
-fn has_changes(answer: &Answer) -> bool {
-    answer.write.is_some() || answer.uncommitted.is_some() || !answer.parts.is_empty()
 }
 
 /// Whether a statement has failed only because the catalog or its rows changed while it was read.

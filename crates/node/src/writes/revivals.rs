@@ -5,7 +5,7 @@ use std::{future::ready, sync::Arc, time::Duration};
 use futures::TryStreamExt;
 use tallyfold_ledger::{Step, Transaction};
 use tallyfold_model::{Catalog, Code, Error, Result, Snapshot, Table, TableId, TemporarySchema};
-use tallyfold_query::{Overlay, QueryRequest};
+use tallyfold_query::{Binding, Overlay, QueryRequest, ReadAt};
 use tallyfold_sql::{FIRST_FLAW, flaw_probes};
 use tokio::{
     sync::oneshot,
@@ -68,8 +68,9 @@ impl Front {
                 transaction: transaction.clone(),
                 ..QueryRequest::new(probe)
             };
-            if self.finds_superseded_flaw(&Writes::default(), table.id, &probe).await?
-                && !self.finds_flaw(probe).await?
+            let binding = &self.gateway.binding(ReadAt::Newest);
+            if self.finds_superseded_flaw(&Writes::default(), table.id, binding, &probe).await?
+                && !finds_flaw(binding, &probe, Overlay::default()).await?
             {
                 return Ok(true);
             }
@@ -82,6 +83,7 @@ impl Front {
         &self,
         writes: &Writes,
         table: TableId,
+        binding: &Binding,
         part: &QueryRequest,
     ) -> Result<bool> {
         // Without its limit it is a stream, and only those can have such rows.
@@ -92,8 +94,7 @@ impl Front {
             Overlay::default().with_superseded().saved_after(self.replaced_through(table, part)?);
         let every_version = |_| Arc::new(RowsSoFar::new(writes, self).with_superseded()) as _;
         let own_rows = part.own_rows.as_ref().map(every_version);
-        let probe = QueryRequest { overlay, own_rows, cache: false, ..part.part(select) };
-        self.finds_flaw(probe).await
+        finds_flaw(binding, &QueryRequest { own_rows, ..part.part(select) }, overlay).await
     }
 
     /// The snapshot through which a fill has replaced all of a table's committed rows, as a query sees it. Those
@@ -109,15 +110,15 @@ impl Front {
         }
         Ok(committed.last_rewrite().map_or(Snapshot::EMPTY, Snapshot::previous))
     }
+}
 
-    async fn finds_flaw(&self, request: QueryRequest) -> Result<bool> {
-        let search = async {
-            self.gateway.ask(request).await?.rows.try_any(|rows| ready(rows.num_rows() > 0)).await
-        };
-        match search.await {
-            // A row on which a check cannot be computed does not keep it.
-            Err(Error { code: Code::BadValue | Code::Overflow, .. }) => Ok(true),
-            found => found,
-        }
+async fn finds_flaw(binding: &Binding, probe: &QueryRequest, overlay: Overlay) -> Result<bool> {
+    let search = async {
+        binding.run(probe, overlay).await?.0.rows.try_any(|rows| ready(rows.num_rows() > 0)).await
+    };
+    match search.await {
+        // A row on which a check cannot be computed does not keep it.
+        Err(Error { code: Code::BadValue | Code::Overflow, .. }) => Ok(true),
+        found => found,
     }
 }

@@ -10,12 +10,12 @@ use futures::{
 use hashbrown::HashMap;
 use tallyfold_host::aside;
 use tallyfold_ingest::{CheckEvaluator, conform};
-use tallyfold_ledger::{Transaction, conflict};
+use tallyfold_ledger::Transaction;
 use tallyfold_model::{Code, Error, Reason, Result, Snapshot, Table};
-use tallyfold_query::{Answer, Overlay, QueryRequest};
+use tallyfold_query::{Answer, Binding, Overlay, QueryRequest};
 use tallyfold_sql::{
-    Given, InsertSource, OnConflict, OutputColumn, Part, Returning, RowSet, Verb, Write,
-    batch_bytes, postgres_type, row_hashes, stored_rows, timed_defaults, unnamed_rows,
+    Given, OnConflict, OutputColumn, Part, Returning, RowSet, Select, Verb, Write, batch_bytes,
+    postgres_type, row_hashes, stored_rows, timed_defaults, unnamed_rows,
 };
 
 use super::{
@@ -44,6 +44,7 @@ pub(super) struct Writer<'a> {
     pub table: &'a Arc<Table>,
     /// `None` for a `COPY`.
     pub write: Option<&'a Write>,
+    pub binding: Binding,
     /// It sees the transaction as it was before the statement, and is pinned before any key is looked up.
     /// Only a `COPY` under `READ COMMITTED` stays unpinned, since its client may take hours.
     pub request: QueryRequest,
@@ -72,6 +73,7 @@ impl<'a> Writer<'a> {
         writes: &'a mut Writes,
         table: &'a Arc<Table>,
         write: Option<&'a Write>,
+        binding: &Binding,
         request: &QueryRequest,
     ) -> Self {
         let request = request.part("");
@@ -82,6 +84,7 @@ impl<'a> Writer<'a> {
             writes,
             table,
             write,
+            binding: binding.clone(),
             request,
             had_own_rows,
             is_removed_by_where: false,
@@ -99,12 +102,12 @@ impl<'a> Writer<'a> {
         let spec = &self.table.spec;
         match &write.parts[..] {
             [part] if write.verb == Verb::Insert => {
-                let rows = match part.values.source()? {
-                    InsertSource::Constants(rows) => {
+                let rows = match &part.values.select {
+                    None => {
                         self.pin(outcome);
-                        stream::iter([Ok(rows)]).boxed()
+                        stream::iter([part.values.constants()]).boxed()
                     }
-                    InsertSource::Query(select) => {
+                    Some(select) => {
                         converted(self.query(select, outcome).await?, |it| part.values.assign(it))
                     }
                 };
@@ -132,6 +135,7 @@ impl<'a> Writer<'a> {
                             self.writes,
                             self.table,
                             self.write,
+                            &self.binding,
                             &self.request,
                         );
                         rows = self.changes_by(part, outcome).await?.fuse();
@@ -201,7 +205,7 @@ impl<'a> Writer<'a> {
         let table = self.table;
         let defaults = match timed_defaults(&table.spec) {
             Some(select) => {
-                self.query_given(&select, Overlay::default()).await?.rows.try_next().await?
+                self.read(&select.into(), Overlay::default()).await?.rows.try_next().await?
             }
             None => None,
         };
@@ -311,11 +315,9 @@ impl<'a> Writer<'a> {
         Ok(())
     }
 
-    /// Runs a query of rows that the statement has in hand.
-    pub async fn query_given(&self, sql: &str, overlay: Overlay) -> Result<Answer> {
-        let sql = self.writes.with_statement_time(sql.into())?;
-        let request = QueryRequest { overlay, cache: false, ..self.request.part(sql) };
-        Box::pin(self.front.gateway.ask(request)).await
+    /// Runs one of the statement's queries.
+    pub async fn read(&self, select: &Select, overlay: Overlay) -> Result<Answer> {
+        self.binding.read(&self.request, select, overlay).await
     }
 
     pub async fn change(&mut self, all: Vec<Changes>) -> Result<()> {
@@ -339,10 +341,9 @@ impl<'a> Writer<'a> {
     }
 
     /// Runs one of the queries that find the statement's rows. The first chooses the snapshot of all.
-    pub async fn query(&mut self, select: &str, outcome: &mut Answer) -> Result<Rows<'static>> {
-        let select = self.writes.with_statement_time(select.into())?;
-        let answer = Box::pin(self.front.gateway.ask(self.request.part(select))).await?;
-        if !self.request.looks_back() {
+    pub async fn query(&mut self, select: &Select, outcome: &mut Answer) -> Result<Rows<'static>> {
+        let answer = self.read(select, Overlay::default()).await?;
+        if self.binding.at.look_back().is_none() {
             outcome.snapshot = answer.snapshot;
         }
         self.pin(outcome);
@@ -352,29 +353,13 @@ impl<'a> Writer<'a> {
     /// Has all later reads see the outcome's snapshot, unless they are held to another already.
     fn pin(&mut self, outcome: &mut Answer) {
         outcome.snapshot = *self.request.pinned.get_or_insert(outcome.snapshot);
+        self.binding.pin(outcome.snapshot);
     }
 
     async fn changes_by(&mut self, part: &'a Part, outcome: &mut Answer) -> Result<Rows<'a>> {
-        let InsertSource::Query(select) = part.values.source()? else {
-            return Err(Error::met_a_bug());
-        };
-        let rows = self.query(select, outcome).await?;
+        let (rows, table) = (self.query(part.select()?, outcome).await?, self.table);
         outcome.counted_through = Some(outcome.snapshot);
-        self.require_same_columns()?;
-        let table = self.table;
         Ok(converted(rows, move |it| part.changes(&table.spec, it)))
-    }
-
-    /// Each query is planned anew, perhaps under a later catalog than the statement.
-    pub fn require_same_columns(&self) -> Result<()> {
-        let table = self.table;
-        let catalog = self.request.catalog(self.front.ledger.catalog())?;
-        let name = &table.spec.name;
-        let now = catalog.states_named(name).or_else(|| catalog.table(name).ok());
-        if !now.is_some_and(|now| now.id == table.id && now.spec.columns == table.spec.columns) {
-            return Err(conflict(format!("altered the table {name:?}")));
-        }
-        Ok(())
     }
 
     /// A join gives a row once for each match. An `UPDATE` takes any one of them, and a `MERGE` fails.
@@ -420,7 +405,7 @@ impl<'a> Writer<'a> {
         let overlay =
             Overlay::default().among(self.table, &Vec::from_iter(0..committed), listed)?;
         let select = format!("SELECT * FROM {}", stored_rows(&self.table.spec.name));
-        let mut found = self.query_given(&select, overlay).await?.rows;
+        let mut found = self.read(&select.into(), overlay).await?.rows;
         let mut copies: HashMap<_, _> =
             row_hashes(rows)?.into_iter().map(|hash| (hash, 0)).collect();
         while let Some(piece) = found.try_next().await? {
@@ -447,7 +432,7 @@ impl<'a> Writer<'a> {
             }
             let overlay =
                 Overlay::default().giving(Given::Returned, self.table, rows.columns().to_vec())?;
-            let mut answer = self.query_given(&returning.select, overlay).await?;
+            let mut answer = self.read(&returning.select, overlay).await?;
             outcome.columns = answer.columns;
             while let Some(piece) = answer.rows.try_next().await? {
                 results.push(piece).await?;

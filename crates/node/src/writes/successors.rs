@@ -16,7 +16,7 @@ use tallyfold_host::aside;
 use tallyfold_ingest::StagedBatch;
 use tallyfold_ledger::{Step, Transaction, conflict};
 use tallyfold_model::{Code, Entry, Error, Result, Snapshot, Table};
-use tallyfold_query::{Answer, QueryRequest};
+use tallyfold_query::{Answer, Change, Order, QueryRequest};
 use tallyfold_sql::{Part, RowSet, batch_bytes, row_hashes, stored_rows};
 
 use super::{
@@ -37,19 +37,19 @@ const GROWN_BYTES: usize = 16 << 20;
 const STAGED_AT_ONCE: usize = 32;
 
 impl Front {
-    /// Carries out the update that follows an `ALTER TABLE`, and takes it out of the answer, if each batch can
-    /// have a successor.
+    /// Carries out the update that follows an `ALTER TABLE` if each batch can have a successor, and says if it has.
     pub(super) async fn fill_by_successors(
         &self,
         writes: &mut Writes,
+        order: Option<&Order>,
         answer: &mut Answer,
         request: &QueryRequest,
-    ) -> Result<()> {
-        let Some(table) = answer.tables.first().cloned() else { return Ok(()) };
-        let may_succeed = !Transaction::is_pending(table.id);
-        let Some(write) = answer.write.take_if(|_| may_succeed) else { return Ok(()) };
+    ) -> Result<bool> {
+        let Some(Order { binding, change: Change::Write(table, write) }) = order else {
+            return Ok(false);
+        };
         let mut draft = writes.clone();
-        let mut writer = Writer::new(self, &mut draft, &table, Some(&write), request);
+        let mut writer = Writer::new(self, &mut draft, table, Some(write), binding, request);
         match writer.rewrite(&write.parts[0], answer).await {
             Ok(true) => *writes = draft,
             // The fault may lie with a superseded row or with a batch's size, which an update does not meet.
@@ -58,10 +58,10 @@ impl Front {
                 code:
                     Code::BadValue | Code::Overflow | Code::BadRow | Code::TooLarge | Code::Expired,
                 ..
-            }) => answer.write = Some(write),
+            }) => return Ok(false),
             Err(error) => return Err(error),
         }
-        Ok(())
+        Ok(true)
     }
 }
 
@@ -69,8 +69,11 @@ impl Writer<'_> {
     /// Says whether it could. Otherwise the transaction has some of the changes, and must be given up.
     async fn rewrite(&mut self, fill: &Part, outcome: &mut Answer) -> Result<bool> {
         let (front, table) = (self.front, self.table);
+        if Transaction::is_pending(table.id) {
+            return Ok(false);
+        }
         let count = format!("SELECT count(*) FROM {}", stored_rows(&table.spec.name));
-        let counted = self.count_by(&count, outcome).await?;
+        let counted = self.count_by(&count.into(), outcome).await?;
         let (committed, at) = (front.gateway.committed_table(table.id)?, self.snapshot());
         let Some(batches) = self.batches_to_rewrite(&committed).await? else { return Ok(false) };
         let mut fetched = self.fetch_each(&committed, batches);

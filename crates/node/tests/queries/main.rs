@@ -16,6 +16,7 @@
 //! - `shuffles::*` gives large results hot keys, dying nodes and clients that go away.
 //! - `streams::*` does the same for streamed rows, and counts what windows and first rows move.
 //! - `joins::*` holds joins to budgets of bytes, and takes away their nodes and partitions.
+//! - `binding::*` holds statements that reuse a plan to those that are planned afresh.
 //! - `catalog::*` renames and replaces tables under statements that have begun.
 //! - `caveats::*` has estimates and missing rows decide which rows an answer has.
 //! - `erasure::*` looks for erased values in summaries and key directories.
@@ -41,6 +42,7 @@
 //!
 //! `SEEDS=100..200` runs other seeds than the usual ones.
 
+mod binding;
 mod catalog;
 mod caveats;
 mod cluster;
@@ -135,6 +137,7 @@ fn main() {
         ("redoing", redoing::STORIES),
         ("removals", removals::STORIES),
         ("subtraction", subtraction::STORIES),
+        ("binding", binding::STORIES),
         ("catalog", catalog::STORIES),
         ("caveats", caveats::STORIES),
         ("erasure", erasure::STORIES),

@@ -7,7 +7,7 @@ use futures::{FutureExt, TryStreamExt, future::try_join_all};
 use tallyfold_ledger::Transaction;
 use tallyfold_model::{Code, Rights};
 use tallyfold_net::Weather;
-use tallyfold_query::{EncodedRows, QueryRequest};
+use tallyfold_query::{Change, EncodedRows, QueryRequest};
 use tokio::time::sleep;
 
 use crate::{
@@ -90,8 +90,9 @@ async fn names() -> Result<()> {
         ..QueryRequest::new(sql)
     };
     for sql in ["DROP TABLE t", TABLE] {
-        let step = cluster.gateway(0).ask(within(sql, &transaction)).await?.uncommitted;
-        transaction.push(step.expect("it changes the catalog"))?;
+        let (_, order) = cluster.gateway(0).run(&within(sql, &transaction)).await?;
+        let Some(Change::Step(step, ..)) = order.map(|it| it.change) else { panic!("no step") };
+        transaction.push(*step)?;
     }
     ensure!(value(&cluster, within(SUM, &transaction)).await? == "NULL");
     ensure!(value(&cluster, QueryRequest::new(SUM)).await? == "1", "an open transaction shows");

@@ -233,7 +233,7 @@ impl Session {
     ) -> Result<(Answer, Option<Report>)> {
         request.is_looping = self.cadence.note_query();
         let (sql, reads, pid) = (request.sql.clone(), request.reads.clone(), Some(self.pid));
-        let looks_back = request.looks_back();
+        let looks_back = request.as_of.is_some() || request.as_of_micros.is_some();
         let Self { door, settings, last, transaction, cancel, .. } = self;
         let caller = Caller { protocol: PROTOCOL, pid, settings: &|| all_settings(settings, last) };
         let querying = Box::pin(door.front.ask_in(&mut transaction.writes, request, caller));

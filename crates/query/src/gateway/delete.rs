@@ -9,54 +9,56 @@ use std::sync::Arc;
 use arrow::{array::AsArray, datatypes::Int64Type};
 use futures::TryStreamExt;
 use tallyfold_ledger::{CountedRows, Step, TestedBy};
-use tallyfold_model::{Catalog, Code, Error, Result, Snapshot, Span, Table, TableId};
-use tallyfold_sql::{Clock, Fragment, Planned, PlannedQuery, Shape, Verb, Weight, Write};
+use tallyfold_model::{Code, Error, Result, Snapshot, Span, Table, TableId};
+use tallyfold_sql::{Fragment, Planned, PlannedQuery, Shape, Verb, Weight, Write};
 
-use super::{Answer, Gateway, QueryRequest, Shared, statement::Statement, validity::Footprint};
+use super::{
+    Answer, Binding, Change, QueryRequest, ReadAt, statement::Statement, validity::Footprint,
+};
 use crate::predicate::{criterion_of, mismatch, predicate_of};
 
 /// A `DELETE` of more keys than this does not read them, and so conflicts with any `UPDATE` of its table.
 const MOST_KEYS_READ: u64 = 100_000;
 
-pub fn truncate(statement: &Statement<'_>, id: TableId) -> Result<Answer> {
-    require_present(statement.request)?;
+pub fn truncate(statement: &Statement<'_>, id: TableId) -> Result<Change> {
+    require_present(statement.binding.at)?;
     let name = statement.catalog.tables[&id].spec.name.clone();
     let since = statement.request.transaction.is_some().then(|| statement.newest());
-    Ok(Answer { uncommitted: Some(Step::Truncate { id, name, since }), ..statement.nothing() })
+    Ok(alone(Step::Truncate { id, name, since }))
 }
 
 /// Carries out a `DELETE` that needs only a count. Any other write is left to the caller.
-pub async fn run_or_pass_on(statement: &Statement<'_>, write: Box<Write>) -> Result<Answer> {
+pub async fn run_or_pass_on(
+    statement: &Statement<'_>,
+    write: Box<Write>,
+) -> Result<(Answer, Option<Change>)> {
     let table = &statement.catalog.tables[&write.table];
     if write.verb != Verb::Insert {
-        require_present(statement.request)?;
+        require_present(statement.binding.at)?;
     }
     let answer = Answer { tables: vec![table.clone()], ..statement.nothing() };
     let Some((rows, count)) = count_rows(statement, table, &write).await? else {
-        return Ok(Answer { write: Some(write), ..answer });
+        return Ok((answer, Some(Change::Write(table.clone(), write))));
     };
     let snapshot = rows.as_ref().map_or(answer.snapshot, |rows| rows.through);
     let rows = rows.filter(|it| it.predicate.partitions.as_ref().is_none_or(|it| !it.is_empty()));
     let trimming =
         || statement.gateway.ledger.trimming(table.id, statement.request.transaction.as_ref());
-    let (uncommitted, counted_through) =
-        (rows.map(Step::DeleteCounted).or_else(trimming), Some(snapshot));
     let session = statement.session.after(snapshot, std::iter::empty()).to_string();
-    let rows_affected = Some(count);
-    Ok(Answer { uncommitted, rows_affected, counted_through, snapshot, session, ..answer })
+    let (rows_affected, counted_through) = (Some(count), Some(snapshot));
+    let answer = Answer { rows_affected, counted_through, snapshot, session, ..answer };
+    Ok((answer, rows.map(Step::DeleteCounted).or_else(trimming).map(alone)))
 }
 
-impl Statement<'_> {
-    fn nothing(&self) -> Answer {
-        Answer::without_rows(self.newest(), self.session.to_string(), self.stats.clone())
-    }
+fn alone(step: Step) -> Change {
+    Change::Step(step.into(), Default::default(), Vec::new())
 }
 
-fn require_present(request: &QueryRequest) -> Result<()> {
+fn require_present(at: ReadAt) -> Result<()> {
     let refusal = || {
         Error::new(Code::BadRequest, "rows cannot be changed or removed as_of an earlier snapshot")
     };
-    request.as_of.is_none().then_some(()).ok_or_else(refusal)
+    at.look_back().is_none().then_some(()).ok_or_else(refusal)
 }
 
 /// Counts a statement's rows, less those that its transaction has removed already. It names no rows if
@@ -66,7 +68,7 @@ async fn count_rows(
     table: &Arc<Table>,
     write: &Write,
 ) -> Result<Option<(Option<CountedRows>, u64)>> {
-    let Statement { gateway, catalog, request, .. } = statement;
+    let Statement { gateway, binding, request, .. } = statement;
     let transaction = request.transaction.clone().unwrap_or_default();
     let is_keyed = table.spec.primary_key.is_some();
     let needs_rows = write.verb != Verb::Delete
@@ -76,7 +78,7 @@ async fn count_rows(
     if needs_rows {
         return Ok(None);
     }
-    let Some(query) = gateway.plan_count(catalog, statement.clock(), write).await? else {
+    let Some(query) = binding.plan_count(request, table, write).await? else {
         return Ok(None);
     };
     let (Some(fragment), false) = (query.fragments.first(), transaction.has_truncated(table.id))
@@ -118,35 +120,31 @@ fn counted_rows(fragment: &Fragment, table: &Table, through: Snapshot) -> Result
     })
 }
 
-impl Gateway {
+impl Binding {
     /// The rows that a write has found at a snapshot, by its own `WHERE`, if the ledger can keep that.
     pub async fn rows_by_where(
         &self,
         request: &QueryRequest,
+        table: &Table,
         write: &Write,
         through: Snapshot,
     ) -> Result<Option<CountedRows>> {
-        let catalog = request.catalog(self.0.ledger.catalog())?;
-        let Some(table) = catalog.tables.get(&write.table) else { return Ok(None) };
-        let now_micros = request.now_micros(self.0.tree.host.wall_clock_micros());
-        let clock = self.0.clock_at(now_micros, request);
-        let query = self.0.plan_count(&catalog, clock, write).await?;
+        let query = self.plan_count(request, table, write).await?;
         let fragment = query.as_ref().and_then(|it| it.fragments.first());
         fragment.map(|it| counted_rows(it, table, through)).transpose()
     }
-}
 
-impl Shared {
     /// The query that counts a write's rows, if its `WHERE` can be a predicate in the ledger. That reads only
     /// committed columns. It is true of all versions of a key or of none, so it reads only the key, if there is one.
     async fn plan_count(
         &self,
-        catalog: &Arc<Catalog>,
-        clock: Clock,
+        request: &QueryRequest,
+        table: &Table,
         write: &Write,
     ) -> Result<Option<PlannedQuery>> {
-        let table = &catalog.tables[&write.table];
-        let (key, width) = (&table.spec.primary_key, self.committed_width(table));
+        let (gateway, catalog) = (&self.gateway.0, &request.catalog(self.committed.clone())?);
+        let clock = gateway.clock_at(gateway.tree.host.wall_clock_micros(), request);
+        let (key, width) = (&table.spec.primary_key, self.gateway.committed_width(table));
         let may_read =
             |at: &usize| *at < width && key.as_ref().is_none_or(|it| it.columns.contains(at));
         let Some(count) =
@@ -154,7 +152,7 @@ impl Shared {
         else {
             return Ok(None);
         };
-        let planned = self.planner.sandboxed().plan(count, catalog, clock, false).await?;
+        let planned = gateway.planner.sandboxed().plan(&count.sql, catalog, clock, false).await?;
         let Planned::Query(query) = planned else { return Err(Error::met_a_bug()) };
         let is_one_pass = query.is_at_last_stage() && query.fragments.len() <= 1;
         Ok((is_one_pass && query.fragments.iter().all(|it| is_plain_count(it, table)))
@@ -172,8 +170,8 @@ struct Counter<'a> {
 impl Counter<'_> {
     /// How many rows some earlier `DELETE`s of the transaction have left, and at which snapshot.
     async fn count_after(&self, earlier: &[&CountedRows]) -> Result<(u64, Snapshot)> {
-        let Statement { gateway, request, .. } = self.statement;
-        let (unmatched, newest) = self.count(earlier, request.pinned).await?;
+        let Statement { gateway, binding, .. } = self.statement;
+        let (unmatched, newest) = self.count(earlier, binding.at.fixed()).await?;
         let Some(first) = earlier.first() else { return Ok((unmatched, newest)) };
         let since_first = Span { after: first.through, through: newest };
         let count = async |earlier, at| match self.count(earlier, Some(at)).await {
@@ -224,8 +222,8 @@ impl Counter<'_> {
         run.may_cache = false;
         run.on_unreachable = request.on_unreachable.never_partial();
         run.snapshot = pinned.unwrap_or(run.snapshot);
-        let request = QueryRequest { pinned, ..QueryRequest::clone(request) };
-        let Answer { rows, snapshot, .. } = run.answer(&query, &request, session.clone()).await?;
+        run.at = ReadAt::present(pinned);
+        let Answer { rows, snapshot, .. } = run.answer(&query, request, session.clone()).await?;
         let rows: Vec<_> = rows.try_collect().await?;
         let counts = rows.iter().flat_map(|it| it.column(0).as_primitive::<Int64Type>().values());
         Ok((counts.sum::<i64>() as u64, snapshot))

@@ -2,6 +2,8 @@
 
 mod access;
 mod admitter;
+mod binding;
+mod bound;
 mod cache;
 mod clock;
 mod ddl;
@@ -24,7 +26,6 @@ mod places;
 mod planner;
 mod progress;
 mod request;
-mod results;
 mod rounds;
 mod run;
 mod scans;
@@ -48,23 +49,23 @@ use tallyfold_sql::Planner;
 use tokio::sync::{oneshot, watch};
 
 pub use self::access::{authorize_step, check_renames};
+pub use self::binding::{Binding, Change, Order, Outcome, ReadAt};
+pub use self::bound::{CachedRows, EncodedRows};
 pub use self::cache::RefreshSharing;
-pub use self::names::redefined;
 pub use self::overlay::Overlay;
 pub use self::own_writes::OwnRows;
 pub use self::progress::{CommitSent, ReadSet};
 pub use self::request::{Answer, Missing, OnUnreachable, QueryRequest, Stats};
-pub use self::results::{CachedRows, EncodedRows};
 pub use self::scans::shape_of;
 use self::{
+    bound::BoundStatements,
     cache::{Cache, Hub},
     clock::SharedClock,
     directory::Directories,
     joins::SideVersions,
-    lookups::Lookups,
+    lookups::Traffic,
     missing::MissingTimes,
     places::Places,
-    results::ResultCache,
     scans::Scans,
     validity::Verdicts,
 };
@@ -94,9 +95,9 @@ struct Shared {
     verdicts: Verdicts,
     hub: Hub,
     sides: SideVersions,
-    lookups: Lookups,
+    lookups: Traffic,
     missing_times: MissingTimes,
-    results: Arc<ResultCache>,
+    bound: Arc<BoundStatements>,
     clock: SharedClock,
     log: Log,
     asked: AtomicU32,
@@ -123,9 +124,9 @@ impl Gateway {
                 config.directories_budget_bytes,
             ),
             is_warm: watch::Sender::new(false),
-            results: ResultCache::new(results_bytes),
+            bound: BoundStatements::new(results_bytes),
             sides: SideVersions::default(),
-            lookups: Lookups::default(),
+            lookups: Traffic::default(),
             missing_times: MissingTimes::default(),
             clock: SharedClock::default(),
             log: Log::new(),

@@ -6,7 +6,6 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use tallyfold_model::{Code, Error, Reason, Result};
 
-use super::QueryRequest;
 use crate::stream::Rows;
 
 const MESSAGE: &str = "rows expired or were erased before they had been sent";
@@ -43,8 +42,7 @@ pub(super) async fn with_first_row(mut rows: Rows) -> Result<Rows> {
 }
 
 /// An answer's rows, which break off with an error that has their reader try again.
-pub(super) fn for_reader(rows: Rows, request: &QueryRequest) -> Rows {
-    let is_for_write = request.is_part || !request.overlay.is_empty();
+pub(super) fn for_reader(rows: Rows, is_for_write: bool) -> Rows {
     let retryable = move |error: Error| match error.code {
         Code::Expired if is_for_write => overtaken_write(),
         Code::Expired => Error::unavailable(error.message),

@@ -22,11 +22,11 @@ use tallyfold_model::{
     Catalog, Code, Error, Result, Snapshot, Span, Table, TableId, TimeSpan, Uncommitted,
 };
 use tallyfold_sql::{
-    PlannedQuery, RowSet, SHORT_TEXT_BYTES, encode_rows, stored_rows, widest_bytes,
+    PlannedQuery, RowSet, SHORT_TEXT_BYTES, Select, encode_rows, stored_rows, widest_bytes,
 };
 
 use super::{
-    Answer, Gateway, Overlay, QueryRequest, Shared, statement::Statement, validity::Footprint,
+    Answer, Gateway, Overlay, QueryRequest, ReadAt, statement::Statement, validity::Footprint,
 };
 use crate::{region::Region, stream::Rows};
 
@@ -51,18 +51,11 @@ impl fmt::Debug for dyn OwnRows {
     }
 }
 
-impl Shared {
-    /// How many of a table's columns the workers know of, or will if it is new.
-    pub(super) fn committed_width(&self, table: &Table) -> usize {
-        let committed = self.ledger.catalog();
-        committed.tables.get(&table.id).map_or(table, Arc::as_ref).spec.columns.len()
-    }
-}
-
 impl Gateway {
-    /// How many of the columns of a table, as a transaction sees it, are committed.
+    /// How many of the columns of a table, as a transaction sees it, the workers know of, or will if it is new.
     pub fn committed_width(&self, table: &Table) -> usize {
-        self.0.committed_width(table).min(table.spec.columns.len())
+        let (committed, width) = (self.0.ledger.catalog(), table.spec.columns.len());
+        committed.tables.get(&table.id).map_or(width, |it| it.spec.columns.len().min(width))
     }
 
     /// A table that a transaction writes to, without that transaction's changes.
@@ -143,30 +136,25 @@ impl Gateway {
         at: Snapshot,
         items: &str,
     ) -> BoxFuture<'a, Result<Rows>> {
-        let (name, head) = (&table.spec.name, self.0.ledger.head());
+        let (name, binding) = (&table.spec.name, self.binding(ReadAt::Pinned(at)));
+        let select = Select::from(format!("SELECT {items} FROM {}", stored_rows(name)));
         let request = QueryRequest {
-            // The overlay names columns, so the query must not run once those names have passed to others.
-            planned_at: Some(head.snapshot),
-            pinned: Some(at),
-            overlay,
-            on_unreachable: request.on_unreachable.never_partial(),
-            insists_on_waiting: request.insists_on_waiting,
+            on_unreachable: request.on_unreachable,
             timeout: request.timeout,
             started: request.started,
             token: request.token,
-            transaction: undropping(table, &self.0.ledger.catalog()),
-            is_looping: true,
-            ..QueryRequest::new(format!("SELECT {items} FROM {}", stored_rows(name)))
+            transaction: undropping(table, &binding.committed),
+            ..QueryRequest::new("")
         };
-        let is_same =
-            move |it: &Arc<Table>| it.id == table.id && it.spec.columns == table.spec.columns;
         Box::pin(async move {
             let altered = || conflict(format!("dropped or altered {name:?}"));
-            if !head.catalog().tables.get(&table.id).is_some_and(is_same) {
+            // The overlay names columns, so the query must not run once those names have passed to others.
+            let now = binding.committed.tables.get(&table.id);
+            if now.is_none_or(|it| it.spec.columns != table.spec.columns) {
                 return Err(altered());
             }
-            match self.ask(request).await {
-                Ok(answer) if answer.tables.iter().all(is_same) => Ok(answer.rows),
+            match binding.read(&request, &select, overlay).await {
+                Ok(answer) if answer.tables.iter().all(|it| it.id == table.id) => Ok(answer.rows),
                 Ok(_) | Err(Error { code: Code::UnknownTable, .. }) => Err(altered()),
                 Err(Error { code: Code::Expired, .. }) => {
                     Err(conflict(format!("erased rows of {name:?}")))
@@ -192,7 +180,7 @@ impl Statement<'_> {
     pub(super) fn require_removals_hidden(&self, answer: &Answer) -> Result<()> {
         let Some(own_rows) = &self.request.own_rows else { return Ok(()) };
         let sources = answer.tables.iter().filter_map(|table| table.state_source());
-        let mut sources = sources.filter(|_| !self.request.looks_back());
+        let mut sources = sources.filter(|_| self.binding.at.look_back().is_none());
         sources.try_for_each(|source| own_rows.require_unexpired(source.table))
     }
 
@@ -203,7 +191,7 @@ impl Statement<'_> {
         }
         if let Some(all) = transaction.deletions(table.id).filter(|it| it.are_all).last() {
             let rows = Footprint { table: table.clone(), region: Region::ALL };
-            let through = self.request.pinned.unwrap_or_else(|| self.newest());
+            let through = self.binding.at.fixed().unwrap_or_else(|| self.newest());
             let since = Span { after: all.through, through };
             return match self.gateway.effect(&rows, since)?.lacks_rows {
                 true => Err(rows.changed_meanwhile()),
@@ -216,10 +204,10 @@ impl Statement<'_> {
     /// Leaves out the committed rows that the transaction's deletions will take. A query cannot tell which
     /// batch a row is from, so this fails if a later batch has rows that match, which will stay.
     async fn hide_deleted(&mut self, transaction: &Transaction, table: &Arc<Table>) -> Result<()> {
-        let (gateway, request) = (Gateway(self.gateway.clone()), self.request);
-        let newest = request.pinned.unwrap_or_else(|| self.newest());
+        let (gateway, request) = (self.binding.gateway.clone(), self.request);
+        let newest = self.binding.at.fixed().unwrap_or_else(|| self.newest());
         for CountedRows { predicate, through, .. } in transaction.deletions(table.id) {
-            self.overlay.hide(&self.gateway.planner, table, predicate)?;
+            self.binding.overlay.hide(&self.gateway.planner, table, predicate)?;
             let span = Span { after: *through, through: newest };
             let times = predicate.zone_map.times.unwrap_or(TimeSpan::ALL);
             if Transaction::is_pending(table.id) || gateway.has_same_rows(table, times, span) {
@@ -249,7 +237,7 @@ impl Statement<'_> {
         transaction: &Transaction,
         table: &Arc<Table>,
     ) -> Result<()> {
-        let (gateway, request) = (Gateway(self.gateway.clone()), self.request);
+        let (gateway, request) = (self.binding.gateway.clone(), self.request);
         let committed = gateway.committed_table(table.id).ok();
         let Some(committed) = committed.filter(|_| !request.is_part) else { return Ok(()) };
         let is_rewritten = committed.spec.declared.last_filled < table.spec.declared.last_filled;
@@ -258,7 +246,7 @@ impl Statement<'_> {
             Step::Unchanged { id, since, .. } if id == table.id && is_rewritten => Some(since),
             _ => None,
         });
-        let through = request.pinned.unwrap_or_else(|| self.newest());
+        let through = self.binding.at.fixed().unwrap_or_else(|| self.newest());
         if let Some(span) = replaced_at.map(|after| Span { after, through })
             && !gateway.has_same_rows(table, TimeSpan::ALL, span)
             && gateway.has_rows_saved_in(request, &committed, Overlay::default(), span).await?
@@ -285,18 +273,20 @@ impl Statement<'_> {
         for id in BTreeSet::from_iter(first_tables.chain(query.later_tables().iter().copied())) {
             let table = &self.catalog.tables[&id].clone();
             // A look back shows that snapshot's rows, with NULL in the columns that were added since.
-            let transaction = if request.as_of.is_some() { &unwritten } else { transaction };
+            let transaction =
+                if self.binding.at.look_back().is_some() { &unwritten } else { transaction };
             self.require_no_later_rows(transaction, table).await?;
             let is_truncated = self.has_emptied(transaction, table)?;
             if !is_truncated {
                 self.hide_deleted(transaction, table).await?;
             }
-            let committed_width = (!is_truncated).then(|| self.gateway.committed_width(table));
+            let committed_width =
+                (!is_truncated).then(|| self.binding.gateway.committed_width(table));
             if transaction.has_inserted(id) || committed_width < Some(table.spec.columns.len()) {
                 let rows = match (transaction.has_inserted(id), &table.spec.primary_key) {
                     (false, _) => Some(RecordBatch::new_empty(table.spec.arrow_schema())),
                     (true, key)
-                        if (key.is_none() || self.overlay.has_superseded)
+                        if (key.is_none() || self.binding.overlay.has_superseded)
                             && !own_rows.fit_in_memory(id) =>
                     {
                         None
@@ -307,7 +297,11 @@ impl Statement<'_> {
                             let keys = Vec::from_iter(
                                 key.columns.iter().map(|&at| rows.column(at).clone()),
                             );
-                            self.overlay.hide_keys(table, &key.columns, RowSet::new(&keys)?)?;
+                            self.binding.overlay.hide_keys(
+                                table,
+                                &key.columns,
+                                RowSet::new(&keys)?,
+                            )?;
                         }
                         // Only a stream's long texts can be kept out of the sandbox.
                         let is_short = |it: &ArrayRef| widest_bytes(it) <= SHORT_TEXT_BYTES;

@@ -11,15 +11,15 @@ use futures::stream::BoxStream;
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use tallyfold_host::{Queue, Work};
-use tallyfold_ledger::{Dependencies, Step, Transaction};
+use tallyfold_ledger::Transaction;
 use tallyfold_model::{
     Catalog, Code, Error, PartitionId, Reason, Result, Right, Rights, SearchPath, Snapshot, Table,
     ZoneMap, time::SessionZone,
 };
-use tallyfold_sql::{Caveat, NamesRead, OutputColumn, Write};
+use tallyfold_sql::{Caveat, Clock, NamesRead, OutputColumn};
 use tokio::time::Instant;
 
-use super::{CachedRows, CommitSent, Overlay, OwnRows, ReadSet, sources::Sources};
+use super::{CachedRows, CommitSent, OwnRows, ReadSet, sources::Sources};
 use crate::{Edge, QueryId, StatementLine};
 
 /// Longer than anyone waits, and short enough to add to the clock.
@@ -39,8 +39,6 @@ pub struct QueryRequest {
     /// The snapshot that its `REPEATABLE READ` transaction reads. Unlike a look back, it is held to
     /// the session.
     pub pinned: Option<Snapshot>,
-    /// If it is a part of another statement, a snapshot with the catalog under which that was planned.
-    pub planned_at: Option<Snapshot>,
     /// The columns that its client has been told to expect, if it is a write that is being run again.
     pub described: Option<Arc<[OutputColumn]>>,
     /// What to do about a partition that is out of reach.
@@ -67,6 +65,8 @@ pub struct QueryRequest {
     pub transaction: Option<Transaction>,
     /// What `now()` stands for throughout that transaction. Its first statement sets it.
     pub began_micros: Option<Arc<OnceLock<i64>>>,
+    /// How much later than that this statement has come.
+    pub delay_micros: i64,
     /// Its session's time zone.
     pub zone: SessionZone,
     /// Where its session looks for names, unless that is only `public`.
@@ -83,8 +83,6 @@ pub struct QueryRequest {
     pub is_read_only: bool,
     /// The rows that this transaction has inserted, once it has changed anything.
     pub own_rows: Option<Arc<dyn OwnRows>>,
-    /// Empty, unless it is one of the queries that a write makes.
-    pub overlay: Overlay,
 }
 
 impl QueryRequest {
@@ -93,28 +91,11 @@ impl QueryRequest {
         self.started.unwrap_or_else(Instant::now) + self.allowed_time().min(LONGEST_TIMEOUT)
     }
 
-    /// A query or a statement that is run as a part of this one, with the same names, snapshot, clock and
+    /// A query or a statement that is run as a part of this one, with the same rights, clock and
     /// deadline. What is made of a partial answer could not say what it lacks, so it accepts none.
     pub fn part(&self, sql: impl Into<String>) -> Self {
         let on_unreachable = self.on_unreachable.never_partial();
-        Self {
-            sql: sql.into(),
-            on_unreachable,
-            is_part: true,
-            is_looping: true,
-            line: None,
-            ..self.clone()
-        }
-    }
-
-    /// Whether it reads an earlier snapshot, which it names by its number or by a time.
-    pub fn looks_back(&self) -> bool {
-        self.as_of.is_some() || self.as_of_micros.is_some()
-    }
-
-    /// The same without a look back.
-    pub fn at_present(self) -> Self {
-        Self { as_of: None, as_of_micros: None, ..self }
+        Self { sql: sql.into(), on_unreachable, is_part: true, line: None, ..self.clone() }
     }
 
     /// Its timeout, or its token's if that is shorter.
@@ -130,7 +111,7 @@ impl QueryRequest {
             Some(transaction) => transaction.applied_to(committed)?,
             None => committed,
         };
-        let mut catalog = self.overlay.catalog(self.rights.visible(catalog));
+        let mut catalog = self.rights.visible(catalog);
         if self.search_path.is_some() {
             Arc::make_mut(&mut catalog).search_path = self.search_path.clone();
         }
@@ -140,6 +121,11 @@ impl QueryRequest {
     /// What `now()` stands for, if this is the time.
     pub fn now_micros(&self, clock_micros: i64) -> i64 {
         self.began_micros.as_ref().map_or(clock_micros, |began| *began.get_or_init(|| clock_micros))
+    }
+
+    /// The clock by which it is planned, if this is the time.
+    pub fn clock(&self, clock_micros: i64) -> Clock {
+        Clock::new(self.now_micros(clock_micros), self.zone).delayed(self.delay_micros)
     }
 
     /// Its caller's token, unless that is an admin's. No other may take all of what clients share.
@@ -159,15 +145,6 @@ impl QueryRequest {
         (!self.is_read_only).then_some(()).ok_or_else(refusal)
     }
 
-    pub(crate) fn may_cache(&self) -> bool {
-        // Caches go by a table's id, and a pending id means another table in each transaction.
-        let has_written = self.transaction.as_ref().is_some_and(|it| !it.steps().is_empty());
-        self.cache
-            && self.as_of.or(self.pinned).is_none()
-            && !has_written
-            && self.overlay.is_empty()
-    }
-
     /// What it is told once its time is up.
     pub fn too_late(&self) -> Error {
         let allowed = self.allowed_time();
@@ -183,7 +160,6 @@ impl QueryRequest {
             as_of: None,
             as_of_micros: None,
             pinned: None,
-            planned_at: None,
             described: None,
             on_unreachable: OnUnreachable::Wait,
             insists_on_waiting: false,
@@ -196,6 +172,7 @@ impl QueryRequest {
             token: None,
             transaction: None,
             began_micros: None,
+            delay_micros: 0,
             zone: SessionZone::UTC,
             search_path: None,
             reads: Arc::default(),
@@ -204,7 +181,6 @@ impl QueryRequest {
             line: None,
             is_read_only: false,
             own_rows: None,
-            overlay: Overlay::default(),
         }
     }
 }
@@ -252,15 +228,6 @@ pub struct Answer {
     pub session: String,
     /// What it cost.
     pub stats: Stats,
-    /// What the statement changes, for the caller to add to the query's transaction.
-    pub uncommitted: Option<Step>,
-    /// What must still hold when that is committed.
-    pub dependencies: Dependencies,
-    /// A write to the only one of `tables`. The caller must carry it out, since a gateway's
-    /// side of a query does not know how batches are saved.
-    pub write: Option<Box<Write>>,
-    /// The statements that it stands for, if it stands for several. The caller must run them in one transaction.
-    pub parts: Vec<String>,
     /// How many rows the statement has added, changed or removed, if it is of such a kind.
     pub rows_affected: Option<u64>,
     /// The snapshot at which a `DELETE` has counted its rows. Later batches keep theirs.
@@ -284,10 +251,6 @@ impl Answer {
             names: Arc::default(),
             session,
             stats,
-            uncommitted: None,
-            dependencies: Dependencies::default(),
-            write: None,
-            parts: Vec::new(),
             rows_affected: None,
             counted_through: None,
             is_read: false,

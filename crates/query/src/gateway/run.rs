@@ -13,7 +13,7 @@ use tallyfold_sql::{
 use tokio::time::{Instant, timeout_at};
 
 use super::{
-    Answer, Missing, OnUnreachable, Overlay, QueryRequest, Shared, Stats,
+    Answer, Missing, OnUnreachable, Overlay, QueryRequest, ReadAt, Shared, Stats,
     admitter::Admitter,
     joins::{PlannedSide, holding, small_side, stored_side},
     later_folds::LaterFolds,
@@ -21,6 +21,7 @@ use super::{
     pins::Pins,
     planner::Statistics,
     session::Session,
+    statement::Statement,
     stream::{LongTexts, PageReservation},
     survivors::Survivors,
     validity::Footprint,
@@ -31,6 +32,7 @@ use crate::{plan::Plan, region::Region, stream::Rows, tuning::gateway::TEXT_BYTE
 pub struct Run<'a> {
     pub gateway: &'a Arc<Shared>,
     pub catalog: Arc<Catalog>,
+    pub at: ReadAt,
     /// Until a fragment has been read, the cache may move it on to a newer one.
     pub snapshot: Snapshot,
     /// If the snapshot must stay, how far the ledger had come when the query last began. It reads
@@ -66,34 +68,29 @@ pub struct Run<'a> {
 }
 
 impl<'a> Run<'a> {
-    pub fn new(
-        gateway: &'a Arc<Shared>,
-        request: &QueryRequest,
-        catalog: Arc<Catalog>,
-        newest: Snapshot,
-        deadline: Instant,
-        stats: Stats,
-        admitter: Admitter<'a>,
-    ) -> Result<Self> {
-        let snapshot = request.as_of.or(request.pinned).unwrap_or(newest);
+    pub fn new(statement: &Statement<'a>, admitter: Admitter<'a>) -> Result<Self> {
+        let &Statement { gateway, request, deadline, .. } = statement;
+        let (newest, at) = (statement.newest(), statement.binding.at);
+        let snapshot = at.fixed().unwrap_or(newest);
         if newest < snapshot {
             let message = format!("as_of: the newest snapshot is {newest}, not {snapshot}");
             return Err(Error::new(Code::BadRequest, message));
         }
         Ok(Self {
             gateway,
-            catalog,
+            catalog: statement.catalog.clone(),
+            at,
             snapshot,
             began: Snapshot::EMPTY,
             later_folds: None,
             survivors: Survivors::default(),
             pins: Pins::default(),
-            may_cache: request.may_cache(),
-            overlay: Overlay::default(),
+            may_cache: statement.may_cache(),
+            overlay: statement.binding.overlay.clone(),
             sees_all_tables: request.rights.scope().is_none(),
             on_unreachable: request.on_unreachable,
             deadline,
-            stats,
+            stats: statement.stats.clone(),
             admitter,
             page_reservation: PageReservation::new(&gateway.tree.memory, deadline),
             left_out: BTreeSet::new(),
@@ -114,10 +111,9 @@ impl<'a> Run<'a> {
         session: Session,
     ) -> Result<Answer> {
         // A look back is held to nothing that the session has seen, and adds nothing to it.
-        let is_look_back = request.as_of.is_some();
+        let is_look_back = self.at.look_back().is_some();
         let seen = if is_look_back { Session::default() } else { session.clone() };
-        let outcome =
-            timeout_at(self.deadline, self.under_one_watermark(query, &seen, request)).await;
+        let outcome = timeout_at(self.deadline, self.under_one_watermark(query, &seen)).await;
         let (rows, missing) = outcome
             .map_err(|_| self.waiting_for.take().unwrap_or_else(|| request.too_late()))??;
         let session = match is_look_back || self.tables.is_empty() {
@@ -128,21 +124,12 @@ impl<'a> Run<'a> {
         Ok(Answer {
             columns,
             caveats,
-            rows: for_reader(rows, request),
-            cached: None,
-            snapshot: self.snapshot,
+            rows: for_reader(rows, request.is_part),
             missing,
             tables: self.tables.iter().map(|id| self.catalog.tables[id].clone()).collect(),
             names: query.names.clone(),
-            session: session.to_string(),
-            stats: self.stats,
-            uncommitted: None,
-            dependencies: Default::default(),
-            write: None,
-            parts: Vec::new(),
-            rows_affected: None,
-            counted_through: None,
             is_read: true,
+            ..Answer::without_rows(self.snapshot, session.to_string(), self.stats)
         })
     }
 

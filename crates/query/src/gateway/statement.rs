@@ -6,15 +6,19 @@ use std::sync::{Arc, atomic::Ordering};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tallyfold_host::{Class, Work};
 use tallyfold_ledger::Transaction;
-use tallyfold_model::{Catalog, Code, Error, Reason, Result, Snapshot};
+use tallyfold_model::{Catalog, Code, Error, Reason, Result, Right, Snapshot};
 use tallyfold_sql::{Clock, LONG_TEXT_BYTES, Planned, PlannedQuery};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{
-    Answer, Gateway, OnUnreachable, Overlay, QueryRequest, Shared, Stats,
+    Answer, Binding, Change, Gateway, OnUnreachable, Order, Outcome, QueryRequest, ReadAt, Shared,
+    Stats,
     access::{authorize, authorize_query, check_renames},
     admitter::Admitter,
-    names::{check_bindings, check_names, check_part, redefined},
+    bound::Under,
+    ddl::{dependencies_of, step_of},
+    delete::{run_or_pass_on, truncate},
+    names::redefined,
     places::StatementPlace,
     run::Run,
     session::Session,
@@ -26,55 +30,73 @@ use crate::{
 
 impl Gateway {
     /// Runs one statement. Dropping the future, or the answer's rows, stops the work on every node.
-    pub async fn ask(&self, mut request: QueryRequest) -> Result<Answer> {
+    pub async fn run(&self, request: &QueryRequest) -> Result<Outcome> {
+        self.answer(request, None, None).await
+    }
+
+    /// The same for a statement that is known to leave no order.
+    pub async fn ask(&self, request: QueryRequest) -> Result<Answer> {
+        let (answer, None) = self.run(&request).await? else { return Err(Error::met_a_bug()) };
+        Ok(answer)
+    }
+
+    /// A part of a statement comes with that statement's binding, and may have its plan already.
+    pub(super) async fn answer(
+        &self,
+        request: &QueryRequest,
+        part: Option<&Binding>,
+        plan: Option<&PlannedQuery>,
+    ) -> Result<Outcome> {
         let [_, serial @ ..] = self.0.asked.fetch_add(1, Ordering::Relaxed).to_be_bytes();
         let query = QueryId { gateway: self.0.origin.gateway, serial };
-        let line = request.line.take().unwrap_or_default();
+        let line = request.line.clone().unwrap_or_default();
         line.begin(|| self.0.log.begin(query, "query", Some(&request.sql)));
         let deadline = request.deadline();
         let work = Work::current().unwrap_or_else(|| Work::new(Class::Lookup));
+        let asked = request.as_of.map_or(ReadAt::present(request.pinned), ReadAt::LookBack);
+        let mut at = part.map_or(asked, |it| it.at);
         let answering = async {
-            if let Some(micros) = request.as_of_micros {
+            if let (Some(micros), None) = (request.as_of_micros, part) {
                 let chosen = timeout_at(deadline, Box::pin(self.0.snapshot_at(micros))).await;
-                request.as_of = Some(chosen.map_err(|_| self.0.ledger.unanswered())??);
+                at = ReadAt::LookBack(chosen.map_err(|_| self.0.ledger.unanswered())??);
             }
             loop {
                 let stats = Stats::of(query, work.clone());
                 request.runs.iter().for_each(|runs| runs.lock().push(stats.clone()));
-                let statement = Statement::begin(&self.0, &request, deadline, stats);
-                let statement = statement.await?;
-                let last_ddl = statement.committed.last_ddl;
-                match statement.answer().await {
-                    // A table was purged under it, and another may have taken the name in the same commit.
-                    Err(Error { code: Code::UnknownTable, .. })
-                        if !self.0.has_no_ddl_after(last_ddl) && Instant::now() < deadline => {}
-                    // Only the statement of which this is a part can begin again.
-                    Err(error) if error.is(Reason::Redefined) => return Err(error),
-                    // A change that commits by itself has lost to a rival, and is planned again.
-                    Err(Error { code: Code::SerializationFailure, .. })
-                        if request.transaction.is_none()
-                            && request.pinned.is_none()
-                            && Instant::now() < deadline => {}
-                    Err(error) if error.is(Reason::PlanAgain) && Instant::now() < deadline => {}
-                    // A replica also restarts when nothing is amiss, to take another lease.
-                    Err(Error { code: Code::Unavailable, .. })
-                        if self.0.ledger.is_restarting() && Instant::now() < deadline =>
-                    {
-                        sleep(RETRY).await;
-                    }
+                let statement = match part {
+                    Some(it) => Statement::new(&self.0, request, it.clone(), deadline, stats)?,
+                    None => Statement::begin(self, request, at, deadline, stats).await?,
+                };
+                let last_ddl = statement.binding.committed.last_ddl;
+                let error = match statement.answer(plan).await {
+                    Err(error) if Instant::now() < deadline => error,
                     outcome => return outcome,
+                };
+                // A table may have been purged under it, and another have taken the name in the same commit.
+                let is_outdated = error.is(Reason::PlanAgain)
+                    || error.code == Code::UnknownTable && !self.0.has_no_ddl_after(last_ddl);
+                let is_alone =
+                    request.transaction.is_none() && request.pinned.is_none() && part.is_none();
+                match error.code {
+                    _ if is_outdated && part.is_some() => return Err(redefined()),
+                    _ if is_outdated => {}
+                    // A change that commits by itself has lost to a rival, and is planned again.
+                    Code::SerializationFailure if is_alone => {}
+                    // A replica also restarts when nothing is amiss, to take another lease.
+                    Code::Unavailable if self.0.ledger.is_restarting() => sleep(RETRY).await,
+                    _ => return Err(error),
                 }
             }
         };
-        let answer = line.note(work.run(answering.boxed()).await)?;
+        let (answer, order) = line.note(work.run(answering.boxed()).await)?;
         // The result cache answers without a run.
-        if answer.is_read && !answer.tables.is_empty() && !request.looks_back() {
+        if answer.is_read && !answer.tables.is_empty() && at.look_back().is_none() {
             let mut reads = request.reads.lock();
             reads.note_query(&answer.tables, &answer.names.relations, answer.snapshot);
             reads.note_covered(answer.snapshot);
         }
         let rows = work.read(answer.rows).map(move |rows| line.note(rows));
-        Ok(Answer { rows: rows.boxed(), ..answer })
+        Ok((Answer { rows: rows.boxed(), ..answer }, order))
     }
 }
 
@@ -85,34 +107,60 @@ pub struct Statement<'a> {
     pub session: Session,
     pub stats: Stats,
     pub deadline: Instant,
+    /// Its overlay comes to include what its transaction has removed or replaced.
+    pub binding: Binding,
+    /// The binding's, as its transaction and its token see that.
     pub catalog: Arc<Catalog>,
-    /// The same without its transaction's changes, and with the tables that its token is not for.
-    committed: Arc<Catalog>,
-    /// The oldest snapshot that it may be answered at. The catalog is that of this snapshot.
-    pub required: Snapshot,
-    pub now_micros: i64,
-    /// Its request's, with what its transaction has removed or replaced.
-    pub overlay: Overlay,
-    /// The only snapshot at which that is known to be right, if there is any such.
+    pub clock: Clock,
+    /// The only snapshot at which that overlay is known to be right, if there is any such.
     pub fixed: Option<Snapshot>,
     place: StatementPlace<'a>,
 }
 
 impl<'a> Statement<'a> {
-    async fn begin(
+    fn new(
         gateway: &'a Arc<Shared>,
         request: &'a QueryRequest,
+        binding: Binding,
         deadline: Instant,
         stats: Stats,
     ) -> Result<Self> {
-        let session: Session =
-            request.session.as_deref().map_or(Ok(Session::default()), str::parse)?;
-        let place = gateway.places.of(request, gateway.lookups.plans.have_one_like(&request.sql));
+        Ok(Self {
+            gateway,
+            request,
+            session: request.session.as_deref().map_or(Ok(Session::default()), str::parse)?,
+            stats,
+            deadline,
+            catalog: binding.overlay.catalog(request.catalog(binding.committed.clone())?),
+            binding,
+            clock: gateway.clock_at(gateway.tree.host.wall_clock_micros(), request),
+            fixed: None,
+            place: gateway.places.of(request, false),
+        })
+    }
+
+    async fn begin(
+        whole @ Gateway(gateway): &'a Gateway,
+        request: &'a QueryRequest,
+        at: ReadAt,
+        deadline: Instant,
+        stats: Stats,
+    ) -> Result<Self> {
+        let under_own_catalog =
+            || Self::new(gateway, request, whole.binding(at), deadline, stats.clone());
+        if request.transaction.as_ref().is_some_and(|it| !it.steps().is_empty())
+            && let Ok(statement) = under_own_catalog()
+            && statement.only_appends()
+        {
+            return Ok(statement);
+        }
         // Only the places bound the memory of long texts, and the pile that grows in an outage.
-        let is_long = request.sql.len() > LONG_TEXT_BYTES;
+        let (is_long, mut place) =
+            (request.sql.len() > LONG_TEXT_BYTES, gateway.places.of(request, false));
         if is_long {
             place.run_at_once()?;
         } else if gateway.ledger.leader().is_none() {
+            place.set_kind(gateway.is_like_a_lookup(request));
             place.wait()?;
         }
         let arrival = gateway.clock.mark();
@@ -134,73 +182,96 @@ impl<'a> Statement<'a> {
         if !is_long {
             place.leave();
         }
-        let applied = gateway.ledger.applied();
-        let committed = gateway.ledger.catalog();
-        let catalog = request.catalog(committed.clone())?;
-        if applied.max(catalog.version) < session.snapshot {
+        let clock =
+            gateway.clock_at(gateway.clock.read_since(arrival, &gateway.tree.host), request);
+        let mut statement = under_own_catalog()?;
+        let (seen, version) = (statement.session.snapshot, statement.catalog.version);
+        if statement.binding.required.max(version) < seen {
             return Err(Error::new(Code::BadRequest, "session: it is from another cluster"));
         }
-        Ok(Self {
-            required: heard.max(catalog.version).max(session.snapshot),
-            now_micros: request.now_micros(gateway.clock.read_since(arrival, &gateway.tree.host)),
-            gateway,
-            request,
-            session,
-            stats,
-            deadline,
-            catalog,
-            committed,
-            overlay: request.overlay.clone(),
-            fixed: None,
-            place,
-        })
+        statement.binding.required = heard.max(version).max(seen);
+        Ok(Self { clock, place, ..statement })
     }
 
-    async fn answer(mut self) -> Result<Answer> {
-        if let Some(query) = self.plan_of_lookup() {
-            return self.run(&query).await;
-        }
-        // Only a run compares a part's names with those of its statement.
-        let is_plain = self.request.planned_at.is_none_or(|at| self.committed.last_ddl <= at);
-        match is_plain.then(|| self.gateway.results.entry(self.request)).flatten() {
-            Some(entry) => entry.answer(self).await,
-            None => {
-                let mut planned = self.plan_under_former_types().await?;
-                if let Planned::Query(query) | Planned::Explain(query, _) = &planned {
-                    let (deadline, late) = (self.deadline, self.request.too_late());
-                    let reading = timeout_at(deadline, async {
-                        check_bindings(self.request, &self.committed, query).await?;
-                        self.catalog_with_own_writes(query).await
-                    });
-                    if let Some(catalog) = Box::pin(reading).await.map_err(|_| late)?? {
-                        self.catalog = catalog;
-                        planned = self.plan().await?;
-                        if let Planned::Query(query) | Planned::Explain(query, _) = &mut planned
-                            && let Some(own_rows) = self.request.own_rows.clone()
-                        {
-                            query.stream_own_rows(Arc::new(move |table| own_rows.stream(table)));
-                        }
-                    }
-                }
-                self.execute(planned).await
+    /// Whether it adds a row to a table without a key, for which its transaction has rows already. The commit
+    /// fails if that table has lost its name, so the statement need not ask the ledger for news.
+    fn only_appends(&self) -> bool {
+        let QueryRequest { transaction, search_path, .. } = self.request;
+        matches!(self.gateway.bound.bind(self), Some(Planned::Change(tallyfold_sql::Statement::Write(it)))
+            if transaction.as_ref().is_some_and(|steps| steps.has_inserted(it.table))
+                && !self.catalog.tables[&it.table].is_keyed()
+                && search_path.as_ref().is_none_or(|it| it.schemas.len() <= 1))
+    }
+
+    pub fn may_cache(&self) -> bool {
+        // Caches go by a table's id, and a pending id means another table in each transaction.
+        let has_written =
+            self.request.transaction.as_ref().is_some_and(|it| !it.steps().is_empty());
+        self.request.cache
+            && self.binding.at == ReadAt::Newest
+            && !has_written
+            && self.binding.overlay.is_empty()
+    }
+
+    async fn answer(mut self, plan: Option<&PlannedQuery>) -> Result<Outcome> {
+        let (bound, request) = (&self.gateway.bound, self.request);
+        if self.may_cache() && !request.is_part && request.rights.require(Right::Read).is_ok() {
+            let known = bound.entry(request, Under::Text, false);
+            if let Some(entry) = known.filter(|it| !it.has_lookup(&self.gateway.lookups)) {
+                return entry.answer(self).await;
+            } else if let Some(planned) = bound.bind(&self).filter(|it| self.comes_once(it)) {
+                self.authorize(&planned)?;
+                return self.execute(planned).await;
+            } else if let Some(entry) = bound.entry(request, Under::Text, true) {
+                return entry.answer(self).await;
             }
         }
+        if request.is_part {
+            self.place.run(self.deadline).await?;
+        }
+        // Rows in hand are part of the catalog, which the plan was made without.
+        let mut planned = match plan {
+            Some(plan) if self.catalog.uncommitted.is_empty() => Planned::Query(plan.clone()),
+            _ => self.plan_under_former_types().await?,
+        };
+        if let Planned::Query(query) | Planned::Explain(query, _) = &planned {
+            let deadline = self.deadline;
+            let reading = timeout_at(deadline, async {
+                self.binding.check_columns(query).await?;
+                self.catalog_with_own_writes(query).await
+            });
+            if let Some(catalog) = Box::pin(reading).await.map_err(|_| request.too_late())?? {
+                self.catalog = catalog;
+                planned = self.plan().await?;
+                if let Planned::Query(query) | Planned::Explain(query, _) = &mut planned
+                    && let Some(own_rows) = request.own_rows.clone()
+                {
+                    query.stream_own_rows(Arc::new(move |table| own_rows.stream(table)));
+                }
+            }
+        }
+        self.execute(planned).await
+    }
+
+    /// Whether it is an `INSERT` or one of many lookups with ever new keys, whose text is not worth keeping.
+    fn comes_once(&self, planned: &Planned) -> bool {
+        !matches!(planned, Planned::Query(it) if !self.gateway.lookups.is_lookup(it, &self.catalog))
     }
 
     /// A look back reads each column as it was before any later `ALTER COLUMN TYPE`. A change, and each
     /// query that it makes, is planned under the present types.
     async fn plan_under_former_types(&mut self) -> Result<Planned> {
-        let at = self.request.as_of.filter(|_| !self.request.is_part);
+        let at = self.binding.at.look_back().filter(|_| !self.request.is_part);
         let former = |catalog: &Catalog| catalog.with_types_at(at?).map(Arc::new);
-        if let Some(both) = former(&self.catalog).zip(former(&self.committed)) {
-            let present = (self.catalog.clone(), self.committed.clone());
-            (self.catalog, self.committed) = both;
+        if let Some(both) = former(&self.catalog).zip(former(&self.binding.committed)) {
+            let present = (self.catalog.clone(), self.binding.committed.clone());
+            (self.catalog, self.binding.committed) = both;
             match Box::pin(self.plan()).await {
                 Ok(Planned::Change(_)) => {}
                 Err(error) if !error.code.is_retryable() => {}
                 outcome => return outcome,
             }
-            (self.catalog, self.committed) = present;
+            (self.catalog, self.binding.committed) = present;
         }
         self.plan().await
     }
@@ -211,89 +282,84 @@ impl<'a> Statement<'a> {
         if let Some(fixed) = self.fixed {
             return fixed;
         }
-        let newest = self.gateway.ledger.applied().max(self.required);
-        if self.gateway.has_no_ddl_after(self.catalog.last_ddl) { newest } else { self.required }
-    }
-
-    pub fn clock(&self) -> Clock {
-        self.gateway.clock_at(self.now_micros, self.request)
+        let newest = self.gateway.ledger.applied().max(self.binding.required);
+        if self.gateway.has_no_ddl_after(self.catalog.last_ddl) {
+            newest
+        } else {
+            self.binding.required
+        }
     }
 
     /// Fails if the caller lacks the right to what was planned.
     pub async fn plan(&mut self) -> Result<Planned> {
+        let (Shared { bound, planner, .. }, request) = (&**self.gateway, self.request);
+        if let Some(planned) = bound.bind(self) {
+            return self.authorize(&planned).map(|()| planned);
+        }
+        self.place.set_kind(self.gateway.is_like_a_lookup(request));
         self.place.run(self.deadline).await?;
-        let QueryRequest { sql, .. } = self.request;
-        let sandboxed = self.gateway.planner.sandboxed();
-        let planning = sandboxed.plan(sql, &self.catalog, self.clock(), self.request.cache);
-        let outcome = timeout_at(self.deadline, Box::pin(planning)).await;
-        let planned = match outcome.map_err(|_| self.request.too_late())? {
-            // The text of a part names columns that its client may never have written.
-            Err(Error { code: Code::BadSql | Code::UnknownTable, .. })
-                if self.request.planned_at.is_some_and(|at| at < self.committed.last_ddl) =>
-            {
-                return Err(redefined());
-            }
-            planned => planned?,
-        };
-        if matches!(planned, Planned::Change(_)) {
-            self.request.require_writable()?;
-        }
-        authorize(&self.request.rights, &planned, &self.catalog, &self.committed)?;
-        if let Planned::Query(query) = &planned {
-            self.keep_plan_of_lookup(query);
-        }
+        let planning =
+            planner.sandboxed().plan(&request.sql, &self.catalog, self.clock, request.cache);
+        let planned = timeout_at(self.deadline, Box::pin(planning))
+            .await
+            .map_err(|_| request.too_late())??;
+        self.authorize(&planned)?;
+        bound.keep(self, &planned);
         Ok(planned)
     }
 
-    pub async fn execute(mut self, planned: Planned) -> Result<Answer> {
-        let session = self.session.clone();
-        let mut answer = match planned {
-            Planned::Query(query) => return self.run(&query).await,
+    fn authorize(&self, planned: &Planned) -> Result<()> {
+        if matches!(planned, Planned::Change(_)) {
+            self.request.require_writable()?;
+        }
+        authorize(&self.request.rights, planned, &self.catalog, &self.binding.committed)
+    }
+
+    pub async fn execute(mut self, planned: Planned) -> Result<Outcome> {
+        use tallyfold_sql::Statement::{AlterTable, Several, Truncate, Write};
+        let (mut answer, change) = match planned {
+            Planned::Query(query) => return Ok((self.run(&query).await?, None)),
             Planned::Explain(query, explanation) => {
-                let run = self.start(&query)?;
-                Box::pin(run.explain(&query, &explanation, self.request, session)).await?
+                let (run, session) = (self.start(&query)?, self.session.clone());
+                let answer =
+                    Box::pin(run.explain(&query, &explanation, self.request, session)).await?;
+                return Ok((self.hand_over(answer), None));
             }
-            Planned::Change(tallyfold_sql::Statement::Truncate(id)) => {
-                super::delete::truncate(&self, id)?
-            }
-            Planned::Change(tallyfold_sql::Statement::Several(_, parts)) => Answer {
-                parts,
-                ..Answer::without_rows(self.newest(), session.to_string(), self.stats.clone())
-            },
-            Planned::Change(tallyfold_sql::Statement::Write(write)) => {
-                let deleting = timeout_at(
-                    self.deadline,
-                    Box::pin(super::delete::run_or_pass_on(&self, write)),
-                );
+            Planned::Change(Truncate(id)) => (self.nothing(), Some(truncate(&self, id)?)),
+            Planned::Change(Several(_, parts)) => (self.nothing(), Some(Change::Several(parts))),
+            Planned::Change(Write(write)) => {
+                let deleting = timeout_at(self.deadline, Box::pin(run_or_pass_on(&self, write)));
                 deleting.await.map_err(|_| self.request.too_late())??
             }
             Planned::Change(change) => {
                 let mut dependencies =
-                    super::ddl::dependencies_of(&change, &self.catalog, &self.committed);
+                    dependencies_of(&change, &self.catalog, &self.binding.committed);
                 if let Some(name) = change.new_name() {
-                    dependencies.add_schema_of(name, &self.committed);
+                    dependencies.add_schema_of(name, &self.binding.committed);
                 }
-                let grace = self.gateway.ledger.undrop_grace();
-                let uncommitted = super::ddl::step_of(&change, &self.catalog, grace)?;
-                let stats = self.stats.clone();
-                Answer {
-                    uncommitted,
-                    dependencies,
-                    parts: match change {
-                        tallyfold_sql::Statement::AlterTable { then, .. } => then,
-                        _ => Vec::new(),
-                    },
-                    ..Answer::without_rows(self.newest(), session.to_string(), stats)
-                }
+                let step = step_of(&change, &self.catalog, self.gateway.ledger.undrop_grace())?;
+                let then = if let AlterTable { then, .. } = change { then } else { Vec::new() };
+                (self.nothing(), step.map(|step| Change::Step(step.into(), dependencies, then)))
             }
         };
-        let is_alone = self.request.transaction.is_none() && answer.parts.is_empty();
-        if let Some(step) = answer.uncommitted.take_if(|_| is_alone) {
-            let mut change = Transaction::from(step);
-            change.depend_on(std::mem::take(&mut answer.dependencies));
-            answer.snapshot = Box::pin(self.commit(change)).await?;
-        }
-        Ok(self.hand_over(answer))
+        self.binding.required = self.binding.required.max(answer.snapshot);
+        let order = match change {
+            Some(Change::Step(step, dependencies, then))
+                if self.request.transaction.is_none() && then.is_empty() =>
+            {
+                let mut change = Transaction::from(*step);
+                change.depend_on(dependencies);
+                answer.snapshot = Box::pin(self.commit(change)).await?;
+                None
+            }
+            change => change.map(|change| Order { binding: self.binding, change }),
+        };
+        Ok((answer, order))
+    }
+
+    /// The answer to a change, before it says what has changed.
+    pub fn nothing(&self) -> Answer {
+        Answer::without_rows(self.newest(), self.session.to_string(), self.stats.clone())
     }
 
     /// Commits a change that is a transaction by itself. After any error but `InDoubt`, it never will.
@@ -310,7 +376,7 @@ impl<'a> Statement<'a> {
         if !self.place.is_held() {
             self.stats.work().set_turn(Class::Live);
         }
-        self.place.set_kind(self.is_lookup(query));
+        self.place.set_kind(self.gateway.lookups.is_lookup(query, &self.catalog));
         self.place.run(self.deadline).await?;
         self.gateway.ledger.news_sent().await;
         // A run's future is large, and a statement that the result cache answers need not carry it.
@@ -325,27 +391,14 @@ impl<'a> Statement<'a> {
     /// another, since a `DELETE` that is rolled back would otherwise tell what the rows hold.
     pub fn start(&self, query: &PlannedQuery) -> Result<Run<'a>> {
         authorize_query(&self.request.rights, query)?;
-        check_part(self.request, &self.committed, &query.names)?;
-        check_names(self.request, &self.committed, &query.names)?;
-        if !self.request.looks_back() {
+        self.binding.check_names(&query.names)?;
+        if self.binding.at.look_back().is_none() {
             let ids = query.fragments.iter().map(|it| &it.table).chain(query.later_tables());
             let tables = ids.filter_map(|id| self.catalog.tables.get(id));
-            let oldest = self.request.pinned.unwrap_or(self.required);
+            let oldest = self.binding.at.fixed().unwrap_or(self.binding.required);
             self.request.reads.lock().note_query(tables, &query.names.relations, oldest);
         }
-        let catalog = self.catalog.clone();
-        let stats = self.stats.clone();
-        let admitter = Admitter::new(self.gateway, self.request, self.place.clone());
-        let run = Run::new(
-            self.gateway,
-            self.request,
-            catalog,
-            self.newest(),
-            self.deadline,
-            stats,
-            admitter,
-        )?;
-        Ok(Run { overlay: self.overlay.clone(), ..run })
+        Run::new(self, Admitter::new(self.gateway, self.request, self.place.clone()))
     }
 
     /// Lets others run while this statement waits for one of them.
@@ -366,10 +419,17 @@ impl<'a> Statement<'a> {
 }
 
 impl Shared {
+    /// Whether a text looks like that of an earlier lookup.
+    fn is_like_a_lookup(&self, request: &QueryRequest) -> bool {
+        self.bound
+            .entry(request, Under::Outline, false)
+            .is_some_and(|it| it.has_lookup(&self.lookups))
+    }
+
     /// The clock by which a request's fragments are planned.
     pub(super) fn clock_at(&self, now_micros: i64, request: &QueryRequest) -> Clock {
         let versions = self.net.versions();
         let version = versions.active.unwrap_or(versions.supported.oldest);
-        Clock::new(now_micros, request.zone).under(version)
+        request.clock(now_micros).under(version)
     }
 }

@@ -20,7 +20,7 @@ use tallyfold_model::{Catalog, Code, Error, Result, Snapshot, Span, Table, Table
 use tallyfold_sql::{Fragment, PlannedQuery};
 
 use super::{
-    Missing, OnUnreachable, QueryRequest, Shared,
+    Missing, OnUnreachable, Shared,
     names::plan_again,
     overtaken::{rows_gone, with_first_row},
     pins::{OVERTAKINGS_BEFORE_PINS, Pins},
@@ -177,14 +177,13 @@ impl Run<'_> {
         &mut self,
         query: &PlannedQuery,
         session: &Session,
-        request: &QueryRequest,
     ) -> Result<(Rows, Vec<Missing>)> {
-        let keeps_snapshot = request.as_of.or(request.pinned).is_some();
+        let keeps_snapshot = self.at.fixed().is_some();
         let (mut overtakings, mut patience) = (0, OVERTAKINGS_BEFORE_PINS);
         loop {
             if keeps_snapshot {
                 self.began = self.gateway.ledger.applied();
-                self.later_folds = request.as_of.and_then(|_| self.find_later_folds(query));
+                self.later_folds = self.at.look_back().and_then(|_| self.find_later_folds(query));
                 Box::pin(self.recall(query)).await?;
             }
             let at_first = self.catalog.clone();

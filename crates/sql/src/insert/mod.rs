@@ -16,17 +16,12 @@ use datafusion::{
     sql::sqlparser::ast::{self, Expr, SetExpr},
 };
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{
-    Catalog, Code, Column, ColumnDefault, Error, Reason, Table, time::SessionZone,
-};
+use tallyfold_model::{Catalog, Column, ColumnDefault, Error, Reason, Table, time::SessionZone};
 
 pub(crate) use self::uncommitted::{is_own_rows, with_slots_for_own_rows, with_uncommitted};
-pub use self::{
-    repeated::{InsertTokens, RepeatedInsert},
-    uncommitted::encode_rows,
-};
+pub use self::{repeated::RepeatedInsert, uncommitted::encode_rows};
 use crate::{
-    Clock, OutputColumn, Planner,
+    Clock, OutputColumn, Planner, Query, Select,
     ddl::column_position,
     declare::rules::{default_sql, type_in_casts},
     error::{bad_sql, bad_sql_for, carry},
@@ -40,66 +35,47 @@ use crate::{
 };
 
 /// Rows of values for some of a table's columns.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Values {
     /// The columns, in the order of the values. A query may give more values, which stay as they are.
     columns: Vec<Column>,
-    source: Source,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-enum Source {
-    /// Rows with the types of the columns, as Arrow IPC.
-    Constants(Bytes),
-    /// Its text, and the types that its columns had when it was checked.
-    Query(String, Vec<String>),
-    /// The same as `Constants`, made outside a sandbox.
+    /// The query that gives them, unless they are constants. Its rows must go through [`Values::assign`].
+    pub select: Option<Select>,
+    /// The constants, as Arrow IPC if they are from a sandbox, and otherwise as they are.
+    encoded: Bytes,
     #[serde(skip)]
-    Rows(RecordBatch),
-}
-
-/// Where some [`Values`] come from.
-pub enum InsertSource<'a> {
-    /// They were written in the statement, and have the names and types of their columns.
-    Constants(RecordBatch),
-    /// This query gives them. They must go through [`Values::assign`].
-    Query(&'a str),
+    rows: Option<RecordBatch>,
 }
 
 impl Values {
-    /// Those of a query whose columns, as `given`, have been checked for their number.
+    /// Those of a query whose columns have been checked for their number.
     pub(crate) fn of_query(
         planner: &Planner,
-        select: String,
-        mut given: Vec<OutputColumn>,
+        mut select: String,
+        mut query: Query,
         columns: Vec<Column>,
         catalog: &Catalog,
         clock: Clock,
     ) -> Result<Self> {
-        for (given, column) in given.iter().zip(&columns) {
+        for (given, column) in query.columns.iter().zip(&columns) {
             check_assignable(&given.data_type, column)?;
         }
-        let converted = with_typed_conversions(&select, &given, &columns, clock.zone);
-        if let Some(converted) = &converted {
-            given = planner.select(syntax::parse_query(converted)?, catalog, clock)?.columns;
+        if let Some(converted) =
+            with_typed_conversions(&select, &query.columns, &columns, clock.zone)
+        {
+            query = planner.select(syntax::parse_query(&converted)?, catalog, clock)?;
+            select = converted;
         }
-        let types = given.iter().map(OutputColumn::type_name).collect();
-        Ok(Self { columns, source: Source::Query(converted.unwrap_or(select), types) })
+        Ok(Self::of_select(Select { query: Some(query.into()), ..select.into() }, columns))
     }
 
-    /// Those of a query that gives these very columns.
-    pub(crate) fn of_own_columns(select: String, columns: Vec<Column>) -> Self {
-        let types = columns.iter().map(|it| type_name(&it.column_type.arrow())).collect();
-        Self { columns, source: Source::Query(select, types) }
+    pub(crate) fn of_select(select: Select, columns: Vec<Column>) -> Self {
+        Self { columns, select: Some(select), ..Self::default() }
     }
 
-    /// Where its rows come from.
-    pub fn source(&self) -> tallyfold_model::Result<InsertSource<'_>> {
-        Ok(match &self.source {
-            Source::Constants(rows) => InsertSource::Constants(read_batch(rows.clone())?),
-            Source::Rows(rows) => InsertSource::Constants(rows.clone()),
-            Source::Query(select, _) => InsertSource::Query(select),
-        })
+    /// Those that were written in the statement, with the names and types of their columns.
+    pub fn constants(&self) -> tallyfold_model::Result<RecordBatch> {
+        self.rows.clone().map_or_else(|| read_batch(self.encoded.clone()), Ok)
     }
 
     /// Gives some rows of its query the names and types of their columns.
@@ -108,12 +84,6 @@ impl Values {
     }
 
     pub(crate) fn converted(&self, rows: &RecordBatch) -> tallyfold_model::Result<Vec<ArrayRef>> {
-        // The query was planned anew, and its conversions hold only for the types that it had before.
-        let types = rows.columns().iter().map(|values| type_name(values.data_type()));
-        if matches!(&self.source, Source::Query(_, checked) if !types.eq(checked.iter().cloned())) {
-            let message = "the query's tables have been altered meanwhile";
-            return Err(Error::new(Code::SerializationFailure, message));
-        }
         let convert = |(values, column): (&ArrayRef, &Column)| {
             let converted = converted(values, &column.column_type.arrow());
             converted.map_err(|error| error_of(error).at(format_args!("column {:?}", column.name)))
@@ -158,15 +128,17 @@ fn plan_values(
         if let Some(arrays) = constants::evaluate(&rows, &columns.list, clock.zone)? {
             let rows =
                 named(&columns.list, arrays).and_then(|it| write_batch(&it)).map_err(carry)?;
-            return Ok(Values { columns: columns.list, source: Source::Constants(rows.into()) });
+            return Ok(Values { columns: columns.list, encoded: rows.into(), ..Values::default() });
         }
         cast_cells(rows, table, &columns.list)?;
     }
 
     let select = syntax::sql_of(&query);
-    let given = planner.select(query, catalog, clock)?.columns;
-    columns.fit(given.len())?;
-    Values::of_query(planner, select, given, columns.list, catalog, clock)
+    // Any sandbox must be able to make the plan again from its text, but only the statement can place an error.
+    let planned = syntax::parse_query(&select).and_then(|it| planner.select(it, catalog, clock));
+    let query = planned.or_else(|error| planner.select(query, catalog, clock).and(Err(error)))?;
+    columns.fit(query.columns.len())?;
+    Values::of_query(planner, select, query, columns.list, catalog, clock)
 }
 
 /// Has the query make the conversions that depend on what only typing knows: whether a double stands for a

@@ -116,6 +116,7 @@ impl<'a> Names<'a> {
 
     /// DataFusion's plan for a query, not yet typed by our rules.
     pub(crate) fn plan(&self, mut query: Box<ast::Query>) -> Result<LogicalPlan> {
+        self.clock.filter(|it| it.delay_micros > 0).inspect(|it| it.date_statement(&mut query));
         if let Some(system) = self.system {
             system::rewrite(&mut query, self.catalog, system, &|table| self.columns_of(table))?;
         }

@@ -41,6 +41,14 @@ pub(super) struct Source {
     pub(super) joins: Option<JoinStatistics>,
 }
 
+impl Source {
+    /// That of the query of a write's part.
+    pub(super) fn of_part(&self, nth: usize, sql: &str) -> Self {
+        let (number, sql) = (self.number + ((nth as u64 + 1) << 44), sql.into());
+        Self { number, sql, system: None, may_cache: false, joins: None, ..*self }
+    }
+}
+
 /// A [`System`].
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct SystemRows {
@@ -145,8 +153,8 @@ pub(super) enum Reply {
         are_known: Vec<bool>,
     },
     IsBoundAnew(bool),
-    Change(Statement),
-    /// The attached schema is that of the answer.
+    /// For each part of a write that has been planned: its position and its plan.
+    Change(Statement, Vec<(usize, PlanMetadata)>),
     Query(PlanMetadata, Option<Explanation>),
     Fragments(Vec<Bytes>),
     /// What follows the attached rows of an answer.
@@ -157,6 +165,8 @@ pub(super) enum Reply {
 #[derive(Serialize, Deserialize)]
 pub(super) struct PlanMetadata {
     pub(super) fingerprint: u64,
+    /// That of the answer.
+    pub(super) schema: Bytes,
     pub(super) bounds: Vec<Accuracy>,
     /// A schema with the [`crate::OutputColumn::sql_type`] of each column, unless that tells nothing new.
     pub(super) sql_types: Option<Bytes>,

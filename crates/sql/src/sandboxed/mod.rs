@@ -141,7 +141,7 @@ impl Sandboxed {
         let (reply, usage) =
             measured_call(&mut sandbox, &Request::Plan(source.clone()), &catalog).await?;
         match reply {
-            (Reply::Change(statement), _) => {
+            (Reply::Change(mut statement, parts), _) => {
                 let is_planned_by_nodes = match &statement {
                     Statement::CreateTable { spec, .. } => !spec.declared.checks.is_empty(),
                     Statement::AlterTable { id, spec, .. } => {
@@ -166,16 +166,31 @@ impl Sandboxed {
                         "the view or CHECK takes too much time or memory to plan",
                     ));
                 }
+                let slot = sandbox.slot();
                 drop(sandbox);
+                for (nth, metadata) in parts {
+                    if let Statement::Write(write) = &mut statement
+                        && let Some(select) = &mut write.parts[nth].values.select
+                    {
+                        let source = source.of_part(nth, &select.sql).into();
+                        let plan = PlannedQuery::new(
+                            self.clone(),
+                            source,
+                            catalog.clone(),
+                            slot,
+                            metadata,
+                        );
+                        select.plan = Some(plan.await?.into());
+                    }
+                }
                 self.check_views(&statement, &catalog.catalog).await?;
                 Ok(Planned::Change(statement))
             }
-            (Reply::Query(metadata, explanation), columns) => {
+            (Reply::Query(metadata, explanation), _) => {
                 let slot = sandbox.slot();
                 drop(sandbox);
                 let query =
-                    PlannedQuery::new(self.clone(), source, catalog, slot, metadata, columns)
-                        .await?;
+                    PlannedQuery::new(self.clone(), source, catalog, slot, metadata).await?;
                 Ok(match explanation {
                     Some(explanation) => Planned::Explain(query, explanation),
                     None => Planned::Query(query),

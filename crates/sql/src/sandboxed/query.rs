@@ -32,6 +32,7 @@ use crate::{
     parameterized::{Parameter, bind},
     pipeline::{Picks, Pipeline},
     size::total_bytes,
+    text::{STATEMENT_TIME, mentions},
     weight, wire,
 };
 
@@ -125,10 +126,9 @@ impl PlannedQuery {
         catalog: NumberedCatalog,
         slot: Slot,
         metadata: PlanMetadata,
-        schema: Bytes,
     ) -> Result<Self> {
         let joins = Joins::of(&metadata, &catalog, &source).await?;
-        let (schema, _) = read_rows(schema)?;
+        let (schema, _) = read_rows(metadata.schema)?;
         let sql_types = metadata.sql_types.map(read_rows).transpose()?;
         let sql_types = sql_types.map_or_else(|| schema.clone(), |(types, _)| types);
         let columns = metadata.bounds.into_iter().enumerate().map(|(at, bound)| OutputColumn {
@@ -174,8 +174,11 @@ impl PlannedQuery {
 
     /// Whether planning its statement at another time, with the same catalog, would give this plan.
     pub fn holds_at(&self, clock: impl Into<Clock>) -> bool {
-        let Clock { now_micros, version, .. } = clock.into();
-        version == self.plan.source.clock.version && self.validity.includes(now_micros)
+        let (Clock { now_micros, delay_micros, version, .. }, Source { sql, clock, .. }) =
+            (clock.into(), &*self.plan.source);
+        version == clock.version
+            && (delay_micros == clock.delay_micros || !mentions(sql, STATEMENT_TIME))
+            && self.validity.includes(now_micros)
     }
 
     /// Whether its text has constants that can be exchanged.
@@ -243,15 +246,14 @@ impl PlannedQuery {
         let request =
             Request::PlaceJoins { plan: self.plan.clone(), source: source.clone(), explains };
         let mut sandbox = self.lease().await?;
-        let (Reply::Query(metadata, explanation), schema) =
+        let (Reply::Query(metadata, explanation), _) =
             call_with(&mut sandbox, &request, &self.catalog).await?
         else {
             return Err(Error::met_a_bug());
         };
         let slot = sandbox.slot();
         drop(sandbox);
-        let query =
-            Self::new(self.sandboxed.clone(), source, self.catalog.clone(), slot, metadata, schema);
+        let query = Self::new(self.sandboxed.clone(), source, self.catalog.clone(), slot, metadata);
         Ok((Self { own_rows: self.own_rows.clone(), ..query.await? }, explanation))
     }
 

@@ -119,7 +119,7 @@ impl SqlService {
             Request::PlaceJoins { plan, source, explains } => match self.recall(&plan)? {
                 Some(plan) => {
                     let plan = Plan::new(&source, plan.catalog.clone(), plan.query.clone())?;
-                    return self.describe(plan, explains.then_some(false));
+                    return self.explain(plan, explains.then_some(false));
                 }
                 None => Reply::NeedsCatalog,
             },
@@ -171,13 +171,29 @@ impl SqlService {
         let (query, analyze) = match self.statement(source, &catalog)? {
             Statement::Query(query) => (query, None),
             Statement::Explain { analyze, query } => (query, Some(analyze)),
-            change => return Ok((Reply::Change(change), Vec::new())),
+            Statement::Write(mut write) => {
+                let mut parts = Vec::new();
+                for (nth, part) in write.parts.iter_mut().enumerate() {
+                    let Some(select) = &mut part.values.select else { continue };
+                    let Some(query) = select.query.take() else { continue };
+                    let plan =
+                        Plan::new(&source.of_part(nth, &select.sql), catalog.clone(), *query)?;
+                    parts.push((nth, self.describe(plan)?));
+                }
+                return Ok((Reply::Change(Statement::Write(write), parts), Vec::new()));
+            }
+            change => return Ok((Reply::Change(change, Vec::new()), Vec::new())),
         };
-        self.describe(Plan::new(source, catalog, query)?, analyze)
+        self.explain(Plan::new(source, catalog, query)?, analyze)
+    }
+
+    fn explain(&mut self, plan: Arc<Plan>, analyze: Option<bool>) -> Result<Answer> {
+        let explanation = analyze.map(|analyze| plan.explanation(analyze));
+        Ok((Reply::Query(self.describe(plan)?, explanation), Vec::new()))
     }
 
     /// The metadata of a plan, which is kept if the node will come back for it.
-    fn describe(&mut self, plan: Arc<Plan>, analyze: Option<bool>) -> Result<Answer> {
+    fn describe(&mut self, plan: Arc<Plan>) -> Result<PlanMetadata> {
         let side = |stage: &Query| -> Result<_> {
             let Some(role) = stage.side else { return Ok(None) };
             let metadata = SideMetadata {
@@ -201,6 +217,7 @@ impl SqlService {
         let metadata = PlanMetadata {
             sql_types: sql_types.transpose()?,
             fingerprint: plan.fingerprint,
+            schema: write_rows(&plan.query.schema(), &[])?.into(),
             bounds: plan.query.columns.iter().map(|column| column.bound).collect(),
             caveats: plan.query.caveats.clone(),
             absence: plan.query.absence.clone(),
@@ -217,8 +234,6 @@ impl SqlService {
             pipeline: plan.query.pipeline(),
             parameters: plan.query.parameters.clone(),
         };
-        let explanation = analyze.map(|analyze| plan.explanation(analyze));
-        let columns = write_rows(&plan.query.schema(), &[])?;
         // The node is unlikely to come back for a plan that it can finish by itself.
         if metadata.pipeline.is_none()
             || metadata.prerequisites > 0
@@ -226,7 +241,7 @@ impl SqlService {
         {
             self.keep(plan);
         }
-        Ok((Reply::Query(metadata, explanation), columns))
+        Ok(metadata)
     }
 
     fn keep(&mut self, plan: Arc<Plan>) -> Arc<Plan> {

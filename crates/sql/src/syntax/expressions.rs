@@ -126,7 +126,7 @@ pub(super) fn respell(expr: Expr) -> Result<Expr> {
     })
 }
 
-/// The value that [`crate::with_statement_time`] has put into a call.
+/// The value that [`crate::Clock::date_statement`] has put into a call.
 fn statement_time(function: &ast::Function) -> Option<&Expr> {
     let FunctionArguments::List(list) = &function.args else { return None };
     let [FunctionArg::Unnamed(FunctionArgExpr::Expr(time))] = &list.args[..] else { return None };

@@ -15,6 +15,7 @@ mod conflict;
 mod given;
 mod merge;
 mod returning;
+mod select;
 mod target;
 mod truncate;
 mod update;
@@ -30,12 +31,13 @@ use datafusion::{
     sql::sqlparser::ast::{self, SetExpr},
 };
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Catalog, Right, Table, TableId, TableSpec};
+use tallyfold_model::{Catalog, Code, Error, Right, Table, TableId, TableSpec};
 
 pub use self::{
     conflict::OnConflict,
     given::{Given, unnamed_rows},
     returning::Returning,
+    select::Select,
 };
 pub(crate) use self::{
     given::named_rows,
@@ -62,7 +64,7 @@ pub struct Write {
     /// What it does to which rows.
     pub parts: Vec<Part>,
     /// If its `WHERE` reads nothing but the row: a query that counts the rows, whose fragment has all of it.
-    pub count: Option<String>,
+    pub count: Option<Select>,
     /// Whether its queries may give one row of the table several times.
     pub is_joined: bool,
     /// The columns that its conditions may read. Rows that agree in these are all changed, or none is.
@@ -132,6 +134,11 @@ impl Verb {
 }
 
 impl Part {
+    /// Its query. Only that of an `INSERT` may have none.
+    pub fn select(&self) -> tallyfold_model::Result<&Select> {
+        self.values.select.as_ref().ok_or_else(Error::met_a_bug)
+    }
+
     /// Whether it gives a value to a column of the primary key.
     pub fn sets_key(&self, table: &TableSpec) -> bool {
         table.primary_key.iter().flat_map(|key| &key.columns).any(|at| self.assigned.contains(at))
@@ -195,20 +202,8 @@ pub(crate) fn plan(
     catalog: &Catalog,
     clock: Clock,
 ) -> Result<Statement> {
-    let Draft {
-        target,
-        verb,
-        source,
-        parts,
-        count,
-        is_joined,
-        tested_columns,
-        is_row_by_row,
-        inserts_sought_keys,
-        on_conflict,
-        returning,
-        over_view,
-    } = Draft::of(statement, catalog)?;
+    let draft = Draft::of(statement, catalog)?;
+    let Draft { target, verb, source, parts, on_conflict, returning, over_view, .. } = draft;
     if let Some(select) = over_view {
         Names::new(catalog, None, Some(clock)).plan(syntax::parse_query(&select)?)?;
     }
@@ -229,11 +224,11 @@ pub(crate) fn plan(
         table: target.table.id,
         verb,
         parts: planned,
-        count,
-        is_joined,
-        tested_columns,
-        is_row_by_row,
-        inserts_sought_keys,
+        count: draft.count.map(Select::from),
+        is_joined: draft.is_joined,
+        tested_columns: draft.tested_columns,
+        is_row_by_row: draft.is_row_by_row,
+        inserts_sought_keys: draft.inserts_sought_keys,
         on_conflict: on_conflict.plan(planner, &target, clock)?,
         returning: returning.transpose()?,
     })))
@@ -327,7 +322,6 @@ pub fn table_to_write<'a>(
     catalog: &'a Catalog,
     name: &str,
 ) -> tallyfold_model::Result<&'a Arc<Table>> {
-    use tallyfold_model::{Code, Error};
     catalog.table(name).map_err(|unknown| match catalog.has_name(name) {
         true => Error::new(Code::Unsupported, format!("{name:?} is a view; write to its table")),
         false => unknown,

@@ -14,7 +14,7 @@ use datafusion::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Given,
+    Given, Select,
     given::{extra_name, unnamed_rows, without_rows},
     target::{Target, require_one_for_each_row, visit_outside_subqueries},
 };
@@ -31,7 +31,7 @@ use crate::{
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Returning {
     /// A query of [`Given::Returned`].
-    pub select: String,
+    pub select: Select,
     /// If it only picks columns of the table, their positions. It need not be run then.
     pub picks: Option<Vec<usize>>,
     /// The names of its columns, and their types and then their SQL types as those of an Arrow stream.
@@ -140,7 +140,7 @@ impl ReturningDraft {
             unnamed_rows(types.map(new_empty_array).collect()).and_then(|it| write_batch(&it));
         let names = columns.into_iter().map(|it| it.name).collect();
         Ok(Returning {
-            select: self.select,
+            select: self.select.into(),
             picks: self.picks,
             names,
             types: types.map_err(carry)?.into(),

@@ -57,16 +57,7 @@ impl<'a> Target<'a> {
         Ok(if with.is_some() || is_only_for_targets || !layout::is_as_stored(&target.table.spec) {
             target
         } else {
-            // Its queries are planned anew, when a rival's table may stand earlier on the path.
-            let mut relation = relation.clone();
-            if let TableFactor::Table { name, .. } = &mut relation
-                && name.0.len() == 1
-                && catalog.search_path.is_some()
-            {
-                let schema = Ident::with_quote('"', catalog.split(&target.table.spec.name).0);
-                name.0.insert(0, ast::ObjectNamePart::Identifier(schema));
-            }
-            Self { relation: sql_of(&relation), ..target }
+            Self { relation: sql_of(relation), ..target }
         })
     }
 
@@ -201,14 +192,15 @@ impl PartDraft {
         let select =
             self.select(target, self.assignments.iter().map(|(_, it)| sql_of(it)), carried);
         let (values, carried_types) = match self.verb {
-            // Its list of keys may be long, and it is planned anyhow when it runs.
+            // Its list of keys may be long, and a count of its rows may be all that is needed.
             Verb::Delete if carried.is_empty() && layout::is_as_stored(&target.table.spec) => {
-                (Values::of_own_columns(select, columns), Vec::new())
+                (Values::of_select(select.into(), columns), Vec::new())
             }
             _ => {
-                let given = planner.select(syntax::parse_query(&select)?, catalog, clock)?.columns;
-                let types = given[columns.len()..].iter().map(|it| it.data_type.clone()).collect();
-                (Values::of_query(planner, select, given, columns, catalog, clock)?, types)
+                let query = planner.select(syntax::parse_query(&select)?, catalog, clock)?;
+                let types =
+                    query.columns[columns.len()..].iter().map(|it| it.data_type.clone()).collect();
+                (Values::of_query(planner, select, query, columns, catalog, clock)?, types)
             }
         };
         Ok((Part { verb: self.verb, values, assigned }, carried_types))

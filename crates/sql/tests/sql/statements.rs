@@ -1,10 +1,10 @@
 //! Statements that are not queries.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
-use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch};
+use arrow::array::Float64Array;
 use tallyfold_model::{Code, Placement, PrimaryKey, View, ViewId};
-use tallyfold_sql::{InsertSource, Statement, Subject, System, quoted, type_name};
+use tallyfold_sql::{Statement, Subject, System, quoted, type_name};
 
 use crate::harness::Database;
 
@@ -158,22 +158,8 @@ fn drop_and_explain() {
 fn an_inserted_number_is_no_negative_zero() {
     let sql = "INSERT INTO r (volts) VALUES (-0.0), (-0e0), (-0.0E+5), (-10e-1), ('-0')";
     let Ok(Statement::Write(write)) = Database::new().plan(sql) else { panic!("no INSERT") };
-    let insert = &write.parts[0].values;
-    let Ok(InsertSource::Constants(rows)) = insert.source() else { panic!("no constants") };
+    let rows = write.parts[0].values.constants().unwrap();
     assert_eq!(**rows.column(0), Float64Array::from(vec![0.0, 0.0, 0.0, -1.0, -0.0]));
-}
-
-#[test]
-fn an_insert_takes_no_rows_of_other_types_than_it_was_checked_for() {
-    let statement = Database::new().plan("INSERT INTO r (feeder) SELECT count(*) FROM r");
-    let Ok(Statement::Write(write)) = statement else { panic!("{statement:?}") };
-    let insert = &write.parts[0].values;
-    let assign = |values: ArrayRef| {
-        let rows = RecordBatch::try_from_iter([("", values)]).unwrap();
-        insert.assign(&rows).map(|rows| rows.num_rows()).map_err(|error| error.code)
-    };
-    assert_eq!(assign(Arc::new(Int64Array::from(vec![2]))), Ok(1));
-    assert_eq!(assign(Arc::new(Float64Array::from(vec![2.5]))), Err(Code::SerializationFailure));
 }
 
 #[test]

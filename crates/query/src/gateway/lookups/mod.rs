@@ -2,9 +2,8 @@
 //!
 //! Each asks only the partitions that have its keys (`routing`). They come with ever new keys, so what
 //! one would leave in the caches is of no use to the next. A gateway tells that from the `traffic` on
-//! each column. It then passes the caches over, and keeps one plan for all keys (`plans`).
+//! each column. It then passes the caches over, and [binds](super::bound) all keys to one plan.
 
-mod plans;
 mod routing;
 mod traffic;
 
@@ -12,15 +11,8 @@ use datafusion::scalar::ScalarValue;
 use tallyfold_model::Table;
 use tallyfold_sql::Fragment;
 
-use self::{plans::Plans, traffic::Traffic};
+pub use self::traffic::Traffic;
 use crate::region::values_passing;
-
-/// What a gateway knows of the lookups that it gets.
-#[derive(Default)]
-pub struct Lookups {
-    pub plans: Plans,
-    pub traffic: Traffic,
-}
 
 /// A column of which a filter names the only values that pass.
 pub struct NamedKeys {

@@ -27,7 +27,7 @@ impl Run<'_> {
             return Ok(false);
         }
         let named = NamedKeys::of(fragment, &table);
-        let Verdict { is_lookup, worth_a_directory } = gateway.lookups.traffic.note(&table, &named);
+        let Verdict { is_lookup, worth_a_directory } = gateway.lookups.note(&table, &named);
         let is_uncached = is_lookup || !self.may_cache && !named.is_empty();
         if !is_uncached && worth_a_directory.is_empty() || Directories::always_knows(&table, &named)
         {

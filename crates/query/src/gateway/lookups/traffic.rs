@@ -4,7 +4,8 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use parking_lot::Mutex;
 use quick_cache::unsync::Cache;
-use tallyfold_model::{Table, TableId};
+use tallyfold_model::{Catalog, Table, TableId};
+use tallyfold_sql::PlannedQuery;
 
 use super::NamedKeys;
 use crate::tuning::lookups::{
@@ -64,10 +65,14 @@ impl Traffic {
         verdict
     }
 
-    /// Whether a query that names these keys would be taken for a lookup.
-    pub fn is_lookup(&self, table: &Table, named: &[NamedKeys]) -> bool {
-        let columns = self.0.lock();
-        let traffic = named.iter().filter_map(|it| columns.peek(&(table.id, it.column)));
-        traffic.into_iter().any(|it| it.novelty >= LEAST_NOVELTY)
+    /// Whether a query would be taken for a lookup.
+    pub fn is_lookup(&self, query: &PlannedQuery, catalog: &Catalog) -> bool {
+        query.fragments.iter().any(|fragment| {
+            let (named, columns) =
+                (NamedKeys::of(fragment, &catalog.tables[&fragment.table]), self.0.lock());
+            let mut traffic =
+                named.iter().filter_map(|it| columns.peek(&(fragment.table, it.column)));
+            traffic.any(|it| it.novelty >= LEAST_NOVELTY)
+        })
     }
 }

@@ -227,15 +227,17 @@ mod tests {
         datatypes::Float64Type,
     };
 
-    use super::*;
+    use super::{
+        super::{Context, Key, Under},
+        *,
+    };
 
     #[tokio::test]
     async fn only_the_rows_that_differ_are_written_again() {
-        let key = crate::gateway::results::Key {
-            sql: "".into(),
-            scope: Default::default(),
-            zone: Default::default(),
-        };
+        let key = Key(
+            "".into(),
+            Context { under: Under::Text, zone: tallyfold_model::time::SessionZone::UTC, scope: 0 },
+        );
         let entry = Arc::new(Entry::new(key, Default::default()));
         let versions: [(&[Option<f64>], usize); 8] = [
             (&[Some(1.0), Some(2.0), Some(0.0)], 3),

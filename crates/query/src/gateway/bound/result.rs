@@ -101,7 +101,7 @@ impl CachedQuery {
 
     pub async fn answer(&self, entry: &Arc<Entry>, mut statement: Statement<'_>) -> Result<Answer> {
         let refreshing = loop {
-            match self.next(statement.required) {
+            match self.next(statement.binding.required) {
                 Next::Serve(version) => return Ok(self.serve(entry, version, &statement)),
                 Next::Stream => return statement.run(&self.plan).await,
                 Next::Refresh(has_succeeded) => break Some(has_succeeded),
@@ -168,7 +168,7 @@ impl CachedQuery {
         let mut bytes = 0;
         while let Some(batch) = answer.rows.next().await {
             bytes += batch.as_ref().map_or(0, batch_bytes);
-            let is_too_large = bytes > statement.gateway.results.largest_result_bytes;
+            let is_too_large = bytes > statement.gateway.bound.largest_result_bytes;
             match batch {
                 Ok(batch) if !is_too_large => batches.push(batch),
                 last => {
@@ -211,6 +211,7 @@ impl CachedQuery {
         let stats = statement.stats.clone();
         stats.costs().rows_covered = rows_covered;
         stats.costs().row_bytes = row_bytes;
+        let session = statement.session.after(snapshot, std::iter::empty()).to_string();
         let batch = (rows.num_rows() > 0).then(|| rows.clone());
         Answer {
             tables,
@@ -219,17 +220,8 @@ impl CachedQuery {
             caveats: self.plan.caveats.clone(),
             rows: stream::iter(batch).map(|rows| Ok(RecordBatch::clone(&rows))).boxed(),
             cached: Some(CachedRows { entry: entry.clone(), rows }),
-            snapshot,
-            missing: Vec::new(),
-            session: statement.session.after(snapshot, std::iter::empty()).to_string(),
-            stats,
-            uncommitted: None,
-            dependencies: Default::default(),
-            write: None,
-            parts: Vec::new(),
-            rows_affected: None,
-            counted_through: None,
             is_read: true,
+            ..Answer::without_rows(snapshot, session, stats)
         }
     }
 }
