@@ -13,7 +13,7 @@ use std::{sync::Arc, time::Instant};
 use arrow::array::RecordBatch;
 use tallyfold_codec::{BatchRows, Block, BlockReader, digest};
 
-use self::shapes::{End, Order, Shape, TIME, copy_of, in_turn, labels_in, space_for};
+use self::shapes::{End, Extra, Order, Place, Shape, TIME, copy_of, in_turn, labels_in, space_for};
 
 const BLOCK_ROWS: usize = 1 << 20;
 
@@ -45,6 +45,24 @@ fn main() {
         ("six decimals", Shape { scale: 1000, ..plain }),
         ("oddities", Shape { oddities: 0.002, ..plain }),
         ("wide", Shape { is_wide: true, ..plain }),
+        ("status", Shape { extra: Some(Extra::Status), ..plain }),
+        ("flag", Shape { extra: Some(Extra::Flag), ..plain }),
+        ("export", Shape { extra: Some(Extra::Export), ..plain }),
+        ("float", Shape { extra: Some(Extra::Float), ..plain }),
+        ("2% last", Shape { corrections: (0.02, Place::Last), ..plain }),
+        ("2% first", Shape { corrections: (0.02, Place::First), ..plain }),
+        ("2% beside", Shape { corrections: (0.02, Place::Beside), ..plain }),
+        ("10% last", Shape { corrections: (0.1, Place::Last), ..plain }),
+        ("wide, 2%", Shape { is_wide: true, corrections: (0.02, Place::Last), ..plain }),
+        (
+            "topic, 2%",
+            Shape {
+                order: Order::Random,
+                clock_micros: 1000,
+                corrections: (0.02, Place::Last),
+                ..topic
+            },
+        ),
         ("topic", Shape { order: Order::Phased, clock_micros: 1000, ..topic }),
         ("topic, aligned", Shape { order: Order::Phased, ..topic }),
         ("topic, random", Shape { order: Order::Random, clock_micros: 1000, ..topic }),

@@ -4,6 +4,8 @@
 //! for bit, from a whole number over one power of ten, those whole numbers are stored. Arithmetic
 //! leaves some a few bits off (3 × 0.1), and a few may be no such number at all (-0, NaN): then each
 //! has a *correction* to its bits as well. Any other column is stored as its bit patterns.
+//!
+//! A decimal that has passed through a 32-bit float is far from itself as a double. Only deltas know those.
 
 use multiversion::multiversion;
 use tallyfold_model::Result;
@@ -14,6 +16,8 @@ const POWERS_OF_TEN: [f64; 10] = [1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1
 const BIT_PATTERNS: u8 = u8::MAX;
 /// Added to the number of digits if corrections follow.
 const CORRECTED: u8 = 64;
+/// Added to the number of digits if each decimal has been rounded to a float.
+const THROUGH_FLOAT: u8 = 128;
 /// A value is near a decimal if it takes no larger correction. Any value is near some long decimal,
 /// which would save nothing.
 const SMALL_CORRECTION: u64 = 64;
@@ -40,6 +44,23 @@ impl Scale {
         (digits().find_map(|digits| Self::exact(values, digits)))
             .or_else(|| digits().find_map(|digits| Self::near(values, digits)))
             .unwrap_or_else(patterns)
+    }
+
+    /// The same, but they may have been floats. No stored format has such a scale.
+    pub fn of_any_width(values: &[f64]) -> (Self, Vec<i64>) {
+        let through_float = |digits: u8| {
+            let power = POWERS_OF_TEN[usize::from(digits)];
+            let whole = |&value: &f64| {
+                let is_exact = |&it: &i64| {
+                    it.unsigned_abs() < 1 << f32::MANTISSA_DIGITS
+                        && rounded_to_float(it, power).to_bits() == value.to_bits()
+                };
+                Some((value * power).round() as i64).filter(is_exact)
+            };
+            let wholes = values.iter().map(whole).collect::<Option<_>>()?;
+            Some((Self { digits: digits + THROUGH_FLOAT, corrections: Vec::new() }, wholes))
+        };
+        (0..POWERS_OF_TEN.len() as u8).find_map(through_float).unwrap_or_else(|| Self::of(values))
     }
 
     fn exact(values: &[f64], digits: u8) -> Option<(Self, Vec<i64>)> {
@@ -72,6 +93,9 @@ impl Scale {
 
     /// The inverse of [`Self::of`].
     pub fn doubles(&self, wholes: Vec<i64>) -> Vec<f64> {
+        if let Some(&power) = POWERS_OF_TEN.get(usize::from(self.digits ^ THROUGH_FLOAT)) {
+            return wholes.into_iter().map(|whole| rounded_to_float(whole, power)).collect();
+        }
         let mut values: Vec<_> = match POWERS_OF_TEN.get(usize::from(self.digits)) {
             Some(&power) => quotients(&wholes, power),
             None => wholes.into_iter().map(|bits| f64::from_bits(bits as u64)).collect(),
@@ -91,7 +115,7 @@ impl Scale {
     pub fn read(count: usize, input: &mut Reader) -> Result<Self> {
         let is_known = |digits: u8| usize::from(digits) < POWERS_OF_TEN.len();
         match input.u8()? {
-            digits if is_known(digits) || digits == BIT_PATTERNS => {
+            digits if is_known(digits % THROUGH_FLOAT) || digits == BIT_PATTERNS => {
                 Ok(Self { digits, corrections: Vec::new() })
             }
             tag @ CORRECTED.. if is_known(tag - CORRECTED) => {
@@ -109,6 +133,10 @@ fn quotients(wholes: &[i64], power: f64) -> Vec<f64> {
         *quotient = whole as f64 / power;
     }
     quotients
+}
+
+fn rounded_to_float(whole: i64, power: f64) -> f64 {
+    ((whole as f64 / power) as f32).into()
 }
 
 fn correction(value: f64, whole: i64, power: f64) -> i64 {

@@ -1,19 +1,20 @@
 //! One measure of a batch.
 //!
 //! A value that all rows share, such as their time, is written as its distance from the last such. So is
-//! one that nearly all share, and the others, such as the times of corrections, as their distances from it.
+//! one that all but the [exceptions](super::exceptions) share.
 //! Other numbers go through the model of [`values`](super::values), less what their [`Plan`] takes
 //! from them. Anything else is sent as its copy has it, and so is a column that is already tiny.
 
-use std::{ops::Range, sync::Arc};
+use std::ops::Range;
 
-use arrow::{array::Float64Array, buffer::NullBuffer, datatypes::DataType};
+use arrow::datatypes::DataType;
 use tallyfold_model::Result;
 
 use super::{
-    LARGEST_BYTES,
-    exceptions::{Exceptions, exceptions},
+    column::{Column, Numbers},
+    exceptions::{Distances, put_back, without},
     grades::{DOUBLING, log},
+    nulls::Nulls,
     numbers::{Naturals, RoundNumbers},
     plan::Plan,
     prediction::Packed,
@@ -21,15 +22,7 @@ use super::{
     table::Table,
     values::{self, Common, Rows, Values},
 };
-use crate::{
-    Reader, Writer,
-    column::{present, spread},
-    corrupt,
-    floats::Scale,
-    series::reserve_gently,
-    survey::common_unit,
-    unpacked::{self, Unpacked},
-};
+use crate::{corrupt, series::reserve_gently, survey::common_unit};
 
 const AS_IN_COPY: usize = 0;
 const CONSTANT: usize = 1;
@@ -37,11 +30,11 @@ const CONSTANT: usize = 1;
 const MODELLED: usize = 2;
 const MODELLED_IN_A_NEW_FRAME: usize = 3;
 const NEARLY_CONSTANT: usize = 4;
-/// A longer frame has NULLs or corrections, and is not remembered.
+/// Added to a kind that is modelled.
+const WITH_NULLS: usize = 8;
+/// A longer frame has corrections, and is not remembered.
 const LONGEST_KEPT_FRAME: usize = 8;
 
-/// A column that its copy has in so few rows' bits is not worth modelling.
-const ROWS_PER_TINY_BYTE: usize = 32;
 /// The last value of a series that has had none.
 const NO_VALUE: i64 = i64::MIN;
 /// What all of a batch's values have in common is estimated from about so many.
@@ -49,113 +42,6 @@ const GLANCES: usize = 128;
 const SHARED_PREDICTIONS: usize = 32;
 /// A batch's shift is a multiple of this, which is half a grade.
 const SHIFT_STEP: i32 = 32;
-
-/// A measure's column, on its way between its copy and its model.
-pub enum Column {
-    AsInCopy(Vec<u8>),
-    Constant(i64),
-    /// With the rows that have other values, in order.
-    NearlyConstant(i64, Vec<(usize, i64)>),
-    Numbers(Numbers),
-}
-
-/// A column of any numeric type as integers, with 0 under each NULL.
-#[derive(Default)]
-pub struct Numbers {
-    pub values: Vec<i64>,
-    nulls: Option<NullBuffer>,
-    /// For doubles.
-    scale: Option<Scale>,
-}
-
-impl Column {
-    /// Takes a column of a copy, which is `coded` there.
-    pub fn of(
-        coded: &[u8],
-        data_type: &DataType,
-        rows: usize,
-        unpack: impl FnOnce() -> Result<Unpacked>,
-    ) -> Result<Self> {
-        if matches!(data_type, DataType::Utf8 | DataType::Boolean) {
-            return Ok(Self::AsInCopy(coded.to_vec()));
-        }
-        let column = unpack()?;
-        let nulls = column.any_nulls().cloned();
-        let is_tiny = coded.len() * ROWS_PER_TINY_BYTE <= rows;
-        let is_constant = column.is_constant();
-        Ok(match column.values {
-            unpacked::Values::Ints(ints) if is_constant => Self::Constant(ints.pick(Some(&[0]))[0]),
-            unpacked::Values::Ints(ints) => {
-                let values = ints.into_vec();
-                match nulls.is_none().then(|| exceptions(&values, coded.len())).flatten() {
-                    Some(exceptions) => Self::NearlyConstant(values[0], exceptions),
-                    None if is_tiny => Self::AsInCopy(coded.to_vec()),
-                    None => Self::Numbers(Numbers { values, nulls, scale: None }),
-                }
-            }
-            _ if is_tiny || is_constant => Self::AsInCopy(coded.to_vec()),
-            unpacked::Values::Array(array) if column.data_type == DataType::Float64 => {
-                let (scale, wholes) = Scale::of(&present(&array));
-                Self::Numbers(Numbers { values: spread(wholes, &nulls), nulls, scale: Some(scale) })
-            }
-            _ => Self::AsInCopy(coded.to_vec()),
-        })
-    }
-
-    pub fn values(&self) -> Option<&[i64]> {
-        let Self::Numbers(numbers) = self else { return None };
-        Some(&numbers.values)
-    }
-
-    /// Writes it as a copy has it.
-    pub fn write(self, data_type: &DataType, rows: usize, out: &mut Writer) -> Result<()> {
-        let Numbers { mut values, nulls, scale } = match self {
-            Self::AsInCopy(coded) => {
-                out.raw(&coded);
-                return Ok(());
-            }
-            Self::Constant(value) => Numbers { values: vec![value; rows], ..Numbers::default() },
-            Self::NearlyConstant(usual, exceptions) => {
-                let mut values = vec![usual; rows];
-                exceptions.into_iter().for_each(|(row, value)| values[row] = value);
-                Numbers { values, ..Numbers::default() }
-            }
-            Self::Numbers(numbers) => numbers,
-        };
-        let Some(scale) = scale else {
-            return out.unpacked(Unpacked::of_integers(data_type, values, nulls));
-        };
-        if let Some(nulls) = &nulls {
-            values = nulls.valid_indices().map(|row| values[row]).collect();
-        }
-        let doubles = Float64Array::new(spread(scale.doubles(values), &nulls).into(), nulls);
-        out.unpacked(Unpacked::finished(Arc::new(doubles)))
-    }
-}
-
-impl Numbers {
-    /// What it takes beside the integers to make the column again. It is empty if that is nothing.
-    fn frame(&self) -> Vec<u8> {
-        let mut out = Writer::for_scans();
-        self.nulls.iter().for_each(|it| out.counts(&Vec::from_iter(it.iter().map(u32::from))));
-        self.scale.iter().for_each(|scale| scale.write(&mut out));
-        if !out.is_empty() {
-            out.u8(self.nulls.is_some().into());
-        }
-        out.into_bytes()
-    }
-
-    /// A column of zeros in a frame.
-    fn framed(frame: &[u8], data_type: &DataType, rows: usize) -> Result<Self> {
-        let (has_nulls, frame) = frame.split_last().unwrap_or((&0, &[]));
-        let mut input = Reader::with_limit(frame, LARGEST_BYTES);
-        let are_valid = (*has_nulls != 0).then(|| input.counts(rows, 1)).transpose()?;
-        let nulls = are_valid.map(|each| NullBuffer::from_iter(each.iter().map(|&it| it == 1)));
-        let count = rows - nulls.as_ref().map_or(0, NullBuffer::null_count);
-        let scale = (*data_type == DataType::Float64).then(|| Scale::read(count, &mut input));
-        Ok(Self { values: vec![0; rows], nulls, scale: scale.transpose()? })
-    }
-}
 
 /// All that a stream has learned about one measure.
 #[derive(Default)]
@@ -184,7 +70,8 @@ struct Settings {
     plans: Naturals,
     lengths: Naturals,
     constants: RoundNumbers,
-    exceptions: Exceptions,
+    exceptions: Distances,
+    nulls: Nulls,
     units: RoundNumbers,
     signs: Table,
     shifts: Naturals,
@@ -196,6 +83,8 @@ struct Settings {
 impl Measure {
     pub fn heap_bytes(&self) -> usize {
         size_of::<Settings>()
+            + self.settings.exceptions.heap_bytes()
+            + self.settings.nulls.heap_bytes()
             + self.predictions.capacity() * size_of::<Packed>()
             + self.lasts.capacity() * size_of::<i64>()
             + self.values.as_ref().map_or(0, |it| size_of::<Values>() + it.heap_bytes())
@@ -222,7 +111,8 @@ impl Measure {
         coder: &mut impl Coder,
         given: Option<(Column, Plan)>,
         data_type: &DataType,
-        rows: usize,
+        (slots, slot_count): (&[u32], usize),
+        exceptions: &[usize],
     ) -> Result<Column> {
         let settings = &mut *self.settings;
         let (kind, bytes, constant) = match &given {
@@ -235,17 +125,25 @@ impl Measure {
             }
             None => Default::default(),
         };
-        let frame = match settings.kinds.code_any(coder, kind) {
+        let nulls = match &given {
+            Some((Column::Numbers(numbers), _)) => numbers.nulls.clone(),
+            _ => None,
+        };
+        let kind =
+            settings.kinds.code_any(coder, kind | if nulls.is_some() { WITH_NULLS } else { 0 });
+        let frame = match kind & !WITH_NULLS {
             AS_IN_COPY => return settings.lengths.bytes(coder, &bytes).map(Column::AsInCopy),
             CONSTANT => return Ok(Column::Constant(self.code_constant(coder, constant))),
             NEARLY_CONSTANT => {
                 let usual = self.code_constant(coder, constant);
-                let known = match given {
-                    Some((Column::NearlyConstant(_, exceptions), _)) => exceptions,
-                    _ => Vec::new(),
+                let mut own = match given {
+                    Some((Column::NearlyConstant(_, own), _)) => own,
+                    _ => exceptions.iter().map(|&row| (row, usual)).collect(),
                 };
-                let exceptions = self.settings.exceptions.code(coder, usual, known, rows);
-                return Ok(Column::NearlyConstant(usual, exceptions));
+                for (_, value) in &mut own {
+                    *value = self.settings.exceptions.code(coder, usual, *value);
+                }
+                return Ok(Column::NearlyConstant(usual, own));
             }
             MODELLED => self.frame.clone(),
             MODELLED_IN_A_NEW_FRAME => settings.lengths.bytes(coder, &bytes)?,
@@ -256,9 +154,12 @@ impl Measure {
         }
         let plan = given.as_ref().map_or(0, |(_, plan)| plan.number());
         self.plan = Plan::numbered(settings.plans.count(coder, plan, usize::MAX));
+        let has_nulls = kind & WITH_NULLS != 0;
+        let nulls =
+            has_nulls.then(|| self.settings.nulls.code(coder, nulls.as_ref(), (slots, slot_count)));
         match given {
             Some((column, _)) => Ok(column),
-            None => Numbers::framed(&frame, data_type, rows).map(Column::Numbers),
+            None => Numbers::framed(&frame, data_type, slots.len(), nulls).map(Column::Numbers),
         }
     }
 
@@ -276,6 +177,7 @@ impl Measure {
         numbers: &mut Numbers,
         (slots, slot_count): (&[u32], usize),
         others: &[i64],
+        exceptions: &[usize],
     ) {
         if !matches!(self.plan, Plan::AfterRow | Plan::AboveLeast) {
             grow(&mut self.predictions, slot_count, Packed::default());
@@ -283,16 +185,30 @@ impl Measure {
         if self.plan.needs_last() || !self.lasts.is_empty() {
             grow(&mut self.lasts, slot_count, NO_VALUE);
         }
-        let Some(nulls) = &numbers.nulls else {
-            return self.code_rows(coder, Rows { slots, values: &mut numbers.values, others });
-        };
-        fn present<T: Copy>(all: &[T], nulls: &NullBuffer) -> Vec<T> {
-            nulls.valid_indices().filter_map(|row| all.get(row).copied()).collect()
+        let Numbers { values, nulls, .. } = numbers;
+        // An exception is as near its series' level as any row is, but not near the values just before it.
+        let exceptions =
+            if matches!(self.plan, Plan::Level | Plan::Like(_)) { &[] } else { exceptions };
+        if nulls.is_none() && exceptions.is_empty() {
+            return self.code_rows(coder, Rows { slots, values, others });
         }
-        let (slots, others) = (&present(slots, nulls), &present(others, nulls));
-        let mut values = present(&numbers.values, nulls);
-        self.code_rows(coder, Rows { slots, values: &mut values, others });
-        numbers.values = spread(values, &numbers.nulls);
+        let is_null = |row: &usize| nulls.as_ref().is_some_and(|it| it.is_null(*row));
+        let mut apart = exceptions.to_vec();
+        if let Some(nulls) = &*nulls {
+            apart.extend((!nulls.inner()).set_indices());
+            apart.sort();
+            apart.dedup();
+        }
+        let mut usual = without(values, &apart);
+        let (own_slots, others) = (&without(slots, &apart), &without(others, &apart));
+        self.code_rows(coder, Rows { slots: own_slots, values: &mut usual, others });
+        put_back(values, &apart, &usual);
+        for row in exceptions.iter().copied().filter(|row| !is_null(row)) {
+            let last = self.lasts.get(slots[row] as usize);
+            let last = last.filter(|&&last| last != NO_VALUE && self.plan.needs_last());
+            let anchor = last.or(usual.last()).copied().unwrap_or(0);
+            values[row] = self.settings.exceptions.code(coder, anchor, values[row]);
+        }
     }
 
     fn code_rows<C: Coder>(&mut self, coder: &mut C, rows: Rows) {

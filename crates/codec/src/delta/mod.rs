@@ -6,6 +6,7 @@
 //! it, with a prediction of each of its measures. A batch travels as
 //!
 //! - the names of the pages that the stream has not mentioned before, whose series get the next slots;
+//! - which rows are `exceptions`, such as corrections;
 //! - the slot of each row, which costs nothing where it is the usual next one (`walk`);
 //! - each measure, as far as it differs from the prediction (`measure`).
 //!
@@ -16,9 +17,11 @@
 //! other rows, so the caller must check a digest. No delta is ever stored, so this coding is free to
 //! change between versions.
 
+mod column;
 mod exceptions;
 mod grades;
 mod measure;
+mod nulls;
 mod numbers;
 mod plan;
 mod prediction;
@@ -36,7 +39,9 @@ use hashbrown::HashMap;
 use tallyfold_model::Result;
 
 use self::{
-    measure::{Column, Measure},
+    column::Column,
+    exceptions::{Exceptions, put_back, without},
+    measure::Measure,
     numbers::Naturals,
     plan::{Plan, Trials},
     rans::{Coder, Decoder, Encoder},
@@ -65,6 +70,8 @@ pub struct NumberedRows {
     /// How many columns the copy has.
     width: usize,
     measures: Vec<(Column, DataType)>,
+    /// The rows that are exceptions by the first of those that is a time.
+    exceptions: Vec<usize>,
     /// The page of the series that were new, which each receiver needs.
     pub new_page: Option<Vec<u8>>,
 }
@@ -83,15 +90,22 @@ impl NumberedRows {
         if !fits(rows, width) || width > schema.fields().len() {
             return Ok(None);
         }
-        let (mut labels, mut measures) = (Vec::new(), Vec::new());
+        let (mut labels, mut measures, mut exceptions) = (Vec::new(), Vec::new(), None);
         for (at, field) in schema.fields().iter().enumerate() {
             let data_type = field.data_type();
             match (dictionary.labels().has(at), coded.columns.get(at)) {
                 (true, Some(_)) => labels.push(coded.unpack(at, data_type)?),
                 (true, None) => labels.push(Unpacked::finished(new_null_array(data_type, rows))),
                 (false, Some(bytes)) => {
-                    let column =
-                        Column::of(bytes, data_type, rows, || coded.unpack(at, data_type))?;
+                    let unpack = || coded.unpack(at, data_type);
+                    let column = match data_type {
+                        DataType::Timestamp(..) if exceptions.is_none() => {
+                            let (column, rows) = Column::of_times(bytes, data_type, rows, unpack)?;
+                            exceptions = Some(rows);
+                            column
+                        }
+                        _ => Column::of(bytes, data_type, rows, unpack)?,
+                    };
                     measures.push((column, data_type.clone()));
                 }
                 (false, None) => {}
@@ -103,6 +117,7 @@ impl NumberedRows {
             numbers,
             width,
             measures,
+            exceptions: exceptions.unwrap_or_default(),
             new_page,
         }))
     }
@@ -132,6 +147,7 @@ pub struct DeltaStream {
     /// The position of each in `slots`.
     pages: HashMap<PageName, u32>,
     walk: Walk,
+    exceptions: Exceptions,
     measures: Vec<Measure>,
     /// Only the sender has them, for each measure.
     trials: Vec<Trials>,
@@ -175,7 +191,7 @@ impl DeltaStream {
         dictionary: &PagedDictionary,
         donor: Option<&Self>,
     ) -> Result<Vec<u8>> {
-        let NumberedRows { numbers: mut slots, pages, width, measures, .. } = rows;
+        let NumberedRows { numbers: mut slots, pages, width, measures, exceptions, .. } = rows;
         let coder = &mut Encoder::with_capacity(slots.len() * (measures.len() + 1));
         self.code_size(coder, slots.len(), width, measures.len());
         let named =
@@ -189,17 +205,17 @@ impl DeltaStream {
         dictionary
             .spans
             .translate(&mut slots, |page| starts[pages.partition_point(|&it| it < page)]);
-        self.walk.code(coder, &self.slots, &mut slots)?;
+        let exceptions = self.code_slots(coder, &mut slots, exceptions)?;
 
         self.trials.resize_with(self.measures.len(), Trials::default);
         let known = self.trials.iter_mut().zip(&self.measures).zip(&measures);
         let known = known.map(|((trials, it), (column, _))| (trials, it.plan, column.values()));
-        let plans = plan::choose(&slots, &mut Vec::from_iter(known));
+        let plans = plan::choose(&slots, &exceptions, &mut Vec::from_iter(known));
         let given = measures
             .into_iter()
             .zip(plans)
             .map(|((column, kind), plan)| (Some((column, plan)), kind));
-        self.code_measures(coder, &slots, given)?;
+        self.code_measures(coder, &slots, &exceptions, given)?;
         Ok(std::mem::take(coder).finish())
     }
 
@@ -220,10 +236,14 @@ impl DeltaStream {
         }
         self.code_pages(&mut coder, Vec::new(), rows, donor)?;
         let mut slots = vec![0; rows];
-        self.walk.code(&mut coder, &self.slots, &mut slots)?;
+        let exceptions = self.code_slots(&mut coder, &mut slots, Vec::new())?;
         let types = measured.take_while(|&at| at < width).map(|at| schema.field(at).data_type());
-        let measures =
-            self.code_measures(&mut coder, &slots, types.map(|it| (None, it.clone())))?;
+        let measures = self.code_measures(
+            &mut coder,
+            &slots,
+            &exceptions,
+            types.map(|it| (None, it.clone())),
+        )?;
         coder.finish()?;
 
         let pages = self.slots.holding(&slots);
@@ -300,15 +320,33 @@ impl DeltaStream {
         (self.slots.end() > 0).then_some(()).ok_or_else(|| corrupt("it has no series"))
     }
 
+    /// Codes each row's slot, which the decoder fills in, and which rows are exceptions.
+    fn code_slots(
+        &mut self,
+        coder: &mut impl Coder,
+        slots: &mut [u32],
+        exceptions: Vec<usize>,
+    ) -> Result<Vec<usize>> {
+        let exceptions = self.exceptions.code_rows(coder, exceptions, slots.len());
+        let mut usual = without(slots, &exceptions);
+        self.walk.code(coder, &self.slots, &mut usual)?;
+        put_back(slots, &exceptions, &usual);
+        self.exceptions.code_slots(coder, &exceptions, &usual, (slots, self.slots.end()));
+        Ok(exceptions)
+    }
+
     /// Codes the measures, each of which the decoder knows only the type of.
     fn code_measures(
         &mut self,
         coder: &mut impl Coder,
         slots: &[u32],
+        exceptions: &[usize],
         given: impl Iterator<Item = (Option<(Column, Plan)>, DataType)>,
     ) -> Result<Vec<Column>> {
+        let all_slots = (slots, self.slots.end() as usize);
         let heads = self.measures.iter_mut().zip(given);
-        let heads = heads.map(|(it, (given, kind))| it.code_head(coder, given, &kind, slots.len()));
+        let heads = heads
+            .map(|(it, (given, kind))| it.code_head(coder, given, &kind, all_slots, exceptions));
         let mut columns: Vec<Column> = heads.collect::<Result<_>>()?;
         let mut order = Vec::from_iter(0..columns.len());
         order.sort_by_key(|&at| self.measures[at].plan.partner().is_some());
@@ -322,7 +360,7 @@ impl DeltaStream {
                 None => Some(&[][..]),
             };
             let others = others.ok_or_else(|| corrupt("a measure rests on one that it cannot"))?;
-            measure.code_numbers(coder, &mut numbers, (slots, self.slots.end() as usize), others);
+            measure.code_numbers(coder, &mut numbers, all_slots, others, exceptions);
             columns[at] = Column::Numbers(numbers);
         }
         Ok(columns)

@@ -96,11 +96,11 @@ impl Trials {
         self.lasts.capacity() * size_of::<Option<i64>>()
     }
 
-    fn take(&mut self, sampled: &[(usize, usize)], values: &[i64]) -> Vec<Sample> {
-        let samples = sampled.iter().map(|&(row, place)| {
+    /// `sampled` has some rows, each with its neighbour and its series' place in the sample.
+    fn take(&mut self, sampled: &[[usize; 3]], values: &[i64]) -> Vec<Sample> {
+        let samples = sampled.iter().map(|&[row, neighbour, place]| {
             self.lasts.resize(self.lasts.len().max(place + 1), None);
             let last = self.lasts[place].replace(values[row]);
-            let neighbour = if row > 0 { row - 1 } else { 1 % values.len() };
             Sample { value: values[row], of_row_before: values[neighbour], last }
         });
         let mut samples: Vec<_> = samples.collect();
@@ -147,11 +147,18 @@ fn cost(numbers: impl Iterator<Item = i64>, unit: u64) -> (i64, i64) {
 
 /// Brings the trials of some measures up to date with a batch, and chooses their plans. A measure
 /// that has no `values` is not coded by a plan this time. A partner has no partner of its own.
-pub fn choose(slots: &[u32], measures: &mut [(&mut Trials, Plan, Option<&[i64]>)]) -> Vec<Plan> {
+pub fn choose(
+    slots: &[u32],
+    exceptions: &[usize],
+    measures: &mut [(&mut Trials, Plan, Option<&[i64]>)],
+) -> Vec<Plan> {
+    let is_usual = |row: &usize| exceptions.binary_search(row).is_err();
     let mut sampled = Vec::new();
     for (row, &slot) in slots.iter().enumerate() {
-        if slot % SAMPLED_EVERY == 0 || slot < FIRST_SAMPLED {
-            sampled.push((row, slot.min(FIRST_SAMPLED + slot / SAMPLED_EVERY) as usize));
+        if (slot % SAMPLED_EVERY == 0 || slot < FIRST_SAMPLED) && is_usual(&row) {
+            let neighbour =
+                (0..row).rev().chain(row + 1..slots.len()).find(is_usual).unwrap_or(row);
+            sampled.push([row, neighbour, slot.min(FIRST_SAMPLED + slot / SAMPLED_EVERY) as usize]);
         }
     }
     let samples =

@@ -4,9 +4,6 @@
 //! are written: a step over a few absent series, a repeat or a jump. A jump is remembered, so the
 //! links follow a producer's order when it changes, and a series that stays away is unlinked.
 //!
-//! A few rows at the end that go back to earlier series, as corrections do, are an *appendix*. Each names
-//! the earlier row, and no link is changed for them.
-//!
 //! A batch in no such order, as a topic's is, is *scattered*. It names the pages that it has rows of,
 //! and then each row's place among their series, or among those that are due in this `round`.
 
@@ -44,11 +41,6 @@ const MOST_ABSENCES: u32 = 3;
 
 /// The way of a batch is chosen by so many of its rows.
 const GLANCES: usize = 64;
-const LINKED: usize = 0;
-const SCATTERED: usize = 1;
-const LINKED_WITH_APPENDIX: usize = 2;
-/// The encoder searches the batch for each row of an appendix.
-const LONGEST_APPENDIX: usize = 128;
 
 #[derive(Default)]
 pub struct Walk {
@@ -62,8 +54,6 @@ pub struct Walk {
     page_counts: Naturals,
     page_gaps: Naturals,
     drifts: Naturals,
-    appendix_lengths: Naturals,
-    recurrences: Table,
     round: Round,
 }
 
@@ -96,11 +86,8 @@ impl Walk {
         slots: &mut [u32],
     ) -> Result<()> {
         let is_scattered = C::IS_ENCODER && self.is_scattered(slots);
-        let appended = if C::IS_ENCODER && !is_scattered { self.appendix_rows(slots) } else { 0 };
-        let linked = if appended > 0 { LINKED_WITH_APPENDIX } else { LINKED };
-        match self.ways.code_any(coder, if is_scattered { SCATTERED } else { linked }) {
-            LINKED => self.code_linked(coder, slots),
-            LINKED_WITH_APPENDIX => self.code_with_appendix(coder, slots, appended),
+        match self.ways.code_any(coder, is_scattered.into()) {
+            0 => self.code_linked(coder, slots),
             _ => self.code_scattered(coder, pages, slots),
         }
     }
@@ -121,33 +108,6 @@ impl Walk {
     fn is_scattered(&self, slots: &[u32]) -> bool {
         let is_near = |&&[from, to]: &&[u32; 2]| self.steps(from, to, LONGEST_STEP).is_some();
         2 * glances(slots).filter(is_near).count() < glances(slots).len()
-    }
-
-    /// The rows at the end that follow no link, from the first of them whose series has come before.
-    fn appendix_rows(&self, slots: &[u32]) -> usize {
-        let jumps = |&&[from, to]: &&[u32; 2]| self.steps(from, to, RESUMES).is_none();
-        let most = slots.array_windows().rev().take(LONGEST_APPENDIX).take_while(jumps).count();
-        let (body, end) = slots.split_at(slots.len() - most);
-        end.iter().skip_while(|slot| !body.contains(slot)).count()
-    }
-
-    fn code_with_appendix<C: Coder>(
-        &mut self,
-        coder: &mut C,
-        slots: &mut [u32],
-        appended: usize,
-    ) -> Result<()> {
-        let appended = self.appendix_lengths.count(coder, appended, slots.len() - 1);
-        let (body, appendix) = slots.split_at_mut(slots.len() - appended);
-        self.code_linked(coder, body)?;
-        for slot in appendix {
-            let earlier = if C::IS_ENCODER { body.iter().position(|it| it == slot) } else { None };
-            *slot = match self.recurrences.code_any(coder, earlier.is_some().into()) {
-                0 => coder.below(*slot, self.links.len() as u32),
-                _ => body[coder.below(earlier.unwrap_or(0) as u32, body.len() as u32) as usize],
-            };
-        }
-        Ok(())
     }
 
     fn code_linked<C: Coder>(&mut self, coder: &mut C, slots: &mut [u32]) -> Result<()> {

@@ -8,7 +8,7 @@ use tallyfold_codec::{BatchRows, Decoded, DeltaStream, Labels, NumberedRows, Rea
 
 use crate::{
     rows::{batch, homes, oddities},
-    shapes::{End, Message, Order, Shape, TIME, copy_of, in_turn, labels_in},
+    shapes::{End, Extra, Message, Order, Place, Shape, TIME, copy_of, in_turn, labels_in},
 };
 
 macro_rules! column {
@@ -54,7 +54,15 @@ fn meter_readings_keep_to_their_byte_budgets() {
             1.12,
         ),
         ("shuffled", Shape { meters: 200, producers: 10, order: Order::Shuffled, ..plain }, 2.1),
-        ("corrected", Shape { meters: 200, producers: 10, corrections: 0.02, ..plain }, 1.19),
+        (
+            "corrected",
+            Shape { meters: 200, producers: 10, corrections: (0.02, Place::Last), ..plain },
+            1.19,
+        ),
+        ("exporting", Shape { extra: Some(Extra::Export), ..plain }, 1.36),
+        ("floats", Shape { extra: Some(Extra::Float), ..plain }, 1.85),
+        ("with a status", Shape { extra: Some(Extra::Status), ..plain }, 1.32),
+        ("with a flag", Shape { extra: Some(Extra::Flag), ..plain }, 1.2),
         ("jittered", Shape { clock_micros: 1_000_000, ..plain }, 1.35),
         ("six decimals", Shape { scale: 1000, ..plain }, 1.08),
         ("oddities", Shape { oddities: 0.002, ..plain }, 1.16),
@@ -64,6 +72,32 @@ fn meter_readings_keep_to_their_byte_budgets() {
         ("random topic", Shape { order: Order::Random, clock_micros: 1000, ..topic }, 3.62),
     ] {
         let bytes = bytes_a_row(&in_turn(&shape.batches()));
+        assert!(bytes <= budget, "{name}: {bytes}");
+    }
+}
+
+#[test]
+fn a_correction_costs_little_more_than_its_series_its_time_and_its_values() {
+    let plain = Shape::PLAIN;
+    let topic = Shape {
+        producers: 1,
+        meters: 30_000,
+        rounds: 6,
+        order: Order::Random,
+        clock_micros: 1000,
+        ..plain
+    };
+    for (name, shape, corrections, budget) in [
+        ("appended", plain, (0.02, Place::Last), 3.4),
+        ("few", plain, (0.002, Place::Last), 3.6),
+        ("many", plain, (0.2, Place::First), 3.4),
+        ("among the others", plain, (0.02, Place::Beside), 3.0),
+        ("with a register", Shape { is_wide: true, ..plain }, (0.02, Place::Last), 6.0),
+        ("in a topic", topic, (0.02, Place::Last), 6.0),
+    ] {
+        let [without, with] =
+            [shape, Shape { corrections, ..shape }].map(|it| bytes_a_row(&in_turn(&it.batches())));
+        let bytes = with + (with - without) / corrections.0;
         assert!(bytes <= budget, "{name}: {bytes}");
     }
 }

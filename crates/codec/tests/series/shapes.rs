@@ -28,6 +28,27 @@ pub enum Order {
 }
 
 #[derive(Clone, Copy)]
+pub enum Place {
+    First,
+    Last,
+    /// Just before its meter's new reading.
+    Beside,
+}
+
+/// One more column.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Extra {
+    /// One of five texts, which is drawn anew for one reading in 50.
+    Status,
+    /// Whether that is the first of the five.
+    Flag,
+    /// The energy that three meters in ten feed back. The others have NULL.
+    Export,
+    /// The reactive energy, as a double that has been a float.
+    Float,
+}
+
+#[derive(Clone, Copy)]
 pub struct Shape<'a> {
     pub producers: usize,
     /// Of each producer.
@@ -42,12 +63,14 @@ pub struct Shape<'a> {
     pub scale: i64,
     /// The share of the rows that is negative, of those with a wrong clock, and of those from a new meter.
     pub oddities: f64,
-    /// The share of a batch's meters for which an earlier reading is appended.
-    pub corrections: f64,
+    /// The earlier readings that come again, as a share of a batch's own, and where they stand in it.
+    pub corrections: (f64, Place),
+    pub extra: Option<Extra>,
     /// The readings of real meters, in Wh. Without any, they are lognormal.
     pub homes: &'a [Vec<i64>],
 }
 
+#[derive(Clone)]
 struct Meter {
     id: i64,
     feeder: i32,
@@ -56,8 +79,10 @@ struct Meter {
     home: usize,
     first_reading: usize,
     register: i64,
+    status: usize,
 }
 
+#[derive(Clone)]
 struct Reading {
     arrival_micros: i64,
     id: i64,
@@ -68,6 +93,7 @@ struct Reading {
     volts: f64,
     register: i64,
     quality: i32,
+    status: usize,
 }
 
 impl Shape<'_> {
@@ -80,7 +106,8 @@ impl Shape<'_> {
         is_wide: false,
         scale: 1,
         oddities: 0.0,
-        corrections: 0.0,
+        corrections: (0.0, Place::Last),
+        extra: None,
         homes: &[],
     };
 
@@ -109,6 +136,7 @@ impl Shape<'_> {
             home: random.random_range(0..self.homes.len().max(1)),
             first_reading: 96 * random.random_range(0..49),
             register: random.random_range(0..50_000_000),
+            status: place as usize % 5,
         }));
         let at_once = if let Order::Concentrated(rounds) = self.order { rounds } else { 1 };
         let mut batches = Vec::new();
@@ -122,15 +150,34 @@ impl Shape<'_> {
                 Order::Phased | Order::Random => rows.sort_by_key(|row| row.arrival_micros),
                 Order::Steady | Order::Concentrated(_) => {}
             }
-            for _ in 0..(self.corrections * self.meters as f64) as usize {
-                let (meter, round) =
-                    (random.random_range(..self.meters), random.random_range(..=first));
-                rows.extend(self.read(&mut meters[meter], round, random));
-            }
             let batch_rows = if self.is_topic() { 2000 } else { usize::MAX };
-            batches.extend(rows.chunks(batch_rows).map(|rows| self.batch(rows)));
+            for rows in rows.chunks(batch_rows) {
+                batches.push(self.batch(&self.corrected(rows.to_vec(), &meters, first, random)));
+            }
         }
         batches
+    }
+
+    fn corrected(
+        &self,
+        mut rows: Vec<Reading>,
+        meters: &[Meter],
+        round: usize,
+        random: &mut Random,
+    ) -> Vec<Reading> {
+        let (share, place) = self.corrections;
+        for _ in 0..(share * rows.len() as f64).round() as usize * round.min(1) {
+            let (meter, round) =
+                (random.random_range(..meters.len()), random.random_range(..round));
+            let Some(row) = self.read(&mut meters[meter].clone(), round, random) else { continue };
+            let at = match place {
+                Place::First => Some(0),
+                Place::Last => None,
+                Place::Beside => rows.iter().position(|it| it.id == row.id),
+            };
+            rows.insert(at.unwrap_or(rows.len()), row);
+        }
+        rows
     }
 
     fn read(&self, meter: &mut Meter, round: usize, random: &mut Random) -> Option<Reading> {
@@ -141,6 +188,9 @@ impl Shape<'_> {
             None => (meter.level * (0.5 * noise).exp() + 0.5) as i64,
         };
         meter.register += wh;
+        if self.extra.is_some() && random.random_bool(0.02) {
+            meter.status = random.random_range(0..5);
+        }
         if self.order == Order::Random {
             meter.phase_micros = random.random_range(0..ROUND_MICROS);
         }
@@ -162,6 +212,7 @@ impl Shape<'_> {
                 as i64,
             volts: (2290.0 + (meter.id % 60) as f64 + 5.0 * ripple).round() / 10.0,
             register: meter.register,
+            status: meter.status,
             quality: if random.random_bool(0.01) { 1 << random.random_range(0..4) } else { 0 },
         })
     }
@@ -189,6 +240,16 @@ impl Shape<'_> {
                 column!(Int32Array, |row| row.quality),
             ]);
         }
+        let statuses = ["valid", "estimated", "substituted", "suspect", "outage"];
+        let export = |row: &Reading| (row.id % 10 < 3).then_some(row.reactive);
+        columns.extend(self.extra.map(|extra| match extra {
+            Extra::Status => column!(StringArray, |row| statuses[row.status]),
+            Extra::Flag => {
+                Arc::new(BooleanArray::from_iter(rows.iter().map(|row| row.status == 0)))
+            }
+            Extra::Export => Arc::new(Int64Array::from_iter(rows.iter().map(export))),
+            Extra::Float => column!(Float64Array, |row| (row.reactive as f32 / 1000.0).into()),
+        }));
         let named = columns.into_iter().enumerate().map(|(at, it)| (at.to_string(), it, true));
         RecordBatch::try_from_iter_with_nullable(named).unwrap()
     }
