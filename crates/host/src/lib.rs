@@ -39,7 +39,7 @@ pub use local::LocalMachine;
 pub use memory::{DiskImage, MemoryMachine};
 pub use queue::{Demand, Place, Queue};
 pub use reserve::Reserve;
-pub use rest::{REST_STEP, begin_rests, end_of_rest, rest};
+pub use rest::{REST_STEP, begin_rests, end_of_rest, on_the_grid, rest};
 pub use watchdog::{Stall, Watchdog};
 pub use work::{Class, Turn, Work};
 

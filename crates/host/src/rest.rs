@@ -33,8 +33,12 @@ pub async fn rest(pause: Duration) {
 /// When such a pause ends if it begins now.
 pub fn end_of_rest(pause: Duration) -> Instant {
     let asked = Instant::now() + pause;
-    let origin = ORIGIN.get().filter(|_| pause >= REST_STEP * 3 / 4);
-    origin.map_or(asked, |&origin| nearest_point(origin, asked))
+    if pause >= REST_STEP * 3 / 4 { on_the_grid(asked) } else { asked }
+}
+
+/// The point of the grid that is nearest to a moment.
+pub fn on_the_grid(moment: Instant) -> Instant {
+    ORIGIN.get().map_or(moment, |&origin| nearest_point(origin, moment))
 }
 
 impl Host {

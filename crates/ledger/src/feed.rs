@@ -100,12 +100,16 @@ pub(crate) struct FollowV12 {
     pub follow: Follow,
     /// Whether new batches are no news until a query needs them, or they have [gathered](GATHERING).
     pub may_gather: bool,
+    /// Whether its sender answers no queries, whose answers the poll could leave with.
+    #[serde(skip)]
+    pub leaves_at_once: bool,
 }
 message!(FollowV12 => (Page, ExceptionNews), 243, Feed, cancellable: true, {
     const SINCE: Version = Version::V12;
 
     fn linger(&self) -> Linger {
-        self.follow.linger()
+        let linger = self.follow.linger();
+        if self.leaves_at_once { Linger { request: Duration::ZERO, ..linger } } else { linger }
     }
 
     fn is_pressing((page, _): &Self::Reply) -> bool {
@@ -115,7 +119,7 @@ message!(FollowV12 => (Page, ExceptionNews), 243, Feed, cancellable: true, {
 
 impl From<Follow> for FollowV12 {
     fn from(follow: Follow) -> Self {
-        Self { follow, may_gather: false }
+        Self { follow, may_gather: false, leaves_at_once: false }
     }
 }
 
@@ -239,7 +243,7 @@ pub(crate) fn serve(node: &Arc<Node>) {
 }
 
 async fn answer(node: Arc<Node>, worker: NodeId, poll: FollowV12) -> Result<(Page, ExceptionNews)> {
-    let FollowV12 { follow, may_gather } = poll;
+    let FollowV12 { follow, may_gather, .. } = poll;
     node.note_observer(worker, follow.log_position);
     let deadline = Instant::now() + if follow.hold { HOLD } else { Duration::ZERO };
     // A worker must never be told an older layout than it has acted on, even in its last

@@ -99,7 +99,15 @@ impl HighWaterMark {
         let (due, changes) = watch::channel(Due { newest, ..Due::default() });
         let (announce, synced) = watch::channel(Some(LogPosition::default()));
         let (slot, losses) = (usize::from(slots[0] > slots[1]), newest.losses);
-        let slots = Slots { host: host.clone(), path, file: None, slot, losses, synced: announce };
+        let slots = Slots {
+            host: host.clone(),
+            path,
+            file: None,
+            slot,
+            losses,
+            written_at: Instant::now(),
+            synced: announce,
+        };
         host.spawn(slots.keep(changes));
         net.note_losses(name, losses);
         Ok(Self {
@@ -162,6 +170,7 @@ struct Slots {
     slot: usize,
     /// How many accepted losses the last log position that was written knows of.
     losses: u32,
+    written_at: Instant,
     synced: watch::Sender<Option<LogPosition>>,
 }
 
@@ -183,26 +192,34 @@ impl Slots {
         let file = self.file().await?;
         let due = Instant::now() + SYNC_EVERY;
         let written = loop {
-            let Due { newest: log_position, awaited } = *changes.borrow_and_update();
-            let bytes = frame::seal(&log_position);
-            let (file, offset) = (file.clone(), (self.slot * SLOT_BYTES) as u64);
-            self.host.io(move || file.write_at(offset, &bytes)).await?;
-            // Rows that outlast a power loss without this news would be quarantined.
-            if std::mem::replace(&mut self.losses, log_position.losses) < log_position.losses {
-                break log_position;
-            }
-            if self.synced.borrow().unwrap_or_default() < awaited {
-                break log_position;
+            let Due { newest, awaited } = *changes.borrow_and_update();
+            let now = Instant::now();
+            let pause = WRITE_PAUSE.max(now - std::mem::replace(&mut self.written_at, now));
+            // Rows that outlast a power loss without the news of a loss would be quarantined. And a write
+            // that is likely to be the last in time takes its sync along, which spares a change of thread.
+            let is_last = self.losses < newest.losses
+                || self.synced.borrow().unwrap_or_default() < awaited
+                || now + pause >= due;
+            let (bytes, offset) = (frame::seal(&newest), (self.slot * SLOT_BYTES) as u64);
+            let job = file.clone();
+            let write = move || {
+                job.write_at(offset, &bytes)
+                    .and_then(|()| if is_last { job.sync() } else { Ok(()) })
+            };
+            self.host.io(write).await?;
+            self.losses = newest.losses;
+            if is_last {
+                break newest;
             }
             let rested = Instant::now() + WRITE_PAUSE;
             if rested >= due || !matches!(timeout_at(due, changes.changed()).await, Ok(Ok(()))) {
-                break log_position;
+                self.host.io(move || file.sync()).await?;
+                break newest;
             }
             if Instant::now() < rested {
                 sleep_until(rested).await;
             }
         };
-        self.host.io(move || file.sync()).await?;
         self.synced.send_replace(Some(written));
         self.slot ^= 1;
         Ok(())

@@ -31,6 +31,8 @@ const LISTING: u8 = 2;
 const TRIMMED_COPY: u8 = 3;
 /// A file is well below the size of a flush, so that a flush leaves most of its files with no live copy.
 const FULL_FILE_BYTES: u64 = 4 << 20;
+/// About what the records of a copy and of a few entries take besides that copy.
+const USUAL_RECORDS_BYTES: usize = 512;
 /// It is read in pieces, so that a sector which cannot be read costs only its own piece.
 const PIECE_BYTES: usize = 64 << 10;
 
@@ -325,7 +327,9 @@ impl Log {
             None => self.begin_file(host).map(|()| 0)?,
         };
         let file = self.files.last().expect("a file has been begun").clone();
-        let (framing, mut out) = (Framing::new(&file.path, FORMAT), Vec::new());
+        let framing = Framing::new(&file.path, FORMAT);
+        let usual_bytes = copies.iter().map(|it| it.copy.bytes.len() + USUAL_RECORDS_BYTES);
+        let mut out = Vec::with_capacity(usual_bytes.sum());
         let must_sync = !copies.is_empty() || listings.iter().any(|it| !it.batches.is_empty());
         for listing in listings {
             Record::Listing(listing).append(&mut out, framing, end);

@@ -26,7 +26,7 @@ use crate::{
     erasure::{Eraser, Trimming},
     folder::{Folder, unless_gone},
     log::LogCopy,
-    lull::Lull,
+    lull::{Lull, Trickle},
     peers::SharedPeers,
     quarantine::Quarantine,
     recovery::ROOT,
@@ -41,6 +41,8 @@ const REST: Duration = Duration::from_secs(1);
 const HURRIED_TRIES: u32 = 8;
 /// The log grows in a burst only if the disk has so many times the space for that.
 const BURST_SLACK: u64 = 4;
+/// So many copies may share a sync.
+const MOST_AT_ONCE: usize = 4096;
 
 /// A copy that waits to be made durable.
 pub struct Put {
@@ -83,7 +85,7 @@ pub async fn serve(shard: Arc<LocalShard>, peers: SharedPeers, puts: mpsc::Unbou
     folder.context.undeleted.lock().remove(&folder.path);
 }
 
-/// All copies that arrive during one fsync share the next.
+/// All copies that arrive during one fsync share the next, and so do those of one packet.
 async fn save(
     shard: &Arc<LocalShard>,
     mut puts: mpsc::UnboundedReceiver<Put>,
@@ -91,8 +93,13 @@ async fn save(
 ) {
     let folder = &shard.folder;
     let mut group = Vec::new();
-    while let Some(1..) = folder.removed.run_until_cancelled(puts.recv_many(&mut group, 4096)).await
+    while let Some(1..) =
+        folder.removed.run_until_cancelled(puts.recv_many(&mut group, MOST_AT_ONCE)).await
     {
+        // The first copy of a packet wakes this task before the second has been decoded.
+        tokio::task::yield_now().await;
+        let room = MOST_AT_ONCE - group.len();
+        group.extend(std::iter::from_fn(|| puts.try_recv().ok()).take(room));
         let (copies, hashes): (Vec<_>, Vec<_>) =
             group.iter().map(|put| (put.copy.clone(), put.hash)).collect();
         saved_bytes.fetch_add(copies.iter().map(|it| it.copy.bytes.len() as u64).sum(), Relaxed);
@@ -117,7 +124,7 @@ async fn keep_up(shard: &Arc<LocalShard>, peers: &SharedPeers, saved_bytes: &Ato
             }
         }
     };
-    let (mut failures, mut lull) = (0, Lull::default());
+    let (mut failures, mut lull, mut trickle) = (0, Lull::default(), Trickle::default());
     let (mut burst, mut stepped) = (Burst::default(), Instant::now());
     let mut config = staggered(folder);
     let mut quarantine = Quarantine::new(shard.clone());
@@ -132,8 +139,13 @@ async fn keep_up(shard: &Arc<LocalShard>, peers: &SharedPeers, saved_bytes: &Ato
         }
         let reviewed = quarantine.review().await;
         let elapsed = std::mem::replace(&mut stepped, Instant::now()).elapsed();
-        let phase = burst.step(saved_bytes.swap(0, Relaxed), elapsed, is_quiet);
+        let new_bytes = saved_bytes.swap(0, Relaxed);
+        let phase = burst.step(new_bytes, elapsed, is_quiet);
         let usual = &folder.context.config;
+        let is_routine = lull.is_steady()
+            && failures == 0
+            && !shard.notice.is_due()
+            && !folder.shard_state.lock().has_pressing_chores();
         let consult_peers = async |sizes: &StoreConfig, is_quiet| {
             let due = folder.shard_state.lock().compaction_candidate(sizes, is_quiet);
             // What has failed may be the large compaction that their segments call for.
@@ -141,7 +153,9 @@ async fn keep_up(shard: &Arc<LocalShard>, peers: &SharedPeers, saved_bytes: &Ato
                 alignment::consult(folder, peers, span).await;
             }
         };
-        let done = if phase != Phase::Outside && may_pack_once(shard).await {
+        let done = if trickle.may_skip(is_routine, new_bytes, usual) {
+            Ok(())
+        } else if phase != Phase::Outside && may_pack_once(shard).await {
             let (large, has_ended) = (usual.for_burst(), phase == Phase::Ending);
             consult_peers(&large, has_ended).await;
             do_chores(shard, &mut eraser, &mut large.clone(), &large, has_ended, || false).await

@@ -7,7 +7,7 @@
 
 use std::{ffi::CStr, ptr::null_mut, time::Duration};
 
-use tallyfold_host::rest;
+use tallyfold_host::{REST_STEP, rest};
 use tallyfold_sandbox::{Metered, own_resident_bytes};
 use tikv_jemallocator::Jemalloc;
 
@@ -19,10 +19,14 @@ static ALLOCATOR: Metered<Jemalloc> = Metered(Jemalloc);
 ///
 /// A block above the threshold goes back to the system at once. At the usual 8 MiB that was every column of
 /// a large `GROUP BY`, and faulting those pages in again took a sixth of its time.
+///
+/// A thread's cache is trimmed after each MiB, and not by the clock. Most threads sleep between two batches,
+/// and would find theirs empty at each.
 #[allow(unsafe_code)]
 // SAFETY: jemalloc declares this symbol for programs to define, as a pointer to text with a NUL.
 #[unsafe(export_name = "_rjem_malloc_conf")]
-static OPTIONS: &[u8; 38] = b"narenas:2,oversize_threshold:33554432\0";
+static OPTIONS: &[u8; 96] = b"narenas:2,oversize_threshold:33554432,\
+    experimental_tcache_gc:false,tcache_gc_incr_bytes:1048576\0";
 
 const EVERY: Duration = Duration::from_secs(4);
 /// About the fastest that a node's memory grows.
@@ -46,7 +50,13 @@ pub async fn keep_within(memory_bytes: usize) {
             tokio::task::spawn_blocking(trim).await.ok();
         }
         let pause = Duration::from_millis((space_bytes / GROWTH_BYTES_PER_MS) as u64);
-        tokio::time::sleep(pause.max(SHORTEST_PAUSE)).await;
+        // A longer rest may end half a step late.
+        rest(if pause >= 2 * REST_STEP {
+            pause - REST_STEP / 2
+        } else {
+            pause.clamp(SHORTEST_PAUSE, REST_STEP / 2)
+        })
+        .await;
     }
 }
 

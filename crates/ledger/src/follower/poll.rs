@@ -111,12 +111,14 @@ impl Follower {
         let is_steady = self.0.known.lock().pages_with_batches >= STEADY_PAGES;
         let may_gather = may_linger && has_all_copies && is_steady;
         let follow = Follow { hold, may_linger, knows_digests, ..in_full() };
+        let leaves_at_once = !cluster.net.is_being_queried();
         // The first poll waits for a read of the newest snapshot.
         let limit =
             REPLY_TIMEOUT + slack + if hold || seen.is_none() { HOLD } else { Duration::ZERO };
         let mut expected = self.0.expected.subscribe();
         let awaited = expected.wait_for(|&expected| Some(expected) > seen).map(drop);
-        let mut call = pin!(self.ask(source, FollowV12 { follow, may_gather }, limit));
+        let mut call =
+            pin!(self.ask(source, FollowV12 { follow, may_gather, leaves_at_once }, limit));
         let unhurried = tokio::select! {
             biased;
             page = &mut call => Some(page?),

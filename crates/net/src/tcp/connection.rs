@@ -24,8 +24,8 @@ use crate::{
     request::{Letter, refusal},
 };
 
-/// Enough for a burst of small packets. Larger ones are read past it, into memory of their own.
-const READ_BUFFER_BYTES: usize = 2048;
+/// Enough for a usual delta, or a burst of small packets. Larger ones are read past it, into memory of their own.
+const READ_BUFFER_BYTES: usize = 4096;
 
 /// One connection to one node. It takes calls from before it is dialled.
 pub struct Connection {

@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use tallyfold_host::on_the_grid;
 use tokio::time::Instant;
 
 /// The silence after which a ping is sent, and after which that ping counts as unanswered.
@@ -60,12 +61,14 @@ impl Pulse {
     }
 
     /// When to look at the connection next, if there is any doubt. One that is heard from regularly
-    /// is never looked at, since each look wakes the node.
+    /// is never looked at, since each look wakes the node. One for which nobody waits is looked at when the
+    /// node wakes anyhow.
     pub fn next_look(&self, is_owed_an_answer: bool) -> Option<Instant> {
         let owed_since = is_owed_an_answer.then_some(self.owed_since);
         let since =
             [owed_since, self.pinged_at, self.unconfirmed_since].into_iter().flatten().min()?;
-        Some(since.max(self.heard_at).max(self.looked_at) + LOOK_EVERY)
+        let look = since.max(self.heard_at).max(self.looked_at) + LOOK_EVERY;
+        Some(if is_owed_an_answer || self.pinged_at.is_some() { look } else { on_the_grid(look) })
     }
 
     /// Notes a call whose answer should come soon.

@@ -112,6 +112,15 @@ impl ShardState {
         self.erasure.marked < self.removals.erasing()
     }
 
+    /// Whether an erasure, a repair or the freeing of space waits for the shard's upkeep.
+    pub fn has_pressing_chores(&self) -> bool {
+        self.is_erasing()
+            || self.has_doubts()
+            || self.rewrites_done < self.rewrites_ordered
+            || !self.trash.is_empty()
+            || !self.rewrite_candidates.is_empty()
+    }
+
     /// See [`crate::Store::erased`].
     pub fn erased_on_disk(&mut self) -> Snapshot {
         self.note_if_tidy();
