@@ -11,21 +11,25 @@ use tallyfold_model::{BatchId, Layout, NodeId, Partition, PartitionId, Space, Ta
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The best partition among those with the least `handicap`. It lies in the region of the home, or else
-/// in that of the node `entry`, if that has any.
-pub fn place<'a, H: Ord>(
+/// in that of the node `entry`, if that has any. No handicap is less than the default.
+pub fn place<'a, H: Ord + Default>(
     layout: &'a Layout,
     entry: NodeId,
     home: Option<PartitionId>,
     batch: &BatchId,
     handicap: impl Fn(PartitionId, &Partition) -> H,
 ) -> Option<(PartitionId, &'a Partition)> {
+    let at_home = home.and_then(|home| Some((home, layout.partitions.get(&home)?)));
+    if at_home.is_some_and(|(id, it)| handicap(id, it) == H::default() && it.space != Space::Full) {
+        return at_home;
+    }
     let key = xxh3_64_with_seed(batch.producer.as_bytes(), home.map_or(batch.seq, |_| 0));
     let lot =
         |id: PartitionId| (Some(id) == home, xxh3_64_with_seed(&key.to_le_bytes(), id.0.into()));
     let rank = |&(id, partition): &(_, &Partition)| {
         (handicap(id, partition), partition.space == Space::Full, Reverse(lot(id)))
     };
-    let of_home = home.and_then(|home| layout.partitions.get(&home)).map(|it| layout.region_of(it));
+    let of_home = at_home.map(|(_, partition)| layout.region_of(partition));
     let region = of_home.or(layout.region(entry));
     let all = layout.partitions.iter().map(|(&id, partition)| (id, partition));
     region.and_then(|it| layout.partitions_in(it).min_by_key(rank)).or_else(|| all.min_by_key(rank))
