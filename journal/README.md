@@ -39,7 +39,8 @@ Entries name releases by commit, and the [changelog](../CHANGELOG.md) has their 
 | [table-coder](table-coder.md) | The coder learns the distribution of values, and assumes no bell curve. | Yes |
 | [cost-of-saving](cost-of-saving.md) | Work before the log was dropped or made cheaper, such as decoding a copy on its own node. | Yes |
 | [packing-once](packing-once.md) | A bulk load is packed once, and a new block is proved once. | Yes |
-| [fixed-cost-of-a-batch](fixed-cost-of-a-batch.md) | It tried to cut the bytes that a batch costs beside its readings. | Never released |
+| [fixed-cost-of-a-batch](fixed-cost-of-a-batch.md) | It tried to cut the bytes that a batch costs beside its readings. | In part, [brought back](fewer-wake-ups.md) |
+| [shapes-of-feeds](shapes-of-feeds.md) | Corrections, NULLs and floats are coded near their entropy, wherever they stand in a batch. | Yes |
 
 ## The network
 
@@ -48,7 +49,8 @@ Entries name releases by commit, and the [changelog](../CHANGELOG.md) has their 
 | [transport](transport.md) | Calls use our own framing over TCP, since gRPC's envelope outweighs most messages. | Yes |
 | [small-messages](small-messages.md) | Small messages share packets, and are coded against the last of their kind. | In part. The [beat](one-beat-for-a-batch.md) has changed. |
 | [one-beat-for-a-batch](one-beat-for-a-batch.md) | Under a steady load, batches and queries share a beat of 100 ms. | Yes |
-| [fixed-costs](fixed-costs.md) | It tried to cut the CPU of a request, a tick and a wake-up. | Never released |
+| [fixed-costs](fixed-costs.md) | It tried to cut the CPU of a request, a tick and a wake-up. | In part, [brought back](fewer-wake-ups.md) |
+| [fewer-wake-ups](fewer-wake-ups.md) | A page is made when it can leave, and a busy worker does its chores in strides. | Yes |
 
 ## The store
 
