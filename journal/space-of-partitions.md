@@ -49,6 +49,7 @@ The old partitions still get 3% of the rows each, which are the late batches and
 
 - **That a disk which takes no rows stays as it is.** The old disks swung between 84% and 92% in that run. A merge that could not fit was tried every second, and took the last byte each time. A merge now waits until it needs at most half of the free space.
 - **That a key was needed to show the problem.** Without one no request failed, but the old disks ran full, and their partitions ended under-replicated. Unkeyed tables now leave them too.
+- **That a refusal for the reserve is a failure of the disk like any other.** Those are cleared only by as large a write, so a worker that took every correction still counted as failing, and was replaced before its reserve was used up. A refusal now counts for five seconds.
 
 ## What is left
 

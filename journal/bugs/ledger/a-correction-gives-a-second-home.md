@@ -6,4 +6,6 @@
 
 **Fix.** The sender asks for the stream of a batch's main value, also for a producer's first batch. A commit does not name that value, so from version 12 the ledger counts it for the producer's heaviest stream among its values, and only with the rows that its home or its largest part has. A producer's streams in one partition move together, and one with an eighth of the weight of the heaviest has no say in the hint. A producer whose last batch had no part with half of its rows is sent to a gateway.
 
+Gateways then took 5% of the batches there.
+
 **Test.** `homes/producer_tests.rs` in the ledger crate, `keys/homes.rs` among the ingest stories, and the case `keys/a-correction-gives-a-second-home.py`.

@@ -28,10 +28,18 @@ pub struct DiskHealth(Arc<Mutex<State>>);
 #[derive(Default)]
 struct State {
     failure: Option<Failure>,
+    /// When a copy was last refused to leave some room. That says nothing of the disk, so no trial need clear it.
+    refused_at: Option<Instant>,
     /// When each call that has yet to return began, oldest first.
     calls: BTreeMap<u64, Instant>,
     calls_made: u64,
     free_bytes: Option<u64>,
+}
+
+impl State {
+    fn is_refusing(&self) -> bool {
+        self.refused_at.is_some_and(|at| at.elapsed() < DOUBT)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -60,7 +68,9 @@ impl DiskHealth {
     pub fn is_failing(&self) -> bool {
         let state = self.0.lock();
         let oldest_call = state.calls.values().next();
-        state.failure.is_some() || oldest_call.is_some_and(|began| began.elapsed() >= HUNG_AFTER)
+        state.failure.is_some()
+            || state.is_refusing()
+            || oldest_call.is_some_and(|began| began.elapsed() >= HUNG_AFTER)
     }
 
     pub fn free_bytes(&self) -> Option<u64> {
@@ -77,6 +87,11 @@ impl DiskHealth {
         {
             let message =
                 "No space left on device, but for corrections and the states of expiring rows";
+            let mut state = self.0.lock();
+            if !state.is_refusing() {
+                tracing::error!(error = message, "the disk refuses copies");
+            }
+            state.refused_at = Some(Instant::now());
             return Err(Error::new(Code::Disk, message));
         }
         let mut state = self.0.lock();

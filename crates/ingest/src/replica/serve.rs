@@ -177,11 +177,8 @@ impl Replica {
             BatchCopy::whole(copy.clone()),
             verified,
         );
-        let admitted = async {
-            self.disk.take_space(bytes, || self.room_to_leave(shard, &copy))?;
-            put.await
-        };
-        self.disk.watch(bytes, admitted).await
+        self.disk.take_space(bytes, || self.room_to_leave(shard, &copy))?;
+        self.disk.watch(bytes, put).await
     }
 
     /// Whether a whole copy needs no check here. This node's own intake has just made the copy and
