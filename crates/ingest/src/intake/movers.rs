@@ -2,9 +2,17 @@
 //!
 //! Such a *mover* has its other readings at another producer. If it were claimed for all times, those would all
 //! come to this home in parts, and so would every late batch of that producer. This is only ever a hint.
+//!
+//! A meter that is new, or has only missed some readings, has no other producer. Its past is closed once it
+//! reports live, since a late batch would otherwise have to wait for a claim.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
-use tallyfold_model::{KeyFingerprint, TimeSpan};
+use tallyfold_ledger::Claim;
+use tallyfold_model::{KeyFingerprint, PartitionId, TableId, TimeSpan};
+
+use super::{Shared, relayed_keys::Unmet, routing::KEYS_IN_A_COMMAND};
 
 /// A mover is absent from so many of the first or the last rounds. A single reading is often just missing.
 const ABSENT_ROUNDS: usize = 2;
@@ -36,6 +44,27 @@ pub fn take_movers(times: &[i64], wanted: &mut Vec<Wanted>) -> Vec<(Wanted, Time
         return Vec::new();
     }
     wanted.extract_if(.., |it| is_mover(it)).map(|it| (it, claimed(&it))).collect()
+}
+
+impl Shared {
+    /// Has some partitions claim the open pasts of their keys, in the background.
+    pub(super) fn close_pasts(
+        &self,
+        table: TableId,
+        keys: BTreeMap<PartitionId, BTreeSet<KeyFingerprint>>,
+    ) {
+        let Some(intake) = self.this.upgrade().filter(|_| !keys.is_empty()) else { return };
+        self.host.spawn(async move {
+            for (home, keys) in keys {
+                // The next batch has the rest, and those for which this fails.
+                let keys = Vec::from_iter(keys.into_iter().take(KEYS_IN_A_COMMAND));
+                let past = TimeSpan { first: i64::MIN, last: i64::MIN };
+                let unmet = Unmet::ClaimTimes(vec![past; keys.len()]);
+                let claim = Claim { keys, reservations: BTreeMap::new(), homes: vec![home] };
+                intake.ledger.look_up(table, claim, unmet).await.ok();
+            }
+        });
+    }
 }
 
 #[cfg(test)]

@@ -100,6 +100,7 @@ impl Shared {
         if (1..=KEYS_IN_A_COMMAND).contains(&routing.unknown_rows()) && has_choice() {
             routing = self.ask(table.id, routing, Vec::new(), Question::Owners).await?;
         }
+        self.close_pasts(table.id, std::mem::take(&mut routing.open_pasts));
         if routing.unknown_rows() > 0 {
             let homes =
                 if has_choice() { self.answering_homes(&routing, homes).await } else { homes() };

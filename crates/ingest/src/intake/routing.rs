@@ -118,13 +118,15 @@ pub struct Routing {
     shares: BTreeMap<PartitionId, Share>,
     /// The rows that are in no share yet.
     unknown: Vec<u32>,
+    /// The keys that have a live row and an unclaimed past, by their first owners.
+    pub open_pasts: BTreeMap<PartitionId, BTreeSet<KeyFingerprint>>,
 }
 
 impl Routing {
     /// That of some rows of a batch, of which nothing is known yet.
     pub fn new(keys: Arc<BatchKeys>, rows: Vec<u32>, wall_clock_micros: i64) -> Self {
         let horizon = wall_clock_micros.max(0).saturating_add(AHEAD_MICROS);
-        Self { keys, horizon, shares: BTreeMap::new(), unknown: rows }
+        Self { keys, horizon, shares: BTreeMap::new(), unknown: rows, open_pasts: BTreeMap::new() }
     }
 
     pub fn keys(&self) -> &BatchKeys {
@@ -150,8 +152,15 @@ impl Routing {
         for row in std::mem::take(&mut self.unknown) {
             let (key, time) = (fingerprints[row as usize], times[row as usize]);
             let is_ahead = self.horizon < time;
+            let known = known(row as usize, key);
+            if let Some((Known::Owners(owners), _)) = known
+                && (i64::MIN + 1..=time).contains(&owners.claimed().first)
+                && self.horizon - 2 * AHEAD_MICROS < time
+            {
+                self.open_pasts.entry(owners.at(i64::MIN)).or_default().insert(key);
+            }
             let owner = |(known, basis): (Known, _)| Some((known.owner(time, is_ahead)?, basis));
-            let Some((partition, basis)) = known(row as usize, key).and_then(owner) else {
+            let Some((partition, basis)) = known.and_then(owner) else {
                 self.unknown.push(row);
                 continue;
             };

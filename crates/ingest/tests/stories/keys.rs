@@ -450,7 +450,9 @@ async fn a_meter_that_has_moved_within_its_history_takes_no_part_whichever_produ
 
 #[tokio::test(start_paused = true)]
 async fn the_times_that_a_mover_has_left_open_go_to_whoever_brings_one() {
-    let story = Story::new().await.settled().await;
+    let mut story = Story::new().await.settled().await;
+    // None of these rows is live.
+    story.start -= 3600 * SECOND;
     let round = |time| readings((0..10).chain((3..5).contains(&time).then_some(77)), time);
     story.save(7, id("a", 1), &(1..8).flat_map(round).collect()).await.unwrap();
     seconds(3).await;
@@ -462,6 +464,18 @@ async fn the_times_that_a_mover_has_left_open_go_to_whoever_brings_one() {
     assert_eq!(story.owner(77, 3), story.owner(0, 0));
     assert!([2, 5].iter().all(|&time| story.owner(77, time) != story.owner(0, 0)));
     assert_eq!(story.rows_at_their_owners().await, 30 + 72 + 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_meter_gets_its_past_once_it_is_live_so_that_a_late_batch_takes_no_claim() {
+    let story = Story::new().await.settled().await.calm();
+    let worker = story.cluster.replicas(story.owner(0, 0).0)[0];
+    let round = |time| readings((0..10).chain((time > 3).then_some(77)), time);
+    story.save(0, id("a", 1), &(1..8).flat_map(round).collect()).await.unwrap();
+    seconds(3).await;
+    story.save(worker, id("a", 2), &readings([0, 77], 20)).await.unwrap();
+    seconds(3).await;
+    assert_eq!(story.cost(worker, id("a", 3), &readings([0, 77], -100)).await.0, [0, 0, 0, 1]);
 }
 
 #[tokio::test(start_paused = true)]
