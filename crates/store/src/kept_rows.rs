@@ -1,6 +1,9 @@
 //! Makes tiles of the superseded rows that are still [in memory](crate::superseded::KeptRow). It blocks.
 
+use std::ptr;
+
 use arrow::{array::RecordBatch, compute::interleave_record_batch};
+use hashbrown::HashMap;
 use tallyfold_codec::{BlockReader, Tile, Writer};
 use tallyfold_model::{Error, Result};
 
@@ -15,16 +18,10 @@ pub fn tiles_of(request: &Request) -> Result<Vec<Tile>> {
     kept.dedup_by_key(|row| (row.batch, row.key));
     let mut ceased = Vec::new();
     // The marks have the last word, since a row may have been revived, or marked twice.
-    for own in kept.chunk_by(|a, b| a.batch == b.batch) {
-        let Some(marks) = shard.folder.superseded.marks_of(own[0].batch, Some(needs))? else {
-            continue;
-        };
-        let holds_at = |row: &KeptRow, at| marks.of_key(row.key).any(|mark| mark.holds_at(at));
-        ceased.extend(
-            own.iter()
-                .copied()
-                .filter(|row| !holds_at(row, needs.first) && holds_at(row, needs.last)),
-        );
+    for row in kept {
+        let (marks, _) = shard.folder.superseded.marks_of_key(row.batch, row.key, Some(needs))?;
+        let holds_at = |at| marks.iter().any(|mark| mark.holds_at(at));
+        ceased.extend((!holds_at(needs.first) && holds_at(needs.last)).then_some(row));
     }
     // Rows that were kept before an `ADD COLUMN` are narrower.
     ceased.sort_by_key(|row| row.values.num_columns());
@@ -41,7 +38,15 @@ pub fn tiles_of(request: &Request) -> Result<Vec<Tile>> {
 
 /// One row of each of at least one batch, all of which have the same columns.
 pub fn gathered<'a>(rows: impl Iterator<Item = (&'a RecordBatch, usize)>) -> Result<RecordBatch> {
-    let (batches, places): (Vec<_>, Vec<_>) =
-        rows.enumerate().map(|(at, (rows, row))| (rows, (at, row))).unzip();
+    // Each batch that is listed costs as much as many rows, and most rows are of the same few.
+    let (mut batches, mut listed) = (Vec::new(), HashMap::new());
+    let place = |(batch, row): (&'a RecordBatch, usize)| {
+        let at = listed.entry(ptr::from_ref(batch)).or_insert_with(|| {
+            batches.push(batch);
+            batches.len() - 1
+        });
+        (*at, row)
+    };
+    let places = Vec::from_iter(rows.map(place));
     interleave_record_batch(&batches, &places).map_err(|error| Error::corrupt(error.to_string()))
 }

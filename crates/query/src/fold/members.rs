@@ -20,6 +20,8 @@ const CONTAINER_BYTES: usize = 32;
 const REMEMBER_FROM_ROWS: usize = 1 << 13;
 /// Nor would numbers that are this many times more than the rows.
 const NUMBERS_PER_ROW: usize = 32;
+/// So many first rows of one group are added as they come.
+const FEWEST_ALIKE_ROWS: usize = 64;
 
 /// A set of numbers for each group.
 #[derive(Default)]
@@ -72,6 +74,19 @@ impl Members {
 
     /// Gives the number in row i to group `groups[i]`, unless it is NULL.
     pub fn add(&mut self, groups: &[usize], numbers: &dyn Array) {
+        let values = numbers.as_primitive::<UInt32Type>().values();
+        // A batch's rows mostly share a group and are numbered in a row. Only its corrections need sorting.
+        let first = groups.first().filter(|_| numbers.null_count() == 0);
+        let alike = first.map_or(0, |first| groups.iter().take_while(|&it| it == first).count());
+        if self.single_rows < REMEMBER_FROM_ROWS && alike >= FEWEST_ALIKE_ROWS {
+            let (own, rest) = (&values[..alike], numbers.slice(alike, groups.len() - alike));
+            self.insert(groups[0], own);
+            return self.add_mixed(&groups[alike..], &rest);
+        }
+        self.add_mixed(groups, numbers);
+    }
+
+    fn add_mixed(&mut self, groups: &[usize], numbers: &dyn Array) {
         let values = numbers.as_primitive::<UInt32Type>().values();
         if self.single_rows >= REMEMBER_FROM_ROWS {
             let end = values.iter().max().map_or(0, |&last| last as usize + 1);
@@ -161,7 +176,7 @@ mod tests {
             let chances = (0..2000).map(|row| xxh3_64(&(batch << 32 | row).to_le_bytes()));
             let rows = chances.enumerate().map(|(row, chance)| {
                 let number = (chance >> 32) as u32 % if chance % 50 == 1 { 1 << 30 } else { 9000 };
-                (GROUPS[row / 70 % 5], (chance % 50 > 0).then_some(number))
+                (GROUPS[row / 70 % 5], (chance % 50 > 0 || batch % 2 == 0).then_some(number))
             });
             let (groups, numbers): (Vec<_>, Vec<_>) = rows.unzip();
             groups.iter().zip(&numbers).for_each(|(&group, &it)| expected[group].extend(it));

@@ -130,7 +130,8 @@ impl<'a> Finds<'a> {
         if key.time < self.floors.of(position.0).0 {
             return Ok(());
         }
-        let (marks, is_repeated) = self.rows.shard.folder.superseded.marks_of_key(position, key)?;
+        let (marks, is_repeated) =
+            self.rows.shard.folder.superseded.marks_of_key(position, key, None)?;
         if self.counting_at.is_some_and(|at| marks.iter().any(|mark| mark.holds_at(at))) {
             return Ok(());
         }

@@ -275,15 +275,20 @@ impl Superseded {
         })
     }
 
-    /// The marks of one key of a batch, and whether the batch repeats that key. It blocks, and is for the resolver.
-    pub fn marks_of_key(&self, batch: Position, key: Key) -> Result<(Vec<Mark>, bool)> {
+    /// The marks of one key of a batch, and whether the batch repeats that key. It blocks.
+    pub fn marks_of_key(
+        &self,
+        batch: Position,
+        key: Key,
+        needs: Option<Needs>,
+    ) -> Result<(Vec<Mark>, bool)> {
         let pick = |all: &BatchMarks| BatchMarks {
             marks: all.of_key(key).copied().collect(),
             repeats: Vec::from_iter(all.winner_of(key).map(|winner| Repeat { key, winner })),
         };
         let load = |page| self.load_batch(page, batch);
         let (stored, recent) =
-            self.read(batch, None, load, |all| all.get(&batch).map(|it| pick(it)))?;
+            self.read(batch, needs, load, |all| all.get(&batch).map(|it| pick(it)))?;
         let mut own = stored.flatten().map(|it| pick(&it)).unwrap_or_default();
         recent.inspect(|recent| own.update(recent));
         Ok((own.marks, !own.repeats.is_empty()))
