@@ -1,6 +1,12 @@
 //! What a store has worked out from its files and may need again, within one budget of memory.
 
-use std::{any::Any, sync::Arc};
+use std::{
+    any::Any,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+};
 
 use parking_lot::Mutex;
 use quick_cache::{Weighter, unsync};
@@ -12,7 +18,9 @@ use crate::batch::Position;
 
 /// What an entry takes besides its value.
 const ENTRY_BYTES: usize = 192;
-const USUAL_ENTRIES: usize = 1024;
+/// A full cache admits a key that comes back only while it remembers it, which it does for half as many keys as
+/// it expects entries. With too few expected, its first entries would stay for ever.
+const USUAL_ENTRY_BYTES: usize = 1024;
 
 /// Names the rows of a block by their contents, so that what is known of them never goes stale.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -49,6 +57,8 @@ pub enum Subject {
     DeletedRows(DeletionId, BlockId, usize),
     /// The rows of one tile that other rows with their keys have beaten.
     Losers(BlockId, usize),
+    /// How often a few series of one tile have been read without those.
+    NarrowReads(BlockId, usize),
     /// Some totals of one tile without the rows of a mask, and the hash of that mask.
     TrueTotals(BlockId, usize, Patched),
     /// The series of a block, by their keys.
@@ -83,7 +93,8 @@ pub struct Cache(Mutex<unsync::Cache<Key, Entry, ByBytes>>);
 
 impl Cache {
     pub fn new(budget_bytes: usize) -> Self {
-        Self(Mutex::new(unsync::Cache::with_weighter(USUAL_ENTRIES, budget_bytes as u64, ByBytes)))
+        let entries = budget_bytes.div_ceil(USUAL_ENTRY_BYTES);
+        Self(Mutex::new(unsync::Cache::with_weighter(entries, budget_bytes as u64, ByBytes)))
     }
 
     /// `make` gives a value and its size. Two threads may both make it.
@@ -119,10 +130,16 @@ impl Cache {
         self.0.lock().contains_key(key)
     }
 
-    /// Drops the totals of a shard's tiles, which would tell of values that are to be forgotten.
-    pub fn forget_totals(&self, shard: Shard) {
-        let is_of_totals = |subject: &Subject| matches!(subject, Subject::TrueTotals(..));
-        self.0.lock().retain(|(of, subject), _| *of != shard || !is_of_totals(subject));
+    /// Drops all that is about a shard.
+    pub fn forget(&self, shard: Shard) {
+        self.0.lock().retain(|(of, _), _| *of != shard);
+    }
+
+    /// Counts a use of something that is not cached, and says whether so many have been counted that it is worth
+    /// making. What is always evicted is made ever more seldom.
+    pub fn is_worth_making(&self, counter: Key, fewest_uses: u32) -> Result<bool> {
+        let uses = self.get_or_make(counter, || Ok((AtomicU32::new(0), 0)))?.fetch_add(1, Relaxed);
+        Ok(uses >= fewest_uses && uses.is_power_of_two())
     }
 
     pub fn clear(&self) {

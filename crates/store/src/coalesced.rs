@@ -4,13 +4,7 @@
 //! thousands. The block is only cached, so the log stays what it is for all other readers. A run ends
 //! where a batch's hash says so, which gives scans with other windows mostly the same runs.
 
-use std::{
-    hash::Hash,
-    sync::{
-        Arc,
-        atomic::{AtomicU32, Ordering::Relaxed},
-    },
-};
+use std::{hash::Hash, sync::Arc};
 
 use bytes::Bytes;
 use tallyfold_codec::{BatchMetadata, BatchRows, Batches, Block, BlockReader, Reader};
@@ -68,14 +62,10 @@ impl Request {
         run.iter().for_each(|(batch, place)| (batch.id.position(), place.name()).hash(&mut hasher));
         let (folder, id) = (&self.shard.folder, hasher.digest128());
         let (cache, shard) = (&folder.context.cache, folder.shard);
-        if !cache.has(&(shard, Subject::Run(id))) {
-            let scans =
-                cache.get_or_make((shard, Subject::Scans(id)), || Ok((AtomicU32::new(0), 0)))?;
-            // A block that is always evicted is made ever more seldom.
-            let scans = scans.fetch_add(1, Relaxed);
-            if scans < SCANS_WORTH_A_BLOCK || !scans.is_power_of_two() {
-                return Ok(None);
-            }
+        if !cache.has(&(shard, Subject::Run(id)))
+            && !cache.is_worth_making((shard, Subject::Scans(id)), SCANS_WORTH_A_BLOCK)?
+        {
+            return Ok(None);
         }
         let block = cache.get_or_make((shard, Subject::Run(id)), || {
             let block = self.block_of(run)?;

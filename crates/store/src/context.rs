@@ -40,6 +40,10 @@ pub struct StoreContext {
     pub flushed_bytes: AtomicU64,
     pub rewritten_bytes: AtomicU64,
     pub cache: Cache,
+    /// The losers of tiles, and their true totals. Each has a cache of its own, since what it is made from is far
+    /// larger, and would drive it out.
+    pub losers: Cache,
+    pub patches: Cache,
     /// What the resolvers may keep: their tables of series, an index of the newest batches, marks that
     /// are in no page yet, and the rows that were superseded last.
     pub series_tables: Allowance,
@@ -63,6 +67,8 @@ impl StoreContext {
             open_segments: Semaphore::new(open_files).into(),
             open_logs: OpenFiles::new(host.clone(), open_files),
             cache: Cache::new(budget_bytes / 16 * 5),
+            losers: Cache::new(budget_bytes / 4),
+            patches: Cache::new(budget_bytes / 4 * 3),
             series_tables: Allowance::new(budget_bytes / 8 * 3),
             recent_keys: Allowance::new(budget_bytes / 8),
             kept_rows: Allowance::new(budget_bytes / 16),

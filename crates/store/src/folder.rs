@@ -16,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     batch::Batch,
     batch_copy::{BatchCopy, are_right},
+    cache::Cache,
     context::{StoreContext, unheard},
     key::KeyColumns,
     series_table::{ProofStatus, SeriesTable},
@@ -160,7 +161,8 @@ impl Folder {
     /// Has all that was worked out from the shard's rows begin again from nothing, here and, once
     /// the ledger has [heard](crate::Store::uncorrected), on every other node.
     pub fn discard_summaries(&self) -> Result<()> {
-        self.context.cache.clear();
+        let StoreContext { cache, losers, patches, .. } = &*self.context;
+        [cache, losers, patches].into_iter().for_each(Cache::clear);
         let discarded = self.summaries.discard();
         self.context.damage_found.notify_one();
         discarded

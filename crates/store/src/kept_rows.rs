@@ -7,7 +7,7 @@ use hashbrown::HashMap;
 use tallyfold_codec::{BlockReader, Tile, Writer};
 use tallyfold_model::{Error, Result};
 
-use crate::{blocks::Request, superseded::KeptRow};
+use crate::blocks::Request;
 
 /// The kept rows that count at a request's snapshot, and not at the other one of its delta.
 pub fn tiles_of(request: &Request) -> Result<Vec<Tile>> {

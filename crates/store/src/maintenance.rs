@@ -271,7 +271,7 @@ async fn compact(
         let written = writer.and_then(|it| it.finish(prepare));
         segments.install(written.inspect_err(|_| segments.abandon(span))?, clean);
         if is_erasing {
-            folder.context.cache.forget_totals(folder.shard);
+            folder.context.patches.forget(folder.shard);
         }
         let mut shard_state = folder.shard_state.lock();
         if let Some(segment) = shard_state.segment_at(span.through).filter(|_| is_erasing).cloned()

@@ -22,8 +22,10 @@ use crate::{
 
 /// Rows whose every column must be read are taken so many at a time.
 const WIDE_SLICE_ROWS: usize = 1024;
-/// A read that names fewer than one in so many series of a block does not find the losers of the others.
+/// A read that names fewer than one in so many series of a block does not find the losers of the others,
 const NARROW: usize = 32;
+/// unless so many such reads have come before it.
+const NARROW_READS_WORTH_ALL: u32 = 2;
 
 /// The losers of all the batches of a tile.
 struct Losers {
@@ -61,30 +63,36 @@ impl Masks {
         if self.request.selection.key.is_none() {
             return Ok(RoaringBitmap::new());
         }
-        let is_narrow =
-            self.named_series().is_some() && tile.series() * NARROW < tile.series_in_block();
+        let (cache, place) = (&folder.context.losers, (self.block.id, tile.index()));
         // The list may know nothing yet of a later batch.
         let is_later = |&batch: &u32| at < self.batches()[batch as usize].0.snapshot;
-        if is_narrow
-            || matches!(self.block.id, BlockId::Copy(..))
-            || tile.batches().iter().any(is_later)
-        {
-            let marks = self.marks_of_read_rows(tile)?;
-            return Ok(marks.superseded(at, None)? | marks.outranked()?);
+        if matches!(self.block.id, BlockId::Copy(..)) || tile.batches().iter().any(is_later) {
+            return self.losers_of_read_rows(tile);
         }
-        let subject = (folder.shard, Subject::Losers(self.block.id, tile.index()));
-        let known = folder.context.cache.get(&subject);
-        let losers =
-            match known.and_then(|known| Some((self.changed_batches(tile, &known)?, known))) {
-                Some((changed, known)) if changed.is_empty() => known,
-                known => {
-                    let losers = self.all_losers(tile, known)?;
-                    let bytes =
-                        losers.superseded.serialized_size() + losers.outranked.serialized_size();
-                    folder.context.cache.insert(subject, losers, bytes)
-                }
-            };
+        let subject = (folder.shard, Subject::Losers(place.0, place.1));
+        let known = cache.get(&subject);
+        let known = known.and_then(|known| Some((self.changed_batches(tile, &known)?, known)));
+        let is_narrow =
+            self.named_series().is_some() && tile.series() * NARROW < tile.series_in_block();
+        let reads = (folder.shard, Subject::NarrowReads(place.0, place.1));
+        let losers = match known {
+            Some((changed, known)) if changed.is_empty() => known,
+            None if is_narrow && !cache.is_worth_making(reads, NARROW_READS_WORTH_ALL)? => {
+                return self.losers_of_read_rows(tile);
+            }
+            known => {
+                let losers = self.all_losers(tile, known)?;
+                let bytes =
+                    losers.superseded.serialized_size() + losers.outranked.serialized_size();
+                cache.insert(subject, losers, bytes)
+            }
+        };
         Ok(&losers.superseded | &losers.outranked)
+    }
+
+    fn losers_of_read_rows(&self, tile: &Tile) -> Result<RoaringBitmap> {
+        let marks = self.marks_of_read_rows(tile)?;
+        Ok(marks.superseded(self.as_of(), None)? | marks.outranked()?)
     }
 
     /// Those of a tile's batches whose losers may differ from some known ones, if the list can tell.

@@ -174,6 +174,16 @@ fn matching(filter: &Filter, block: &OpenBlock, tile: &Tile) -> Result<RoaringBi
 }
 
 pub fn ranges(rows: &RoaringBitmap) -> Vec<Range<u32>> {
-    let mut rows = rows.iter();
-    std::iter::from_fn(|| rows.next_range()).map(|run| *run.start()..run.end() + 1).collect()
+    // To ask for each range takes ten times as long as for each row, and pays only where rows are stored as runs.
+    if rows.serialized_size() < rows.len() as usize {
+        let mut rows = rows.iter();
+        let runs = std::iter::from_fn(|| rows.next_range());
+        return runs.map(|run| *run.start()..run.end() + 1).collect();
+    }
+    let mut ranges = Vec::<Range<u32>>::with_capacity(rows.len() as usize);
+    rows.iter().for_each(|row| match ranges.last_mut() {
+        Some(last) if last.end == row => last.end += 1,
+        _ => ranges.push(row..row + 1),
+    });
+    ranges
 }

@@ -53,13 +53,13 @@ impl Patch for CachedPatch {
 
     fn kept(&self, patched: Patched) -> Option<Arc<Totals>> {
         let Folder { context, shard, .. } = &*self.folder;
-        let kept = context.cache.get::<(u128, Arc<Totals>)>(&(*shard, self.subject(patched)))?;
+        let kept = context.patches.get::<(u128, Arc<Totals>)>(&(*shard, self.subject(patched)))?;
         (kept.0 == self.hash()).then(|| kept.1.clone())
     }
 
     fn keep(&self, patched: Patched, totals: &Arc<Totals>) {
         let Folder { context, shard, .. } = &*self.folder;
         let kept = (self.hash(), totals.clone());
-        context.cache.insert((*shard, self.subject(patched)), kept, totals.heap_bytes());
+        context.patches.insert((*shard, self.subject(patched)), kept, totals.heap_bytes());
     }
 }

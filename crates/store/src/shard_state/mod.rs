@@ -124,8 +124,13 @@ impl ShardState {
     /// those of the segments that are returned, whose lists must be read for it.
     pub fn count(&self, through: Snapshot) -> (u64, Vec<Arc<Segment>>) {
         let span = Span::through(through);
-        let loose = self.gaps(span).into_iter().map(|gap| self.loose.range(positions(gap)).count());
-        let mut count = loose.sum::<usize>() as u64;
+        // Nearly all loose batches count, so it is the others that are counted.
+        let later = Span { after: through, through: Snapshot(u64::MAX) };
+        let within = self
+            .segments(span)
+            .map(|it| Span { through: through.min(it.span().through), ..it.span() });
+        let others = within.chain([later]).map(|it| self.loose.range(positions(it)).count());
+        let mut count = (self.loose.len() - others.sum::<usize>()) as u64;
         let mut uncounted = Vec::new();
         for segment in self.segments(span) {
             match segment.known_count(through, &self.watermarks) {

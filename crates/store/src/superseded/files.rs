@@ -93,7 +93,7 @@ impl Superseded {
     /// Makes it an empty list. The files stay until the next checkpoint.
     pub fn begin_again(&self, progress: Progress) {
         let pages = [(last_of(Snapshot::EMPTY), Page::default())].into();
-        self.context.cache.forget_totals(self.shard);
+        self.context.patches.forget(self.shard);
         *self.state.lock() =
             State { progress: Some(progress), pages, ..State::new(&self.context, Snapshot::EMPTY) };
     }

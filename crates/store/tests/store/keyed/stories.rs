@@ -86,6 +86,32 @@ async fn a_scan_pays_for_a_correction_once_and_sees_each_later_one() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn losers_and_patches_outlast_marks_that_outgrow_the_cache() {
+    let sizes = StoreConfig { block_rows: 4000, segment_batches: 32, ..tiny() };
+    let config = StoreConfig { masks_budget_bytes: 256 << 10, ..sizes };
+    let (mut model, replica) = corrected(400, 96, config).await;
+    let rows = model.winners(model.newest).into_keys().filter(|row| row.value % 6 == 0);
+    let rows = Vec::from_iter(rows.map(|row| Row { value: -row.value - 1, ..row }));
+    model.newest.0 += 1;
+    replica.put(model.save(1, rows)).await;
+    replica.feed(&model);
+    rest().await;
+
+    let (reader, schema) =
+        (replica.reader(&model, model.newest).await, model.table.spec.arrow_schema());
+    let counting = Vec::from_iter(model.winners(model.newest).keys().map(|row| row.value));
+    let read_bytes = [(); 2].map(|()| {
+        let span = Span::through(model.newest);
+        let scan = Scan { span, times: None, keys: KeySet::Any, columns: vec![VALUE] };
+        let (before, reader) = (replica.machine.read_bytes(), reader.as_ref().unwrap());
+        let found = totals(reader.scan_where(scan, &schema, Vec::new()), true).unwrap();
+        assert_eq!(found, totals_of(&counting));
+        replica.machine.read_bytes() - before
+    });
+    assert!(read_bytes[1] * 3 < read_bytes[0], "{read_bytes:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_list_with_any_file_damaged_or_missing_is_worked_out_again() {
     let (model, mut replica) = corrected(4, 12, paged()).await;
     let (sound, files) = (replica.machine.image(), files_of_list(&replica));
