@@ -40,5 +40,5 @@ All of this is in `7c508f85`, and its entries say so under their headings.
 
 - **Features:** [everyday statements](everyday-statements.md), [joins of many rows to many](many-to-many-joins.md), and the ledger's usage by kind.
 - **Speed:** [series order](series-order.md), [aggregation](rooflines-of-aggregation.md), point queries, [corrections](corrections-at-the-mark.md), and the patience of overloaded nodes. The fixed costs of a batch [have come back](fewer-wake-ups.md).
-- **Bugs that cost only speed:** [a second home](bugs/ledger/a-correction-gives-a-second-home.md) and [lost ticks](bugs/scan/a-tiny-first-batch-loses-the-ticks.md).
+- **Bugs that cost only speed:** [a second home](bugs/ledger/a-correction-gives-a-second-home.md).
 - **Its measurements:** [timings](runs-of-0.2.md) and [the national fleet](national-fleet.md).

@@ -1,6 +1,6 @@
 """P14, P17: while a few meters move to other collectors and readings are corrected, cached groups stay exact and their quantiles keep their bounds.
 
-Most of a district then lies in one partition, so finished groups are opened one by one, and samples are abridged.
+Most of a district then lies in one partition, so finished groups are opened one by one.
 """
 # Nightly: it takes longer than a few seconds.
 import concurrent.futures
