@@ -22,9 +22,27 @@ A refresh needs a correction's group and its two values, about 4 B, and a share 
 
 These are ms of CPU, with the first asking left out. The last column had the same code as the one before, and enough memory that the caches held.
 
-@SCANS@
+| query (`collector`) | table | before | caches missing | caches holding |
+| --- | --- | ---: | ---: | ---: |
+| system peaks (17) | `keyed` | 496 | 357 | 68 |
+| | `loaded` | 2,805 | 156 | 32 |
+| | `topic` | 979 | 757 | 69 |
+| top 100 (41) | `keyed` | 535 | 400 | 76 |
+| | `loaded` | 2,366 | 375 | 109 |
+| | `topic` | 1,916 | 1,323 | 494 |
+| settlement (273) | `keyed` | 958 | 668 | 471 |
+| | `loaded` | 3,681 | 660 | 500 |
+| | `topic` | 2,442 | 1,535 | 1,301 |
+| bills (1,250) | `keyed` | 1,986 | 1,362 | 1,579 |
+| | `loaded` | 6,635 | 1,112 | 1,375 |
+| | `topic` | 9,079 | 2,263 | 3,132 |
+| one meter's rows (12) | `keyed` | 18 | 21 | 17 |
+| | `loaded` | 17 | 10 | 13 |
+| | `topic` | 110 | 224 | 195 |
+| 14 queries of four tables, as a multiple of the better peer | | 2.14 | 1.46 | 0.96 |
 
-The layout by itself is what `loaded` gains in the middle column, since the caches missed there. A topic's shard went from 8.0 B a row to about 6.
+The layout by itself is what `loaded` gains in the middle column, since the caches missed there. A topic's shard takes about 6 B a row, which is 1.5 times that of `keyed`. It was twice.
+One meter's rows of a topic got slower, probably since a narrow read looked up the losers of every block each time. Such reads now fill the cache too.
 
 **What failed.**
 
@@ -47,7 +65,13 @@ The layout by itself is what `loaded` gains in the middle column, since the cach
 
 This is a twentieth of the full scale at its true density, with 2,000 corrections a second: `--scale full --nodes 30 --collectors 1000`. Other work on claims and homes lies between the last two rows, and has a share in the gain.
 
-@DASHBOARDS@
+| run | queries, KB/s | everything, KB/s | cores | Q1's p99, ms |
+| --- | ---: | ---: | ---: | ---: |
+| plain | 3.3 | 275 | 0.84 | 129 |
+| `corrected`, before | 51.5 | 817 | 2.31 | 190 |
+| `corrected`, with opened groups and cached losers | 13.6 | 360 | 1.32 | 176 |
+
+So a correction costs the dashboards about 5 B.
 
 What remains is spread thin, and is mostly the price of cold code: each worker runs it a few times a second. Smaller changes followed, each aimed at one line of that profile, where all queries' work on workers was about 230 millicores.
 

@@ -1,4 +1,4 @@
-//! Makes tiles of the superseded rows that are still [in memory](crate::superseded::KeptRow). It blocks.
+//! Makes tiles of the superseded rows that are still [in memory](crate::superseded). It blocks.
 
 use std::ptr;
 

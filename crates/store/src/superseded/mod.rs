@@ -34,7 +34,7 @@ use tokio::sync::Notify;
 
 use self::{changes::Changes, lag::Lag};
 pub use self::{
-    changes::{Change, Changed, KeptRow, Sign},
+    changes::{Change, Changed, Sign},
     files::FOLDER,
     marks::{BatchMarks, Mark, Marks, Repeat},
 };
