@@ -220,6 +220,37 @@ impl SeriesTable {
         }
     }
 
+    /// Shows it as many of some rows as are like the last one, which must have been [first](Standing::First), and
+    /// says how many: they have its time and its cohort, are first too, and have the series that are expected.
+    #[inline]
+    pub fn pass(
+        &mut self,
+        (cursor, are_unerased): (&mut Cursor, bool),
+        time: i64,
+        (series, times): (&[Fingerprint], &[i64]),
+    ) -> usize {
+        let Some(cohort) = cursor.cohort else { return 0 };
+        let first = cursor.next as usize;
+        let known = (cursor.next..).zip(&self.cohorts[first..]).zip(&mut self.newest[first..]);
+        let mut count = 0;
+        for (((number, &own), newest), (&series, &other)) in known.zip(series.iter().zip(times)) {
+            if self.keys.get(number) != Some(series)
+                || other != time
+                || own != cohort
+                || time <= *newest
+            {
+                break;
+            }
+            (*newest, count) = (time, count + 1);
+        }
+        if are_unerased {
+            let proven = ProvenTime::of(time);
+            self.proven[first..first + count].iter_mut().for_each(|it| *it = proven.max(*it));
+        }
+        cursor.next += count as Number;
+        count
+    }
+
     /// Takes every row to be unseen, for a resolver that begins again.
     pub fn forget_times(&mut self) {
         self.newest.fill(i64::MIN);

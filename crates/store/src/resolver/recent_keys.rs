@@ -87,14 +87,19 @@ impl RecentKeys {
         Some(Source((self.batches.len() as u32 - 1) * 2))
     }
 
-    /// The row cannot be found until [`Self::enter`].
+    /// Says whether one entry stands for the row, and so for all others of its batch, cohort and time. The row
+    /// cannot be found until [`Self::enter`].
     #[inline]
-    pub fn show(&mut self, source: Source, key: Key, cohort: Option<Cohort>) {
-        let Some(cohort) = cohort else { return self.insert(tag_of_key(key), source) };
+    pub fn show(&mut self, source: Source, key: Key, cohort: Option<Cohort>) -> bool {
+        let Some(cohort) = cohort else {
+            self.insert(tag_of_key(key), source);
+            return false;
+        };
         let cell = (source, cohort, key.time);
         if self.last != Some(cell) {
             self.gather(cell, key);
         }
+        self.last == Some(cell)
     }
 
     fn gather(&mut self, cell: Cell, key: Key) {

@@ -110,24 +110,30 @@ impl Sightings {
                 sources[batch as usize]
                     .get_or_insert_with(|| recent.list(batches[batch as usize].0.position()));
             }
-            let (mut row, mut table) = (0, self.table.write());
-            for run @ (series, _) in runs.each() {
-                table.show((&mut cursor, floor, are_unerased), run, |time, standing, cohort| {
-                    let (key, batch) =
-                        (Key { time, series }, of_row[row.min(of_row.len() - 1)] as usize);
+            let (mut run, mut row, mut table) = (0, 0, self.table.write());
+            while let Some(&series) = runs.series.get(run) {
+                let times = &runs.times[row..][..runs.length(run)];
+                let mut may_pass = runs.lengths.is_none() && of_row.len() == 1;
+                let terms = (&mut cursor, floor, are_unerased);
+                table.show(terms, (series, times), |time, standing, cohort| {
+                    let (key, is_suspect) = (Key { time, series }, standing != Standing::First);
+                    let batch = of_row[row.min(of_row.len() - 1)] as usize;
                     if let Some(Some(source)) = sources[batch] {
-                        recent.show(source.of_suspects(standing != Standing::First), key, cohort);
+                        may_pass &= recent.show(source.of_suspects(is_suspect), key, cohort);
                     }
-                    if standing != Standing::First {
-                        suspect(Suspect {
-                            key,
-                            batch: batches[batch].0.position(),
-                            standing,
-                            cohort,
-                        });
+                    if is_suspect {
+                        let batch = batches[batch].0.position();
+                        suspect(Suspect { key, batch, standing, cohort });
                     }
-                    row += 1;
+                    (may_pass, row) = (may_pass && !is_suspect, row + 1);
                 });
+                run += 1;
+                // The rows that follow in a batch are mostly just like this one, and the index has them already.
+                if may_pass {
+                    let later = (&runs.series[run..], &runs.times[row..]);
+                    let passed = table.pass((&mut cursor, are_unerased), times[0], later);
+                    (run, row) = (run + passed, row + passed);
+                }
             }
         }
         recent.enter();
@@ -257,12 +263,16 @@ struct Runs {
 }
 
 impl Runs {
+    fn length(&self, run: usize) -> usize {
+        self.lengths.as_ref().map_or(1, |lengths| lengths[run] as usize)
+    }
+
     /// Each run's series and times.
     fn each(&self) -> impl Iterator<Item = (Fingerprint, &[i64])> {
         let mut rest = &self.times[..];
         self.series.iter().enumerate().map(move |(run, &series)| {
             let times;
-            (times, rest) = rest.split_at(self.lengths.as_ref().map_or(1, |it| it[run] as usize));
+            (times, rest) = rest.split_at(self.length(run));
             (series, times)
         })
     }
