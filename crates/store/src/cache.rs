@@ -71,6 +71,8 @@ pub enum Subject {
     Page(u64),
     /// The batches that it has marks for.
     MarkedBatches(u64),
+    /// A filter of the keys that it names in each of those.
+    MarkedKeys(u64),
     /// How often the run of the log with this hash has been scanned without a block.
     Scans(u128),
     /// Its block.

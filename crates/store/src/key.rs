@@ -12,7 +12,7 @@ use arrow::{
     },
 };
 use tallyfold_model::{ColumnType, Result, TableSpec, TimeSpan};
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 
 /// Stands for some values: a lone number is itself, and anything else a hash of 128 bits. It has two
 /// halves so that it needs no more than a word's alignment.
@@ -87,6 +87,14 @@ pub struct Key {
     /// In microseconds, or 0 if the time column is no part of the key.
     pub time: i64,
     pub series: Fingerprint,
+}
+
+impl Key {
+    /// One of its hashes, for where a collision costs only time.
+    pub fn hash_with(self, seed: u64) -> u64 {
+        let words = [self.time as u64, hash_of(self.series)];
+        xxh3_64_with_seed(words.map(u64::to_le_bytes).as_flattened(), seed)
+    }
 }
 
 /// The positions of the columns that decide which of a table's rows count.

@@ -3,13 +3,9 @@
 use std::{collections::BTreeSet, ops::RangeInclusive};
 
 use tallyfold_model::TimeSpan;
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::{rows::Rows, search::Order};
-use crate::{
-    bloom::BloomFilter,
-    key::{Key, hash_of},
-};
+use crate::{bloom::BloomFilter, key::Key};
 
 /// A search may have to read every row, so a step makes only so many. That many are worth trying where
 /// keys have a time, since one then mostly costs a probe in a single block.
@@ -77,7 +73,7 @@ impl KeyFilter {
     fn insert(&mut self, key: Key) {
         const FILTER_BYTES_A_PERIOD: usize = 256;
         self.keys += 1;
-        self.hashes.insert(hash(key));
+        self.hashes.insert(key.hash_with(0));
         let series = key.series.low as i64;
         self.series = series.min(*self.series.start())..=series.max(*self.series.end());
         self.periods.insert(key.time >> self.dropped_bits);
@@ -90,7 +86,7 @@ impl KeyFilter {
     pub fn admits(&self, key: Key) -> bool {
         self.series.contains(&(key.series.low as i64))
             && self.periods.contains(&(key.time >> self.dropped_bits))
-            && self.hashes.may_have(hash(key))
+            && self.hashes.may_have(key.hash_with(0))
     }
 
     /// The times that it admits, in order.
@@ -98,8 +94,4 @@ impl KeyFilter {
         let firsts = self.periods.iter().map(|period| period << self.dropped_bits);
         firsts.map(|first| TimeSpan { first, last: first | !(-1 << self.dropped_bits) })
     }
-}
-
-pub fn hash(key: Key) -> u64 {
-    xxh3_64([key.time as u64, hash_of(key.series)].map(u64::to_le_bytes).as_flattened())
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use tallyfold_model::{Attempt, Code, KeySet, Result, Snapshot, Span, WriterId};
 
 use super::{
-    contested::{KeyFilter, hash},
+    contested::KeyFilter,
     election::{Election, Verdict},
     finds::Version,
     search::Search,
@@ -39,7 +39,7 @@ pub fn elect(
     // A part has the keys whose hashes leave some remainder.
     let mut parts = vec![(0, 1)];
     while let Some((remainder, divisor)) = parts.pop() {
-        let is_in_part = |key| divisor == 1 || hash(key) % divisor == remainder;
+        let is_in_part = |key: Key| divisor == 1 || key.hash_with(0) % divisor == remainder;
         match elect_part(search, (&filter, span), is_in_part, &mut election, &mut give) {
             Err(error) if error.code == Code::TooLarge && divisor < MOST_PARTS => {
                 // This drops the rows that it has been offered.

@@ -20,7 +20,9 @@ use super::{
 use crate::{
     batch::{BatchRange, Position, last_of},
     blobs::Blobs,
+    bloom::BloomFilter,
     cache::Subject,
+    key::Key,
 };
 
 /// The list's folder within its shard's.
@@ -151,6 +153,30 @@ impl Superseded {
                 Ok((batches, bytes))
             })?;
         if marked.binary_search(&batch).is_err() {
+            return Ok(None);
+        }
+        Ok(loaded.map_or_else(|| self.load_page(hash), Ok)?.get(&batch).cloned())
+    }
+
+    /// The same, unless the page is seen to say nothing of one key of that batch. Few rows that are corrected
+    /// have been corrected before, and a filter of a page's keys takes a twelfth of its memory.
+    pub(super) fn load_for_key(
+        &self,
+        hash: u64,
+        batch: Position,
+        key: Key,
+    ) -> Result<Option<Arc<BatchMarks>>> {
+        let mut loaded = None;
+        let marked =
+            self.context.cache.get_or_make((self.shard, Subject::MarkedKeys(hash)), || {
+                let batches = loaded.insert(self.load_page(hash)?).iter();
+                let rows = batches
+                    .flat_map(|(batch, marks)| marks.keys().map(|key| key.hash_with(batch.0.0)));
+                let filter = BloomFilter::of(rows.collect());
+                let bytes = filter.heap_bytes();
+                Ok((filter, bytes))
+            })?;
+        if !marked.may_have(key.hash_with(batch.0.0)) {
             return Ok(None);
         }
         Ok(loaded.map_or_else(|| self.load_page(hash), Ok)?.get(&batch).cloned())

@@ -286,7 +286,7 @@ impl Superseded {
             marks: all.of_key(key).copied().collect(),
             repeats: Vec::from_iter(all.winner_of(key).map(|winner| Repeat { key, winner })),
         };
-        let load = |page| self.load_batch(page, batch);
+        let load = |page| self.load_for_key(page, batch, key);
         let (stored, recent) =
             self.read(batch, needs, load, |all| all.get(&batch).map(|it| pick(it)))?;
         let mut own = stored.flatten().map(|it| pick(&it)).unwrap_or_default();
