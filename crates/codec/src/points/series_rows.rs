@@ -65,11 +65,14 @@ impl<'a> Steps<'a> {
         match gaps {
             Some(0) => {}
             Some(_) => {
-                let starts = [band.start].into_iter().chain(ticks.iter().map(|tick| tick + 1));
-                starts
-                    .zip(ticks.iter().chain([&band.end]))
-                    .flat_map(|(start, &end)| start..end)
-                    .for_each(name)
+                let mut next = band.start;
+                for &tick in ticks {
+                    if tick != next {
+                        (next..tick).for_each(&mut name);
+                    }
+                    next = tick + 1;
+                }
+                (next..band.end).for_each(name);
             }
             None => ticks.iter().for_each(|&tick| name(tick)),
         }
