@@ -42,6 +42,7 @@ One run each, of an unoptimised build on six cores.
 | failed queries | 1,085 | 0 |
 | the old and the new disks at the end, % | 100; 5 | 87 to 91; 37 |
 
+A second run of the second script, of a release build on a busy machine, held too, and ended with the old disks at 85% and 91%.
 The first two lines come from one home and the quicker hand-over alone, since no disk is tight there.
 The old partitions still get 3% of the rows each, which are the late batches and the corrections.
 
@@ -55,4 +56,5 @@ The old partitions still get 3% of the rows each, which are the late batches and
 
 - A table without a time in its key has slots that never change hands. Its rows use up a full partition's reserve.
 - A producer that is too heavy for one partition, or whose batches never repeat their keys, hands nothing over while the disks have room. `problems` names the partition that stays overloaded.
+- On disks as small as that script's, the reserve is less than one flush. The fuller partition then keeps its corrections in the WAL, and `problems` says that it is not flushed.
 - A forecast goes by the last hour, so it does not foresee the next step of expiry.
