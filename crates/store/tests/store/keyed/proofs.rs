@@ -1,14 +1,15 @@
 //! A shard says of which series it has rows, and never on the word of a row that is not there for good.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
+use arrow::array::{ArrayRef, Int64Array};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Random};
 use tallyfold_host::MemoryMachine;
 use tallyfold_model::*;
 use tallyfold_store::StoreConfig;
 
 use super::{model::*, replica::*};
-use crate::world::{rest, tiny};
+use crate::world::{SHARD, rest, tiny};
 
 const SECOND: i64 = 1_000_000;
 
@@ -57,6 +58,20 @@ async fn an_old_disk_proves_nothing_by_rows_that_have_been_erased_since() {
     assert_eq!(tokio::join!(replica.proven_meters(&model), feed).0, BTreeSet::from([1, 3]));
     replica.check_recovers(&model, &replica).await;
     assert_eq!(replica.proven_meters(&model).await, BTreeSet::from([1, 3]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_proof_ends_in_the_moment_in_which_its_erasure_is_ordered() {
+    let (mut model, replica) = start(0).await;
+    save(&mut model, &replica, &[1, 2], 10).await;
+    replica.check_recovers(&model, &replica).await;
+    let meter: [ArrayRef; 1] = [Arc::new(Int64Array::from(vec![2]))];
+    assert!(replica.store.has_series(SHARD, &meter, 1).await.value(0));
+    model.newest.0 += 1;
+    model.delete(Some(2), model.newest.previous());
+    model.order_erasure();
+    replica.feed(&model);
+    assert!(!replica.store.has_series(SHARD, &meter, 1).await.value(0));
 }
 
 /// The shard is asked at once after each change, and with so few rows it must know of just the right meters.
