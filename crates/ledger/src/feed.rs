@@ -424,7 +424,9 @@ fn news(view: &View, partition: PartitionId, after: Snapshot, limit_bytes: usize
         let sealed = state.seals.of(shard).sealed;
         news.sealed.extend((after < sealed).then_some((shard.table, sealed)));
         let entries = view.entries(shard, rest(&news), limit_bytes, bytes_of)?;
-        news.entries.extend(entries.into_iter().map(|entry| (shard.table, entry)));
+        // A store does not keep where a part's rows stood, which may be most of its entry.
+        news.entries
+            .extend(entries.into_iter().map(|it| (shard.table, Entry { part: None, ..it })));
         news.cut_at(limit_bytes);
     }
     for shard in state.retracted.changed_shards(partition, after) {

@@ -63,7 +63,7 @@ pub struct Progress {
     /// From the cursor on. It ends early if there is too much for one update.
     pub span: Span,
     /// Every batch committed in the span, of every table that still exists, in order, unless it is sealed.
-    /// The table's tombstones are among them, under [their own id](TableId::tombstones).
+    /// The table's tombstones are among them, under [their own id](TableId::tombstones). None has its [`Entry::part`].
     pub entries: Vec<(TableId, Entry)>,
     /// The tombstones of the span, oldest first.
     pub tombstones: Vec<(TableId, Tombstone)>,

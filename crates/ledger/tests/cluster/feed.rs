@@ -1,6 +1,6 @@
 //! What workers are told, and what a gateway can read of the past.
 
-use tallyfold_ledger::{Cursor, Follower, Step, Update};
+use tallyfold_ledger::{Commit, Cursor, Follower, Outcome, Route, Step, Update};
 use tallyfold_model::*;
 use tokio::time::{Instant, sleep};
 
@@ -44,6 +44,24 @@ async fn a_poll_wakes_for_its_own_partition_alone_and_at_once_if_someone_waits()
     let saved = Instant::now();
     assert_eq!(seqs(&step(follower, &mut cursor).await), [6]);
     assert!((ms(50)..ms(500)).contains(&saved.elapsed()), "nobody waits, so it lingers");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_worker_is_not_sent_where_the_rows_of_a_part_stood() {
+    let cluster = Cluster::new(1, 9, 6, |_| {}).await;
+    let writer = Writer::open(cluster.ledger(0)).await;
+    let key = PrimaryKey { name: "k_pkey".into(), columns: vec![0], version_column: None };
+    let keyed = Step::CreateTable(TableSpec { primary_key: Some(key), ..table("k") });
+    soon(writer.ledger.transact(keyed.into())).await.unwrap();
+    let part = Part { batch_digest: Digest([1; 16]), batch_rows: 400, positions: vec![1; 50] };
+    let route =
+        Route { last_cession: Snapshot::EMPTY, newest_unreserved: None, part: Some(part.into()) };
+    let mut commit = Commit { route: Some(route), ..writer.request(0) };
+    commit.shard.table = writer.ledger.catalog().table("k").unwrap().id;
+    assert!(matches!(soon(writer.ledger.commit(commit)).await, Ok(Outcome::Saved(_))));
+    let update = step(&cluster.nodes[&8].follower, &mut Cursor::new()).await;
+    let entries = update.partitions.iter().flat_map(|progress| &progress.entries);
+    assert!(entries.map(|(_, entry)| entry.part.is_none()).eq([true]));
 }
 
 #[tokio::test(start_paused = true)]
