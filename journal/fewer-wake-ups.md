@@ -59,3 +59,8 @@ The machine had a load of 60 to 90, and optimised builds were rationed, so the C
 - **Keeping the predictions of a history that went through a gateway.** A series' second and third values cost about 0.4 bits more than later ones, and the search for their units 2% of the CPU. That is most of what separates a copy's 1.12 B from its entropy of 1.05 in a short run. It passes within three minutes.
 
 By arithmetic the full scale now takes 1.22 times its floor by day and 1.25 by night, when the floor is lower. Of the excess by night, packets' headers are 0.14, copies 0.04, the ledger 0.045, and the feed and queries 0.025.
+
+## The price of one code for a packet
+
+In a starved run of `corrected` at the full scale, connections took 1.5 cores, while the ledger and the feed moved 1.4 MB/s. A byte that is guessed wrongly takes eleven decisions of the coder, where the former frames took three.
+Guessing now ends once a body has saved less than an eighth past its first 128 bytes. At about 100 ns for such a byte at each end, that is where a share of the bytes and a share of the CPU weigh the same. Its gain was not measured.

@@ -42,3 +42,27 @@ NULLs took a bit for each row. They are now coded by the series' last row and th
 
 A status becomes a label, so each change is a new series and two jumps. Modelling texts as measures would spare an eighth of such a feed.
 A topic in which each meter keeps its moment could be coded by the series' last time, for a sixth less.
+
+With the readings of the Swiss homes, whose entropy is not known, a plain row takes 0.85 B, and a correction 3.6. The float and the NULLs then add 0.70 and 0.26 B, as they add 0.65 and 0.23 above.
+
+## A keyed topic misses its mark
+
+`bench --scale small --variant kafka-corrected` should take 400 KB/s. These are single runs on a busy machine, and no answer was wrong.
+
+| KB/s | all | copies | ledger | feed | queries | headers |
+| --- | --- | --- | --- | --- | --- | --- |
+| `kafka` on `f42ef69f`, with 6 h of history | 851 | 218 | 3 | 1 | 604 | 23 |
+| `kafka-corrected`, with 6 h, in its second round; two runs | 471, 496 | 275, 287 | 14, 18 | 5, 7 | 141, 145 | 35, 39 |
+| the same in its fourth round, without queries | 257 | 195 | 24 | 8 | | 29 |
+| on twelve nodes in its second round, without queries | 191 | 171 | 3 | 1 | | 16 |
+| with 48 h, on `5d674168` | 452 | 207 | 40 | 14 | 86 | 104 |
+
+**The last run does not count.** Its history took 163 s to load, mostly in the resolver, and 93% of its queries were refused because the workers were behind. It had six cores, which builds shared. Why a second round's copies are so much larger than a fourth's is not known.
+
+The key ends the strays, and with them three quarters of the queries' bytes. The rest is placement. Four producers are too heavy for four of eight partitions, so the review deals each one's new keys to three to five.
+Every batch then enters at a gateway and has as many parts. That makes three copies where a home sends two, which is 177 KB/s at their entropy. Each part's positions go through the ledger, and each district has a sample in every partition.
+With those 177, queries of 140, headers of 35 and a ledger of 24 to 40, this placement's floor is 376 to 392. Copies are 10 to 17% above their entropy, so a steady run should take 400 to 425.
+
+On twelve nodes each producer has one partition, and no parts. Keeping to that on 24 would meet the mark, and leave half of the workers without rows, so it was not done.
+
+The feed [no longer has](../crates/ledger/src/feed.rs) a part's positions or its batch's digest, which no store keeps. By arithmetic that spares 7 to 12 KB/s here.

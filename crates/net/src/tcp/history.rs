@@ -15,6 +15,9 @@ const MOST_LOST_BYTES: usize = 8;
 /// or after so many wrong guesses in a row. A hash and its neighbours must not end it. The more
 /// it has saved, the longer it goes on, or one odd record would leave the rest of a list uncoded.
 const MOST_WRONG_IN_A_ROW: usize = 28;
+/// Past a trial of so many bytes it must also save one part in so many, or it is not worth its time.
+const TRIAL_BYTES: usize = 128;
+const LEAST_SAVED_ONE_IN: usize = 8;
 const REMEMBERED_BYTES: usize = 1024;
 const REMEMBERED_STARTS: usize = 4;
 /// A byte is *near* if it is above its guess by a number of so many bits.
@@ -132,7 +135,8 @@ impl History {
         while bytes.len() < most_guesses {
             let spent_bytes = coder.filled_bytes() - filled_bytes;
             let patience = MOST_WRONG_IN_A_ROW + bytes.len().saturating_sub(spent_bytes) / 2;
-            if wrong >= patience || spent_bytes >= bytes.len() + MOST_LOST_BYTES {
+            let owed_bytes = bytes.len().saturating_sub(TRIAL_BYTES) / LEAST_SAVED_ONE_IN;
+            if wrong >= patience || spent_bytes + owed_bytes >= bytes.len() + MOST_LOST_BYTES {
                 break;
             }
             let (place, byte) = (self.at(at), body.get(bytes.len()).copied().unwrap_or(0));
