@@ -346,11 +346,11 @@ mod tests {
     #[test]
     fn a_long_body_that_would_shrink_only_a_little_is_mostly_sent_as_it_is() {
         let mut chance = SmallRng::seed_from_u64(1);
-        let mut byte = |at: usize| if at.is_multiple_of(16) { 0 } else { chance.random() };
+        let mut byte = |at: usize| if at.is_multiple_of(8) { 0 } else { chance.random() };
         let frames =
-            Vec::from_iter((0..20).map(|_| request(0, (0..4000).map(&mut byte).collect())));
+            Vec::from_iter((0..40).map(|_| request(0, (0..16_000).map(&mut byte).collect())));
         let sizes = send(frames.chunks(1), true);
-        assert!(sizes.iter().all(|&size| size > 3950), "{sizes:?}");
+        assert!(sizes.iter().all(|&size| size > 15_500), "{sizes:?}");
     }
 
     #[test]
