@@ -16,7 +16,6 @@ use tallyfold_model::{
 
 use crate::{
     Claim, Commit, HandOver, KeySearch, Ledger,
-    exceptions::names_any,
     rules::{Command, Finding, KeyChange, LogPosition, dropped},
     storage::View,
 };
@@ -146,7 +145,7 @@ impl Ledger {
     }
 
     /// The keys whose owners have changed after a snapshot, and the snapshot through which that is known, unless
-    /// it is too long ago. They are those that had an owner, or else those that had this one.
+    /// it is too long ago. Plain new keys are left out, and so are those that do not concern an owner that is given.
     pub fn changed_keys(
         &self,
         table: TableId,
@@ -154,10 +153,8 @@ impl Ledger {
         after: Snapshot,
     ) -> Option<(Vec<KeyFingerprint>, Snapshot)> {
         let view = self.0.view().ok()?;
-        let was_owned = |before: &Owners| owner.is_none_or(|it| names_any(before, &[it]));
-        let keys = view.recent_changes(after, |it| {
-            (it.table == table && it.before.as_ref().is_some_and(was_owned)).then_some(it.key)
-        });
+        let owners = owner.as_ref().map(std::slice::from_ref);
+        let keys = view.recent_changes(after, owners, |it| (it.table == table).then_some(it.key));
         Some((keys?, view.head.snapshot()))
     }
 

@@ -35,9 +35,10 @@ impl BatchKeys {
     /// The first and the last time of each key among some rows.
     pub fn times_by_key(
         &self,
-        rows: impl Iterator<Item = u32>,
+        rows: impl ExactSizeIterator<Item = u32>,
     ) -> FxHashMap<KeyFingerprint, TimeSpan> {
         let mut spans = FxHashMap::<_, TimeSpan>::default();
+        spans.reserve(rows.len().min(KEYS_IN_A_COMMAND / 2));
         for (key, time) in
             rows.map(|row| (self.fingerprints[row as usize], self.times[row as usize]))
         {

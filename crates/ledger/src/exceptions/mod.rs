@@ -30,10 +30,8 @@ pub(crate) type ExceptionNews = Option<Vec<(TableId, KeyFingerprint, Option<Owne
 
 /// The news for the holder of some partitions.
 pub(crate) fn news(view: &View, seen: Option<Snapshot>, held: &[PartitionId]) -> ExceptionNews {
-    let changes = view.recent_changes(seen?, |it| {
-        let concerns = [&it.before, &it.after].into_iter().flatten().any(|it| names_any(it, held));
-        concerns.then(|| (it.table, it.key, it.after.clone()))
-    });
+    let changes =
+        view.recent_changes(seen?, Some(held), |it| Some((it.table, it.key, it.after.clone())));
     changes.filter(|changes| changes.len() <= MOST_CHANGES_A_PAGE)
 }
 

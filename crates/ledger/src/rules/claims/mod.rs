@@ -180,8 +180,8 @@ impl Ownership {
             return false;
         };
         let last_time = commit.zone_map.times.map_or(i64::MAX, |times| times.last);
-        let concerns = |&(at, from): &_| route.last_cession < at && from <= last_time;
-        route.last_cession < ownership.forgotten || ownership.cessions.iter().any(concerns)
+        let mut later = ownership.cessions.iter().rev().take_while(|it| route.last_cession < it.0);
+        route.last_cession < ownership.forgotten || later.any(|&(_, from)| from <= last_time)
     }
 
     /// Notes the times of a commit that counts.
