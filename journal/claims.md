@@ -1,5 +1,7 @@
 # All versions of a key meet in one partition
 
+*Workers now [know their own keys](own-keys.md), and that entry has today's hand-over.*
+
 **The problem.** A shard decides by itself which of a key's rows counts. That is right only if it has them all, and until now a batch could go anywhere: to its producer's home, or to any partition while that was away.
 A hash of the key would bring them together, but every batch would then lie in every partition. Deltas, `cluster_by` and finishing per-meter queries on the spot all rest on a collector's rows staying together.
 

@@ -1,5 +1,7 @@
 # A look-up of owners waits for no feed
 
+*The lists of ceded keys that this entry names have since [gone](own-keys.md).*
+
 **The problem.** With corrections, the small scale's p99 of writes was 292 ms, against about 180 without a key. Three in ten batches at a worker look a key up, and each then waited until the worker's feed had reached the gateway's snapshot.
 That snapshot is no news for the worker, so its poll stayed held until its partition's next commit, or for 150 ms. Each look-up also began with three probes of the producer's home.
 

@@ -71,7 +71,27 @@ With everything in one search the model ran out of memory. It has three now, and
 
 ## What it gains
 
-@@GAINS@@
+The slice with seed 11, one run each. The machine was building and testing meanwhile, so the cores are rough and the latencies say little. Each build has all the release's other changes up to it, so no row is one change's gain alone. No answer was wrong.
+
+| | KB/s | of which the ledger | cores | history, s | writes that failed |
+| --- | --- | --- | --- | --- | --- |
+| `f42ef69f`, before | 2,880 | 1,570 | 3.87 | 51 | 37% |
+| `41545b95`: the proof by rows, the lead, claims of some times | 744 | 59 | 2.42 | 33 | none |
+| `5d674168`: parts through the gateway too | 714 | 49 | 2.03 | 30 | none |
+
+The counts are each one change's, and come from the new metrics `keys_…`. Those before are from an earlier trial on cores that let the old code settle, after 85 and 200 s.
+
+| the slice | before | after | by |
+| --- | --- | --- | --- |
+| refused commits a second | 42 to 67 | 0 | the lead, and exceptions in the feed |
+| keys that workers look up after a start | 4 million | about 35,000 | the proof by rows |
+| parts a second | 165 to 219 | 36 to 44 | hand-over at the first row, claims of some times, and one home for a producer |
+| parts in the history | 40,000, by arithmetic | about 3,000 | claims of some times |
+
+Workers look up about 25 keys a second, before open pasts were closed. The first 20 s have 3,000 more parts, for the meters that moved after the history's last round.
+
+One run of `5d674168` at the full scale had no storm, and carried 1.9 million readings a second on 21.8 cores and 9.1 MB/s, of which the ledger took 0.97. Compilers had a third of the machine, so 9% of its writes failed, and it settles no mark.
+**It showed one more cost that the slice hides.** Each worker's page went through the whole ring, which took 0.4 cores or more in the history. The ring has an index by partition now.
 
 ## Not done
 
