@@ -142,7 +142,7 @@ impl Export {
                 hit.filter(|&group| !members.of(group).is_disjoint(&fresh)).collect();
             for (into, from) in news.number(&whole.keys().columns(&hit)?)?.into_iter().zip(hit) {
                 if let StateColumn::Members(news) = &mut news.states_mut()[*state] {
-                    news.include(into, &(members.of(from) & &fresh));
+                    news.include(into, &(members.of(from) & &*fresh));
                 }
             }
         }

@@ -22,30 +22,36 @@ use crate::{
 pub struct StraySet {
     table: Arc<Table>,
     fingerprinting: Fingerprinting,
-    list: Vec<u64>,
+    list: Arc<[u64]>,
     sorted: Vec<u64>,
-    numbered: Mutex<Option<Numbered>>,
+    /// All versions share it, since tasks that overlap name different ones.
+    numbered: Arc<Mutex<Option<Numbered>>>,
 }
 
-/// The numbers that the first entries of a dictionary have for the first strays of a list.
-#[derive(Clone)]
+/// The numbers that the first entries of a dictionary have for the version that was last used.
 struct Numbered {
     dictionary: Arc<KeyDictionary>,
     entries: usize,
-    strays: usize,
+    list: Arc<[u64]>,
     numbers: Arc<RoaringBitmap>,
 }
 
 impl StraySet {
+    /// The first version, which is empty.
+    pub(super) fn new(table: Arc<Table>, fingerprinting: Fingerprinting) -> Self {
+        let (list, sorted, numbered) = Default::default();
+        Self { table, fingerprinting, list, sorted, numbered }
+    }
+
     /// Another version of the same list.
-    fn with_list(&self, list: Vec<u64>) -> Self {
-        let (mut sorted, numbered) = match list.get(self.list.len()..) {
-            Some(more) => ([&self.sorted, more].concat(), self.numbered.lock().clone()),
-            None => (list.clone(), None),
+    pub(super) fn with_list(&self, list: Vec<u64>) -> Self {
+        let mut sorted = match list.get(self.list.len()..) {
+            Some(more) => [&self.sorted, more].concat(),
+            None => list.clone(),
         };
         sorted.sort();
         let (table, fingerprinting) = (self.table.clone(), self.fingerprinting);
-        Self { table, fingerprinting, list, sorted, numbered: numbered.into() }
+        Self { table, fingerprinting, list: list.into(), sorted, numbered: self.numbered.clone() }
     }
 
     /// The list as it was when it had so many strays.
@@ -68,25 +74,43 @@ impl StraySet {
     pub fn numbers(&self, dictionary: &Arc<KeyDictionary>) -> Result<Arc<RoaringBitmap>> {
         let mut numbered = self.numbered.lock();
         let known = numbered.take().filter(|it| Arc::ptr_eq(&it.dictionary, dictionary));
-        let (entries, strays) = (dictionary.len(), self.list.len());
-        let (known_entries, known_strays, mut numbers) =
-            known.map_or((entries, 0, Arc::default()), |it| (it.entries, it.strays, it.numbers));
-        if known_strays < strays {
-            *Arc::make_mut(&mut numbers) |= self.numbers_since(known_strays as u32, dictionary)?;
+        let (entries, list) = (dictionary.len(), self.list.clone());
+        let (known_entries, known, mut numbers) = match known {
+            Some(it) => (it.entries, it.list, it.numbers),
+            None => (entries, Arc::default(), Arc::default()),
+        };
+        if known.len() < list.len() {
+            *Arc::make_mut(&mut numbers) |=
+                self.matching(list[known.len()..].to_vec(), dictionary)?;
+        } else if known.len() > list.len() {
+            let mut later = known[list.len()..].to_vec();
+            later.retain(|it| self.sorted.binary_search(it).is_err());
+            *Arc::make_mut(&mut numbers) -= self.matching(later, dictionary)?;
         }
         if known_entries < entries {
             let all = self.sought(&self.sorted);
             *Arc::make_mut(&mut numbers) |= dictionary.matching_after(known_entries, &all)?;
         }
         let dictionary = dictionary.clone();
-        Ok(numbered.insert(Numbered { dictionary, entries, strays, numbers }).numbers.clone())
+        Ok(numbered.insert(Numbered { dictionary, entries, list, numbers }).numbers.clone())
     }
 
     /// The numbers of those that were listed after an earlier version.
-    pub fn numbers_since(&self, version: u32, dictionary: &KeyDictionary) -> Result<RoaringBitmap> {
-        let mut later = Vec::from_iter(self.list.iter().skip(version as usize).copied());
-        later.sort_unstable();
-        dictionary.matching(&self.sought(&later))
+    pub fn numbers_since(
+        &self,
+        version: u32,
+        dictionary: &Arc<KeyDictionary>,
+    ) -> Result<Arc<RoaringBitmap>> {
+        if version == 0 {
+            return self.numbers(dictionary);
+        }
+        let later = Vec::from_iter(self.list.iter().skip(version as usize).copied());
+        self.matching(later, dictionary).map(Arc::new)
+    }
+
+    fn matching(&self, mut strays: Vec<u64>, dictionary: &KeyDictionary) -> Result<RoaringBitmap> {
+        strays.sort_unstable();
+        dictionary.matching(&self.sought(&strays))
     }
 
     fn sought<'a>(&'a self, fingerprints: &'a [u64]) -> Sought<'a> {
@@ -128,8 +152,7 @@ impl StrayLists {
         let (key, length) = ((origin, directory, partition), listing.strays as usize);
         let empty = || {
             let table = self.follower.catalog().tables.get(&table)?.clone();
-            let (list, sorted, numbered) = Default::default();
-            Some(Arc::new(StraySet { table, fingerprinting, list, sorted, numbered }))
+            Some(Arc::new(StraySet::new(table, fingerprinting)))
         };
         let unknown = || Error::unavailable(format!("table {table} is unknown here"));
         let known = self.known.get(&key).or_else(empty).ok_or_else(unknown)?;

@@ -1,7 +1,7 @@
 //! Finds the values of a dictionary that have some fingerprints.
 //!
 //! A large fleet has new strays every second, and to go through all values for each would take a worker
-//! milliseconds. So once there are any, the values are put in buckets by fingerprint, for four bytes each.
+//! milliseconds. So once there are any, the values are put in buckets by fingerprint, for five bytes each.
 
 use arrow::array::ArrayRef;
 use roaring::RoaringBitmap;
@@ -10,7 +10,7 @@ use tallyfold_model::{Result, Table};
 use super::numbering::{Entries, KeyDictionary};
 use crate::fingerprint::Fingerprinting;
 
-const VALUES_A_BUCKET: usize = 16;
+const VALUES_A_BUCKET: usize = 4;
 /// The buckets are made again once they lack one in so many of the values.
 const REBUILD_AT_ONE_IN: usize = 32;
 const VALUES_AT_ONCE: usize = 8192;

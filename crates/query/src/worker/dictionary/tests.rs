@@ -8,7 +8,12 @@ use tallyfold_model::{
 use tallyfold_store::{RemovalNews, Store, StoreConfig};
 
 use super::*;
-use crate::{QueryConfig, recent::Recent, worker::scan::Scanner};
+use crate::{
+    QueryConfig,
+    fingerprint::Fingerprinting,
+    recent::Recent,
+    worker::{scan::Scanner, strays::StraySet},
+};
 
 const SHARD: Shard = Shard { table: TableId(1), partition: PartitionId(0) };
 const DAY: i64 = TimeSpan::MICROS_PER_DAY;
@@ -124,4 +129,23 @@ async fn a_dictionary_that_is_ahead_of_its_rows_keeps_its_numbers_through_an_era
 #[tokio::test(start_paused = true)]
 async fn a_dictionary_that_is_ahead_of_its_rows_keeps_its_numbers_through_an_expiry() {
     numbers_outlast(|store| store.expire(SHARD, RetentionWatermark(2 * DAY))).await;
+}
+
+#[test]
+fn versions_of_a_list_of_strays_have_their_own_numbers_in_any_order() {
+    let dictionary = KeyDictionary::new(Lineage(1), &arrow::datatypes::DataType::Int64);
+    let dictionary = Arc::new(dictionary.unwrap());
+    // A meter is its own number and fingerprint, and the first stray is listed twice.
+    let list = Vec::from_iter((0..40).chain([0]).chain(40..60).map(|nth| nth * 397 % 1000));
+    let longest = StraySet::new(table().into(), Fingerprinting::Wide).with_list(list.clone());
+    let longest = Arc::new(longest);
+    for (length, meters) in [(20, 500), (61, 500), (5, 510), (45, 700), (0, 800), (61, 1000)] {
+        dictionary.add(&(Arc::new(Int64Array::from_iter_values(0..meters)) as ArrayRef)).unwrap();
+        for since in [0, length / 2] {
+            let held = list[since..length].iter().filter(|&&it| it < meters as u64);
+            let expected = roaring::RoaringBitmap::from_iter(held.map(|&it| it as u32));
+            let numbers = longest.earlier(length).numbers_since(since as u32, &dictionary);
+            assert_eq!(*numbers.unwrap(), expected, "{since}..{length} of {meters} meters");
+        }
+    }
 }
