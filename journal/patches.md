@@ -83,6 +83,9 @@ What remains is spread thin, and is mostly the price of cold code: each worker r
 | A shard counts its batches by those that do not count. | 3 |
 | Slow refreshes are not taken for rare ones, so gateways under load still share them. | not measured |
 
+At the full scale, on a machine that builds overloaded, the queries then moved 538 KB/s.
+In its warm-up workers spent 37 core-seconds on finding the numbers of strays, since each first asking began afresh, and so did each task that named an earlier version of the list. Now [all versions share them](../crates/query/src/worker/strays.rs). That gain was not measured.
+
 **Not built.**
 
 - Under a key, any batch may supersede a district's rows, so a dashboard of one district asks every partition. It is cheap only while a wider partial serves it. Sharing one partial among such dashboards would first count the districts by a scan, at the worst moment.
