@@ -35,7 +35,7 @@ Only the first and the last were run. The others' figures are arithmetic.
 ## What it gains
 
 `cargo run --release -p tallyfold-store --example corrections -- MINUTES` times one shard of the full scale. It empties the CPU's caches before each batch, and counts the wall time beyond that of a batch without
-corrections, so a step's fixed costs are in it. The machine had a load of 40 to 100 on 32 cores, and each figure is the middle of three rounds in one run.
+corrections, so a step's fixed costs are in it. The machine had a load of 40 to 130 on 32 cores, and each figure is the middle of three rounds in one run.
 
 | µs a correction | before: 30 in a collector's batch | 1,000 in the editor's | after: 30 | 1,000 | 200,000 |
 | --- | --- | --- | --- | --- | --- |
@@ -43,12 +43,13 @@ corrections, so a step's fixed costs are in it. The machine had a load of 40 to 
 | the same after a restart | 256; 268 | 42; 45 | 89; 15 | 21; 13 | 4.6; 3.7 |
 | 20 minutes; two runs after | 101 | 52 | 30; 28 | 18; 13 | 5.3; 4.4 |
 | the same after a restart | 253 | 72 | 22; 72 | 18; 19 | 4.9; 4.7 |
-| 100 minutes: one full segment | | | 35 | 24 | 10 |
-| 200 minutes: two full segments | | | 97 | 99 | 15 |
-| the same after a restart | | | 176 | 339 | 14 |
+| 100 minutes: one full segment | 97 | 99 | 25 | 18 | 7.7 |
+| the same after a restart | 308 | 130 | 62 | 43 | 7.7 |
+| 200 minutes: two full segments | not run | | 57 | 44 | 9.6 |
+| the same after a restart | not run | | 147 | 123 | 14 |
 
-The last column is a batch that hits one district, and took 3.3 to 5.5 µs before. The first run after has only the blocks' guides. The second also has blocks that are laid out by the key, and the copies' guides, which that example
-does not reach, since its history is flushed. The last two rows have the filter of marks too.
+The last column is a batch that hits one district, and took 3.3 to 5.5 µs before, and 9 to 12 with a full segment. The first run after has only the blocks' guides. The second also has blocks that are laid out by the key, and the copies' guides, which that example
+does not reach, since its history is flushed. The last four rows have the filter of marks too, and a faster making of guides. Without those two, the editor's corrections took 408 µs after a restart at 100 minutes, which was worse than before.
 
 **The aim of 5 µs is missed,** except where corrections come by the thousand. What is left is flat: a dozen cache misses in the table, the index of recent keys, the list of batches, the marks and the guide, and some 300 µs for a cold step.
 
@@ -62,6 +63,8 @@ and 12,000 corrections a second on all replicas. Their allocations, reads and un
 - **Long runs.** A walk skipped the earlier series' ticks one by one, and a row's own time was a point read. A table with irregular times took 75 s for 480,000 rows. Ticks now have a length, and large blocks of such times are scanned as before.
 - **Marks outgrow the cache before guides do.** A mark takes 48 B in memory, so 200 minutes have 115 MB, and each correction asks whether its rival has one. A run for 270 minutes did not end in eight. A filter of each page's keys now spares
   most loads. The other pages still push guides out of a cache of 80 MB, which is what the last two rows show.
+- **Marks were first looked up for each key,** where the old search held a batch's for a whole block. Once a large batch's page had outgrown the cache, that decoded it for every key, and an `UPDATE` of 150,000 rows made its table
+  unreadable for 20 s. No test had such a page with so many corrections; an independent check found it.
 - **A batch with one key in two districts** reported only the first of them as changed, once each row had its own. The model's test caught it.
 
 ## How it is checked
