@@ -27,3 +27,27 @@ A rival's DDL no longer concerns a running statement. That reads the last snapsh
 | Let a lookup's text keep its cached result | It was so for a while, by accident. Such a text then held no place, and two tests of the places said so. |
 
 **A wrong guess.** We expected the change to delete some hundred lines. The types that say what was implicit take nearly as many as the checks that they replace.
+
+## Figures
+
+One node with a keyed table of 240,000 rows was asked through the PostgreSQL port, on a machine with a load of 90 to 240. The two release builds are a quarter of an hour apart, so they differ in other work too.
+
+| µs of CPU a statement, in three alternating runs | before | after |
+| --- | --- | --- |
+| a cached dashboard | 73, 49, 89 | 86, 68, 154 |
+| a dashboard with ever new windows | 933, 967, 1,100 | 333, 283, 483 |
+| a lookup with ever new keys | 2,680, 3,123, 2,627 | 3,003, 2,670, 2,967 |
+| an `INSERT` of one key | 9,350, 9,600, 6,950 | 7,350, 6,100, 6,200 |
+| an `UPDATE` of one key | 16,650, 16,950, 15,950 | 11,000, 11,250, 11,700 |
+| a repeated `INSERT` in a transaction | 50, 70, 78 | 65, 73, 103 |
+
+The first line looked like a loss. So both nodes then ran at once, and one client asked them in turn, in 10 to 16 slices. The debug builds differ in this change alone.
+
+| µs: the median slice, and the best | release, before | after | debug, before | after |
+| --- | --- | --- | --- | --- |
+| a cached dashboard | 261; 98 | 255; 170 | 263; 146 | 275; 156 |
+| a lookup | 2,137; 1,602 | 2,541; 1,373 | 6,227; 5,039 | 5,269; 3,361 |
+| a repeated `INSERT` | 47; 45 | 56; 54 | 202; 163 | 244; 174 |
+
+Dashboards and lookups differ by less than the noise, which is too large to rule a small loss out. **A transaction's repeated `INSERT` takes a fifth more.**
+It is bound twice, first to learn that it needs no read of the ledger. To keep that first plan gained nothing, at 248 µs, and was taken out.

@@ -38,3 +38,19 @@ The first run's rows are staged in batches of 8 MiB, and a correction makes one 
 
 A stale row is also left out if the key's row was deleted or retracted, since an erasure must find no copy, and if the statement sets the version column, since the stale version might win.
 Otherwise it stays as a superseded version. It shows only if somebody retracts the statement's later batch and not its earlier one.
+
+## Figures
+
+These are from `benchmarks/large-update-never-ends.py`, one run each of a release build, with 12 nodes on a busy machine. The earlier run had three cores and this one six. No checked answer was wrong.
+
+| | before | after |
+| --- | --- | --- |
+| the `UPDATE` beside corrections | did not end in 90 s | 4.4 s |
+| the same without them | 37 s | 4.4 s |
+| the longest wait of a live batch | 23 s | 0.18 s |
+| of a lookup; a dashboard, after the commit | | **3.2 s; 4.8 s** |
+
+**The mark of 2 s for every request is missed.** All 1.7 million rows arrive in one snapshot, and no reader of their shards passes the resolver until it has marked the rows that they supersede.
+That needs bulk rows to be resolved before their commit. Corrections that make the `WHERE` false were not measured at this size.
+
+Four errors were planted: to overlook saved rows, to overlook removed ones, to leave no stale row out, and to let a later batch supersede whatever the versions are. The tests missed the last, and have one for it now. The simulation was tried on the third, and found it.

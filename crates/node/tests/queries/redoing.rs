@@ -20,6 +20,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_large_update_ends_beside_corrections", || beside_corrections().boxed_local()),
     ("redone_keys_are_as_if_the_statement_had_come_last", || like_a_later_run().boxed_local()),
     ("a_redone_key_keeps_no_copy_of_a_row_that_it_has_lost", || no_copies().boxed_local()),
+    ("a_stale_row_with_a_higher_version_does_not_count", || higher_version().boxed_local()),
     ("only_a_lone_statement_with_an_untold_count_is_redone", || not_redone().boxed_local()),
 ];
 
@@ -181,6 +182,16 @@ async fn no_copies() -> Result<()> {
     let batches = pages.try_concat().await?.into_iter().filter(|it| it.producer != "p");
     let written: u64 = batches.map(|it| u64::from(it.rows)).sum();
     ensure!(written == KEYS - 1, "the statement has stored {written} rows");
+    Ok(())
+}
+
+async fn higher_version() -> Result<()> {
+    let cluster = Cluster::start(&SETUP).await;
+    create(&cluster, "t", ", version_column = 'version'").await?;
+    let writes = begin(&cluster, "UPDATE t SET version = CASE v WHEN 1 THEN 99 ELSE 5 END").await?;
+    save(&cluster, "t", 2, [(2, 20, true, 2)]).await?;
+    commit(&cluster, writes, None).await?;
+    ensure!(rows_of(&cluster, "SELECT v, version FROM t WHERE k = 2").await? == json!([[20, 5]]));
     Ok(())
 }
 
