@@ -7,7 +7,7 @@ use hashbrown::HashMap;
 use tallyfold_codec::{BlockReader, Tile, Writer};
 use tallyfold_model::{Error, Result};
 
-use crate::blocks::Request;
+use crate::{blocks::Request, superseded::HeldMarks};
 
 /// The kept rows that count at a request's snapshot, and not at the other one of its delta.
 pub fn tiles_of(request: &Request) -> Result<Vec<Tile>> {
@@ -18,10 +18,13 @@ pub fn tiles_of(request: &Request) -> Result<Vec<Tile>> {
     kept.dedup_by_key(|row| (row.batch, row.key));
     let mut ceased = Vec::new();
     // The marks have the last word, since a row may have been revived, or marked twice.
-    for row in kept {
-        let (marks, _) = shard.folder.superseded.marks_of_key(row.batch, row.key, Some(needs))?;
-        let holds_at = |at| marks.iter().any(|mark| mark.holds_at(at));
-        ceased.extend((!holds_at(needs.first) && holds_at(needs.last)).then_some(row));
+    for own in kept.chunk_by(|a, b| a.batch == b.batch) {
+        let (list, held) = (&shard.folder.superseded, &mut HeldMarks::default());
+        for &row in own {
+            let (marks, _) = list.marks_of_key(row.batch, row.key, Some(needs), held)?;
+            let holds_at = |at| marks.iter().any(|mark| mark.holds_at(at));
+            ceased.extend((!holds_at(needs.first) && holds_at(needs.last)).then_some(row));
+        }
     }
     // Rows that were kept before an `ADD COLUMN` are narrower.
     ceased.sort_by_key(|row| row.values.num_columns());

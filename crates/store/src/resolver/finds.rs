@@ -18,7 +18,7 @@ use crate::{
     blocks::{Request, batch_of},
     key::{Key, fingerprints, versions_of},
     picked_rows::PickedColumn,
-    superseded::Mark,
+    superseded::{HeldMarks, Mark},
 };
 
 /// Rows are given on once there are so many, or their texts take so much.
@@ -82,6 +82,7 @@ pub struct Finds<'a> {
     picked: Vec<Picked>,
     columns: Vec<(usize, PickedColumn)>,
     text_bytes: usize,
+    held: HeldMarks,
     found: &'a mut dyn FnMut(Version) -> Result<()>,
 }
 
@@ -94,7 +95,7 @@ impl<'a> Finds<'a> {
         let mut floors = request.selection.watermarks.clone();
         floors.newest = RetentionWatermark::NONE;
         let room_for_text = keeps_values.then_some(MOST_KEPT_TEXT_BYTES);
-        let (finished, picked, columns, text_bytes) = Default::default();
+        let (finished, picked, columns, text_bytes, held) = Default::default();
         Self {
             rows,
             request,
@@ -105,8 +106,14 @@ impl<'a> Finds<'a> {
             picked,
             columns,
             text_bytes,
+            held,
             found,
         }
+    }
+
+    /// Lets go of the marks of the last unit or copy, so that a search holds those of only one.
+    pub fn turn_to_other_batches(&mut self) {
+        self.held = HeldMarks::default();
     }
 
     /// Takes a row that is known to be there.
@@ -131,7 +138,7 @@ impl<'a> Finds<'a> {
             return Ok(());
         }
         let (marks, is_repeated) =
-            self.rows.shard.folder.superseded.marks_of_key(position, key, None)?;
+            self.rows.shard.folder.superseded.marks_of_key(position, key, None, &mut self.held)?;
         if self.counting_at.is_some_and(|at| marks.iter().any(|mark| mark.holds_at(at))) {
             return Ok(());
         }

@@ -142,6 +142,7 @@ impl Search<'_> {
     ) -> Result<()> {
         let (source, takes) = (&stored.source, |it: &Batch| request.selection.takes_stored(it));
         let (folder, unit) = (&source.folder, &source.units()?[at]);
+        finds.turn_to_other_batches();
         let batches = || Result::<_>::Ok(&stored.batches()?[unit.places.clone()]);
         if !unit.is_block() {
             if batches()?.iter().any(takes) {

@@ -86,6 +86,7 @@ impl Search<'_> {
                 _ if finds.finished.len() == keys.len() => break,
                 Stop::Segment(segment) => self.in_segment((&request, &segment), sought, finds)?,
                 Stop::Logged(batch, place) => {
+                    finds.turn_to_other_batches();
                     let keys = match sought.covers(batch.span()) {
                         true => sought.candidates.keys_of(batch.id.position(), &finds.finished),
                         false => sought.during(None, &finds.finished),

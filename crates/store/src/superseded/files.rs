@@ -62,6 +62,11 @@ fn end_of_first_page(marks: &Marks, page_bytes: usize) -> Option<Position> {
     None
 }
 
+/// What a reader of many keys has loaded, by page and batch. A page that outgrows the cache would otherwise be
+/// decoded for each key.
+#[derive(Default)]
+pub struct HeldMarks(BTreeMap<(u64, Position), Option<Arc<BatchMarks>>>);
+
 impl Superseded {
     /// Takes in the last checkpoint, if there is a sound one.
     pub fn restore(&self) -> Result<()> {
@@ -165,7 +170,11 @@ impl Superseded {
         hash: u64,
         batch: Position,
         key: Key,
+        HeldMarks(held): &mut HeldMarks,
     ) -> Result<Option<Arc<BatchMarks>>> {
+        if let Some(marks) = held.get(&(hash, batch)) {
+            return Ok(marks.clone());
+        }
         let mut loaded = None;
         let marked =
             self.context.cache.get_or_make((self.shard, Subject::MarkedKeys(hash)), || {
@@ -176,10 +185,12 @@ impl Superseded {
                 let bytes = filter.heap_bytes();
                 Ok((filter, bytes))
             })?;
-        if !marked.may_have(key.hash_with(batch.0.0)) {
+        if loaded.is_none() && !marked.may_have(key.hash_with(batch.0.0)) {
             return Ok(None);
         }
-        Ok(loaded.map_or_else(|| self.load_page(hash), Ok)?.get(&batch).cloned())
+        let marks = loaded.map_or_else(|| self.load_page(hash), Ok)?.get(&batch).cloned();
+        held.insert((hash, batch), marks.clone());
+        Ok(marks)
     }
 
     /// Moves half of the recent marks into their pages, those with the most first, and gives the size

@@ -35,7 +35,7 @@ use tokio::sync::Notify;
 use self::{changes::Changes, lag::Lag};
 pub use self::{
     changes::{Change, Changed, Sign},
-    files::FOLDER,
+    files::{FOLDER, HeldMarks},
     marks::{BatchMarks, Mark, Marks, Repeat},
 };
 use crate::{
@@ -281,12 +281,13 @@ impl Superseded {
         batch: Position,
         key: Key,
         needs: Option<Needs>,
+        held: &mut HeldMarks,
     ) -> Result<(Vec<Mark>, bool)> {
         let pick = |all: &BatchMarks| BatchMarks {
             marks: all.of_key(key).copied().collect(),
             repeats: Vec::from_iter(all.winner_of(key).map(|winner| Repeat { key, winner })),
         };
-        let load = |page| self.load_for_key(page, batch, key);
+        let load = |page| self.load_for_key(page, batch, key, held);
         let (stored, recent) =
             self.read(batch, needs, load, |all| all.get(&batch).map(|it| pick(it)))?;
         let mut own = stored.flatten().map(|it| pick(&it)).unwrap_or_default();
@@ -310,7 +311,7 @@ impl Superseded {
         &self,
         batch: Position,
         needs: Option<Needs>,
-        load: impl Fn(u64) -> Result<Stored>,
+        mut load: impl FnMut(u64) -> Result<Stored>,
         pick: impl Fn(&Marks) -> T,
     ) -> Result<(Option<Stored>, T)> {
         let unusable =

@@ -124,3 +124,28 @@ async fn a_correction_reads_about_a_page_wherever_its_rival_lies() {
         fleet.replica.check(&fleet.model, span).await.unwrap();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_page_of_marks_that_outgrows_the_cache_is_not_read_for_each_key() {
+    const ROWS: i64 = 2000;
+    for segment_batches in [2, 1000] {
+        let config = StoreConfig { masks_budget_bytes: 192 << 10, block_rows: 1 << 17, ..tiny() };
+        let config = StoreConfig { segment_batches, quiet_segment_bytes: u64::MAX, ..config };
+        let replica = Replica::start(MemoryMachine::new(0), config).await;
+        let (model, random) = (Model::new(&[METER, TIME], Some(VERSION)), Random::seed_from_u64(0));
+        let mut fleet = Fleet { model, replica, random, rounds: 0, values: 0 };
+        for version in 0..4 {
+            // Marks of meters in a row would take hardly a byte.
+            let meters = (0..ROWS).map(|nth| 1000 * nth + nth * nth % 997);
+            let rows = meters.map(|meter| fleet.row(meter, 0, version)).collect();
+            let before = fleet.replica.machine.read_bytes();
+            fleet.save(0, rows).await;
+            fleet.replica.reader(&fleet.model, fleet.model.newest).await.unwrap();
+            let bytes_a_row = (fleet.replica.machine.read_bytes() - before) / ROWS as u64;
+            assert!(bytes_a_row < 500, "{bytes_a_row} bytes a row");
+            rest().await;
+        }
+        let span = Span { after: Snapshot(2), through: fleet.model.newest };
+        fleet.replica.check(&fleet.model, span).await.unwrap();
+    }
+}
