@@ -82,7 +82,8 @@ Entries name releases by commit, and the [changelog](../CHANGELOG.md) has their 
 | --- | --- | --- |
 | [claims](claims.md) | The ledger records each key's owner, so all versions of a key meet in one partition. | Yes |
 | [parts](parts.md) | A batch with rows for several owners is saved as parts of one commit. | Yes |
-| [key-pages](key-pages.md) | Directories keep fingerprints of 48 bits, as gaps in sorted pages. | Yes |
+| [key-pages](key-pages.md) | Directories keep fingerprints of 48 bits, as gaps in sorted pages. | In part. Look-ups now read [runs](directory-runs.md). |
+| [directory-runs](directory-runs.md) | Owners are looked up in tiered runs, which are derived from the ledger's journal. | Yes |
 | [look-ups-of-owners](look-ups-of-owners.md) | A worker's look-up of owners waits for no feed, and probes only for new keys. | Yes |
 | [superseded-rows](superseded-rows.md) | Each replica works out by itself which of a key's rows count, and scans mask the rest. | Yes |
 | [resolver-backlog](resolver-backlog.md) | The resolver divides its work by snapshots, and slows writers when it is behind. | Yes |
