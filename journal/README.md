@@ -20,6 +20,7 @@ Entries name releases by commit, and the [changelog](../CHANGELOG.md) has their 
 | [accepting-a-loss](accepting-a-loss.md) | `accept-loss` takes no empty disk for a witness, and revokes tokens that it cannot vouch for. | Yes |
 | [sealing](sealing.md) | Workers keep old batches' records in manifests, and the ledger keeps a digest and a filter. | Yes |
 | [admission](admission.md) | One rule admits a commit, and one lookup tells an identity's state. | Yes |
+| [statuses-in-memory](statuses-in-memory.md) | A replica keeps each shard's recent records in memory, and queries share one list of statuses. | Yes |
 | [what-the-ledger-deletes](what-the-ledger-deletes.md) | It lists each place where the ledger deletes, with the evidence that it needs. | A record |
 
 ## Saving and placement
@@ -84,7 +85,11 @@ Entries name releases by commit, and the [changelog](../CHANGELOG.md) has their 
 | [parts](parts.md) | A batch with rows for several owners is saved as parts of one commit. | Yes |
 | [key-pages](key-pages.md) | Directories keep fingerprints of 48 bits, as gaps in sorted pages. | In part. Look-ups now read [runs](directory-runs.md). |
 | [directory-runs](directory-runs.md) | Owners are looked up in tiered runs, which are derived from the ledger's journal. | Yes |
+| [point-reads](point-reads.md) | A shard has one table of series, and a guide in memory leads to a correction's old row. | Yes |
+| [patches](patches.md) | Scans cache each tile's losers and true totals, blocks follow the key, and a new stray opens only its group. | Yes |
+| [keys-at-the-full-scale](keys-at-the-full-scale.md) | `keyed` counts at the full scale. `corrected` carries its load, but misses the limits on latency. | A record |
 | [look-ups-of-owners](look-ups-of-owners.md) | A worker's look-up of owners waits for no feed, and probes only for new keys. | Yes |
+| [own-keys](own-keys.md) | A worker proves its keys by its rows, and hears of a hand-over before it can be refused. | Yes |
 | [superseded-rows](superseded-rows.md) | Each replica works out by itself which of a key's rows count, and scans mask the rest. | Yes |
 | [resolver-backlog](resolver-backlog.md) | The resolver divides its work by snapshots, and slows writers when it is behind. | Yes |
 | [sorted-elections](sorted-elections.md) | Many contested keys are settled by one sort, and not by a search for each. | Yes |

@@ -37,7 +37,8 @@ An erasure's purge merges all runs into one, which has no trace of released keys
 
 ## Figures
 
-FIGURES
+At the full scale the three gateways took about a core each in the live run, where they had taken 3.6 to 4.2. That is mostly because [workers no longer ask](own-keys.md), so it is not this change's gain alone.
+The history of `keyed` loaded in 65 s, in [one run](keys-at-the-full-scale.md). An older build had taken 99.
 
 ## Not done
 
