@@ -40,6 +40,19 @@ An erasure's purge merges all runs into one, which has no trace of released keys
 At the full scale the three gateways took about a core each in the live run, where they had taken 3.6 to 4.2. That is mostly because [workers no longer ask](own-keys.md), so it is not this change's gain alone.
 The history of `keyed` loaded in 65 s, in [one run](keys-at-the-full-scale.md). An older build had taken 99.
 
+These are single runs of the test `large_directory`, **in the test profile on a busy machine**, so only the bytes and the memory can be trusted. They leave out Raft's log.
+
+| keys | written for a key, B | to apply; with sweeps, µs | a claimed key; a new one, µs | most memory, MB | making all runs again, s |
+| --- | --- | --- | --- | --- | --- |
+| 10 million | 50 | 0.54; 1.29 | 2.8; 2.8 | 62 | 5.4 |
+| 65 million | 58 | 0.58; 1.21 | 8.9; 11.6 | 75 | 41 |
+
+So the bytes hardly grow any more, but the aims of 30 B and 2 µs are not met. A restart that finds its runs takes 0.1 s.
+
+The larger run first stopped at a debug assertion of `lsm-tree` 3.1.10, "next level should be disjoint", and ran with that library's assertions off. By reading, an empty next level fails that assertion too, which would be harmless. That is not proven.
+
+The tests compare the directory with a plain map. Five of them caught runs that were read in the wrong order, and one caught pages whose checksums were ignored.
+
 ## Not done
 
 - An expiry still reads the directory once for each shard.
