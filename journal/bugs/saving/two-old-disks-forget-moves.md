@@ -9,3 +9,5 @@
 **Test.** `members::two_voters_that_have_moved_come_back_together_on_disks_from_before`, in the ledger's suite `cluster`.
 
 **Cost.** None.
+
+**Open again, as a race.** With many copies side by side on release builds, the case failed in 10 of 28 runs of `ed65424a`, and in 2 of 12 of `f42ef69f`. In the one run whose logs were read, n1 went on waiting for n2, and no leader was elected within the case's 40 s. The cause is not traced. The case is unchanged, but only `.ci/nightly` runs it until this is mended.

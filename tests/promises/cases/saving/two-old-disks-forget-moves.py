@@ -1,4 +1,5 @@
 """P43: two voters that have moved come back on disks from before that, beside a whole one, and the cluster goes on."""
+# Nightly: it is a race.
 import shutil
 
 from _saving import answer, start_by_hand
