@@ -10,4 +10,10 @@
 
 **Cost.** None.
 
-**Open again, as a race.** With many copies side by side on release builds, the case failed in 10 of 28 runs of `ed65424a`, and in 2 of 12 of `f42ef69f`. In the one run whose logs were read, n1 went on waiting for n2, and no leader was elected within the case's 40 s. The cause is not traced. The case is unchanged, but only `.ci/nightly` runs it until this is mended.
+**It showed again, as a race.** With many copies side by side on release builds, the case failed in 10 of 28 runs of `ed65424a`, and in 2 of 12 of `f42ef69f`. No leader was elected.
+
+**Its second cause.** A voter's address stands in the layout and in Raft's membership, and the leader copies it over only at its next look, up to 250 ms later. If all stopped in between, no report had the voter at its present address. A replica that had lost power also looked for the others by the layout that it had applied, which may be older than its log.
+
+**The second fix.** A voter hears of its move from the layouts that the others' logs lead to, and not from their reports. One whose first poll is not answered takes the addresses from its own log's layout. The first change alone did not pass the test.
+
+**Its test.** `members::voters_come_back_at_addresses_that_only_the_layout_has` stops all voters in that very moment, with old disks and with whole ones. It fails without the fix, and passes with 60 seeds. The case held in 24 of 24 runs with the fix, and in 20 of 24 without.

@@ -18,6 +18,7 @@ use super::{
     Ballot, Incarnation, LogId, Vote,
     incarnation_number::{IncarnationNumber, Known},
     inquiry::Inquiry,
+    prospect::{Foresee, Prospect, foresee},
     returning::{OwnDisk, Report, Verdict, awaited_by_majority, is_alone, is_vouched_for, judge},
     sole_voter::has_listened,
     unavailable,
@@ -210,7 +211,7 @@ pub(super) async fn come_back(node: &Node, incarnation: &Incarnation) -> Result<
             sleep(Duration::from_millis(PAUSE_MS)).await;
         }
     }
-    let mut raise = None;
+    let (mut raise, mut is_first_poll) = (None, true);
     let (mut inquiry, mut wait_for_voters) = (Inquiry::default(), Inquiry::default());
     loop {
         let asked = raise.take();
@@ -220,6 +221,14 @@ pub(super) async fn come_back(node: &Node, incarnation: &Incarnation) -> Result<
         let (verdict, unvouched) = poll(node, incarnation, asked, moved_by).await;
         if let Some(reports) = &unvouched {
             wait_for_voters.name_awaited_voters(node, incarnation, reports).await;
+        }
+        // Those that are silent may have moved by entries that this replica has yet to apply.
+        if std::mem::take(&mut is_first_poll)
+            && verdict == Verdict::Wait
+            && moved_by < incarnation.log.last()
+            && let Ok(head) = foresee(node).await
+        {
+            node.cluster.learn(&head.state.membership.layout);
         }
         match verdict {
             Verdict::Wait if elsewhere.is_some() => {
@@ -257,19 +266,19 @@ pub(super) async fn come_back(node: &Node, incarnation: &Incarnation) -> Result<
 }
 
 /// The end of the best log among the others that have this node at its present address. Its own disk is
-/// then from before its move, and perhaps from before those of others.
+/// then from before its move, and perhaps from before those of others. It goes by their layouts, since Raft's
+/// membership takes a new address only later, and only while there is a leader.
 async fn hear_of_move(node: &Node, incarnation: &Incarnation) -> Option<LogId> {
     node.cluster.ask_seeds().await;
     let me = &node.config.me;
-    let ask = |other| node.cluster.call(other, Poll::default(), poll_timeout(node));
+    let ask = |other| node.cluster.call(other, Foresee, poll_timeout(node));
     let answers = join_all(node.cluster.other_replicas().into_iter().map(ask)).await;
-    let is_me = |it: &Member| it.id == me.id && it.peer == me.peer;
-    let informed = answers.into_iter().flatten().filter(|it| it.replicas.iter().any(is_me));
-    let best = informed.max_by_key(|polled| polled.report.last)?;
-    if best.report.last > incarnation.log.last() {
-        node.cluster.learn_of(&best.replicas);
+    let has_me = |it: &Prospect| it.layout.members.get(&me.id).is_some_and(|it| it.peer == me.peer);
+    let best = answers.into_iter().flatten().filter(has_me).max_by_key(|it| it.last)?;
+    if best.last >= incarnation.log.last() {
+        node.cluster.learn(&best.layout);
     }
-    best.report.last
+    best.last
 }
 
 /// What the replica at an address says of itself.
@@ -343,10 +352,12 @@ async fn poll(
             node.host.spawn(async move { cluster.introduce_self_to(from).await });
         }
         // To whoever knows this id at another address, we are not that node, unless we have moved.
-        // A log that ends before `moved_by` may only have yet to hear of that.
+        // A log that ends no later than `moved_by` may only have yet to tell Raft of that.
         if let Some(known) = replicas.iter().find(|known| known.id == me.id && from != me.id)
             && !node.cluster.is_me(known).await
-            && !(report.last < moved_by && node.cluster.has_left_address(known).await)
+            && !(moved_by.is_some()
+                && report.last <= moved_by
+                && node.cluster.has_left_address(known).await)
         {
             continue;
         }

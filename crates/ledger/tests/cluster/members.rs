@@ -208,6 +208,36 @@ async fn two_voters_that_have_moved_come_back_together_on_disks_from_before() {
     }
 }
 
+/// Raft's membership takes an address from the layout only at the leader's next look.
+#[test]
+fn voters_come_back_at_addresses_that_only_the_layout_has() {
+    for_seeds(async |seed| {
+        let mut cluster = Cluster::new(seed, 3, 3, |_| {}).await;
+        cluster.save(0, 0..5).await;
+        let before = [1, 2].map(|i| (i, cluster.nodes[&i].machine.image()));
+        for i in [1, 2] {
+            cluster.settle().await;
+            cluster.kill(i);
+            let config = &mut cluster.nodes.get_mut(&i).unwrap().config;
+            (config.me.peer, config.has_moved) = (format!("moved:{i}"), true);
+            cluster.restart(i).await;
+            until(|| cluster.ledger(0).layout().members[&NodeId(i)].peer.starts_with("moved"))
+                .await;
+        }
+
+        (0..3).for_each(|i| cluster.kill(i));
+        for (i, disk) in before {
+            cluster.nodes.get_mut(&i).unwrap().config.has_moved = false;
+            match seed % 2 {
+                0 => cluster.restart_from(i, disk).await,
+                _ => cluster.restart(i).await,
+            }
+        }
+        cluster.restart(0).await;
+        cluster.check(0..3).await;
+    });
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_copy_of_a_folder_cannot_take_the_place_of_a_node_that_is_running() {
     let mut cluster = Cluster::new(22, 3, 3, |_| {}).await;

@@ -1,5 +1,4 @@
 """P43: two voters that have moved come back on disks from before that, beside a whole one, and the cluster goes on."""
-# Nightly: it is a race.
 import shutil
 
 from _saving import answer, start_by_hand
