@@ -214,6 +214,9 @@ Entries name releases by commit, and the [changelog](../CHANGELOG.md) has their 
 | [kafka](kafka.md) | The consumer's offsets are in the ledger, and a commit compares and swaps them. | Yes |
 | [kafka-fingerprints](kafka-fingerprints.md) | A hash of the last record tells whether a log is still the same. | Yes |
 | [backup](backup.md) | A backup is Parquet that also keeps each row's batch and the removed identities. | Yes |
+| [incremental-backups](incremental-backups.md) | A keyed table's files have all versions, and the ledger says which files a removal has touched. | Yes |
+| [earlier-backups](earlier-backups.md) | Replaced backups stay for a week, and share their files. | Yes |
+| [restoring-by-workers](restoring-by-workers.md) | Workers decode and copy a keyed table's batches, and a gateway commits them in order. | Yes |
 | [buckets](buckets.md) | A backup retries for ten minutes if its bucket falters. | In part. It trusts ETags only when told to. |
 | [restoring-beside-backups](restoring-beside-backups.md) | A restore holds its snapshot by a file in the destination. | Yes |
 | [console](console.md) | The console is one page of plain modules, with one library for charts. | Yes |

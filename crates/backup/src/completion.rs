@@ -8,13 +8,14 @@ use std::{
     time::Duration,
 };
 
-use object_store::{PutMode, path::Path};
+use bytes::Bytes;
+use object_store::{PutMode, UpdateVersion, path::Path};
 use tallyfold_model::{Code, Error, Result};
 use tokio::time::sleep;
 
 use crate::{
     Destination, ETags, Hold, Manifest, Part, PartFile, PartName, StoredManifest,
-    destination::{SUPERSEDED_FOLDER, TABLES_FOLDER, entries, sync_deletions},
+    destination::{SUPERSEDED_FOLDER, TABLES_FOLDER, VERSIONS_FOLDER, entries, sync_deletions},
     location::refused,
 };
 
@@ -22,8 +23,9 @@ use crate::{
 const LOCK_FILE: &str = "manifest.lock";
 
 /// A backup that has all its files, and the right to replace the manifest in a folder.
-pub struct Completion {
+pub struct Completion<'a> {
     manifest: Manifest,
+    previous: Option<&'a StoredManifest>,
     mode: PutMode,
     lock: Option<File>,
     /// The parts that the manifest does not list.
@@ -40,16 +42,20 @@ pub struct Completed {
     pub holds: Vec<Hold>,
     /// Where earlier backups are [kept](Destination::keep) whole.
     pub kept: BTreeSet<String>,
+    /// For how many days [earlier backups](crate::Earlier) stay.
+    pub keep_days: u16,
+    /// Whether the destination is a bucket that keeps what is deleted as a former version.
+    pub is_versioned: bool,
 }
 
 impl Destination {
     /// Checks a backup's files, and that no other has been completed since `previous` was read. `Corrupt` if a
     /// file is missing, or has been damaged since it got the ETag that `manifest` has.
-    pub async fn prepare(
+    pub async fn prepare<'a>(
         &self,
-        previous: Option<&StoredManifest>,
+        previous: Option<&'a StoredManifest>,
         manifest: &Manifest,
-    ) -> Result<Completion> {
+    ) -> Result<Completion<'a>> {
         // These are listed first, since a file that appears after the manifest may be the next backup's.
         let (mut unlisted, listed_etags) =
             self.list(&self.prefix.clone().join(TABLES_FOLDER)).await?;
@@ -84,11 +90,15 @@ impl Destination {
         checked?;
         let mode = match previous {
             _ if lock.is_some() => PutMode::Overwrite,
-            Some(previous) => PutMode::Update(previous.version.clone()),
+            Some(previous) => PutMode::Update(UpdateVersion {
+                e_tag: previous.object.e_tag.clone(),
+                version: None,
+            }),
             None => PutMode::Create,
         };
         Ok(Completion {
             manifest: Manifest { etags, ..manifest.clone() },
+            previous,
             mode,
             lock,
             unlisted: unlisted.into_keys().collect(),
@@ -96,20 +106,38 @@ impl Destination {
         })
     }
 
-    /// Replaces the manifest, and deletes the parts that neither it nor a restore needs.
-    pub async fn complete(&self, completion: Completion) -> Result<Completed> {
-        let Completion { manifest, mode, lock, mut unlisted, mut leftovers } = completion;
+    /// Replaces the manifest, and deletes the parts that neither it, an earlier backup nor a restore needs.
+    /// If `keep_days` are given, the destination keeps earlier backups for so long from now on.
+    pub async fn complete(
+        &self,
+        completion: Completion<'_>,
+        keep_days: Option<u16>,
+    ) -> Result<Completed> {
+        let Completion { manifest, previous, mode, lock, mut unlisted, mut leftovers } = completion;
+        let keep_days = self.settle_keep_days(keep_days).await?;
+        if let Some(previous) = previous.filter(|_| keep_days > 0) {
+            self.keep_as_earlier(previous, &manifest).await?;
+        }
         self.write_manifest(&manifest, mode).await?;
         drop(lock);
-        let kept = self.kept().await?;
+        let written = self.manifest_object().await?;
+        let now = written.last_modified.into();
+        let mut completed = Completed {
+            deleted: 0,
+            holds: Vec::new(),
+            kept: self.kept().await?,
+            keep_days,
+            is_versioned: written.version.is_some_and(|version| version != "null"),
+        };
 
-        // A hold that is taken after this look is for the new manifest.
-        let mut holds = Vec::new();
+        // A hold that is taken after this look is for a backup that stays.
+        let mut held_generations = BTreeSet::new();
         for (hold, held) in self.holds().await? {
             let Some(held) = held else {
                 // A hold that cannot be read may be for any file.
-                return Ok(Completed { deleted: 0, holds: vec![hold], kept });
+                return Ok(Completed { holds: vec![hold], ..completed });
             };
+            held_generations.insert(held.generation);
             let before = unlisted.len();
             let names = self.paths_in(&held).map(|(path, file)| {
                 unlisted.remove(&path);
@@ -119,7 +147,7 @@ impl Destination {
             leftovers.retain(|it| {
                 !it.file_name().is_some_and(|it| names.contains(&*it.to_string_lossy()))
             });
-            holds.extend((unlisted.len() < before).then_some(hold));
+            completed.holds.extend((unlisted.len() < before).then_some(hold));
         }
         let unneeded = Vec::from_iter(unlisted);
         self.delete(&unneeded).await?;
@@ -131,16 +159,16 @@ impl Destination {
             }
         }
         sync_deletions(leftovers)?;
-        Ok(Completed { deleted: unneeded.len(), holds, kept })
+        self.delete_earlier(&manifest, now, keep_days, &held_generations).await?;
+        Ok(Completed { deleted: unneeded.len(), ..completed })
     }
 
     async fn write_manifest(&self, manifest: &Manifest, mode: PutMode) -> Result<()> {
         use object_store::Error::{AlreadyExists, Precondition};
         let path = self.prefix.clone().join(Manifest::FILE);
-        let Err(why) = self.uploads.put_opts(&path, manifest.encode().into(), mode.into()).await
-        else {
-            return Ok(());
-        };
+        let contents = Bytes::from(manifest.encode());
+        let put = || self.uploads.put_opts(&path, contents.clone().into(), mode.clone().into());
+        let Err(why) = self.last_outcome(put).await else { return Ok(()) };
         // If an answer was lost, the next try has met this very manifest.
         let is_stored = self
             .read_manifest()
@@ -194,8 +222,9 @@ fn leftovers(tables: &std::path::Path, manifest: &Manifest) -> io::Result<Vec<Pa
     let listed = BTreeSet::from_iter(parts.flat_map(Part::files).map(|file| file.name.to_string()));
     let mut found = Vec::new();
     for table in entries(tables)? {
-        let superseded = entries(&table.path().join(SUPERSEDED_FOLDER))?;
-        for file in entries(&table.path())?.into_iter().chain(superseded) {
+        let folders =
+            ["", SUPERSEDED_FOLDER, VERSIONS_FOLDER].map(|it| entries(&table.path().join(it)));
+        for file in folders.into_iter().collect::<io::Result<Vec<_>>>()?.into_iter().flatten() {
             let Ok(name) = file.file_name().into_string() else { continue };
             let part = name.split_once('#').map_or(&*name, |(part, _)| part);
             if part.parse::<PartName>().is_ok() && !listed.contains(&name) {
@@ -243,7 +272,7 @@ mod tests {
             plain_views: Vec::new(),
         };
         let completion = destination.prepare(None, &manifest).await.unwrap();
-        destination.complete(completion).await.unwrap();
+        destination.complete(completion, None).await.unwrap();
         let left = Vec::from_iter(table.read_dir().unwrap().map(|it| it.unwrap().file_name()));
         assert_eq!(left, ["notes"]);
     }

@@ -9,18 +9,18 @@ use std::{
     },
     path::PathBuf,
     sync::Arc,
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{
-    ObjectMeta, ObjectStore, ObjectStoreExt, UpdateVersion,
+    ObjectMeta, ObjectStore, ObjectStoreExt,
     client::{HttpError, HttpErrorKind},
     path::{Path, PathPart},
 };
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Error, Result, TableSpec};
+use tallyfold_model::{Code, Error, Result, TableSpec};
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -32,10 +32,22 @@ use crate::{
 pub(crate) const TABLES_FOLDER: &str = "tables";
 /// It lies within a table's, where a pattern for that table's files does not reach.
 pub(crate) const SUPERSEDED_FOLDER: &str = "superseded";
+/// The same for the files that have [all versions](PartName::has_all_versions) of their keys.
+pub(crate) const VERSIONS_FOLDER: &str = "versions";
 /// What file systems allow for one name.
 const LONGEST_NAME_BYTES: usize = 255;
+pub(crate) const COPIED_AT_ONCE: usize = 8;
 /// As many as S3 takes in one request.
 const DELETED_AT_ONCE: usize = 1000;
+/// The faults that pass, and that S3 may name only in the body of a reply.
+const PASSING_FAULTS: [&str; 6] = [
+    "IncompleteBody",
+    "InternalError",
+    "OperationAborted",
+    "RequestTimeout",
+    "ServiceUnavailable",
+    "SlowDown",
+];
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(15);
 
@@ -52,13 +64,20 @@ pub struct StoredFile {
     /// Whether it is known to be as that manifest lists it, and to have the table's present columns.
     #[serde(default)]
     pub is_unchanged: bool,
+    /// Whether that manifest lists it for just these batches, and nothing has [touched](crate::Touches) them since.
+    #[serde(
+        default,
+        with = "tallyfold_model::since_v12",
+        skip_serializing_if = "std::ops::Not::not"
+    )]
+    pub is_untouched: bool,
 }
 
 /// A manifest as it was read.
 pub struct StoredManifest {
     /// What it says.
     pub manifest: Manifest,
-    pub(crate) version: UpdateVersion,
+    pub(crate) object: ObjectMeta,
 }
 
 /// An open [`Location`](crate::Location). Each file appears whole or not at all. Every error names its file.
@@ -72,6 +91,13 @@ pub struct Destination {
     pub(crate) longest_outage: Duration,
 }
 
+impl StoredManifest {
+    /// When it was written, by the destination's clock.
+    pub fn written(&self) -> SystemTime {
+        self.object.last_modified.into()
+    }
+}
+
 impl Destination {
     /// The manifest, unless no backup has been completed here.
     pub async fn read_manifest(&self) -> Result<Option<StoredManifest>> {
@@ -79,9 +105,9 @@ impl Destination {
     }
 
     pub(crate) async fn read_manifest_at(&self, path: &Path) -> Result<Option<StoredManifest>> {
-        let decode = |(bytes, version): (Bytes, _)| {
+        let decode = |(bytes, object): (Bytes, _)| {
             let manifest = Manifest::decode(&bytes).map_err(|it| it.at(self.shown(path)))?;
-            Ok(StoredManifest { manifest, version })
+            Ok(StoredManifest { manifest, object })
         };
         self.read(path).await?.map(decode).transpose()
     }
@@ -100,32 +126,49 @@ impl Destination {
         (!self.url.starts_with(S3_SCHEME)).then(|| PathBuf::from(&self.url))
     }
 
-    /// The contents of a part, if they are what was written. `Corrupt` if they are not.
+    /// The contents of a part of any backup here, if they are what was written. `Corrupt` if they are not.
     pub async fn read_part(&self, table: &str, file: PartFile) -> Result<Bytes> {
-        Ok(self.read_tagged(table, file).await?.0)
+        let path = self.path_of(table, file);
+        // A file is copied to the earlier ones before it is deleted, so this order cannot miss it.
+        let read = match self.read_checked(&path, file).await {
+            Err(flaw) if flaw.code == Code::Corrupt => {
+                let earlier = self.earlier_path(&path);
+                let Some(read) = self.read(&earlier).await? else { return Err(flaw) };
+                self.checked(&earlier, file, read)
+            }
+            read => read,
+        };
+        Ok(read?.0)
     }
 
-    /// The same with their ETag.
+    /// The same of the newest backup, with their ETag.
     pub(crate) async fn read_tagged(&self, table: &str, file: PartFile) -> Result<(Bytes, ETags)> {
         let path = self.path_of(table, file);
-        let (bytes, version) = self.read_checked(&path, file).await?;
-        Ok((bytes, self.etag_of(&path, version.e_tag)))
+        let (bytes, object) = self.read_checked(&path, file).await?;
+        Ok((bytes, etag_of(&path, object.e_tag)))
     }
 
     pub(crate) async fn read_checked(
         &self,
         path: &Path,
+        file: PartFile,
+    ) -> Result<(Bytes, ObjectMeta)> {
+        let missing = || Error::corrupt("it is missing").at(self.shown(path));
+        self.checked(path, file, self.read(path).await?.ok_or_else(missing)?)
+    }
+
+    fn checked(
+        &self,
+        path: &Path,
         PartFile { name, bytes: size, .. }: PartFile,
-    ) -> Result<(Bytes, UpdateVersion)> {
-        let flaw = match self.read(path).await? {
-            None => "it is missing".into(),
-            Some((bytes, _)) if bytes.len() as u64 != size => {
-                format!("it is damaged: it has {} bytes, and should have {size}", bytes.len())
-            }
-            Some((bytes, _)) if PartName::checksum_of(&bytes) != name.checksum => {
-                "it is damaged: its checksum does not match".into()
-            }
-            Some(read) => return Ok(read),
+        (bytes, object): (Bytes, ObjectMeta),
+    ) -> Result<(Bytes, ObjectMeta)> {
+        let flaw = if bytes.len() as u64 != size {
+            format!("it is damaged: it has {} bytes, and should have {size}", bytes.len())
+        } else if PartName::checksum_of(&bytes) != name.checksum {
+            "it is damaged: its checksum does not match".into()
+        } else {
+            return Ok((bytes, object));
         };
         Err(Error::corrupt(flaw).at(self.shown(path)))
     }
@@ -140,14 +183,19 @@ impl Destination {
     }
 
     pub(crate) async fn write(&self, path: &Path, bytes: Bytes) -> Result<ETags> {
-        let written = self.uploads.put(path, bytes.into()).await;
-        Ok(self.etag_of(path, written.map_err(|why| self.failure(path, &why))?.e_tag))
+        let written = self.repeating(path, || self.uploads.put(path, bytes.clone().into())).await?;
+        Ok(etag_of(path, written.e_tag))
     }
 
-    /// A folder's ETags say nothing of a file's contents, and are left out.
-    fn etag_of(&self, path: &Path, etag: Option<String>) -> ETags {
-        let etag = etag.filter(|_| self.folder().is_none());
-        ETags::from_iter(etag.map(|etag| (path.to_string(), etag)))
+    /// A file that is missing must not keep others from being copied.
+    pub(crate) async fn copy(&self, from: &Path, to: &Path) -> Result<()> {
+        // In a folder the library makes a hard link, which not every file system can.
+        if self.uploads.copy(from, to).await.is_err()
+            && let Some((bytes, _)) = self.read(from).await?
+        {
+            self.write(to, bytes).await?;
+        }
+        Ok(())
     }
 
     /// The first file of each part of one table, in the order of their names. `previous` is the manifest that is there.
@@ -201,7 +249,11 @@ impl Destination {
 
     pub(crate) fn path_of(&self, table: &str, file: PartFile) -> Path {
         let folder = self.folder_of(table);
-        let folder = if file.is_superseded { folder.join(SUPERSEDED_FOLDER) } else { folder };
+        let folder = match file {
+            _ if file.is_superseded => folder.join(SUPERSEDED_FOLDER),
+            _ if file.name.has_all_versions => folder.join(VERSIONS_FOLDER),
+            _ => folder,
+        };
         folder.join(file.name.to_string())
     }
 
@@ -212,10 +264,16 @@ impl Destination {
             let Some(name) = object.location.filename().and_then(|name| name.parse().ok()) else {
                 continue;
             };
-            etags.extend(self.etag_of(&object.location, object.e_tag));
+            etags.extend(etag_of(&object.location, object.e_tag));
             files.insert(
                 object.location,
-                StoredFile { name, bytes: object.size, is_listed: false, is_unchanged: false },
+                StoredFile {
+                    name,
+                    bytes: object.size,
+                    is_listed: false,
+                    is_unchanged: false,
+                    is_untouched: false,
+                },
             );
         }
         Ok((files, etags))
@@ -237,8 +295,47 @@ impl Destination {
                 }
                 began = Instant::now();
             };
-            self.wait_to_repeat(folder, &why, began).await?;
+            if !self.waits_to_repeat(&why, began).await {
+                return Err(self.failure(folder, &why));
+            }
         }
+    }
+
+    /// The name of each file in a folder that has no others within it, and when it was written if that can be
+    /// told. The library's listing passes over a file that it fails to examine.
+    pub(crate) async fn dated_files(
+        &self,
+        name: &str,
+    ) -> Result<Vec<(String, Option<SystemTime>)>> {
+        let Some(folder) = self.folder().map(|it| it.join(name)) else {
+            let objects = self.objects_in(&self.path(name)).await?;
+            let dated = objects.iter().filter_map(|object| {
+                Some((object.location.filename()?.into(), Some(object.last_modified.into())))
+            });
+            return Ok(dated.collect());
+        };
+        let dated = |file: DirEntry| {
+            let written = file.path().metadata().and_then(|it| it.modified());
+            (file.file_name().to_string_lossy().into_owned(), written.ok())
+        };
+        let files = entries(&folder).map_err(|why| refused(format!("{}: {why}", folder.display())));
+        Ok(files?.into_iter().map(dated).collect())
+    }
+
+    /// The manifest's file. Its time is by the clock that dates all files here, which this machine's may not be.
+    pub(crate) async fn manifest_object(&self) -> Result<ObjectMeta> {
+        let path = self.path(Manifest::FILE);
+        Ok(self.repeating(&path, || self.store.get(&path)).await?.meta)
+    }
+
+    /// That of a file or a folder within the destination.
+    pub(crate) fn path(&self, relative: &str) -> Path {
+        relative.split('/').fold(self.prefix.clone(), Path::join)
+    }
+
+    /// Where a file lies in a folder that mirrors the destination.
+    pub(crate) fn mirrored(&self, folder: &Path, file: &Path) -> Path {
+        folder.parts().chain(file.prefix_match(&self.prefix).into_iter().flatten()).collect()
     }
 
     /// It is no error if some are gone already.
@@ -258,11 +355,11 @@ impl Destination {
         sync_deletions(paths.iter().map(|path| folder.join(path.as_ref())))
     }
 
-    pub(crate) async fn read(&self, path: &Path) -> Result<Option<(Bytes, UpdateVersion)>> {
+    pub(crate) async fn read(&self, path: &Path) -> Result<Option<(Bytes, ObjectMeta)>> {
         let reading = || async {
             let Some(object) = unless_missing(self.store.get(path).await)? else { return Ok(None) };
-            let version = UpdateVersion { e_tag: object.meta.e_tag.clone(), version: None };
-            unless_missing(object.bytes().await.map(|bytes| (bytes, version)))
+            let meta = object.meta.clone();
+            unless_missing(object.bytes().await.map(|bytes| (bytes, meta)))
         };
         self.repeating(path, reading).await
     }
@@ -272,27 +369,31 @@ impl Destination {
         path: &Path,
         request: impl Fn() -> Request,
     ) -> Result<T> {
+        self.last_outcome(request).await.map_err(|why| self.failure(path, &why))
+    }
+
+    /// Repeats a request for as long as its faults may pass.
+    pub(crate) async fn last_outcome<T, Request: Future<Output = object_store::Result<T>>>(
+        &self,
+        request: impl Fn() -> Request,
+    ) -> object_store::Result<T> {
         let began = Instant::now();
         loop {
-            match request().await {
-                Ok(reply) => return Ok(reply),
-                Err(why) => self.wait_to_repeat(path, &why, began).await?,
+            let outcome = request().await;
+            let Err(why) = &outcome else { return outcome };
+            if !self.waits_to_repeat(why, began).await {
+                return outcome;
             }
         }
     }
 
-    /// Fails unless a request is worth repeating. The library does that only until a reply has begun.
-    async fn wait_to_repeat(
-        &self,
-        path: &Path,
-        why: &object_store::Error,
-        began: Instant,
-    ) -> Result<()> {
-        if transport_error(why).is_none() || self.longest_outage <= began.elapsed() {
-            return Err(self.failure(path, why));
+    /// Whether a request is worth repeating. The library does that only until a reply has begun, and by its status.
+    async fn waits_to_repeat(&self, why: &object_store::Error, began: Instant) -> bool {
+        let repeats = may_pass(why) && began.elapsed() < self.longest_outage;
+        if repeats {
+            sleep(began.elapsed().clamp(SHORTEST_PAUSE, LONGEST_PAUSE)).await;
         }
-        sleep(began.elapsed().clamp(SHORTEST_PAUSE, LONGEST_PAUSE)).await;
-        Ok(())
+        repeats
     }
 
     pub(crate) fn shown(&self, path: &Path) -> String {
@@ -337,6 +438,20 @@ fn unless_missing<T>(outcome: object_store::Result<T>) -> object_store::Result<O
         Err(object_store::Error::NotFound { .. }) => Ok(None),
         outcome => outcome.map(Some),
     }
+}
+
+/// That of a folder's file stands for its size and the time of its last change.
+fn etag_of(path: &Path, etag: Option<String>) -> ETags {
+    ETags::from_iter(etag.map(|etag| (path.to_string(), etag)))
+}
+
+/// The library has S3's code only in the text of an error: that of the reply, or of one key of a deletion.
+fn may_pass(why: &object_store::Error) -> bool {
+    let text = why.to_string();
+    let is_named = |code| {
+        [format!("<Code>{code}<"), format!("(code: {code})")].iter().any(|it| text.contains(it))
+    };
+    transport_error(why).is_some() || PASSING_FAULTS.into_iter().any(is_named)
 }
 
 /// What has gone wrong with the connection, if that is why a request has failed.

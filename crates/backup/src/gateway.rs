@@ -7,7 +7,7 @@ use tallyfold_ingest::{Original, ask_holder};
 use tallyfold_ledger::{IdentitySet, Ledger, Step};
 use tallyfold_model::{
     Code, Entry, Error, Loss, NodeId, PartitionId, Result, RetentionWatermark, Shard, Snapshot,
-    Span, StateSource, Table, TableId, Version, VersionRange, ViewChange,
+    Span, StateSource, Table, TableId, TimeSpan, Version, VersionRange, ViewChange,
 };
 use tallyfold_net::Net;
 
@@ -39,6 +39,9 @@ pub struct Inventory {
     /// The version that the cluster uses. A gateway of the release before does not say.
     #[serde(default)]
     pub active_version: Option<Version>,
+    /// How many workers there are to read a backup.
+    #[serde(default)]
+    pub workers: usize,
     /// How often an operator has accepted that the ledger had forgotten entries.
     #[serde(default)]
     accepted_losses: usize,
@@ -112,6 +115,13 @@ pub struct PartRequest {
     /// That of the manifest which this backup will write.
     #[serde(default)]
     pub generation: u64,
+    /// See [`PartName::has_all_versions`]. It needs version 12.
+    #[serde(
+        default,
+        with = "tallyfold_model::since_v12",
+        skip_serializing_if = "std::ops::Not::not"
+    )]
+    pub has_all_versions: bool,
 }
 
 /// What came of a [`PartRequest`].
@@ -130,6 +140,21 @@ pub enum PartReply {
     Tagged(Box<PartReply>, ETags),
 }
 
+impl PartReply {
+    /// Gives its part the times of those of some batches that it has.
+    fn note_times(&mut self, batches: &[ListedBatch]) {
+        match self {
+            Self::Written(part) | Self::Kept(part) => {
+                let entries = batches.iter().map(|batch| &batch.entry);
+                let own = entries.take_while(|entry| Position::of(entry) <= part.file.through);
+                part.times = own.filter_map(|entry| entry.zone_map.times).reduce(TimeSpan::hull);
+            }
+            Self::Tagged(reply, _) => reply.note_times(batches),
+            Self::NoBatches | Self::Unchanged(_) => {}
+        }
+    }
+}
+
 /// A materialized view whose states a restore has put into a table.
 #[derive(Serialize, Deserialize)]
 pub struct RestoredStates {
@@ -145,7 +170,7 @@ pub struct RestoredStates {
 #[derive(Clone)]
 pub struct Backups {
     net: Net,
-    ledger: Ledger,
+    pub(crate) ledger: Ledger,
 }
 
 impl Backups {
@@ -263,7 +288,16 @@ impl Backups {
         let counted = lost.filter(|it| it.counted_amount(RetentionWatermark::NONE).batches > 0);
         let last_give_up = counted.map(|lost| lost.snapshot).max();
         let accepted_losses = head.accepted_losses() as usize;
-        Ok(Inventory { manifest, shards, timelines, active_version, accepted_losses, last_give_up })
+        let workers = crate::restore::workers(&self.ledger.layout()).len();
+        Ok(Inventory {
+            manifest,
+            shards,
+            timelines,
+            active_version,
+            workers,
+            accepted_losses,
+            last_give_up,
+        })
     }
 
     /// Keeps the batches that had expired out of a table that is being restored. It is safe to repeat.
@@ -372,7 +406,12 @@ impl Backups {
         let mut failure = Error::unavailable("it has no holder");
         for holder in self.holders(shard.partition) {
             match ask_holder(&self.net, holder, &task, task.request.location.part_timeout()).await {
-                Ok(reply) => return Ok(reply),
+                Ok(mut reply) => {
+                    if self.net.versions().has(Version::V12) {
+                        reply.note_times(&task.batches);
+                    }
+                    return Ok(reply);
+                }
                 Err(error) if error.code == Code::BadRequest => return Err(error.at(holder)),
                 Err(error) => failure = Error::unavailable(format!("{holder}: {}", error.message)),
             }

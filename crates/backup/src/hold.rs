@@ -7,15 +7,12 @@
 //! A restore writes its hold and then reads the manifest again. A backup writes the manifest and then
 //! reads the holds. So one of the two always sees the other.
 
-use std::{
-    fs::DirEntry,
-    time::{Duration, SystemTime},
-};
+use std::time::{Duration, SystemTime};
 
-use object_store::{ObjectStoreExt, path::Path};
+use object_store::path::Path;
 use tallyfold_model::Result;
 
-use crate::{Destination, Manifest, destination::entries, location::refused};
+use crate::{Destination, Manifest};
 
 const HOLDS_FOLDER: &str = "restores";
 
@@ -63,12 +60,15 @@ impl Destination {
     /// The holds with their manifests, if those can be read. Those that have outlived [`Hold::LIFE`] are deleted.
     pub async fn holds(&self) -> Result<Vec<(Hold, Option<Manifest>)>> {
         let mut holds = Vec::new();
-        for (name, renewed) in self.list_holds().await? {
+        for (name, renewed) in self.dated_files(HOLDS_FOLDER).await? {
             let Some(Ok(cluster)) = name.strip_suffix(".json").map(str::parse) else { continue };
             let path = self.hold_path(cluster);
             if renewed.is_none() {
                 holds.push((Hold { file: self.shown(&path) }, None));
-            } else if renewed > self.manifest_time().await?.checked_sub(Hold::LIFE) {
+            } else if renewed
+                > SystemTime::from(self.manifest_object().await?.last_modified)
+                    .checked_sub(Hold::LIFE)
+            {
                 let hold = Hold { file: self.shown(&path) };
                 let read = self.read_manifest_at(&path).await.transpose();
                 holds.extend(read.map(|read| (hold, read.ok().map(|it| it.manifest))));
@@ -78,30 +78,6 @@ impl Destination {
             }
         }
         Ok(holds)
-    }
-
-    /// When the manifest was written. That is by the clock that dates the holds, which this machine's may not be.
-    async fn manifest_time(&self) -> Result<SystemTime> {
-        let path = self.prefix.clone().join(Manifest::FILE);
-        Ok(self.repeating(&path, || self.store.get(&path)).await?.meta.last_modified.into())
-    }
-
-    /// The name of each file among the holds, and when it was written if that can be told. The library's
-    /// listing of a folder passes over a file that it fails to examine.
-    async fn list_holds(&self) -> Result<Vec<(String, Option<SystemTime>)>> {
-        let Some(folder) = self.folder().map(|it| it.join(HOLDS_FOLDER)) else {
-            let objects = self.objects_in(&self.prefix.clone().join(HOLDS_FOLDER)).await?;
-            let dated = objects.iter().filter_map(|object| {
-                Some((object.location.filename()?.into(), Some(object.last_modified.into())))
-            });
-            return Ok(dated.collect());
-        };
-        let dated = |file: DirEntry| {
-            let renewed = file.path().metadata().and_then(|it| it.modified());
-            (file.file_name().to_string_lossy().into_owned(), renewed.ok())
-        };
-        let files = entries(&folder).map_err(|why| refused(format!("{}: {why}", folder.display())));
-        Ok(files?.into_iter().map(dated).collect())
     }
 
     fn pending_path(&self, cluster: u32) -> Path {

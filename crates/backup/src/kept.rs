@@ -5,22 +5,18 @@
 use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::{ObjectStoreExt, path::Path};
 use tallyfold_model::Result;
 
-use crate::{Destination, Manifest};
+use crate::{Destination, Manifest, destination::COPIED_AT_ONCE};
 
 const KEPT_FOLDER: &str = "kept";
-const COPIED_AT_ONCE: usize = 8;
 
 impl Destination {
     /// Copies the backup that is about to be replaced. It is safe to repeat.
     pub async fn keep(&self, manifest: &Manifest) -> Result<()> {
         let folder = self.prefix.clone().join(KEPT_FOLDER).join(manifest.snapshot.to_string());
-        let copies = stream::iter(self.paths_in(manifest)).map(async |(from, _)| {
-            let relative = from.prefix_match(&self.prefix).into_iter().flatten();
-            self.copy(&from, &folder.parts().chain(relative).collect()).await
-        });
+        let copies = stream::iter(self.paths_in(manifest))
+            .map(async |(from, _)| self.copy(&from, &self.mirrored(&folder, &from)).await);
         copies.buffer_unordered(COPIED_AT_ONCE).try_collect::<()>().await?;
         self.write(&folder.join(Manifest::FILE), manifest.encode().into()).await.map(drop)
     }
@@ -31,16 +27,5 @@ impl Destination {
         let objects = self.objects_in(&root).await?;
         let names = objects.iter().filter_map(|it| it.location.prefix_match(&root)?.next());
         Ok(names.map(|name| self.shown(&root.clone().join(name))).collect())
-    }
-
-    /// A file that is missing must not keep the others from being kept.
-    async fn copy(&self, from: &Path, to: &Path) -> Result<()> {
-        // In a folder the library makes a hard link, which not every file system can.
-        if self.uploads.copy(from, to).await.is_err()
-            && let Some((bytes, _)) = self.read(from).await?
-        {
-            self.write(to, bytes).await?;
-        }
-        Ok(())
     }
 }

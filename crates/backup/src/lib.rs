@@ -3,7 +3,9 @@
 //! ```text
 //! manifest.json                        the snapshot, the declarations, and the list of parts
 //! tables/readings/p3-812.2.77-….parquet  a part: the rows of consecutive batches of one shard
-//! tables/readings/superseded/p3-….parquet  in a keyed table, those of its rows that no longer count
+//! tables/readings/versions/v3-….parquet    a part of a keyed table, with its superseded rows
+//! tables/readings/superseded/p3-….parquet  those rows alone, if they are set apart from the ones that count
+//! earlier/                             the manifests of the last days, and the parts that only those list
 //! restores/17.json                     the manifest that a restore into the cluster 17 is reading
 //! kept/812/                            the whole backup of snapshot 812, which has batches that are lost
 //! ```
@@ -15,7 +17,8 @@
 //!
 //! A part's name has a fingerprint of what it holds. A worker that finds the same fingerprint in the name
 //! of an existing file, and finds that file sound, writes nothing. That one rule makes a backup both
-//! incremental and resumable.
+//! incremental and resumable. A fingerprint may take a pass over the rows, so it is left out for a part of the
+//! last manifest that nothing has [touched](Touches) since.
 //!
 //! Backups to one place may overlap, and any of them may stall for ever, so none holds a lease. Each
 //! manifest has a *generation*, and replaces only the one that its backup began from. A file's footer
@@ -23,13 +26,16 @@
 //! none adopts it unless a manifest has listed it. So what a backup deletes, no later one needs.
 //!
 //! A file's footer lists the identities of its batches, so a restore saves each batch again under its own.
-//! For a keyed table it also says where each stood in the ledger's order, and a restore keeps to that.
+//! For a keyed table it also says where each stood in the ledger's order, and a restore keeps to that, while the
+//! [workers](Restores) share the work.
 //!
 //! This crate must not know about HTTP or SQL.
 
+mod batch;
 mod completion;
 mod declarations;
 mod destination;
+mod earlier;
 mod gateway;
 mod hold;
 mod kept;
@@ -38,11 +44,15 @@ mod manifest;
 mod merge;
 mod part;
 mod part_file;
+mod restore;
+mod touches;
 mod worker;
 
+pub use batch::Batch;
 pub use completion::{Completed, Completion};
 pub use declarations::RestoredDeclaration;
 pub use destination::{Destination, StoredFile, StoredManifest};
+pub use earlier::Earlier;
 pub use gateway::{Backups, Inventory, PartReply, PartRequest, RestoredStates, ShardSize};
 pub use hold::Hold;
 pub use location::{LONGEST_PART, Location};
@@ -50,4 +60,6 @@ pub use manifest::{ETags, LostRows, Manifest, TableManifest, ViewManifest};
 pub use merge::MergedBatches;
 pub use part::{Part, PartFile, PartName, Position};
 pub use part_file::{BatchRecord, PartReader};
+pub use restore::{Check, RestoreWorker, Restores, Slice, Source, Stretch, StretchReply};
+pub use touches::Touches;
 pub use worker::PartWorker;

@@ -21,7 +21,7 @@ use crate::Part;
 /// Format 5 has nothing that needs version 12, and is written while that is so, since the release before can restore it.
 const FORMAT: u32 = 6;
 
-/// What a bucket has called the contents of some files, by their paths, when those were known to be sound.
+/// What the destination has called the contents of some files, by their paths, when those were known to be sound.
 pub type ETags = BTreeMap<String, String>;
 
 /// One snapshot of all that clients can see of a cluster, apart from its tokens.
@@ -110,6 +110,11 @@ impl TableManifest {
     pub fn column_changes_before(&self, part: &Part) -> usize {
         let later = self.columns_changed_at.iter().filter(|&&at| part.file.through.snapshot < at);
         self.former_columns.len().saturating_sub(later.count())
+    }
+
+    /// How many columns it was created with, if they have changed since.
+    pub fn first_width(&self) -> usize {
+        self.former_columns.first().map_or(usize::MAX, Vec::len)
     }
 
     /// The names that its columns have had, from the first to the present ones.
@@ -235,7 +240,8 @@ impl Manifest {
     pub fn since(&self) -> Version {
         let since = |table: &TableManifest| {
             let has_keyed_floor = table.former_floor.is_some() && table.spec.primary_key.is_some();
-            if has_keyed_floor { Version::V12 } else { table.spec.since() }
+            let has_all_versions = table.parts.iter().any(|part| part.file.has_all_versions);
+            if has_keyed_floor || has_all_versions { Version::V12 } else { table.spec.since() }
         };
         self.tables.iter().map(since).fold(Version::V11, Version::max)
     }

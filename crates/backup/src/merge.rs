@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, num::NonZeroUsize};
 use arrow::array::RecordBatch;
 use bytes::Bytes;
 use tallyfold_ingest::{Original, Placed, positions};
-use tallyfold_model::{self as model, Error, Result, TableSpec};
+use tallyfold_model::{self as model, BatchId, Error, Result, TableSpec};
 
 use crate::{BatchRecord, Part, PartFile, PartReader, Position};
 
@@ -27,7 +27,7 @@ struct Run {
 }
 
 /// What one file has of a batch.
-struct Piece {
+pub(crate) struct Piece {
     record: BatchRecord,
     position: Position,
     part: model::Part,
@@ -61,13 +61,9 @@ impl<Read: FnMut(PartFile) -> Result<Bytes>> MergedBatches<Read> {
     /// Puts a run in its place by its next piece, if it has one.
     fn advance(&mut self, number: usize, mut run: Run) -> Result<()> {
         loop {
-            if let Some((mut record, rows)) =
-                run.open.as_mut().and_then(Iterator::next).transpose()?
-            {
-                let unordered = || Error::corrupt("a file of a keyed table has no order");
-                let (position, part) = record.within.take().ok_or_else(unordered)?;
-                let piece = Piece { record, position, part, rows };
-                self.runs.insert((position, number), (piece, run));
+            if let Some((record, rows)) = run.open.as_mut().and_then(Iterator::next).transpose()? {
+                let piece = Piece::new(record, rows)?;
+                self.runs.insert((piece.position, number), (piece, run));
                 return Ok(());
             }
             let Some(file) = run.later.next() else { return Ok(()) };
@@ -84,39 +80,61 @@ impl<Read: FnMut(PartFile) -> Result<Bytes>> MergedBatches<Read> {
             pieces.push(piece);
             self.advance(number, run)?;
         }
-        let Some(Piece { record, position, part, .. }) = pieces.first() else { return Ok(None) };
-        let originals = pieces.iter().filter_map(|piece| piece.record.original);
-        let last_time = originals.clone().filter_map(|original| original.last_time).max();
-        let original = originals.max_by_key(Original::is_removed);
-
-        let placed = pieces.iter().map(|Piece { part, rows, .. }| {
-            let positions = positions::of(part, rows.num_rows())?;
-            Ok(Placed { rows: self.table.padded(rows)?, positions })
-        });
-        let placed = placed.collect::<Result<Vec<_>>>()?;
-        let mut all = Vec::from_iter(placed.iter().flat_map(|it| &it.positions).copied());
-        all.sort();
-        // The parts of an epoch whose manifest was made again each take themselves for the whole.
-        let is_partial = (all.len() < part.batch_rows as usize || original.is_some())
-            && all.is_sorted_by(|a, b| a < b);
-        let part = model::Part { positions: positions::encode(&all), ..part.clone() };
-        let removed_rows = pieces.iter().filter_map(|it| it.record.removed_rows).map(usize::from);
-        let record = BatchRecord {
-            batch: record.batch.clone(),
-            rows: all.len(),
-            original: original.map(|original| Original { last_time, ..original }),
-            within: is_partial.then_some((*position, part)),
-            removed_rows: NonZeroUsize::new(removed_rows.sum()),
-            has_all_rows: false,
-        };
-        Ok(Some((record, Placed::merged(&self.table.arrow_schema(), placed)?)))
+        (!pieces.is_empty()).then(|| assemble(&self.table, &pieces)).transpose()
     }
 }
 
+/// The batch of some pieces, with all of its table's columns.
+pub(crate) fn assemble(table: &TableSpec, pieces: &[Piece]) -> Result<(BatchRecord, RecordBatch)> {
+    let Some(Piece { record, position, part, .. }) = pieces.first() else {
+        return Err(Error::met_a_bug());
+    };
+    let originals = pieces.iter().filter_map(|piece| piece.record.original);
+    let last_time = originals.clone().filter_map(|original| original.last_time).max();
+    let original = originals.max_by_key(Original::is_removed);
+
+    let placed = pieces.iter().map(|Piece { part, rows, .. }| {
+        let positions = positions::of(part, rows.num_rows())?;
+        Ok(Placed { rows: table.padded(rows)?, positions })
+    });
+    let placed = placed.collect::<Result<Vec<_>>>()?;
+    let mut all = Vec::from_iter(placed.iter().flat_map(|it| &it.positions).copied());
+    all.sort();
+    // The parts of an epoch whose manifest was made again each take themselves for the whole.
+    let is_partial = (all.len() < part.batch_rows as usize || original.is_some())
+        && all.is_sorted_by(|a, b| a < b);
+    let part = model::Part { positions: positions::encode(&all), ..part.clone() };
+    let removed_rows = pieces.iter().filter_map(|it| it.record.removed_rows).map(usize::from);
+    let record = BatchRecord {
+        batch: record.batch.clone(),
+        rows: all.len(),
+        original: original.map(|original| Original { last_time, ..original }),
+        within: is_partial.then_some((*position, part)),
+        removed_rows: NonZeroUsize::new(removed_rows.sum()),
+        has_all_rows: false,
+    };
+    Ok((record, Placed::merged(&table.arrow_schema(), placed)?))
+}
+
+/// What the pieces of one batch have in common. A part that was saved again after a give-up has a later snapshot,
+/// and keeps that place.
+pub(crate) fn identity(position: Position, batch: &BatchId) -> (model::Snapshot, &BatchId) {
+    (position.snapshot, batch)
+}
+
+/// Where a keyed table's file says that a piece stood.
+pub(crate) fn place_of(record: &BatchRecord) -> Result<&(Position, model::Part)> {
+    record.within.as_ref().ok_or_else(|| Error::corrupt("a file of a keyed table has no order"))
+}
+
 impl Piece {
-    /// A part that was saved again after a give-up has a later snapshot, and keeps that place.
+    pub(crate) fn new(record: BatchRecord, rows: RecordBatch) -> Result<Self> {
+        let (position, part) = place_of(&record)?.clone();
+        Ok(Self { record, position, part, rows })
+    }
+
     fn is_of_same_batch(&self, other: &Self) -> bool {
-        self.position.snapshot == other.position.snapshot && self.record.batch == other.record.batch
+        identity(self.position, &self.record.batch) == identity(other.position, &other.record.batch)
     }
 }
 

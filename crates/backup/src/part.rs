@@ -3,7 +3,7 @@
 use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Code, Entry, Error, PartitionId, Result, Snapshot};
+use tallyfold_model::{Code, Entry, Error, PartitionId, Result, Snapshot, TimeSpan};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A place in the order of a shard's batches. One snapshot may add more of them than fit a part.
@@ -22,7 +22,7 @@ impl Position {
     }
 
     /// The position after all the batches of a snapshot.
-    pub(crate) fn end_of(snapshot: Snapshot) -> Self {
+    pub fn end_of(snapshot: Snapshot) -> Self {
         Self { snapshot, writer: u64::MAX, serial: u64::MAX }
     }
 }
@@ -35,6 +35,9 @@ pub struct PartName {
     pub partition: PartitionId,
     /// The position of its last batch.
     pub through: Position,
+    /// Whether it is of a keyed table, and has the superseded rows among those that count. No correction
+    /// changes such a file.
+    pub has_all_versions: bool,
     /// How many rows it has.
     pub rows: u64,
     /// A hash of which batches it has, and of what is left of them.
@@ -51,9 +54,10 @@ impl PartName {
 
 impl fmt::Display for PartName {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { partition, through, rows, fingerprint, checksum } = self;
+        let Self { partition, through, has_all_versions, rows, fingerprint, checksum } = self;
         let Position { snapshot, writer, serial } = through;
-        write!(f, "p{partition}-{snapshot}.{writer}.{serial}-{rows}")?;
+        let kind = if *has_all_versions { 'v' } else { 'p' };
+        write!(f, "{kind}{partition}-{snapshot}.{writer}.{serial}-{rows}")?;
         write!(f, "-{fingerprint:016x}-{checksum:016x}.parquet")
     }
 }
@@ -63,7 +67,7 @@ impl FromStr for PartName {
 
     fn from_str(text: &str) -> Result<Self> {
         let parse = || {
-            let mut fields = text.strip_prefix('p')?.split(['-', '.']);
+            let mut fields = text.strip_prefix(['p', 'v'])?.split(['-', '.']);
             let mut next = |radix| u64::from_str_radix(fields.next()?, radix).ok();
             Some(Self {
                 partition: PartitionId(next(10)?.try_into().ok()?),
@@ -72,6 +76,7 @@ impl FromStr for PartName {
                     writer: next(10)?,
                     serial: next(10)?,
                 },
+                has_all_versions: text.starts_with('v'),
                 rows: next(10)?,
                 fingerprint: next(16)?,
                 checksum: next(16)?,
@@ -106,10 +111,13 @@ pub struct Part {
     /// The file with those rows of its batches that others have superseded, and its size.
     #[serde(default)]
     pub superseded: Option<(PartName, u64)>,
+    /// What the times of its batches span, if that is known.
+    #[serde(default, with = "tallyfold_model::since_v12", skip_serializing_if = "Option::is_none")]
+    pub times: Option<TimeSpan>,
 }
 
 /// One of a part's files.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PartFile {
     /// Its name.
     pub name: PartName,

@@ -2,7 +2,7 @@
 //!
 //! Each batch's rows follow those of the one before, in the order in which they were sent.
 
-use std::{num::NonZeroUsize, vec};
+use std::{num::NonZeroUsize, ops::Range, vec};
 
 use arrow::{
     array::{AsArray, RecordBatch},
@@ -22,7 +22,7 @@ use parquet::{
 };
 use serde::{Deserialize, Serialize};
 use tallyfold_ingest::Original;
-use tallyfold_model::{BatchId, Code, Error, Part, Result};
+use tallyfold_model::{BatchId, Code, Error, Part, Result, TableSpec};
 
 use crate::{PartName, Position};
 
@@ -156,6 +156,33 @@ impl PartReader {
         Ok(reader)
     }
 
+    /// Leaves only the batches that begin within some of the file's rows. None may have been taken yet.
+    pub(crate) fn within(mut self, rows: &Range<u64>) -> Result<Self> {
+        let (mut first_row, mut own) = (0, Vec::new());
+        for record in self.records.by_ref() {
+            let begins = first_row;
+            first_row += record.rows as u64;
+            if begins < rows.start {
+                self.rows_taken = first_row as usize;
+            } else if begins < rows.end {
+                own.push(record);
+            }
+        }
+        self.records = own.into_iter();
+        if self.stream.is_some() && self.rows_taken > 0 {
+            self.stream = Some(RowStream::new(self.rest().with_batch_size(ROWS_READ_AT_ONCE))?);
+        }
+        Ok(self)
+    }
+
+    /// Fails unless it has the types of a table's first columns.
+    pub fn require_columns_of(&self, table: &TableSpec) -> Result<()> {
+        let types =
+            |of: &Schema| Vec::from_iter(of.fields().iter().map(|it| it.data_type().clone()));
+        let fits = types(&table.arrow_schema()).starts_with(&types(self.schema()));
+        fits.then_some(()).ok_or_else(|| Error::corrupt("it has other columns"))
+    }
+
     /// The columns that its table had when it was written.
     pub fn schema(&self) -> &Schema {
         self.metadata.schema()
@@ -256,6 +283,21 @@ mod tests {
             let (records, rows): (Vec<_>, Vec<_>) = read.map(Result::unwrap).unzip();
             assert_eq!(rows, batches);
             assert!(records.iter().map(|record| record.batch.seq).eq(0..sizes.len() as u64));
+        }
+    }
+
+    #[test]
+    fn the_slices_of_a_file_have_each_batch_once() {
+        let sizes = [0, 7, 0, 3 * ROWS_READ_AT_ONCE, 1, 5, 0];
+        let batches = sizes.map(|size| texts((0..size).map(|it| (it * size).to_string())));
+        let all = sizes.iter().sum::<usize>() as u64;
+        for cut in [0, 1, 7, 8, all - 6, all - 5, all - 1, all] {
+            for most_text_bytes in [0, MOST_TEXT_BYTES] {
+                let read = || PartReader::streaming_within(file_of(&batches), most_text_bytes);
+                let slices = [0..cut, cut..u64::MAX].map(|it| read().unwrap().within(&it).unwrap());
+                let rows = Vec::from_iter(slices.into_iter().flatten().map(|it| it.unwrap().1));
+                assert_eq!(rows, batches, "{cut}");
+            }
         }
     }
 

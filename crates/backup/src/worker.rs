@@ -1,9 +1,8 @@
 //! A worker's share of a backup: it writes a part from its own disk, straight to the destination.
 //!
-//! A part's fingerprint covers the values of its batches, and of what a `DELETE` has left of them, and which
-//! of those are superseded. Ids,
-//! snapshots and counts would not do: a cluster that was put back to an older copy of its disks uses
-//! them again, and another table may have taken this one's name.
+//! A part's fingerprint covers the values of its batches, and of what a `DELETE` has left of them. If superseded
+//! rows are set apart, it also covers which those are. Ids, snapshots and counts would not do: a cluster that was
+//! put back to an older copy of its disks uses them again, and another table may have taken this one's name.
 
 use std::{num::NonZeroUsize, sync::Arc, time::Duration};
 
@@ -125,10 +124,11 @@ impl PartWorker {
         destination: &Destination,
     ) -> Result<Option<PartReply>> {
         let request = &task.request;
-        if request.existing.is_empty() {
-            return Ok(None);
-        }
-        let fingerprint = task.fingerprint(&self.remains(task, reader).await?);
+        let fingerprint = match &request.existing[..] {
+            [] => return Ok(None),
+            [only] if only.is_untouched => only.name.fingerprint,
+            _ => task.fingerprint(&self.remains(task, reader).await?),
+        };
         for &file in request.existing.iter().filter(|it| it.name.fingerprint == fingerprint) {
             if file.is_unchanged {
                 return Ok(Some(PartReply::Unchanged(file.name)));
@@ -204,7 +204,8 @@ impl PartWorker {
         if copies.is_empty() || !was_suited || !self.store.suits(shard, decoder.erasure()) {
             return Err(Error::unavailable("its erasures are not those of the ledger"));
         }
-        let keyed = task.table.is_keyed().then(|| reader.clone());
+        let keyed =
+            (task.table.is_keyed() && !task.request.has_all_versions).then(|| reader.clone());
         Ok(Copies {
             copies,
             decoder,
@@ -215,14 +216,15 @@ impl PartWorker {
     }
 }
 
-/// A hash of what a `DELETE` has left of a batch, if it has taken any rows or the table has a key.
+/// A hash of what a `DELETE` has left of a batch, if it has taken any rows or superseded ones are set apart.
 /// A dropped column counts as such a loss.
 type Remains = Option<Digest>;
 
 /// The rows that a snapshot has of one batch.
 struct Rows {
+    /// All that are not set apart.
     counting: Placed,
-    /// Present in a keyed table.
+    /// Present if superseded rows are set apart.
     superseded: Option<Placed>,
     /// Whether they may have had values in dropped columns, which are NULL here.
     are_blanked: bool,
@@ -245,7 +247,7 @@ struct Copies {
     schema: SchemaRef,
     /// See [`WritePart::dropped_columns`].
     dropped: Vec<(usize, Snapshot)>,
-    /// Tells which rows of a keyed table are superseded.
+    /// Tells which rows of a keyed table are superseded, if those are set apart.
     keyed: Option<ShardReader>,
 }
 
@@ -345,6 +347,7 @@ impl Files {
             let name = PartName {
                 partition: task.request.shard.partition,
                 through: Position::of(&task.batches[self.remains.len() - 1].entry),
+                has_all_versions: task.request.has_all_versions,
                 rows,
                 fingerprint: task.fingerprint(&self.remains),
                 checksum: PartName::checksum_of(&bytes),
@@ -355,7 +358,10 @@ impl Files {
         let other = has_superseded.then(|| finish(self.superseded, None)).transpose()?;
         let (superseded, other) = other.unzip();
         let ((file, bytes), own) = finish(self.counting, superseded)?;
-        Ok((Part { file, bytes, superseded }, [own].into_iter().chain(other).collect()))
+        Ok((
+            Part { file, bytes, superseded, times: None },
+            [own].into_iter().chain(other).collect(),
+        ))
     }
 }
 
@@ -412,7 +418,8 @@ impl WritePart {
         if !fits || !file.is_listed && read.generation != Some(*generation) {
             return Ok(None);
         }
-        let part = Part { file: file.name, bytes: file.bytes, superseded: read.superseded };
+        let part =
+            Part { file: file.name, bytes: file.bytes, superseded: read.superseded, times: None };
         for other in part.files().skip(1) {
             etags.extend(destination.read_tagged(table_name, other).await?.1);
         }

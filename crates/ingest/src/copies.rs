@@ -24,6 +24,7 @@ use crate::{
     positions::Placed,
 };
 
+/// The copy of some rows.
 pub fn encode(rows: &RecordBatch) -> Result<Bytes> {
     let mut writer = Writer::new();
     writer.rows(rows)?;

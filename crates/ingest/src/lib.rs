@@ -41,13 +41,13 @@ pub use controller::{
     ClusterStatus, ErasureStatus, NodeStatus, PartitionStatus, PlacementController,
     erasure::ProbeKeyErasure, stalls::serve_stalls,
 };
-pub use copies::ask_holder;
+pub use copies::{ask_holder, encode as encode_copy, read as read_copy};
 pub use dictionaries::Dictionaries;
 pub use expiry::serve_folds;
 pub use fetcher::{CopyDecoder, Fetcher};
 pub use intake::{
-    CopiedRows, Intake, KeyedBatch, Original, Provenance, Receipt, Restored, RoutingCounts,
-    StagedBatch, with_token,
+    CopiedRows, Intake, KeyedBatch, Original, Provenance, Receipt, Restored, RestoredRun,
+    RoutingCounts, StagedBatch, Standing, Ticket, with_token,
 };
 pub use permits::{Permit, Permits};
 pub use positions::Placed;

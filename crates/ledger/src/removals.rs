@@ -95,6 +95,12 @@ impl TableRemovals {
         gaps.is_some_and(|it| it.since(at, Some(times)).any(|gap| gap.first_removed <= erasing))
     }
 
+    /// The gaps of the retractions after a snapshot, and of the deletions whose erasure has begun.
+    pub fn gaps_since(&self, at: Snapshot) -> Vec<crate::Gap> {
+        let gaps = self.node.state(|state| state.removals.gaps.get(&self.table).cloned());
+        gaps.iter().flat_map(|gaps| gaps.since(at, None)).cloned().collect()
+    }
+
     /// The oldest snapshot that erasure has left whole.
     pub fn erasing(&self) -> Snapshot {
         self.state().map_or(Snapshot::EMPTY, |removals| removals.erasing)

@@ -3,8 +3,7 @@
 use std::{num::NonZeroU64, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use futures::future::try_join_all;
-use tallyfold_backup::Backups;
+use tallyfold_backup::{Backups, Restores};
 use tallyfold_host::{Budget, Host, Queue};
 use tallyfold_ingest::{
     Fetcher, Intake, KeyedBatch, Original, PlacementController, Receipt, Restored,
@@ -26,6 +25,8 @@ pub struct Front {
     pub fetcher: Fetcher,
     /// Describes a snapshot, and has the workers back it up.
     pub backups: Backups,
+    /// Has the workers restore keyed tables.
+    pub restores: Restores,
     /// Answers queries about data, for [`Self::ask`].
     pub gateway: Gateway,
     /// Reports the cluster's health.
@@ -125,15 +126,7 @@ impl Front {
         table: &str,
         batches: &[KeyedBatch],
     ) -> Result<Vec<Restored>> {
-        let restored = self.intake.restore_in_order(&self.ledger, table, batches).await?;
-        let removals = self.ledger.removals(self.ledger.catalog().table(table)?.id);
-        let saved =
-            batches.iter().zip(&restored).filter(|(_, it)| matches!(it, Restored::Saved(_)));
-        let retractions = saved.filter_map(|(KeyedBatch { batch, original, .. }, _)| {
-            let replacement = NonZeroU64::new(original.as_ref()?.replacement?);
-            Some(removals.retract_as_replaced(batch, replacement))
-        });
-        try_join_all(Vec::from_iter(retractions)).await.map(|_| restored)
+        self.intake.restore_in_order(&self.ledger, table, batches).await
     }
 
     /// Has a node hand over its partitions and leave. Says what that waits for, until it has left.

@@ -32,7 +32,7 @@ mod writes;
 use std::sync::Arc;
 
 use futures::{FutureExt, future::BoxFuture};
-use tallyfold_backup::{Backups, PartWorker};
+use tallyfold_backup::{Backups, PartWorker, RestoreWorker, Restores};
 use tallyfold_host::{Host, Queue};
 use tallyfold_ingest::{
     CheckEvaluator, Dictionaries, Fetcher, Intake, PlacementController, PredicateCompiler, Relay,
@@ -200,21 +200,23 @@ impl Node {
                 let (net, planner, query) = (net.clone(), planner.clone(), query.clone());
                 let activity = Activity::new(me.id, host.clone());
                 activity.serve(&net);
+                let intake = Intake::on_gateway(
+                    &ingest,
+                    host.clone(),
+                    net.clone(),
+                    ledger.clone(),
+                    dictionaries.clone(),
+                );
                 Front {
                     backups: Backups::new(net.clone(), ledger.clone()),
+                    restores: Restores::new(net.clone(), ledger.clone(), intake.clone()),
                     fetcher: Fetcher::new(
                         host.clone(),
                         net.clone(),
                         ledger.clone(),
                         compiler.clone(),
                     ),
-                    intake: Intake::on_gateway(
-                        &ingest,
-                        host.clone(),
-                        net.clone(),
-                        ledger.clone(),
-                        dictionaries.clone(),
-                    ),
+                    intake,
                     gateway: Gateway::start(
                         host.clone(),
                         net.clone(),
@@ -272,6 +274,9 @@ impl Node {
                     relay,
                     dictionaries.clone(),
                 ));
+            }
+            if let Some(intake) = node.intake.clone() {
+                RestoreWorker::start(host.clone(), &net, intake);
             }
             let opened = Arc::new(SetOnce::new());
             node.worker = Some((opened.clone(), follower.clone()));

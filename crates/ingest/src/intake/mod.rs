@@ -57,7 +57,7 @@ use self::{
 pub use self::{
     relayed::with_token,
     restore::Original,
-    restore_keyed::{KeyedBatch, Restored},
+    restore_keyed::{KeyedBatch, Restored, RestoredRun, Standing, Ticket},
     route::RoutingCounts,
     stage::{Provenance, StagedBatch},
     writer::CopiedRows,

@@ -153,6 +153,8 @@ pub struct Copier<'a> {
     pub shares: Vec<Share>,
     /// Names for the first try, which were taken beforehand to keep the batch's place in some order.
     pub reserved: Vec<OpenAttempt>,
+    /// Given if all its tries must take their names from these serials of a writer, for the same reason.
+    pub names: Option<(WriterId, Range<u64>)>,
     /// Whether it waits for owners that are behind, since its sender could not send just this batch again.
     pub is_patient: bool,
     transfer: Transfer,
@@ -186,6 +188,7 @@ impl<'a> Copier<'a> {
             rest: None,
             shares: Vec::new(),
             reserved: Vec::new(),
+            names: None,
             is_patient: transfer == Transfer::Staged,
             transfer,
             home,
@@ -267,6 +270,11 @@ impl<'a> Copier<'a> {
     }
 
     async fn attempts(&mut self, count: usize) -> Result<Vec<OpenAttempt>> {
+        if let Some((writer, serials)) = &mut self.names {
+            let name = |serial| Attempt { writer: *writer, serial };
+            let names = Vec::from_iter(serials.take(count).map(name).map(OpenAttempt::within_run));
+            return Some(names).filter(|it| it.len() == count).ok_or_else(kept_changing);
+        }
         let mut attempts = std::mem::take(&mut self.reserved);
         let kept = if attempts.len() < count { 0 } else { count };
         attempts.truncate(kept);

@@ -319,6 +319,11 @@ impl OpenAttempt {
         Self { name, writer: None, _lease: Some(lease), is_harmless: false.into() }
     }
 
+    /// One of a [run](Writer::begin_run), which some gateway keeps open.
+    pub fn within_run(name: Attempt) -> Self {
+        Self { name, writer: None, _lease: None, is_harmless: false.into() }
+    }
+
     /// Says that its copies are made, and that it now waits for its transaction.
     pub fn staged(&self, copied: Option<CopiedRows>) {
         if let Some(writer) = &self.writer {

@@ -466,6 +466,7 @@ async fn overtaken() -> Result<()> {
         after: Position::default(),
         existing: Vec::new(),
         generation: 1,
+        has_all_versions: false,
     };
     let ends_with = async |scene: &Scene, cause: &str| {
         settle().await;

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
-use arrow::datatypes::Schema;
 use futures::{StreamExt, stream};
 use tallyfold_backup::{
     Destination, Manifest, Part, PartFile, PartName, PartReader, TableManifest,
@@ -26,10 +25,17 @@ pub fn rows_in(manifest: &Manifest) -> u64 {
     files(manifest).map(|(_, file)| file.name.rows).sum()
 }
 
-/// Fails with the name of every file that cannot be restored.
-pub async fn check_files(source: &Destination, manifest: &Manifest, jobs: usize) -> Result<Twins> {
-    let progress = Progress::new("checking", rows_in(manifest));
-    let checks = stream::iter(files(manifest)).map(async |(table, file)| {
+/// Fails with the name of every file that cannot be restored. Some may be known to be `sound`.
+pub async fn check_files(
+    source: &Destination,
+    manifest: &Manifest,
+    sound: &BTreeSet<(TableId, PartFile)>,
+    jobs: usize,
+) -> Result<Twins> {
+    let doubtful = files(manifest).filter(|(table, file)| !sound.contains(&(table.id, *file)));
+    let doubtful = Vec::from_iter(doubtful);
+    let progress = Progress::new("checking", doubtful.iter().map(|(_, file)| file.name.rows).sum());
+    let checks = stream::iter(doubtful).map(async |(table, file)| {
         let folds = check_file(source, table, file).await;
         progress.advance(file.name.rows);
         (table.id, file.name, folds)
@@ -52,16 +58,14 @@ async fn check_file(
     file: PartFile,
 ) -> Result<Vec<BatchId>> {
     let contents = source.read_part(&table.spec.name, file).await?;
-    let (schema, has_states) = (table.spec.arrow_schema(), table.states_of.is_some());
+    let (spec, has_states) = (table.spec.clone(), table.states_of.is_some());
     let decoding = spawn_blocking(move || {
-        let types =
-            |of: &Schema| Vec::from_iter(of.fields().iter().map(|it| it.data_type().clone()));
         let (reader, mut folds) = (PartReader::new(contents)?, Vec::new());
-        ensure!(types(&schema).starts_with(&types(reader.schema())), "it has other columns");
+        reader.require_columns_of(&spec)?;
         for batch in reader {
             folds.extend(has_states.then_some(batch?.0.batch));
         }
-        Ok(folds)
+        anyhow::Ok(folds)
     });
     decoding.await?.with_context(|| format!("table {}, file {}", table.spec.name, file.name))
 }

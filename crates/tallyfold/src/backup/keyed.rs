@@ -1,15 +1,14 @@
-//! Restores a keyed table. The order of its batches decides which rows count, so they are sent in runs,
-//! one after another.
+//! Restores a keyed table through this process, if the workers [cannot read it](super::spread). The order of its
+//! batches decides which rows count, so they are sent in runs, one after another.
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use tallyfold_backup::{BatchRecord, MergedBatches, Part, TableManifest};
+use tallyfold_backup::{Batch, MergedBatches, Part, TableManifest};
 use tallyfold_client::Client;
-use tallyfold_ingest::{KeyedBatch, Restored};
+use tallyfold_ingest::Restored;
 use tokio::{runtime::Handle, sync::mpsc, task::spawn_blocking};
 
 use super::{
-    batch::Batch,
     progress::Progress,
     restore::{Restore, TIMEOUT},
 };
@@ -27,7 +26,7 @@ impl Restore {
         progress: &Progress,
     ) -> Result<()> {
         let (sender, mut runs) = mpsc::channel(1);
-        let first_width = table.former_columns.first().map_or(usize::MAX, Vec::len);
+        let first_width = table.first_width();
         let (spec, source, runtime) = (table.spec.clone(), self.source.clone(), Handle::current());
         let barred = table.retractions_barred;
         let merging = spawn_blocking(move || -> Result<()> {
@@ -61,11 +60,7 @@ impl Restore {
     }
 
     async fn save_run(&self, table: &TableManifest, run: &[Batch]) -> Result<()> {
-        let batches = Vec::from_iter(run.iter().map(|Batch { record, columns, body, .. }| {
-            let BatchRecord { batch, original, within, .. } = record.clone();
-            let part = within.map(|(_, part)| part);
-            KeyedBatch { batch, original, part, columns: *columns, body: body.clone() }
-        }));
+        let batches = Vec::from_iter(run.iter().map(Batch::keyed));
         let body = &Bytes::from(postcard::to_stdvec(&(self.temporary_name(table), batches))?);
         let restore = |to: Client| async move {
             to.with_timeout(TIMEOUT).restore_in_order(body.clone()).await
@@ -74,7 +69,9 @@ impl Restore {
         ensure!(restored.len() == run.len(), "the gateway has not answered for every batch");
         for (batch, restored) in run.iter().zip(restored) {
             match restored {
-                Restored::Expired => self.note_expired(table, batch),
+                Restored::Expired => {
+                    self.note_expired(table, batch.record.rows as u64, batch.last_time)
+                }
                 Restored::Saved(expired) => self.expired_rows.update(|it| it + u64::from(expired)),
             }
             self.kept_taken.borrow_mut().entry(table.id).and_modify(|it| it.note(&batch.record));

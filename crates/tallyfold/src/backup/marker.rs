@@ -10,8 +10,8 @@ use tallyfold_model::{Catalog, RESTORING, TableId};
 
 #[derive(Clone)]
 pub struct Marker {
-    /// The checksum of the manifest that is restored, with its renames written out. An unfinished
-    /// restore outlasts an upgrade, so every release must give the same.
+    /// The checksum of the manifest that is restored, with its renames written out and without its parts' times. An
+    /// unfinished restore outlasts an upgrade, so every release must give the same.
     pub id: String,
     /// See [`Manifest::series`].
     pub series: String,
@@ -23,6 +23,7 @@ impl Marker {
     pub fn new(backup: &Manifest) -> Self {
         let mut restored = backup.clone();
         super::declarations::write_out_renames(&mut restored);
+        restored.tables.iter_mut().flat_map(|it| &mut it.parts).for_each(|part| part.times = None);
         Self { id: restored.checksum(), series: backup.series(), filled: BTreeSet::new() }
     }
 

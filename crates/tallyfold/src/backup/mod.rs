@@ -1,7 +1,6 @@
 //! `tallyfold backup` and `tallyfold restore`. The crate `tallyfold-backup` explains the format.
 
 mod admin;
-mod batch;
 mod check;
 mod declarations;
 mod kept_taken;
@@ -10,4 +9,5 @@ mod marker;
 mod progress;
 pub mod restore;
 pub mod save;
+mod spread;
 mod states;

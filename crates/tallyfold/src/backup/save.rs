@@ -11,21 +11,22 @@ use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::HumanBytes;
 use tallyfold_backup::{
     Completed, Destination, ETags, Hold, Inventory, Location, Manifest, Part, PartName, PartReply,
-    PartRequest, Position, StoredFile, StoredManifest, TableManifest,
+    PartRequest, Position, StoredFile, StoredManifest, TableManifest, Touches,
 };
 use tallyfold_client::Failure;
-use tallyfold_model::{Code, Shard, Snapshot};
+use tallyfold_model::{Code, PartitionId, Shard, Snapshot, TableId, Version};
 use tokio::time::sleep;
 
 use super::{admin::Admin, marker::Marker, progress::Progress};
 use crate::{connect, shell::show::count};
 
 /// A gateway may try three holders in turn.
-const PART_TIMEOUT: Duration = tallyfold_backup::LONGEST_PART.saturating_mul(4);
+pub(super) const PART_TIMEOUT: Duration = tallyfold_backup::LONGEST_PART.saturating_mul(4);
 /// An erasure, a loss, a correction or an expiry ends a snapshot's backup. The next try keeps all that it did not change.
 const MOST_SNAPSHOTS: usize = 10;
 /// A pass is repeated if a file has been damaged during it, or the cluster has forgotten its snapshot.
 const MOST_PASSES: usize = 3;
+const TOUCHES_TIMEOUT: Duration = Duration::from_secs(60);
 const HOLD_TIMEOUT: Duration = Duration::from_secs(3);
 const HOLD_RENEWAL: Duration = Duration::from_secs(1);
 
@@ -40,10 +41,17 @@ pub struct Args {
     /// Download and check each file that is kept [default]
     #[arg(long, overrides_with = "trust_etags")]
     read_all: bool,
-    /// Keep a file unread if its ETag in the bucket is unchanged, though it may have decayed
+    /// Keep a file unread if its ETag, or in a folder its size and time, is unchanged, though it may have decayed
     // This spares the download of the whole backup, and suits a store that scrubs itself. See journal/buckets.md.
     #[arg(long)]
     trust_etags: bool,
+    /// Give a keyed table's current rows files of their own, which other programs can read
+    // It is off since each correction then rewrites a file. Turn it on for an export. See journal/incremental-backups.md.
+    #[arg(long)]
+    current_rows: bool,
+    /// For how long a backup stays once a later one has replaced it; DEST remembers this [default: 7]
+    #[arg(long, value_name = "DAYS")]
+    keep_days: Option<u16>,
     #[command(flatten)]
     connect: connect::Args,
 }
@@ -75,6 +83,8 @@ pub async fn run(args: Args) -> Result<()> {
         destination,
         previous,
         reads_all: !args.trust_etags,
+        sets_current_rows_apart: args.current_rows,
+        keep_days: args.keep_days,
         written_files: Cell::new(0),
         written_bytes: Cell::new(0),
     };
@@ -88,6 +98,9 @@ fn is_overtaken(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(Failure::Refused(it)) if codes.contains(&it.code.as_str()))
 }
 
+/// Parts that are still right, each under its partition and the position that it follows.
+type Untouched = BTreeMap<(PartitionId, Position), PartName>;
+
 struct Backup {
     admin: Admin,
     location: Location,
@@ -97,6 +110,8 @@ struct Backup {
     /// Its parts, by their first files. Such a name has a checksum of all that the part holds.
     previous_parts: BTreeMap<PartName, Part>,
     reads_all: bool,
+    sets_current_rows_apart: bool,
+    keep_days: Option<u16>,
     /// Those of the previous manifest, and of the files that workers have written or verified since.
     etags: RefCell<ETags>,
     written_files: Cell<u64>,
@@ -134,7 +149,12 @@ impl Backup {
                 Err(flaw) if flaw.code == Code::Corrupt && passes.next().is_some() => {
                     eprintln!("{flaw}; writing it again");
                 }
-                prepared => return Ok((manifest, self.destination.complete(prepared?).await?)),
+                prepared => {
+                    return Ok((
+                        manifest,
+                        self.destination.complete(prepared?, self.keep_days).await?,
+                    ));
+                }
             }
         }
     }
@@ -171,6 +191,8 @@ impl Backup {
     async fn write_parts(&self, jobs: usize) -> Result<Manifest> {
         let inventory = self.admin.inventory().await?;
         let generation = self.generation_after_previous(&inventory)?;
+        let is_upgraded = Some(Version::V12) <= inventory.active_version;
+        let touches = if is_upgraded { self.touches().await? } else { BTreeMap::new() };
         let (mut manifest, mut shards) =
             (Manifest { generation, ..inventory.manifest }, inventory.shards);
         let series = self.previous.as_ref().map(|it| it.manifest.series());
@@ -180,11 +202,17 @@ impl Backup {
         shards.retain(|size| manifest.tables.iter().any(|it| it.id == size.shard.table));
         let mut tables = BTreeMap::new();
         for table in &manifest.tables {
-            tables.insert(table.id, (table, self.existing(table, manifest.snapshot).await?));
+            let has_all_versions =
+                is_upgraded && !self.sets_current_rows_apart && table.spec.primary_key.is_some();
+            let mut existing = self.existing(table, manifest.snapshot).await?;
+            existing.retain(|file| file.name.has_all_versions == has_all_versions);
+            let untouched =
+                touches.get(&table.id).map(|it| self.untouched(table, it)).unwrap_or_default();
+            tables.insert(table.id, (table, has_all_versions, existing, untouched));
         }
         let progress = Progress::new("backing up", shards.iter().map(|it| it.rows).sum());
         let writing = stream::iter(&shards).map(async |size| {
-            let (table, existing) = &tables[&size.shard.table];
+            let (table, has_all_versions, existing, untouched) = &tables[&size.shard.table];
             let request = PartRequest {
                 location: self.location.clone(),
                 snapshot: manifest.snapshot,
@@ -193,8 +221,9 @@ impl Backup {
                 after: Position::default(),
                 existing: Vec::new(),
                 generation: manifest.generation,
+                has_all_versions: *has_all_versions,
             };
-            let written = self.write_shard(request, existing, &progress).await;
+            let written = self.write_shard(request, existing, untouched, &progress).await;
             let parts = written.with_context(|| format!("table {}", table.spec.name))?;
             // Removed rows are in the shard's size, and in no part.
             progress.advance(size.rows.saturating_sub(parts.iter().map(|it| it.file.rows).sum()));
@@ -245,6 +274,34 @@ impl Backup {
         Ok(previous.generation + 1)
     }
 
+    /// What has happened to each table since the previous backup, if that was taken at version 12.
+    async fn touches(&self) -> Result<BTreeMap<TableId, Touches>> {
+        let previous = self.previous.as_ref().map(|it| &it.manifest);
+        let Some(previous) = previous.filter(|it| it.has_all_bars && it.timeline.is_some()) else {
+            return Ok(BTreeMap::new());
+        };
+        let reply =
+            self.admin.post("/v1/backup/touches", &previous.snapshot, TOUCHES_TIMEOUT).await?;
+        Ok(serde_json::from_slice(&reply)?)
+    }
+
+    /// Those of a table's previous parts whose batches are as they were.
+    fn untouched(&self, table: &TableManifest, touches: &Touches) -> Untouched {
+        let tables = self.previous.iter().flat_map(|it| &it.manifest.tables);
+        let same = tables.filter(|it| it.id == table.id && it.spec == table.spec);
+        let shards =
+            same.flat_map(|it| it.parts.chunk_by(|a, b| a.file.partition == b.file.partition));
+        let placed = shards.flat_map(|parts| {
+            let ends = parts.iter().map(|part| part.file.through);
+            [Position::default()].into_iter().chain(ends).zip(parts)
+        });
+        // A correction touches no batch, and yet changes a part that has superseded rows apart.
+        let is_lasting =
+            |part: &Part| part.file.has_all_versions || table.spec.primary_key.is_none();
+        let kept = placed.filter(|(_, part)| is_lasting(part) && !touches.meet(part));
+        kept.map(|(after, part)| ((part.file.partition, after), part.file)).collect()
+    }
+
     /// What the destination has of one table, in the order of the names.
     async fn existing(&self, table: &TableManifest, snapshot: Snapshot) -> Result<Vec<StoredFile>> {
         let previous = self.previous.as_ref().map(|it| &it.manifest);
@@ -258,13 +315,24 @@ impl Backup {
         &self,
         mut request: PartRequest,
         existing: &[StoredFile],
+        untouched: &Untouched,
         progress: &Progress,
     ) -> Result<Vec<Part>> {
         let mut parts = Vec::new();
         loop {
-            request.existing = next_files(existing, request.shard, request.after).to_vec();
-            let reply = self.admin.post("/v1/backup/parts", &request, PART_TIMEOUT).await?;
-            let mut reply = serde_json::from_slice(&reply)?;
+            let known = untouched.get(&(request.shard.partition, request.after));
+            let known =
+                known.and_then(|name| existing.binary_search_by_key(name, |it| it.name).ok());
+            request.existing = match known {
+                Some(at) => vec![StoredFile { is_untouched: true, ..existing[at] }],
+                None => next_files(existing, request.shard, request.after).to_vec(),
+            };
+            let mut reply = match request.existing[..] {
+                [file] if file.is_untouched && file.is_unchanged => PartReply::Unchanged(file.name),
+                _ => serde_json::from_slice(
+                    &self.admin.post("/v1/backup/parts", &request, PART_TIMEOUT).await?,
+                )?,
+            };
             if let PartReply::Tagged(part, etags) = reply {
                 self.etags.borrow_mut().extend(etags);
                 reply = *part;
@@ -293,9 +361,9 @@ impl Backup {
     }
 
     fn report(&self, manifest: &Manifest, completed: Completed, elapsed: Duration) {
-        let Completed { deleted, holds, kept } = completed;
+        let Completed { deleted, holds, kept, keep_days, is_versioned } = completed;
         for TableManifest { spec, parts, .. } in &manifest.tables {
-            let rows = count(parts.iter().map(|part| part.file.rows).sum(), "row", "rows");
+            let rows = rows_of(parts);
             let files = count(parts.len() as u64, "file", "files");
             let bytes = HumanBytes(parts.iter().map(|part| part.bytes).sum());
             println!("{}: {rows} in {files}, {bytes}", spec.name);
@@ -308,6 +376,16 @@ impl Backup {
         for Hold { file } in holds {
             println!("earlier files are kept for a restore; if it was abandoned, delete {file}");
         }
+        if keep_days > 0 && self.previous.is_some() {
+            let days = count(keep_days.into(), "day", "days");
+            println!("earlier backups stay for {days}, with any rows that have been erased since");
+        }
+        if is_versioned {
+            eprintln!(
+                "warning: the bucket of {} keeps former versions of its objects, so erased rows stay in it until a lifecycle rule expires those",
+                self.location
+            );
+        }
         println!(
             "snapshot {} is in {} · {} written, {} · {deleted} deleted · {:.1} s",
             manifest.snapshot,
@@ -317,6 +395,13 @@ impl Backup {
             elapsed.as_secs_f64()
         );
     }
+}
+
+/// How many rows some parts have, in words.
+pub(super) fn rows_of(parts: &[Part]) -> String {
+    let rows = count(parts.iter().map(|part| part.file.rows).sum(), "row", "rows");
+    let has_all_versions = parts.iter().any(|part| part.file.has_all_versions);
+    if has_all_versions { format!("{rows} (superseded ones included)") } else { rows }
 }
 
 /// The shard's files that end soonest after a position.

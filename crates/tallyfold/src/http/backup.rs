@@ -1,6 +1,6 @@
 //! The routes that `tallyfold backup` and `tallyfold restore` use. All are for administrators only.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use axum::{
     Json,
@@ -9,11 +9,13 @@ use axum::{
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use tallyfold_backup::{Inventory, LostRows, PartReply, RestoredDeclaration};
+use tallyfold_backup::{
+    Check, Inventory, LostRows, PartReply, RestoredDeclaration, Stretch, StretchReply, Touches,
+};
 use tallyfold_client::Client;
 use tallyfold_ingest::{KeyedBatch, Original, Restored};
 use tallyfold_ledger::IdentitySet;
-use tallyfold_model::{BatchId, Code, Error, RetentionWatermark, Version};
+use tallyfold_model::{BatchId, Code, Error, RetentionWatermark, TableId, Version};
 
 use super::{Reply, Shared, TIMEOUT, batches::acknowledgement, within};
 
@@ -22,6 +24,15 @@ const PART_TIMEOUT: Duration = tallyfold_backup::LONGEST_PART.saturating_mul(3);
 
 pub async fn inventory(State(app): Shared) -> Reply<Json<Inventory>> {
     Ok(Json(within(TIMEOUT, Error::NO_LEDGER, app.node.front()?.backups.inventory()).await?))
+}
+
+/// The body is the snapshot of the last backup.
+pub async fn touches(
+    State(app): Shared,
+    request: Request,
+) -> Reply<Json<BTreeMap<TableId, Touches>>> {
+    let touches = app.node.front()?.backups.touches_since(app.uploads.json(request).await?);
+    Ok(Json(within(TIMEOUT, Error::NO_LEDGER, touches).await?))
 }
 
 pub async fn write_part(State(app): Shared, request: Request) -> Reply<Json<PartReply>> {
@@ -129,6 +140,22 @@ pub async fn restore_batch(
     let receipt =
         within(TIMEOUT, "the batch may or may not be saved; send it again", restoring).await?;
     Ok(acknowledgement(receipt))
+}
+
+pub async fn check_slices(State(app): Shared, request: Request) -> Reply<Json<Value>> {
+    let check: Check = app.uploads.json(request).await?;
+    within(PART_TIMEOUT, "no worker has read the file", app.node.front()?.restores.check(&check))
+        .await?;
+    Ok(Json(json!({})))
+}
+
+pub async fn restore_stretch(State(app): Shared, request: Request) -> Reply<Json<StretchReply>> {
+    let stretch: Stretch = app.uploads.json(request).await?;
+    let restoring = app.node.front()?.restores.restore(&stretch);
+    Ok(Json(
+        within(PART_TIMEOUT, "the batches may or may not be saved; send them again", restoring)
+            .await?,
+    ))
 }
 
 /// The body has the name of a keyed table and some of its batches, in the encoding `postcard`.

@@ -1,9 +1,11 @@
 """A backup on S3 is plain Parquet, and restores into a cluster of another size."""
 
 import logging
+import re
 import subprocess
 import tempfile
 import unittest
+import urllib.request
 from pathlib import Path
 
 import boto3
@@ -28,6 +30,8 @@ class Backup(unittest.TestCase):
         server.start()
         self.addCleanup(server.stop)
         endpoint = "http://%s:%d" % server.get_host_and_port()
+        # Its buckets outlast the server.
+        urllib.request.urlopen(f"{endpoint}/moto-api/reset", b"").close()
         self.s3 = boto3.client("s3", "us-east-1", endpoint_url=endpoint,
                                aws_access_key_id="key", aws_secret_access_key="secret")
         self.s3.create_bucket(Bucket="backups")
@@ -43,7 +47,7 @@ class Backup(unittest.TestCase):
         return self.tallyfold(url, "sql", "--format", "csv", "-c", statement).splitlines()[1:]
 
     def parquet_keys(self):
-        listed = self.s3.list_objects_v2(Bucket="backups", Prefix="nightly/tables/t/")["Contents"]
+        listed = self.s3.list_objects_v2(Bucket="backups", Prefix="nightly/tables/t/", Delimiter="/")["Contents"]
         return [it["Key"] for it in listed]
 
     def totals_by_duckdb(self):
@@ -53,6 +57,33 @@ class Backup(unittest.TestCase):
         with duckdb.connect() as database:
             database.execute(f"CREATE VIEW t AS FROM '{folder}/*.parquet'")
             return [",".join(database.execute(TOTALS).fetchone())]
+
+    def test_an_earlier_backup_of_a_keyed_table(self):
+        source = Cluster(3).nodes[0]["http"]
+        self.sql(source, TABLE.replace("ts TIMESTAMP)", "ts TIMESTAMP, PRIMARY KEY (n))").replace(", placement = 'scattered'", ""))
+        for statement in ROWS.format(0, 4999), "UPDATE t SET d = 0 WHERE n % 10 = 0":
+            self.sql(source, statement)
+            self.assertIn("1 file written", self.tallyfold(source, "backup", "--to", PLACE))
+        totals = self.sql(source, TOTALS)
+        self.sql(source, "DELETE FROM t WHERE n < 4000")
+        self.tallyfold(source, "backup", "--to", PLACE)
+
+        target = Cluster(1).nodes[0]["http"]
+        _, good, _ = re.findall(r"snapshot (\d+)", self.tallyfold(target, "restore", "--from", PLACE, "--list"))
+        self.tallyfold(target, "restore", "--from", PLACE, "--snapshot", good)
+        self.assertEqual(self.sql(target, TOTALS), totals)
+
+        self.tallyfold(source, "backup", "--to", PLACE, "--current-rows", "--keep-days", "0")
+        self.assertEqual(self.s3.list_objects_v2(Bucket="backups", Prefix="nightly/earlier/")["KeyCount"], 0)
+        self.assertEqual(self.totals_by_duckdb(), self.sql(source, TOTALS))
+
+    def test_a_bucket_that_keeps_versions_is_named(self):
+        source = Cluster(1).nodes[0]["http"]
+        for status in None, "Enabled":
+            if status:
+                self.s3.put_bucket_versioning(Bucket="backups", VersioningConfiguration={"Status": status})
+            done = subprocess.run([BINARY, "backup", "--to", PLACE, "--url", source], env=self.settings, capture_output=True, text=True, check=True)
+            self.assertEqual(f"the bucket of {PLACE} keeps former versions" in done.stderr, bool(status), done.stderr)
 
     def test_to_s3_and_back(self):
         source = Cluster(4).nodes[0]["http"]

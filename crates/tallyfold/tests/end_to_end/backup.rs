@@ -1,7 +1,9 @@
 //! `tallyfold backup` and `tallyfold restore`, between real clusters. S3 and DuckDB are in `tests/backup`.
 
+mod earlier;
 mod expiry;
 mod holds;
+mod increments;
 mod keys;
 mod mishaps;
 mod renames;
@@ -49,7 +51,11 @@ async fn filled(nodes: usize, settings: &[&str]) -> Cluster {
 }
 
 /// What a command prints, as an error if it fails.
-fn run(cluster: &Cluster, command: [&str; 2], folder: &Path) -> Result<String, String> {
+fn run<const WORDS: usize>(
+    cluster: &Cluster,
+    command: [&str; WORDS],
+    folder: &Path,
+) -> Result<String, String> {
     let output = cluster.command(&command).arg(folder).output().unwrap();
     let printed = text(&output.stdout) + &text(&output.stderr);
     if output.status.success() { Ok(printed) } else { Err(printed) }
@@ -217,14 +223,17 @@ async fn only_an_administrator_may_back_up_or_restore() {
     cluster.ask("CREATE TABLE t (n INT)").await;
     let token = cluster.token("create ann --rights read,write,remove");
     let ann = cluster.bearer(0, Some(&token));
-    let outcomes: [Result<(), Failure>; 6] = [
+    let outcomes: [Result<(), Failure>; 9] = [
         ann.get("/v1/backup").await.map(drop),
         ann.post("/v1/backup/parts", &json!({})).await.map(drop),
         ann.post("/v1/backup/hold-erasure", &()).await.map(drop),
+        ann.post("/v1/backup/touches", &1).await.map(drop),
+        ann.post("/v1/restore/check", &json!({})).await.map(drop),
+        ann.post("/v1/restore/batches-of-files", &json!({})).await.map(drop),
         ann.restore("{}", Default::default()).await.map(drop),
         ann.post("/v1/restore/table", &json!({})).await.map(drop),
         ann.post("/v1/restore/view", &json!({})).await.map(drop),
     ];
-    assert_eq!(outcomes.map(|outcome| refusal(outcome).status), [403; 6]);
+    assert_eq!(outcomes.map(|outcome| refusal(outcome).status), [403; 9]);
     assert!(cluster.client(0).get("/v1/backup").await.is_ok());
 }

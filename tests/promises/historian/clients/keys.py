@@ -241,8 +241,18 @@ class Biller(KeyedClient):
                         rows=numbers_of(outputs_of(query), rows), also_tests=promise, **fields)
 
     def read_backup(self, folder, snapshot):
-        for table in KEYS:
-            rows = [row for path in (folder / "tables" / table).glob("*.parquet") for row in parquet.read_table(path, columns=list(COLUMNS)).to_pylist()]
+        def rows_of(paths):
+            return [row for path in paths for row in parquet.read_table(path, columns=list(COLUMNS)).to_pylist()]
+
+        for table, key in KEYS.items():
+            # The files with all versions are in the ledger's order. A key with versions in two partitions would count twice here.
+            winners, files = {}, (folder / "tables" / table / "versions").glob("*.parquet")
+            for (partition, *_), path in sorted(([*map(int, re.findall(r"\d+", path.name)[:4])], path) for path in files):
+                for row in rows_of([path]):
+                    place, rank = (partition, *(row[it] for it in key)), (row["version"] is not None, row["version"]) * (table == "versioned")
+                    if place not in winners or winners[place][0] <= rank:
+                        winners[place] = rank, row
+            rows = rows_of((folder / "tables" / table).glob("*.parquet")) + [row for _, row in winners.values()]
             self.add_copy(table, EVERY_ROW, snapshot, [[as_in_json(row[column]) for column in COLUMNS] for row in rows], 53)
 
     def read_restored(self, other, snapshot):

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use tallyfold_backup::{
-    BatchRecord, Manifest, Part, PartFile, PartReader, RestoredDeclaration, TableManifest,
+    Batch, BatchRecord, Manifest, Part, PartFile, PartReader, RestoredDeclaration, TableManifest,
 };
 use tallyfold_client::{Client, Failure};
 use tallyfold_ledger::IdentitySet;
@@ -12,7 +12,7 @@ use tokio::task::spawn_blocking;
 
 use super::{Restore, TIMEOUT, is_on_the_way_to};
 use crate::{
-    backup::{batch::Batch, check::rows_in, declarations, progress::Progress},
+    backup::{check::rows_in, declarations, progress::Progress},
     http::{RestoredBatch, RestoredTable},
 };
 
@@ -59,7 +59,12 @@ impl Restore {
                     parts.extend(due.flat_map(Part::files).map(|file| (*table, file)));
                     continue;
                 }
-                let saved = self.save_in_order(table, due.cloned().collect(), &progress).await;
+                let saved = match self.workers.get() {
+                    0 => self.save_in_order(table, due.cloned().collect(), &progress).await,
+                    _ => {
+                        self.save_by_workers(table, &Vec::from_iter(due.cloned()), &progress).await
+                    }
+                };
                 saved.with_context(|| format!("table {}", table.spec.name))?;
             }
             let saves = stream::iter(parts).map(async |(table, part)| {
@@ -148,7 +153,7 @@ impl Restore {
     ) -> Result<()> {
         let contents = self.source.read_part(&table.spec.name, file).await?;
         let (sender, mut receiver) = tokio::sync::mpsc::channel(1);
-        let first_width = table.former_columns.first().map_or(usize::MAX, Vec::len);
+        let first_width = table.first_width();
         let (spec, predates_updates) = (table.spec.clone(), self.manifest.predates_updates);
         let decoding = spawn_blocking(move || -> Result<()> {
             for batch in PartReader::new(contents)? {
@@ -195,18 +200,18 @@ impl Restore {
         };
         match self.admin.request(restore).await {
             Err(Failure::Refused(refusal)) if refusal.code == Code::Expired.name() => {
-                self.note_expired(table, batch);
+                self.note_expired(table, record.rows as u64, batch.last_time);
                 Ok(())
             }
             outcome => Ok(outcome.map(drop)?),
         }
     }
 
-    /// Notes a batch that was left out, since all of it has passed its retention.
-    pub fn note_expired(&self, table: &TableManifest, batch: &Batch) {
-        self.expired_rows.update(|rows| rows + batch.record.rows as u64);
+    /// Notes rows that have passed their retention, and the newest time of the batches that were left out for that.
+    pub fn note_expired(&self, table: &TableManifest, rows: u64, last_time: Option<i64>) {
+        self.expired_rows.update(|all| all + rows);
         let mut through = self.expired_through.borrow_mut();
-        let newest = through.get(&table.id).copied().max(batch.last_time);
+        let newest = through.get(&table.id).copied().max(last_time);
         through.extend(newest.map(|time| (table.id, time)));
     }
 }

@@ -4,27 +4,31 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use tallyfold_backup::{Destination, Manifest};
+use tallyfold_model::Snapshot;
 use tokio::time::sleep;
 
 use crate::backup::marker::Marker;
 
 const RENEWAL: Duration = Duration::from_secs(600);
 
-/// Holds the backup that the cluster has begun with, or else the newest, and gives its manifest.
-/// `backup` is what `newest` last gave.
+/// Holds the backup that the cluster has begun with, unless another snapshot is `wanted`, or else the chosen one.
+/// Gives its manifest. `backup` is what `chosen` last gave.
 pub async fn take(
     source: &Destination,
     present: &Manifest,
     mut backup: Manifest,
-    newest: impl AsyncFn() -> Result<Manifest>,
+    wanted: Option<Snapshot>,
+    chosen: impl AsyncFn() -> Result<Manifest>,
 ) -> Result<Manifest> {
-    if let Some(begun) = begun_backup(source, &backup, present).await? {
+    if let Some(begun) = begun_backup(source, &backup, present).await?
+        && wanted.is_none_or(|wanted| wanted == begun.snapshot)
+    {
         hold(source, present.cluster, &begun).await;
         return Ok(begun);
     }
     loop {
         hold(source, present.cluster, &backup).await;
-        let held = std::mem::replace(&mut backup, newest().await?);
+        let held = std::mem::replace(&mut backup, chosen().await?);
         if held.checksum() == backup.checksum() {
             source.set_pending(present.cluster, true).await.ok();
             return Ok(backup);

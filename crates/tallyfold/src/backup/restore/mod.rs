@@ -10,21 +10,24 @@
 //! The restore leaves a [marker](super::marker) in the cluster and a [hold](tallyfold_backup::Hold) in the
 //! backup, so that no later backup takes away the files that it has yet to read.
 
+mod choice;
 mod fill;
 mod hold;
 mod publish;
 
 use std::{
     cell::{Cell, OnceCell, RefCell},
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, bail};
-use tallyfold_backup::{Destination, Location, Manifest, RestoredDeclaration, TableManifest};
+use tallyfold_backup::{
+    Destination, Inventory, Location, Manifest, RestoredDeclaration, TableManifest,
+};
 use tallyfold_client::{Client, Failure, QueryRequest};
-use tallyfold_model::{Code, TableId};
+use tallyfold_model::{Code, Snapshot, TableId, Version};
 
 use super::{
     admin::Admin,
@@ -32,6 +35,7 @@ use super::{
     declarations,
     kept_taken::KeptTaken,
     marker::Marker,
+    save::rows_of,
     states::defer_retentions,
 };
 use crate::{connect, shell::show::count};
@@ -48,7 +52,13 @@ pub struct Args {
     /// Only check that the backup is complete and undamaged; this needs no cluster
     #[arg(long)]
     check: bool,
-    /// How many files are read at once
+    /// Take the backup of this snapshot, and not the newest
+    #[arg(long)]
+    snapshot: Option<u64>,
+    /// Only list the snapshots that can be restored; this needs no cluster
+    #[arg(long, conflicts_with_all = ["check", "snapshot"])]
+    list: bool,
+    /// How many files this machine reads at once
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..))]
     jobs: u16,
     #[command(flatten)]
@@ -60,24 +70,25 @@ pub async fn run(args: Args) -> Result<()> {
     let location = Location::of_argument(&args.from)?;
     location.require_reachable().await?;
     let (source, jobs) = (location.open()?, args.jobs.into());
-    let newest = async || {
-        let missing =
-            || format!("{location}/{} is missing: no backup was completed there", Manifest::FILE);
-        anyhow::Ok(source.read_manifest().await?.with_context(missing)?.manifest)
-    };
-    let backup = newest().await?;
+    if args.list {
+        return choice::list(&location, &source).await;
+    }
+    let wanted = args.snapshot.map(Snapshot);
+    let chosen = async || choice::manifest(&location, &source, wanted).await;
+    let backup = chosen().await?;
     if args.check {
-        check_files(&source, &backup, jobs).await?;
+        check_files(&source, &backup, &BTreeSet::new(), jobs).await?;
         let snapshot = backup.snapshot;
         println!("the backup of snapshot {snapshot} in {location} is complete and undamaged");
         return Ok(());
     }
     let admin = Admin::new(&args.connect);
-    let present = admin.inventory().await?.manifest;
+    let Inventory { manifest: present, workers, active_version, .. } = admin.inventory().await?;
     admin.require_upgraded_gateways(backup.since()).await?;
     let cluster = present.cluster;
-    let backup = hold::take(&source, &present, backup, newest).await?;
-    let restore = Restore::new(admin, source, backup.clone(), jobs);
+    let backup = hold::take(&source, &present, backup, wanted, chosen).await?;
+    let restore = Restore::new(admin, location.clone(), source, backup.clone(), jobs);
+    restore.workers.set(if Some(Version::V12) <= active_version { workers } else { 0 });
     let outcome = tokio::select! {
         outcome = restore.run(present) => outcome,
         never = hold::keep_renewing(&restore.source, cluster, &backup) => never,
@@ -89,8 +100,7 @@ pub async fn run(args: Args) -> Result<()> {
     outcome?;
     let snapshot = backup.snapshot;
     for TableManifest { spec, parts, .. } in &restore.manifest.tables {
-        let rows = count(parts.iter().map(|part| part.file.rows).sum(), "row", "rows");
-        println!("{}: {rows}", spec.name);
+        println!("{}: {}", spec.name, rows_of(parts));
     }
     if let expired @ 1.. = restore.expired_rows.get() {
         println!("{} of those had passed their retention", count(expired, "row", "rows"));
@@ -104,7 +114,10 @@ pub async fn run(args: Args) -> Result<()> {
 
 pub(super) struct Restore {
     pub admin: Admin,
+    pub location: Location,
     pub source: Arc<Destination>,
+    /// How many workers read the files of keyed tables. Without any, this process does.
+    pub workers: Cell<usize>,
     pub manifest: Manifest,
     /// See [`defer_retentions`].
     deferred_retentions: Vec<(String, Duration)>,
@@ -144,7 +157,13 @@ fn is_on_the_way_to(begun: &TableManifest, table: &TableManifest) -> bool {
 }
 
 impl Restore {
-    fn new(admin: Admin, source: Destination, mut manifest: Manifest, jobs: usize) -> Self {
+    fn new(
+        admin: Admin,
+        location: Location,
+        source: Destination,
+        mut manifest: Manifest,
+        jobs: usize,
+    ) -> Self {
         let marker = Marker::new(&manifest);
         declarations::add_missing_schemas(&mut manifest);
         declarations::write_out_renames(&mut manifest);
@@ -152,7 +171,9 @@ impl Restore {
         manifest.tables.iter_mut().for_each(TableManifest::postpone_changes_beside_batches);
         Self {
             admin,
+            location,
             source: source.into(),
+            workers: Cell::new(0),
             marker,
             is_unfinished: Cell::new(false),
             twins: OnceCell::new(),
@@ -184,8 +205,20 @@ impl Restore {
         let present = &present;
         // Whoever may only read the backup has no hold.
         self.source.set_pending(present.cluster, false).await.ok();
-        match check_files(&self.source, &self.manifest, self.jobs).await {
-            Ok(twins) => _ = self.twins.set(twins),
+        let (sound, failure) = self.check_by_workers().await;
+        if let Some(failure) = failure.as_ref().filter(|it| it.is_retryable()) {
+            bail!("{failure}\nRun this again to finish.");
+        }
+        match check_files(&self.source, &self.manifest, &sound, self.jobs).await {
+            Ok(twins) => {
+                _ = self.twins.set(twins);
+                if let Some(failure) = failure {
+                    eprintln!(
+                        "the workers cannot read the backup, so all rows pass through this machine: {failure}"
+                    );
+                    self.workers.set(0);
+                }
+            }
             Err(flaws) if is_resumed => {
                 let abandon = self.marker.statements_to_abandon(present).join("; ");
                 bail!("{flaws:#}\nTo abandon the unfinished restore, run: {abandon}")

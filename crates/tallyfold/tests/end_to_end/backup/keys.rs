@@ -6,8 +6,11 @@ use serde_json::{Value, json};
 use tallyfold_backup::PartReader;
 use tempfile::TempDir;
 
-use super::{back_up, mishaps::drop_and_restore, restore, send};
-use crate::harness::{Cluster, eventually, raw_text, text};
+use super::{back_up, mishaps::drop_and_restore, restore, run, send};
+use crate::{
+    harness::{Cluster, eventually, raw_text, text},
+    relay::forging_relay,
+};
 
 const TABLE: &str = "CREATE TABLE t (meter INT, ts TIMESTAMP, v INT, PRIMARY KEY (meter, ts)) \
     WITH (time_column = 'ts', cluster_by = 'v')";
@@ -47,6 +50,40 @@ fn rows_in(folder: &Path) -> usize {
 
 #[tokio::test]
 async fn a_restore_gives_the_same_winners_and_the_same_batches() {
+    back_up_and_restore("--read-all", "versions", restore).await;
+}
+
+#[tokio::test]
+async fn so_does_a_restore_of_files_that_have_the_current_rows_apart() {
+    back_up_and_restore("--current-rows", "superseded", restore).await;
+}
+
+/// All nodes share this machine's folders, so a relay refuses in their place.
+#[tokio::test]
+async fn so_does_a_restore_from_a_folder_that_the_workers_cannot_read() {
+    back_up_and_restore("--read-all", "versions", |cluster, folder| {
+        let url = forging_relay(cluster.node(0).http, |request, reply| {
+            assert!(!request.starts_with("POST /v1/restore/batches-of-files"));
+            if request.starts_with("POST /v1/restore/check") {
+                let body = r#"{"error":{"code":"bad_request","message":"no such folder","retryable":false}}"#;
+                *reply = format!("HTTP/1.1 400 Bad Request\r\ncontent-length: {}\r\n\r\n{body}", body.len()).into();
+            }
+            true
+        });
+        run(cluster, ["restore", "--url", &url, "--from"], folder).inspect(|said| {
+            assert!(said.contains("all rows pass through this machine"), "{said}");
+        })
+    })
+    .await;
+}
+
+/// With that flag, the superseded rows lie in that folder.
+async fn back_up_and_restore(
+    flag: &str,
+    subfolder: &str,
+    restore: fn(&Cluster, &Path) -> Result<String, String>,
+) {
+    let back_up = |cluster, folder| run(cluster, ["backup", flag, "--to"], folder).unwrap();
     let (cluster, folder) = (Cluster::start(9), TempDir::new().unwrap());
     cluster.ask(TABLE).await;
     for seq in 0..BATCHES {
@@ -68,8 +105,9 @@ async fn a_restore_gives_the_same_winners_and_the_same_batches() {
     back_up(&cluster, folder.path());
     assert!(back_up(&cluster, folder.path()).contains("0 files written"));
     let (all, files) = ("SELECT * FROM t ORDER BY meter, ts", folder.path().join("tables/t"));
-    assert_eq!(rows_in(&files), cluster.rows(all).await.as_array().unwrap().len());
-    assert!(rows_in(&files.join("superseded")) > 100);
+    let current = cluster.rows(all).await.as_array().unwrap().len();
+    assert_eq!(rows_in(&files), if flag == "--current-rows" { current } else { 0 });
+    assert!(rows_in(&files) + rows_in(&files.join(subfolder)) > current + 100);
 
     let other = Cluster::start(6);
     restore(&other, folder.path()).unwrap();
@@ -91,11 +129,10 @@ async fn a_restore_gives_the_same_winners_and_the_same_batches() {
         }
     }
 
-    let superseded =
-        fs::read_dir(files.join("superseded")).unwrap().next().unwrap().unwrap().path();
+    let superseded = fs::read_dir(files.join(subfolder)).unwrap().next().unwrap().unwrap().path();
     fs::write(&superseded, "damaged").unwrap();
     other.ask("DROP TABLE t PURGE").await;
-    assert!(restore(&other, folder.path()).unwrap_err().contains("superseded"));
+    assert!(restore(&other, folder.path()).unwrap_err().contains(subfolder));
 }
 
 #[tokio::test]

@@ -572,6 +572,7 @@ async fn a_command_of_the_release_before_gets_no_part_of_a_backup_that_needs_thi
         after: Default::default(),
         existing: Vec::new(),
         generation: 1,
+        has_all_versions: false,
     };
     let part = json!(part).to_string();
     let head = "POST /v1/backup/parts HTTP/1.1\r\nhost: localhost\r\ncontent-length";

@@ -166,7 +166,7 @@ async fn a_backup_lacks_a_dropped_column_and_its_batch_is_a_duplicate_all_the_sa
         cluster.ask(&format!("CREATE TABLE t (n INT {key}, owner TEXT)")).await;
         cluster.put(0, 1, batch).await.unwrap();
         cluster.put(0, 2, "n\n1\n").await.unwrap();
-        back_up(&cluster, folder.path());
+        super::run(&cluster, ["backup", "--keep-days", "0", "--to"], folder.path()).unwrap();
         assert!(spells_out(folder.path(), "QZJXKVWP"));
         cluster.ask("ALTER TABLE t DROP COLUMN owner").await;
         let rows = cluster.ask("SELECT * FROM t ORDER BY 1").await.rows;
