@@ -86,6 +86,7 @@ Entries name releases by commit, and the [changelog](../CHANGELOG.md) has their 
 | [key-pages](key-pages.md) | Directories keep fingerprints of 48 bits, as gaps in sorted pages. | In part. Look-ups now read [runs](directory-runs.md). |
 | [directory-runs](directory-runs.md) | Owners are looked up in tiered runs, which are derived from the ledger's journal. | Yes |
 | [point-reads](point-reads.md) | A shard has one table of series, and a guide in memory leads to a correction's old row. | Yes |
+| [corrections-ahead](corrections-ahead.md) | The usual corrections need no election, an asked replica finds their old rows before the commit, and scans hold no lock that a refresh needs. | Yes |
 | [patches](patches.md) | Scans cache each tile's losers and true totals, blocks follow the key, and a new stray opens only its group. | Yes |
 | [keys-at-the-full-scale](keys-at-the-full-scale.md) | `keyed` counts at the full scale. `corrected` carries its load, but misses the limits on latency. | A record |
 | [look-ups-of-owners](look-ups-of-owners.md) | A worker's look-up of owners waits for no feed, and probes only for new keys. | Yes |

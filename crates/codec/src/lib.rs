@@ -48,7 +48,7 @@ pub use coded::{coded_text, spelled_out, words_and_codes};
 pub use delta::{Decoded, DeltaStream, NumberedRows};
 pub use digest::digest;
 pub use key_page::PlacedKey;
-pub use points::{BlockGuide, CopyPoints, KeptCopy, Point, PointReader, Value};
+pub use points::{BlockGuide, CopyPoints, IntegerSet, KeptCopy, Point, PointReader, Value};
 pub use prefetch::{PREFETCH_ROWS, prefetch};
 pub use scalars::{Reader, Writer};
 pub use scan::{

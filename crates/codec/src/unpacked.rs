@@ -3,7 +3,10 @@
 //! That last step is the dear one: words must be spelled out, and decimals widened to 128 bits. A
 //! scan takes it only for the rows that it picks.
 
-use std::{ops::RangeInclusive, sync::Arc};
+use std::{
+    ops::{Range, RangeInclusive},
+    sync::Arc,
+};
 
 use arrow::{
     array::{
@@ -149,6 +152,25 @@ impl Unpacked {
             }
         };
         Ok(Self { data_type: self.data_type.clone(), nulls: self.nulls_of(rows), values, ..*self })
+    }
+
+    /// The same of some ranges of rows, in order and apart, which are most of its rows.
+    pub fn gather_ranges(&self, ranges: impl Iterator<Item = Range<usize>>) -> Result<Self> {
+        if self.nulls.is_some() || matches!(self.values, Values::Array(_)) {
+            return self.gather(Some(&Vec::from_iter(ranges.flatten().map(|row| row as u32))));
+        }
+        let mut all = self.gather(None)?;
+        if let Values::Ints(Ints::Plain(values))
+        | Values::Words { codes: Ints::Plain(values), .. } = &mut all.values
+        {
+            let mut end = 0;
+            for range in ranges {
+                values.copy_within(range.clone(), end);
+                end += range.len();
+            }
+            values.truncate(end);
+        }
+        Ok(all)
     }
 
     /// Whether its rows are seen to be all the same, without a look at each.

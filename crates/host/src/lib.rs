@@ -18,6 +18,7 @@ mod reserve;
 mod rest;
 mod space;
 mod starvation;
+mod unshare;
 mod watchdog;
 mod work;
 
@@ -40,6 +41,7 @@ pub use memory::{DiskImage, MemoryMachine};
 pub use queue::{Demand, Place, Queue};
 pub use reserve::Reserve;
 pub use rest::{REST_STEP, begin_rests, end_of_rest, on_the_grid, rest};
+pub use unshare::unshare;
 pub use watchdog::{Stall, Watchdog};
 pub use work::{Class, Turn, Work};
 

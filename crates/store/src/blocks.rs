@@ -133,7 +133,7 @@ impl Request {
         if self.selection.is_overtaken_by(folder.shard_state.lock().removals.erasing()) {
             return Err(folder.overtaken());
         }
-        let fingerprint = segment.metadata.fingerprint();
+        let fingerprint = segment.fingerprint;
         Ok(Arc::new(StoredSegment { source, fingerprint, batches: OnceLock::new() }))
     }
 
@@ -239,9 +239,16 @@ impl Request {
     /// its texts, for their sizes.
     fn lacks_named_values(&self, copy: &Bytes, rows: usize) -> Result<bool> {
         const LARGE_ROWS: usize = 4096;
+        /// Shorter rows have their texts as codes, whose sizes are known at once.
+        const SHORT_ROW_BYTES: usize = 8;
         let is_text = |&column: &usize| *self.schema.field(column).data_type() == DataType::Utf8;
         let named = self.conditions.iter().find(|it| it.key_hashes.is_some());
-        let Some(named) = named.filter(|_| rows > LARGE_ROWS && self.columns.iter().any(is_text))
+        // A column that is named has to be unpacked in any case.
+        let has_other_texts = |named: &&Condition| {
+            self.columns.iter().any(|at| is_text(at) && !named.test.columns().contains(at))
+        };
+        let is_wordy = copy.len() > SHORT_ROW_BYTES * rows;
+        let Some(named) = named.filter(|it| rows > LARGE_ROWS && is_wordy && has_other_texts(it))
         else {
             return Ok(false);
         };

@@ -19,6 +19,7 @@ use crate::{
     cache::Cache,
     context::{StoreContext, unheard},
     key::KeyColumns,
+    resolver::Expected,
     series_table::{ProofStatus, SeriesTable},
     shard_state::ShardState,
     summaries::Summaries,
@@ -47,6 +48,7 @@ pub struct Folder {
     /// Never held through I/O, nor together with the shard's state.
     pub series: Arc<RwLock<SeriesTable>>,
     pub proof: Mutex<ProofStatus>,
+    pub expected: Expected,
     key_columns: OnceLock<Option<Arc<KeyColumns>>>,
 }
 
@@ -63,6 +65,7 @@ impl Folder {
             superseded: Superseded::new(context.clone(), shard, &path),
             series: Arc::new(SeriesTable::new(context.series_tables.clone()).into()),
             proof: Mutex::default(),
+            expected: Expected::default(),
             key_columns: OnceLock::new(),
             context,
             shard,

@@ -14,13 +14,14 @@ pub fn tiles_of(request: &Request) -> Result<Vec<Tile>> {
     let Request { shard, selection, schema, columns, conditions, .. } = request;
     let needs = selection.needs();
     let mut kept = Vec::from_iter(selection.delta.iter().flat_map(|delta| &delta.changed.kept));
-    kept.sort_by_key(|row| (row.batch, row.key));
+    kept.sort_unstable_by_key(|row| (row.batch, row.key));
     kept.dedup_by_key(|row| (row.batch, row.key));
     let mut ceased = Vec::new();
-    // The marks have the last word, since a row may have been revived, or marked twice.
+    // The marks have the last word where a row may have been revived, or marked twice.
     for own in kept.chunk_by(|a, b| a.batch == b.batch) {
         let (list, held) = (&shard.folder.superseded, &mut HeldMarks::default());
-        for &row in own {
+        ceased.extend(own.iter().copied().filter(|row| row.is_certain));
+        for &row in own.iter().filter(|row| !row.is_certain) {
             let (marks, _) = list.marks_of_key(row.batch, row.key, Some(needs), held)?;
             let holds_at = |at| marks.iter().any(|mark| mark.holds_at(at));
             ceased.extend((!holds_at(needs.first) && holds_at(needs.last)).then_some(row));

@@ -11,6 +11,7 @@ use arrow::{
         TimestampMicrosecondType,
     },
 };
+use tallyfold_codec::Slice;
 use tallyfold_model::{ColumnType, Result, TableSpec, TimeSpan};
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 
@@ -102,6 +103,8 @@ impl Key {
 pub struct KeyColumns {
     pub series: Vec<usize>,
     pub time: Option<usize>,
+    /// What one step of that column stands for.
+    pub micros_a_time: i64,
     pub version: Option<usize>,
     /// The series key, if it is one column of integers, which zone maps and key indexes know as such.
     pub integer: Option<usize>,
@@ -113,10 +116,13 @@ impl KeyColumns {
         let is_integer = |at: &usize| {
             matches!(table.columns[*at].column_type, ColumnType::Int | ColumnType::BigInt)
         };
+        let time = table.key_time_column();
+        let is_date = time.is_some_and(|at| table.columns[at].column_type == ColumnType::Date);
         Some(Self {
             integer: series.first().copied().filter(|at| series.len() == 1 && is_integer(at)),
             series,
-            time: table.key_time_column(),
+            time,
+            micros_a_time: if is_date { TimeSpan::MICROS_PER_DAY } else { 1 },
             version: table.primary_key.as_ref()?.version_column,
         })
     }
@@ -136,6 +142,25 @@ impl KeyColumns {
         let times = times_of(self.time.map(column).transpose()?, rows);
         let keys = times.into_iter().zip(series_of(&series, rows));
         Ok(keys.map(|(time, series)| Key { time, series }).collect())
+    }
+
+    /// The series of each row of a slice.
+    pub fn series_in(&self, slice: &Slice) -> Result<Vec<Fingerprint>> {
+        if let Some((ids, _)) = self.integer.map(|at| slice.integers(at)).transpose()?.flatten() {
+            return Ok(ids.iter().map(|&id| i128::from(id).into()).collect());
+        }
+        let values = self.series.iter().map(|&at| slice.column(at, None));
+        Ok(series_of(&values.collect::<Result<Vec<_>>>()?, slice.rows()))
+    }
+
+    /// The [time](Key::time) of each row of a slice.
+    pub fn times_in(&self, slice: &Slice) -> Result<Vec<i64>> {
+        match self.time.map(|at| slice.integers(at)).transpose()?.flatten() {
+            Some((times, _)) if self.micros_a_time == 1 => Ok(times.to_vec()),
+            _ => {
+                Ok(times_of(self.time.map(|at| slice.column(at, None)).transpose()?, slice.rows()))
+            }
+        }
     }
 
     /// The times that rows with keys of these times may have.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use arrow::{array::BooleanArray, buffer::BooleanBuffer};
 use hashbrown::HashMap;
-use tallyfold_codec::{Condition, Expression, Tile};
+use tallyfold_codec::{Condition, Expression, IntegerSet, Tile};
 use tallyfold_model::Result;
 
 use crate::{
@@ -94,8 +94,11 @@ impl KeyLookup {
             let read = (0..is_wanted.len()).filter(|&batch| is_wanted[batch]);
             let mut lists = Vec::from_iter(read.map(&wanted));
             lists.dedup_by_key(|keys| keys.as_ptr_range());
-            let condition =
-                may_be_among(columns, lists.into_iter().flatten().map(|key| key.series));
+            let series = lists.into_iter().flatten().map(|key| key.series);
+            if let Some(hits) = find_in_copy(tile, columns, series.clone(), &wanted)? {
+                return Ok(hits);
+            }
+            let condition = may_be_among(columns, series);
             return find_by_row(
                 tile.shared(Some(&is_wanted), condition.as_slice())?,
                 columns,
@@ -116,6 +119,29 @@ impl KeyLookup {
         hits.sort_unstable_by_key(|hit| hit.row);
         Ok(hits)
     }
+}
+
+/// The rows of a tile of one batch, if its key is an integer and a time that are stored row by row.
+fn find_in_copy<'a>(
+    tile: &Tile,
+    columns: &KeyColumns,
+    series: impl Iterator<Item = Fingerprint>,
+    wanted: impl Fn(usize) -> &'a [Key],
+) -> Result<Option<Vec<Hit>>> {
+    let (&[batch], Some(column)) = (tile.batches(), columns.integer) else { return Ok(None) };
+    let ids = IntegerSet::of(series.map(|series| series.low as i64));
+    let Some(found) = tile.rows_among(column, &ids)? else { return Ok(None) };
+    let (rows, batch) = (Vec::from_iter(found.iter().map(|it| it.0 as u32)), batch as usize);
+    let times = match columns.time.map(|at| tile.by_row(at, &rows)).transpose()? {
+        Some(None) => return Ok(None),
+        times => times_of(times.flatten(), rows.len()),
+    };
+    let hits = found.into_iter().zip(times).map(|((row, id), time)| Hit {
+        row: row as u32,
+        batch,
+        key: Key { time, series: i128::from(id).into() },
+    });
+    Ok(Some(hits.filter(|hit| wanted(batch).binary_search(&hit.key).is_ok()).collect()))
 }
 
 /// A condition that few rows meet other than those of some series. A scan tries it at the columns' own level.

@@ -23,6 +23,8 @@ use crate::{
 
 /// A longer list of values has some in most batches.
 const MOST_HASHES: usize = 64;
+/// If so many batches in a short stretch have a value, its column is no key, or not for this lookup.
+const TRIAL_BATCHES: usize = 8;
 
 /// The filters of one shard.
 pub struct LoggedKeys {
@@ -80,10 +82,10 @@ impl LoggedKeys {
 
 impl LocalShard {
     /// Makes the filters that a column lacks through the end of a selection, as far as there is memory
-    /// for them. It blocks.
+    /// for them. It stops early if most batches have the values that were named. It blocks.
     pub fn index_logged_keys(
         &self,
-        column: usize,
+        (column, named): (usize, &[u64]),
         schema: &Schema,
         read: &Selection,
     ) -> Result<()> {
@@ -113,6 +115,7 @@ impl LocalShard {
         if !selected.segments.is_empty() || all.last_loss != read.last_loss {
             return Ok(());
         }
+        let mut matches = 0;
         for of_snapshot in selected.logged.chunk_by(|a, b| a.0.id.snapshot == b.0.id.snapshot) {
             for (batch, place) in of_snapshot {
                 let copy = self.wal.read_verified(batch, place)?.bytes;
@@ -121,10 +124,12 @@ impl LocalShard {
                     let values = rows.values(column, schema.field(column).data_type())?;
                     let filter = BloomFilter::of(hashes_of(column, &values));
                     bytes += bytes_of(&filter);
+                    matches += usize::from(named.iter().any(|&hash| filter.may_have(hash)));
                     new.push((batch.id.position(), filter));
                 }
             }
-            if allowance.is_exceeded_by(bytes) {
+            let is_useless = matches >= TRIAL_BATCHES && 2 * matches >= new.len();
+            if allowance.is_exceeded_by(bytes) || is_useless {
                 span.through = of_snapshot[0].0.id.snapshot;
                 break;
             }

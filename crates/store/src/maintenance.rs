@@ -30,7 +30,7 @@ use crate::{
     peers::SharedPeers,
     quarantine::Quarantine,
     recovery::ROOT,
-    resolver::keep_resolved,
+    resolver::{expect, keep_resolved},
     segment::SegmentMetadata,
     shard::LocalShard,
 };
@@ -103,7 +103,12 @@ async fn save(
         let (copies, hashes): (Vec<_>, Vec<_>) =
             group.iter().map(|put| (put.copy.clone(), put.hash)).collect();
         saved_bytes.fetch_add(copies.iter().map(|it| it.copy.bytes.len() as u64).sum(), Relaxed);
-        let saved = shard.io(move |shard| shard.wal.append_verified(&copies, &hashes)).await;
+        let is_asked = folder.expected.is_asked();
+        let append = move |shard: &Arc<LocalShard>| {
+            copies.iter().filter(|_| is_asked).for_each(|it| expect(&shard.folder, &it.copy.bytes));
+            shard.wal.append_verified(&copies, &hashes)
+        };
+        let saved = shard.io(append).await;
         for Put { done, budget, .. } in group.drain(..) {
             drop(budget);
             let _ = done.send(saved.clone());

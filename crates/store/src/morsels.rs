@@ -31,8 +31,8 @@ enum Morsel {
     PassedOver(Vec<(Batch, Place)>),
     /// The superseded rows that a delta has in memory.
     Kept,
-    /// A column whose values in the log are to be indexed, for later lookups.
-    Unindexed(usize),
+    /// A column whose values in the log are to be indexed for later lookups, and the hashes of those of this one.
+    Unindexed(usize, Vec<u64>),
     Unmasked(Box<UnmaskedTile>),
     Tile(Box<Tile>),
     Failure(Error),
@@ -72,7 +72,8 @@ impl Morsels {
             request.selection.delta.is_none() && request.selection.span.after == Snapshot::EMPTY;
         let named =
             named_values(&request.conditions, &request.schema).filter(|_| is_of_all_history);
-        let rest = rest.chain(named.map(|(column, _)| Morsel::Unindexed(column)));
+        let rest =
+            rest.chain(named.map(|(column, hashes)| Morsel::Unindexed(column, hashes.to_vec())));
         let queue = segments.into_iter().map(Morsel::Segment).chain(logged).chain(rest).collect();
         Self::of(Some(Arc::new(request)), queue)
     }
@@ -85,7 +86,7 @@ impl Morsels {
             Morsel::Tile(tile) => tile.rows() as u64,
             Morsel::Unit(_)
             | Morsel::Kept
-            | Morsel::Unindexed(_)
+            | Morsel::Unindexed(..)
             | Morsel::Unmasked(_)
             | Morsel::PassedOver(_)
             | Morsel::Failure(_) => 0,
@@ -143,10 +144,10 @@ impl Morsels {
                     self.put_first(tiles.map(|tile| Morsel::Tile(tile.into())).collect());
                     continue;
                 }
-                Morsel::Unindexed(column) => {
+                Morsel::Unindexed(column, hashes) => {
                     let Request { shard, schema, selection, .. } = &**request();
                     // The scan has its rows, whatever is amiss with those that it did not need.
-                    shard.index_logged_keys(column, schema, selection).ok();
+                    shard.index_logged_keys((column, &hashes), schema, selection).ok();
                     continue;
                 }
                 Morsel::Unmasked(tile) => match tile.masked()? {

@@ -21,6 +21,8 @@ use crate::{
 pub struct Segment {
     pub path: String,
     pub metadata: SegmentMetadata,
+    /// That of its metadata.
+    pub fingerprint: u64,
     /// The last count of its batches for which its list had to be read.
     counted: Mutex<Option<(Snapshot, Watermarks, u64)>>,
     /// Its file, once it is about to be replaced, for the scans that began before.
@@ -50,6 +52,7 @@ impl Segment {
     pub fn new(path: String, metadata: SegmentMetadata) -> Self {
         Self {
             path,
+            fingerprint: metadata.fingerprint(),
             metadata,
             counted: Default::default(),
             kept_open: Default::default(),
@@ -117,8 +120,7 @@ impl Segment {
 
     /// Its file, unless that is gone, has lost both metadata, or is another than it was.
     pub fn open(&self, host: &Host) -> Result<Option<OpenSegment>> {
-        let is_ours =
-            |open: &OpenSegment| open.metadata.fingerprint() == self.metadata.fingerprint();
+        let is_ours = |open: &OpenSegment| open.metadata.fingerprint() == self.fingerprint;
         match (OpenSegment::open(host, &self.path)?.filter(is_ours), self.kept_open.get()) {
             (None, Some(file)) => OpenSegment::of(file.clone(), &self.path),
             (open, _) => Ok(open),

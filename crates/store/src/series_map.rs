@@ -9,11 +9,11 @@ use crate::{
     cache::{BlockId, Subject},
     folder::Folder,
     key::{Fingerprint, KeyColumns, series_of},
-    series_table::{Cursor, Number, SeriesTable},
+    series_table::{Cursor, KeysState, Number, SeriesKeys},
 };
 
 pub struct SeriesMap {
-    /// See [`SeriesTable::edition`].
+    /// See [`SeriesKeys::edition`].
     edition: u64,
     /// In the order of their numbers, and apart.
     runs: Vec<Run>,
@@ -36,7 +36,7 @@ pub fn keys_of(tile: &Tile, columns: &KeyColumns) -> Result<Option<Vec<Fingerpri
 }
 
 impl SeriesMap {
-    pub fn of(keys: &[Fingerprint], table: &SeriesTable) -> Self {
+    pub fn of(keys: &[Fingerprint], table: &SeriesKeys) -> Self {
         let (mut cursor, mut runs, mut others) = (Cursor::default(), Vec::<Run>::new(), Vec::new());
         for (place, &series) in (0..).zip(keys) {
             match (table.find(&mut cursor, series), runs.last_mut()) {
@@ -62,7 +62,7 @@ impl SeriesMap {
         others.sort_unstable();
         others.shrink_to_fit();
         runs.shrink_to_fit();
-        Self { edition: table.edition(), runs, others }
+        Self { edition: table.edition, runs, others }
     }
 
     pub fn heap_bytes(&self) -> usize {
@@ -73,7 +73,7 @@ impl SeriesMap {
     pub fn places_of(
         &self,
         series: Fingerprint,
-        table: &SeriesTable,
+        table: &SeriesKeys,
     ) -> impl Iterator<Item = usize> {
         let numbered = table.number_of(series).and_then(|number| {
             let run = self.runs[..self.runs.partition_point(|it| it.number <= number)].last()?;
@@ -88,7 +88,7 @@ impl SeriesMap {
     }
 
     /// Each place that it has for a wanted series, with which of them that is, in order.
-    fn places(&self, wanted: &mut WantedSeries, table: &SeriesTable) -> Vec<(usize, usize)> {
+    fn places(&self, wanted: &mut WantedSeries, table: &SeriesKeys) -> Vec<(usize, usize)> {
         let (mut runs, mut numbers, mut places) =
             (&self.runs[..], wanted.numbers(table), Vec::new());
         while let ([run, ..], &[(number, nth), ..]) = (runs, numbers) {
@@ -101,8 +101,17 @@ impl SeriesMap {
                 runs = &runs[runs.partition_point(|it| it.number + it.length <= number)..];
             }
         }
-        for (nth, &series) in wanted.series.iter().enumerate().filter(|_| !self.others.is_empty()) {
-            places.extend(self.other_places(series).map(|place| (place, nth)));
+        if wanted.series.len() <= self.others.len() {
+            for (nth, &series) in wanted.series.iter().enumerate() {
+                places.extend(self.other_places(series).map(|place| (place, nth)));
+            }
+        } else if !self.others.is_empty() {
+            let sorted = wanted.sorted();
+            for &(series, place) in &self.others {
+                let later = &sorted[sorted.partition_point(|it| it.0 < series)..];
+                let same = later.iter().take_while(|it| it.0 == series);
+                places.extend(same.map(|&(_, nth)| (place as usize, nth)));
+            }
         }
         places.sort_unstable();
         places
@@ -112,25 +121,35 @@ impl SeriesMap {
 /// Some series that are looked for in several blocks.
 pub struct WantedSeries {
     series: Vec<Fingerprint>,
-    /// Their numbers in some edition of the table, in order, each with which series it is.
-    numbers: Option<(u64, Vec<(Number, usize)>)>,
+    /// The same in order, each with which it is, once that has been needed.
+    sorted: Vec<(Fingerprint, usize)>,
+    /// Their numbers in some [state](SeriesKeys::state) of the table, in order, each with which series it is.
+    numbers: Option<(KeysState, Vec<(Number, usize)>)>,
 }
 
 impl FromIterator<Fingerprint> for WantedSeries {
     fn from_iter<All: IntoIterator<Item = Fingerprint>>(series: All) -> Self {
-        Self { series: series.into_iter().collect(), numbers: None }
+        Self { series: series.into_iter().collect(), sorted: Vec::new(), numbers: None }
     }
 }
 
 impl WantedSeries {
-    fn numbers(&mut self, table: &SeriesTable) -> &[(Number, usize)] {
-        self.numbers.take_if(|(edition, _)| *edition != table.edition());
+    fn sorted(&mut self) -> &[(Fingerprint, usize)] {
+        if self.sorted.is_empty() {
+            self.sorted.extend(self.series.iter().copied().zip(0..));
+            self.sorted.sort_unstable();
+        }
+        &self.sorted
+    }
+
+    fn numbers(&mut self, table: &SeriesKeys) -> &[(Number, usize)] {
+        self.numbers.take_if(|(state, _)| *state != table.state());
         let find = || {
             let each = self.series.iter().enumerate();
             let mut numbers =
                 Vec::from_iter(each.filter_map(|(nth, &it)| Some((table.number_of(it)?, nth))));
             numbers.sort_unstable();
-            (table.edition(), numbers)
+            (table.state(), numbers)
         };
         &self.numbers.get_or_insert_with(find).1
     }
@@ -146,16 +165,15 @@ pub fn places_in(
 ) -> Result<Option<Vec<(usize, usize)>>> {
     let (cache, subject) = (&folder.context.cache, (folder.shard, Subject::Series(block)));
     if let Some(known) = cache.get::<Option<SeriesMap>>(&subject) {
-        let (Some(map), table) = (&*known, folder.series.read()) else { return Ok(None) };
-        if map.edition == table.edition() {
+        let (Some(map), table) = (&*known, folder.series.read().keys()) else { return Ok(None) };
+        if map.edition == table.edition {
             return Ok(Some(map.places(wanted, &table)));
         }
     }
     let keys = read()?;
-    let table = folder.series.read();
+    let table = folder.series.read().keys();
     let map = keys.map(|keys| SeriesMap::of(&keys, &table));
     let found = map.as_ref().map(|map| map.places(wanted, &table));
-    drop(table);
     if !matches!(block, BlockId::Copy(..)) {
         let bytes = map.as_ref().map_or(0, SeriesMap::heap_bytes);
         cache.insert(subject, map, bytes);

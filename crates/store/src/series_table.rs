@@ -7,11 +7,17 @@
 //! Only the [resolver](crate::resolver) writes the table. None of it is kept on disk.
 
 use std::{
+    convert::Infallible,
     hash::BuildHasher,
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use hashbrown::{DefaultHashBuilder, HashTable};
+use tallyfold_codec::prefetch;
+use tallyfold_host::unshare;
 use tallyfold_model::{RetentionWatermark, Snapshot};
 use tokio::time::Instant;
 
@@ -78,8 +84,10 @@ impl ProvenTime {
 }
 
 /// The keys of the series, by their numbers.
-struct Keys {
-    edition: u64,
+#[derive(Clone)]
+pub struct SeriesKeys {
+    /// It stays the same for as long as each series keeps its number. No other table has it.
+    pub edition: u64,
     lows: Vec<u64>,
     /// It is empty as long as every key is an integer of one word.
     highs: Vec<i64>,
@@ -87,7 +95,7 @@ struct Keys {
     hasher: DefaultHashBuilder,
 }
 
-impl Default for Keys {
+impl Default for SeriesKeys {
     fn default() -> Self {
         static EDITIONS: AtomicU64 = AtomicU64::new(0);
         let (lows, highs, places, hasher) = Default::default();
@@ -95,7 +103,14 @@ impl Default for Keys {
     }
 }
 
-impl Keys {
+/// An edition, and how many series it has numbered.
+pub type KeysState = (u64, usize);
+
+impl SeriesKeys {
+    pub fn state(&self) -> KeysState {
+        (self.edition, self.lows.len())
+    }
+
     #[inline]
     fn get(&self, number: Number) -> Option<Fingerprint> {
         let low = *self.lows.get(number as usize)?;
@@ -103,8 +118,21 @@ impl Keys {
         Some(Fingerprint { high, low })
     }
 
-    fn find(&self, series: Fingerprint) -> Option<Number> {
+    pub fn number_of(&self, series: Fingerprint) -> Option<Number> {
         self.places.find(self.hasher.hash_one(series), |&it| self.get(it) == Some(series)).copied()
+    }
+
+    /// The number of the next series of some rows, if it has one.
+    #[inline]
+    pub fn find(&self, cursor: &mut Cursor, series: Fingerprint) -> Option<Number> {
+        let near = |at: Number| (at..at + EXPECTED).find(|&it| self.get(it) == Some(series));
+        let number = near(cursor.next).or_else(|| {
+            let number = near(cursor.left).or_else(|| self.number_of(series))?;
+            cursor.left = cursor.next;
+            Some(number)
+        })?;
+        cursor.next = number + 1;
+        Some(number)
     }
 
     fn push(&mut self, series: Fingerprint) -> Number {
@@ -135,7 +163,7 @@ pub struct Cursor {
 }
 
 pub struct SeriesTable {
-    keys: Keys,
+    keys: Arc<SeriesKeys>,
     newest: Vec<i64>,
     proven: Vec<ProvenTime>,
     cohorts: Vec<Cohort>,
@@ -152,39 +180,35 @@ impl SeriesTable {
         Self { keys, newest, proven, cohorts, lowest_floor: i64::MIN, proven_under, allowance }
     }
 
-    /// It stays the same for as long as each series keeps its number. No other table has it.
-    pub fn edition(&self) -> u64 {
-        self.keys.edition
+    /// The series that it has now. Scans read them without its lock: see [`unshare`].
+    pub fn keys(&self) -> Arc<SeriesKeys> {
+        self.keys.clone()
     }
 
-    pub fn number_of(&self, series: Fingerprint) -> Option<Number> {
-        self.keys.find(series)
+    /// Brings what it knows of some series into the CPU's cache. Their misses overlap here, and would not later.
+    pub fn prefetch(&self, series: impl Iterator<Item = Fingerprint>) {
+        for series in Vec::from_iter(series) {
+            if let Some(at) = self.keys.number_of(series).map(|number| number as usize) {
+                prefetch(&self.newest[at]);
+                prefetch(&self.proven[at]);
+                prefetch(&self.cohorts[at]);
+            }
+        }
     }
 
-    /// The number of the next series of some rows, if it has one.
-    #[inline]
-    pub fn find(&self, cursor: &mut Cursor, series: Fingerprint) -> Option<Number> {
-        let near = |at: Number| (at..at + EXPECTED).find(|&it| self.keys.get(it) == Some(series));
-        let number = near(cursor.next).or_else(|| {
-            let number = near(cursor.left).or_else(|| self.keys.find(series))?;
-            cursor.left = cursor.next;
-            Some(number)
-        })?;
-        cursor.next = number + 1;
-        Some(number)
-    }
-
-    /// The same, but a new series gets a number unless its time is too old to be kept.
+    /// The number of the next series of some rows. A new one gets a number unless its time is too old to be kept.
     #[inline]
     fn enter(&mut self, cursor: &mut Cursor, series: Fingerprint, time: i64) -> Option<usize> {
-        let number = match self.find(cursor, series) {
+        let number = match self.keys.find(cursor, series) {
             Some(number) => number,
             None if time < self.lowest_floor => return None,
             None => {
                 self.cohorts.push(cursor.cohort.unwrap_or(self.cohorts.len() as Cohort));
                 self.newest.push(i64::MIN);
                 self.proven.push(ProvenTime::default());
-                self.keys.push(series)
+                let copy = |keys: &SeriesKeys| Ok::<_, Infallible>(keys.clone());
+                let Ok(keys) = unshare(&mut self.keys, self.newest.len(), copy);
+                keys.push(series)
             }
         };
         cursor.cohort = Some(self.cohorts[number as usize]);
@@ -230,14 +254,11 @@ impl SeriesTable {
         (series, times): (&[Fingerprint], &[i64]),
     ) -> usize {
         let Some(cohort) = cursor.cohort else { return 0 };
-        let first = cursor.next as usize;
+        let (first, keys) = (cursor.next as usize, &*self.keys);
         let known = (cursor.next..).zip(&self.cohorts[first..]).zip(&mut self.newest[first..]);
         let mut count = 0;
         for (((number, &own), newest), (&series, &other)) in known.zip(series.iter().zip(times)) {
-            if self.keys.get(number) != Some(series)
-                || other != time
-                || own != cohort
-                || time <= *newest
+            if keys.get(number) != Some(series) || other != time || own != cohort || time <= *newest
             {
                 break;
             }
@@ -257,8 +278,12 @@ impl SeriesTable {
         self.lowest_floor = i64::MIN;
     }
 
+    pub fn newest_time(&self, series: Fingerprint) -> Option<i64> {
+        self.keys.number_of(series).map(|number| self.newest[number as usize])
+    }
+
     pub fn cohort_of(&self, series: Fingerprint) -> Option<Cohort> {
-        self.keys.find(series).map(|number| self.cohorts[number as usize])
+        self.keys.number_of(series).map(|number| self.cohorts[number as usize])
     }
 
     /// Drops the proofs unless they were found under these losses, and says whether it did.
@@ -286,7 +311,7 @@ impl SeriesTable {
         let (mut cursor, is_current) = (Cursor::default(), self.proven_under == Some(losses));
         series.iter().map(move |&series| {
             let is_retained = |at: Number| self.proven[at as usize].is_retained(watermark);
-            is_current && self.find(&mut cursor, series).is_some_and(is_retained)
+            is_current && self.keys.find(&mut cursor, series).is_some_and(is_retained)
         })
     }
 
@@ -299,8 +324,11 @@ impl SeriesTable {
             let median = *times.select_nth_unstable(middle).1;
             self.lowest_floor = self.lowest_floor.max(median.saturating_add(1));
             let kept = (0..self.newest.len()).filter(|&at| self.newest[at] > median);
-            let (kept, old) = (Vec::from_iter(kept), std::mem::take(&mut self.keys));
-            kept.iter().flat_map(|&at| old.get(at as Number)).for_each(|it| _ = self.keys.push(it));
+            let (kept, mut keys) = (Vec::from_iter(kept), SeriesKeys::default());
+            kept.iter()
+                .flat_map(|&at| self.keys.get(at as Number))
+                .for_each(|it| _ = keys.push(it));
+            self.keys = Arc::new(keys);
             self.newest = kept.iter().map(|&at| self.newest[at]).collect();
             self.proven = kept.iter().map(|&at| self.proven[at]).collect();
             self.cohorts = kept.iter().map(|&at| self.cohorts[at]).collect();
@@ -309,7 +337,7 @@ impl SeriesTable {
     }
 
     fn bytes(&self) -> usize {
-        let Keys { lows, highs, places, .. } = &self.keys;
+        let SeriesKeys { lows, highs, places, .. } = &*self.keys;
         (lows.capacity() + highs.capacity() + self.newest.capacity()) * size_of::<u64>()
             + (self.proven.capacity() + self.cohorts.capacity()) * size_of::<u32>()
             + places.allocation_size()

@@ -338,7 +338,9 @@ fn select<V: Value>(entries: &mut [&Entry<V>], rank: u64) -> Option<V> {
 
 /// Sorts entries of which the first `settled` rise already, and folds equal values into one.
 fn sorted<V: Value>(mut entries: Vec<Entry<V>>, settled: usize) -> Vec<Entry<V>> {
-    entries[settled..].sort_unstable_by(|a, b| a.0.cmp(&b.0));
+    if !sort_by_counting(&mut entries, settled) {
+        entries[settled..].sort_unstable_by(|a, b| a.0.cmp(&b.0));
+    }
     if settled > 0 {
         // The stable sort finds the two runs, and only merges them.
         entries.sort_by(|a, b| a.0.cmp(&b.0));
@@ -349,6 +351,43 @@ fn sorted<V: Value>(mut entries: Vec<Entry<V>>, settled: usize) -> Vec<Entry<V>>
         same
     });
     entries
+}
+
+/// Sorts and folds the entries from the `first` on, and says whether it has. It does if they are many integers of a
+/// narrow range.
+fn sort_by_counting<V: Value>(entries: &mut Vec<Entry<V>>, first: usize) -> bool {
+    const FEWEST_ENTRIES: usize = 256;
+    const MOST_COUNTERS_AN_ENTRY: u64 = 16;
+    let unsorted = &entries[first..];
+    if unsorted.len() < FEWEST_ENTRIES {
+        return false;
+    }
+    let mut bounds = (i64::MAX, i64::MIN, 0u64);
+    for (value, count) in unsorted {
+        let Some(it) = V::to_integer(value.raw()).filter(|_| *count > 0) else { return false };
+        bounds = (bounds.0.min(it), bounds.1.max(it), bounds.2.saturating_add(*count));
+    }
+    let (least, greatest, rows) = bounds;
+    let range = greatest.abs_diff(least);
+    if range >= MOST_COUNTERS_AN_ENTRY * unsorted.len() as u64 || rows > u32::MAX.into() {
+        return false;
+    }
+    let (mut counters, mut used) =
+        (vec![0u32; range as usize + 1], vec![0u64; range as usize / 64 + 1]);
+    for (value, count) in entries.drain(first..) {
+        let place = V::to_integer(value.raw()).map_or(0, |it| it.abs_diff(least) as usize);
+        counters[place] += count as u32;
+        used[place / 64] |= 1 << (place % 64);
+    }
+    for (nth, mut word) in used.into_iter().enumerate() {
+        while word != 0 {
+            let place = nth * 64 + word.trailing_zeros() as usize;
+            let value = V::from_integer(least + place as i64).expect("it was a value");
+            entries.push((value, counters[place].into()));
+            word &= word - 1;
+        }
+    }
+    true
 }
 
 /// How many of some values, which lead away from a window's edge, gain most by joining the window.

@@ -5,7 +5,7 @@ use std::cell::OnceCell;
 use arrow::array::ArrayRef;
 use tallyfold_model::Result;
 
-use super::Value;
+use super::{IntegerSet, Value};
 use crate::{
     Reader,
     column::carrier,
@@ -31,6 +31,11 @@ impl<'a> CopyPoints<'a> {
         self.coded.rows
     }
 
+    /// What a column takes in its coding.
+    pub fn bytes_of(&self, at: usize) -> usize {
+        self.coded.columns.get(at).map_or(0, |bytes| bytes.len())
+    }
+
     fn unpacked(&self, at: usize) -> Result<&Unpacked> {
         if let Some(known) = self.columns.get(at).and_then(OnceCell::get) {
             return Ok(known);
@@ -51,6 +56,11 @@ impl<'a> CopyPoints<'a> {
             Unpacked { values: Values::Ints(ints), nulls: None, .. } => Some(ints.pick(None)),
             _ => None,
         })
+    }
+
+    /// The rows that [may have](IntegerSet::rows_of) one of some integers in a column. There must be rows.
+    pub fn rows_among(&self, at: usize, set: &IntegerSet) -> Result<Option<Vec<(usize, i64)>>> {
+        Ok(set.rows_of(self.unpacked(at)?))
     }
 
     /// All its columns but one that is `left_out`, in little memory. There must be rows.

@@ -7,9 +7,11 @@
 
 mod copy;
 mod guide;
+mod integer_set;
 mod series_rows;
 mod value;
 
 pub use copy::{CopyPoints, KeptCopy};
 pub use guide::{BlockGuide, Point, PointReader};
+pub use integer_set::IntegerSet;
 pub use value::Value;

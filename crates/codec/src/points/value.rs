@@ -45,7 +45,7 @@ impl Ints {
     }
 
     #[inline]
-    pub(super) fn get(&self, row: usize) -> i64 {
+    pub(crate) fn get(&self, row: usize) -> i64 {
         match self {
             Self::Plain(values) => values[row],
             Self::Packed(packed) => packed.get(row),

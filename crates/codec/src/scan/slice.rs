@@ -187,6 +187,12 @@ impl Slice {
                 }
             }
         }
+        if let &[column] = expression.columns()
+            && let Some(values) = self.stored_for_few(column)?
+        {
+            let operands = [Operand { values, is_constant: false }];
+            return expression.evaluate(&operands, Some(&self.positions()?), self.rows);
+        }
         let operands = expression.columns().iter().map(|&column| {
             let is_constant = tile.level(column) == Level::Constant;
             let values = if is_constant { tile.column(column) } else { self.taken(column) }?;
@@ -295,7 +301,18 @@ impl Slice {
 
     /// The position of each row in its tile.
     pub fn positions(&self) -> Result<Vec<u32>> {
-        Ok(self.of_kept_rows(self.taken_positions(self.tile().series_starts()?)))
+        let starts = self.tile().series_starts()?;
+        let Some(kept) = &self.kept else { return Ok(self.taken_positions(starts)) };
+        let (mut positions, mut later, mut taken) = (Vec::with_capacity(kept.len()), &kept[..], 0);
+        for (series, rows) in self.runs().iter() {
+            let shift = (starts[series] + rows.start as u32).wrapping_sub(taken);
+            taken += rows.len() as u32;
+            while let Some((row, rest)) = later.split_first().filter(|(row, _)| **row < taken) {
+                positions.push(row.wrapping_add(shift));
+                later = rest;
+            }
+        }
+        Ok(positions)
     }
 
     /// For each row, the place in the block of the batch that it is of.
@@ -328,7 +345,14 @@ impl Slice {
             (Level::Constant, _) => Some(vec![0; count]),
             (Level::Series, _) => Some(self.series_of_rows()),
             (Level::Tick, _) => return tile.column(column)?.gather(Some(self.ticks()?)),
-            (Level::Row, None) => (count < tile.head().rows).then(positions),
+            (Level::Row, None) if count == tile.head().rows => None,
+            (Level::Row, None) if 2 * count > tile.head().rows => {
+                let runs = self.runs().iter();
+                let ranges = runs.map(|(series, rows)| (starts[series] as usize, rows));
+                let ranges = ranges.map(|(start, rows)| start + rows.start..start + rows.end);
+                return tile.column(column)?.gather_ranges(ranges);
+            }
+            (Level::Row, None) => Some(positions()),
             (Level::Row, Some(packed)) => {
                 let mut values = Vec::new();
                 packed.unpack(self.runs().iter(), &mut values);
@@ -354,10 +378,24 @@ impl Slice {
         }
     }
 
+    /// A column as the tile has it, if the rows that have passed are better picked from that than from those taken.
+    fn stored_for_few(&self, column: usize) -> Result<Option<&Unpacked>> {
+        let tile = self.tile();
+        let is_better = self.kept.is_some()
+            && self.taken_rows < tile.head().rows
+            && self.taken_columns[column].get().is_none()
+            && tile.level(column) == Level::Row
+            && !tile.head().columns[column].is_packed_by_series;
+        is_better.then(|| tile.column(column)).transpose()
+    }
+
     /// A column in the rows that have passed, out of its coding.
     fn kept(&self, column: usize) -> Result<&Unpacked> {
         if let Some(kept) = self.kept_columns[column].get() {
             return Ok(kept);
+        }
+        if let Some(stored) = self.stored_for_few(column)? {
+            return once(&self.kept_columns[column], || stored.gather(Some(&self.positions()?)));
         }
         let taken = self.taken(column)?;
         if self.kept.is_none() && taken.is_plain() {

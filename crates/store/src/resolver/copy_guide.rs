@@ -44,14 +44,16 @@ impl Search<'_> {
         // An erasure or a repair puts a batch in another place, so the place names the rows.
         let (path, offset, _) = place.name();
         let subject = (folder.shard, Subject::CopyGuide(LogFileId::of(path), offset));
-        let edition = folder.series.read().edition();
+        let edition = folder.series.read().keys().edition;
         let known = folder.context.cache.get::<(u64, Option<CopyGuide>)>(&subject);
         let known = match known.filter(|it| it.0 == edition) {
             Some(known) => known,
             None => self.make_guide((batch, place), edition, subject)?,
         };
-        let (Some(guide), table) = (&known.1, folder.series.read()) else { return Ok(false) };
-        if table.edition() != edition {
+        let (Some(guide), table) = (&known.1, folder.series.read().keys()) else {
+            return Ok(false);
+        };
+        if table.edition != edition {
             return Ok(false);
         }
         let mut found = Vec::new();
@@ -61,7 +63,6 @@ impl Search<'_> {
                 found.extend(map.places_of(key.series, &table).map(|place| (key, first + place)));
             }
         }
-        drop(table);
         for (key, row) in found {
             finds.offer((key, batch), |column| guide.columns.value(column, row))?;
         }
@@ -76,7 +77,7 @@ impl Search<'_> {
     ) -> Result<Arc<(u64, Option<CopyGuide>)>> {
         let (shard, key) = (self.rows.shard, self.rows.columns);
         let bytes = shard.wal.read_verified(batch, place)?.bytes;
-        let (copy, micros) = (CopyPoints::of(&bytes)?, self.micros_a_time());
+        let (copy, micros) = (CopyPoints::of(&bytes)?, key.micros_a_time);
         let make = || -> Result<_> {
             let rows = copy.rows();
             let times = key.time.filter(|_| rows > 0).map(|at| copy.integers(at)).transpose()?;
@@ -88,7 +89,7 @@ impl Search<'_> {
             let series = key.series.iter().map(|&at| copy.column(at));
             let series = series_of(&series.collect::<Result<Vec<_>>>()?, rows);
             let (columns, table, mut end) =
-                (copy.kept(key.integer)?, shard.folder.series.read(), 0);
+                (copy.kept(key.integer)?, shard.folder.series.read().keys(), 0);
             let mut stretches = Vec::from_iter(times.into_iter().map(|same| {
                 let first = end;
                 end += same.len();
@@ -97,7 +98,7 @@ impl Search<'_> {
             stretches.sort_unstable_by_key(|it| (it.0, it.1));
             let maps = stretches.iter().map(|it| size_of_val(it) + it.2.heap_bytes());
             let bytes = maps.sum::<usize>() + columns.heap_bytes();
-            let is_good = bytes <= MOST_BYTES_A_ROW * rows && table.edition() == edition;
+            let is_good = bytes <= MOST_BYTES_A_ROW * rows && table.edition == edition;
             Ok(is_good.then_some((CopyGuide { stretches, columns }, bytes)))
         };
         let (guide, bytes) = make()?.unzip();

@@ -37,8 +37,9 @@ pub trait Election {
     fn decide(&mut self, give: impl FnMut(&Version, Verdict) -> Result<()>) -> Result<()>;
 }
 
-fn superseded(loser: &Version, winner: &Version, from: Snapshot) -> Verdict {
-    Verdict::Superseded(Mark { key: loser.key, from, until: Mark::OPEN, by: winner.batch.0 })
+/// The verdict on a row that one of the snapshot `by` outranks.
+pub fn superseded(loser: &Version, by: Snapshot, from: Snapshot) -> Verdict {
+    Verdict::Superseded(Mark { key: loser.key, from, until: Mark::OPEN, by })
 }
 
 /// Lets the rows that arrive after a snapshot compete, in their order, with those that counted then.
@@ -117,7 +118,7 @@ impl Election for Arrivals<'_> {
                 };
                 let wins = arrival.rank() > winner.rank();
                 let loser = if wins { std::mem::replace(winner, arrival) } else { arrival };
-                give(loser, superseded(loser, winner, arrival.batch.0))?;
+                give(loser, superseded(loser, winner.batch.0, arrival.batch.0))?;
             }
         }
         self.rows.clear();
@@ -181,7 +182,7 @@ impl Election for Recount<'_> {
                 give(&loser, Verdict::Upheld(Mark { by: winner.batch.0, ..*mark }))?;
             }
             if !loser.is_superseded_at(self.at) {
-                give(&loser, superseded(&loser, winner, self.at))?;
+                give(&loser, superseded(&loser, winner.batch.0, self.at))?;
             }
         }
         for winner in winners.values() {

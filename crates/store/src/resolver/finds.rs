@@ -75,6 +75,7 @@ pub struct Finds<'a> {
     counting_at: Option<Snapshot>,
     /// The keys of which that row has been found.
     pub finished: HashSet<Key>,
+    expected_rows: usize,
     /// A row below them is no rival of a late one. Those below the newest watermark may still be pinned.
     floors: Watermarks,
     /// How much more text may be kept, unless no values are.
@@ -89,18 +90,21 @@ pub struct Finds<'a> {
 impl<'a> Finds<'a> {
     pub fn new(
         (rows, request): (&'a Rows<'a>, &'a Request),
+        keys: usize,
         (counting_at, keeps_values): (Option<Snapshot>, bool),
         found: &'a mut dyn FnMut(Version) -> Result<()>,
     ) -> Self {
         let mut floors = request.selection.watermarks.clone();
         floors.newest = RetentionWatermark::NONE;
         let room_for_text = keeps_values.then_some(MOST_KEPT_TEXT_BYTES);
-        let (finished, picked, columns, text_bytes, held) = Default::default();
+        let (picked, columns, text_bytes, held) = Default::default();
+        let expected_rows = keys.min(MOST_ROWS);
         Self {
             rows,
             request,
             counting_at,
-            finished,
+            finished: HashSet::with_capacity(counting_at.map_or(0, |_| keys)),
+            expected_rows,
             floors,
             room_for_text,
             picked,
@@ -162,14 +166,15 @@ impl<'a> Finds<'a> {
     }
 
     fn choose_columns(&mut self) {
-        const USUAL_ROWS: usize = 32;
         let Rows { table, columns, .. } = self.rows;
         let takes_all =
             self.room_for_text.is_some() || self.request.selection.filters().next().is_some();
         let is_needed = |at: &usize| [columns.version, table.spec.cluster_by].contains(&Some(*at));
         let wanted =
             (0..self.request.schema.fields().len()).filter(|at| takes_all || is_needed(at));
-        self.columns = wanted.map(|at| (at, PickedColumn::with_capacity(USUAL_ROWS))).collect();
+        self.columns =
+            wanted.map(|at| (at, PickedColumn::with_capacity(self.expected_rows))).collect();
+        self.picked.reserve(self.expected_rows);
     }
 
     /// Gives on the rows that have been offered.

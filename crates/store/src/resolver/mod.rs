@@ -8,16 +8,18 @@
 //!    later, and that is all they cost.
 //! 3. For the others, an [index of recent keys](recent_keys) and the zone maps say which batches may have
 //!    them. For a batch that is merely late there are none.
-//! 4. Those batches are [searched](search) for the row that counts, and each loser is marked. If the keys are
-//!    too many for a few searches, their rows are [sorted] on disk instead.
+//! 4. Those batches are [searched](search) for the row that counts, and each loser is marked. Only the unusual
+//!    [corrections] need an election. If the keys are too many for a few searches, their rows are [sorted] on disk.
 //!
 //! Rows that are being erased are taken to be gone, whether or not this disk still has them. A `DELETE`
 //! is true of all the versions of a key or of none, so it needs no marks of its own.
 
 mod contested;
 mod copy_guide;
+mod corrections;
 mod election;
 mod finds;
+mod foresight;
 mod outcome;
 mod pace;
 mod points;
@@ -38,6 +40,7 @@ use tokio::time::{sleep, timeout};
 
 pub(crate) use self::rows::{Stop, each_block, stops_of};
 pub use self::{
+    foresight::{Expected, expect},
     pace::note_committed,
     proof::has_series,
     rivals::{each_version, rivals},
@@ -49,7 +52,12 @@ use self::{
     step::Stepper,
     sweep::Sweep,
 };
-use crate::{key::KeyColumns, shard::LocalShard, shard_state::Rivals, superseded::Progress};
+use crate::{
+    key::{Key, KeyColumns},
+    shard::LocalShard,
+    shard_state::Rivals,
+    superseded::Progress,
+};
 
 /// A checkpoint is written after the rows of so many blocks, which bounds what a restart reads again.
 const UNSAVED_BLOCKS: usize = 16;
@@ -77,6 +85,7 @@ enum Chore {
     BeginAgain(Progress),
     Step(Span, Rivals),
     Prove(Snapshot),
+    Foresee(Snapshot, Vec<Key>),
     Sweep,
     SplitPage(u64),
     Save,
@@ -215,7 +224,13 @@ impl Resolver {
         // Steps take turns with the upkeep, so that neither readers nor an erasure wait for long.
         self.has_stepped = !unresolved.is_empty() && (upkeep.is_none() || !self.has_stepped);
         let span = self.has_stepped.then(|| state.next_step(unresolved));
-        span.map(|span| Chore::Step(span, state.rivals_removed_in(span))).or(upkeep)
+        let foresee = || {
+            let keys = folder.expected.take().filter(|_| erasing <= progress.through)?;
+            Some(Chore::Foresee(progress.through, keys))
+        };
+        span.map(|span| Chore::Step(span, state.rivals_removed_in(span)))
+            .or(upkeep)
+            .or_else(foresee)
     }
 
     fn carry_out(&mut self, chore: Chore) -> Result<()> {
@@ -247,6 +262,7 @@ impl Resolver {
                 let (begun, sightings) = (self.proof.take(), &mut self.stepper.sightings);
                 self.proof = Proof::advance(begun, (&rows(erasing)?, resolved), sightings);
             }
+            Chore::Foresee(resolved, keys) => self.stepper.foresee(&rows(resolved)?, keys)?,
             Chore::Sweep => {
                 let rows = rows(erasing)?;
                 let search = self.stepper.search(&rows);

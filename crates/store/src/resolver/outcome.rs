@@ -58,7 +58,8 @@ impl<'a> Outcome<'a> {
         // A row that is superseded as it arrives has never counted.
         let Some((at, sign)) = change.filter(|(at, _)| batch.0 < *at) else { return };
         let times = self.rows.columns.times_of_rows(TimeSpan { first: key.time, last: key.time });
-        let change = Change { at, sign, batch, times, keys: row.cluster_keys.clone(), row: None };
+        let (keys, is_first) = (row.cluster_keys.clone(), row.marks.is_empty());
+        let change = Change { at, sign, batch, times, keys, is_first, row: None };
         let follows_kept = self.kept.last().is_some_and(|it| it.0 + 1 == self.changes.len());
         if let Some((values, place)) = &row.values {
             self.kept.push((self.changes.len(), key, values.clone(), *place));

@@ -2,11 +2,10 @@
 
 use std::{cell::OnceCell, collections::BTreeMap, sync::Arc};
 
-use arrow::datatypes::DataType;
 use tallyfold_codec::{
-    BlockGuide, BlockReader, CopyPoints, PointReader, Tile, Value, hash_of_integer,
+    BlockGuide, BlockReader, CopyPoints, IntegerSet, PointReader, Tile, Value, hash_of_integer,
 };
-use tallyfold_model::{Error, Result, TimeSpan};
+use tallyfold_model::{Error, Result};
 
 use super::{
     finds::Finds,
@@ -16,7 +15,7 @@ use crate::{
     batch::Batch,
     blocks::{Request, StoredSegment},
     cache::Subject,
-    key::{Fingerprint, Key, SeriesSieve, series_of},
+    key::{Key, SeriesSieve, series_of},
     segment_handle::Segment,
     series_map::{WantedSeries, keys_of, places_in},
 };
@@ -50,15 +49,17 @@ impl Search<'_> {
         if copy.rows() == 0 {
             return Ok(());
         }
-        let sieve = SeriesSieve::of(keys.iter().map(|key| key.series));
-        let sifted = match columns.integer.map(|at| copy.integers(at)).transpose()?.flatten() {
-            Some(ids) => sieve.sift(ids.into_iter().map(|id| Fingerprint::from(i128::from(id)))),
+        let sought = IntegerSet::of(keys.iter().map(|key| key.series.low as i64));
+        let found = columns.integer.map(|at| copy.rows_among(at, &sought)).transpose()?.flatten();
+        let sifted = match found {
+            Some(rows) => rows.into_iter().map(|(row, id)| (row, i128::from(id).into())).collect(),
             None => {
                 let values = columns.series.iter().map(|&at| copy.column(at));
-                sieve.sift(series_of(&values.collect::<Result<Vec<_>>>()?, copy.rows()).into_iter())
+                let series = series_of(&values.collect::<Result<Vec<_>>>()?, copy.rows());
+                SeriesSieve::of(keys.iter().map(|key| key.series)).sift(series.into_iter())
             }
         };
-        let micros = self.micros_a_time();
+        let micros = columns.micros_a_time;
         for (row, series) in sifted {
             let time = match columns.time.map(|at| copy.value(at, row)).transpose()? {
                 Some(Value::Number(time)) => (time as i64).saturating_mul(micros),
@@ -69,13 +70,6 @@ impl Search<'_> {
             }
         }
         Ok(())
-    }
-
-    /// What one step of the key's time column stands for.
-    pub(super) fn micros_a_time(&self) -> i64 {
-        let column = self.rows.columns.time.map(|at| &self.rows.table.spec.columns[at]);
-        let is_date = column.is_some_and(|it| it.column_type.arrow() == DataType::Date32);
-        if is_date { TimeSpan::MICROS_PER_DAY } else { 1 }
     }
 
     /// Offers the rows of a segment that have a sought key.
@@ -200,7 +194,7 @@ impl Search<'_> {
         })?;
         let Some(guide) = &*guide else { return Ok(false) };
 
-        let (body, micros, mut points) = (source.body(unit), self.micros_a_time(), Vec::new());
+        let (body, micros, mut points) = (source.body(unit), columns.micros_a_time, Vec::new());
         let reader = PointReader::new(guide, &body, &open);
         for own in places.chunk_by(|a, b| a.0 == b.0) {
             let (first, last) = (keys[own[0].1], keys[own[own.len() - 1].1]);

@@ -152,10 +152,17 @@ impl RecentKeys {
         self.entries.iter_hash(spread(tag)).filter(move |entry| entry.0 == tag).map(|entry| entry.1)
     }
 
-    /// Whether a covered batch may have a key, apart from the suspects of one.
-    pub fn may_have(&self, key: Key, cohort: Option<Cohort>, but_suspects_of: Position) -> bool {
-        let mut sources = tags_of(key, cohort).flat_map(|tag| self.sources(tag));
-        sources.any(|it| it != it.of_suspects(true) || self.batches[it.batch()] != but_suspects_of)
+    /// The covered batches that may have a key, apart from the suspects of one.
+    #[inline]
+    pub fn rivals(
+        &self,
+        (key, cohort): (Key, Option<Cohort>),
+        but_suspects_of: Position,
+    ) -> impl Iterator<Item = Position> {
+        tags_of(key, cohort).flat_map(|tag| self.sources(tag)).filter_map(move |source| {
+            let batch = self.batches[source.batch()];
+            (source != source.of_suspects(true) || batch != but_suspects_of).then_some(batch)
+        })
     }
 
     /// The covered batches that may have some keys.
@@ -172,7 +179,7 @@ impl RecentKeys {
             start += same.len();
         }
         batches.sort_unstable();
-        Candidates { tagged, batches }
+        Candidates { keys: tagged.into_iter().map(|(_, key)| key).collect(), batches }
     }
 }
 
@@ -183,12 +190,23 @@ fn tags_of(key: Key, cohort: Option<Cohort>) -> impl Iterator<Item = u32> {
 
 /// Which batches may have which keys. A reading that is sent again and again has many of both.
 pub struct Candidates {
-    tagged: Vec<(u32, Key)>,
+    keys: Vec<Key>,
     /// In order, each with where some of its keys begin and end.
     batches: Vec<(Position, usize, usize)>,
 }
 
 impl Candidates {
+    /// From a list of each batch with each of its keys.
+    pub fn of(mut pairs: Vec<(Position, Key)>) -> Self {
+        pairs.sort_unstable_by_key(|(batch, _)| *batch);
+        let mut end = 0;
+        let batches = pairs.chunk_by(|a, b| a.0 == b.0).map(|own| {
+            end += own.len();
+            (own[0].0, end - own.len(), end)
+        });
+        Self { batches: batches.collect(), keys: pairs.into_iter().map(|(_, key)| key).collect() }
+    }
+
     pub fn batches(&self) -> BTreeSet<Position> {
         self.batches.iter().map(|it| it.0).collect()
     }
@@ -197,7 +215,7 @@ impl Candidates {
     pub fn keys_of(&self, batch: Position, finished: &HashSet<Key>) -> Vec<Key> {
         let later = &self.batches[self.batches.partition_point(|it| it.0 < batch)..];
         let own = later.iter().take_while(|it| it.0 == batch);
-        let keys = own.flat_map(|&(_, start, end)| &self.tagged[start..end]).map(|it| it.1);
+        let keys = own.flat_map(|&(_, start, end)| &self.keys[start..end]).copied();
         let mut keys = Vec::from_iter(keys.filter(|key| !finished.contains(key)));
         keys.sort_unstable();
         keys.dedup();

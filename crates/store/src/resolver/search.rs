@@ -60,6 +60,16 @@ impl Search<'_> {
     pub fn run(
         &self,
         keys: &[Key],
+        scope: (Span, Quest),
+        found: impl FnMut(Version) -> Result<()>,
+    ) -> Result<()> {
+        self.run_among((keys, self.sightings.candidates(keys)), scope, found)
+    }
+
+    /// The same, given which of the indexed batches may have them.
+    pub fn run_among(
+        &self,
+        (keys, candidates): (&[Key], Candidates),
         (span, quest): (Span, Quest),
         mut found: impl FnMut(Version) -> Result<()>,
     ) -> Result<()> {
@@ -71,7 +81,7 @@ impl Search<'_> {
         self.aim(&mut request, keys);
         let after = self.sightings.unindexed(span.through).through;
         let indexed = Span { after, through: Snapshot(u64::MAX) };
-        let sought = &Sought { keys, indexed, candidates: self.sightings.candidates(keys) };
+        let sought = &Sought { keys, indexed, candidates };
         request.selection.listed =
             Some(Listed { span: indexed, batches: sought.candidates.batches() });
         let (mut stops, mut counting_at) = (self.rows.stops(&mut request)?, None);
@@ -79,8 +89,8 @@ impl Search<'_> {
             counting_at = Some(at);
             (order == Order::NewestFirst).then(|| stops.reverse());
         }
-        let finds =
-            &mut Finds::new((self.rows, &request), (counting_at, self.keeps_values), &mut found);
+        let terms = (counting_at, self.keeps_values);
+        let finds = &mut Finds::new((self.rows, &request), keys.len(), terms, &mut found);
         for stop in stops {
             match stop {
                 _ if finds.finished.len() == keys.len() => break,
@@ -89,7 +99,10 @@ impl Search<'_> {
                     finds.turn_to_other_batches();
                     let keys = match sought.covers(batch.span()) {
                         true => sought.candidates.keys_of(batch.id.position(), &finds.finished),
-                        false => sought.during(None, &finds.finished),
+                        false => {
+                            let zone_map = self.rows.columns.time.and_then(|_| place.zone_map());
+                            sought.during(zone_map.and_then(|it| it.times), &finds.finished)
+                        }
                     };
                     // The search for a key's winner is the one that comes again and again.
                     let is_done = keys.is_empty()

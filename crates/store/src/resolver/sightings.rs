@@ -14,7 +14,7 @@ use super::{
 use crate::{
     batch::{Position, Wanted},
     folder::Folder,
-    key::{Fingerprint, Key, KeyColumns, series_of, times_of},
+    key::{Fingerprint, Key, KeyColumns, series_of},
     segment::SegmentMetadata,
     selection::Role,
     series_table::{Cohort, Cursor, SeriesTable, Standing},
@@ -111,6 +111,7 @@ impl Sightings {
                     .get_or_insert_with(|| recent.list(batches[batch as usize].0.position()));
             }
             let (mut run, mut row, mut table) = (0, 0, self.table.write());
+            table.prefetch(runs.unexpected_series());
             while let Some(&series) = runs.series.get(run) {
                 let times = &runs.times[row..][..runs.length(run)];
                 let mut may_pass = runs.lengths.is_none() && of_row.len() == 1;
@@ -235,9 +236,10 @@ impl Sightings {
         })
     }
 
-    /// Whether the index knows of another row that may have a suspect's key, other than a suspect of its batch.
-    pub fn has_seen_a_rival(&self, Suspect { key, batch, cohort, .. }: &Suspect) -> bool {
-        self.recent.may_have(*key, *cohort, *batch)
+    /// The indexed batches of the other rows that may have a suspect's key, but for the suspects of its batch.
+    #[inline]
+    pub fn rivals(&self, suspect: &Suspect) -> impl Iterator<Item = Position> {
+        self.recent.rivals((suspect.key, suspect.cohort), suspect.batch)
     }
 
     /// The batches that the index knows nothing of.
@@ -267,6 +269,13 @@ impl Runs {
         self.lengths.as_ref().map_or(1, |lengths| lengths[run] as usize)
     }
 
+    /// The series of the single rows whose time is not that of the row before, as are corrections.
+    fn unexpected_series(&self) -> impl Iterator<Item = Fingerprint> {
+        let times = if self.lengths.is_none() { &self.times[..] } else { &[] };
+        let rows = times.array_windows().enumerate().filter(|(_, [last, own])| own != last);
+        rows.map(|(before, _)| self.series[before + 1])
+    }
+
     /// Each run's series and times.
     fn each(&self) -> impl Iterator<Item = (Fingerprint, &[i64])> {
         let mut rest = &self.times[..];
@@ -294,14 +303,15 @@ impl Runs {
         let entries = slice.entries();
         let has_runs =
             columns.series.iter().all(|&at| entries.can_evaluate(&Expression::column(at)));
-        let values = columns.series.iter().map(|&at| match has_runs {
-            true => entries.evaluate(&Expression::column(at))?.into_array(),
-            false => slice.column(at, None),
-        });
         let lengths = has_runs.then(|| entries.counts().to_vec());
-        let count = lengths.as_ref().map_or(slice.rows(), Vec::len);
-        let series = series_of(&values.collect::<Result<Vec<_>>>()?, count);
-        let times = columns.time.map(|at| slice.column(at, None)).transpose()?;
-        Ok(Self { series, lengths, times: times_of(times, slice.rows()), batches })
+        let series = match &lengths {
+            Some(lengths) => {
+                let values = columns.series.iter().map(|&at| Expression::column(at));
+                let values = values.map(|column| entries.evaluate(&column)?.into_array());
+                series_of(&values.collect::<Result<Vec<_>>>()?, lengths.len())
+            }
+            None => columns.series_in(slice)?,
+        };
+        Ok(Self { series, lengths, times: columns.times_in(slice)?, batches })
     }
 }

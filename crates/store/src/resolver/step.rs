@@ -4,7 +4,9 @@ use tallyfold_model::{Code, Error, Result, Snapshot, Span};
 
 use super::{
     contested::{Contested, KeyFilter},
+    corrections::{Corrections, MOST_RIVALS},
     election::{Arrivals, Election, Recount},
+    foresight::Foreseen,
     outcome::Outcome,
     rows::Rows,
     search::{Order, Quest, Search},
@@ -31,6 +33,7 @@ const LOOK_BACK_GROWTH: u64 = 4;
 /// What the steps of one list have in common.
 pub struct Stepper {
     pub sightings: Sightings,
+    foreseen: Foreseen,
     recent_marks: Allowance,
     unspilled_marks: Allowance,
     /// How many rows are searched for at a time.
@@ -45,6 +48,7 @@ impl Stepper {
         let context = &folder.context;
         Self {
             sightings: Sightings::new(folder),
+            foreseen: Foreseen::default(),
             recent_marks: context.recent_marks.clone(),
             unspilled_marks: context.unspilled.clone(),
             most_rows: (context.config.masks_budget_bytes / ELECTION_BYTES).max(1),
@@ -57,9 +61,16 @@ impl Stepper {
         Search { rows, sightings: &self.sightings, keeps_values: false }
     }
 
+    /// Finds the rows that some keys have at the newest resolved snapshot, for a later step.
+    pub fn foresee(&mut self, rows: &Rows, keys: Vec<Key>) -> Result<()> {
+        self.foreseen.search(&Search { rows, sightings: &self.sightings, keeps_values: true }, keys)
+    }
+
     /// The span's removals all take effect at its first snapshot, or are being erased.
     pub fn step(&mut self, rows: &Rows, span: Span, removed: &Rivals) -> Result<()> {
         let (outcome, folder) = (&mut Outcome::new(rows), &rows.shard.folder);
+        // A step that fails drops these, since it may have had removals.
+        let mut foreseen = std::mem::take(&mut self.foreseen);
         let losses = Losses::of(&folder.shard_state.lock());
         folder.series.write().prove_under(losses);
         // A removal takes no row of a later batch.
@@ -68,16 +79,27 @@ impl Stepper {
             self.recount(rows, span.after, removed, outcome)?;
         }
         let (mut suspects, mut contested) = (Vec::new(), Contested::new(rows, self.most_rows));
+        let mut has_all_suspects = true;
         rows.visit(span, None, |mut tile, batches| {
             self.unsaved_rows += tile.take_rows_covered();
             outcome.arrived.extend(batches.iter().map(|(batch, _)| (batch.position(), *batch)));
             self.sightings.show((rows, span, are_unerased), (tile, batches), &mut suspects)?;
             if suspects.len() >= self.most_rows {
-                self.examine(rows, std::mem::take(&mut suspects), span, &mut contested)?;
+                has_all_suspects = false;
+                self.examine(rows, std::mem::take(&mut suspects), span, (&mut contested, None))?;
             }
             Ok(())
         })?;
-        self.examine(rows, suspects, span, &mut contested)?;
+        let corrections = Corrections::of(rows, (&self.sightings, &mut foreseen), span);
+        let mut corrections = corrections.filter(|_| has_all_suspects);
+        self.examine(rows, suspects, span, (&mut contested, corrections.as_mut()))?;
+        if let Some(corrections) = corrections.filter(|it| it.len() > 0) {
+            self.unsaved_searches += corrections.len();
+            let keeps_values = corrections.len() <= MOST_KEPT_ROWS;
+            corrections.decide(&Search { keeps_values, ..self.search(rows) }, outcome)?;
+            self.record(rows, outcome)?;
+        }
+        self.foreseen = foreseen;
         self.elect_arrivals(rows, contested, span, outcome)
     }
 
@@ -110,28 +132,41 @@ impl Stepper {
         }
     }
 
-    /// Adds the keys of those suspects that cannot be cleared without reading rows.
+    /// Adds the keys of those suspects that cannot be cleared without reading rows: to the corrections if they suit.
     fn examine(
         &self,
         rows: &Rows,
         mut suspects: Vec<Suspect>,
         span: Span,
-        contested: &mut Contested,
+        (contested, mut corrections): (&mut Contested, Option<&mut Corrections>),
     ) -> Result<()> {
         suspects.sort_unstable_by_key(|suspect| suspect.key);
-        let mut unrivalled = Vec::new();
+        let unindexed = self.sightings.unindexed(span.through);
+        let (mut rivals, mut may_be_unindexed) = (Vec::new(), false);
+        if !unindexed.is_empty() {
+            let unrivalled =
+                suspects.iter().filter(|it| self.sightings.rivals(it).next().is_none());
+            let keys = Vec::from_iter(unrivalled.map(|suspect| suspect.key));
+            may_be_unindexed = self.search(rows).may_have(&keys, unindexed)?;
+        }
         for same in suspects.chunk_by(|a, b| a.key == b.key) {
             // A reading that is sent again and again was last seen lately, and an old one long ago.
             let is_latest = same.iter().any(|suspect| suspect.standing == Standing::Latest);
             let key =
                 (same[0].key, if is_latest { Order::NewestFirst } else { Order::OldestFirst });
-            let has_rival = same.len() > 1 || self.sightings.has_seen_a_rival(&same[0]);
-            if has_rival { contested.extend([key]) } else { unrivalled.push(key) }
-        }
-        drop(suspects);
-        let keys = Vec::from_iter(unrivalled.iter().map(|(key, _)| *key));
-        if self.search(rows).may_have(&keys, self.sightings.unindexed(span.through))? {
-            contested.extend(unrivalled);
+            let [only] = same else {
+                contested.extend([key]);
+                continue;
+            };
+            rivals.clear();
+            rivals.extend(self.sightings.rivals(only).take(MOST_RIVALS + 1));
+            match &mut corrections {
+                _ if rivals.is_empty() && !may_be_unindexed => {}
+                Some(usual) if usual.suits(only.key, only.batch.0, &rivals) => {
+                    usual.add(key, only.batch.0, &rivals)
+                }
+                _ => contested.extend([key]),
+            }
         }
         Ok(())
     }

@@ -52,6 +52,7 @@ impl Store {
                 let is_held = has_heard && shard_state.followed() >= through;
                 let is_ready = is_held && readable(folder, shard_state, is_keyed) >= through;
                 if is_held && !is_ready {
+                    folder.expected.note_asked();
                     folder.superseded.wanted.notify_one();
                 }
                 is_ready

@@ -19,8 +19,8 @@ use crate::{
 
 /// About so many changes are remembered. A reader that is further behind looks at all marks.
 const MOST_CHANGES: usize = 32_768;
-/// More zone maps than this are reported as one.
-const MOST_ZONE_MAPS: usize = 256;
+/// Changes are reported in at most so many zone maps.
+const MOST_ZONE_MAPS: usize = 16;
 
 /// Which rows of a delta to read. A row that came and went in between is among neither.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,6 +39,8 @@ pub struct Change {
     pub batch: Position,
     pub times: TimeSpan,
     pub keys: Arc<KeySet>,
+    /// Whether its row had no mark before.
+    pub is_first: bool,
     /// If it is about one row, and that was kept: its key, and where its values are while they last.
     pub row: Option<(Key, Weak<RecordBatch>, usize)>,
 }
@@ -62,6 +64,8 @@ pub struct KeptRow {
     pub key: Key,
     pub values: Arc<RecordBatch>,
     pub row: usize,
+    /// Whether it is known to have counted at the beginning of the span that it was wanted for, and not at the end.
+    pub is_certain: bool,
 }
 
 pub struct Changes {
@@ -69,6 +73,8 @@ pub struct Changes {
     count: usize,
     /// The last change that is not remembered.
     forgotten: Snapshot,
+    /// No row has begun to count again after this snapshot.
+    last_revival: Snapshot,
     /// The values that changes point to, oldest first, each with the snapshot of the last such change.
     kept: VecDeque<(Snapshot, Arc<RecordBatch>)>,
     kept_bytes: usize,
@@ -79,7 +85,15 @@ impl Changes {
     /// For a list whose last change was at this snapshot.
     pub fn after(forgotten: Snapshot, allowance: Allowance) -> Self {
         let (by_snapshot, kept) = Default::default();
-        Self { by_snapshot, count: 0, forgotten, kept, kept_bytes: 0, allowance }
+        Self {
+            by_snapshot,
+            count: 0,
+            forgotten,
+            last_revival: forgotten,
+            kept,
+            kept_bytes: 0,
+            allowance,
+        }
     }
 
     /// Takes in some changes, and the values that they point to.
@@ -97,6 +111,9 @@ impl Changes {
     }
 
     fn add_one(&mut self, change: Change) {
+        if change.sign == Sign::Began {
+            self.last_revival = self.last_revival.max(change.at);
+        }
         if change.at <= self.forgotten {
             return;
         }
@@ -137,12 +154,16 @@ impl Changes {
             return Changed { batches: None, kept: Vec::new() };
         };
         let (mut batches, mut kept) = (BTreeSet::new(), Vec::new());
-        for &Change { batch, ref row, .. } in
+        let has_no_revivals = self.last_revival <= span.after;
+        for &Change { batch, is_first, ref row, .. } in
             changes.filter(|it| is_wanted(it) && !is_whole(it.batch))
         {
+            let is_certain = is_first && has_no_revivals;
             match row.as_ref().and_then(|(key, values, row)| Some((*key, values.upgrade()?, *row)))
             {
-                Some((key, values, row)) => kept.push(KeptRow { batch, key, values, row }),
+                Some((key, values, row)) => {
+                    kept.push(KeptRow { batch, key, values, row, is_certain })
+                }
                 None => drop(batches.insert(batch)),
             }
         }
@@ -153,18 +174,20 @@ impl Changes {
     /// Zone maps of all the rows that were superseded or revived in a span.
     pub fn zone_maps(&self, span: Span) -> Vec<ZoneMap> {
         let Some(changes) = self.within(span) else { return vec![ZoneMap::EVERYTHING] };
-        let mut all = Vec::<ZoneMap>::new();
-        for Change { times, keys, .. } in changes {
-            let is_full = all.len() == MOST_ZONE_MAPS;
-            match all.last_mut().filter(|_| is_full) {
-                Some(rest) => {
-                    rest.times = rest.times.map(|it| it.hull(*times));
-                    rest.keys.include(keys);
-                }
-                None => all.push(ZoneMap { times: Some(*times), keys: (**keys).clone() }),
-            }
-        }
-        all
+        let mut all = Vec::from_iter(changes.map(|change| (change.times, &change.keys)));
+        all.sort_unstable_by_key(|(times, _)| times.first);
+        // They are cut apart where their times have the widest gaps.
+        let gap = |a: &(TimeSpan, _), b: &(TimeSpan, _)| b.0.first.abs_diff(a.0.first);
+        let mut gaps = Vec::from_iter(all.array_windows().map(|[a, b]| gap(a, b)));
+        let joined = gaps.len().checked_sub(MOST_ZONE_MAPS);
+        let widest_joined = joined.map(|nth| *gaps.select_nth_unstable(nth).1);
+        let zone_map = |near: &[(TimeSpan, &Arc<KeySet>)]| {
+            let mut keys = (**near[0].1).clone();
+            let others = near.array_windows().filter(|[a, b]| !Arc::ptr_eq(a.1, b.1));
+            others.for_each(|[_, next]| keys.include(next.1));
+            ZoneMap { times: near.iter().map(|it| it.0).reduce(TimeSpan::hull), keys }
+        };
+        all.chunk_by(|a, b| Some(gap(a, b)) <= widest_joined).map(zone_map).collect()
     }
 }
 

@@ -11,6 +11,7 @@ use std::{
 use parking_lot::{Mutex, RwLock};
 use roaring::RoaringBitmap;
 use tallyfold_codec::Condition;
+use tallyfold_host::{Class, Work};
 use tallyfold_model::{
     Error, KeySet, Result, RetentionWatermark, Shard, Snapshot, Span, Table, TimeSpan,
 };
@@ -180,7 +181,12 @@ impl ColumnKeys {
             } else if erasing < reader.erasing() {
                 self.erase(table, reader).await?;
             } else if let Some(step) = stride.next(Span { after, through }) {
-                let (seen, rows) = self.scan(table, reader, step, None).await?;
+                let scan = self.scan(table, reader, step, None);
+                // Refreshes wait for whoever reads the newest batches, so a scan does that with their priority.
+                let (seen, rows) = match step.is_last && after > Snapshot::EMPTY {
+                    true => Work::new(Class::Live).run(scan).await?,
+                    false => scan.await?,
+                };
                 stride.adapt(step, rows as f64 / self.context.config.step_rows as f64);
                 let mut state = self.state.write();
                 state.presence.extend(step.span.through, seen, rows);

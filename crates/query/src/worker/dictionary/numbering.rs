@@ -10,6 +10,7 @@ use arrow::{
 use parking_lot::{Mutex, RwLock};
 use roaring::RoaringBitmap;
 use tallyfold_codec::{Reader, Writer};
+use tallyfold_host::unshare;
 use tallyfold_model::{Code, Error, Result};
 
 use super::search::Buckets;
@@ -25,10 +26,9 @@ pub struct Lineage(pub u64);
 /// stored as a bitmap, which stays valid when other values are forgotten.
 pub struct KeyDictionary {
     pub lineage: Lineage,
-    /// Written only when there are new values. A scan of low priority may lose its core while it
-    /// reads here, and a query that had to write would wait until it had one again.
-    pub(super) entries: RwLock<Entries>,
-    /// Whoever locks both takes this first.
+    /// Written only when there are new values, and read without the lock: see [`unshare`].
+    entries: RwLock<Arc<Entries>>,
+    /// Whoever needs both takes this first.
     pub(super) buckets: Mutex<Option<Buckets>>,
 }
 
@@ -72,6 +72,11 @@ impl Entries {
         Ok(self.values.columns(positions)?.remove(0))
     }
 
+    fn copy(&self) -> Result<Self> {
+        let values = self.values_at(&Vec::from_iter(0..self.len()))?;
+        Self::new(&values, self.numbers.clone(), self.next_number)
+    }
+
     fn add(&mut self, values: ArrayRef) -> Result<Vec<u32>> {
         if values.len() >= (u32::MAX - self.next_number) as usize {
             return Err(Error::new(Code::TooLarge, "a key dictionary has run out of numbers"));
@@ -86,8 +91,19 @@ impl Entries {
 
 impl KeyDictionary {
     pub fn new(lineage: Lineage, data_type: &DataType) -> Result<Self> {
-        let entries = Entries::new(&arrow::array::new_empty_array(data_type), Vec::new(), 0)?;
-        Ok(Self { lineage, entries: entries.into(), buckets: Mutex::default() })
+        Ok(Self::of(
+            lineage,
+            Entries::new(&arrow::array::new_empty_array(data_type), Vec::new(), 0)?,
+        ))
+    }
+
+    fn of(lineage: Lineage, entries: Entries) -> Self {
+        Self { lineage, entries: Arc::new(entries).into(), buckets: Mutex::default() }
+    }
+
+    /// At least the values that it has now.
+    pub(super) fn entries(&self) -> Arc<Entries> {
+        self.entries.read().clone()
     }
 
     pub fn len(&self) -> usize {
@@ -108,7 +124,8 @@ impl KeyDictionary {
         };
         if numbers.len() < values.len() {
             let rest = values.slice(numbers.len(), values.len() - numbers.len());
-            numbers.extend(self.entries.write().add(rest)?);
+            let entries = &mut *self.entries.write();
+            numbers.extend(unshare(entries, entries.len(), Entries::copy)?.add(rest)?);
         }
         Ok(numbers)
     }
@@ -119,7 +136,7 @@ impl KeyDictionary {
             Some(nulls) => filter(values, &nulls.inner().clone().into()).or_model()?,
             None => values.clone(),
         };
-        let entries = self.entries.read();
+        let entries = self.entries();
         let numbers = entries.numbers_at(entries.values.find(&[known])?);
         let Some(nulls) = values.nulls() else { return Ok(Arc::new(UInt32Array::from(numbers))) };
         let mut numbers = numbers.into_iter();
@@ -129,7 +146,7 @@ impl KeyDictionary {
 
     /// The values that have these numbers, in the order of the numbers.
     pub fn values(&self, numbers: &RoaringBitmap) -> Result<ArrayRef> {
-        let entries = self.entries.read();
+        let entries = self.entries();
         let positions = numbers.iter().map(|number| entries.position(number));
         entries.values_at(&positions.collect::<Result<Vec<_>>>()?)
     }
@@ -138,7 +155,7 @@ impl KeyDictionary {
     pub(super) fn retaining(&self, numbers: &RoaringBitmap) -> Result<Self> {
         let next_number = self.entries.read().next_number;
         let entries = Entries::new(&self.values(numbers)?, numbers.iter().collect(), next_number)?;
-        Ok(Self { lineage: self.lineage, entries: entries.into(), buckets: Mutex::default() })
+        Ok(Self::of(self.lineage, entries))
     }
 
     /// Differs between any two states of one lineage.
@@ -150,7 +167,7 @@ impl KeyDictionary {
     pub(super) fn encode(&self) -> Result<Vec<u8>> {
         let mut out = Writer::new();
         let (values, numbers) = {
-            let entries = self.entries.read();
+            let entries = self.entries();
             out.varint(entries.next_number.into());
             let values = entries.values_at(&Vec::from_iter(0..entries.numbers.len()))?;
             (values, Vec::from_iter(entries.numbers.iter().map(|&number| i64::from(number))))
@@ -167,8 +184,7 @@ impl KeyDictionary {
         let count = input.count()?;
         let numbers = input.ints(count)?.into_iter().map(|number| number as u32).collect();
         let entries = Entries::new(&input.column(data_type, count)?, numbers, next_number)?;
-        input.finish()?;
-        Ok(Self { lineage, entries: entries.into(), buckets: Mutex::default() })
+        input.finish().map(|()| Self::of(lineage, entries))
     }
 }
 

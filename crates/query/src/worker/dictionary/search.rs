@@ -82,7 +82,7 @@ impl KeyDictionary {
             return self.matching_after(0, sought);
         }
         let mut kept = self.buckets.lock();
-        let entries = self.entries.read();
+        let entries = self.entries();
         let is_usable = |it: &Buckets| {
             it.fingerprinting == sought.fingerprinting
                 && (entries.len() - it.positions.len()) * REBUILD_AT_ONE_IN < entries.len()
@@ -95,7 +95,7 @@ impl KeyDictionary {
 
     /// The same, leaving out so many entries from the start.
     pub fn matching_after(&self, skipped: usize, sought: &Sought) -> Result<RoaringBitmap> {
-        let entries = self.entries.read();
+        let entries = self.entries();
         let end = if sought.fingerprints.is_empty() { skipped } else { entries.len() };
         entries.matching_among(skipped..end, sought)
     }

@@ -21,7 +21,7 @@ struct Fleet {
 
 impl Fleet {
     /// Two collectors, each of which has sent two batches of many rounds.
-    async fn new(seed: u64, key: &[usize], is_flushed: bool) -> Self {
+    async fn new(seed: u64, model: Model, is_flushed: bool) -> Self {
         let config = StoreConfig {
             block_rows: 1 << 17,
             segment_batches: if is_flushed { 4 } else { 1000 },
@@ -29,7 +29,7 @@ impl Fleet {
             ..tiny()
         };
         let replica = Replica::start(MemoryMachine::new(seed), config).await;
-        let (model, random) = (Model::new(key, Some(VERSION)), Random::seed_from_u64(seed));
+        let random = Random::seed_from_u64(seed);
         let mut fleet = Self { model, replica, random, rounds: 0, values: 0 };
         for _ in 0..2 {
             fleet.report(ROUNDS_A_BATCH).await;
@@ -80,10 +80,11 @@ impl Fleet {
 
 #[tokio::test(start_paused = true)]
 async fn point_reads_find_the_winners_of_the_plain_model() {
-    for seed in 0..4 {
+    for seed in 0..6 {
         println!("seed {seed}");
-        let key: &[usize] = if seed < 2 { &[METER, TIME] } else { &[TIME, NAME] };
-        let mut fleet = Fleet::new(seed, key, seed % 2 == 0).await;
+        let key: &[usize] = if seed % 4 < 2 { &[METER, TIME] } else { &[TIME, NAME] };
+        let model = Model::new(key, (seed < 4).then_some(VERSION));
+        let mut fleet = Fleet::new(seed, model, seed % 2 == 0).await;
         for step in 0..8 {
             let Fleet { model, replica, .. } = &mut fleet;
             let after = model.newest;
@@ -110,7 +111,7 @@ async fn point_reads_find_the_winners_of_the_plain_model() {
 #[tokio::test(start_paused = true)]
 async fn a_correction_reads_about_a_page_wherever_its_rival_lies() {
     for is_flushed in [false, true] {
-        let mut fleet = Fleet::new(0, &[METER, TIME], is_flushed).await;
+        let mut fleet = Fleet::new(0, Model::new(&[METER, TIME], Some(VERSION)), is_flushed).await;
         let mut read_bytes = Vec::new();
         for meter in [1, 301] {
             let row = fleet.row(meter, 3, 2);
@@ -123,6 +124,53 @@ async fn a_correction_reads_about_a_page_wherever_its_rival_lies() {
         let span = Span { after: Snapshot(4), through: fleet.model.newest };
         fleet.replica.check(&fleet.model, span).await.unwrap();
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rivals_are_found_before_the_commit_and_again_if_anything_comes_between() {
+    let mut read_bytes = Vec::new();
+    for (between, is_flushed) in (0..7).flat_map(|it| [(it, false), (it, true)]) {
+        println!("case {between}, flushed: {is_flushed}");
+        let mut fleet = Fleet::new(0, Model::new(&[METER, TIME], None), is_flushed).await;
+        let earlier = fleet.corrections(300);
+        fleet.save(3, earlier).await;
+        fleet.replica.reader(&fleet.model, fleet.model.newest).await.unwrap();
+        let (after, mut edits) = (fleet.model.newest, fleet.corrections(400));
+        edits.sort_by_key(|row| (row.meter, row.time));
+        edits.dedup_by_key(|row| (row.meter, row.time));
+        fleet.model.save(2, edits);
+        let mut waiting = fleet.model.batches.pop().unwrap();
+        fleet.replica.put(&waiting).await;
+        rest().await;
+
+        let (rivals, model) = (fleet.corrections(100), &mut fleet.model);
+        model.newest.0 += 1;
+        match between {
+            1 => fleet.replica.put(model.save(3, rivals)).await,
+            2 | 3 => model.retract(model.batches.len() - 1),
+            4 => model.delete(Some(40), after),
+            5 => model.add_column(),
+            6 => model.give_up(model.batches.len() - 1),
+            _ => {}
+        }
+        let Fleet { model, replica, .. } = &mut fleet;
+        if between == 3 {
+            model.order_erasure();
+        }
+        replica.follow(model);
+        replica.reader(model, model.newest).await.unwrap();
+        model.newest.0 += 1;
+        waiting.entry.snapshot = model.newest;
+        let before = replica.machine.read_bytes();
+        model.batches.push(waiting);
+        replica.feed(model);
+        replica.reader(model, model.newest).await.unwrap();
+        read_bytes.extend(is_flushed.then(|| replica.machine.read_bytes() - before));
+        for after in [after.max(model.removals.erasing), model.newest.previous()] {
+            replica.check(model, Span { after, through: model.newest }).await.unwrap();
+        }
+    }
+    assert!(2 * read_bytes[0] < read_bytes[5], "{read_bytes:?} after the commit");
 }
 
 #[tokio::test(start_paused = true)]

@@ -50,6 +50,12 @@ impl Replica {
     }
 
     pub fn feed(&self, model: &Model) {
+        self.follow(model);
+        self.store.collect(model.newest, |_| true);
+    }
+
+    /// The same, but it keeps the copies that have yet to be committed.
+    pub fn follow(&self, model: &Model) {
         let (store, newest) = (&self.store, model.newest);
         *self.table.lock() = Some(Arc::new(model.table.clone()));
         store.end_earlier_incarnations(newest);
@@ -61,7 +67,6 @@ impl Replica {
         store
             .follow(SHARD, Span { after: store.cursor(SHARD), through: newest }, &entries)
             .unwrap();
-        store.collect(newest, |_| true);
     }
 
     /// Fetches what it lacks from a peer, which may have trimmed it.
@@ -119,8 +124,9 @@ impl Replica {
             ..all(Span::through(through))
         };
         let found = read(district)?;
-        assert!(only(&now, &|row, _| row.district == 1).iter().all(|it| found.contains(it)));
-        assert_eq!(found, only(&now, &|row, _| found.contains(&row.value)));
+        let is_found = |value: &i64| found.binary_search(value).is_ok();
+        assert!(only(&now, &|row, _| row.district == 1).iter().all(is_found));
+        assert_eq!(found, only(&now, &|row, _| is_found(&row.value)));
 
         let began = only(&now, &|row, _| !then.contains_key(row));
         let ceased = only(&then, &|row, _| !now.contains_key(row));
@@ -140,7 +146,8 @@ impl Replica {
                 .filter(|it| !model.is_removed(batch, it.0, through));
             let mut left = Vec::from_iter(rows.filter(|it| !it.1).map(|it| it.0.value));
             left.sort_unstable();
-            assert_eq!(left, only(&now, &|row, _| batch.rows.contains(row)));
+            let own = BTreeSet::from_iter(&batch.rows);
+            assert_eq!(left, only(&now, &|row, _| own.contains(row)));
         }
         Ok(())
     }
