@@ -173,6 +173,16 @@ impl Unpacked {
         Ok(all)
     }
 
+    /// The rows whose integers lie in a range, if it is stored as runs and has no NULL.
+    pub fn runs_within(&self, range: &RangeInclusive<i64>) -> Option<Vec<Range<u32>>> {
+        let Self { values: Values::Ints(Ints::Runs(runs)), nulls: None, .. } = self else {
+            return None;
+        };
+        let starts = [0].into_iter().chain(runs.iter().map(|&(_, end)| end));
+        let within = runs.iter().zip(starts).filter(|((value, _), _)| range.contains(value));
+        Some(within.map(|(&(_, end), start)| start as u32..end as u32).collect())
+    }
+
     /// Whether its rows are seen to be all the same, without a look at each.
     pub fn is_constant(&self) -> bool {
         match &self.values {

@@ -366,6 +366,13 @@ impl TileReader {
         once(&self.columns[column].plain, read)
     }
 
+    /// The same, if it has a value for each row and is not packed by series.
+    pub fn stored_by_row(&self, column: usize) -> Result<Option<&Unpacked>> {
+        let is_plain =
+            self.level(column) == Level::Row && !self.head().columns[column].is_packed_by_series;
+        is_plain.then(|| self.column(column)).transpose()
+    }
+
     fn read_offsets(&self, column: usize) -> Result<Unpacked> {
         let (head, data_type, presence) =
             (self.head(), &self.block.types[column], self.presence()?);

@@ -6,7 +6,7 @@ use arrow::array::ArrayRef;
 use tallyfold_model::Result;
 
 use super::Tile;
-use crate::{IntegerSet, block::Level, unpacked::Unpacked};
+use crate::{IntegerSet, block::Level};
 
 impl Tile {
     /// Its place among the tiles of its block.
@@ -45,7 +45,7 @@ impl Tile {
 
     /// A column's value in the rows at some positions, whatever the conditions, if each is found at once.
     pub fn by_row(&self, column: usize, rows: &[u32]) -> Result<Option<ArrayRef>> {
-        match self.stored_by_row(column)? {
+        match self.reader().stored_by_row(column)? {
             Some(values) => values.pick(Some(rows)).map(Some),
             None => self.by_level(column, Level::Constant, rows.len()),
         }
@@ -53,14 +53,7 @@ impl Tile {
 
     /// The same of the rows that [may have](IntegerSet::rows_of) one of some integers.
     pub fn rows_among(&self, column: usize, set: &IntegerSet) -> Result<Option<Vec<(usize, i64)>>> {
-        Ok(self.stored_by_row(column)?.and_then(|values| set.rows_of(values)))
-    }
-
-    fn stored_by_row(&self, column: usize) -> Result<Option<&Unpacked>> {
-        let reader = self.reader();
-        let is_plain = reader.level(column) == Level::Row
-            && !reader.head().columns[column].is_packed_by_series;
-        is_plain.then(|| reader.column(column)).transpose()
+        Ok(self.reader().stored_by_row(column)?.and_then(|values| set.rows_of(values)))
     }
 
     /// The positions of the rows that one series has in one tick, whatever the conditions.

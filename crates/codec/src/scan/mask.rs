@@ -88,6 +88,18 @@ impl Mask {
         kept
     }
 
+    /// Which of some rising positions it leaves.
+    pub fn spared(&self, positions: &[u32]) -> Vec<u32> {
+        let (mut spared, mut next) = (Vec::with_capacity(positions.len()), 0);
+        for hole in self.ranges() {
+            let start = next + positions[next..].partition_point(|&it| it < hole.start);
+            spared.extend(next as u32..start as u32);
+            next = start + positions[start..].iter().take_while(|&&it| it < hole.end).count();
+        }
+        spared.extend(next as u32..positions.len() as u32);
+        spared
+    }
+
     /// Its own rows, as runs.
     pub fn holes(&self, starts: &[u32]) -> Runs {
         let (mut holes, mut series) = (Runs::with_capacity(self.ranges().len()), 0);

@@ -19,6 +19,11 @@ pub(super) struct Passed {
 }
 
 impl Passed {
+    /// These rows of the only run.
+    pub fn of_one_run(rows: Vec<u32>) -> Self {
+        Self { counts: vec![rows.len() as u32], rows, offered: 0 }
+    }
+
     /// Takes runs with these lengths, and returns the positions of those of their rows that pass.
     pub fn add(&mut self, bitmap: &[u64], lengths: &[u32]) -> &[u32] {
         let start = self.rows.len();

@@ -67,6 +67,27 @@ impl Slice {
         Self::of(entries, runs).filtered()
     }
 
+    /// The same of all the rows of a tile of one series, but for those of a sparse mask. The conditions come first,
+    /// since they are fastest on whole columns. It is `None` if one fails, for that may be on a masked row.
+    pub(super) fn masked_last(
+        tile: &Arc<TileReader>,
+        runs: &Runs,
+        mask: &Mask,
+        stretch: &Arc<Stretch>,
+    ) -> Option<Self> {
+        let mut slice = Self::new(tile.clone(), runs.clone(), stretch.clone()).ok()?;
+        let Some(kept) = &slice.kept else {
+            let runs = mask.cut(tile, tile.series_starts().ok()?, runs);
+            let entries = Entries { stretch: stretch.clone(), ..entries_of(tile.clone(), &runs) };
+            return Some(Self::of(entries, runs));
+        };
+        let rows = mask.spared(kept);
+        if rows.len() < kept.len() {
+            slice.keep(Passed::of_one_run(rows));
+        }
+        Some(slice)
+    }
+
     /// All the rows of some runs.
     pub(super) fn of_runs(tile: &Arc<TileReader>, runs: Runs) -> Self {
         Self::of(entries_of(tile.clone(), &runs), runs)
@@ -369,13 +390,12 @@ impl Slice {
     /// A column in the rows that were taken. If those are all of the tile, it stays in its coding.
     fn taken(&self, column: usize) -> Result<&Unpacked> {
         let tile = self.tile();
-        let is_stored_so = tile.level(column) == Level::Row
-            && self.taken_rows == tile.head().rows
-            && !tile.head().columns[column].is_packed_by_series;
-        match is_stored_so {
-            true => tile.column(column),
-            false => once(&self.taken_columns[column], || self.decode(column)),
+        if self.taken_rows == tile.head().rows
+            && let Some(stored) = tile.stored_by_row(column)?
+        {
+            return Ok(stored);
         }
+        once(&self.taken_columns[column], || self.decode(column))
     }
 
     /// A column as the tile has it, if the rows that have passed are better picked from that than from those taken.
@@ -383,10 +403,8 @@ impl Slice {
         let tile = self.tile();
         let is_better = self.kept.is_some()
             && self.taken_rows < tile.head().rows
-            && self.taken_columns[column].get().is_none()
-            && tile.level(column) == Level::Row
-            && !tile.head().columns[column].is_packed_by_series;
-        is_better.then(|| tile.column(column)).transpose()
+            && self.taken_columns[column].get().is_none();
+        if is_better { tile.stored_by_row(column) } else { Ok(None) }
     }
 
     /// A column in the rows that have passed, out of its coding.
@@ -439,6 +457,14 @@ impl Slice {
         if self.rows == 0 {
             return Ok(());
         }
+        if let Some(ranges) = self.ranges_that_pass(condition)? {
+            if ranges.iter().map(Range::len).sum::<usize>() < self.rows {
+                let mut rows = Vec::with_capacity(self.rows);
+                ranges.into_iter().for_each(|range| rows.extend(range));
+                self.keep(Passed::of_one_run(rows));
+            }
+            return Ok(());
+        }
         let (passed, tested) = match self.filter_by_range(condition)? {
             Some((passed, tested)) => (passed, Some(tested)),
             None => {
@@ -455,6 +481,18 @@ impl Slice {
             self.kept_columns[condition.test.columns()[0]] = tested.into();
         }
         Ok(())
+    }
+
+    /// The rows that pass a range, if it has all the rows of a tile of one series, and the column is stored as runs.
+    /// So are the times of a batch with a few corrections.
+    fn ranges_that_pass(&self, condition: &Condition) -> Result<Option<Vec<Range<u32>>>> {
+        let tile = self.tile();
+        let is_whole = tile.block.head.series == 1 && self.rows == tile.head().rows;
+        let (Some(range), &[column], true) = (&condition.range, condition.test.columns(), is_whole)
+        else {
+            return Ok(None);
+        };
+        Ok(tile.stored_by_row(column)?.and_then(|stored| stored.runs_within(range)))
     }
 
     /// The rows that pass and their values, if the condition is a range of integers with no NULLs.

@@ -77,7 +77,7 @@ impl Tile {
         Ok(Self::open_all([self.reader.clone()], is_wanted, conditions)?.pop())
     }
 
-    /// Leaves out the rows of a patch. No condition is tried on them. It is `None` if those are all its rows.
+    /// Leaves out the rows of a patch. No error of a condition counts for them. It is `None` if those are all its rows.
     pub fn without(mut self, patch: impl Patch + 'static) -> Option<Self> {
         let rows = patch.rows();
         (rows < self.rows()).then_some(())?;
@@ -445,8 +445,16 @@ impl Tile {
         let most_rows = most_rows.min(self.reader.block.most_slice_rows).max(1);
         let runs = self.runs.insert(left).take_front(most_rows);
         let (reader, stretch) = (self.reader.clone(), self.stretch.clone());
+        let is_one_whole_run = self.series_in_block() == 1 && runs.rows() == self.rows();
         let slice = match self.mask.as_ref().filter(|mask| mask.is_sparse) {
             None => Slice::new(reader, runs, stretch),
+            Some(mask)
+                if is_one_whole_run
+                    && !stretch.conditions.is_empty()
+                    && let Some(slice) = Slice::masked_last(&reader, &runs, mask, &stretch) =>
+            {
+                Ok(slice)
+            }
             Some(mask) if runs.skipped.is_none() && self.is_worth_patching(mask) => {
                 Slice::patched(reader, runs, mask.clone(), stretch)
             }

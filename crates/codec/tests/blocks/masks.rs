@@ -1,14 +1,17 @@
 //! A masked tile gives the rows and the totals that it would give had it never had the masked rows.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeSet, HashMap},
     ops::Range,
     sync::{Arc, Mutex},
 };
 
-use arrow::array::{Array, ArrayRef};
+use arrow::array::{Array, ArrayRef, BooleanArray, Int64Array, RecordBatch};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Random};
-use tallyfold_codec::{Patch, Patched, Slice, Tile, Total, Totals};
+use tallyfold_codec::{
+    BlockReader, Condition, Expression, Patch, Patched, Slice, Tile, Total, Totals, Writer,
+};
+use tallyfold_model::Error;
 
 use crate::{
     readings::*,
@@ -174,5 +177,44 @@ fn a_cell_has_the_rows_of_its_series_and_its_tick() {
             }
         }
         assert_eq!(found, tile.rows());
+    }
+}
+
+#[test]
+fn a_masked_copy_gives_the_rows_that_pass_and_no_error_of_the_others() {
+    const ROWS: i64 = 700;
+    let time_of = |row: i64| if row < 650 { 1000 * (row / 300) } else { row * row % 7 * 500 };
+    let columns = [Vec::from_iter((0..ROWS).map(time_of)), Vec::from_iter(0..ROWS)];
+    let columns = columns.map(|it| Arc::new(Int64Array::from(it)) as ArrayRef);
+    let rows = RecordBatch::try_from_iter(["time", "row"].into_iter().zip(columns)).unwrap();
+    let mut copy = Writer::for_scans();
+    copy.rows(&rows).unwrap();
+    let block =
+        BlockReader::of_copy(copy.into_bytes().into(), ROWS as usize, &rows.schema(), &[0, 1]);
+    let block = block.unwrap();
+    for seed in 0..100 {
+        let random = &mut Random::seed_from_u64(seed);
+        let mask = any_mask(ROWS as u32, random);
+        let masked = BTreeSet::from_iter(mask.iter().cloned().flatten().map(i64::from));
+        let times = 500 * random.random_range(0..3)..=500 * random.random_range(2..7);
+        let (divisor, forbidden) =
+            (random.random_range(1..4), masked.first().filter(|_| seed % 2 == 0).copied());
+        let test = Expression::new(vec![1], move |columns, _| {
+            let rows = integers(&columns[0]);
+            match forbidden.is_some_and(|it| rows.values().contains(&it)) {
+                true => Err(Error::corrupt("a masked row was tested")),
+                false => Ok(Arc::new(BooleanArray::from_unary(&rows, |it| it % divisor == 0))),
+            }
+        });
+        let conditions = [Condition::within(0, times.clone()), Condition::new(test)];
+        let tile = Tile::all_of(&block, None, &conditions).unwrap().remove(0);
+        let Some(mut tile) = tile.without(mask) else { continue };
+        let slice = tile.next_slice(usize::MAX).unwrap();
+        let passes = |row: &i64| {
+            times.contains(&time_of(*row)) && row % divisor == 0 && !masked.contains(row)
+        };
+        let expected = Vec::from_iter((0..ROWS).filter(passes));
+        assert_eq!(**integers(&slice.column(1, None).unwrap()).values(), expected, "seed {seed}");
+        assert!(slice.positions().unwrap().into_iter().map(i64::from).eq(expected), "seed {seed}");
     }
 }
