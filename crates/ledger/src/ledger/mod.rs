@@ -11,7 +11,7 @@ use openraft::async_runtime::WatchReceiver;
 use tallyfold_host::Host;
 use tallyfold_model::{Catalog, Error, Layout, NodeId, Result, Snapshot, Token, TokenHash};
 use tallyfold_net::Net;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use self::members::stay_a_member;
 pub(crate) use self::writes::check_producer;
@@ -148,9 +148,15 @@ impl Ledger {
         self.0.ticks.beat().filter(|beat| beat.period() > crate::period::SHORT)
     }
 
-    /// Returns once the workers that follow this replica have been sent what it has applied, or soon
-    /// anyhow. A query that overtook that news would make each of them ask for it.
+    /// Returns once this replica has applied its last tick and sent that to the workers that follow it, or
+    /// soon anyhow. A query that overtook the first would leave nothing for the next tick's to reuse, and
+    /// one that overtook the second would make each worker ask for it.
     pub async fn news_sent(&self) {
+        const LONGEST_APPLYING: Duration = Duration::from_millis(50);
+        let answered = self.0.ticks.last_answered();
+        if self.applied() < answered {
+            let _ = timeout(LONGEST_APPLYING, self.reached(answered)).await;
+        }
         self.0.bells.answered().await;
     }
 

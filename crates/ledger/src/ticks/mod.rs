@@ -1,10 +1,13 @@
 //! Gathers commands and reads so that they share messages.
 //!
 //! Every replica has one queue. Each tick it sends all that waits there to the leader, in whose
-//! queue it joins the others' and becomes one log entry. A read is a request with no commands: the
-//! entry was proposed after it arrived, so the entry's snapshot is new enough for it. Only a tick
-//! with nothing to write needs a round of heartbeats to prove that the leader still leads. No clock
-//! is trusted either way. Those need no disk, so the reads of a tick that is late go on by themselves.
+//! queue it joins the others' and becomes one log entry. A read is a request with no commands. The
+//! entry was proposed after it arrived, so all that had been committed by then lies before the entry,
+//! and the read gets the snapshot just before it. A result that was computed for one tick thus also
+//! serves the reads of the next.
+//!
+//! Only a tick with nothing to write needs a round of heartbeats to prove that the leader still leads.
+//! No clock is trusted either way. Those need no disk, so the reads of a tick that is late go on by themselves.
 //!
 //! When a tick leaves is for the [`GroupCommit`] to say. Requests that cannot wait for that have a
 //! second queue, the *express* lane, whose ticks follow each other as fast as they are answered.
@@ -68,6 +71,8 @@ pub(crate) struct Ticks {
     cut_short: Notify,
     /// How often commands have gone unanswered, and so may have been sent more than once.
     resends: AtomicU64,
+    /// The snapshot of the last answer, which this replica may have yet to apply.
+    last_answered: Mutex<Snapshot>,
     /// Held while an entry [activates a version](crate::node::Node::finalize_again). Such an entry declares that version
     /// for every member, so a second one would undo the members' own declarations in between.
     finalizing: tokio::sync::Mutex<()>,
@@ -113,6 +118,7 @@ impl Ticks {
             finalizing: Default::default(),
             awaited: Mutex::default(),
             resends: AtomicU64::new(0),
+            last_answered: Mutex::default(),
         };
         (ticks, Queues { regular, express: express_jobs })
     }
@@ -120,6 +126,10 @@ impl Ticks {
     /// Whether the last tick went unanswered, or nearly.
     pub fn are_late(&self) -> bool {
         self.pace.lock().is_late
+    }
+
+    pub fn last_answered(&self) -> Snapshot {
+        *self.last_answered.lock()
     }
 
     pub fn beat(&self) -> Option<Beat> {

@@ -115,6 +115,9 @@ async fn carry_out(node: &Node, lane: Lane, mut jobs: Vec<Job>) {
     if lane == Lane::Regular {
         node.ticks.group_commit.lock().note_answer(Instant::now());
     }
+    if let Ok((snapshot, _)) = reply {
+        *node.ticks.last_answered.lock() = snapshot;
+    }
     answer(jobs, reply);
 }
 
@@ -200,9 +203,13 @@ fn preamble(node: &Node, incarnation: &Incarnation) -> Vec<Command> {
 }
 
 fn answer(jobs: Vec<Job>, mut reply: Result<Reply>) {
+    let is_entry = jobs.iter().any(|job| !job.commands.is_empty());
     for job in jobs.into_iter().rev() {
         let share = reply.as_mut().map_err(|error| error.clone()).map(|(snapshot, answers)| {
-            (*snapshot, answers.split_off(answers.len() - job.commands.len()))
+            match job.commands.len() {
+                0 if is_entry => (snapshot.previous(), Vec::new()),
+                count => (*snapshot, answers.split_off(answers.len() - count)),
+            }
         });
         let _ = job.reply.send(share);
     }

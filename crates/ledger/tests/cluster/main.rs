@@ -14,6 +14,7 @@ mod lineage;
 mod load;
 mod members;
 mod on_disk;
+mod reads;
 mod reconfiguration;
 mod retention;
 mod sealing;

@@ -1,6 +1,6 @@
 //! Gateways that show the same dashboards share their refreshes, and answer as they would alone.
 
-use std::time::Duration;
+use std::{cell::Cell, time::Duration};
 
 use anyhow::{Result, ensure};
 use futures::{FutureExt, TryStreamExt, future::try_join_all};
@@ -10,13 +10,14 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     Story,
-    cluster::{Cluster, Setup},
+    cluster::{Cluster, Reply, Setup},
 };
 
 pub const STORIES: &[(&str, Story)] = &[
     ("a_site_shares_through_every_kind_of_change", || changes().boxed_local()),
     ("sites_share_only_what_a_view_serves_and_outlive_their_hub", || sites().boxed_local()),
     ("the_partials_of_another_site_cross_as_one", || far_partitions().boxed_local()),
+    ("a_refresh_serves_two_beats_and_no_client_goes_back", || steady_load().boxed_local()),
 ];
 
 const ONE_SITE: Setup = Setup { name: "sharing", nodes: 9, sites: 1, tune: |_| {} };
@@ -125,6 +126,43 @@ async fn sites() -> Result<()> {
     ensure!(began.elapsed() < Duration::from_secs(1), "it took {:?}", began.elapsed());
     ensure!(fleet.comes_to_ask(NodeId(1), &[1, 2], 80).await?);
     fleet.check(&[1, 2]).await
+}
+
+/// Batches and queries come on a schedule, and each query goes to the next gateway. Two texts share one partial.
+async fn steady_load() -> Result<()> {
+    const REQUESTS: u64 = 2000;
+    let Fleet { cluster, .. } = &Fleet::start(&ONE_SITE, "").await?;
+    let (saved, seen, refreshed) = (&Cell::new(0), &Cell::new(0), &Cell::new(Vec::new()));
+    let request = async |nth: u64| {
+        sleep(Duration::from_millis(5 * nth)).await;
+        let gateway = nth as usize % 3;
+        if nth.is_multiple_of(2) {
+            let csv = format!("meter,district,kwh\n{nth},d{},1", nth / 2 % PRODUCERS);
+            let batch = tallyfold_model::BatchId { producer: format!("p{}", nth % 50), seq: nth };
+            let intake = cluster.intake(gateway);
+            intake.save("r", batch, tallyfold_ingest::Format::Csv, csv.into()).await?;
+            saved.set(saved.get() + 1);
+            return anyhow::Ok(());
+        }
+        let order = ["", "ORDER BY 1"][nth as usize / 6 % 2];
+        let sql = format!("SELECT district, count(*) FROM r GROUP BY 1 {order}");
+        let due = saved.get().max(seen.get());
+        let answer = cluster.gateway(gateway).ask(QueryRequest::new(sql)).await?;
+        let stats = answer.stats.clone();
+        let Reply { rows, snapshot, .. } = Reply::of(answer).await?;
+        let count: u64 = rows.iter().filter_map(|row| row[1].as_u64()).sum();
+        ensure!(due <= count, "{count} rows at {snapshot}, after {due} were known");
+        seen.set(seen.get().max(count));
+        if gateway == 0 && nth > REQUESTS / 2 && !stats.tree().is_empty() {
+            refreshed.set([refreshed.take(), vec![snapshot.0]].concat());
+        }
+        Ok(())
+    };
+    try_join_all((0..REQUESTS).map(request)).await?;
+    let refreshed = refreshed.take();
+    let [first, .., last] = refreshed[..] else { anyhow::bail!("nothing was refreshed") };
+    ensure!(refreshed.len() as u64 * 3 < (last - first) * 2, "{refreshed:?}");
+    Ok(())
 }
 
 async fn far_partitions() -> Result<()> {

@@ -204,6 +204,7 @@ impl Run<'_> {
             point: ReadPoint {
                 snapshot: self.snapshot,
                 may_advance: false,
+                earliest: self.snapshot,
                 last_ddl: self.catalog.last_ddl,
                 assumed_unchanged: vec![],
             },
@@ -293,6 +294,7 @@ impl<'a> Execution<'a, '_, '_> {
                 vec![rows.ok().flatten().ok_or(Stop::GaveUp)?]
             }
             Step::Union(parts) => {
+                self.run.earliest = None;
                 let mut rows = Vec::new();
                 for part in parts {
                     let Output::InMemory(more) = self.step(part).await? else {
@@ -334,6 +336,7 @@ impl<'a> Execution<'a, '_, '_> {
         let point = ReadPoint {
             snapshot: self.run.snapshot,
             may_advance: self.may_advance,
+            earliest: self.run.earliest.unwrap_or(self.run.snapshot),
             last_ddl: self.run.catalog.last_ddl,
             assumed_unchanged: assumed_empty.chain(self.run.assumed_unchanged.clone()).collect(),
         };

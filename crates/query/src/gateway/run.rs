@@ -35,6 +35,8 @@ pub struct Run<'a> {
     pub at: ReadAt,
     /// Until a fragment has been read, the cache may move it on to a newer one.
     pub snapshot: Snapshot,
+    /// The cache may also move it back as far as this, if no other read has to follow it there.
+    pub earliest: Option<Snapshot>,
     /// If the snapshot must stay, how far the ledger had come when the query last began. It reads
     /// around the erasures that had been ordered by then.
     pub began: Snapshot,
@@ -81,6 +83,7 @@ impl<'a> Run<'a> {
             catalog: statement.catalog.clone(),
             at,
             snapshot,
+            earliest: at.fixed().is_none().then_some(statement.binding.required),
             began: Snapshot::EMPTY,
             later_folds: None,
             survivors: Survivors::default(),
@@ -110,6 +113,9 @@ impl<'a> Run<'a> {
         request: &QueryRequest,
         session: Session,
     ) -> Result<Answer> {
+        let reads_once =
+            query.fragments.len() == 1 && query.is_at_last_stage() && query.join_inputs().is_empty();
+        self.earliest.take_if(|_| !reads_once);
         // A look back is held to nothing that the session has seen, and adds nothing to it.
         let is_look_back = self.at.look_back().is_some();
         let seen = if is_look_back { Session::default() } else { session.clone() };

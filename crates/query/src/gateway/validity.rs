@@ -141,6 +141,8 @@ pub struct ReadPoint {
     pub snapshot: Snapshot,
     /// Whether the query has yet to read any rows, so that a later snapshot would do as well.
     pub may_advance: bool,
+    /// If so, an earlier one does too, back to this.
+    pub earliest: Snapshot,
     /// That of the catalog which it was planned under.
     pub last_ddl: Snapshot,
     /// The query's plan, and the small sides that it has read, hold only while these gain no rows.
@@ -156,18 +158,18 @@ impl ReadPoint {
         result: &Footprint,
         computed: Snapshot,
     ) -> Result<Option<Snapshot>> {
-        if computed == self.snapshot || self.may_advance_to(gateway, computed)? {
+        if computed == self.snapshot || self.may_move_to(gateway, computed)? {
             return Ok(Some(computed));
         }
         Ok(gateway.is_unchanged(result, computed, self.snapshot)?.then_some(self.snapshot))
     }
 
-    fn may_advance_to(&self, gateway: &Shared, later: Snapshot) -> Result<bool> {
-        if !self.may_advance || later < self.snapshot || !gateway.has_no_ddl_after(self.last_ddl) {
+    fn may_move_to(&self, gateway: &Shared, other: Snapshot) -> Result<bool> {
+        if !self.may_advance || other < self.earliest || !gateway.has_no_ddl_after(self.last_ddl) {
             return Ok(false);
         }
         for footprint in &self.assumed_unchanged {
-            if !gateway.is_unchanged(footprint, self.snapshot, later)? {
+            if !gateway.is_unchanged(footprint, self.snapshot, other)? {
                 return Ok(false);
             }
         }

@@ -207,7 +207,7 @@ impl Run<'_> {
                     return Err(plan_again());
                 }
             }
-            self.survivors = Default::default();
+            (self.survivors, self.earliest) = Default::default();
             let left_out = std::mem::take(&mut self.left_out);
             self.tables.clear();
             self.is_snapshot_fixed = false;

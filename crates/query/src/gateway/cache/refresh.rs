@@ -137,7 +137,13 @@ impl Refresher {
             self.subscriber.leave();
             return None;
         }
-        let point = (flight.snapshot, requests().all(|it| it.point.may_advance));
+        // The hub may have the earliest snapshot that will do, and goes to its newest if not.
+        let earliest = requests().map(|it| it.point.earliest);
+        let earliest = earliest.fold(self.subscriber.furthest(), Snapshot::max);
+        let will_do = |it| entry.serves_as(gateway, it, earliest).is_ok_and(|it| it.is_some());
+        let may_advance = requests().all(|it| it.point.may_advance);
+        let asked = if may_advance && requests().all(will_do) { earliest } else { flight.snapshot };
+        let point = (asked, may_advance);
         let stats = &flight.waiters[0].0.request.stats;
         let refresh = self.subscriber.refresh((gateway, entry), point, stats);
         let (snapshot, sheet) = stats.work().run(refresh).await?;

@@ -135,7 +135,13 @@ async fn read(
 ) -> Attempt<Served> {
     let last_ddl = gateway.ledger.catalog().last_ddl;
     let request = Request {
-        point: ReadPoint { snapshot, may_advance, last_ddl, assumed_unchanged: Vec::new() },
+        point: ReadPoint {
+            snapshot,
+            may_advance,
+            earliest: snapshot,
+            last_ddl,
+            assumed_unchanged: Vec::new(),
+        },
         method: Method::OwnDeltas,
         extension: Vec::new(),
         is_own: true,
