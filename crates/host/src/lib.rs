@@ -17,6 +17,7 @@ mod queue;
 mod reserve;
 mod rest;
 mod space;
+pub mod spill;
 mod starvation;
 mod unshare;
 mod watchdog;
@@ -100,7 +101,7 @@ pub trait Machine: Disk {
 #[derive(Clone)]
 pub struct Host {
     /// The size of all the files that queries have spilled into, which whoever writes them keeps.
-    pub spilled_bytes: Arc<AtomicU64>,
+    spilled_bytes: Arc<AtomicU64>,
     machine: Arc<dyn Machine>,
     consensus: Option<Arc<consensus_thread::ConsensusThread>>,
     memory: Budget,

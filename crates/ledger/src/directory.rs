@@ -10,8 +10,8 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tallyfold_codec::PlacedKey;
 use tallyfold_model::{
-    Error, KeyFingerprint, Owners, PartitionId, Result, RowKeys, Shard, Snapshot, TableId,
-    TimeSpan, Version,
+    Error, KeyFingerprint, Owners, PartitionId, Result, RowKeys, Snapshot, TableId, TimeSpan,
+    Version,
 };
 
 use crate::{
@@ -23,6 +23,9 @@ use crate::{
 /// A replica submits changes of at most so many keys at a time. A flood of new keys would otherwise queue
 /// for longer than any commit or heartbeat can wait, and go on being applied after its senders had gone.
 pub(crate) const MOST_KEYS_IN_FLIGHT: usize = 1 << 15;
+
+/// Keys, each under every partition that owns it for some times.
+pub type KeysByOwner = BTreeMap<PartitionId, Vec<KeyFingerprint>>;
 
 /// The answer to a [`Claim`].
 #[derive(Default, Serialize, Deserialize)]
@@ -42,21 +45,11 @@ impl Ledger {
         self.0.read_view(self.0.furthest(), |view| view.owners(table, keys))
     }
 
-    /// Some keys, each under every partition that owns it for some times.
-    pub async fn by_owner(
-        &self,
-        table: TableId,
-        keys: Vec<KeyFingerprint>,
-    ) -> Result<BTreeMap<PartitionId, Vec<KeyFingerprint>>> {
+    /// Those of some keys that have owners.
+    pub async fn by_owner(&self, table: TableId, keys: Vec<KeyFingerprint>) -> Result<KeysByOwner> {
         let read = move |view: &Arc<View>| {
-            let mut by_owner = BTreeMap::<_, Vec<_>>::new();
-            for (&key, owners) in keys.iter().zip(view.owners(table, &keys)?) {
-                for (_, owner) in owners.iter().flat_map(Owners::tenures) {
-                    by_owner.entry(owner).or_default().push(key);
-                }
-            }
-            by_owner.values_mut().for_each(Vec::dedup);
-            Ok(by_owner)
+            let claims = keys.iter().zip(view.owners(table, &keys)?);
+            Ok(by_owner(claims.filter_map(|(&key, owners)| Some((key, owners?)))))
         };
         self.0.read_at_length(self.0.furthest(), read).await
     }
@@ -218,16 +211,23 @@ impl Ledger {
         self.0.state(|state| state.ownership.searches().collect())
     }
 
-    /// About so many of the keys that a shard owns at any time, in order from a fingerprint on, and the
+    /// About so many of the keys that some partitions own, in order from a fingerprint on, and the
     /// fingerprint from which there may be more.
     pub async fn keys_of(
         &self,
-        shard: Shard,
+        table: TableId,
+        partitions: BTreeSet<PartitionId>,
         from: KeyFingerprint,
         most: usize,
-    ) -> Result<(Vec<KeyFingerprint>, Option<KeyFingerprint>)> {
+    ) -> Result<(KeysByOwner, Option<KeyFingerprint>)> {
         let view = self.0.view()?;
-        self.0.suspect_index(self.0.host.chore(move || view.keys_of(shard, from, most)).await)
+        let read = move || {
+            let (claims, next) = view.claims_of(table, &partitions, from, most)?;
+            let mut keys = by_owner(claims);
+            keys.retain(|owner, _| partitions.contains(owner));
+            Ok((keys, next))
+        };
+        self.0.suspect_index(self.0.host.chore(read).await)
     }
 
     /// Waits until this replica shows the change, and gives its snapshot.
@@ -238,6 +238,15 @@ impl Ledger {
         self.reached(at).await;
         answers.remove(0).map(|_| at)
     }
+}
+
+fn by_owner(claims: impl IntoIterator<Item = (KeyFingerprint, Owners)>) -> KeysByOwner {
+    let mut by_owner = KeysByOwner::new();
+    for (key, owners) in claims {
+        owners.tenures().for_each(|(_, owner)| by_owner.entry(owner).or_default().push(key));
+    }
+    by_owner.values_mut().for_each(Vec::dedup);
+    by_owner
 }
 
 impl View {

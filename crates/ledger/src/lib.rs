@@ -56,7 +56,7 @@ mod version_marker;
 pub use advisory::{AdvisoryLock, AdvisoryLocks};
 pub use beat::{Arrival, Beat, RelativeBeat};
 pub use config::{Config, Storage};
-pub use directory::LookedUp;
+pub use directory::{KeysByOwner, LookedUp};
 pub use exceptions::Exceptions;
 pub use expiry::{ExpiringRows, Expiry, FoldedPart};
 pub use follower::{Cursor, Follower, Progress, Update};

@@ -37,7 +37,6 @@ mod rounds;
 mod scheduled;
 mod slice;
 mod sort;
-mod spill;
 mod stream;
 mod tree;
 mod tuning;

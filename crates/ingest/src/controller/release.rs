@@ -13,18 +13,17 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyfold_host::{Host, Watchdog, rest};
 use tallyfold_ledger::{Arrival, KeyChange, KeySearch, Ledger};
-use tallyfold_model::{Error, KeyFingerprint, PartitionId, Result, Shard, Snapshot, Span, TableId};
+use tallyfold_model::{Error, KeyFingerprint, Result, Shard, Snapshot, Span, TableId};
 use tallyfold_net::{Method, Net, Purpose, Request};
 use tokio::time::Instant;
 
+use super::key_lists::KeyLists;
 use crate::{
     copies::holders, intake::KEYS_IN_A_COMMAND, long_calls::call_until_answered,
     table_tasks::TableTasks,
 };
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
-/// So many keys are held in memory, and looked for in one scan.
-const KEYS_AT_ONCE: usize = 2 << 20;
 /// Expiry may call for a search every second, which then takes only one part in so many of the time.
 const SEARCHING_ONE_PART_IN: u32 = 10;
 
@@ -61,22 +60,27 @@ impl Searched {
 pub async fn keep_releasing(host: Host, net: Net, ledger: Ledger, searched: Searched) {
     let pause = host.erasure_pause(LOOK_EVERY);
     let mut tasks =
-        TableTasks::on(host, "the claims of keys that have left {table} are not released");
+        TableTasks::on(host.clone(), "the claims of keys that have left {table} are not released");
     loop {
         rest(pause).await;
         let is_leader = ledger.leader() == Some(net.me());
         let due = if is_leader { ledger.key_searches() } else { Vec::new() };
         searched.0.lock().retain(|&shard, _| due.iter().any(|search| search.shard == shard));
         tasks.start(due.iter().map(|search| search.shard.table), |table, watchdog| {
-            search_table(net.clone(), ledger.clone(), table, searched.clone(), watchdog, pause)
+            search_table(
+                (host.clone(), net.clone(), ledger.clone()),
+                table,
+                searched.clone(),
+                watchdog,
+                pause,
+            )
         });
     }
 }
 
 /// Makes the searches that are due in a table, and then rests. Both give way to one that an erasure awaits.
 async fn search_table(
-    net: Net,
-    ledger: Ledger,
+    (host, net, ledger): (Host, Net, Ledger),
     table: TableId,
     searched: Searched,
     watchdog: Watchdog,
@@ -84,14 +88,25 @@ async fn search_table(
 ) {
     let due = || ledger.key_searches().into_iter().filter(|search| search.shard.table == table);
     let is_awaited = || due().any(|search| search.erasure.is_some());
-    let (began, mut failure) = (Instant::now(), None);
-    for search @ KeySearch { shard, due, erasure } in due() {
-        if ledger.leader() != Some(net.me()) || erasure.is_none() && is_awaited() {
-            continue;
-        }
-        match Arrival::Awaited.scope(release(&net, &ledger, search)).await {
-            Ok(()) => _ = searched.0.lock().insert(shard, due),
-            Err(error) => failure = Some(error.at(format!("partition {}", shard.partition))),
+    // Lists with an erased key must not outlast the searches that its erasure awaits.
+    let is_put_off = |it: &KeySearch| it.erasure.is_none() && is_awaited();
+    let mut searches = Vec::from_iter(due().filter(|search| !is_put_off(search)));
+    let (began, mut failure, mut next) = (Instant::now(), None, Some(KeyFingerprint(0)));
+    while let Some(from) = next.filter(|_| !searches.is_empty()) {
+        let partitions = searches.iter().map(|search| search.shard.partition).collect();
+        let lists = KeyLists::read(&host, &ledger, (table, partitions), from).await;
+        let Ok(mut lists) = lists.map_err(|error| failure = Some(error)) else { break };
+        next = lists.rest;
+        for search @ KeySearch { shard, due, .. } in std::mem::take(&mut searches) {
+            if ledger.leader() != Some(net.me()) || is_put_off(&search) {
+                continue;
+            }
+            let releasing = release((&host, &net, &ledger), search, &mut lists);
+            match Arrival::Awaited.scope(releasing).await {
+                Ok(()) if next.is_some() => searches.push(search),
+                Ok(()) => _ = searched.0.lock().insert(shard, due),
+                Err(error) => failure = Some(error.at(format!("partition {}", shard.partition))),
+            }
         }
     }
     watchdog.note(failure.as_ref().map(Error::for_log));
@@ -101,37 +116,28 @@ async fn search_table(
     }
 }
 
-async fn release(net: &Net, ledger: &Ledger, search: KeySearch) -> Result<()> {
-    let KeySearch { shard, due, erasure } = search;
-    let mut next = Some(KeyFingerprint(0));
-    while let Some(from) = next {
-        let keys;
-        (keys, next) = ledger.keys_of(shard, from, KEYS_AT_ONCE).await?;
-        let found = absent(net, ledger, shard, Snapshot::EMPTY, keys).await?;
+async fn release(
+    (host, net, ledger): (&Host, &Net, &Ledger),
+    KeySearch { shard, due, erasure }: KeySearch,
+    lists: &mut KeyLists,
+) -> Result<()> {
+    while let Some(keys) = lists.take(host, shard.partition).await? {
+        let (keys, searched) = absent(net, ledger, shard, Snapshot::EMPTY, keys).await?;
+        // The search of another shard may have released some since they were listed.
+        let mut by_owner = ledger.by_owner(shard.table, keys).await?;
+        let own = by_owner.remove(&shard.partition).unwrap_or_default();
         // The other owners come first, since a new leader finds the keys only while this shard has them.
-        if erasure.is_some() {
-            for (partition, keys) in by_other_owner(ledger, shard, found.0.clone()).await? {
-                let other = Shard { partition, ..shard };
-                let found = absent(net, ledger, other, Snapshot::EMPTY, keys).await?;
-                vacate(net, ledger, other, found).await?;
-            }
+        for (partition, keys) in by_owner.into_iter().filter(|_| erasure.is_some()) {
+            let other = Shard { partition, ..shard };
+            let found = absent(net, ledger, other, Snapshot::EMPTY, keys).await?;
+            vacate(net, ledger, other, found).await?;
         }
-        vacate(net, ledger, shard, found).await?;
+        vacate(net, ledger, shard, (own, searched)).await?;
     }
-    ledger.change_keys(shard.table, KeyChange::Searched(shard.partition, due)).await.map(drop)
-}
-
-async fn by_other_owner(
-    ledger: &Ledger,
-    shard: Shard,
-    keys: Vec<KeyFingerprint>,
-) -> Result<BTreeMap<PartitionId, Vec<KeyFingerprint>>> {
-    if keys.is_empty() || ledger.last_hand_over(shard.table) == Some(Snapshot::EMPTY) {
-        return Ok(BTreeMap::new());
+    if lists.rest.is_none() {
+        ledger.change_keys(shard.table, KeyChange::Searched(shard.partition, due)).await?;
     }
-    let mut by_owner = ledger.by_owner(shard.table, keys).await?;
-    by_owner.remove(&shard.partition);
-    Ok(by_owner)
+    Ok(())
 }
 
 /// Has a shard give up some keys that were [`absent`] through a snapshot, unless they have rows by now.

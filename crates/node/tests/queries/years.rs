@@ -404,7 +404,8 @@ async fn empty_claim() -> Result<()> {
     let (ledger, layout) = (&cluster.ledger, cluster.layout());
     let table = ledger.catalog().table("t")?.id;
     let partition = ledger.shards(table, ledger.newest().await?)?[0].partition;
-    let (keys, _) = ledger.keys_of(Shard { table, partition }, KeyFingerprint(0), 9).await?;
+    let (keys, _) = ledger.keys_of(table, [partition].into(), KeyFingerprint(0), 9).await?;
+    let keys = &keys[&partition];
     let to = *layout.partitions.keys().find(|&&it| it != partition).context("it is alone")?;
     let hand_over = HandOver { keys: keys.clone(), to, within: i64::MAX };
     ledger.change_keys(table, KeyChange::HandOver(hand_over)).await?;

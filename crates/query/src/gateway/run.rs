@@ -113,8 +113,9 @@ impl<'a> Run<'a> {
         request: &QueryRequest,
         session: Session,
     ) -> Result<Answer> {
-        let reads_once =
-            query.fragments.len() == 1 && query.is_at_last_stage() && query.join_inputs().is_empty();
+        let reads_once = query.fragments.len() == 1
+            && query.is_at_last_stage()
+            && query.join_inputs().is_empty();
         self.earliest.take_if(|_| !reads_once);
         // A look back is held to nothing that the session has seen, and adds nothing to it.
         let is_look_back = self.at.look_back().is_some();

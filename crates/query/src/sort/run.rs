@@ -4,12 +4,12 @@ use std::{collections::VecDeque, sync::Arc};
 
 use parking_lot::Mutex;
 use tallyfold_codec::{Reader, Writer};
-use tallyfold_host::{File, Host};
+use tallyfold_host::{File, Host, spill};
 use tallyfold_model::{Error, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Page;
-use crate::{spill, tuning::sort::RUN_PAGE_BYTES};
+use crate::tuning::sort::RUN_PAGE_BYTES;
 
 pub enum SortedRun {
     InMemory(VecDeque<Page>),

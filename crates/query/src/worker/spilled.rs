@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tallyfold_host::Host;
+use tallyfold_host::{Host, spill};
 use tallyfold_model::{Code, Coverage, Error, PartitionId, Result};
 use tokio::time::{Instant, timeout};
 
@@ -15,7 +15,6 @@ use super::{Worker, aggregation::Runs, export::Export};
 use crate::{
     memory::Allowance,
     messages::{Keep, LEASE, Pull, Pulled, SpillGroups, SpillMetadata, Ticket},
-    spill,
 };
 
 /// A slice that takes this long lies on a disk that has hung, and is better folded elsewhere.

@@ -23,12 +23,12 @@ mod run_files;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tallyfold_host::Host;
-use tallyfold_model::{KeyFingerprint, Owners, Result, Shard, Snapshot, TableId};
+use tallyfold_model::{KeyFingerprint, Owners, PartitionId, Result, Snapshot, TableId};
 
 pub(super) use self::amendments::Amendments;
 use self::{
@@ -100,15 +100,15 @@ impl View {
     }
 
     /// See [`crate::Ledger::keys_of`].
-    pub fn keys_of(
+    pub fn claims_of(
         &self,
-        Shard { table, partition }: Shard,
+        table: TableId,
+        partitions: &BTreeSet<PartitionId>,
         from: KeyFingerprint,
         most: usize,
-    ) -> Result<(Vec<KeyFingerprint>, Option<KeyFingerprint>)> {
-        let is_owned = |(_, owners): &(_, Owners)| owners.tenures().any(|(_, it)| it == partition);
-        let (owned, next) = self.claims_where(table, from, most, is_owned)?;
-        Ok((owned.into_iter().map(|(key, _)| key).collect(), next))
+    ) -> Result<(Claims, Option<KeyFingerprint>)> {
+        let is_owned = |(_, it): &(_, Owners)| it.tenures().any(|it| partitions.contains(&it.1));
+        self.claims_where(table, from, most, is_owned)
     }
 
     /// The keys that have no [sole](Owners::sole) owner, as of this view or a later one. It reads all keys.

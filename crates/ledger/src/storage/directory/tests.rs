@@ -105,14 +105,14 @@ impl World {
         let due = Vec::from_iter(keys.iter().map(|key| self.truth.get(key).cloned()));
         assert!(self.view.owners(TABLE, &keys).unwrap() == due);
 
-        let shard = Shard { table: TABLE, partition: PartitionId(7) };
+        let partitions = [PartitionId(7), PartitionId(2)].into();
         let (mut listed, mut next) = (Vec::new(), Some(KeyFingerprint(0)));
         while let Some(from) = next {
             let some;
-            (some, next) = self.view.keys_of(shard, from, 10).unwrap();
-            listed.extend(some);
+            (some, next) = self.view.claims_of(TABLE, &partitions, from, 10).unwrap();
+            listed.extend(some.into_iter().map(|(key, _)| key));
         }
-        let is_owned = |owners: &Owners| owners.tenures().any(|(_, it)| it == shard.partition);
+        let is_owned = |owners: &Owners| owners.tenures().any(|it| partitions.contains(&it.1));
         assert!(listed.iter().eq(self.truth.iter().filter(|it| is_owned(it.1)).map(|it| it.0)));
 
         let mut moved = self.truth.clone();

@@ -8,7 +8,7 @@ use std::{iter, mem, sync::Arc};
 use arrow::array::ArrayRef;
 use bytes::Bytes;
 use parking_lot::RwLock;
-use tallyfold_host::File;
+use tallyfold_host::{File, spill};
 use tallyfold_model::{Code, Result};
 
 use super::run::{Run, RunTerms};
@@ -16,7 +16,6 @@ use crate::{
     fold::{Cells, Merge, RowFolding},
     memory::Grant,
     slice::{Sample, Slice},
-    spill,
     tree::Tree,
     tuning::shuffle::{
         KEYS_PER_SAMPLE, LARGEST_SORTED_GROUP_BYTES, SLICES_FOR_LONG_CUTS, SLICES_PER_RUN,

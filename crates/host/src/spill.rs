@@ -10,13 +10,14 @@ use std::{
 };
 
 use bytes::Bytes;
-use tallyfold_host::{File, Host};
-use tallyfold_model::Result;
 
+use crate::{File, Host};
+
+/// Where they have a name for a moment.
 pub const FOLDER: &str = "spill";
 
 /// The file has no name, so its space comes back when it is closed, even by a crash.
-pub fn create(host: &Host) -> Result<Arc<dyn File>> {
+pub fn create(host: &Host) -> io::Result<Arc<dyn File>> {
     let path = format!("{FOLDER}/{:016x}", host.random());
     let file = host.create(&path)?;
     host.remove(&path)?;
@@ -67,9 +68,8 @@ impl Drop for Spill {
 
 #[cfg(test)]
 mod tests {
-    use tallyfold_host::MemoryMachine;
-
     use super::*;
+    use crate::MemoryMachine;
 
     #[tokio::test]
     async fn spills_leave_half_of_the_free_disk() {
