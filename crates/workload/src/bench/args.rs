@@ -60,7 +60,7 @@ pub struct Args {
     /// Queries for one meter, instead of the scale's
     #[arg(long, help_heading = LOAD)]
     pub lookups_per_s: Option<u32>,
-    /// Instead of 1% of the queries, or one a minute at the full scale on one machine
+    /// Instead of 1% of the queries, or one a minute in a national fleet and at the full scale on one machine
     #[arg(long, help_heading = LOAD)]
     pub ad_hoc_per_minute: Option<u32>,
     /// Instead of the scale's
@@ -318,8 +318,9 @@ impl Args {
 
     /// How often Q5 comes.
     pub(super) fn ad_hoc_per_s(&self) -> f64 {
-        // Its scans alone would take more cores than one machine has.
-        let is_crowded = self.scale == Scale::Full && self.gateways.is_empty();
+        // Its scans alone would take more cores than there are.
+        let is_crowded =
+            self.scale.has_regions() || self.scale == Scale::Full && self.gateways.is_empty();
         let per_minute = self.ad_hoc_per_minute.or(is_crowded.then_some(1));
         let usual = self.size().queries_per_s * Mix::AD_HOC_SHARE;
         per_minute.map_or(usual, |count| f64::from(count) / 60.0)

@@ -50,7 +50,7 @@ impl<'a> Run<'a> {
         driver: Arc<Driver>,
     ) -> Self {
         let mut notes = Vec::new();
-        if !args.is_standard_load() || args.scale == Scale::Full {
+        if !args.is_standard_load() || args.scale == Scale::Full || args.scale.has_regions() {
             notes.push(format!("Ad hoc queries (Q5) a minute: {:.0}.", args.ad_hoc_per_s() * 60.0));
         }
         if args.no_cache {

@@ -33,7 +33,7 @@ pub enum Kind {
     Q7,
     /// Exact distinct meters by district.
     Q8,
-    /// A lookup: count and sum by hour for one meter, over all its history.
+    /// A lookup: count and sum by hour for one meter, over its last 48 hours.
     Q9,
     /// Stats by tariff. This kind and those below are asked only at the deep scale.
     StatsByTariff,
@@ -98,19 +98,19 @@ impl Kind {
         }
     }
 
-    /// Whole hours in the window, the live one included, if it has a window.
-    pub fn hours(self) -> Option<i64> {
+    /// Whole hours in the window, the live one included.
+    pub fn hours(self) -> i64 {
         match self {
-            Self::Q2 => Some(1),
-            Self::Q5 => Some(6),
-            Self::Q9 => None,
-            _ => Some(24),
+            Self::Q2 => 1,
+            Self::Q5 => 6,
+            Self::Q9 => 48,
+            _ => 24,
         }
     }
 
     /// When its window begins, if it is asked in this hour since 1970.
     pub fn window_start_s(self, live_hour: i64) -> i64 {
-        self.hours().map_or(0, |hours| (live_hour + 1 - hours) * HOUR_S)
+        (live_hour + 1 - self.hours()) * HOUR_S
     }
 }
 
@@ -153,9 +153,8 @@ impl Query {
 
     /// The query as an analyst would write it, with no thought for where the rows lie.
     pub fn sql(&self, table: &str) -> String {
-        let Some(hours) = self.kind.hours() else { return self.sql_where(table, Vec::new()) };
         let mut start = "date_trunc('hour', now())".to_owned();
-        if let before @ 1.. = hours - 1 {
+        if let before @ 1.. = self.kind.hours() - 1 {
             start += &format!(" - INTERVAL '{before} hours'");
         }
         self.sql_since(table, &start)
@@ -163,10 +162,7 @@ impl Query {
 
     /// The same query over another window, whose start is given in SQL.
     pub fn sql_since(&self, table: &str, start: &str) -> String {
-        self.sql_where(table, vec![format!("ts >= {start}")])
-    }
-
-    fn sql_where(&self, table: &str, mut conditions: Vec<String>) -> String {
+        let mut conditions = vec![format!("ts >= {start}")];
         let keys = self.kind.keys().iter().map(|key| key.sql().to_owned());
         let columns = keys.chain(self.kind.measures().iter().map(|measure| measure.sql()));
         let columns = columns.collect::<Vec<_>>().join(", ");

@@ -167,6 +167,9 @@ impl Report {
                 }
             }
         }
+        let catching_up = self.last(Phase::CatchUp).into_iter();
+        let shortfalls = catching_up.flat_map(|it| it.latency.shortfalls());
+        objections.extend(shortfalls.map(|it| format!("in the phase `catch-up`, {it}")));
         let megabytes_per_s = main.map(|main| main.usage.bytes_per_s / 1e6);
         Verdict { megabytes_per_s, counts: objections.is_empty(), objections }
     }

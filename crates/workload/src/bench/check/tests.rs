@@ -182,7 +182,7 @@ fn a_lookup_must_count_its_meter_at_both_of_its_collectors() {
     let (.., new) = *run.rows.iter().find(has_moved).unwrap();
 
     // Its first collector reports from before the move, and long before any other query's window.
-    let batch = Batch { seq: 1, ..Batch::first_of(new.meter / 200, 0, NOW_S - 99 * HOUR_S) };
+    let batch = Batch { seq: 1, ..Batch::first_of(new.meter / 200, 0, NOW_S - 40 * HOUR_S) };
     let mut rows = Vec::new();
     run.fleet.read(&batch, |row| rows.push(row));
     let old = *rows.iter().find(|row| row.meter == new.meter).unwrap();

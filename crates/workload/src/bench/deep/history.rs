@@ -158,7 +158,7 @@ impl History {
 
     /// A query over the window that its kind has in the benchmark.
     pub fn over_own_window(&self, query: Query) -> Windowed {
-        query.kind.hours().map_or(self.over_all(query), |hours| self.over_last(hours, query))
+        self.over_last(query.kind.hours(), query)
     }
 
     /// How many rows a query's window has, whether or not they pass its filter.
