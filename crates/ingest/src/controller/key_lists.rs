@@ -77,7 +77,7 @@ impl KeyLists {
                 self.spilled.get_mut(&partition).and_then(Vec::pop).zip(self.file.clone())
         {
             let read = move || file.read_at(written.start, (written.end - written.start) as usize);
-            let more = frame::first_value::<Vec<_>>(&host.io(read).await?)?;
+            let more = frame::first_value::<Vec<KeyFingerprint>>(&host.io(read).await?)?;
             keys.extend(more.ok_or_else(|| Error::unavailable("a list of keys is damaged"))?);
         }
         keys.sort_unstable();

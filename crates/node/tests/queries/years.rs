@@ -7,7 +7,7 @@ use chrono::DateTime;
 use futures::FutureExt;
 use serde_json::json;
 use tallyfold_ledger::{HandOver, KeyChange};
-use tallyfold_model::{BatchId, Code, KeyFingerprint, NodeId, Shard, Snapshot};
+use tallyfold_model::{BatchId, Code, KeyFingerprint, NodeId, Snapshot};
 use tallyfold_query::QueryRequest;
 use tokio::time::sleep;
 
@@ -413,7 +413,7 @@ async fn empty_claim() -> Result<()> {
     cluster.ask("DELETE FROM t WHERE meter = 7", None).await?;
     erased(&cluster).await?;
     ledger.newest().await?;
-    ensure!(ledger.owners(table, &keys)? == [None], "the meter's fingerprint is still known");
+    ensure!(ledger.owners(table, keys)? == [None], "the meter's fingerprint is still known");
     Ok(())
 }
 
