@@ -28,7 +28,7 @@ pub struct StoreConfig {
     pub log_slack_bytes: u64,
     /// A segment from another replica is received and synced in chunks of this size.
     pub shipping_chunk_bytes: u64,
-    /// The memory for knowing which rows do not count. Scans cache as much again of what follows from that.
+    /// The memory for knowing which rows do not count. Scans cache as much again, and tables of series take as much.
     pub masks_budget_bytes: usize,
     /// Whether each segment has parity beside it, from which small flaws are mended without a peer.
     pub keeps_parity: bool,
@@ -60,7 +60,8 @@ impl StoreConfig {
 
     /// The memory that a store counts for itself: its masks, and the rows that a compaction codes.
     pub fn own_memory_bytes(&self) -> usize {
-        2 * self.masks_budget_bytes + self.blocks_at_once * self.block_rows * CODING_BYTES_PER_ROW
+        self.masks_budget_bytes / 4 * 11
+            + self.blocks_at_once * self.block_rows * CODING_BYTES_PER_ROW
     }
 
     /// What each file of a log counts as dead. Every incarnation and every failed write begins one,
