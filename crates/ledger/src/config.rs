@@ -39,6 +39,8 @@ pub struct Config {
     pub checkpoint_entries: u64,
     /// Fewer entries are kept if they take more than this, and more than the whole state does.
     pub kept_log_bytes: u64,
+    /// The log is in memory, so however large the state is, it is trimmed to stay within this.
+    pub most_log_bytes: u64,
     /// The space on the disk that is kept for the replica, besides twice the size of its index.
     /// With none, nothing is kept.
     pub reserved_bytes: Option<u64>,
@@ -86,6 +88,7 @@ impl Config {
             promotes_workers: true,
             checkpoint_entries: 4096,
             kept_log_bytes: 4 << 20,
+            most_log_bytes: 128 << 20,
             reserved_bytes: None,
             epoch_batches: Self::USUAL_EPOCH_BATCHES,
             detailed_batches: Self::USUAL_DETAILED_BATCHES,

@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex};
 
 use futures::future::join_all;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
-use tallyfold_ledger::{Commit, Cursor};
+use tallyfold_ledger::{Commit, Config, Cursor};
 use tallyfold_model::*;
 use tallyfold_net::Weather;
 use tokio::time::{Instant, sleep, timeout};
@@ -186,7 +186,16 @@ fn no_acknowledged_batch_is_lost_moved_or_doubled_in_a_storm() {
 
 #[tokio::test(start_paused = true)]
 async fn a_log_of_few_large_entries_is_purged_by_its_bytes() {
-    let mut cluster = Cluster::new(1, 3, 3, |config| config.kept_log_bytes = 100_000).await;
+    purges_large_entries(|config| config.kept_log_bytes = 100_000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_log_keeps_to_its_budget_of_memory() {
+    purges_large_entries(|config| config.most_log_bytes = 200_000).await;
+}
+
+async fn purges_large_entries(tune: fn(&mut Config)) {
+    let mut cluster = Cluster::new(1, 3, 3, tune).await;
     cluster.save(0, 0..10).await;
     let old_disk = cluster.nodes[&2].machine.image();
     let writer = Writer::open(cluster.ledger(0)).await;
