@@ -28,6 +28,17 @@ pub trait Index: Send + Sync {
     fn purge(&self) -> Result<()>;
     /// Reads all its files, and fails unless they are as they were written.
     fn check(&self) -> Result<()>;
+    /// The files from which another index would open as this one was at its last sync.
+    fn files(&self) -> Result<IndexFiles>;
+}
+
+/// Files of an index, each named by what follows the index's path in its own.
+pub struct IndexFiles {
+    /// Those that a sync replaces, with their contents.
+    pub changing: Vec<(String, Bytes)>,
+    pub lasting: Vec<String>,
+    /// It keeps the lasting ones from being deleted.
+    pub _hold: Box<dyn Send + Sync>,
 }
 
 /// Opens the index at `path`, or makes an empty one.

@@ -23,7 +23,7 @@ use tallyfold_model::{Code, Error, Result};
 use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
 use super::{
-    Index, Pairs, Writes,
+    Index, IndexFiles, Pairs, Writes,
     spare_files::{Original, SpareFiles},
 };
 
@@ -259,5 +259,20 @@ impl Index for LsmIndex {
         }
         drop(flushing);
         self.check_files()
+    }
+
+    fn files(&self) -> Result<IndexFiles> {
+        let flushing = self.flushing.lock();
+        flushing.clone().map_or(Ok(()), Err)?;
+        let read = |Original { name, .. }| {
+            Ok((format!("/{name}"), fs::read(self.folder.join(&name)).map_err(blame)?.into()))
+        };
+        let changing = check_list_of_tables(&self.folder)?.into_iter().map(read);
+        let version = self.tree.current_version();
+        Ok(IndexFiles {
+            changing: changing.collect::<Result<_>>()?,
+            lasting: version.iter_tables().map(|it| format!("/tables/{}", it.id())).collect(),
+            _hold: Box::new(version),
+        })
     }
 }

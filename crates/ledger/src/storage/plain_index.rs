@@ -8,7 +8,7 @@ use tallyfold_host::Host;
 use tallyfold_model::{Error, Result};
 
 use super::{
-    Index, Pairs, Writes,
+    Index, IndexFiles, Pairs, Writes,
     frame::{self, Salt},
 };
 
@@ -54,6 +54,11 @@ impl Index for PlainIndex {
         let file = frame::read(&self.host, &self.path)?;
         let body = frame::first_body(&file, Salt::default())?;
         body.map(drop).ok_or_else(|| Error::corrupt("the ledger's index is damaged"))
+    }
+
+    fn files(&self) -> Result<IndexFiles> {
+        let changing = vec![(String::new(), self.host.read(&self.path)?)];
+        Ok(IndexFiles { changing, lasting: Vec::new(), _hold: Box::new(()) })
     }
 
     fn purge(&self) -> Result<()> {

@@ -3,9 +3,11 @@
 //! Applying the log makes a new [`View`] and leaves the old one as it was, so readers take no lock
 //! and never wait for the disk's writes.
 
+mod loans;
+
 use std::{
     cmp::Reverse,
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -18,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use tallyfold_host::Host;
 use tallyfold_model::{Code, PartitionId, Result, Snapshot, Version, encoding::positional_bytes};
 
+pub(crate) use self::loans::{Chunk, Download, Loan};
 use super::{
     Index, decode,
     directory::{Directories, RUNS_SUFFIX},
@@ -133,6 +136,7 @@ pub struct Replica {
     saved_bytes: AtomicU64,
     /// See [`crate::Config::directory_bytes`].
     directory_bytes: u64,
+    lent: Mutex<BTreeMap<u64, Arc<loans::Lent>>>,
 }
 
 impl Replica {
@@ -145,6 +149,7 @@ impl Replica {
             swept: Mutex::default(),
             saved_bytes: AtomicU64::new(0),
             directory_bytes: u64::MAX,
+            lent: Mutex::default(),
         }
     }
 
@@ -211,9 +216,10 @@ impl Replica {
     /// Makes a view the one that the next incarnation starts from.
     pub fn checkpoint(&self, view: &View) -> Result<()> {
         let (saved, _) = &mut *self.saved.lock();
-        if view.head.snapshot() < *saved {
-            return Ok(());
-        }
+        if view.head.snapshot() < *saved { Ok(()) } else { self.save(view, saved) }
+    }
+
+    fn save(&self, view: &View, saved: &mut Snapshot) -> Result<()> {
         debug_assert!(
             view.head.state.membership.version.has(Version::V12)
                 || positional_bytes(&view.head).is_some(),
@@ -242,6 +248,8 @@ impl Replica {
         }
         view.tend_directories()?;
         if view.needs_purge()? {
+            // A loan would keep files with the erased keys.
+            self.lent.lock().clear();
             view.purge_directory()?;
         }
         if !may_hold_garbage {

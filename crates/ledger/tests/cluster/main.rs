@@ -21,5 +21,6 @@ mod sealing;
 mod sole_voter;
 mod starved;
 mod succession;
+mod transfers;
 mod upgrades;
 mod write_order;

@@ -1,13 +1,16 @@
 //! Replicas on a real disk, with their indexes in a log-structured merge tree.
 
-use std::{fs, path::Path, time::Duration};
+use std::{fs, path::Path, sync::mpsc, time::Duration};
 
 use tallyfold_host::{Host, LocalMachine};
 use tallyfold_ledger::{Config, Ledger, Step, Storage};
 use tallyfold_model::Code;
 use tallyfold_net::MemoryNetwork;
 
-use crate::harness::{Writer, check, member, table};
+use crate::{
+    harness::{Writer, check, member, table},
+    transfers::PAGE,
+};
 
 async fn start(network: &MemoryNetwork, folder: &Path, i: u32) -> (Host, Ledger) {
     let folder = folder.join(i.to_string());
@@ -32,10 +35,16 @@ fn spoil(path: &Path) -> usize {
     }
 }
 
-/// Runs three replicas until `work` is done. Ending the runtime closes their files.
-fn run(folder: &Path, work: impl AsyncFnOnce(Vec<Ledger>)) {
+/// Runs three replicas until `work` is done, and gives the methods that they have called. Ending the runtime closes
+/// their files.
+fn run(folder: &Path, work: impl AsyncFnOnce(Vec<Ledger>)) -> Vec<u8> {
+    let (note, methods) = mpsc::channel();
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let (network, mut hosts, mut ledgers) = (MemoryNetwork::new(0), Vec::new(), Vec::new());
+        network.set_meddler(move |method, body| {
+            note.send(method.id).ok();
+            body
+        });
         for i in 0..3 {
             let (host, ledger) = start(&network, folder, i).await;
             hosts.push(host);
@@ -44,6 +53,7 @@ fn run(folder: &Path, work: impl AsyncFnOnce(Vec<Ledger>)) {
         tokio::time::timeout(Duration::from_secs(120), work(ledgers)).await.unwrap();
         hosts.iter().for_each(Host::stop);
     });
+    methods.try_iter().collect()
 }
 
 #[test]
@@ -60,13 +70,14 @@ fn batches_survive_a_restart_and_a_spoilt_index_is_fetched_again() {
         }
     });
     assert!(spoil(&folder.path().join("2")) > 0, "no file was spoilt");
-    run(folder.path(), async |ledgers| {
+    let methods = run(folder.path(), async |ledgers| {
         assert_eq!(ledgers[0].init(founders()).await.unwrap_err().code, Code::AlreadyExists);
         for ledger in ledgers {
             check(&ledger, &acknowledged).await;
             assert_eq!(Writer::open(ledger).await.save(7).await.unwrap(), acknowledged[&7]);
         }
     });
+    assert!(!methods.contains(&PAGE), "its files were not fetched");
 }
 
 #[test]

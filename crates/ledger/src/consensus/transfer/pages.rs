@@ -1,56 +1,24 @@
-//! Sends the whole state to a replica that lags by more than the log, a page at a time.
-//!
-//! The receiver fills a new index beside its old one and switches when the head arrives, so a crash
-//! half way costs only the work.
+//! A transfer of the leader's own records, a page at a time.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Error, NodeId, Result};
-use tokio::sync::{Mutex, RwLock};
+use tallyfold_model::{NodeId, Result};
 
-use super::{
-    Vote,
-    incarnation_number::Ends,
-    machine::{Parcel, parcel},
-    unavailable,
-};
+use super::{Header, Incoming, TIMEOUT, TRIES, abandon};
 use crate::{
     cluster::message,
+    consensus::{Incarnation, Vote, machine::Parcel, unavailable},
     node::Node,
-    rules::Finding,
-    storage::{Head, Pair, Pairs, View},
+    storage::{Head, Pair, Pairs},
 };
 
 /// One page is on its way at a time, so with 30 ms between sites this makes about 30 MB a second.
 const PAGE_BYTES: usize = 1 << 20;
-const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
-const PAGE_TRIES: usize = 3;
-
-#[derive(Default)]
-pub(super) struct Transfers {
-    /// Read-locked by each transfer that is under way.
-    sending: RwLock<()>,
-    incoming: Mutex<Option<Incoming>>,
-}
-
-impl Transfers {
-    pub fn is_sending(&self) -> bool {
-        self.sending.try_write().is_err()
-    }
-}
-
-struct Incoming {
-    transfer: u64,
-    pages: u64,
-    view: View,
-}
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Page {
-    ends: Ends,
-    vote: Vote,
-    transfer: u64,
+    header: Header,
     number: u64,
     records: Vec<Pair>,
     /// Comes with the last page.
@@ -59,18 +27,20 @@ struct Page {
 // The reply is the receiver's vote, once there is no more to send: it is done, or follows another.
 message!(Page => Option<Vote>, 4, Ledger);
 
-pub(super) async fn send(node: &Node, to: NodeId, vote: Vote, parcel: Parcel) -> Result<Vote> {
-    let (incarnation, transfer) = (node.incarnation()?, node.host.random());
-    let (Parcel { view, mut records }, mut _under_way) = (parcel, None);
+pub(super) async fn send(
+    (node, incarnation): (&Node, &Incarnation),
+    to: NodeId,
+    header: Header,
+    Parcel { view, mut records }: Parcel,
+) -> Result<Vote> {
     // The first page is empty, so that little is read for a replica that is down.
-    let ends = incarnation.incarnation_numbers.ends(to);
-    let mut page = Page { ends, vote, transfer, number: 0, records: Vec::new(), head: None };
-    let mut tries = 1;
+    let mut page = Page { header, number: 0, records: Vec::new(), head: None };
+    let (mut tries, mut _under_way) = (1, None);
     loop {
-        match node.cluster.call(to, page.clone(), PAGE_TIMEOUT).await {
+        match node.cluster.call(to, page.clone(), TIMEOUT).await {
             Ok(Some(vote)) => return Ok(vote),
             Ok(None) if page.head.is_none() => {}
-            _ if page.number > 0 && tries < PAGE_TRIES => {
+            _ if page.number > 0 && tries < TRIES => {
                 tries += 1;
                 continue;
             }
@@ -99,42 +69,34 @@ fn next_page(records: &mut Pairs) -> Result<Vec<Pair>> {
 }
 
 pub(super) fn serve(node: &Arc<Node>) {
-    node.serve(|node, leader, Page { ends, vote, transfer, number, records, head }| async move {
+    node.serve(|node, leader, Page { header, number, records, head }| async move {
         let incarnation = node.incarnation()?;
-        if let Some(higher) = incarnation.log.outvotes(vote) {
+        if let Some(higher) = header.outvoted(&incarnation, leader)? {
             return Ok(Some(higher));
         }
-        incarnation.may_follow()?;
-        incarnation.incarnation_numbers.check(leader, ends)?;
         let mut slot = incarnation.transfers.incoming.lock().await;
-        if number == 0 && slot.as_ref().is_none_or(|incoming| incoming.transfer != transfer) {
-            let (replica, live, abandoned) =
-                (incarnation.replica.clone(), node.view()?, slot.take());
-            let make = move || {
-                drop(abandoned);
-                replica.keep_only(&live).and_then(|()| replica.empty_view())
-            };
-            *slot = Some(Incoming { transfer, pages: 0, view: node.host.io(make).await? });
+        if number == 0 && slot.as_ref().is_none_or(|(transfer, _)| *transfer != header.transfer) {
+            abandon((&node, &incarnation), slot.take()).await?;
+            let replica = incarnation.replica.clone();
+            let view = node.host.io(move || replica.empty_view()).await?;
+            *slot = Some((header.transfer, Incoming::Pages(0, view)));
         }
-        let incoming = slot.as_mut().filter(|at| at.transfer == transfer && number <= at.pages);
-        let incoming = incoming.ok_or_else(|| Error::unavailable("that transfer was given up"))?;
-        let index = incoming.view.index.clone();
+        let (pages, view) = match &mut *slot {
+            Some((transfer, Incoming::Pages(pages, view)))
+                if *transfer == header.transfer && number <= *pages =>
+            {
+                (pages, view)
+            }
+            _ => return Err(unavailable("that transfer was given up")),
+        };
+        let index = view.index.clone();
         let writes = records.into_iter().map(|(key, value)| (key, Some(value))).collect();
         node.host.io(move || index.write(writes)).await?;
-        incoming.pages = incoming.pages.max(number + 1);
+        *pages = (*pages).max(number + 1);
 
         let Some(head) = head else { return Ok(None) };
-        if let Some((committed, log_position)) = incarnation.last_committed(&node.view()?.head)
-            && head.applied > Some(committed)
-            && head.state.timeline_ids.find(log_position) != Finding::Held
-        {
-            *incarnation.refused.lock() = Some(vote.leader_id);
-            return Err(node.dissent_from(leader));
-        }
-        let mut view = incoming.view.clone();
+        let mut view = view.clone();
         (view.head, *slot) = (head, None);
-        let installed = incarnation.raft.install_full_snapshot(vote, parcel(Arc::new(view))).await;
-        incarnation.incarnation_numbers.check(leader, ends)?;
-        Ok(Some(installed.map_err(unavailable)?.vote))
+        header.install((&node, &incarnation), leader, view).await.map(Some)
     });
 }

@@ -134,6 +134,10 @@ fn replica_on(machine: &MemoryMachine) -> Replica {
 struct Failing(Arc<dyn Index>, Mutex<usize>);
 
 impl Index for Failing {
+    fn files(&self) -> Result<crate::storage::IndexFiles> {
+        self.0.files()
+    }
+
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
         self.0.get(key)
     }
