@@ -29,6 +29,7 @@ mod merger;
 mod messages;
 mod partial;
 mod plan;
+mod point;
 mod predicate;
 mod pushdown;
 mod recent;

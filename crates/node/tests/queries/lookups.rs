@@ -1,6 +1,7 @@
 //! One meter's history asks only the partitions that have it, and misses none that has just gained it.
 
 mod places;
+mod points;
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -16,6 +17,9 @@ use crate::{
 pub const STORIES: &[(&str, Story)] = &[
     ("keyed", || only_holders_are_asked(", PRIMARY KEY (meter, ts)").boxed_local()),
     ("unkeyed", || only_holders_are_asked("").boxed_local()),
+    ("keyed_point_queries", || points::agree(", PRIMARY KEY (meter, ts)").boxed_local()),
+    ("unkeyed_point_queries", || points::agree("").boxed_local()),
+    ("a_point_query_of_a_long_history_is_declined", || points::declined().boxed_local()),
     ("a_look_back_finds_a_deleted_meter", || a_look_back_finds_a_deleted_meter().boxed_local()),
     ("lookups_and_dashboards_have_their_own_places", || places::kinds().boxed_local()),
     ("a_query_that_waits_for_a_partition_holds_no_place", || places::waiting().boxed_local()),

@@ -105,8 +105,13 @@ impl Selection {
 
     /// Applies it to some of a tile's rows.
     pub fn of_slice(&self, slice: &Slice) -> Result<Selected> {
+        self.apply(&self.input_of(slice)?)
+    }
+
+    /// Its input, from some of a tile's rows.
+    pub fn input_of(&self, slice: &Slice) -> Result<RecordBatch> {
         let columns = self.reads.iter().map(|&column| slice.column(column, None));
-        self.apply(&self.input(columns.collect::<Result<_>>()?, slice.rows())?)
+        self.input(columns.collect::<Result<_>>()?, slice.rows())
     }
 
     /// Its input, from the columns that it reads.

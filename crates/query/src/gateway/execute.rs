@@ -102,6 +102,9 @@ impl Run<'_> {
 
     async fn plan_and_run(&mut self, fragment: &Fragment, is_lookup: bool) -> Result<Rows> {
         let may_advance = !std::mem::replace(&mut self.is_snapshot_fixed, true);
+        if is_lookup && let Some(rows) = Box::pin(self.point_query(fragment)).await? {
+            return self.admitter.metered(stream::iter([Ok(rows)]).boxed(), &self.stats);
+        }
         loop {
             self.stats.costs().partitions_with_rows = None;
             let mut statistics = self.probed_statistics(fragment).await?;
@@ -155,7 +158,7 @@ impl Run<'_> {
                 Err(Stop::GaveUp) => return Err(Error::met_a_bug()),
             };
             let rows = self.admitter.metered(rows, &self.stats)?;
-            self.note_covered(&planned.plan, &statistics);
+            self.note_covered(&planned.plan, &planned.plan.region, &statistics);
             return Ok(match planned.plan.grand_totals_of_nothing()? {
                 Some(totals) => or_if_empty(rows, totals),
                 None => rows,

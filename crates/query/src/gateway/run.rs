@@ -244,10 +244,11 @@ impl<'a> Run<'a> {
         Ok(texts.within(&stand_ins.output).put_back(rows, query.schema(), &self.page_reservation))
     }
 
-    pub fn note_covered(&self, plan: &Plan, statistics: &Statistics) {
-        let shards = statistics.holders.shards_in(&plan.region, &statistics.shards);
-        let rows = shards.map(|shard| plan.region.rows_in(shard)).sum::<f64>().round() as u64;
-        let time = plan.region.times.and(plan.table.spec.time_column);
+    /// The region is the plan's, unless that is a template.
+    pub fn note_covered(&self, plan: &Plan, region: &Region, statistics: &Statistics) {
+        let shards = statistics.holders.shards_in(region, &statistics.shards);
+        let rows = shards.map(|shard| region.rows_in(shard)).sum::<f64>().round() as u64;
+        let time = region.times.and(plan.table.spec.time_column);
         let tested = plan.conditions.iter().flat_map(|condition| condition.test.columns());
         let read = BTreeSet::from_iter(tested.chain(&plan.selection.reads).chain(time.as_ref()))
             .into_iter();

@@ -21,6 +21,7 @@ mod memo;
 mod memos;
 mod piece;
 mod pins;
+mod point;
 mod readiness;
 mod revision;
 mod rollup;
@@ -53,6 +54,7 @@ use self::{
     memos::Memos,
     piece::Folding,
     pins::PinnedReaders,
+    point::PointPlans,
     readiness::Readiness,
     scan::Scanner,
     sides::{ShardScan, SideShares, sides_for},
@@ -65,7 +67,7 @@ use crate::{
     Memory, QueryConfig,
     cache_budget::CacheBudget,
     error::contained,
-    log::Log,
+    log::{Log, QueryId},
     merger::write_rows,
     messages::{
         DirectoryRefresh, Fold, Folded, Health, Listed, Merge, MergeSlice, Merged, OpenRows,
@@ -73,6 +75,7 @@ use crate::{
     },
     partial::encode_no_groups,
     plan::Plan,
+    point::PointQuery,
     recent::Recent,
     scheduled::serve_scheduled,
     tree::{Gathered, Tree},
@@ -90,6 +93,7 @@ pub struct Worker {
     summaries: Summaries,
     memos: Memos,
     plans: Recent<(Origin, u32), Arc<Plan>>,
+    point_plans: PointPlans,
     strays: StrayLists,
     side_shares: SideShares,
     unclaimed: Unclaimed,
@@ -125,6 +129,7 @@ impl Worker {
             ),
             memos: Memos::new(CacheBudget::new(config.cache_budget_bytes, &memory)),
             plans: Recent::new(PLANS_BYTES),
+            point_plans: PointPlans::default(),
             strays: StrayLists::new(net.clone(), follower.clone()),
             side_shares: SideShares::default(),
             unclaimed: Unclaimed::default(),
@@ -178,6 +183,12 @@ impl Worker {
             async move { pinner.pin_shard(request).await }
         });
         serve_scheduled(&net, &host, move |request| finder.clone().find_holders(request));
+        let finder = worker.clone();
+        serve_scheduled(&net, &host, move |query: PointQuery| {
+            let id = QueryId { gateway: query.gateway, serial: query.serial };
+            let mut line = finder.log.begin(id, "point query", None);
+            finder.clone().point_query(query).map(move |result| line.note(result))
+        });
         net.serve_with(worker.clone(), |worker, _, probe| {
             std::future::ready(Ok(worker.pulse(probe)))
         });
@@ -258,23 +269,23 @@ impl Worker {
         })
     }
 
+    /// Positions become names and names become positions again, so the table must be that of the catalog.
+    async fn compile(&self, catalog: &Catalog, table: &Arc<Table>, encoded: &[u8]) -> Result<Plan> {
+        let decoding = async { self.planner.decode(encoded, catalog) };
+        let fragment = aside(Fragment::is_slow_to_decode(encoded.len()), decoding).await?;
+        if fragment.table != table.id {
+            return Err(Error::corrupt("a task and its fragment name different tables"));
+        }
+        let weight = Weight::of([&fragment]);
+        let _reserved = self.planner.sandboxed().reserve(weight).await?;
+        let compiling = async { Plan::compile(&self.planner, table.clone(), fragment) };
+        aside(weight.is_heavy(), compiling).await
+    }
+
     async fn plan(&self, task: &Task) -> Result<Arc<Plan>> {
-        // Positions become names and names become positions again, which must be by one catalog.
         let catalog = self.follower.catalog();
         let table = self.table_in(&catalog, task.table)?;
-        let compile = async |encoded: &[u8]| {
-            let decoding = async { self.planner.decode(encoded, &catalog) };
-            let fragment = aside(Fragment::is_slow_to_decode(encoded.len()), decoding).await?;
-            if fragment.table != task.table {
-                return Err(Error::corrupt("a task and its fragment name different tables"));
-            }
-            let weight = Weight::of([&fragment]);
-            let _reserved = self.planner.sandboxed().reserve(weight).await?;
-            aside(weight.is_heavy(), async {
-                Plan::compile(&self.planner, table.clone(), fragment)
-            })
-            .await
-        };
+        let compile = async |encoded: &[u8]| self.compile(&catalog, &table, encoded).await;
         let number = match &task.fragment {
             Wording::Spelled(encoded)
             | Wording::Focused(encoded, _)

@@ -3,7 +3,9 @@
 //! Each asks only the partitions that have its keys (`routing`). They come with ever new keys, so what
 //! one would leave in the caches is of no use to the next. A gateway tells that from the `traffic` on
 //! each column. It then passes the caches over, and [binds](super::bound) all keys to one plan.
+//! If one partition has all its keys, a lookup is a `point` query.
 
+mod point;
 mod routing;
 mod traffic;
 
@@ -11,7 +13,7 @@ use datafusion::scalar::ScalarValue;
 use tallyfold_model::Table;
 use tallyfold_sql::Fragment;
 
-pub use self::traffic::Traffic;
+pub use self::{point::Templates, traffic::Traffic};
 use crate::region::values_passing;
 
 /// A column of which a filter names the only values that pass.
