@@ -11,7 +11,7 @@ Every place where a replica removes, cuts or overwrites a file or a record, and 
 | The end of the log, at a leader's word | `storage/log.rs` | Raft's own rule, and never an entry that this replica has seen committed. |
 | The start of the log | `storage/log.rs` | A synced checkpoint covers it. |
 | A damaged `head` and its index | `consensus/life.rs` | The log reaches back to the founding, or else this is a hole, as above. |
-| The whole state, for one that a leader sends | `consensus/transfer.rs` | The new one is synced, and contains this replica's last entry with commands. |
+| The whole state, for one that a leader sends | `consensus/transfer/` | The new one is synced, and contains this replica's last entry with commands. |
 | Tables of the index that its list does not name | `storage/lsm_index.rs` | The list has its checksum, and its folder is synced. Neither used to be checked. |
 | The index of an interrupted conversion from 0.1 | `storage/replica.rs` | `head` still names the old index. If the deletion fails, [so does that try](bugs/ledger/half-deleted-conversion-taken-for-damage.md). |
 | Records of sealed and expired batches, and of dropped tables | `storage/sweep.rs` | A synced checkpoint says so, and the index notes that no replay may start before it. |
