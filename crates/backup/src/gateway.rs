@@ -253,6 +253,7 @@ impl Backups {
             select: select.into(),
             renamed: Default::default(),
             is_materialized: false,
+            security: Default::default(),
         };
         let mut plain_views = Vec::from_iter(&catalog.plain_views);
         plain_views.sort_by_key(|(_, plain)| plain.id);
@@ -278,6 +279,7 @@ impl Backups {
                 .map(|(name, it)| ViewManifest {
                     renamed: it.renamed.clone(),
                     is_materialized: it.is_materialized,
+                    security: it.security,
                     ..view(name, &it.select)
                 })
                 .collect(),
@@ -340,13 +342,14 @@ impl Backups {
     /// Makes a plain view without planning it, since what it reads need not exist.
     pub async fn restore_view(
         &self,
-        ViewManifest { name, select, is_materialized, .. }: ViewManifest,
+        ViewManifest { name, select, is_materialized, security, .. }: ViewManifest,
     ) -> Result<()> {
         self.ledger.newest().await?;
         if self.ledger.catalog().plain_views.get(&name).is_some_and(|it| it.select == select) {
             return Ok(());
         }
-        let step = Step::CreatePlainView { name, select, or_replace: false, is_materialized };
+        let step =
+            Step::CreatePlainView { name, select, or_replace: false, is_materialized, security };
         self.ledger.transact(step.into()).await.map(drop)
     }
 

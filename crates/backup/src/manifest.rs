@@ -10,7 +10,7 @@ use serde_json::value::RawValue;
 use tallyfold_ledger::{IdentitySet, OLD_BACKUP_NOTE};
 use tallyfold_model::{
     Amount, Code, Column, Error, InheritedLoss, Notes, RESTORING, Result, RetentionWatermark,
-    Snapshot, StateSource, Table, TableId, TableSpec, Version, ZoneMap,
+    Snapshot, StateSource, Table, TableId, TableSpec, Version, ViewSecurity, ZoneMap,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -211,6 +211,9 @@ pub struct ViewManifest {
     /// Whether a plain view was declared `MATERIALIZED`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_materialized: bool,
+    /// How a plain view treats its readers.
+    #[serde(default, skip_serializing_if = "ViewSecurity::is_none")]
+    pub security: ViewSecurity,
 }
 
 /// The manifest as it is stored.

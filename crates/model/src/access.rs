@@ -2,7 +2,7 @@
 //!
 //! A token has some rights, and may be limited to some tables. The limit is enforced by hiding: a
 //! statement is planned against [the part of the catalog](Rights::visible) that its token may see,
-//! so no plan, listing or error message can mention any other table.
+//! so no plan, listing or error message can mention any other table. Only a [security barrier](crate::Concealed) reads those.
 //!
 //! A token may also own some schemas. There it has every right, so a tool can build tables without being an admin.
 
@@ -51,6 +51,9 @@ impl fmt::Display for Right {
 
 /// The names of the only tables that a token may use, where `s.*` names all of a schema. Cheap to clone.
 pub type TableScope = Arc<BTreeSet<String>>;
+
+/// What the root token is called. No other can have this name.
+const ROOT_TOKEN: &str = "(root)";
 
 /// What follows the name of a schema in a [`TableScope`].
 const ALL_OF_SCHEMA: &str = ".*";
@@ -182,6 +185,11 @@ impl Rights {
         self.holder.clone()
     }
 
+    /// The same with a name for the root token, if their client `has_token`.
+    pub fn token_name(&self, has_token: bool) -> Option<Arc<str>> {
+        self.holder().or_else(|| has_token.then(|| ROOT_TOKEN.into()))
+    }
+
     /// The rights that were granted by name.
     pub fn listed(&self) -> Vec<Right> {
         Right::ALL.into_iter().filter(|right| self.bits & right.bit() != 0).collect()
@@ -235,7 +243,7 @@ impl Rights {
         tables.retain(|_, table| self.reaches(&catalog.origin_of(table).spec.name));
         let mut views = catalog.views.clone();
         views.retain(|_, view| tables.contains_key(&view.table));
-        // A plain view may read any table, so it has to be named. It then reads only visible ones.
+        // A plain view may read any table, so it has to be named. Unless it is a barrier, it then reads only visible ones.
         let mut plain_views = catalog.plain_views.clone();
         plain_views.retain(|name, _| self.reaches(name));
         // Each field is named, so that a new one is not shown to every token by oversight.
@@ -250,6 +258,8 @@ impl Rights {
             notes: BTreeMap::new(),
             search_path: None,
             uncommitted: BTreeMap::new(),
+            concealed: None,
+            user: None,
         };
         let relations = visible.relation_ids();
         let mut schemas = catalog.schemas.clone();
@@ -259,6 +269,7 @@ impl Rights {
         });
         let ids = relations.values().chain(schemas.values());
         visible.notes = ids.filter_map(|id| Some((*id, catalog.notes.get(id)?.clone()))).collect();
+        visible.conceal_rest_of(&catalog);
         Arc::new(Catalog { schemas, ..visible })
     }
 }

@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Attempt, Code, Entry, Error, Generation, HiddenReason, History, Loss, LostBatches, NameHistory,
-    Notes, PartitionId, PlainView, Result, RetentionWatermark, SearchPath, Snapshot, TableId,
-    TableSpec, TimeSpan, ViewId,
+    Attempt, Code, Concealed, Entry, Error, Generation, HiddenReason, History, Loss, LostBatches,
+    NameHistory, Notes, PartitionId, PlainView, Result, RetentionWatermark, SearchPath, Snapshot,
+    TableId, TableSpec, TimeSpan, ViewId,
 };
 
 /// A table that the ledger has recorded.
@@ -289,6 +289,12 @@ pub struct Catalog {
     pub search_path: Option<Arc<SearchPath>>,
     /// Empty, except in the catalog under which a transaction reads its own writes.
     pub uncommitted: BTreeMap<TableId, Arc<Uncommitted>>,
+    /// `None`, except in the catalog of a token that is limited to tables and reaches a security barrier.
+    #[serde(skip)]
+    pub concealed: Option<Arc<Concealed>>,
+    /// What `current_user` stands for, in the catalog of a statement that may need it.
+    #[serde(skip)]
+    pub user: Option<Arc<str>>,
 }
 
 /// What an open transaction has added to a table, which no worker knows of.
@@ -304,7 +310,7 @@ pub struct Uncommitted {
 impl Catalog {
     /// The tables that clients can see.
     pub fn visible_tables(&self) -> impl Iterator<Item = &Arc<Table>> {
-        self.tables.values().filter(|table| table.is_visible())
+        self.tables.values().filter(|table| table.is_visible() && !self.conceals(table.id))
     }
 
     /// How the name of the view begins that marks an unfinished restore.

@@ -3,6 +3,7 @@
 //! Everything here is plain data. This crate must not know about disks, sockets, clocks or SQL.
 
 mod access;
+mod barrier;
 mod batch;
 mod catalog;
 mod change;
@@ -37,6 +38,7 @@ mod version_11;
 mod watermark;
 
 pub use access::{RESTORING, Right, Rights, TableScope, Token, TokenHash};
+pub use barrier::{Concealed, ViewSecurity};
 pub use batch::{Attempt, BatchId, ClusterKey, Entry, KeySet, Part, TimeSpan, ZoneMap};
 pub use catalog::{Catalog, Table, Uncommitted, View};
 pub use change::{Generation, ShardChange};

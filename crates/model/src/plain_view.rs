@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, ViewId};
+use crate::{Catalog, ViewId, ViewSecurity};
 
 /// A plain view: a name for a query. The names in that query are looked up whenever it is read, so
 /// a change to a table's columns rewrites it, and what it reads cannot be dropped.
@@ -19,12 +19,16 @@ pub struct PlainView {
     pub renamed: BTreeMap<String, String>,
     /// Whether it was declared `MATERIALIZED`, with a query that no rollup can hold.
     pub is_materialized: bool,
+    /// How it treats its readers.
+    #[serde(default, with = "crate::since_v12")]
+    pub security: ViewSecurity,
 }
 
 impl PlainView {
     /// One that was just made by `CREATE VIEW`.
     pub fn new(id: ViewId, select: impl Into<String>) -> Self {
-        Self { id, select: select.into(), renamed: BTreeMap::new(), is_materialized: false }
+        let (renamed, security) = Default::default();
+        Self { id, select: select.into(), renamed, is_materialized: false, security }
     }
 
     /// Gives it a text that has the present names.

@@ -212,7 +212,7 @@ impl Catalog {
 
     /// Whether clients can read a table's rows, be it through a view.
     pub fn is_in_use(&self, table: &Table) -> bool {
-        table.is_visible()
+        table.is_visible() && !self.conceals(table.id)
             || self.states_named(&table.spec.name).is_some_and(|it| it.id == table.id)
     }
 

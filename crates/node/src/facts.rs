@@ -36,7 +36,7 @@ impl Facts {
             query: stats.query(),
             snapshot: *snapshot,
             missing: missing.clone(),
-            given_up: json::given_up(tables, *snapshot),
+            given_up: json::given_up(tables, *snapshot, stats),
             columns: columns.clone(),
             caveats: caveats.clone(),
         }
@@ -81,8 +81,12 @@ impl Facts {
         let total = |of| self.given_up.iter().filter_map(|loss| loss[of].as_u64()).sum::<u64>();
         let batches = total("batches");
         let known = (batches > 0).then(|| format!("{} rows in {batches} batches", total("rows")));
-        let is_unknown = self.given_up.iter().any(|loss| loss["batches"].is_null());
-        let unknown = is_unknown.then(|| "writes that the ledger has forgotten".to_owned());
+        let unknown = self.given_up.iter().find(|loss| loss["batches"].is_null()).map(|loss| {
+            match loss["table"].is_null() {
+                true => "rows behind a security barrier".to_owned(),
+                false => "writes that the ledger has forgotten".to_owned(),
+            }
+        });
         known.into_iter().chain(unknown).reduce(|known, unknown| format!("{known} and {unknown}"))
     }
 

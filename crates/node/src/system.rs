@@ -52,7 +52,10 @@ impl Front {
             name == ACTIVITY || name.starts_with("system.") && name != "system.tables"
         };
         let catalog = match named.iter().all(needs_no_ledger) {
-            true if request.search_path.is_none() => request.rights.visible(self.ledger.catalog()),
+            true if request.search_path.is_none() => {
+                QueryRequest { transaction: None, ..request.clone() }
+                    .catalog(self.ledger.catalog())?
+            }
             true => request.catalog(self.ledger.catalog())?,
             false => request.catalog(self.catalog().await?)?,
         };

@@ -319,6 +319,7 @@ fn request(values: &Values, sql: &str) -> Result<QueryRequest> {
         timeout,
         cache,
         is_read_only,
+        login: Some(values["session_authorization"].as_str().into()),
         zone: zone_in(values),
         search_path: search_path_in(values).map(Into::into),
         ..QueryRequest::new(sql)

@@ -16,11 +16,14 @@ use datafusion::{
         tokenizer::{Span, Token},
     },
 };
-use tallyfold_model::{Catalog, Code, Error, PlainView, Table, TemporarySchema, ViewId};
+use tallyfold_model::{
+    Catalog, Code, Error, PlainView, Table, TemporarySchema, ViewId, ViewSecurity,
+};
 
 use crate::{
     Clock, Statement,
     alter::{as_before, cannot_follow, reading_from},
+    barrier,
     ddl::name_to_create,
     error::{bad_sql, carry, unsupported},
     names::Names,
@@ -72,11 +75,13 @@ pub(crate) fn create(
     catalog: &Catalog,
     clock: Clock,
 ) -> Result<Statement> {
-    if create.or_alter || create.options != ast::CreateTableOptions::None {
+    let Some(is_barrier) = barrier::is_asked_for(&create.options).filter(|_| !create.or_alter)
+    else {
         return Err(unsupported(
-            "a view is made by CREATE [OR REPLACE] VIEW name [(columns)] AS SELECT ...",
+            "a view is made by CREATE [OR REPLACE] VIEW name [(columns)] [WITH (security_barrier)] AS SELECT ...",
         ));
-    }
+    };
+    let reads_user = barrier::name_user(&mut create.query.clone(), Some(""))?;
     let mut is_temporary = create.temporary;
     visit_sources(&mut create.query.clone(), |_, read| {
         is_temporary |= read.and_then(TemporarySchema::of).is_some()
@@ -93,7 +98,7 @@ pub(crate) fn create(
     if let Some(replaced) = with_view.plain_views.get_mut(&name).filter(|_| create.or_replace) {
         *replaced = Arc::new(PlainView::new(ViewId(0), &*select));
     }
-    let names = Names::of_view(&with_view, Some(clock));
+    let names = Names::of_view(&with_view, Some(clock)).materialized_if(create.materialized);
     let plan = names.plan(syntax::parse_query(&select)?)?;
     typing::check_conversions(&plan)?;
     let plan = typing::typed(plan, Some(clock))?;
@@ -130,6 +135,7 @@ pub(crate) fn create(
         reads: names.relations.take(),
         or_replace: create.or_replace,
         is_materialized: create.materialized,
+        security: ViewSecurity { is_barrier, reads_user },
         if_not_exists: create.if_not_exists,
     })
 }

@@ -266,9 +266,10 @@ impl Planner {
         typing::check_conversions(&plan)?;
         let readings = Readings::of(&plan, &names.evaluated.take(), names.clock)?;
         let (typed, sql_types) = typing::typed_with_kinds(plan, names.clock)?;
+        let whole = names.catalog.behind_barrier();
         let mut query = Query::new(
             typed,
-            names.catalog,
+            whole.as_ref().unwrap_or(names.catalog),
             readings,
             is_repeatable,
             self.session().map_err(crate::error::carry)?,

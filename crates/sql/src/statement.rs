@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Declaration, Right, TableId, TableSpec, ViewChange};
+use tallyfold_model::{Declaration, Right, TableId, TableSpec, ViewChange, ViewSecurity};
 
 use crate::{Query, Write};
 
@@ -77,6 +77,8 @@ pub enum Statement {
         or_replace: bool,
         /// Whether it was declared `MATERIALIZED`.
         is_materialized: bool,
+        /// How it treats its readers.
+        security: ViewSecurity,
         /// Whether a view of that name is no error.
         if_not_exists: bool,
     },

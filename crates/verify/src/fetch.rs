@@ -65,6 +65,8 @@ pub async fn catalog(client: &Client, planner: &Planner) -> Result<(Catalog, Ver
                 .insert(name.to_owned(), Arc::new(PlainView::new(ViewId(0), select)));
         }
     }
+    let user = client.ask(&QueryRequest::new("SELECT current_user")).await?;
+    catalog.user = user.rows.iter().flatten().find_map(|it| Some(it.as_str()?.into()));
     Ok((catalog, versions))
 }
 

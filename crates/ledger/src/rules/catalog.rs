@@ -116,8 +116,8 @@ impl Definitions {
         &mut self,
         at: Snapshot,
         name: String,
-        select: String,
-        [or_replace, is_materialized]: [bool; 2],
+        view: PlainView,
+        or_replace: bool,
     ) -> Result<()> {
         let replaced = or_replace.then(|| self.catalog_mut(at).plain_views.remove(&name)).flatten();
         self.require_free(&name)?;
@@ -125,9 +125,7 @@ impl Definitions {
         let catalog = self.catalog_mut(at);
         let notes = replaced.and_then(|view| catalog.notes.remove(&view.id.0));
         catalog.notes.extend(notes.map(|notes| (id.0, notes)));
-        catalog
-            .plain_views
-            .insert(name, Arc::new(PlainView { is_materialized, ..PlainView::new(id, select) }));
+        catalog.plain_views.insert(name, Arc::new(PlainView { id, ..view }));
         Ok(())
     }
 

@@ -56,6 +56,9 @@ pub enum Step {
         or_replace: bool,
         /// Whether it was declared `MATERIALIZED`.
         is_materialized: bool,
+        /// How it treats its readers.
+        #[serde(default, with = "tallyfold_model::since_v12")]
+        security: tallyfold_model::ViewSecurity,
     },
     /// Drops whichever plain view has this name. This is only read, from logs of format 3.
     DropPlainView(String),

@@ -200,6 +200,7 @@ impl Step {
         match self {
             Self::MoveRows { .. } | Self::NoteCriterion(..) | Self::TrimExpired(..) => Version::V11,
             Self::NoRetraction { .. } | Self::InheritFloor(..) => Version::V11,
+            Self::CreatePlainView { security, .. } if !security.is_none() => Version::V12,
             Self::CreateTable(spec) => spec.since(),
             Self::AlterTable(alter) => alter.spec.since(),
             Self::SameSchema { .. } | Self::KeepPurged | Self::BarRetractions { .. } => {

@@ -47,6 +47,7 @@ async fn nothing_is_declared_beyond_the_limit_even_at_once() {
             select,
             or_replace: false,
             is_materialized: false,
+            security: Default::default(),
         },
     ];
     for view in views {
@@ -106,6 +107,7 @@ async fn a_full_catalog_can_be_restored() {
         select: "SELECT 1".into(),
         or_replace: false,
         is_materialized: false,
+        security: Default::default(),
     };
     assert_eq!(take(&ledger, view("restored_7")).await, None);
     for n in 0..tables {

@@ -603,6 +603,7 @@ async fn a_forgotten_table_whose_id_is_a_view_s_does_not_pass_for_a_dropped_one(
         select: "".into(),
         or_replace: false,
         is_materialized: false,
+        security: Default::default(),
     };
     soon(ledger.transact(create.into())).await.unwrap();
     let id = ledger.catalog().plain_views[&name].id;

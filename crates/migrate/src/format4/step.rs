@@ -106,9 +106,13 @@ impl From<Step> for rules::Step {
                 Self::CreateView { name, table, alterations, select }
             }
             Step::DropView { id, name } => Self::DropView { id, name },
-            Step::CreatePlainView { name, select, or_replace } => {
-                Self::CreatePlainView { name, select, or_replace, is_materialized: false }
-            }
+            Step::CreatePlainView { name, select, or_replace } => Self::CreatePlainView {
+                name,
+                select,
+                or_replace,
+                is_materialized: false,
+                security: Default::default(),
+            },
             Step::DropPlainView(name) => Self::DropPlainView(name),
             Step::SoftDropTable { id, name, grace } => Self::SoftDropTable { id, name, grace },
             Step::UndropTable { id, name } => Self::UndropTable { id, name },

@@ -38,8 +38,6 @@ const FIRST_SESSION_PID: u32 = 1 << 30;
 const SESSION_BITS: u32 = 19;
 /// A page that asks a few more statements at once than its token may run is slowed, and not refused.
 const LONGEST_WAIT_FOR_OWN: Duration = Duration::from_secs(1);
-/// What the tables call the root token. No other can have this name.
-const ROOT: &str = "(root)";
 
 /// One gateway's sessions, statements and log. Cheap to clone.
 #[derive(Clone)]
@@ -172,11 +170,6 @@ impl Viewer {
     }
 }
 
-/// What the tables call a client's token. On an open cluster there is none.
-fn token_name(rights: &Rights, has_token: bool) -> Option<Arc<str>> {
-    rights.holder().or_else(|| has_token.then(|| ROOT.into()))
-}
-
 impl Activity {
     pub(crate) fn new(gateway: NodeId, host: Host) -> Self {
         let random = host.random() as u32;
@@ -203,7 +196,7 @@ impl Activity {
         let row = SessionRow {
             pid,
             gateway: self.0.gateway.to_string(),
-            token: token_name(rights, digest.is_some()),
+            token: rights.token_name(digest.is_some()),
             protocol: "postgres".into(),
             user_name: user_name.map(|name| beginning(name, 64).into()),
             application_name: application_name.map(|name| beginning(name, 64).into()),
@@ -224,7 +217,7 @@ impl Activity {
         let statement = Arc::new(Statement {
             number: self.next_pid(),
             pid: caller.pid,
-            token: token_name(&request.rights, request.token.is_some()),
+            token: request.rights.token_name(request.token.is_some()),
             digest: request.token,
             protocol: caller.protocol,
             sql: beginning(&request.sql, MOST_TEXT_BYTES).into(),

@@ -65,7 +65,7 @@ pub fn answer(
             snapshot,
             complete: missing.is_empty(),
             missing: missing.iter().map(gap).collect(),
-            given_up: given_up(&tables, snapshot),
+            given_up: given_up(&tables, snapshot, &stats),
             caveats,
             session,
             query_id: stats.query().to_string(),
@@ -131,6 +131,8 @@ struct Costs {
 impl Costs {
     fn of(stats: &Stats, asked: Instant, trace: bool) -> Self {
         let edge = |Edge { level, parent, child, bytes }| json!({"level": level, "parent": parent.to_string(), "child": child.to_string(), "bytes": bytes});
+        let untold = Stats::default();
+        let stats = if stats.concealed().is_some() { &untold } else { stats };
         Self {
             bytes_moved: stats.bytes_moved(),
             elapsed_ms: asked.elapsed().as_micros() as f64 / 1000.0,
@@ -205,9 +207,16 @@ pub(crate) fn gap(missing: &Missing) -> Value {
 }
 
 /// What a snapshot does without of some tables, and would otherwise still hold.
-pub(crate) fn given_up(tables: &[Arc<Table>], snapshot: Snapshot) -> Vec<Value> {
+pub(crate) fn given_up(tables: &[Arc<Table>], snapshot: Snapshot, stats: &Stats) -> Vec<Value> {
     let losses = tables.iter().flat_map(|table| table.losses.iter().map(move |loss| (table, loss)));
-    losses.filter_map(|(table, loss)| describe_loss(table, loss, snapshot)).collect()
+    let described =
+        losses.filter_map(|(table, loss)| Some((table.id, describe_loss(table, loss, snapshot)?)));
+    // Behind a security barrier there is one entry for all, which says only that there is a loss.
+    let concealed = stats.concealed();
+    let (untold, told): (Vec<_>, Vec<_>) =
+        described.partition(|(id, _)| concealed.as_ref().is_some_and(|it| it.tables.contains(id)));
+    let some_loss = untold.first().map(|_| json!({"table": null, "batches": null, "rows": null}));
+    told.into_iter().map(|(_, loss)| loss).chain(some_loss).collect()
 }
 
 /// `None` if a snapshot lacks nothing for the loss.

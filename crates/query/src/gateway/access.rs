@@ -57,6 +57,9 @@ pub fn authorize_step(rights: &Rights, step: &Step) -> Result<()> {
         }
         Step::ChangeView(change) => rights.require_on(Right::Admin, change.name()),
         Step::Declare(declaration) => rights.require_on(Right::Admin, &declaration.subject()),
+        Step::CreatePlainView { security, .. } if security.is_barrier => {
+            rights.require(Right::Admin)
+        }
         Step::SoftDropTable { name, .. }
         | Step::BarRetractions { name, .. }
         | Step::UndropTable { name, .. }
@@ -186,6 +189,10 @@ fn authorize_change(
         }
         Statement::DropTable { name, .. } => {
             change(name).and(own_views(catalog.table(name).ok().or(catalog.dropped_table(name))))
+        }
+        // It lends its readers every table.
+        Statement::CreatePlainView { security, .. } if security.is_barrier => {
+            rights.require(Right::Admin)
         }
         Statement::DropView { name, .. } | Statement::CreatePlainView { name, .. } => change(name),
     }

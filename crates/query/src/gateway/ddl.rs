@@ -36,6 +36,7 @@ pub fn step_of(
             select,
             or_replace,
             is_materialized,
+            security,
             if_not_exists,
             ..
         } => {
@@ -46,6 +47,7 @@ pub fn step_of(
                 select: select.clone(),
                 or_replace,
                 is_materialized,
+                security: *security,
             };
             Ok((replaces || is_free(name, *if_not_exists)?).then_some(step))
         }

@@ -2,6 +2,7 @@
 
 mod access;
 mod admitter;
+mod barrier;
 mod binding;
 mod bound;
 mod cache;

@@ -13,10 +13,10 @@ use serde::{Deserialize, Serialize};
 use tallyfold_host::{Queue, Work};
 use tallyfold_ledger::Transaction;
 use tallyfold_model::{
-    Catalog, Code, Error, PartitionId, Reason, Result, Right, Rights, SearchPath, Snapshot, Table,
-    ZoneMap, time::SessionZone,
+    Catalog, Code, Concealed, DATABASE, Error, PartitionId, Reason, Result, Right, Rights,
+    SearchPath, Snapshot, Table, ZoneMap, time::SessionZone,
 };
-use tallyfold_sql::{Caveat, Clock, NamesRead, OutputColumn};
+use tallyfold_sql::{CURRENT_USER, Caveat, Clock, NamesRead, OutputColumn, mentions};
 use tokio::time::Instant;
 
 use super::{CachedRows, CommitSent, OwnRows, ReadSet, sources::Sources};
@@ -61,6 +61,8 @@ pub struct QueryRequest {
     pub rights: Rights,
     /// Tells its caller's token from others, if it has one.
     pub token: Option<u64>,
+    /// The name that its client has logged in with. It counts only on an open cluster.
+    pub login: Option<Arc<str>>,
     /// The open transaction that it is part of. Without one, it commits whatever it changes.
     pub transaction: Option<Transaction>,
     /// What `now()` stands for throughout that transaction. Its first statement sets it.
@@ -115,7 +117,19 @@ impl QueryRequest {
         if self.search_path.is_some() {
             Arc::make_mut(&mut catalog).search_path = self.search_path.clone();
         }
+        // Otherwise all users have the same catalog, and so share their plans and results.
+        if catalog.plain_views.values().any(|view| view.security.reads_user)
+            || mentions(&self.sql, CURRENT_USER)
+        {
+            Arc::make_mut(&mut catalog).user = Some(self.user());
+        }
         Ok(catalog)
+    }
+
+    /// What `current_user` stands for.
+    fn user(&self) -> Arc<str> {
+        let named = self.rights.token_name(self.token.is_some()).or_else(|| self.login.clone());
+        named.unwrap_or_else(|| DATABASE.into())
     }
 
     /// What `now()` stands for, if this is the time.
@@ -170,6 +184,7 @@ impl QueryRequest {
             is_looping: false,
             rights: Rights::ALL,
             token: None,
+            login: None,
             transaction: None,
             began_micros: None,
             delay_micros: 0,
@@ -296,6 +311,7 @@ pub(crate) struct Costs {
     pub sources: Weak<Sources>,
     /// Under `EXPLAIN ANALYZE`, the lines that describe each plan that has run.
     pub profile: Option<Vec<String>>,
+    pub concealed: Option<Arc<Concealed>>,
 }
 
 impl Costs {
@@ -325,6 +341,12 @@ impl Stats {
     /// a refresh, the one that waited longest pays for all.
     pub fn bytes_moved(&self) -> u64 {
         self.costs().edges.iter().fold(0, |bytes, edge| bytes.saturating_add(edge.bytes))
+    }
+
+    /// What its client may read only through a security barrier. Such a client must be told none of the costs,
+    /// and nothing of those tables.
+    pub fn concealed(&self) -> Option<Arc<Concealed>> {
+        self.costs().concealed.clone()
     }
 
     /// Whether it is waiting for its turn to scan.

@@ -15,6 +15,7 @@ use super::{
     Stats,
     access::{authorize, authorize_query, check_renames},
     admitter::Admitter,
+    barrier,
     bound::Under,
     ddl::{dependencies_of, step_of},
     delete::{run_or_pass_on, truncate},
@@ -125,13 +126,15 @@ impl<'a> Statement<'a> {
         deadline: Instant,
         stats: Stats,
     ) -> Result<Self> {
+        let catalog = binding.overlay.catalog(request.catalog(binding.committed.clone())?);
+        stats.costs().concealed = catalog.concealed.clone();
         Ok(Self {
             gateway,
             request,
             session: request.session.as_deref().map_or(Ok(Session::default()), str::parse)?,
             stats,
             deadline,
-            catalog: binding.overlay.catalog(request.catalog(binding.committed.clone())?),
+            catalog,
             binding,
             clock: gateway.clock_at(gateway.tree.host.wall_clock_micros(), request),
             fixed: None,
@@ -216,13 +219,14 @@ impl<'a> Statement<'a> {
     async fn answer(mut self, plan: Option<&PlannedQuery>) -> Result<Outcome> {
         let (bound, request) = (&self.gateway.bound, self.request);
         if self.may_cache() && !request.is_part && request.rights.require(Right::Read).is_ok() {
-            let known = bound.entry(request, Under::Text, false);
+            let text = Under::TextOf(self.catalog.user.as_deref());
+            let known = bound.entry(request, text, false);
             if let Some(entry) = known.filter(|it| !it.has_lookup(&self.gateway.lookups)) {
                 return entry.answer(self).await;
             } else if let Some(planned) = bound.bind(&self).filter(|it| self.comes_once(it)) {
                 self.authorize(&planned)?;
                 return self.execute(planned).await;
-            } else if let Some(entry) = bound.entry(request, Under::Text, true) {
+            } else if let Some(entry) = bound.entry(request, text, true) {
                 return entry.answer(self).await;
             }
         }
@@ -320,6 +324,7 @@ impl<'a> Statement<'a> {
         let (mut answer, change) = match planned {
             Planned::Query(query) => return Ok((self.run(&query).await?, None)),
             Planned::Explain(query, explanation) => {
+                barrier::refuse("EXPLAIN", &query, &self.catalog)?;
                 let (run, session) = (self.start(&query)?, self.session.clone());
                 let answer =
                     Box::pin(run.explain(&query, &explanation, self.request, session)).await?;
@@ -382,7 +387,15 @@ impl<'a> Statement<'a> {
         // A run's future is large, and a statement that the result cache answers need not carry it.
         let running =
             Box::pin(self.start(query)?.answer(query, self.request, self.session.clone()));
-        let answer = running.await?;
+        let mut answer = running.await;
+        if barrier::reads_concealed(query, &self.catalog) {
+            let hiding = |it: Answer| Answer {
+                rows: it.rows.map_err(barrier::without_details).boxed(),
+                ..it
+            };
+            answer = answer.map(hiding).map_err(barrier::without_details);
+        }
+        let answer = answer?;
         self.require_removals_hidden(&answer)?;
         Ok(self.hand_over(answer))
     }
@@ -391,6 +404,9 @@ impl<'a> Statement<'a> {
     /// another, since a `DELETE` that is rolled back would otherwise tell what the rows hold.
     pub fn start(&self, query: &PlannedQuery) -> Result<Run<'a>> {
         authorize_query(&self.request.rights, query)?;
+        if self.binding.at.look_back().is_some() {
+            barrier::refuse("as_of", query, &self.catalog)?;
+        }
         self.binding.check_names(&query.names)?;
         if self.binding.at.look_back().is_none() {
             let ids = query.fragments.iter().map(|it| &it.table).chain(query.later_tables());
@@ -398,7 +414,13 @@ impl<'a> Statement<'a> {
             let oldest = self.binding.at.fixed().unwrap_or(self.binding.required);
             self.request.reads.lock().note_query(tables, &query.names.relations, oldest);
         }
-        Run::new(self, Admitter::new(self.gateway, self.request, self.place.clone()))
+        let mut run =
+            Run::new(self, Admitter::new(self.gateway, self.request, self.place.clone()))?;
+        // A partial answer would have to say what it lacks.
+        if barrier::reads_concealed(query, &self.catalog) {
+            run.on_unreachable = run.on_unreachable.never_partial();
+        }
+        Ok(run)
     }
 
     /// Lets others run while this statement waits for one of them.

@@ -9,13 +9,18 @@ use datafusion::{
 };
 
 use super::{Cutter, Part, Rows, expressions::picked, inline, position};
-use crate::{Measure, Shape, Statistic, joins::combine, pushdown::Trail, typing::Typer};
+use crate::{
+    Measure, Shape, Statistic, barrier::is_leakproof, joins::combine, pushdown::Trail,
+    typing::Typer,
+};
 
 pub(super) struct Groups {
     pub(super) fragment: usize,
     /// Each column that follows from the keys alone, in terms of the table's columns.
     pub(super) columns: Vec<Option<Expr>>,
     pub(super) trail: Option<Trail>,
+    /// Whether they have passed a security barrier, which may have left some of them out.
+    pub(super) has_passed_barrier: bool,
 }
 
 impl Groups {
@@ -27,7 +32,10 @@ impl Groups {
                 ScalarSubquery(_) | InSubquery(_) | Exists(_) | OuterReferenceColumn(..)
             ))
         });
-        if reads_more? { Ok(None) } else { inline(expr, schema, |at| self.columns[at].clone()) }
+        if reads_more? || self.has_passed_barrier && !is_leakproof(expr) {
+            return Ok(None);
+        }
+        inline(expr, schema, |at| self.columns[at].clone())
     }
 }
 
@@ -60,7 +68,12 @@ impl Cutter {
         let groups = (!keys.is_empty()).then(|| {
             let mut columns: Vec<_> = keys.into_iter().map(Some).collect();
             columns.resize(positions.len(), None);
-            Groups { fragment, columns, trail: Some(Trail::new(output, &positions)) }
+            Groups {
+                fragment,
+                columns,
+                trail: Some(Trail::new(output, &positions)),
+                has_passed_barrier: false,
+            }
         });
         Ok(Part::Results(picked(slot, &positions, names)?, groups))
     }

@@ -32,6 +32,7 @@ pub(crate) use self::expressions::{inline, position};
 use self::groups::Groups;
 use crate::{
     Fragment, Measure, RankFunction, Shape, Top,
+    barrier::is_barrier,
     error::{carry, unsupported},
     expand::call_of,
     lookup::{SideRole, stages::Unstaged},
@@ -170,6 +171,10 @@ impl Cutter {
                 let columns = projection.expr.iter().map(|expr| from.on_keys(expr, &schema));
                 from.columns = columns.collect::<Result<_>>()?;
                 LogicalPlan::Projection(projection)
+            }
+            (step, Some(from)) if is_barrier(&step) => {
+                (from.has_passed_barrier, from.trail) = (true, None);
+                step
             }
             (step, _) => step,
         };

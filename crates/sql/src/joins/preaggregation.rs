@@ -28,7 +28,13 @@ use super::{
     placement::Placer,
     pushdown::{is_plain, join_of, padded_sides},
 };
-use crate::{aggregate, cut::position, scalar, statistic_of, typing::renamed};
+use crate::{
+    aggregate,
+    barrier::{is_barrier, is_leakproof},
+    cut::position,
+    scalar, statistic_of,
+    typing::renamed,
+};
 
 /// Rewritten steps, and the expressions over them that stand for those that were asked of the old.
 type Pushed = Option<(LogicalPlan, Vec<Expr>)>;
@@ -93,6 +99,7 @@ fn push(
     let count = wanted.len();
     let dropping = Way { drops_rows: true, ..way };
     match plan {
+        _ if is_barrier(plan) && !way.pads_rows && !wanted.iter().all(is_leakproof) => Ok(None),
         _ if way.pads_rows => split(placer, plan, wanted, way),
         LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Sort(_) => {
             let input = plan.inputs()[0];

@@ -31,7 +31,14 @@ use super::{
     implied::{carried_to, keys_in_every_arm},
     is_in_place,
 };
-use crate::{Fragment, names::with_size, table_of, typing::renamed, wire};
+use crate::{
+    Fragment,
+    barrier::{is_barrier, is_leakproof},
+    names::with_size,
+    table_of,
+    typing::renamed,
+    wire,
+};
 
 /// What a text is taken to weigh.
 const TEXT_BYTES: u64 = 8;
@@ -41,6 +48,8 @@ pub(super) struct Pushdown<'a> {
     /// The columns of each table that the query reads.
     read: BTreeMap<TableId, BTreeSet<String>>,
     pub(super) inputs: Vec<JoinInput>,
+    /// Whether the step at hand lies within a view with a security barrier.
+    is_behind_barrier: bool,
 }
 
 impl<'a> Pushdown<'a> {
@@ -56,7 +65,7 @@ impl<'a> Pushdown<'a> {
             }
             Ok(TreeNodeRecursion::Continue)
         })?;
-        Ok(Self { statistics, read, inputs: Vec::new() })
+        Ok(Self { statistics, read, inputs: Vec::new(), is_behind_barrier: false })
     }
 
     /// The rows of a plan that meet some conditions.
@@ -76,6 +85,13 @@ impl<'a> Pushdown<'a> {
                 filtered(self.push(Arc::unwrap_or_clone(filter.input), below)?, above)
             }
             LogicalPlan::Join(join) if is_plain(&join) => self.join(join, conditions),
+            _ if is_barrier(&plan) => {
+                let (below, above) = conditions.into_iter().partition(is_leakproof);
+                let was_behind = std::mem::replace(&mut self.is_behind_barrier, true);
+                let view = self.pass(plan, below);
+                self.is_behind_barrier = was_behind;
+                filtered(view?, above)
+            }
             LogicalPlan::Projection(_)
             | LogicalPlan::SubqueryAlias(_)
             | LogicalPlan::Sort(_)
@@ -97,12 +113,17 @@ impl<'a> Pushdown<'a> {
             _ => None,
         };
         let is_portable = |expr: &Expr| !has_subquery(expr) && !expr.contains_outer();
+        // A reader's condition on a computed column would have that worked out for rows that the view leaves out.
+        let can_move = |value: &Expr| {
+            is_portable(value)
+                && !(self.is_behind_barrier && may_fail(value, step.inputs()[0].schema()))
+        };
         let can_pass = |condition: &Expr| {
             let Some(computed) = &computed else { return is_portable(condition) };
             let mut read = condition.column_refs().into_iter();
             is_portable(condition)
                 && read.all(|it| {
-                    schema.maybe_index_of_column(it).is_some_and(|at| is_portable(&computed[at]))
+                    schema.maybe_index_of_column(it).is_some_and(|at| can_move(&computed[at]))
                 })
         };
         // A condition must not overtake an earlier one, which may be its guard.

@@ -22,7 +22,7 @@ use datafusion::{
         sqlparser::ast,
     },
 };
-use tallyfold_model::{Catalog, Code, Error, PUBLIC, time::SessionZone};
+use tallyfold_model::{Catalog, Code, Error, PUBLIC, PlainView, time::SessionZone};
 
 pub use self::sources::table_of;
 pub(crate) use self::{
@@ -34,7 +34,7 @@ use self::{
     sources::{Expanded, Source},
 };
 use crate::{
-    Clock, Given,
+    Clock, Given, barrier,
     error::{bad_sql, carry, suggestion, unsupported},
     layout, present_text,
     recursion::WorkTable,
@@ -65,6 +65,8 @@ pub(crate) struct Names<'a> {
     plain_views: RefCell<BTreeMap<(String, Text), Option<Source>>>,
     /// Whose text is at hand.
     text: Cell<Text>,
+    /// Whether what is planned will be stored for all users.
+    is_for_all_users: bool,
     relation_planners: [Arc<dyn RelationPlanner>; 1],
 }
 
@@ -93,6 +95,7 @@ impl<'a> Names<'a> {
             catalog_of_views: None,
             plain_views: RefCell::default(),
             text: Cell::new(Text::Statement),
+            is_for_all_users: clock.is_none(),
             relation_planners: [Arc::new(OpaqueRelations::default())],
         }
     }
@@ -100,6 +103,11 @@ impl<'a> Names<'a> {
     /// Those for the text of a view.
     pub(crate) fn of_view(catalog: &'a Catalog, clock: Option<Clock>) -> Self {
         Self { text: Cell::new(Text::View), ..Self::new(catalog, None, clock) }
+    }
+
+    /// The same for a view that may be declared `MATERIALIZED`.
+    pub(crate) fn materialized_if(self, is_materialized: bool) -> Self {
+        Self { is_for_all_users: self.is_for_all_users || is_materialized, ..self }
     }
 
     /// The catalog's name for a table or a view. Any name will do for the database, as it does in a connection.
@@ -124,6 +132,10 @@ impl<'a> Names<'a> {
             syntax::tell_namesakes_apart(&mut query, |parts| self.resolve(parts).ok())?;
         }
         let lookalikes = syntax::spell_out(&mut query, &|table| self.columns_of(table))?;
+        if let Some(user) = self.catalog.user.as_deref() {
+            let is_shared = self.is_for_all_users || self.text.get() == Text::MaterializedView;
+            barrier::name_user(&mut query, Some(user).filter(|_| !is_shared))?;
+        }
         let options = ParserOptions::new()
             .with_parse_float_as_decimal(true)
             .with_map_string_types_to_utf8view(false);
@@ -176,8 +188,26 @@ impl<'a> Names<'a> {
         Ok(Arc::new(Expanded(LogicalPlan::SubqueryAlias(marked))))
     }
 
+    /// A view's text, which may name what its reader may not.
+    fn barrier(&self, select: &str) -> Result<Source> {
+        let source = match self.catalog_of_views.unwrap_or(self.catalog).behind_barrier() {
+            None => self.view(select)?,
+            Some(whole) => {
+                let inner =
+                    Names::of_view(&whole, self.clock).materialized_if(self.is_for_all_users);
+                let source = inner.within(self.text.get(), || inner.view(select))?;
+                self.evaluated.borrow_mut().extend(inner.evaluated.take());
+                self.relations.borrow_mut().extend(inner.relations.take());
+                self.has_bare_table.update(|it| it || inner.has_bare_table.get());
+                source
+            }
+        };
+        let plan = source.get_logical_plan().ok_or_else(|| carry(Error::met_a_bug()))?;
+        Ok(Arc::new(Expanded(barrier::marked(plan.into_owned())?)))
+    }
+
     #[recursive::recursive]
-    fn plain_view(&self, name: &str, select: &str) -> Result<Source> {
+    fn plain_view(&self, name: &str, view: &PlainView, select: &str) -> Result<Source> {
         let key = (name.to_owned(), self.text.get());
         if let Some(known) = self.plain_views.borrow().get(&key) {
             return known
@@ -185,7 +215,8 @@ impl<'a> Names<'a> {
                 .ok_or_else(|| bad_sql(format!("the view \"{name}\" reads itself")));
         }
         self.plain_views.borrow_mut().insert(key.clone(), None);
-        let source = self.view(select);
+        let source =
+            if view.security.is_barrier { self.barrier(select) } else { self.view(select) };
         let mut plain_views = self.plain_views.borrow_mut();
         match &source {
             Ok(source) => plain_views.insert(key, Some(source.clone())),
@@ -239,8 +270,9 @@ impl ContextProvider for Names<'_> {
         }
         if let Some(view) = self.catalog.plain_views.get(&relation) {
             let text = if view.is_materialized { Text::MaterializedView } else { Text::View };
-            let select = present_text(view, self.catalog);
-            let source = self.within(text, || self.plain_view(&relation, &select))?;
+            let whole = view.security.is_barrier.then(|| self.catalog.behind_barrier()).flatten();
+            let select = present_text(view, whole.as_ref().unwrap_or(self.catalog));
+            let source = self.within(text, || self.plain_view(&relation, view, &select))?;
             if let Some(clock) = self.own_clock().filter(|_| view.is_materialized) {
                 check_zone_is_known(&relation, &select, self.catalog, clock)?;
             }

@@ -14,7 +14,9 @@ use arrow::{
 };
 use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Catalog, Code, Error, Result, Rights, TableId, WholeError, encoding};
+use tallyfold_model::{
+    Catalog, Code, Concealed, Error, Result, Rights, TableId, WholeError, encoding,
+};
 use tallyfold_summary::{hash_seed, set_hash_seed};
 
 use crate::{
@@ -69,7 +71,13 @@ pub(super) struct PlanRef {
 #[derive(Serialize, Deserialize)]
 pub(super) enum Request {
     /// The catalog for the requests that follow, and its number.
-    Catalog(u64, Arc<Catalog>),
+    Catalog {
+        number: u64,
+        catalog: Arc<Catalog>,
+        /// This and the user are the fields that a catalog's encoding lacks.
+        concealed: Option<Arc<Concealed>>,
+        user: Option<Arc<str>>,
+    },
     Subject(String),
     CheckSyntax(String),
     ParameterTypes {

@@ -330,7 +330,9 @@ async fn measured_call(
 ) -> Result<((Reply, Bytes), Usage)> {
     let (mut before, mut reply) = (Usage::default(), call(sandbox, request).await?);
     if let (Reply::NeedsCatalog, _) = reply {
-        call(sandbox, &Request::Catalog(*number, catalog.clone())).await?;
+        let (concealed, user) = (catalog.concealed.clone(), catalog.user.clone());
+        let sent = Request::Catalog { number: *number, catalog: catalog.clone(), concealed, user };
+        call(sandbox, &sent).await?;
         before = sandbox.usage();
         reply = call(sandbox, request).await?;
     }

@@ -89,7 +89,9 @@ impl SqlService {
         // Any request but `Resume` shows that the node has lost interest in the last answer.
         let cursor = self.cursor.take().filter(|_| matches!(request, Request::Resume(_)));
         let reply = match request {
-            Request::Catalog(number, catalog) => {
+            Request::Catalog { number, mut catalog, concealed, user } => {
+                let sent = Arc::make_mut(&mut catalog);
+                (sent.concealed, sent.user) = (concealed, user);
                 self.catalogs.retain(|known| {
                     known.catalog.version == catalog.version && known.catalog.uncommitted.is_empty()
                 });
@@ -338,7 +340,9 @@ impl Plan {
             columns.map(|column| (fragment.table, column.name.clone()))
         });
         let relations = self.query.relations.clone();
-        let tables = relations.iter().filter_map(|name| Some(self.catalog.table(name).ok()?.id));
+        let whole = self.catalog.behind_barrier();
+        let catalog = whole.as_ref().unwrap_or(&self.catalog);
+        let tables = relations.iter().filter_map(|name| Some(catalog.table(name).ok()?.id));
         NamesRead {
             tables: tables.collect(),
             relations,

@@ -85,7 +85,8 @@ fn parsed<T: Walk + WalkMut>(sql: &str, read: impl FnOnce(&mut Parser) -> Result
     let tokens = tokens::with_signs_apart(with_null_tests(tokens::with_plain_names(tokens)));
     let tokens = tokens::with_computed_limits(tokens::with_plain_trims(tokens));
     let tokens = tokens::with_idle_merge_actions(tokens::without_idle_words(tokens));
-    let tokens = grouping_sets::write_out(tokens::with_ended_columns(tokens))?;
+    let tokens = tokens::with_valued_option(tokens::with_ended_columns(tokens));
+    let tokens = grouping_sets::write_out(tokens)?;
     let mut parser = Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokens);
     let mut tree = read(&mut parser)?;
     check_tree(&tree)?;

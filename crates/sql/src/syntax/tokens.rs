@@ -164,6 +164,22 @@ pub(super) fn without_idle_words(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWit
     tokens
 }
 
+/// Gives a view's `WITH (security_barrier)` the value that it stands for.
+pub(super) fn with_valued_option(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let places = places_of_words(&tokens);
+    let is_bare = |[with, open, name, close]: &&[usize; 4]| {
+        keyword_of(&tokens[*with]) == WITH
+            && (&tokens[*open].token, &tokens[*close].token) == (&Token::LParen, &Token::RParen)
+            && tokens[*name].to_string().eq_ignore_ascii_case(crate::barrier::OPTION)
+    };
+    if let Some(&[.., close]) = places.array_windows().find(is_bare) {
+        let span = tokens[close].span;
+        let value = [Token::Eq, Token::make_keyword("true")].map(|it| TokenWithSpan::new(it, span));
+        tokens.splice(close..close, value);
+    }
+    tokens
+}
+
 /// Ends the columns of a `SELECT` without `FROM` before `ON CONFLICT`. The parser would take `ON` for a name.
 pub(super) fn with_ended_columns(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
     let (mut depth, mut is_among_columns) = (0_isize, false);

@@ -214,7 +214,6 @@ CREATE FUNCTION current_database AS 'tallyfold';
 CREATE FUNCTION current_catalog AS 'tallyfold';
 CREATE FUNCTION current_schema AS listed('own schemas', 'current');
 CREATE FUNCTION current_schemas AS ARRAY['public'];
-CREATE FUNCTION current_user AS current_setting('session_authorization');
 CREATE FUNCTION session_user AS current_setting('session_authorization');
 CREATE FUNCTION user AS current_setting('session_authorization');
 CREATE FUNCTION pg_backend_pid AS current_setting('backend_pid')::INT;

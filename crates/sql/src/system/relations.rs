@@ -126,7 +126,10 @@ pub(crate) fn columns_of(
         };
         return table.shown().into_iter().map(attribute).collect();
     }
-    let plain = || catalog.plain_views.get(relation).map(|view| present_text(view, catalog));
+    let plain = catalog.plain_views.get(relation);
+    let whole = plain.filter(|it| it.security.is_barrier).and_then(|_| catalog.behind_barrier());
+    let catalog = whole.as_ref().unwrap_or(catalog);
+    let plain = || plain.map(|view| present_text(view, catalog));
     let select = catalog.view(relation).map(|view| view.select.clone()).or_else(plain);
     let fields = |select: String| -> Result<Vec<Attribute>> {
         let plan = Names::of_view(catalog, clock).plan(syntax::parse_query(&select)?)?;

@@ -103,7 +103,7 @@ pub fn footer(answer: &Answer) -> String {
         lines.push(format!("without {} that were lost and given up", count(rows, "row", "rows")));
     }
     if answer.given_up.iter().any(|loss| loss["rows"].is_null()) {
-        lines.push("without the writes that the ledger has forgotten".into());
+        lines.push("without an unknown number of writes that were lost and given up".into());
     }
     lines.join("\n")
 }

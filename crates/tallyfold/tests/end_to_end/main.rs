@@ -3,6 +3,7 @@
 mod answers;
 mod backup;
 mod bad_input;
+mod barriers;
 mod batches;
 mod bench;
 mod commands;

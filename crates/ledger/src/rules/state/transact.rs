@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tallyfold_model::{
-    Code, Declaration, Error, Predicate, Result, RetentionWatermark, Shard, Snapshot, TableId,
-    ViewId,
+    Code, Declaration, Error, PlainView, Predicate, Result, RetentionWatermark, Shard, Snapshot,
+    TableId, ViewId,
 };
 
 use super::{
@@ -264,13 +264,10 @@ impl State {
                         return Err(conflict(format!("dropped the view {name:?}")));
                     }
                 }
-                Step::CreatePlainView { name, select, or_replace, is_materialized } => {
-                    self.definitions.create_plain_view(
-                        at,
-                        name,
-                        select,
-                        [or_replace, is_materialized],
-                    )?;
+                Step::CreatePlainView { name, select, or_replace, is_materialized, security } => {
+                    let unnumbered = PlainView::new(ViewId(0), select);
+                    let view = PlainView { is_materialized, security, ..unnumbered };
+                    self.definitions.create_plain_view(at, name, view, or_replace)?;
                 }
                 Step::Declare(declaration) => self.definitions.declare(at, declaration, resolve)?,
                 Step::Advance { advance, name, alterations } => {

@@ -126,7 +126,13 @@ fn the_catalog_grows_only_as_far_as_it_can_be_sent() {
     let mut story = Story::new();
     let mut create = |name: &str, mebibytes: usize| {
         let (name, select) = (name.into(), "x".repeat(mebibytes << 20));
-        let step = Step::CreatePlainView { name, select, or_replace: true, is_materialized: false };
+        let step = Step::CreatePlainView {
+            name,
+            select,
+            or_replace: true,
+            is_materialized: false,
+            security: Default::default(),
+        };
         story.change(transact(&[step])).err().map(|error| error.code)
     };
     assert_eq!(create("a", 40), None);

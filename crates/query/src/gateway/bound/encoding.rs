@@ -228,7 +228,7 @@ mod tests {
     };
 
     use super::{
-        super::{Context, Key, Under},
+        super::{Context, Key},
         *,
     };
 
@@ -236,7 +236,7 @@ mod tests {
     async fn only_the_rows_that_differ_are_written_again() {
         let key = Key(
             "".into(),
-            Context { under: Under::Text, zone: tallyfold_model::time::SessionZone::UTC, scope: 0 },
+            Context { is_outline: false, zone: tallyfold_model::time::SessionZone::UTC, scope: 0 },
         );
         let entry = Arc::new(Entry::new(key, Default::default()));
         let versions: [(&[Option<f64>], usize); 8] = [

@@ -47,16 +47,17 @@ struct Key(Arc<str>, Context);
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 struct Context {
-    under: Under,
+    is_outline: bool,
     zone: SessionZone,
     /// A hash of what decides the meaning of names. It only keeps plans apart, whose catalogs are compared anyway.
     scope: u64,
 }
 
 /// What an entry is kept under.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub enum Under {
-    Text,
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Under<'a> {
+    /// With the user, if the catalog has one.
+    TextOf(Option<&'a str>),
     Outline,
 }
 
@@ -129,10 +130,13 @@ impl BoundStatements {
         }
         let outlined = (under == Under::Outline).then(|| outline(&request.sql));
         let sql = outlined.as_ref().unwrap_or(&request.sql).as_str();
-        let scope = (request.rights.scope(), request.rights.schemas(), &request.search_path);
+        let user = if let Under::TextOf(user) = under { user } else { None };
+        let scope = (request.rights.scope(), request.rights.schemas(), &request.search_path, user);
         let scope = BuildHasherDefault::<DefaultHasher>::new().hash_one(scope);
-        let (context, mut entries) =
-            (Context { under, zone: request.zone, scope }, self.entries.lock());
+        let (context, mut entries) = (
+            Context { is_outline: outlined.is_some(), zone: request.zone, scope },
+            self.entries.lock(),
+        );
         let known = entries.get(&KeyRef(sql, context));
         if known.is_some() || !may_add {
             return known.map(|it| it.entry.clone());

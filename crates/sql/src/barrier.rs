@@ -1,0 +1,129 @@
+//! Views `WITH (security_barrier)`, and `current_user`.
+//!
+//! An error tells of the row that caused it, so no expression of a reader may meet a row that such a view leaves
+//! out. Within a fragment none does, since each conjunct and each output sees only the rows that have passed the
+//! earlier conjuncts. What remains is the rewrites that move an expression down the plan. The view's plan stands
+//! under a [mark](marked), and these pass it only with what is [leakproof](is_leakproof):
+//!
+//! - `joins::pushdown` moves conditions below joins;
+//! - `joins::preaggregation` moves keys and measures there;
+//! - `cut` moves conditions on a group's keys below its aggregate, and so below a `HAVING`.
+
+use std::ops::ControlFlow;
+
+use datafusion::{
+    common::{TableReference, tree_node::TreeNode},
+    error::Result,
+    logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, SubqueryAlias},
+    sql::sqlparser::ast,
+};
+
+use crate::{
+    error::unsupported,
+    listed::Listed,
+    syntax::{name_of, parts_of},
+    walk::WalkMut,
+};
+
+/// It stands for the name of the reader's token.
+pub const CURRENT_USER: &str = "current_user";
+pub(crate) const OPTION: &str = "security_barrier";
+/// No query can write this alias.
+const MARK: &str = "\0barrier";
+
+pub(crate) fn marked(view: LogicalPlan) -> Result<LogicalPlan> {
+    SubqueryAlias::try_new(view.into(), TableReference::bare(MARK)).map(LogicalPlan::SubqueryAlias)
+}
+
+pub(crate) fn is_barrier(step: &LogicalPlan) -> bool {
+    matches!(step, LogicalPlan::SubqueryAlias(named) if named.alias.table() == MARK)
+}
+
+/// Whether no row can make an expression fail. Even a sum or a cast may overflow by a constant of the reader's choice.
+pub(crate) fn is_leakproof(expr: &Expr) -> bool {
+    use Operator::{And, Eq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq, NotEq, Or};
+    let is_safe = |node: &Expr| match node {
+        Expr::BinaryExpr(BinaryExpr { op, .. }) => {
+            [And, Or, Eq, NotEq, Lt, LtEq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom].contains(op)
+        }
+        Expr::ScalarFunction(_) => Listed::of(node).is_some(),
+        // Its state is finished only after the groups that do not count have been dropped.
+        Expr::AggregateFunction(_) => true,
+        Expr::Alias(_) | Expr::Column(_) | Expr::Literal(..) | Expr::Case(_) => true,
+        Expr::Not(_) | Expr::IsNull(_) | Expr::IsNotNull(_) | Expr::InList(_) => true,
+        _ => false,
+    };
+    expr.exists(|node| Ok(!is_safe(node))).is_ok_and(|may_fail| !may_fail)
+}
+
+/// Whether the options of `CREATE VIEW` ask for a barrier. `None` if there are any others.
+pub(crate) fn is_asked_for(options: &ast::CreateTableOptions) -> Option<bool> {
+    let options = match options {
+        ast::CreateTableOptions::None => return Some(false),
+        ast::CreateTableOptions::With(options) => options,
+        _ => return None,
+    };
+    let [ast::SqlOption::KeyValue { key, value }] = &options[..] else { return None };
+    match value.to_string().trim_matches('\'').to_lowercase().as_str() {
+        _ if name_of(key) != OPTION => None,
+        "true" | "on" => Some(true),
+        "false" | "off" => Some(false),
+        _ => None,
+    }
+}
+
+/// Puts a constant in the place of each `current_user`, and says whether there was one. So it is part of every
+/// fragment by which a cache goes. A text that must mean the same to everybody has no `user`.
+pub(crate) fn name_user(query: &mut ast::Query, user: Option<&str>) -> Result<bool> {
+    let mut naming = Naming { user, is_named: false };
+    let refusal = "only a statement or a plain view can use \"current_user\", since all users share what is stored";
+    query
+        .walk_mut(&mut naming)
+        .continue_value()
+        .map(|()| naming.is_named)
+        .ok_or_else(|| unsupported(refusal))
+}
+
+struct Naming<'a> {
+    user: Option<&'a str>,
+    is_named: bool,
+}
+
+fn is_user(expr: &ast::Expr) -> bool {
+    match expr {
+        ast::Expr::Identifier(it) => it.quote_style.is_none() && name_of(it) == CURRENT_USER,
+        ast::Expr::Function(call) => parts_of(&call.name) == ["pg_catalog", CURRENT_USER],
+        _ => false,
+    }
+}
+
+impl ast::VisitorMut for Naming<'_> {
+    type Break = ();
+
+    fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<()> {
+        for item in &mut select.projection {
+            if let ast::SelectItem::UnnamedExpr(expr) = item
+                && is_user(expr)
+            {
+                let alias = ast::Ident::with_quote('"', CURRENT_USER);
+                *item = ast::SelectItem::ExprWithAlias { expr: expr.clone(), alias };
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<()> {
+        if is_user(expr) {
+            let Some(user) = self.user else { return ControlFlow::Break(()) };
+            *expr = ast::Expr::Cast {
+                kind: ast::CastKind::Cast,
+                expr: ast::Expr::value(ast::Value::SingleQuotedString(user.into())).into(),
+                data_type: ast::DataType::Text,
+                array: false,
+                format: None,
+            };
+            self.is_named = true;
+        }
+        ControlFlow::Continue(())
+    }
+}
