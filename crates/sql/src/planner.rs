@@ -260,7 +260,11 @@ impl Planner {
         Program::new(self, exprs, schema)
     }
 
-    fn query(&self, select: Box<ast::Query>, names: &Names) -> datafusion::error::Result<Query> {
+    pub(crate) fn query(
+        &self,
+        select: Box<ast::Query>,
+        names: &Names,
+    ) -> datafusion::error::Result<Query> {
         let is_repeatable = ties::is_repeatable(&select);
         let plan = names.plan(select)?;
         typing::check_conversions(&plan)?;

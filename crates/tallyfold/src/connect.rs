@@ -134,6 +134,8 @@ pub struct KnownTable {
     defaults_version: Option<String>,
     /// Its primary key. With one a later row replaces an earlier, so the order of its batches matters.
     pub key: Option<Vec<String>>,
+    /// The column whose greatest value wins among the rows of one key.
+    pub version_column: Option<String>,
     /// Whether a view outlives its rows. The cluster then refuses a row on which that view fails.
     pub has_lasting_view: bool,
 }
@@ -152,6 +154,7 @@ impl KnownTable {
             version: table.version.clone(),
             defaults_version: table.defaults_version.clone(),
             key: table.primary_key.clone(),
+            version_column: table.version_column.clone(),
             has_lasting_view: table.views.iter().any(|view| view.outlives_rows),
         })
     }
@@ -164,6 +167,7 @@ impl KnownTable {
             version: String::new(),
             defaults_version: None,
             key: None,
+            version_column: None,
             has_lasting_view: false,
         }
     }

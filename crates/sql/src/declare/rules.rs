@@ -179,9 +179,11 @@ pub(super) fn condition(condition: &Expr, table: &TableSpec, clock: Clock) -> Re
     check_view_in_zone(&select, &catalog, clock, true).map(|()| text)
 }
 
-pub(super) fn require_plain(value: &mut Expr) -> Result<()> {
+pub(crate) fn require_plain(value: &mut Expr) -> Result<()> {
     if walk_expressions(value, find_subquery).is_break() {
-        return Err(unsupported("a DEFAULT, a CHECK or a USING cannot have a subquery"));
+        return Err(unsupported(
+            "a DEFAULT, a CHECK, a USING or a transform cannot have a subquery",
+        ));
     }
     require_one_for_each_row(value)
 }
@@ -213,7 +215,7 @@ pub(super) fn with_column_renamed(value: &str, former: &str, name: &str) -> Resu
 }
 
 /// Calls `visit` for the name of each column that an expression without subqueries reads.
-pub(super) fn visit_columns(value: &mut Expr, mut visit: impl FnMut(&mut Ident)) {
+pub(crate) fn visit_columns(value: &mut Expr, mut visit: impl FnMut(&mut Ident)) {
     // The parser takes the `days` of `make_interval(days => 1)` for an expression.
     let _ = walk_expressions_mut(value, |expr| {
         if let Expr::Function(Function { args: FunctionArguments::List(list), .. }) = expr {

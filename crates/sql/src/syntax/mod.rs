@@ -153,6 +153,14 @@ pub(crate) fn parse_expr(sql: &str) -> Result<ast::Expr> {
     parsed(sql, |parser| parser.parse_expr().map_err(syntax_error))
 }
 
+/// The same for a client's text, which must end with the expression.
+pub(crate) fn parse_whole_expr(sql: &str) -> Result<ast::Expr> {
+    parsed(sql, |parser| {
+        let expr = parser.parse_expr().map_err(syntax_error)?;
+        parser.expect_token(&Token::EOF).map(|_| expr).map_err(syntax_error)
+    })
+}
+
 /// The one statement in `sql`.
 pub(crate) fn parse(sql: &str) -> Result<ast::Statement> {
     let statement = parsed(sql, |parser| {

@@ -10,7 +10,7 @@ use tallyfold_model::Column;
 
 use super::mapping::Source;
 
-pub const TOMBSTONE: &str = "it is a tombstone, and the consumer cannot delete its key's row";
+pub const TOMBSTONE: &str = "it is a tombstone, which only --envelope can save";
 
 /// The placeholder as a text, as bytes in Base64 and in hexadecimal, and as an `hstore`.
 const PLACEHOLDERS: [&str; 4] = [

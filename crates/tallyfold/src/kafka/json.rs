@@ -6,12 +6,12 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use krafka::ConsumerRecord;
 use serde::Deserialize;
 use serde_json::{json, value::RawValue};
-use tallyfold_model::{ColumnType, TableSpec};
+use tallyfold_model::{Column, ColumnType, TableSpec};
 
 use super::{
     changes::check_is_no_deletion,
     logical::{self, Logical},
-    mapping::{EpochUnit, Mapping, Source, has_no_fields},
+    mapping::{EpochUnit, Mapping, Source, check_size, has_no_fields},
 };
 use crate::load::members;
 
@@ -33,10 +33,57 @@ impl<'a> Object<'a> {
         self.get(&path[0])?.map_or(Ok(None), |it| within(it, &path[1..]))
     }
 
+    fn names(&self) -> impl Iterator<Item = &str> {
+        self.0.iter().map(|(name, _)| name.as_str())
+    }
+}
+
+/// A row in the making: the record's object, and then the item that it has of each field on the unnested path.
+struct Row<'a> {
+    mapping: &'a Mapping,
+    /// Each value, with its fields if it has any.
+    levels: Vec<(&'a RawValue, Option<Object<'a>>)>,
+}
+
+impl<'a> Row<'a> {
+    fn at(&self, path: &[String]) -> Result<Option<&'a RawValue>, String> {
+        let depth = self.mapping.unnested_depth(path).min(self.levels.len() - 1);
+        match (&self.levels[depth], &path[depth..]) {
+            ((_, Some(object)), rest @ [_, ..]) => object.at(rest),
+            ((value, _), rest) => within(value, rest),
+        }
+    }
+
     /// The names in the object at a path, if there is one.
     fn names_at(&self, path: &[String]) -> Option<Vec<String>> {
-        let inner = Self::of(self.at(path).ok()??).ok()?;
-        Some(inner.0.into_iter().map(|(name, _)| name).collect())
+        Some(Object::of(self.at(path).ok()??).ok()?.names().map(String::from).collect())
+    }
+
+    /// Calls `take` with each row that has the items so far.
+    fn for_each(
+        &mut self,
+        table: &TableSpec,
+        take: &mut impl FnMut(&Self) -> Result<(), String>,
+    ) -> Result<(), String> {
+        let depth = self.levels.len() - 1;
+        let Some(name) = self.mapping.unnest.get(depth) else { return take(self) };
+        let outer = match &self.levels[depth] {
+            (_, Some(object)) => object,
+            (value, None) if value.get() == "null" => return Ok(()),
+            _ => return Err(has_no_fields(name)),
+        };
+        let items = match outer.get(name)? {
+            None => return self.mapping.check_has_no_items(table, depth, outer.names()),
+            Some(value) if value.get() == "null" => Vec::new(),
+            Some(value) => items_of(value)?,
+        };
+        for item in items {
+            self.levels
+                .push((item, item.get().starts_with('{').then(|| Object::of(item)).transpose()?));
+            self.for_each(table, take)?;
+            self.levels.pop();
+        }
+        Ok(())
     }
 }
 
@@ -57,6 +104,16 @@ struct ConnectSchema {
     name: Option<String>,
     parameters: BTreeMap<String, String>,
     fields: Vec<ConnectSchema>,
+    /// That of an array's items.
+    items: Option<Box<ConnectSchema>>,
+}
+
+impl ConnectSchema {
+    /// That of a field, or of its items if it is an array.
+    fn field(&self, name: &str) -> Option<&Self> {
+        let field = self.fields.iter().find(|it| it.field == name)?;
+        Some(field.items.as_deref().unwrap_or(field))
+    }
 }
 
 #[derive(Deserialize)]
@@ -74,20 +131,21 @@ pub struct Rewriter<'a> {
 }
 
 impl Rewriter<'_> {
-    /// A line for each object in a record's text.
-    pub fn lines(&self, record: &ConsumerRecord, text: &[u8]) -> Result<String, String> {
-        let mut lines = String::new();
+    /// Adds a line for each row in a record's text.
+    pub fn push_lines(
+        &self,
+        record: &ConsumerRecord,
+        text: &[u8],
+        lines: &mut String,
+    ) -> Result<(), String> {
         for value in serde_json::Deserializer::from_slice(text).into_iter::<&RawValue>() {
-            let value = value.map_err(bad_json)?;
-            let objects = if value.get().starts_with('[') { parsed(value)? } else { vec![value] };
-            objects
-                .into_iter()
-                .try_for_each(|object| self.push_line(record, object, &mut lines))?;
+            let objects = items_of(value.map_err(bad_json)?)?;
+            objects.into_iter().try_for_each(|object| self.push_object(record, object, lines))?;
         }
-        Ok(lines)
+        Ok(())
     }
 
-    fn push_line(
+    fn push_object(
         &self,
         record: &ConsumerRecord,
         object: &RawValue,
@@ -98,40 +156,65 @@ impl Rewriter<'_> {
         } else {
             Envelope { schema: None, payload: object }
         };
-        let root = &self.mapping.root;
-        let row = within(payload, root)?.filter(|row| row.get() != "null");
-        let row = Object::of(row.ok_or_else(|| format!("it has no row at {:?}", root.join(".")))?)?;
-        let fields = row.0.iter().map(|(name, _)| name.as_str());
-        let columns = self.mapping.columns(self.table, fields)?;
+        let Self { table, mapping, .. } = *self;
+        let root = within(payload, &mapping.root)?.filter(|row| row.get() != "null");
+        let root = root.ok_or_else(|| format!("it has no row at {:?}", mapping.root.join(".")))?;
+        let fields = Object::of(root)?;
+        let columns = mapping.columns(table, fields.names())?;
+        let mut row = Row { mapping, levels: vec![(root, Some(fields))] };
         check_is_no_deletion(
             &columns,
             |mark, values| matches!(row.at(mark), Ok(Some(it)) if values.contains(&it.get().trim_matches('"'))),
         )?;
-        let mut members = Vec::new();
-        for (column, source) in columns {
-            let value = match source {
-                Source::Kafka(attribute) => json!(attribute.text(record)?).to_string().into(),
-                Source::Path(path) => {
-                    let Some(value) = row.at(&path)? else {
-                        self.mapping.check_is_left_out(&path, |outer| row.names_at(outer))?;
-                        continue;
-                    };
-                    let mut steps = root.iter().chain(&path);
-                    let declared = schema.as_ref().and_then(|all| {
-                        steps
-                            .try_fold(all, |it, name| it.fields.iter().find(|it| it.field == *name))
-                    });
-                    let unit =
-                        self.mapping.epoch.filter(|_| column.column_type == ColumnType::Timestamp);
-                    spelled(value.get(), declared, unit)
-                        .map_err(|why| format!("column {:?}: {why}", column.name))?
+        let names = Vec::from_iter(columns.iter().map(|(it, _)| json!(it.name).to_string()));
+        row.for_each(table, &mut |row| {
+            lines.push('{');
+            for ((column, source), name) in columns.iter().zip(&names) {
+                if let Some(value) = self.value(record, row, schema.as_ref(), column, source)? {
+                    let comma = if lines.ends_with('{') { "" } else { "," };
+                    lines.extend([comma, name, ":"].into_iter().chain(value.split('\n')));
                 }
-            };
-            members.push(format!("{}:{}", json!(column.name), value.replace('\n', " ")));
-        }
-        lines.extend(["{", &members.join(","), "}\n"]);
-        Ok(())
+            }
+            lines.push_str("}\n");
+            check_size(lines.len())
+        })
     }
+
+    /// A row's value for a column, unless it leaves that out.
+    fn value<'a>(
+        &self,
+        record: &ConsumerRecord,
+        row: &Row<'a>,
+        schema: Option<&ConnectSchema>,
+        column: &Column,
+        source: &Source,
+    ) -> Result<Option<Cow<'a, str>>, String> {
+        let path = match source {
+            Source::Kafka(attribute) => {
+                return Ok(Some(json!(attribute.text(record)?).to_string().into()));
+            }
+            Source::Path(path) => path,
+        };
+        let Some(value) = row.at(path)? else {
+            return self
+                .mapping
+                .check_is_left_out(path, |outer| row.names_at(outer))
+                .map(|()| None);
+        };
+        let mut steps = self.mapping.root.iter().chain(path);
+        let declared = schema.and_then(|all| steps.try_fold(all, |it, name| it.field(name)));
+        let unit = self.mapping.epoch.filter(|_| column.column_type == ColumnType::Timestamp);
+        let value = spelled(value.get(), declared, unit)
+            .map_err(|why| format!("column {:?}: {why}", column.name))?;
+        let needs_quotes =
+            !value.starts_with(['"', 'n']) && self.mapping.inputs.contains(&column.name);
+        Ok(Some(if needs_quotes { json!(value).to_string().into() } else { value }))
+    }
+}
+
+/// The items of an array. Any other value is its only one.
+fn items_of(value: &RawValue) -> Result<Vec<&RawValue>, String> {
+    if value.get().starts_with('[') { parsed(value) } else { Ok(vec![value]) }
 }
 
 /// The field at the end of a path, unless one on the way is missing or null.

@@ -8,6 +8,8 @@ use tallyfold_model::{Column, TableSpec};
 
 use crate::load::column_named;
 
+/// The memory that the rows of one body may take.
+pub const LARGEST_ROWS_BYTES: usize = 256 << 20;
 pub const EPOCH: DateTime = DateTime::constant(1970, 1, 1, 0, 0, 0, 0);
 
 #[derive(Clone, Default, PartialEq, clap::Args)]
@@ -17,6 +19,19 @@ pub struct Mapping {
     /// @partition or @offset; may be repeated
     #[arg(long = "field", value_name = "COLUMN=FIELD", value_parser = field_named)]
     pub fields: Vec<(String, Source)>,
+    /// Compute a column by an SQL expression, in which each field is a text, as in 'kwh=wh::numeric / 1000'; may be
+    /// repeated
+    #[arg(long = "transform", value_name = "COLUMN=SQL", value_parser = transform_named)]
+    pub transforms: Vec<(String, String)>,
+    /// Make a row of each item of the array in this field, and of each array on the way to it
+    #[arg(long, value_name = "FIELD", value_delimiter = '.', action = clap::ArgAction::Set)]
+    pub unnest: Vec<String>,
+    /// The records are changes to a keyed table, and may delete a key
+    #[arg(long, requires = "deleted_column", conflicts_with = "unnest")]
+    pub envelope: Option<Envelope>,
+    /// The BOOLEAN column that is true of a deleted key
+    #[arg(long, value_name = "COLUMN", requires = "envelope")]
+    pub deleted_column: Option<String>,
     /// The row is this field of the record, such as after
     #[arg(long, value_name = "FIELD", value_delimiter = '.')]
     pub root: Vec<String>,
@@ -26,6 +41,20 @@ pub struct Mapping {
     /// A number for a TIMESTAMP column counts these since 1970
     #[arg(long, value_name = "UNIT")]
     pub epoch: Option<EpochUnit>,
+    /// The columns that take any value as a text, since they are for a transform to read.
+    #[arg(skip)]
+    pub inputs: Vec<String>,
+    /// Whether a record is good although none of its fields fills a column.
+    #[arg(skip)]
+    pub may_lack_fields: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum Envelope {
+    /// Debezium's events, with op, before and after, and its tombstones
+    Debezium,
+    /// A record is its key's row, and a tombstone deletes that
+    Upsert,
 }
 
 /// Where a column's value comes from.
@@ -37,6 +66,15 @@ pub enum Source {
 }
 
 impl Source {
+    pub fn named(field: &str) -> Self {
+        let attribute =
+            field.strip_prefix('@').and_then(|it| clap::ValueEnum::from_str(it, false).ok());
+        // A leading point is for a field that is called like one of those.
+        let path =
+            || Self::Path(field.trim_start_matches('.').split('.').map(String::from).collect());
+        attribute.map_or_else(path, Self::Kafka)
+    }
+
     pub fn path(&self) -> Option<&[String]> {
         match self {
             Self::Path(path) => Some(path),
@@ -64,12 +102,12 @@ pub enum EpochUnit {
 
 pub fn field_named(flag: &str) -> Result<(String, Source), String> {
     let (column, field) = flag.split_once('=').ok_or("write COLUMN=FIELD")?;
-    let attribute =
-        field.strip_prefix('@').and_then(|it| clap::ValueEnum::from_str(it, false).ok());
-    // A leading point is for a field that is called like one of those.
-    let path =
-        || Source::Path(field.trim_start_matches('.').split('.').map(String::from).collect());
-    Ok((column.into(), attribute.map_or_else(path, Source::Kafka)))
+    Ok((column.into(), Source::named(field)))
+}
+
+fn transform_named(flag: &str) -> Result<(String, String), String> {
+    let (column, sql) = flag.split_once('=').ok_or("write COLUMN=SQL")?;
+    Ok((column.trim().into(), sql.into()))
 }
 
 /// Whether Kafka's time for a record is its broker's. The library gives only the producer's.
@@ -80,7 +118,8 @@ pub fn lacks_its_time(record: &ConsumerRecord) -> bool {
 impl Mapping {
     /// Fails if it takes a value from some records that cannot be known. That is no record's fault.
     pub fn check_is_known(&self, records: &[ConsumerRecord]) -> Result<()> {
-        let takes_time = self.fields.iter().any(|it| it.1 == Source::Kafka(Attribute::Timestamp));
+        let takes_time = self.fields.iter().any(|it| it.1 == Source::Kafka(Attribute::Timestamp))
+            || self.transforms.iter().any(|it| it.1.contains("\"@timestamp\""));
         match records.iter().find(|record| takes_time && lacks_its_time(record)) {
             Some(record) => bail!(
                 "offset {}: the topic has message.timestamp.type=LogAppendTime, and @timestamp cannot \
@@ -93,17 +132,54 @@ impl Mapping {
 
     /// Fails unless each column that it names is the table's, and is named once.
     pub fn check(&self, table: &TableSpec) -> Result<()> {
-        for (at, (name, _)) in self.fields.iter().enumerate() {
-            ensure!(
-                column_named(table, name).is_some(),
-                "--field: the table has no column {name:?}"
-            );
-            ensure!(
-                self.fields[..at].iter().all(|it| it.0 != *name),
-                "--field: {name:?} is given twice"
-            );
+        let fields = self.fields.iter().map(|it| ("--field", &it.0));
+        let transforms = self.transforms.iter().map(|it| ("--transform", &it.0));
+        let deleted = self.deleted_column.iter().map(|it| ("--deleted-column", it));
+        let mut filled = Vec::new();
+        for (flag, name) in fields.chain(transforms).chain(deleted) {
+            let Some(column) = column_named(table, name) else {
+                bail!("{flag}: the table has no column {name:?}")
+            };
+            ensure!(!filled.contains(&column), "{flag}: {name:?} is given twice");
+            filled.push(column);
         }
         Ok(())
+    }
+
+    /// Fails if all the rows of a record would be the same.
+    pub fn check_unnest_is_read(&self) -> Result<()> {
+        let mut paths = self.fields.iter().filter_map(|it| it.1.path());
+        ensure!(
+            self.unnest.is_empty() || paths.any(|it| it.starts_with(&self.unnest)),
+            "--unnest: no column reads the items; name their fields as in --field COLUMN={}.FIELD",
+            self.unnest.join(".")
+        );
+        Ok(())
+    }
+
+    /// How many of a path's first names are those of the unnested one, and so stand for items.
+    pub fn unnested_depth(&self, path: &[String]) -> usize {
+        path.iter().zip(&self.unnest).take_while(|(own, unnested)| own == unnested).count()
+    }
+
+    /// For a record that lacks the unnested field at this depth, and so gives no row: fails if one of the `fields`
+    /// beside it is read by no column, since that may be the array under another name.
+    pub fn check_has_no_items<'f>(
+        &self,
+        table: &TableSpec,
+        depth: usize,
+        mut fields: impl Iterator<Item = &'f str>,
+    ) -> Result<(), String> {
+        let is_read = |field: &str| {
+            let path = [&self.unnest[..depth], &[field.into()]].concat();
+            depth == 0 && column_named(table, field).is_some()
+                || self.fields.iter().filter_map(|it| it.1.path()).any(|it| it.starts_with(&path))
+        };
+        fields.all(is_read).then_some(()).ok_or_else(|| self.lacks_items())
+    }
+
+    pub fn lacks_items(&self) -> String {
+        format!("it has no field {:?} to unnest", self.unnest.join("."))
     }
 
     /// The columns that a row with these fields fills, each with its source.
@@ -132,7 +208,11 @@ impl Mapping {
             }
         }
         // Otherwise a wrong --root would save a row of NULLs for each record.
-        if is_used { Ok(columns) } else { Err("none of its fields fills a column".into()) }
+        if is_used || self.may_lack_fields {
+            Ok(columns)
+        } else {
+            Err("none of its fields fills a column".into())
+        }
     }
 
     /// For a path that finds nothing: fails if it breaks off beside a field that fills no column, which may
@@ -160,6 +240,12 @@ impl Mapping {
             None => Ok(()),
         }
     }
+}
+
+/// Fails if rows take so many bytes. Each item repeats the fields around it, so a small record may give such rows.
+pub fn check_size(bytes: usize) -> Result<(), String> {
+    let refusal = || format!("its rows take over {LARGEST_ROWS_BYTES} bytes");
+    (bytes <= LARGEST_ROWS_BYTES).then_some(()).ok_or_else(refusal)
 }
 
 /// Why a path cannot go on to the field with this name.

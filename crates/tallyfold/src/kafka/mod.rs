@@ -13,22 +13,25 @@
 //! ```
 //!
 //! Left out: consumer groups, since two consumers of one partition are safe and `--partitions` shares
-//! the work; Protobuf; and a record's headers as columns.
+//! the work; and a record's headers as columns.
 
 mod avro;
 mod changes;
 mod cluster;
 mod dead_letters;
 mod decoder;
+mod envelope;
 mod fingerprint;
 mod json;
 mod logical;
 mod mapping;
 mod progress;
+mod protobuf;
 mod reader;
 mod registry;
 mod scan;
 mod security;
+mod staging;
 mod topic;
 mod unguarded;
 mod writer;

@@ -1,7 +1,7 @@
 //! A schema registry with Confluent's interface. An id always means the same schema, so each is fetched once.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
     sync::Arc,
     time::Duration,
 };
@@ -9,21 +9,25 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use krafka::ConsumerRecord;
 use parking_lot::Mutex;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::{Certificate, StatusCode};
 use serde::Deserialize;
 use serde_json::Value;
 
-use super::{avro, persist, security::secret};
+use super::{avro, persist, protobuf, security::secret};
 
+const NOT_IN_PATHS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_');
 const TIMEOUT: Duration = Duration::from_secs(30);
 /// The registry's own code for an id that it has never given. Any other 404 means a wrong address.
 const NO_SUCH_SCHEMA: u64 = 40403;
+/// A schema may import so many others, also by way of those.
+const MOST_IMPORTS: usize = 256;
 
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Args {
-    /// Where the schemas of Avro records are
-    #[arg(long, value_name = "URL", required_if_eq("format", "avro"))]
+    /// Where the schemas of Avro or Protobuf records are
+    #[arg(long, value_name = "URL", required_if_eq_any([("format", "avro"), ("format", "protobuf")]))]
     schema_registry: Option<reqwest::Url>,
     /// USER:PASSWORD for the registry, or @FILE to read that from a file
     #[arg(long, value_name = "LOGIN", env = "TALLYFOLD_REGISTRY_LOGIN", hide_env_values = true)]
@@ -33,8 +37,13 @@ pub struct Args {
     registry_ca: Option<String>,
 }
 
-/// Avro schemas by their ids, or why they cannot be read. That makes each of their records a bad one.
-pub type Schemas = BTreeMap<u32, Arc<Result<avro::Schema, String>>>;
+pub enum Schema {
+    Avro(avro::Schema),
+    Protobuf(protobuf::Schema),
+}
+
+/// Schemas by their ids, or why they cannot be read. That makes each of their records a bad one.
+pub type Schemas = BTreeMap<u32, Arc<Result<Schema, String>>>;
 
 pub struct Registry {
     client: reqwest::Client,
@@ -48,7 +57,26 @@ pub struct Registry {
 struct Registered {
     schema: String,
     schema_type: Option<String>,
-    references: Option<Vec<Value>>,
+    references: Option<Vec<Reference>>,
+}
+
+#[derive(Deserialize)]
+struct Reference {
+    /// What the import calls it.
+    name: String,
+    subject: String,
+    version: i64,
+}
+
+/// The id of a value's schema, and the rest of that value.
+pub fn framed(value: &[u8]) -> Option<(u32, &[u8])> {
+    let (id, rest) = value.strip_prefix(&[0])?.split_first_chunk()?;
+    Some((u32::from_be_bytes(*id), rest))
+}
+
+/// That of a record's value, or of its key if it is a tombstone.
+pub fn schema_id(record: &ConsumerRecord) -> Option<u32> {
+    Some(framed(record.value.as_deref().or(record.key.as_deref())?)?.0)
 }
 
 impl Registry {
@@ -74,10 +102,10 @@ impl Registry {
         Ok(Some(Self { client: client.build()?, url, login, known: Mutex::default() }))
     }
 
-    /// Those that some records name, as far as they exist. No record is bad because the registry is away.
-    pub async fn schemas_of(&self, records: &[ConsumerRecord]) -> Result<Schemas> {
+    /// Those with these ids, as far as they exist. No record is bad because the registry is away.
+    pub async fn schemas_of(&self, ids: BTreeSet<u32>) -> Result<Schemas> {
         let mut schemas = Schemas::new();
-        for id in BTreeSet::from_iter(records.iter().filter_map(avro::schema_id)) {
+        for id in ids {
             if !self.known.lock().contains_key(&id) {
                 let fetched =
                     self.fetch(id).await.with_context(|| format!("schema {id} of the registry"))?;
@@ -88,9 +116,47 @@ impl Registry {
         Ok(schemas)
     }
 
-    async fn fetch(&self, id: u32) -> Result<Option<Result<avro::Schema, String>>> {
+    async fn fetch(&self, id: u32) -> Result<Option<Result<Schema, String>>> {
+        let Some(Registered { schema, schema_type, references }) =
+            self.get(&format!("schemas/ids/{id}")).await?
+        else {
+            return Ok(None);
+        };
+        let references = references.unwrap_or_default();
+        Ok(Some(match schema_type.as_deref().unwrap_or("AVRO") {
+            "AVRO" if references.is_empty() => avro::Schema::new(id, schema).map(Schema::Avro),
+            "AVRO" => Err("it refers to other schemas".into()),
+            "PROTOBUF" => {
+                protobuf::Schema::new(schema, self.imports(references).await?).map(Schema::Protobuf)
+            }
+            other => Err(format!("its type is {other}")),
+        }))
+    }
+
+    /// The text of each schema that these references lead to, by its name.
+    async fn imports(&self, mut waiting: Vec<Reference>) -> Result<BTreeMap<String, String>> {
+        let mut imports = BTreeMap::new();
+        while let Some(Reference { name, subject, version }) =
+            waiting.pop().filter(|_| imports.len() < MOST_IMPORTS)
+        {
+            if let Entry::Vacant(import) = imports.entry(name) {
+                let path = format!(
+                    "subjects/{}/versions/{version}",
+                    utf8_percent_encode(&subject, NOT_IN_PATHS)
+                );
+                let found = self.get(&path).await.and_then(|it| it.context("it is missing"));
+                let Registered { schema, references, .. } =
+                    found.with_context(|| format!("its import {:?}", import.key()))?;
+                import.insert(schema);
+                waiting.extend(references.unwrap_or_default());
+            }
+        }
+        Ok(imports)
+    }
+
+    async fn get(&self, path: &str) -> Result<Option<Registered>> {
         let ask = || async {
-            let mut request = self.client.get(format!("{}/schemas/ids/{id}", self.url));
+            let mut request = self.client.get(format!("{}/{path}", self.url));
             if let Some(login) = &self.login {
                 let (user, password) = login.split_once(':').unwrap_or((login, ""));
                 request = request.basic_auth(user, Some(password));
@@ -112,13 +178,6 @@ impl Registry {
         } else if !status.is_success() {
             bail!("it answers {status}");
         }
-        let Registered { schema, schema_type, references } = serde_json::from_slice(&body)?;
-        if schema_type.is_some_and(|it| it != "AVRO") {
-            return Ok(None);
-        }
-        Ok(Some(match references.unwrap_or_default().is_empty() {
-            true => avro::Schema::new(id, schema),
-            false => Err("it refers to other schemas".into()),
-        }))
+        Ok(Some(serde_json::from_slice(&body)?))
     }
 }

@@ -111,7 +111,8 @@ async fn compare_last_batch(
     }
     let mut has_rows = false;
     for spec in decoder.table.declarations() {
-        let decoder = Arc::new(decoder.under(spec));
+        // The flags need not fit a declaration from before they were given.
+        let Ok(decoder) = decoder.under(spec).map(Arc::new) else { continue };
         match last_rows(topic, &decoder, partition, from..end, count).await? {
             Some(rows) if was_saved_with(digest, &rows) => return Ok(Some(end)),
             rows => has_rows |= rows.is_some(),

@@ -54,7 +54,7 @@ def connects_envelope_has_logical_types(pipe):
 
 
 class Registry(http.server.ThreadingHTTPServer):
-    """The one call of a schema registry that a consumer makes."""
+    """The calls of a schema registry that a consumer makes."""
 
     class Handler(http.server.BaseHTTPRequestHandler):
         def do_GET(self):
@@ -64,6 +64,8 @@ class Registry(http.server.ThreadingHTTPServer):
             elif self.server.is_away:
                 self.server.turned_away += 1
                 status, body = 503, {}
+            elif self.path in self.server.replies:
+                status, body = 200, self.server.replies[self.path]
             elif not self.path.startswith("/schemas/ids/"):
                 status, body = 404, {"error_code": 404}
             else:
@@ -77,7 +79,7 @@ class Registry(http.server.ThreadingHTTPServer):
 
     def __init__(self):
         super().__init__(("127.0.0.1", 0), self.Handler)
-        self.schemas, self.is_away, self.turned_away = {}, False, 0
+        self.schemas, self.replies, self.is_away, self.turned_away = {}, {}, False, 0
         self.flags = ["--format=avro", f"--schema-registry=http://127.0.0.1:{self.server_port}", "--registry-login=ada:secret"]
         threading.Thread(target=self.serve_forever, daemon=True).start()
 

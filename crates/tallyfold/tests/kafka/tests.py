@@ -3,7 +3,7 @@
 import functools, json, os, random, shutil, signal, struct, subprocess, sys, threading, time, traceback
 from concurrent.futures import ThreadPoolExecutor
 
-import records
+import messages, records
 from brokers import PASSWORD, USER, Brokers
 from cluster import BINARY, Cluster
 from confluent_kafka import Consumer as Librdkafka, TopicPartition
@@ -583,7 +583,7 @@ SIDE_BY_SIDE = [
     a_restored_table_goes_on_from_the_offsets_of_its_backup,
     a_token_that_may_only_write_its_tables_will_do,
     tls_and_sasl,
-    *(functools.wraps(test)(functools.partial(test, pipe)) for test in records.TESTS),
+    *(functools.wraps(test)(functools.partial(test, pipe)) for test in records.TESTS + messages.TESTS),
 ]
 ALONE = [
     offsets_that_kafka_has_filled_anew_are_not_passed_over,

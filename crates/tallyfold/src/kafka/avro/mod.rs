@@ -1,16 +1,18 @@
 //! Reads Avro records, framed as a schema registry's clients write them: a zero byte, the id of a schema, and one value.
 
+mod items;
 mod shape;
 
 use std::sync::Arc;
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, RecordBatch, StringArray, StructArray},
-    compute::{cast, is_null, nullif},
+    compute::{CastOptions, cast, cast_with_options, is_null, nullif},
     datatypes::{
         DECIMAL256_MAX_PRECISION, DataType, Decimal256Type, Int32Type, Int64Type, TimeUnit,
     },
     error::ArrowError,
+    util::display::FormatOptions,
 };
 use arrow_avro::{
     reader::{Decoder, ReaderBuilder},
@@ -19,22 +21,15 @@ use arrow_avro::{
 use krafka::ConsumerRecord;
 use tallyfold_model::{ColumnType, TableSpec};
 
-use self::shape::Shape;
+use self::{items::Items, shape::Shape};
 use super::{
     changes::check_is_no_deletion,
     logical::{Logical, decimal},
     mapping::{Mapping, Source, has_no_fields},
+    registry::framed,
 };
 
-/// The id of a value's schema, and the rest of that value.
-pub fn framed(value: &[u8]) -> Option<(u32, &[u8])> {
-    let (id, rest) = value.strip_prefix(&[0])?.split_first_chunk()?;
-    Some((u32::from_be_bytes(*id), rest))
-}
-
-pub fn schema_id(record: &ConsumerRecord) -> Option<u32> {
-    Some(framed(record.value.as_deref()?)?.0)
-}
+const OR_FAIL: CastOptions = CastOptions { safe: false, format_options: FormatOptions::new() };
 
 /// A schema whose values can be read.
 pub struct Schema {
@@ -59,7 +54,7 @@ impl Schema {
     }
 }
 
-/// A row for each of some records that have one schema, with the names of the table's columns.
+/// The rows of some records that have one schema, with the names of the table's columns.
 pub fn rows(
     records: &[ConsumerRecord],
     schema: &Schema,
@@ -92,24 +87,38 @@ pub fn rows(
             texts.as_string::<i32>().iter().flatten().any(|it| values.contains(&it))
         })
     })?;
+    let items = Items::of(rows.clone(), mapping)?.ok_or_else(|| mapping.lacks_items())?;
     let mut columns = Vec::new();
     for (column, source) in sources {
-        let values: ArrayRef = match source {
+        let values = match &source {
             Source::Kafka(attribute) => Arc::new(
                 records.iter().map(|it| attribute.text(it)).collect::<Result<StringArray, _>>()?,
             ),
             Source::Path(path) => {
-                let Some(values) = within(rows.clone(), &path)? else {
-                    mapping.check_is_left_out(&path, |outer| names_at(rows.clone(), outer))?;
+                let Some(values) = items.field(path)? else {
+                    mapping.check_is_left_out(path, |outer| names_in(items.field(outer).ok()??))?;
                     continue;
                 };
-                let mut steps = mapping.root.iter().chain(&path);
+                let mut steps = mapping.root.iter().chain(path);
                 let shape = steps.try_fold(&*schema.shape, |outer, name| outer.field(name));
-                converted(values, shape, column.column_type, mapping.epoch.map(|it| it.arrow()))
-                    .map_err(bad_avro)?
+                let values = converted(
+                    values,
+                    shape,
+                    column.column_type,
+                    mapping.epoch.map(|it| it.arrow()),
+                );
+                match mapping.inputs.contains(&column.name) {
+                    true => values.and_then(|it| cast_with_options(&it, &DataType::Utf8, &OR_FAIL)),
+                    false => values,
+                }
+                .map_err(bad_avro)?
             }
         };
-        columns.push((&column.name, values, true));
+        columns.push((
+            &column.name,
+            items.for_each_row(values, source.path().unwrap_or_default())?,
+            true,
+        ));
     }
     RecordBatch::try_from_iter_with_nullable(columns).map_err(bad_avro)
 }
@@ -130,10 +139,9 @@ fn within(outer: ArrayRef, path: &[String]) -> Result<Option<ArrayRef>, String> 
     }
 }
 
-/// The names in the record at a path, if there is one.
-fn names_at(values: ArrayRef, path: &[String]) -> Option<Vec<String>> {
-    let inner = within(values, path).ok()??;
-    Some(inner.as_struct_opt()?.column_names().into_iter().map(String::from).collect())
+/// The names of some values' fields, if they are records.
+fn names_in(values: ArrayRef) -> Option<Vec<String>> {
+    Some(values.as_struct_opt()?.column_names().into_iter().map(String::from).collect())
 }
 
 /// Makes the conversions that an Arrow batch would not be given.

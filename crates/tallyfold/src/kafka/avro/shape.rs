@@ -99,15 +99,20 @@ impl Shape {
         Some(shape)
     }
 
-    /// That of a record's field. Of an optional one, it is the shape of its value.
+    /// That of a record's field. Of an optional one it is the shape of its value, and of an array that of an item.
     pub fn field(&self, name: &str) -> Option<&Self> {
         let Kind::Record(fields) = &self.kind else { return None };
-        let (_, field) = fields.iter().find(|(it, _)| it == name)?;
-        match &field.kind {
-            Kind::Union(branches) => branches.iter().find(|it| !matches!(it.kind, Kind::Fixed(0))),
-            _ => Some(field),
+        fields.iter().find(|(it, _)| it == name)?.1.of_value()
+    }
+
+    fn of_value(&self) -> Option<&Self> {
+        match &self.kind {
+            Kind::Union(branches) => {
+                branches.iter().find(|it| !matches!(it.kind, Kind::Fixed(0)))?.of_value()
+            }
+            Kind::Array(item) => item.of_value(),
+            _ => Some(self),
         }
-        .map(Arc::as_ref)
     }
 
     /// Whether some bytes are exactly one value.

@@ -15,24 +15,23 @@ use anyhow::{Context, Result, ensure};
 use arrow::{array::RecordBatch, compute::concat_batches};
 use krafka::ConsumerRecord;
 use serde_json::value::RawValue;
-use tallyfold_ingest::{Format, check, conform};
+use tallyfold_ingest::{Format, check};
 use tallyfold_model::{Error, TableSpec};
 use tallyfold_sql::Planner;
 use tokio::task::spawn_blocking;
 
 use super::{
-    avro, changes,
-    json::Rewriter,
-    mapping::Mapping,
+    changes,
+    envelope::Changes,
+    mapping::{LARGEST_ROWS_BYTES, Mapping},
     reader::has_value,
-    registry::{Registry, Schemas},
+    registry::{Registry, Schemas, framed, schema_id},
+    staging::{Staging, rows_of},
 };
 use crate::connect::KnownTable;
 
 /// Some records that do not read as one body are split into so many parts.
 const PARTS: usize = 16;
-/// The memory that the rows of one body may take.
-const LARGEST_ROWS_BYTES: usize = 256 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum RecordFormat {
@@ -44,6 +43,22 @@ pub enum RecordFormat {
     Connect,
     /// Avro, with the id of its schema in a registry
     Avro,
+    /// Protobuf, likewise
+    Protobuf,
+}
+
+impl RecordFormat {
+    pub fn has_registry(self) -> bool {
+        matches!(self, Self::Avro | Self::Protobuf)
+    }
+}
+
+/// How the records become rows.
+enum Reading {
+    /// They are the lines of a batch as they are.
+    Plain,
+    Staged(Box<Staging>),
+    Changes(Box<Changes>),
 }
 
 #[derive(Clone)]
@@ -57,6 +72,7 @@ pub struct Decoder {
     /// Where the table stored those columns at the start.
     first_positions: Vec<usize>,
     mapping: Mapping,
+    reading: Arc<Reading>,
     registry: Option<Arc<Registry>>,
     /// It holds rows to the table's `CHECK`s.
     planner: Arc<Planner>,
@@ -89,15 +105,15 @@ impl Decoder {
             "a CSV record has no named fields to map"
         );
         ensure!(
-            registry.is_none() || format == RecordFormat::Avro,
-            "--schema-registry is only for --format avro"
+            registry.is_none() || format.has_registry(),
+            "--schema-registry is only for --format avro or protobuf"
         );
         let goes_by_place = format == RecordFormat::Csv && columns.is_none();
         let all = table.spec.columns.iter().map(|column| column.name.clone());
         let by_place = Vec::from_iter(all.filter(|_| goes_by_place));
         let header = match format {
-            RecordFormat::Json | RecordFormat::Connect | RecordFormat::Avro => String::new(),
             RecordFormat::Csv => header_of(columns.as_ref().unwrap_or(&by_place)),
+            _ => String::new(),
         };
         Self {
             first_positions: table.stored.spec.shown().into_iter().map(|(at, _)| at).collect(),
@@ -106,6 +122,7 @@ impl Decoder {
             header,
             by_place,
             mapping,
+            reading: Arc::new(Reading::Plain),
             registry: registry.map(Arc::new),
             planner: Arc::default(),
         }
@@ -144,17 +161,38 @@ impl Decoder {
     }
 
     /// The same by any declaration that the table has had, with its dropped columns.
-    pub fn under(&self, spec: TableSpec) -> Self {
+    pub fn under(&self, spec: TableSpec) -> Result<Self> {
         let mut decoder = self.clone();
         decoder.table.spec = spec;
-        decoder
+        decoder.with_reading()
     }
 
     /// A header or a mapping that does not fit is no record's fault.
     fn checked(self) -> Result<Self> {
         self.mapping.check(&self.table.spec)?;
         self.read_body([]).context("the columns of the records do not fit the table")?;
-        Ok(self)
+        self.with_reading()
+    }
+
+    fn with_reading(self) -> Result<Self> {
+        let Self { planner, table, mapping, .. } = &self;
+        let reading = match (self.format, mapping.envelope) {
+            (RecordFormat::Json | RecordFormat::Csv, _) if *mapping == Mapping::default() => {
+                Reading::Plain
+            }
+            (_, Some(envelope)) => {
+                Reading::Changes(Changes::new(planner, table, envelope, mapping)?.into())
+            }
+            _ => Reading::Staged(
+                Staging::new(planner, &table.spec, mapping.clone(), |_| true)?.into(),
+            ),
+        };
+        Ok(Self { reading: reading.into(), ..self })
+    }
+
+    /// Whether a record is read at all.
+    fn may_give_rows(&self, record: &ConsumerRecord) -> bool {
+        has_value(record) || record.value.is_none() && self.mapping.envelope.is_some()
     }
 
     /// Decodes some of these records. Gives nothing if their rows together would take too much memory.
@@ -165,7 +203,10 @@ impl Decoder {
     ) -> Result<Option<Decoded>> {
         self.mapping.check_is_known(&all[positions.clone()])?;
         let schemas = match &self.registry {
-            Some(registry) => registry.schemas_of(&all[positions.clone()]).await?,
+            Some(registry) => {
+                let read = all[positions.clone()].iter().filter(|it| self.may_give_rows(it));
+                registry.schemas_of(read.filter_map(schema_id).collect()).await?
+            }
             None => Schemas::new(),
         };
         spawn_blocking(move || self.decode_by(&schemas, &all[positions])).await?
@@ -174,10 +215,10 @@ impl Decoder {
     fn decode_by(&self, schemas: &Schemas, records: &[ConsumerRecord]) -> Result<Option<Decoded>> {
         let mut rejects = Vec::new();
         let mut valued = Cow::Borrowed(records);
-        if !records.iter().all(has_value) {
-            valued = records.iter().filter(|it| has_value(it)).cloned().collect();
+        if !records.iter().all(|it| self.may_give_rows(it)) {
+            valued = records.iter().filter(|it| self.may_give_rows(it)).cloned().collect();
         }
-        if self.table.key.is_some() {
+        if self.table.key.is_some() && self.mapping.envelope.is_none() {
             let reject =
                 |it: &ConsumerRecord| Reject { record: it.clone(), why: changes::TOMBSTONE.into() };
             rejects.extend(records.iter().filter(|it| it.value.is_none()).map(reject));
@@ -221,12 +262,12 @@ impl Decoder {
 
     /// The rows of all these records, or why they cannot be read together.
     fn read(&self, schemas: &Schemas, records: &[ConsumerRecord]) -> Result<RecordBatch, String> {
-        let read = || match self.format {
-            RecordFormat::Avro => self.read_avro(schemas, records),
-            RecordFormat::Json | RecordFormat::Csv if self.mapping == Mapping::default() => {
-                self.read_plain(records)
+        let read = || match &*self.reading {
+            Reading::Plain => self.read_plain(records),
+            Reading::Staged(staging) => {
+                rows_of(&self.table.spec, staging.read(self.format, schemas, records)?)
             }
-            _ => self.read_mapped(records),
+            Reading::Changes(changes) => changes.read(self.format, schemas, records),
         };
         // A library may answer a malformed record with a panic.
         let rows = catch_unwind(AssertUnwindSafe(read)).map_err(|_| "it is malformed")??;
@@ -254,41 +295,11 @@ impl Decoder {
             .ok_or_else(|| "they are not one row each".into())
     }
 
-    fn read_mapped(&self, records: &[ConsumerRecord]) -> Result<RecordBatch, String> {
-        let has_envelope = self.format == RecordFormat::Connect;
-        let rewriter = Rewriter { table: &self.table.spec, mapping: &self.mapping, has_envelope };
-        let lines = records
-            .iter()
-            .map(|it| rewriter.lines(it, self.text_of(it)))
-            .collect::<Result<String, _>>()?;
-        self.read_body([lines.as_bytes()])
-            .map_err(|error| reason(error, lines.lines().nth(1).is_none()))
-    }
-
-    fn read_avro(
-        &self,
-        schemas: &Schemas,
-        records: &[ConsumerRecord],
-    ) -> Result<RecordBatch, String> {
-        let (table, mut parts) = (&self.table.spec, Vec::new());
-        for alike in records.chunk_by(|one, next| avro::schema_id(one) == avro::schema_id(next)) {
-            let id =
-                avro::schema_id(&alike[0]).ok_or("it does not begin with the id of a schema")?;
-            let schema =
-                schemas.get(&id).ok_or_else(|| format!("the registry has no Avro schema {id}"))?;
-            let schema = Result::as_ref(schema)
-                .map_err(|why| format!("its schema {id} is not supported: {why}"))?;
-            let rows = avro::rows(alike, schema, table, &self.mapping)?;
-            parts.push(conform(table, &rows, 0).map_err(|error| error.message)?);
-        }
-        concat_batches(&table.arrow_schema(), &parts).map_err(|error| error.to_string())
-    }
-
     /// A record's value, without the line break that many producers put at its end. JSON describes itself, so the id
     /// of a registered schema is passed over.
     fn text_of<'a>(&self, record: &'a ConsumerRecord) -> &'a [u8] {
         let value = record.value.as_deref().unwrap_or_default();
-        let value = avro::framed(value)
+        let value = framed(value)
             .filter(|_| self.format != RecordFormat::Csv)
             .map_or(value, |(_, rest)| rest);
         value.strip_suffix(b"\n").unwrap_or(value)
@@ -325,7 +336,7 @@ fn as_lines(text: &[u8]) -> Option<Vec<u8>> {
 }
 
 /// An error's message, which need not say where in a single line it was found.
-fn reason(Error { message, .. }: Error, is_one_line: bool) -> String {
+pub fn reason(Error { message, .. }: Error, is_one_line: bool) -> String {
     match message.split_once("): ") {
         Some((_row_and_line, why)) if is_one_line => why.into(),
         _ => message,

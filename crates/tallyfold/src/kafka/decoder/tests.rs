@@ -2,7 +2,7 @@ use arrow::{array::AsArray, datatypes::Int32Type};
 use tallyfold_model::{Column, ColumnType};
 
 use super::*;
-use crate::kafka::mapping::field_named;
+use crate::kafka::{avro, mapping::field_named, registry::Schema};
 
 fn decoder(format: RecordFormat, columns: Option<Vec<String>>) -> Result<Decoder> {
     let n = Column { name: "n".into(), column_type: ColumnType::Int, nullable: false };
@@ -110,7 +110,7 @@ fn an_avro_value_is_read_as_its_schema_says_or_is_bad() {
         let fields =
             format!(r#"{{"name": "n", "type": "int"}}, {{"name": "note", "type": {kind}}}"#);
         let schema = format!(r#"{{"type": "record", "name": "R", "fields": [{fields}]}}"#);
-        let schemas = Schemas::from([(1, avro::Schema::new(1, schema).into())]);
+        let schemas = Schemas::from([(1, avro::Schema::new(1, schema).map(Schema::Avro).into())]);
         note_of(RecordFormat::Avro, &schemas, [b"\0\0\0\0\x01\x02", value].concat())
     };
     let serial = r#"{"type": "fixed", "name": "S", "size": 16}"#;
@@ -130,7 +130,8 @@ fn an_avro_value_is_read_as_its_schema_says_or_is_bad() {
 fn a_nested_field_under_another_name_makes_its_record_bad() {
     let schema = r#"{"type": "record", "name": "R", "fields": [{"name": "n", "type": "int"},
         {"name": "a", "type": {"type": "record", "name": "A", "fields": [{"name": "c", "type": "int"}]}}]}"#;
-    let schemas = Schemas::from([(1, avro::Schema::new(1, schema.into()).into())]);
+    let schemas =
+        Schemas::from([(1, avro::Schema::new(1, schema.into()).map(Schema::Avro).into())]);
     let refusal = |format, value: &'static [u8], ignore_extra_fields| {
         let fields = vec![field_named("note=a.b.text").unwrap()];
         let mapping = Mapping { fields, ignore_extra_fields, ..Mapping::default() };
@@ -193,14 +194,14 @@ fn mapped(fields: &[&str], avro_fields: Option<&str>, value: &[u8]) -> Result<St
     let schema = avro_fields.map(|rest| {
         let all = format!(r#"{{"name": "n", "type": "int"}}, {rest}"#);
         let schema = format!(r#"{{"type": "record", "name": "R", "fields": [{all}]}}"#);
-        (1, avro::Schema::new(1, schema).into())
+        (1, avro::Schema::new(1, schema).map(Schema::Avro).into())
     });
     let (format, head) = match avro_fields {
         Some(_) => (RecordFormat::Avro, &b"\0\0\0\0\x01\x02"[..]),
         None => (RecordFormat::Json, &b""[..]),
     };
     let record = ConsumerRecord::new("topic", 0, 0, None, Some([head, value].concat().into()));
-    let decoder = Decoder { mapping, ..decoder(format, None).unwrap() };
+    let decoder = Decoder { mapping, ..decoder(format, None).unwrap() }.checked().unwrap();
     let rows = decoder.read(&Schemas::from_iter(schema), &[record])?;
     Ok(rows.column(1).as_string::<i32>().value(0).into())
 }

@@ -1,0 +1,167 @@
+//! The step from records to columns, for every format that has named fields.
+//!
+//! The records are first read into a *staging table*, by the rules for any batch. It has the columns that take a field
+//! as it is, and a text for each field that a `--transform` reads. The transforms then compute the other columns.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use arrow::{
+    array::{ArrayRef, RecordBatch},
+    compute::{cast, concat_batches},
+    datatypes::DataType,
+};
+use krafka::ConsumerRecord;
+use tallyfold_ingest::{Format, check, conform};
+use tallyfold_model::{Column, ColumnType, TableSpec};
+use tallyfold_sql::{Formula, Planner};
+
+use super::{
+    avro,
+    decoder::{RecordFormat, reason},
+    json::Rewriter,
+    mapping::{LARGEST_ROWS_BYTES, Mapping, Source},
+    registry::{Schema, Schemas, framed, schema_id},
+};
+use crate::load::column_named;
+
+/// Values with the name of the table's column that they are for.
+pub type Columns = Vec<(String, ArrayRef)>;
+
+pub struct Staging {
+    table: TableSpec,
+    /// It fills the staging table.
+    mapping: Mapping,
+    transforms: Vec<(String, Formula)>,
+}
+
+impl Staging {
+    /// One for those of a table's columns that are `wanted`.
+    pub fn new(
+        planner: &Planner,
+        table: &TableSpec,
+        mut mapping: Mapping,
+        wanted: impl Fn(&str) -> bool,
+    ) -> Result<Self> {
+        let position = |name: &str| {
+            let column = column_named(table, name).filter(|it| wanted(&it.name))?;
+            table.columns.iter().position(|it| it == column)
+        };
+        mapping.fields.retain(|(name, _)| position(name).is_some());
+        let mut transforms = Vec::new();
+        for (name, sql) in std::mem::take(&mut mapping.transforms) {
+            let Some(at) = position(&name) else { continue };
+            let formula = Formula::new(planner, &sql, &table.type_name(at));
+            let formula = formula.with_context(|| format!("--transform {name}"))?;
+            transforms.push((table.columns[at].name.clone(), formula));
+        }
+
+        let mut staged = TableSpec::plain(&table.name, Vec::new());
+        for (at, column) in table.columns.iter().enumerate() {
+            if wanted(&column.name) && transforms.iter().all(|it| it.0 != column.name) {
+                staged.columns.push(column.clone());
+                staged.change_rules(staged.columns.len() - 1, |it| {
+                    (*it, it.place) = (table.rules(at).clone(), None);
+                });
+            }
+        }
+        for field in transforms.iter().flat_map(|(_, formula)| &formula.inputs) {
+            let name = input_name(field);
+            if !mapping.inputs.contains(&name) {
+                mapping.fields.push((name.clone(), Source::named(field)));
+                mapping.inputs.push(name.clone());
+                staged.columns.push(Column { name, column_type: ColumnType::Text, nullable: true });
+            }
+        }
+        mapping.check_unnest_is_read()?;
+        Ok(Self { table: staged, mapping, transforms })
+    }
+
+    /// The wanted columns of all these records' rows, or why they cannot be read together.
+    pub fn read(
+        &self,
+        format: RecordFormat,
+        schemas: &Schemas,
+        records: &[ConsumerRecord],
+    ) -> Result<Columns, String> {
+        let staged = match format {
+            RecordFormat::Avro => self.read_avro(schemas, records)?,
+            _ => self.read_json(format, schemas, records)?,
+        };
+        let names = self.table.columns.iter().map(|it| it.name.clone());
+        let mut columns = Vec::from_iter(names.zip(staged.columns().iter().cloned()));
+        columns.retain(|(name, _)| !self.mapping.inputs.contains(name));
+        for (name, formula) in &self.transforms {
+            let inputs = formula.inputs.iter().map(|it| staged[&input_name(it)].clone());
+            let values = formula.evaluate(inputs.collect(), staged.num_rows());
+            let mut values = values.map_err(|error| format!("--transform {name}: {error}"))?;
+            if matches!(values.data_type(), DataType::Time64(_)) {
+                values = cast(&values, &DataType::Utf8).map_err(|error| error.to_string())?;
+            }
+            columns.push((name.clone(), values));
+        }
+        Ok(columns)
+    }
+
+    fn read_json(
+        &self,
+        format: RecordFormat,
+        schemas: &Schemas,
+        records: &[ConsumerRecord],
+    ) -> Result<RecordBatch, String> {
+        let has_envelope = format == RecordFormat::Connect;
+        let rewriter = Rewriter { table: &self.table, mapping: &self.mapping, has_envelope };
+        let mut lines = String::new();
+        for record in records {
+            // JSON describes itself, so the id of a registered schema is passed over.
+            let value = record.value.as_deref().unwrap_or_default();
+            let text = framed(value).map_or(value, |(_, rest)| rest);
+            if format == RecordFormat::Protobuf {
+                let Schema::Protobuf(schema) = schema_of(record, schemas)? else {
+                    return Err("its schema is not one of Protobuf".into());
+                };
+                rewriter.push_lines(record, schema.json(text)?.as_bytes(), &mut lines)?;
+            } else {
+                rewriter.push_lines(record, text, &mut lines)?;
+            }
+        }
+        let is_one_line = lines.lines().nth(1).is_none();
+        check(&self.table, Format::Ndjson, &lines.into(), LARGEST_ROWS_BYTES)
+            .map_err(|error| reason(error, is_one_line))
+    }
+
+    fn read_avro(
+        &self,
+        schemas: &Schemas,
+        records: &[ConsumerRecord],
+    ) -> Result<RecordBatch, String> {
+        let mut parts = Vec::new();
+        for alike in records.chunk_by(|one, next| schema_id(one) == schema_id(next)) {
+            let Schema::Avro(schema) = schema_of(&alike[0], schemas)? else {
+                return Err("its schema is not one of Avro".into());
+            };
+            let rows = avro::rows(alike, schema, &self.table, &self.mapping)?;
+            parts.push(conform(&self.table, &rows, 0).map_err(|error| error.message)?);
+        }
+        concat_batches(&self.table.arrow_schema(), &parts).map_err(|error| error.to_string())
+    }
+}
+
+/// A table's rows from some of its columns. The others get their defaults.
+pub fn rows_of(table: &TableSpec, columns: Columns) -> Result<RecordBatch, String> {
+    let columns = columns.into_iter().map(|(name, values)| (name, values, true));
+    let rows = RecordBatch::try_from_iter_with_nullable(columns).map_err(|it| it.to_string())?;
+    conform(table, &rows, 0).map_err(|error| error.message)
+}
+
+/// What the staging table calls the text of a field. Errors quote it.
+fn input_name(field: &str) -> String {
+    format!("(the field {field})")
+}
+
+fn schema_of<'a>(record: &ConsumerRecord, schemas: &'a Schemas) -> Result<&'a Schema, String> {
+    let id = schema_id(record).ok_or("it does not begin with the id of a schema")?;
+    let schema = schemas.get(&id).ok_or_else(|| format!("the registry has no schema {id}"))?;
+    Result::as_ref(Arc::as_ref(schema))
+        .map_err(|why| format!("its schema {id} is not supported: {why}"))
+}
