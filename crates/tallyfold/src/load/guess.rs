@@ -52,7 +52,7 @@ pub fn columns(content: &Content, dialect: &Dialect) -> Result<Guesses> {
 
 /// Fails at a value that its column would change, and that would have made it text had it come earlier.
 pub fn require_numbers(piece: &Piece) -> Result<()> {
-    let Dialect { guessed_numbers, layout, format, .. } = &*piece.dialect;
+    let Dialect { guessed_numbers, layout, columns, format, .. } = &*piece.dialect;
     let guessed = |name: &str| guessed_numbers.iter().find(|it| it.name == name.to_lowercase());
     let require = |column: Option<&Column>, word: &str, is_json: bool| {
         let Some(Column { name, column_type, .. }) = column else { return Ok(()) };
@@ -77,12 +77,13 @@ pub fn require_numbers(piece: &Piece) -> Result<()> {
     match format {
         _ if guessed_numbers.is_empty() => {}
         Format::Csv => {
-            let columns = Vec::from_iter(layout.names.iter().map(|name| guessed(name)));
+            let columns = Vec::from_iter(columns.iter().map(|it| (guessed(&it.name), it.field)));
             let mut reader = CsvRecords::new(rows, layout.delimiter, layout.skips_spaces);
             let (mut line, mut fields) = (piece.places.start, Vec::new());
             // The piece's own check names a malformed row.
             while reader.read(&mut fields).unwrap_or(false) {
-                for (&column, field) in columns.iter().zip(&fields) {
+                for &(column, at) in &columns {
+                    let Some(field) = fields.get(at) else { continue };
                     require(
                         line,
                         column,

@@ -120,6 +120,12 @@ pub async fn run(mut args: Args) -> Result<()> {
     for input in [first].into_iter().chain(others) {
         let mut input = input?;
         input.find_dialect(&args.dialect, Some(&loader.table.spec))?;
+        if input.dialect.has_idle_zone(&loader.table.spec) {
+            eprintln!(
+                "{}: --zone changes nothing, since it has no TIMESTAMP; --join-time makes one of a date and a time of day",
+                input.shown
+            );
+        }
         input.allow_repeated_hours(&args.dialect, &loader.table)?;
         input.read_first_batch(&loader.table.spec)?;
         let (shown, dialect) = (input.shown.clone(), input.dialect.clone());

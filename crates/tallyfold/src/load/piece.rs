@@ -212,7 +212,11 @@ impl Piece {
 fn with_advice(refusal: anyhow::Error) -> anyhow::Error {
     const TIMES: &str =
         "--time-format says how times are written, and --null what stands for none.";
-    const ADVICE: [(&str, &str); 5] = [
+    const ADVICE: [(&str, &str); 6] = [
+        (
+            "has no column",
+            "--leave-out names the columns that are not loaded, and --join-time those with a date and a time of day.",
+        ),
         ("is not UTF-8", "--encoding names another encoding, such as windows-1252."),
         ("does not fit the type DATE", TIMES),
         ("does not fit the type TIMESTAMP", TIMES),

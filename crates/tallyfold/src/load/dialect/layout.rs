@@ -37,7 +37,7 @@ pub struct Args {
     #[arg(long, conflicts_with_all = ["no_header", "columns"])]
     header: bool,
     /// There is no header, and the fields are in the table's order
-    #[arg(long)]
+    #[arg(long, conflicts_with_all = ["leave_out", "joins"])]
     no_header: bool,
     /// There is no header, and the fields are these columns
     #[arg(long, value_name = "NAME,…", value_delimiter = ',')]

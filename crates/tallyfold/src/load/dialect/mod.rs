@@ -7,6 +7,7 @@
 //! A file that is a valid batch as it stands is read as that batch, unless a flag or its folder says
 //! otherwise, or it has [spans] of time or a spreadsheet's guards.
 
+mod choice;
 mod header;
 mod layout;
 pub mod numbers;
@@ -26,14 +27,15 @@ use parking_lot::Mutex;
 use tallyfold_ingest::parse_timestamp;
 use tallyfold_model::{Column, ColumnType, TableSpec};
 
-pub use self::{
-    layout::{INDEX, Layout},
-    rewrite::members,
-};
 use self::{
+    choice::{Choice, Chosen},
     numbers::{DecimalMark, Numbers},
     sample::{SAMPLE_BYTES, SampledColumn},
     times::{Times, WhichHour},
+};
+pub use self::{
+    layout::{INDEX, Layout},
+    rewrite::members,
 };
 use super::{
     content::{self, Content, Format},
@@ -53,6 +55,8 @@ pub struct Args {
     pub content: content::Args,
     #[command(flatten)]
     layout: layout::Args,
+    #[command(flatten)]
+    choice: Choice,
     /// Numbers are written like 1.234,5
     #[arg(long)]
     decimal_comma: bool,
@@ -93,6 +97,9 @@ pub struct Dialect {
     encoding: Option<&'static Encoding>,
     /// Only CSV has one of its own.
     pub layout: Layout,
+    choice: Choice,
+    /// What the fields of CSV become.
+    pub columns: Vec<Chosen>,
     /// Its `name=value` folders, but for those that name one of its own columns.
     pub folders: Vec<Folder>,
     /// The table's name for each column of a Parquet file, unless it is left out.
@@ -125,8 +132,14 @@ impl Dialect {
     ) -> Result<Self> {
         let (null_words, guessed_numbers) = (args.null_words.clone(), args.guessed_numbers.clone());
         let (units, duration_unit) = (args.units.clone(), args.duration_unit);
-        let mut dialect =
-            Self { null_words, guessed_numbers, units, duration_unit, ..Self::default() };
+        let mut dialect = Self {
+            null_words,
+            guessed_numbers,
+            units,
+            duration_unit,
+            choice: args.choice.clone(),
+            ..Self::default()
+        };
         let folders_beside = |own: &[String]| match path.filter(|_| !args.ignore_folders) {
             Some(path) => folders::of(path, own, table),
             None => Ok(Vec::new()),
@@ -138,7 +151,7 @@ impl Dialect {
                     "Parquet states its values; --decimal-comma, --null and --unit are for text"
                 );
                 dialect.format = Format::Parquet;
-                dialect.parquet_names = parquet::names(file, table)?;
+                dialect.parquet_names = args.choice.of_parquet(parquet::names(file, table)?)?;
                 if let Some(table) = table {
                     let sample = parquet::sample(file, &dialect)?;
                     dialect.times = Times::of(
@@ -166,7 +179,10 @@ impl Dialect {
                 if *format == Format::Csv {
                     // Which folders count is settled below, and so is any fault in them.
                     let folders = folders_beside(&[]).unwrap_or_default();
-                    dialect.layout = Layout::of(opening, &args.layout, table, &folders)?;
+                    let headed = table.map(|it| args.choice.with_fields(it));
+                    dialect.layout = Layout::of(opening, &args.layout, headed.as_ref(), &folders)?;
+                    args.choice.check(&dialect.layout.names)?;
+                    dialect.columns = args.choice.columns(&dialect.layout.names)?;
                 }
                 let sample = sample::columns(opening, SAMPLE_BYTES, &dialect);
                 let is_decoded = encoding.is_none() && str::from_utf8(opening).is_ok();
@@ -198,10 +214,18 @@ impl Dialect {
     /// The positions in a table of the columns that the file or its folders fill. NDJSON has no such
     /// list, since each of its rows names its own.
     pub fn given_columns(&self, table: &TableSpec) -> Option<Vec<usize>> {
-        let own = self.layout.names.iter().chain(self.parquet_names.iter().flatten());
+        let own = self.columns.iter().map(|it| &it.name).chain(self.parquet_names.iter().flatten());
         let names = own.chain(self.folder_columns().map(|folder| &folder.name));
         let positions = names.filter_map(|name| position_of(table, name));
         (self.format != Format::Ndjson).then(|| positions.collect())
+    }
+
+    /// Whether it has a `--zone`, and no column of the table that this could apply to.
+    pub fn has_idle_zone(&self, table: &TableSpec) -> bool {
+        let has_time = |given: Vec<usize>| {
+            given.iter().any(|&at| table.columns[at].column_type == ColumnType::Timestamp)
+        };
+        self.times.zone().is_some() && !self.given_columns(table).is_none_or(has_time)
     }
 
     /// Finds how numbers and times are written, from the columns that have them.
@@ -223,6 +247,7 @@ impl Dialect {
     /// Whether a flag or a folder may give a valid batch other values than it has by itself.
     pub fn overrides_batches(&self) -> bool {
         !self.layout.is_that_of_batches()
+            || !self.choice.takes_all()
             || self.has_open_times
             || self.folders.iter().any(|folder| folder.is_column)
             || matches!(self.numbers.mark, DecimalMark::Comma | DecimalMark::InDoubt)
@@ -377,12 +402,13 @@ impl fmt::Display for Dialect {
         let mut traits = vec![match self.format {
             Format::Csv => format!("CSV, {}", self.layout),
             Format::Ndjson => "NDJSON".into(),
-            Format::Parquet if self.parquet_names.contains(&None) => {
+            Format::Parquet if self.parquet_names.contains(&None) && self.choice.takes_all() => {
                 "Parquet, without its unnamed index".into()
             }
             Format::Parquet => "Parquet".into(),
         }];
         traits.extend(self.encoding.map(|it| it.name().into()));
+        traits.extend(self.choice.traits());
         traits.extend(self.numbers.to_tell().map(String::from));
         traits.extend(self.times.traits());
         let met = self.met_null_words.lock();

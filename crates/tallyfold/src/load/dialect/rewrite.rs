@@ -3,7 +3,7 @@
 //! Every row stays in its line, so that the check of the batch names the right one. What cannot be
 //! made sense of is passed on for that check to refuse.
 
-use std::fmt;
+use std::{borrow::Cow, fmt};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{
@@ -14,7 +14,7 @@ use serde_json::{json, value::RawValue};
 use tallyfold_ingest::CsvRecords;
 use tallyfold_model::TableSpec;
 
-use super::{Dialect, Field, layout::EmptyRows, times::WhichHour};
+use super::{Chosen, Dialect, Field, layout::EmptyRows, times::WhichHour};
 use crate::load::{folders::Folder, repeated_hour::HourAt};
 
 impl Dialect {
@@ -26,7 +26,11 @@ impl Dialect {
     pub fn csv_header(&self) -> Vec<u8> {
         let mut header = Vec::new();
         if !self.layout.names.is_empty() {
-            let names = self.layout.names.iter().chain(self.folder_columns().map(|it| &it.name));
+            let names = self
+                .columns
+                .iter()
+                .map(|it| &it.name)
+                .chain(self.folder_columns().map(|it| &it.name));
             names.for_each(|name| push_field(&mut header, Some(name)));
             end_row(&mut header);
         }
@@ -57,7 +61,7 @@ impl Dialect {
         hour_at: HourAt,
     ) -> Result<Vec<u8>> {
         let (names, width) = (&self.layout.names, self.layout.width());
-        let types = Vec::from_iter(names.iter().map(|name| Field::of(table, name)));
+        let types = Vec::from_iter(self.columns.iter().map(|it| Field::of(table, &it.name)));
         let mut reader = CsvRecords::new(rows, self.layout.delimiter, self.layout.skips_spaces);
         let (mut batch, mut fields) = (self.csv_header(), Vec::new());
         loop {
@@ -73,7 +77,7 @@ impl Dialect {
             }
             if self.skips(&rows[start..reader.bytes_read()]) {
                 // A batch of one column would take a blank line for a NULL.
-                batch.extend((names.len() + self.folder_columns().count() > 1).then_some(b'\n'));
+                batch.extend((types.len() + self.folder_columns().count() > 1).then_some(b'\n'));
                 continue;
             }
             ensure!(fields.len() >= names.len(), "{}: the row ends before it", place(fields.len()));
@@ -83,11 +87,14 @@ impl Dialect {
                 "line {line}: it has more fields than the header's {}",
                 names.len()
             );
-            for (at, (field, &to)) in fields.iter().zip(&types).enumerate() {
-                let respell =
-                    |it| self.respell(self.layout.unguarded(it), to, &|| hour_at(line, to.name));
-                let value = field.as_deref().map_or(Ok(None), respell);
-                push_field(&mut batch, value.with_context(|| place(at))?.as_deref());
+            let field = |at: usize| fields[at].as_deref().map(|it| self.layout.unguarded(it));
+            for (column, &to) in self.columns.iter().zip(&types) {
+                let place = || format!("line {line}: column {:?}", to.name);
+                let text =
+                    column.text(field, |it| self.is_given_as_null(it)).with_context(place)?;
+                let respell = |it| self.respell(it, to, &|| hour_at(line, to.name));
+                let value = text.as_deref().map_or(Ok(None), respell);
+                push_field(&mut batch, value.with_context(place)?.as_deref());
             }
             self.folder_columns().for_each(|it| push_field(&mut batch, it.spelled.as_deref()));
             end_row(&mut batch);
@@ -109,9 +116,11 @@ impl Dialect {
                 continue;
             };
             let mut written = Vec::new();
-            for (name, value) in members {
-                let value = self
-                    .respell_json(value.get(), Field::of(table, &name), &|| hour_at(line, &name));
+            for (name, value) in
+                self.chosen_members(members).with_context(|| format!("line {line}"))?
+            {
+                let value =
+                    self.respell_json(&value, Field::of(table, &name), &|| hour_at(line, &name));
                 let value = value.with_context(|| format!("line {line}: column {name:?}"))?;
                 written.push(format!("{}:{value}", json!(name)));
             }
@@ -120,6 +129,35 @@ impl Dialect {
             batch.extend(format!("{{{}}}\n", written.join(",")).bytes());
         }
         Ok(batch)
+    }
+
+    /// The names and the JSON of the columns that an object's members give.
+    pub(super) fn chosen_members<'a>(
+        &self,
+        members: Vec<(String, &'a RawValue)>,
+    ) -> Result<Vec<(String, Cow<'a, str>)>> {
+        if self.choice.takes_all() {
+            return Ok(members
+                .into_iter()
+                .map(|(name, value)| (name, value.get().into()))
+                .collect());
+        }
+        let field = |at: usize| Some(members[at].1.get().trim_matches('"'));
+        let member = |column: Chosen| {
+            let json = match column.clock {
+                None => members[column.field].1.get().into(),
+                // The parts are the insides of JSON's strings, and keep their escapes.
+                Some(_) => column
+                    .text(field, |it| self.is_given_as_null(it))?
+                    .map_or("null".into(), |it| format!("\"{it}\"").into()),
+            };
+            Ok((column.name, json))
+        };
+        self.choice
+            .columns(&Vec::from_iter(members.iter().map(|it| &it.0)))?
+            .into_iter()
+            .map(member)
+            .collect()
     }
 
     /// A column of text takes any JSON as it is written, and one of times takes a number in a format.

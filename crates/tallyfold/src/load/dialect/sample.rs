@@ -75,7 +75,7 @@ pub fn records(opening: &[u8], bytes: usize, layout: &super::Layout) -> Vec<Reco
 /// The columns within so many bytes, in the file's order.
 pub fn columns(opening: &[u8], bytes: usize, dialect: &Dialect) -> Vec<SampledColumn> {
     let empty = |name: &str| SampledColumn { name: name.into(), cells: Vec::new(), is_open: false };
-    let mut columns = Vec::from_iter(dialect.layout.names.iter().map(|name| empty(name)));
+    let mut columns = Vec::from_iter(dialect.columns.iter().map(|it| empty(&it.name)));
     if dialect.format == Format::Csv {
         let rows = records(opening, bytes, &dialect.layout);
         let is_open = !first_lines(opening, bytes).ends_with('\n');
@@ -84,9 +84,12 @@ pub fn columns(opening: &[u8], bytes: usize, dialect: &Dialect) -> Vec<SampledCo
         for Record { line, fields } in
             rows.take_while(|it| it.fields.len() == dialect.layout.width())
         {
-            for (column, text) in columns.iter_mut().zip(fields).filter(|(_, it)| !it.is_empty()) {
-                let text = dialect.without_unit(&text).into();
-                column.cells.push(Cell { line, text, is_json: false });
+            for (column, chosen) in columns.iter_mut().zip(&dialect.columns) {
+                let text = chosen.text(|at| Some(&*fields[at]), |it| dialect.is_given_as_null(it));
+                if let Some(text) = text.ok().flatten().filter(|it| !it.is_empty()) {
+                    let text = dialect.without_unit(&text).into();
+                    column.cells.push(Cell { line, text, is_json: false });
+                }
             }
         }
         if let Some(last) = columns.last_mut() {
@@ -95,14 +98,15 @@ pub fn columns(opening: &[u8], bytes: usize, dialect: &Dialect) -> Vec<SampledCo
         return columns;
     }
     for (line, object) in (1..).zip(first_lines(opening, bytes).lines()) {
-        for (name, value) in members(object.as_bytes()).unwrap_or_default() {
+        let members = members(object.as_bytes()).and_then(|it| dialect.chosen_members(it).ok());
+        for (name, value) in members.unwrap_or_default() {
             let column = match columns.iter().position(|column| column.name == name) {
                 Some(known) => &mut columns[known],
                 None => columns.push_mut(empty(&name)),
             };
-            column.cells.extend(match serde_json::from_str::<Option<String>>(value.get()) {
+            column.cells.extend(match serde_json::from_str::<Option<String>>(&value) {
                 Ok(text) => text.map(|text| Cell { line, text, is_json: false }),
-                Err(_) => Some(Cell { line, text: value.get().into(), is_json: true }),
+                Err(_) => Some(Cell { line, text: value.into(), is_json: true }),
             });
         }
     }

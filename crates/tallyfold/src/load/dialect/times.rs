@@ -185,6 +185,12 @@ impl Times {
                 bail!("the file's other dates do not show how {word:?} is meant; add {flags}");
             }
         };
+        let time = match time.split_once(' ').filter(|_| time.ends_with(['M', 'm'])) {
+            Some((date, clock)) => {
+                format!("{date} {}", self.respell_clock(clock.trim_ascii())).into()
+            }
+            None => time,
+        };
         self.in_zone(word, time, own_zone, to, hour)
     }
 
