@@ -6,6 +6,7 @@
 mod backup;
 mod cluster;
 mod connect;
+mod container;
 mod demo;
 mod http;
 mod kafka;

@@ -185,7 +185,7 @@ impl Default for Settings {
             threads: crate::cores().div_ceil(4).clamp(2, 8),
             cores: crate::cores(),
             max_batch_bytes: None,
-            memory_bytes: DEFAULT_MEMORY_BYTES,
+            memory_bytes: usual_memory_bytes(),
             upload_budget_bytes: None,
             ledger_tick_ms: tallyfold_ledger::Config::USUAL_TICK.as_millis() as u64,
             undrop_grace_ms: tallyfold_ledger::Config::USUAL_UNDROP_GRACE.as_millis() as u64,
@@ -209,6 +209,14 @@ impl Default for Settings {
             tether: None,
         }
     }
+}
+
+const LEAST_MEMORY_BYTES: usize = 256 << 20;
+
+/// Under a container's limit, a third is left for what is in no budget.
+fn usual_memory_bytes() -> usize {
+    let within_limit = crate::container::memory_limit_bytes().map_or(usize::MAX, |it| it / 3 * 2);
+    within_limit.clamp(LEAST_MEMORY_BYTES, DEFAULT_MEMORY_BYTES)
 }
 
 impl Args {
@@ -246,7 +254,10 @@ impl Settings {
             settings.max_batch_bytes() <= settings.upload_budget_bytes(),
             "max_batch_bytes must not be more than upload_budget_bytes"
         );
-        ensure!(settings.memory_bytes >= 256 << 20, "memory_bytes must be at least 256 MiB");
+        ensure!(
+            settings.memory_bytes >= LEAST_MEMORY_BYTES,
+            "memory_bytes must be at least 256 MiB"
+        );
         ensure!(settings.slice_bytes != Some(0), "slice_bytes must be at least 1");
         Ok(settings)
     }
@@ -393,7 +404,9 @@ mod tests {
             };
             match given {
                 Some(given) => assert_eq!(json!(given.parse::<toml::Value>().unwrap()), actual),
-                None => assert!(actual == Value::Null || ["threads", "cores"].contains(&&*name)),
+                None => assert!(
+                    actual == Value::Null || ["threads", "cores", "memory_bytes"].contains(&&*name)
+                ),
             }
         }
         assert!(documented.is_empty(), "there are no such settings: {documented:?}");
