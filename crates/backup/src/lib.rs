@@ -35,6 +35,7 @@ mod batch;
 mod completion;
 mod declarations;
 mod destination;
+mod download;
 mod earlier;
 mod gateway;
 mod hold;

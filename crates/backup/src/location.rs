@@ -88,7 +88,7 @@ impl Location {
     }
 
     /// A bucket's requests are repeated for as long as `outage`.
-    fn open_within(&self, outage: Duration) -> Result<Destination> {
+    pub(crate) fn open_within(&self, outage: Duration) -> Result<Destination> {
         let opened = match self.url.strip_prefix(S3_SCHEME) {
             Some(path) => {
                 let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));

@@ -10,6 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
+use tallyfold_backup::Location;
 use tallyfold_model::TableSpec;
 
 use super::{
@@ -70,7 +71,21 @@ pub fn is_stdin(path: &Path) -> bool {
     path.as_os_str() == "-"
 }
 
+pub fn is_in_bucket(path: &Path) -> bool {
+    path.starts_with("s3://")
+}
+
 impl Input {
+    /// As [`Self::open`], also for an object of a bucket. That is copied to a file, which lasts while it is open.
+    pub async fn fetch(path: &Path, args: &dialect::Args) -> Result<Self> {
+        if !is_in_bucket(path) {
+            return Self::open(path, args);
+        }
+        let (shown, folder) = (path.display().to_string(), tempfile::tempdir()?);
+        let copy = Location::of_argument(&shown)?.download_into(folder.path()).await?;
+        Ok(Self { shown: shown.clone(), ..Self::open(&copy, args).context(shown)? })
+    }
+
     /// Its rows can be read once its dialect has been [found](Self::find_dialect).
     pub fn open(path: &Path, args: &dialect::Args) -> Result<Self> {
         let own_path = (!is_stdin(path)).then(|| path.into());

@@ -33,10 +33,13 @@ mod stub;
 mod text;
 mod totals;
 
-use std::{cell::RefCell, collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    cell::RefCell, collections::BTreeMap, path::PathBuf, pin::pin, sync::Arc, time::Duration,
+};
 
 use anyhow::{Context, Result, bail};
 use arrow::array::RecordBatch;
+use futures::{StreamExt, stream};
 use indicatif::ProgressDrawTarget;
 use tallyfold_client::Gateways;
 use tallyfold_model::BatchId;
@@ -66,7 +69,7 @@ const MOST_JOBS: usize = 32;
 pub struct Args {
     /// The table to add to
     table: String,
-    /// CSV, NDJSON or Parquet, which may be packed with gzip or zstd; - is standard input
+    /// CSV, NDJSON or Parquet, which may be packed with gzip or zstd, or be s3://BUCKET/KEY; - is standard input
     #[arg(value_name = "FILE", default_value = "-")]
     files: Vec<PathBuf>,
     #[command(flatten)]
@@ -92,11 +95,13 @@ pub struct Args {
 pub async fn run(mut args: Args) -> Result<()> {
     let connection = Connection::new(&args.connect);
     // A misspelt name should not come to light after an hour.
-    for path in args.files.iter().filter(|path| !input::is_stdin(path)) {
+    for path in
+        args.files.iter().filter(|path| !input::is_stdin(path) && !input::is_in_bucket(path))
+    {
         path.metadata().with_context(|| format!("cannot read {}", path.display()))?;
     }
     let (first, others) = args.files.split_first().expect("there is a default");
-    let mut first = Input::open(first, &args.dialect)?;
+    let mut first = Input::fetch(first, &args.dialect).await?;
     let table = create::table(&connection, &args.table, &args.create, &args.dialect, &mut first);
     let table = Arc::new(table.await?);
     args.dialect.guessed_numbers =
@@ -116,8 +121,9 @@ pub async fn run(mut args: Args) -> Result<()> {
     };
     // Each file must be read after the listing, or a rival's rows would look like rows that it has lost.
     let first = first.reopened_if_grown(&args.dialect);
-    let others = others.iter().map(|path| Input::open(path, &args.dialect));
-    for input in [first].into_iter().chain(others) {
+    let others = stream::iter(others).then(|path| Input::fetch(path, &args.dialect));
+    let mut inputs = pin!(stream::iter([first]).chain(others));
+    while let Some(input) = inputs.next().await {
         let mut input = input?;
         input.find_dialect(&args.dialect, Some(&loader.table.spec))?;
         if input.dialect.has_idle_zone(&loader.table.spec) {
