@@ -379,7 +379,7 @@ fn zone_named(words: &[&str]) -> Result<SessionZone> {
     })
 }
 
-fn on_or_off(name: &str, value: &str) -> Result<String> {
+pub fn on_or_off(name: &str, value: &str) -> Result<String> {
     match value.to_lowercase().as_str() {
         "on" | "true" | "t" | "yes" | "y" | "1" => Ok("on".into()),
         "off" | "false" | "f" | "no" | "n" | "0" => Ok("off".into()),

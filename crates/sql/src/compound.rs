@@ -8,7 +8,7 @@ use datafusion::{
     error::Result,
     sql::sqlparser::ast::{self, CreateTableLikeKind, ObjectType},
 };
-use tallyfold_model::{Catalog, ColumnType, Right, time::SessionZone};
+use tallyfold_model::{Catalog, ColumnDefault, ColumnType, Right, time::SessionZone};
 
 use crate::{
     Clock, Planner, Statement,
@@ -60,20 +60,7 @@ pub(crate) fn create_table(
             )
         }
         (None, Some(CreateTableLikeKind::Parenthesized(like))) if create.columns.is_empty() => {
-            let pattern = &catalog.table(&relation_name(&like.name, catalog)?).map_err(carry)?.spec;
-            let has_defaults = like.defaults == Some(ast::CreateTableLikeDefaults::Including);
-            let declared = pattern.shown().into_iter().map(|(at, column)| {
-                let constraint = if pattern.takes_null(at) { "" } else { " NOT NULL" };
-                let is_real =
-                    column.column_type == ColumnType::Double && !pattern.rules(at).is_double;
-                let default = if has_defaults { default_sql(pattern, at) } else { "NULL".into() };
-                format!(
-                    "{} {}{constraint} DEFAULT {default}",
-                    quoted_name(&column.name),
-                    if is_real { "REAL".into() } else { pattern.type_name(at) }
-                )
-            });
-            (declared.collect(), None)
+            (declarations_like(like, catalog)?, None)
         }
         _ => {
             return Err(bad_sql(
@@ -87,8 +74,45 @@ pub(crate) fn create_table(
         unreachable!("it is a CREATE TABLE")
     };
     create.columns = listed.columns;
+    create.constraints.extend(listed.constraints);
     let parts = [sql_of(&ast::Statement::CreateTable(create))].into_iter().chain(insert);
     Ok(Statement::Several(Right::Admin, parts.collect()))
+}
+
+/// The columns of another table, and after `INCLUDING ALL` its checks and its key.
+fn declarations_like(mut like: ast::CreateTableLike, catalog: &Catalog) -> Result<Vec<String>> {
+    let has_all = like.name.0.pop_if(|last| last.to_string() == syntax::INCLUDING_ALL).is_some();
+    let has_defaults = like.defaults == Some(ast::CreateTableLikeDefaults::Including);
+    let pattern = &catalog.table(&relation_name(&like.name, catalog)?).map_err(carry)?.spec;
+    let mut rules = pattern.shown().into_iter().map(|(at, _)| pattern.rules(at));
+    if has_all && rules.any(|it| it.default == Some(ColumnDefault::Serial)) {
+        return Err(unsupported(
+            "two tables cannot share the numbers of a SERIAL; leave out \"INCLUDING\"",
+        ));
+    }
+    if has_all && pattern.primary_key.as_ref().is_some_and(|key| key.version_column.is_some()) {
+        return Err(unsupported(
+            "\"INCLUDING\" ALL would lose the key's version column; declare the table in full",
+        ));
+    }
+    let name = |at: usize| quoted_name(&pattern.columns[at].name);
+    let columns = pattern.shown().into_iter().map(|(at, column)| {
+        let constraint = if pattern.takes_null(at) { "" } else { " NOT NULL" };
+        let default = if has_defaults { default_sql(pattern, at) } else { "NULL".into() };
+        let is_real = column.column_type == ColumnType::Double && !pattern.rules(at).is_double;
+        let of_type = if is_real { "REAL".into() } else { pattern.type_name(at) };
+        format!("{} {of_type}{constraint} DEFAULT {default}", name(at))
+    });
+    let checks = pattern.declared.checks.iter();
+    let checks =
+        checks.map(|(name, check)| format!("CONSTRAINT {} CHECK ({check})", quoted_name(name)));
+    let key = pattern.primary_key.iter().map(|key| {
+        format!(
+            "PRIMARY KEY ({})",
+            Vec::from_iter(key.columns.iter().copied().map(name)).join(", ")
+        )
+    });
+    Ok(columns.chain(checks.chain(key).filter(|_| has_all)).collect())
 }
 
 /// The types that a table is to have for a query's columns. Fails if a table could hold one only with another meaning.

@@ -20,7 +20,7 @@ use crate::{
 const LINEAR_FUNCTIONS: &str = "ascii bit_length btrim calendar_bucket cast character_length chr \
     contains date_part date_trunc ends_with extract initcap instant_as_text instant_in_zone left lower ltrim \
     key_range md5 numeric octet_length parse_in_zone parse_wall_clock reverse right rtrim shift_in_zone \
-    seeded_hash split_part starts_with strpos substr text_in_zone timezone to_char to_hex upper zoned_bucket";
+    seeded_hash split_part starts_with strpos substr text_in_zone timezone to_char to_char_in_zone to_hex upper zoned_bucket";
 /// Functions whose result is at most all their arguments together.
 const JOINING_FUNCTIONS: [&str; 5] = ["||", "concat", "greatest", "least", "struct"];
 /// A character may become three times as long in upper case.

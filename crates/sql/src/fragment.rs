@@ -13,7 +13,7 @@ use datafusion::{
     },
     logical_expr::{Expr, ExprSchemable, lit},
 };
-use tallyfold_model::{Result, Table, TableId, without_seed};
+use tallyfold_model::{Code, Error, Result, Table, TableId, TableSpec, Version, without_seed};
 use tallyfold_summary::Statistic;
 
 use crate::{
@@ -135,6 +135,22 @@ impl Fragment {
             Shape::Stream(stream) => stream.expressions_mut().collect(),
         };
         self.filter.iter_mut().chain(shaped).collect()
+    }
+
+    /// Fails if it computes something that a node of the cluster's version may not know.
+    pub(crate) fn require_known_to(&self, version: Version, table: &TableSpec) -> Result<()> {
+        if version >= Version::V12 {
+            return Ok(());
+        }
+        let schema = DFSchema::try_from(table.arrow_schema()).map_err(crate::error_of)?;
+        let is_new = |node: &Expr| Ok(crate::scalar::is_since_version_12(node, &schema));
+        match self.expressions().any(|it| it.exists(is_new).unwrap_or(true)) {
+            true => Err(Error::new(
+                Code::Unsupported,
+                "this function of a table's rows needs `tallyfold cluster finalize`",
+            )),
+            false => Ok(()),
+        }
     }
 
     /// Gives it the buckets of time that a node of version 11 derives from the same text.

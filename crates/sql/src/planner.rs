@@ -338,7 +338,11 @@ impl Planner {
                 );
                 let query = syntax::parse_query(&select)?;
                 check_view_in_zone(&select, catalog, clock, true)?;
-                let table = ddl::view_fragment(typed(query, catalog, None)?)?.table;
+                let fragment = ddl::view_fragment(typed(query, catalog, None)?)?;
+                let table = fragment.table;
+                fragment
+                    .require_known_to(clock.version, &catalog.tables[&table].spec)
+                    .map_err(crate::error::carry)?;
                 if [&name, &catalog.tables[&table].spec.name]
                     .iter()
                     .any(|it| TemporarySchema::of(it).is_some())

@@ -111,6 +111,16 @@ impl Zone {
         timestamp(timestamp(instant)? + micros(offset))
     }
 
+    /// What the zone is called at an instant, such as `CEST`. Of the fixed offsets, only UTC has a name.
+    pub fn abbreviation_at(&self, instant: i64) -> Option<String> {
+        match &self.0 {
+            Rules::Fixed(offset) => (*offset == Offset::UTC).then(|| "UTC".into()),
+            Rules::Changing(zone) => {
+                Some(zone.to_offset_info(with_the_same_rules(instant)?).abbreviation().into())
+            }
+        }
+    }
+
     /// When the zone's clocks show a time. Around a change of the clocks there are two readings,
     /// and PostgreSQL takes the later: a skipped 02:30 is 03:30, and a repeated one is the second.
     pub fn instant_of(&self, wall_clock: i64) -> Option<i64> {

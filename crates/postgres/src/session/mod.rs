@@ -5,6 +5,7 @@ mod copy;
 mod cursors;
 mod instants;
 mod prepared;
+mod set_config;
 mod syntax;
 mod temporary;
 
@@ -19,6 +20,7 @@ use tallyfold_sql::{Fact, OutputColumn, has_returning, query_keyword, words, wri
 use tokio::time::Instant;
 
 pub use self::cursors::Cursor;
+use self::set_config::SetConfig;
 use crate::{
     Door,
     link::Link,
@@ -166,6 +168,9 @@ impl Session {
         if let ["create" | "discard", ..] = words[..] {
             Box::pin(self.prepare_temporary(link, &words)).await?;
         }
+        if let Some(call) = SetConfig::parse(sql)? {
+            return self.set_config(&call);
+        }
         if let Some(rows) = self.command(&words)? {
             return Ok(rows);
         }
@@ -277,6 +282,9 @@ impl Session {
         let sql = prepared.as_deref().unwrap_or(sql);
         match words_of_command(sql)?.first().map(String::as_str) {
             Some("show" | "fetch") => Ok(self.run(link, sql, original).await?.columns),
+            _ if SetConfig::parse(sql)?.is_some() => {
+                Ok(vec![OutputColumn::of_text(set_config::NAME)])
+            }
             _ if !is_query(sql)? && !is_returning(sql)? => Ok(Vec::new()),
             _ => {
                 let caller = Caller {
@@ -383,7 +391,7 @@ fn all_settings(settings: &Settings, last: &Option<Facts>) -> Vec<(String, Strin
 /// What PostgreSQL calls a statement that gives no rows.
 fn tag_of(words: &[&str]) -> String {
     let length = match words {
-        ["insert" | "update" | "delete" | "merge" | "analyze", ..] => 1,
+        ["insert" | "update" | "delete" | "merge" | "analyze" | "vacuum", ..] => 1,
         ["truncate", ..] => return "TRUNCATE TABLE".into(),
         ["comment", ..] => 1,
         [

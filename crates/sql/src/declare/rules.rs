@@ -175,7 +175,8 @@ pub(super) fn condition(condition: &Expr, table: &TableSpec, clock: Clock) -> Re
     }
     let (select, catalog) = query_of_breaches(&text, table);
     check_conversions(&Names::of_view(&catalog, None).plan(syntax::parse_query(&select)?)?)?;
-    view_fragment(typed(syntax::parse_query(&select)?, &catalog, None)?)?;
+    let fragment = view_fragment(typed(syntax::parse_query(&select)?, &catalog, None)?)?;
+    fragment.require_known_to(clock.version, table).map_err(carry)?;
     check_view_in_zone(&select, &catalog, clock, true).map(|()| text)
 }
 

@@ -15,8 +15,7 @@ use datafusion::{
     common::DFSchema,
     error::Result,
     logical_expr::{
-        BinaryExpr, Distinct, Expr, FetchType, LogicalPlan, Operator, Projection, SkipType,
-        SortExpr, lit, when,
+        BinaryExpr, Distinct, Expr, FetchType, LogicalPlan, Operator, SkipType, SortExpr, lit, when,
     },
 };
 
@@ -70,8 +69,7 @@ impl FirstMatches {
         let Peeled { rows, conditions, values } = below;
         let own_names = rows.schema().clone();
         let columns = columns_of(&own_names).into_iter().chain([lit(true)]);
-        let columns = columns.map(|column| column.alias(names.next())).collect();
-        let rows = LogicalPlan::Projection(Projection::try_new(columns, Arc::new(rows))?);
+        let rows = names.project(columns.collect(), rows)?;
         let columns = columns_of(rows.schema());
         let inner = |expr| with_our_casts(substitute(expr, &own_names, &columns)?);
         let limited = values.into_iter().map(inner).collect::<Result<Vec<_>>>()?;

@@ -2,7 +2,9 @@
 
 use datafusion::{
     error::Result,
-    logical_expr::{Expr, ExprFunctionExt, LogicalPlan, SortExpr, Window, WindowFrame, ident},
+    logical_expr::{
+        Expr, ExprFunctionExt, LogicalPlan, Projection, SortExpr, Window, WindowFrame, ident,
+    },
 };
 
 use crate::{names::FUNCTIONS, typing::Typer};
@@ -15,6 +17,12 @@ impl Names {
     pub(super) fn next(&mut self) -> String {
         self.0 += 1;
         format!("\0hidden {}", self.0)
+    }
+
+    /// Some values of each row, under such names.
+    pub(super) fn project(&mut self, values: Vec<Expr>, rows: LogicalPlan) -> Result<LogicalPlan> {
+        let columns = values.into_iter().map(|value| value.alias(self.next())).collect();
+        Projection::try_new(columns, rows.into()).map(LogicalPlan::Projection)
     }
 
     /// Adds the result of a window function to some rows, and gives its column.

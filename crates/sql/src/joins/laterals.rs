@@ -1,5 +1,6 @@
 //! Finds the subqueries that read an outer row in ways that DataFusion cannot turn into joins: those
-//! that take [its first matches](super::first_matches), and those that [make rows of it](super::row_functions).
+//! that take [its first matches](super::first_matches), [aggregate a range of them](super::totals), or
+//! [make rows of it](super::row_functions).
 
 use std::sync::Arc;
 
@@ -13,10 +14,11 @@ use datafusion::{
 
 use super::{
     asof::nearest_match,
-    expressions::{columns_of, conjuncts, has_subquery, substitute},
+    expressions::{any_node, columns_of, conjuncts, filtered, has_subquery, substitute},
     first_matches::{FirstMatches, has_sort},
     hidden::Names,
     row_functions,
+    totals::Totals,
 };
 use crate::{cut::position, subquery::lateral, typing::renamed};
 
@@ -52,17 +54,29 @@ fn lateral_join(join: &Join, names: &mut Names) -> Result<Option<LogicalPlan>> {
     let subquery =
         lateral(&join.right).filter(|_| keeps_unmatched || join.join_type == JoinType::Inner);
     let Some(subquery) = subquery else { return Ok(None) };
-    let Some(mut first) = FirstMatches::of(subquery, &join.left, names)? else { return Ok(None) };
     let keys = join.on.iter().map(|(left, right)| left.clone().eq(right.clone()));
-    for condition in keys.chain(join.filter.clone().into_iter().flat_map(conjuncts)) {
+    let on = Vec::from_iter(keys.chain(join.filter.clone().into_iter().flat_map(conjuncts)));
+    let left = LogicalPlan::clone(&join.left);
+    let named = |joined, values| {
+        renamed([columns_of(join.left.schema()), values].concat(), Arc::new(joined), &join.schema)
+    };
+    // An aggregate has one row for each outer row, so only `ON` could leave one unmatched.
+    if (on.is_empty() || !keeps_unmatched)
+        && let Some(totals) = Totals::of(subquery, &left, names)?
+    {
+        return filtered(named(totals.joined_to(left)?, totals.values)?, on).map(Some);
+    }
+    let Some(mut first) = FirstMatches::of(subquery, &left, names)? else { return Ok(None) };
+    for condition in on {
         first.afterwards.push(substitute(condition, join.right.schema(), &first.values)?);
     }
-    let left = LogicalPlan::clone(&join.left);
-    let Some((joined, values)) = first.joined_to(left, keeps_unmatched, names)? else {
-        return Ok(None);
-    };
-    let columns = [columns_of(join.left.schema()), values].concat();
-    renamed(columns, Arc::new(joined), &join.schema).map(Some)
+    let joined = first.joined_to(left, keeps_unmatched, names)?;
+    joined.map(|(joined, values)| named(joined, values)).transpose()
+}
+
+fn is_conditional(node: &Expr) -> bool {
+    matches!(node, Expr::Case(_))
+        || matches!(node, Expr::BinaryExpr(it) if it.op.is_logic_operator())
 }
 
 /// Works out a window's keys that have subqueries once, below its functions. With a copy each, they would
@@ -95,13 +109,16 @@ fn with_shared_keys(window: &Window, names: &mut Names) -> Result<Option<Logical
 /// Joins each such subquery in a step's expressions to the step's input.
 fn with_values_joined(step: LogicalPlan, names: &mut Names) -> Result<Transformed<LogicalPlan>> {
     let (schema, kept_names) = (step.schema().clone(), NamePreserver::new(&step));
-    let mut input = step.inputs()[0].clone();
+    let outer = step.inputs()[0].clone();
+    let mut input = outer.clone();
     let step = step.map_expressions(|expr| {
         // A join would lose the order of sorted rows.
         if !has_subquery(&expr) || matches!(expr, Expr::GroupingSet(_)) || has_sort(&input) {
             return Ok(Transformed::no(expr));
         }
         let name = kept_names.save(&expr);
+        // A join works a subquery out also for the rows that a condition keeps it from.
+        let is_guarded = any_node(&expr, |it| is_conditional(it) && has_subquery(it));
         let expr = expr.transform_up(|node| {
             if let Expr::ScalarSubquery(value) = &node
                 && let Some(first @ FirstMatches { count: 1, .. }) =
@@ -110,6 +127,13 @@ fn with_values_joined(step: LogicalPlan, names: &mut Names) -> Result<Transforme
             {
                 input = joined;
                 return Ok(Transformed::yes(values.swap_remove(0)));
+            }
+            if let Expr::ScalarSubquery(value) = &node
+                && let Some(mut totals) = Totals::of(&value.subquery, &outer, names)?
+                && !(totals.may_fail && is_guarded)
+            {
+                input = totals.joined_to(input.clone())?;
+                return Ok(Transformed::yes(totals.values.swap_remove(0)));
             }
             Ok(Transformed::no(node))
         })?;

@@ -33,6 +33,7 @@ mod pushdown;
 mod row_functions;
 mod size;
 mod subqueries;
+mod totals;
 
 pub(crate) use self::{
     combine::combine,

@@ -87,20 +87,25 @@ fn join_filtered_first(mut join: Join, mut conditions: Vec<Expr>) -> Result<Logi
 /// The same rows as the join, if its right side is such a subquery.
 pub(super) fn applied(join: &Join, names: &mut Names) -> Result<Option<LogicalPlan>> {
     let outer = join.left.schema();
+    let keys = join.on.iter().map(|(left, right)| left.clone().eq(right.clone()));
+    let conditions =
+        Vec::from_iter(keys.chain(join.filter.clone().into_iter().flat_map(conjuncts)));
     let subquery = lateral(&join.right).filter(|subquery| {
-        join.join_type == JoinType::Inner
+        let always_matches = conditions.is_empty() && !has_unnest(subquery);
+        (join.join_type == JoinType::Inner || join.join_type == JoinType::Left && always_matches)
             && is_correlated(subquery)
             && !is_correlated(&join.left)
             && outer_columns(subquery).iter().all(|column| outer.has_column(column))
     });
     let Some(subquery) = subquery else { return Ok(None) };
-    let hidden = columns_of(outer).into_iter().map(|column| column.alias(names.next())).collect();
-    let rows = LogicalPlan::Projection(Projection::try_new(hidden, join.left.clone())?);
+    let rows = names.project(columns_of(outer), LogicalPlan::clone(&join.left))?;
     let Some(rows) = grafted(subquery, &rows, outer)? else { return Ok(None) };
-    let keys = join.on.iter().map(|(left, right)| left.clone().eq(right.clone()));
-    let conditions = keys.chain(join.filter.clone().into_iter().flat_map(conjuncts)).collect();
     filtered(renamed(columns_of(rows.schema()), Arc::new(rows), &join.schema)?, conditions)
         .map(Some)
+}
+
+fn has_unnest(plan: &LogicalPlan) -> bool {
+    plan.exists(|step| Ok(matches!(step, LogicalPlan::Unnest(_)))).unwrap_or(true)
 }
 
 /// The step over `rows` in the place of its one empty row, with their columns before its own. They are

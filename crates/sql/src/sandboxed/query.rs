@@ -404,6 +404,10 @@ async fn decoded(
     let is_slow = Fragment::is_slow_to_decode(fragments.iter().map(Bytes::len).sum());
     let decoded = fragments.iter().map(|bytes| {
         let mut fragment = wire::decode(bytes, &catalog.catalog)?;
+        fragment.require_known_to(
+            source.clock.version,
+            &catalog.catalog.tables[&fragment.table].spec,
+        )?;
         if source.clock.version < Version::V12 {
             fragment.keep_to_version_11();
         }

@@ -7,7 +7,8 @@ use arrow::{
     compute::binary,
     datatypes::{
         DataType, Date32Type, Decimal128Type, Float64Type, Int32Type, Int64Type,
-        IntervalMonthDayNanoType as Interval, TimestampMicrosecondType as Timestamp,
+        IntervalMonthDayNanoType as Interval, Time64MicrosecondType as Time,
+        TimestampMicrosecondType as Timestamp,
     },
     error::ArrowError,
 };
@@ -18,7 +19,7 @@ use super::{
 };
 use crate::{
     error::overflow,
-    types::{self, INTERVAL, MOST_DIGITS, TIMESTAMP, common, digits, type_name},
+    types::{self, INTERVAL, MOST_DIGITS, TIME, TIMESTAMP, common, digits, type_name},
 };
 
 #[derive(Clone, Copy, PartialEq)]
@@ -56,7 +57,7 @@ fn typed(op: Op, given: &[DataType]) -> Option<Typed> {
     let beside = |other: &DataType| match (other, op) {
         (Null | Utf8, _) => Int32,
         (DataType::Interval(_), Op::Multiply | Op::Divide) => Float64,
-        (Date32 | DataType::Timestamp(..), Op::Add) => INTERVAL,
+        (Date32 | DataType::Timestamp(..) | &TIME, Op::Add) => INTERVAL,
         _ => other.clone(),
     };
     let left = &if matches!(left, Null | Utf8) { beside(right) } else { left.clone() };
@@ -70,10 +71,14 @@ fn typed(op: Op, given: &[DataType]) -> Option<Typed> {
         _ if is_time(left) && is_time(right) && op == Op::Subtract => {
             ([TIMESTAMP, TIMESTAMP], INTERVAL)
         }
-        _ if is_time(left) && *right == INTERVAL && adds => ([TIMESTAMP, INTERVAL], TIMESTAMP),
-        _ if *left == INTERVAL && is_time(right) && op == Op::Add => {
+        // A time of day is computed with as the interval since midnight.
+        (_, &(INTERVAL | TIME)) if is_time(left) && adds => ([TIMESTAMP, INTERVAL], TIMESTAMP),
+        (&(INTERVAL | TIME), _) if is_time(right) && op == Op::Add => {
             ([INTERVAL, TIMESTAMP], TIMESTAMP)
         }
+        (&TIME, &TIME) if op == Op::Subtract => ([TIME, TIME], INTERVAL),
+        (&TIME, &INTERVAL) if adds => ([INTERVAL, INTERVAL], TIME),
+        (&INTERVAL, &TIME) if op == Op::Add => ([INTERVAL, INTERVAL], TIME),
         _ if *left == INTERVAL && *right == INTERVAL && adds => ([INTERVAL, INTERVAL], INTERVAL),
         _ if *left == INTERVAL && right.is_numeric() && !adds && op != Op::Modulo => {
             ([INTERVAL, Float64], INTERVAL)
@@ -233,6 +238,12 @@ fn times(op: Op, call: &Call) -> Evaluated {
         (_, DataType::Timestamp(..)) => {
             call.zip::<Interval, Timestamp, Timestamp>(|by, time| calendar::shift(time, by, sign))
         }
+        (&TIME, &TIME) => {
+            call.zip::<Time, Time, Interval>(|a, b| Ok(Interval::make_value(0, 0, (a - b) * 1000)))
+        }
+        _ if call.result == TIME => call.zip::<Interval, Interval, Time>(|a, b| {
+            Ok((a.nanoseconds / 1000 + sign * (b.nanoseconds / 1000)).rem_euclid(calendar::DAY))
+        }),
         _ => call.zip::<Interval, Interval, Interval>(|a, b| {
             let result = if op == Op::Add { a.checked_add(b) } else { a.checked_sub(b) };
             result.ok_or_else(|| overflow("INTERVAL"))

@@ -4,13 +4,13 @@ use std::{cmp::Ordering, sync::Arc};
 
 use arrow::{
     array::{
-        Array, ArrayRef, AsArray, BooleanArray, Int64Array, ListArray, make_comparator,
+        Array, ArrayRef, AsArray, BooleanArray, Int32Array, Int64Array, ListArray, make_comparator,
         new_empty_array,
     },
     buffer::OffsetBuffer,
     compute::{SortOptions, cast, concat},
     datatypes::{
-        DataType::{self, Boolean, Int64, List, Utf8},
+        DataType::{self, Boolean, Int32, Int64, List, Utf8},
         Int64Type, IntervalMonthDayNanoType, TimestampMicrosecondType,
     },
 };
@@ -63,6 +63,26 @@ pub(super) const BUILTINS: &[Builtin] = &[
     },
 ];
 
+/// `array_position`, with the operands of `is_among`.
+pub(super) const POSITION: &[Builtin] = &[Builtin {
+    name: "position_among",
+    types: |given, _| matches!(given, [List(_), List(_)]).then(|| (given.to_vec(), Int32)),
+    kernel: |call| {
+        call.by_row::<Int32Array, _>(|row| {
+            let Some((sought, listed)) = items(call, 0, row).zip(items(call, 1, row)) else {
+                return Ok(None);
+            };
+            Ok(find(&sought, &listed)?.map(|at| at as i32 + 1))
+        })
+    },
+}];
+
+/// Where the one item that is sought is first listed. NULL is found like any value.
+fn find(sought: &ArrayRef, listed: &ArrayRef) -> Evaluated<Option<usize>> {
+    let order = make_comparator(sought, listed, SortOptions::default())?;
+    Ok((0..listed.len()).find(|&at| !sought.is_empty() && order(0, at) == Ordering::Equal))
+}
+
 /// The items of an operand's array in a row, unless that is NULL.
 fn items(call: &Call, at: usize, row: usize) -> Option<ArrayRef> {
     let (arrays, position) = call.cell(at, row);
@@ -92,8 +112,7 @@ fn is_among(call: &Call, row: usize) -> Evaluated<Option<bool>> {
     if listed.is_empty() || sought.logical_null_count() == sought.len() {
         return Ok(listed.is_empty().then_some(false));
     }
-    let order = make_comparator(&sought, &listed, SortOptions::default())?;
-    let is_found = (0..listed.len()).any(|at| order(0, at) == Ordering::Equal);
+    let is_found = find(&sought, &listed)?.is_some();
     Ok((is_found || listed.logical_null_count() == 0).then_some(is_found))
 }
 

@@ -82,6 +82,7 @@ fn is_possible(from: &DataType, to: &DataType) -> bool {
     match (from, to) {
         (DataType::Null | DataType::Utf8, DataType::List(_)) | (_, DataType::Utf8) => true,
         (DataType::List(from), DataType::List(to)) => is_possible(from.data_type(), to.data_type()),
+        (&TIME, &INTERVAL) | (&INTERVAL, &TIME) => true,
         (_, DataType::List(_)) => false,
         (_, DataType::Binary) if from.is_numeric() => false,
         _ => can_cast_types(from, to) && !mixes_kinds(from, to) && !mixes_kinds(to, from),
@@ -154,6 +155,16 @@ pub(crate) fn convert(values: &ArrayRef, to: &DataType) -> Evaluated {
         (Date32, to) if *to == TIMESTAMP => {
             map::<Date32Type, TimestampMicrosecondType>(values, to, |days| {
                 calendar::timestamp(i128::from(days) * i128::from(TimeSpan::MICROS_PER_DAY))
+            })
+        }
+        (&TIME, &INTERVAL) => {
+            map::<Time64MicrosecondType, IntervalMonthDayNanoType>(values, to, |micros| {
+                Ok(IntervalMonthDayNanoType::make_value(0, 0, micros * 1000))
+            })
+        }
+        (&INTERVAL, &TIME) => {
+            map::<IntervalMonthDayNanoType, Time64MicrosecondType>(values, to, |interval| {
+                Ok((interval.nanoseconds / 1000).rem_euclid(calendar::DAY))
             })
         }
         _ => by_arrow(values, to),

@@ -13,17 +13,14 @@ use arrow::{
     },
     error::ArrowError,
 };
-use chrono::Datelike;
 
 use super::{
     Builtin, Call, Evaluated,
-    calendar::civil,
     cast::by_arrow,
     convert, output_text, takes,
-    time::{interval, text},
+    time::{interval, text, to_char::to_char},
 };
 use crate::{
-    error::bad_value,
     spelling,
     types::{INTERVAL, TIME, TIMESTAMP, is_numeric},
 };
@@ -35,6 +32,9 @@ pub(super) const BUILTINS: &[Builtin] = &[
             // Typing makes it a `number_to_char`.
             [number, _] if number.is_numeric() || is_numeric(number) => {
                 takes(given, &[number.clone(), Utf8], Utf8)
+            }
+            [TIME | INTERVAL, template] => {
+                takes(&[INTERVAL, template.clone()], &[INTERVAL, Utf8], Utf8)
             }
             _ => takes(given, &[TIMESTAMP, Utf8], Utf8),
         },
@@ -112,115 +112,6 @@ pub(super) fn double(value: f64) -> String {
         Some((digits, Ok(exponent @ (..-4 | 15..)))) => format!("{digits}e{exponent:+03}"),
         _ => value.to_string(),
     }
-}
-
-/// PostgreSQL's patterns for numbers and chrono's for them, each before any that it begins with.
-/// They may be written in lower case too.
-const NUMBERS: [(&str, &str); 19] = [
-    ("YYYY", "%Y"),
-    ("IYYY", "%G"),
-    ("YY", "%y"),
-    ("MM", "%m"),
-    ("FMMM", "%-m"),
-    ("IW", "%V"),
-    ("ID", "%u"),
-    ("DDD", "%j"),
-    ("DD", "%d"),
-    ("FMDDD", "%-j"),
-    ("FMDD", "%-d"),
-    ("HH24", "%H"),
-    ("HH12", "%I"),
-    ("HH", "%I"),
-    ("MI", "%M"),
-    ("SS", "%S"),
-    ("MS", "%3f"),
-    ("US", "%6f"),
-    ("Q", "%q"),
-];
-
-/// The same for names, with the width that they are padded to. A name takes the case of its pattern.
-const NAMES: [(&str, &str, usize); 8] = [
-    ("FMMonth", "%B", 0),
-    ("Month", "%B", 9),
-    ("Mon", "%b", 0),
-    ("FMDay", "%A", 0),
-    ("Day", "%A", 9),
-    ("Dy", "%a", 0),
-    ("AM", "%p", 0),
-    ("PM", "%p", 0),
-];
-
-/// Patterns of PostgreSQL's that we lack, and that would be misread as several of those above.
-const LONGER_PATTERNS: [&str; 4] = ["SSSS", "ssss", "IDDD", "iddd"];
-
-type Case = fn(&str) -> String;
-
-/// A piece of a format: chrono's for it, and for a name its case and its width.
-struct Piece(String, Option<(Case, usize)>);
-
-/// The pattern that a format begins with, and its length.
-fn pattern_at(format: &str) -> Option<(Piece, usize)> {
-    let cases: [Case; 3] = [str::to_owned, str::to_uppercase, str::to_lowercase];
-    let case_of = |pattern: &str| {
-        let bare = pattern.trim_start_matches("FM");
-        let rest = match bare == pattern {
-            true => format,
-            false => format.strip_prefix("FM").or_else(|| format.strip_prefix("fm"))?,
-        };
-        cases.into_iter().find(|case| rest.starts_with(&case(bare)))
-    };
-    let number = |&(pattern, meaning): &(&str, &str)| {
-        case_of(pattern).map(|_| (Piece(meaning.into(), None), pattern.len()))
-    };
-    let name = |&(pattern, meaning, width): &(&str, &str, usize)| {
-        case_of(pattern).map(|case| (Piece(meaning.into(), Some((case, width))), pattern.len()))
-    };
-    let is_lacked = LONGER_PATTERNS.iter().any(|it| format.starts_with(it));
-    NUMBERS.iter().find_map(number).or_else(|| NAMES.iter().find_map(name)).filter(|_| !is_lacked)
-}
-
-fn to_char(call: &Call) -> Evaluated {
-    let template = call.setting(1)?;
-    if template.is_empty() || template.contains('\\') {
-        return Err(bad_value("the format of \"to_char\" cannot be empty or have a backslash"));
-    }
-    let mut pieces = Vec::new();
-    let mut add = |piece: Piece| match (pieces.last_mut(), piece) {
-        (Some(Piece(last, None)), Piece(next, None)) => last.push_str(&next),
-        (_, piece) => pieces.push(piece),
-    };
-    let plain = |text: &str| Piece(text.replace('%', "%%"), None);
-    for (at, mut rest) in template.split('"').enumerate() {
-        if at % 2 == 1 {
-            add(plain(rest));
-            continue;
-        }
-        while let Some(next) = rest.chars().next() {
-            let unknown = || bad_value(format!("\"to_char\" knows no pattern at '{rest}'"));
-            let (piece, length) = match next.is_ascii_alphabetic() {
-                true => pattern_at(rest).ok_or_else(unknown)?,
-                false => (plain(&rest[..next.len_utf8()]), next.len_utf8()),
-            };
-            add(piece);
-            rest = &rest[length..];
-        }
-    }
-    each::<TimestampMicrosecondType>(&call.array(0)?, |micros| {
-        let time = civil(micros)?;
-        if !(1..=9999).contains(&time.year()) {
-            return Err(bad_value("\"to_char\" takes the years 1 to 9999"));
-        }
-        let mut text = String::new();
-        for Piece(format, name) in &pieces {
-            let value = time.format(format);
-            match *name {
-                Some((case, width)) => write!(text, "{:width$}", case(&value.to_string())),
-                None => write!(text, "{value}"),
-            }
-            .expect("a string has room");
-        }
-        Ok(text)
-    })
 }
 
 /// One text for each row, equal only where all the operands are: `count(DISTINCT (a, b))` counts it.

@@ -39,11 +39,12 @@ use arrow::{
 };
 pub(crate) use cast::{convert, relabel};
 use datafusion::{
+    common::DFSchema,
     common::ScalarValue,
     error::Result,
     logical_expr::{
-        ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
-        Signature, TypeSignature, Volatility,
+        ColumnarValue, Expr, ExprSchemable, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF,
+        ScalarUDFImpl, Signature, TypeSignature, Volatility,
     },
 };
 pub(crate) use decimal::{
@@ -57,14 +58,14 @@ use output::output_text;
 pub(crate) use seeded_hash::SEEDED_HASH;
 use time::calendar;
 pub(crate) use time::{
-    calendar::shift, interval::plain as plain_interval, local::shift_in_zone,
+    calendar::shift, interval::plain as plain_interval, local::shift_in_zone, to_char::shows_zone,
     unit::named as unit_named,
 };
 pub(crate) use untyped::untyped;
 
 use crate::{
     error::{bad_sql, bad_value},
-    types::{TIMESTAMP, canonical, type_name, with_timestamps},
+    types::{INTERVAL, TIME, TIMESTAMP, canonical, type_name, with_timestamps},
 };
 
 type Evaluated<T = ArrayRef> = std::result::Result<T, ArrowError>;
@@ -108,6 +109,9 @@ static BUILTINS: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(|| {
         folds::BUILTINS,
         key_range::BUILTINS,
         seeded_hash::BUILTINS,
+        time::to_char::BUILTINS,
+        time::periods::BUILTINS,
+        arrays::POSITION,
     ];
     let builtins = lists.into_iter().flatten();
     builtins.map(|builtin| Arc::new(ScalarUDF::from(Function(builtin)))).collect()
@@ -125,6 +129,19 @@ pub(crate) fn builtins() -> &'static [Arc<ScalarUDF>] {
 
 pub(crate) fn is_builtin(function: &ScalarUDF) -> bool {
     function.inner().downcast_ref::<Function>().is_some()
+}
+
+/// Whether it calls a builtin that version 11 lacks, or gives one a type that it did not take then.
+pub(crate) fn is_since_version_12(node: &Expr, schema: &DFSchema) -> bool {
+    let Expr::ScalarFunction(call) = node else { return false };
+    let has = |wanted| call.args.iter().any(|it| it.get_type(schema).is_ok_and(|it| it == wanted));
+    match call.name() {
+        "overlaps" | "position_among" | "to_char_in_zone" => true,
+        "+" | "-" => has(TIME),
+        "date_trunc" | "to_char" => has(TIME) || has(INTERVAL),
+        "cast" => has(TIME) && has(INTERVAL),
+        _ => false,
+    }
 }
 
 /// A call of the builtin with this name.

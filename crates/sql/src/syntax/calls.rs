@@ -11,7 +11,7 @@ use datafusion::{
     },
 };
 
-use super::{call, name_of, number, parse_query, parts_of, sql_of};
+use super::{call, name_of, number, parts_of};
 use crate::{
     error::bad_sql,
     walk::{Walk, walk_expressions},
@@ -20,6 +20,9 @@ use crate::{
 /// The functions that give or take many rows, and that DataFusion is not told of.
 pub(crate) const OF_MANY_ROWS: [&str; 5] =
     ["unnest", "generate_series", "bit_and", "bit_or", "bit_xor"];
+
+/// Other functions that only this module knows.
+pub(super) const SHORTHANDS: [&str; 3] = ["array_append", "array_position", "array_prepend"];
 
 /// What a call stands for.
 pub(super) fn spell_out(function: Function) -> Result<Expr> {
@@ -60,6 +63,15 @@ pub(super) fn spell_out(function: Function) -> Result<Expr> {
                 vec![Expr::Function(values), Expr::value(Value::SingleQuotedString(name.clone()))],
             )
         }
+        ("array_append", &[items, item]) => {
+            call("array_cat", vec![items.clone(), array(vec![item.clone()])])
+        }
+        ("array_prepend", &[item, items]) => {
+            call("array_cat", vec![array(vec![item.clone()]), items.clone()])
+        }
+        ("array_position", &[items, item]) => {
+            call("position_among", vec![array(vec![item.clone()]), items.clone()])
+        }
         ("age", &[since]) => with(vec![call("current_date", Vec::new()), since.clone()]),
         ("generate_series", values) => {
             call("unnest", vec![call("series_array", values.iter().copied().cloned().collect())])
@@ -75,11 +87,7 @@ pub(super) fn spell_out(function: Function) -> Result<Expr> {
             if !shares.elem.is_empty() =>
         {
             let elem = Vec::from_iter(shares.elem.iter().map(|share| with(vec![share.clone()])));
-            case(
-                Expr::IsNotNull(elem[0].clone().into()),
-                Expr::Array(ast::Array { elem, named: true }),
-                None,
-            )
+            case(Expr::IsNotNull(elem[0].clone().into()), array(elem), None)
         }
         _ => Expr::Function(function),
     })
@@ -87,7 +95,7 @@ pub(super) fn spell_out(function: Function) -> Result<Expr> {
 
 /// `value = ANY(array)`, or `value <> ALL(array)` if negated, for an array that is not written out.
 pub(super) fn among_items(value: Expr, array: Expr, negated: bool) -> Expr {
-    let sought = Expr::Array(ast::Array { elem: vec![value], named: true });
+    let sought = self::array(vec![value]);
     let left = call("is_among", vec![sought, array]).into();
     let right = Expr::value(Value::Boolean(negated)).into();
     Expr::Nested(Expr::BinaryOp { left, op: BinaryOperator::NotEq, right }.into())
@@ -118,24 +126,8 @@ pub(crate) fn plain_arguments(given: &[FunctionArg]) -> Option<Vec<&Expr>> {
     plain.collect()
 }
 
-/// Makes a lateral subquery of a `generate_series` in `FROM` whose arguments are not all constants.
-pub(super) fn spell_out_series(from: &mut TableFactor) -> Result<()> {
-    let (name, arguments, alias) = match &*from {
-        TableFactor::Table { name, args: Some(args), alias, .. } => (name, &args.args, alias),
-        TableFactor::Function { name, args, alias, .. } => (name, args, alias),
-        _ => return Ok(()),
-    };
-    if parts_of(name).last().is_some_and(|it| it == "generate_series") && varies(arguments) {
-        let arguments = Vec::from_iter(arguments.iter().map(sql_of)).join(", ");
-        let subquery = parse_query(&format!("SELECT generate_series({arguments})"))?;
-        *from =
-            TableFactor::Derived { lateral: true, subquery, alias: alias.clone(), sample: None };
-    }
-    Ok(())
-}
-
 /// Whether it reads a column, or has a subquery or a parameter that is yet to be typed.
-fn varies(part: &impl Walk) -> bool {
+pub(super) fn varies(part: &impl Walk) -> bool {
     let search = walk_expressions(part, |node| match node {
         Expr::Identifier(_)
         | Expr::CompoundIdentifier(_)
@@ -179,6 +171,16 @@ fn with_arguments(mut function: Function, arguments: Vec<Expr>) -> Expr {
         list.args = arguments.into_iter().map(unnamed).collect();
     }
     Expr::Function(function)
+}
+
+/// Those of a call, or none at all if any has a name or is a star.
+pub(super) fn arguments_of(function: &Function) -> Vec<&Expr> {
+    let FunctionArguments::List(list) = &function.args else { return Vec::new() };
+    plain_arguments(&list.args).unwrap_or_default()
+}
+
+pub(super) fn array(elem: Vec<Expr>) -> Expr {
+    Expr::Array(ast::Array { elem, named: true })
 }
 
 fn case(condition: Expr, result: Expr, otherwise: Option<Expr>) -> Expr {

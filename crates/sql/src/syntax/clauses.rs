@@ -105,7 +105,7 @@ fn check_query(query: &Query) -> Result<()> {
 fn check_select(select: &Select) -> Result<()> {
     let mut joins = select.from.iter().flat_map(|item| &item.joins);
     if select.into.is_some() {
-        Err(unsupported("SELECT \"INTO\" is not supported"))
+        Err(unsupported("SELECT \"INTO\" is not supported; write CREATE TABLE name AS SELECT"))
     } else if !select.connect_by.is_empty() {
         Err(refused("CONNECT"))
     } else if joins.any(|join| constraint(join) == Some(&JoinConstraint::None)) {

@@ -17,14 +17,13 @@ use super::{
     lookalikes::Lookalikes,
     name_of,
     numerals::shorten_operands,
-    parts_of,
-    quantifiers::list_elements,
     scope::{Scope, Tables},
 };
 use crate::walk::WalkMut;
 
 pub(crate) fn spell_out(query: &mut Query, tables: Tables) -> Result<Lookalikes> {
     super::clauses::check(query)?;
+    super::gapfill::write_out(query)?;
     super::outer_using::write_out(query, tables)?;
     let mut dialect = Dialect {
         scope: Scope::new(tables),
@@ -70,6 +69,9 @@ impl VisitorMut for Dialect<'_> {
     }
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Self::Break> {
+        flow(
+            select.from.iter_mut().flat_map(|it| &mut it.joins).try_for_each(super::laterals::pad),
+        )?;
         self.lookalikes.note_unnested(select);
         if self.inner_depth == 0 {
             name_after_its_table(select);
@@ -95,24 +97,7 @@ impl VisitorMut for Dialect<'_> {
             let named = alias_of(format!("subquery {}", self.unnamed));
             *alias = Some(ast::TableAlias { columns, ..named });
         }
-        super::calls::spell_out_unnest(from);
-        // The one column of a function is called what the function is.
-        let alias = match from {
-            TableFactor::Table { name, args: Some(_), alias, .. }
-            | TableFactor::Function { name, alias, .. } => {
-                Some(alias.get_or_insert(alias_of(parts_of(name).pop().unwrap_or_default())))
-            }
-            TableFactor::UNNEST { alias, array_exprs, .. } if array_exprs.len() == 1 => {
-                Some(alias.get_or_insert(alias_of("unnest".into())))
-            }
-            _ => None,
-        };
-        if let Some(alias) = alias.filter(|alias| alias.columns.is_empty()) {
-            alias
-                .columns
-                .push(ast::TableAliasColumnDef { name: alias.name.clone(), data_type: None });
-        }
-        flow(super::calls::spell_out_series(from))?;
+        flow(super::laterals::spell_out(from))?;
         self.inner_depth += usize::from(is_lateral(from));
         ControlFlow::Continue(())
     }
@@ -125,10 +110,7 @@ impl VisitorMut for Dialect<'_> {
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
         self.inner_depth += 1;
         shorten_operands(expr);
-        match expr {
-            Expr::AnyOp { right, .. } | Expr::AllOp { right, .. } => flow(list_elements(right)),
-            _ => ControlFlow::Continue(()),
-        }
+        flow(super::quantifiers::write_out(expr))
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {

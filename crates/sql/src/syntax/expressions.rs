@@ -15,9 +15,9 @@ use super::{
     name_of,
     numerals::numeral,
     parts_of,
-    quantifiers::{among, element},
+    quantifiers::{MAKE_ARRAY, among, element},
 };
-use crate::error::{carry, unsupported};
+use crate::error::{bad_sql, carry, unsupported};
 
 pub(super) fn respell(expr: Expr) -> Result<Expr> {
     if let Some(condition) = super::rows::by_fields(&expr) {
@@ -79,7 +79,7 @@ pub(super) fn respell(expr: Expr) -> Result<Expr> {
             among(left, *right, true)?
         }
         Expr::AnyOp { .. } | Expr::AllOp { .. } => {
-            return Err(unsupported("ANY works only with =, and ALL with <>; use min or max"));
+            return Err(unsupported("this operator needs ARRAY[...] after ANY or ALL"));
         }
         Expr::CompoundFieldAccess { access_chain, .. }
             if access_chain.windows(2).any(|pair| pair.iter().all(is_position)) =>
@@ -110,6 +110,22 @@ pub(super) fn respell(expr: Expr) -> Result<Expr> {
         // DataFusion takes its pattern for a regular expression.
         Expr::SimilarTo { .. } => {
             return Err(unsupported("\"SIMILAR\" TO is not supported; use LIKE or ~"));
+        }
+        // DataFusion looks for no outer column within `ARRAY[…]`.
+        Expr::Array(items) if super::calls::varies(&items.elem) => call(MAKE_ARRAY, items.elem),
+        Expr::BinaryOp { left, op: BinaryOperator::Overlaps, right } => {
+            let ends =
+                [&left, &right].map(|period| super::fields(period).filter(|it| it.len() == 2));
+            let [Some(one), Some(other)] = ends else {
+                return Err(bad_sql("\"OVERLAPS\" stands between two pairs (start, end)"));
+            };
+            call("overlaps", one.into_iter().chain(other).cloned().collect())
+        }
+        Expr::Identifier(name) if name.quote_style.is_none() && name_of(&name) == "localtime" => {
+            cast(
+                call("localtimestamp", Vec::new()),
+                ast::DataType::Time(None, ast::TimezoneInfo::None),
+            )
         }
         Expr::Tuple(values) => call("struct", values),
         Expr::Function(ref function) if let Some(time) = statement_time(function) => time.clone(),

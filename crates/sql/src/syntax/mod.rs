@@ -11,12 +11,14 @@ mod columns;
 mod dialect;
 mod expressions;
 mod functions;
+mod gapfill;
 mod grouping_sets;
 mod hiding;
 mod intervals;
 mod joins;
 mod keys;
 mod labels;
+mod laterals;
 mod limits;
 mod lookalikes;
 mod numerals;
@@ -28,6 +30,7 @@ mod recursion;
 mod rows;
 mod schemas;
 mod scope;
+mod shorthands;
 mod sorting;
 mod sources;
 mod tokens;
@@ -62,6 +65,7 @@ pub use print::sql_of;
 pub(crate) use rows::{LISTED_ROWS, fields};
 pub(crate) use schemas::{object_name, qualify, tell_namesakes_apart};
 pub(crate) use scope::{Tables, output_name, starred_names};
+pub(crate) use shorthands::INCLUDING_ALL;
 pub(crate) use sources::visit_sources;
 use tallyfold_model::Error;
 pub(crate) use tokens::NOTHING;
@@ -86,7 +90,7 @@ fn parsed<T: Walk + WalkMut>(sql: &str, read: impl FnOnce(&mut Parser) -> Result
     let tokens = tokens::with_computed_limits(tokens::with_plain_trims(tokens));
     let tokens = tokens::with_idle_merge_actions(tokens::without_idle_words(tokens));
     let tokens = tokens::with_valued_option(tokens::with_ended_columns(tokens));
-    let tokens = grouping_sets::write_out(tokens)?;
+    let tokens = grouping_sets::write_out(shorthands::write_out(tokens))?;
     let mut parser = Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokens);
     let mut tree = read(&mut parser)?;
     check_tree(&tree)?;
@@ -201,6 +205,7 @@ fn check_keywords_kept(sql: &str, understood: &str) -> Result<()> {
     // `ALTER MATERIALIZED VIEW` is understood as `ALTER TABLE`.
     let is_opening =
         |it: &Keyword| matches!(it, Keyword::ALTER | Keyword::MATERIALIZED | Keyword::VIEW);
+    let is_rename = kept.contains_key(&Keyword::RENAME);
     for word in keywords(sql)?.skip_while(|word| is_opening(&word.keyword)) {
         match kept.get_mut(&word.keyword) {
             Some(left @ 1..) => *left -= 1,
@@ -209,6 +214,7 @@ fn check_keywords_kept(sql: &str, understood: &str) -> Result<()> {
                 word.keyword,
                 Keyword::TEMP | Keyword::UNLOGGED | Keyword::MATERIALIZED | Keyword::VIEW
             ) => {}
+            _ if matches!(word.keyword, Keyword::SET | Keyword::SCHEMA) && is_rename => {}
             _ => return Err(unsupported(format!("a table cannot be declared with \"{word}\""))),
         }
     }

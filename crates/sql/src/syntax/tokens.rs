@@ -144,7 +144,9 @@ pub(super) fn without_idle_words(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWit
         [CREATE, UNLOGGED, ..] => idle.push(places[1]),
         [DROP, INDEX, CONCURRENTLY, _, ..] => idle.push(places[2]),
         // `ALTER TABLE` renames a view too.
-        [ALTER, VIEW, .., RENAME, TO, _] | [ALTER, MATERIALIZED, VIEW, .., RENAME, TO, _] => {
+        [ALTER, VIEW, .., RENAME, TO, _]
+        | [ALTER, VIEW, .., SET, SCHEMA, _]
+        | [ALTER, MATERIALIZED, VIEW, .., RENAME, TO, _] => {
             tokens[places[1]].token = Token::make_keyword("TABLE");
             idle.extend((keywords[1] == MATERIALIZED).then_some(places[2]));
         }
@@ -245,11 +247,11 @@ pub(super) fn with_idle_merge_actions(mut tokens: Vec<TokenWithSpan>) -> Vec<Tok
 }
 
 /// Where the tokens are that are not spaces or comments.
-fn places_of_words(tokens: &[TokenWithSpan]) -> Vec<usize> {
+pub(super) fn places_of_words(tokens: &[TokenWithSpan]) -> Vec<usize> {
     (0..tokens.len()).filter(|&at| !matches!(tokens[at].token, Token::Whitespace(_))).collect()
 }
 
-fn keyword_of(token: &TokenWithSpan) -> Keyword {
+pub(super) fn keyword_of(token: &TokenWithSpan) -> Keyword {
     match &token.token {
         Token::Word(word) => word.keyword,
         _ => NoKeyword,

@@ -35,10 +35,10 @@ impl Typer<'_> {
         relabel(self.of_bits("array_cat", arrays)?, &own)
     }
 
-    /// Whether the one item of the first array is among those of the second.
-    pub(super) fn is_among(&self, arrays: Vec<Expr>) -> Result<Expr> {
+    /// A search for the one item of the first array among those of the second.
+    pub(super) fn search(&self, name: &str, arrays: Vec<Expr>) -> Result<Expr> {
         let arrays = self.unified(arrays)?.into_iter().map(|array| self.comparable(array));
-        self.of_bits("is_among", arrays.collect::<Result<_>>()?)
+        self.of_bits(name, arrays.collect::<Result<_>>()?)
     }
 
     /// The values of a `generate_series` whose arguments may differ from row to row.

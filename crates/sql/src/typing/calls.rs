@@ -19,7 +19,8 @@ use crate::{
     names::FUNCTIONS,
     scalar,
     types::{
-        MOST_DIGITS, TIMESTAMP, common, decimal, digits, holds, is_numeric, type_name, wall_clock,
+        INTERVAL, MOST_DIGITS, TIMESTAMP, common, decimal, digits, holds, is_numeric, type_name,
+        wall_clock,
     },
 };
 
@@ -63,6 +64,7 @@ impl Typer<'_> {
             ("to_char", [own, _]) if own.is_numeric() || is_numeric(own) => {
                 return self.number_to_char(args, own);
             }
+            _ if let Some(call) = self.call_about_zone(name, &args, &given)? => return Ok(call),
             ("format", _) => return self.as_texts(&mut args, &given).map(|()| func.call(args)),
             _ => {}
         }
@@ -79,7 +81,11 @@ impl Typer<'_> {
             ("||" | "array_cat", _) if given.iter().any(|own| matches!(own, DataType::List(_))) => {
                 return self.joined_arrays(args);
             }
-            ("is_among", _) => return self.is_among(args),
+            ("is_among" | "position_among", _) => return self.search(name, args),
+            ("overlaps", _) if let Some(at) = given.iter().position(|own| *own == INTERVAL) => {
+                args[at] = self.call(scalar::call("+", args[at - 1..=at].to_vec()))?;
+                return self.call(func.call(args));
+            }
             ("series_array", _) => return self.series_array(args, &given),
             ("make_timestamptz", fields) if fields.len() == 6 => {
                 return self.convert(self.call(scalar::call("make_timestamp", args))?, &TIMESTAMP);

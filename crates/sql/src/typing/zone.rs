@@ -4,7 +4,7 @@
 //! zone becomes an argument of the call. So a typed plan does not depend on its session, and no worker,
 //! rollup or waiting `DELETE` hears of one. In UTC none of this changes a value, and it is all left out.
 
-use arrow::datatypes::DataType::{self, Date32, Utf8};
+use arrow::datatypes::DataType::{self, Date32, Decimal128, Float64, Int32, Utf8};
 use datafusion::{
     common::ScalarValue,
     error::Result,
@@ -67,6 +67,42 @@ impl Typer<'_> {
         }))
     }
 
+    /// The call, if it shows the session's zone itself at some instant. Those need it in UTC too.
+    pub(super) fn call_about_zone(
+        &self,
+        name: &str,
+        arguments: &[Expr],
+        given: &[DataType],
+    ) -> Result<Option<Expr>> {
+        let at = usize::from(name == "date_part");
+        let (instant, setting) = match (name, given.get(at), arguments.len()) {
+            ("extract" | "date_part", Some(&TIMESTAMP), 2)
+            | ("to_char", Some(&(TIMESTAMP | Date32)), 2) => (&arguments[at], &arguments[1 - at]),
+            _ => return Ok(None),
+        };
+        let text = setting.as_literal().and_then(|it| it.try_as_str()?).unwrap_or_default();
+        let call = |name, arguments: &[Expr]| self.call(scalar::call(name, arguments.into()));
+        if name == "to_char" {
+            let zone = lit(self.session_zone().in_expressions());
+            let in_zone = || {
+                let instant = self.convert(instant.clone(), &TIMESTAMP)?;
+                Ok(scalar::call("to_char_in_zone", vec![instant, setting.clone(), zone]))
+            };
+            return scalar::shows_zone(text).then(in_zone).transpose();
+        }
+        let (unit_s, wraps_at) = match text.trim_matches('\'').to_lowercase().as_str() {
+            "timezone" => (1, i32::MAX),
+            "timezone_hour" => (3600, i32::MAX),
+            "timezone_minute" => (60, 60),
+            _ => return Ok(None),
+        };
+        let epoch = |time| call("extract", &[time, lit("epoch")]);
+        let shown = self.convert(instant.clone(), &wall_clock())?;
+        let east_s = self.convert(call("-", &[epoch(shown)?, epoch(instant.clone())?])?, &Int32)?;
+        let field = call("%", &[call("/", &[east_s, lit(unit_s)])?, lit(wraps_at)])?;
+        self.convert(field, &if name == "extract" { Decimal128(10, 0) } else { Float64 }).map(Some)
+    }
+
     /// The call of a builtin, if it goes by the session's zone. `wanted` has the types that it takes.
     pub(super) fn call_in_zone(
         &self,
@@ -90,7 +126,7 @@ impl Typer<'_> {
             return Ok(None);
         };
         let instants = call.args.iter().zip(wanted).map(|(value, wanted)| match *wanted {
-            TIMESTAMP => self.convert(value.clone(), wanted),
+            TIMESTAMP | INTERVAL => self.convert(value.clone(), wanted),
             _ => Ok(value.clone()),
         });
         let mut arguments = instants.collect::<Result<Vec<_>>>()?;

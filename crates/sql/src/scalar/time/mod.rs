@@ -9,8 +9,10 @@ pub(super) mod extract;
 pub(super) mod fields;
 pub(super) mod interval;
 pub(super) mod local;
+pub(super) mod periods;
 pub(super) mod template;
 pub(super) mod text;
+pub(super) mod to_char;
 pub(super) mod unit;
 
 use std::{cmp::Ordering, sync::Arc};
@@ -36,13 +38,16 @@ use self::{
 use super::{Builtin, Call, Evaluated, Typed, convert, takes};
 use crate::{
     error::{bad_value, overflow},
-    types::{self, INTERVAL, TIMESTAMP},
+    types::{self, INTERVAL, TIME, TIMESTAMP},
 };
 
 pub(super) const BUILTINS: &[Builtin] = &[
     Builtin {
         name: "date_trunc",
         types: |given, _| {
+            if let [unit, TIME | INTERVAL] = given {
+                return takes(&[unit.clone(), INTERVAL], &[Utf8, INTERVAL], INTERVAL);
+            }
             let wanted = [Utf8, TIMESTAMP, Utf8];
             takes(given, &wanted[..given.len().clamp(2, 3)], TIMESTAMP)
         },
@@ -225,6 +230,9 @@ impl Buckets {
 }
 
 fn truncate(call: &Call) -> Evaluated {
+    if call.result == INTERVAL {
+        return periods::truncate(call);
+    }
     let buckets = Buckets::of(unit_in(call, 0)?)?;
     if call.operands.len() == 2 {
         return call.map::<Timestamp, Timestamp>(1, |time| buckets.start(time));
