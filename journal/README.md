@@ -131,7 +131,8 @@ Entries name releases by commit, and the [changelog](../CHANGELOG.md) has their 
 | [points-in-names](points-in-names.md) | A schema `s` and a table called `"s.t"` exclude each other. | Yes |
 | [reasons-of-errors](reasons-of-errors.md) | An error carries its reason, and no program reads its words. | Yes |
 | [postgres-wire](postgres-wire.md) | PostgreSQL's catalog is a file of views that our own planner runs. | Yes |
-| [everyday-statements](everyday-statements.md) | It added statements that a new user is likely to write. | Never released |
+| [everyday-statements](everyday-statements.md) | It added statements that a new user is likely to write. | Yes |
+| [filling-gaps](filling-gaps.md) | TimescaleDB's gap filling is written out as an ordinary query. | Yes |
 
 ## Writes through SQL
 
@@ -204,6 +205,7 @@ Entries name releases by commit, and the [changelog](../CHANGELOG.md) has their 
 | [overload](overload.md) | Long scans run at a low priority, so that a stall does not feed itself. | In part. The [scheduler](scheduler.md) now admits them. |
 | [scheduler](scheduler.md) | One scheduler orders all work by class, and a scan is admitted once, at the gateway. | Yes |
 | [security](security.md) | A node is either open on loopback or wants TLS and tokens, which it checks under a lease of a second. | Yes |
+| [security-barriers](security-barriers.md) | A barrier view reads tables that its token cannot name, and only comparisons pass it. | Yes |
 
 ## Tools
 
@@ -214,6 +216,7 @@ Entries name releases by commit, and the [changelog](../CHANGELOG.md) has their 
 | [exports-that-mislead](exports-that-mislead.md) | `load` settles autumn's repeated hour by the file's order, and stops at totals and spans. | Yes |
 | [tools-and-declarations](tools-and-declarations.md) | A tool's batch names the declaration on which it rests. | Yes |
 | [kafka](kafka.md) | The consumer's offsets are in the ledger, and a commit compares and swaps them. | Yes |
+| [messages-and-exports](messages-and-exports.md) | Arrays, Protobuf and changes go through a staging table, and `load` joins a date to its time. | Yes |
 | [kafka-fingerprints](kafka-fingerprints.md) | A hash of the last record tells whether a log is still the same. | Yes |
 | [backup](backup.md) | A backup is Parquet that also keeps each row's batch and the removed identities. | Yes |
 | [incremental-backups](incremental-backups.md) | A keyed table's files have all versions, and the ledger says which files a removal has touched. | Yes |

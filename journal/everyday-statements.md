@@ -1,6 +1,6 @@
 # What a new user writes next
 
-*This is about work that was [never released](unreleased-work.md).*
+*This was first [left out](unreleased-work.md), and came back for 0.6. The changes to the fuzzer did not, and its runs are of the earlier tree.*
 
 **The problem.** 65 of the 70 everyday tasks worked, but those were the tasks that we had built for. So we wrote 119 other statements of the same kinds, aimed at likely gaps, and held them against PostgreSQL 15.
 None gave a wrong answer, and 64 were refused. Several features turned out to be half built: there were `TIME` columns but no `day + starts`, and a session's zone but no way to print it.
@@ -56,7 +56,7 @@ The list of differences sums these up, since each error says what to write inste
 - Arrays and records take no `@>`, `<`, `greatest` or `least`, and are sorted only with NULLs as the greatest. A slice has both its ends. A `BYTEA` takes comparisons, `||`, `length`, `encode` and the hashes.
 - `USING` and `NATURAL` may refuse a shared column that would be widened to another kind of type, such as `INT` to `DECIMAL`. One that is a wall-clock time on the left and an instant on the right cannot be given to `AT TIME ZONE` or cast to text, and is refused outside UTC. Of an `INT` on the left and a `BIGINT` on the right, the sum cannot be divided. A subquery must name a shared column of the query around it with its table.
 - Beside a `*`, or around an aggregate, a sort key cannot compute with an input column whose name an output column has taken, as in `SELECT -x AS x … ORDER BY x + count(*)`.
-- A subquery in a sort key cannot read an input by a bare name that an output column has taken. `t.a` cannot reach an outer table past an inner column `t`, nor `public.t.a` past an inner alias `t`.
+- A subquery in a sort key cannot read an input by a bare name that an output column has taken. `public.t.a` cannot reach an outer table past an inner alias `t`.
 - In a sorted query, or beside an `unnest`, an output may be refused a name that spells out another of its values with the table, as in `-sum(x) AS "sum(t.x)"`. Beside an `unnest`, it cannot take the name of an input that is selected or computed with.
 - A quoted constant that is to be no text needs a cast in `INTERSECT` and `EXCEPT`, in a branch of a `UNION` that has its own `ORDER BY` or `LIMIT`, and in the first branch of one that is summed.
 - A constant of over 38 digits may overflow beside a larger number in `VALUES` or `UNION`, or behind a function such as `abs`. Cast it to a `DECIMAL(p,s)`.

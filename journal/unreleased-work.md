@@ -29,7 +29,7 @@ To keep that tree and mend it would have meant checking 15,000 lines, and migrat
 
 The history check has its fleet of 40,000 meters, `--throng`, `--upgrade-to` and the strict rule for `wait`. Fifteen cases came back. Four things did not:
 
-- the joins of many rows to many, and `users/everyday-statements`, which test features
+- the joins of many rows to many, which test a feature
 - `memory_pool.rs`, which needs a new metric
 - `benchmarks/overload-holds-elections.py`, whose fix was unproven
 - the changes to `differ.py`, which test features, and compare fewer operands of `stddev` and `power`
@@ -38,7 +38,7 @@ The history check has its fleet of 40,000 meters, `--throng`, `--upgrade-to` and
 
 All of this is in `7c508f85`, and its entries say so under their headings.
 
-- **Features:** [everyday statements](everyday-statements.md), [joins of many rows to many](many-to-many-joins.md), and the ledger's usage by kind.
+- **Features:** [joins of many rows to many](many-to-many-joins.md), and the ledger's usage by kind.
 - **Speed:** [series order](series-order.md), [aggregation](rooflines-of-aggregation.md), point queries, [corrections](corrections-at-the-mark.md), and the patience of overloaded nodes. The fixed costs of a batch [have come back](fewer-wake-ups.md).
 - **Bugs that cost only speed:** [a second home](bugs/ledger/a-correction-gives-a-second-home.md).
 - **Its measurements:** [timings](runs-of-0.2.md) and [the national fleet](national-fleet.md).

@@ -61,18 +61,22 @@ def _():
 
         c.start("n5")
         assert c.healthy()
-        c.kill("n6", "n7", "n8")
+        lost = next(replicas for replicas, in c.rows("SELECT replicas FROM system.partitions") if "n6" in replicas)
+        c.kill(*lost)
         partly = {"on_unreachable": "partial", "cache": False}
         assert not c.sql("SELECT sum(kwh) FROM readings", **partly)["complete"], "the lost partition had no readings"
-        status, answer = c.ask("SELECT sum(kwh) FROM own", token=tokens[3], **partly)
-        demand(status == 503 and not re.search(r"\d|readings", answer["error"]["message"]), f"without a partition: {answer}")
+        outcomes = [c.ask(TOTAL.format(n), token=tokens[n], **partly) for n in range(SUPPLIERS)]
+        for n, (status, answer) in enumerate(outcomes):
+            is_refused = status == 503 and not re.search(r"\d|readings", answer["error"]["message"])
+            demand(is_refused or answer.get("rows") == [right(n)] and answer["complete"], f"without a partition: {answer}")
+        demand(503 in dict(outcomes), "no supplier lacked a reading")
         try:
             c.pg(token=tokens[3], sslmode="require").execute("SET as_of = 20; SELECT * FROM own")
             demand(False, "a look back was answered")
         except psycopg.errors.InsufficientPrivilege:
             pass
 
-        c.start("n6", "n7", "n8")
+        c.start(*lost)
         assert c.healthy()
         (c.folder / "backup").mkdir()
         tool(c, "backup", "--to", c.folder / "backup")
