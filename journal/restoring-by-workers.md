@@ -22,6 +22,29 @@ Before, a second try took a later name and broke the run off there.
 
 The path through the command stays for a cluster that is not finalized, and for a folder that the workers cannot read. Both paths share the run, its tickets and its commit.
 
+## What it gains
+
+Twelve nodes on five cores of a busy machine, with 30 ms between sites and batches of 2,000 rows. Old and new ran in turn.
+The last two columns are the benchmark's, in ns of CPU a row, and its mark is 14 for both together.
+
+| | rows | rows a second | the command | the busiest node beyond the median |
+| --- | --- | --- | --- | --- |
+| before | 10M | 626,000; 614,000; 641,000 | 184; 185; 163 | 646; 661; 533 |
+| by the workers | 10M | 1,472,000; 1,759,000; 1,791,000 | 4; 4; 4 | 113; 108; 56 |
+| the same, once | 3M | 975,000 | 12 | 149 |
+| the same, once | 31M | 1,861,000 | 2 | 78 |
+
+At 31 million rows the five cores are nearly full, so this machine cannot show what further workers add.
+
+**The mark is missed.** A profile of the busiest node, which was the leader, the coordinating gateway and a replica, shows what is left:
+
+- Every voter takes about 25 ns a row to apply the commits and the claims, which alone is more than the mark. It is a cost of each batch and each meter. Only fewer records than batches would end it.
+- The ledger often gives one of the four partitions 35% of the rows, as it did before. That costs its replicas up to 60 ns a row more than the median.
+- The gateways answer the look-ups of meters that have moved, and compress the headers of many small messages.
+
+Dealing fewer batches to workers that are also gateways should save those up to 40 ns a row. That has not been measured, and is left out.
+A table without a key is still read by the command.
+
 ## Tests
 
-The simulation does not reach a restore, which needs real files and the command. `cases/backups/keyed-restore-outlasts-faults.py` kills and pauses workers, gateways and the command.
+The simulation does not reach a restore, which needs real files and the command. `cases/backups/keyed-restore-outlasts-faults.py` kills, pauses and cuts off workers, gateways and the command.

@@ -73,6 +73,8 @@ struct Job<'a> {
     stretch: &'a Stretch,
     /// For each slice, the worker that has read it.
     readers: Vec<NodeId>,
+    /// The workers that have failed to copy their batches. One may be cut off from all but this gateway.
+    failed: Mutex<BTreeSet<NodeId>>,
 }
 
 impl Restores {
@@ -105,7 +107,9 @@ impl Restores {
                 identity(a.position, &a.batch) == identity(b.position, &b.batch)
             }));
         let mut reply = StretchReply::default();
-        let done = Job { restores: self, stretch, readers }.run(&batches, &mut reply).await?;
+        let done = Job { restores: self, stretch, readers, failed: Mutex::default() }
+            .run(&batches, &mut reply)
+            .await?;
         let last = batches[..done].last().and_then(|batch| batch.last());
         let reached = last.filter(|_| done < batches.len()).map_or(end, |it| it.head.position);
         Ok(StretchReply { reached, ..reply })
@@ -214,6 +218,9 @@ impl Job<'_> {
             };
             async move {
                 let staged = ask_holder(net, worker, &task, source.location.part_timeout()).await;
+                if staged.as_ref().is_err_and(|error| error.code != Code::SerializationFailure) {
+                    self.failed.lock().insert(worker);
+                }
                 staged.map(|it| (worker, it.into_iter())).map_err(|error| error.at(worker))
             }
         });
@@ -237,7 +244,9 @@ impl Job<'_> {
         }
         let Homes { partitions, dealt_bytes, .. } = &mut *homes;
         let (mut dealt, mut in_run, mut newcomers) = (Vec::new(), BTreeMap::new(), BTreeSet::new());
-        let anywhere = takers_of_new_producers(&layout, net);
+        let failed = self.failed.lock().clone();
+        let is_doubted = |worker| net.is_suspect(worker) || failed.contains(&worker);
+        let anywhere = takers_of_new_producers(&layout, net.me(), is_doubted);
         for batch in batches.iter().take(RUN_BATCHES) {
             let home = partitions.get(&producer_of(batch));
             // Its next batch would claim the same keys again, unless it waits for the first.
@@ -246,7 +255,7 @@ impl Job<'_> {
             }
             let home = home.and_then(|it| layout.partitions.get(it.as_ref()?));
             let replicas =
-                home.into_iter().flat_map(|it| &it.replicas).filter(|&&it| !net.is_suspect(it));
+                home.into_iter().flat_map(|it| &it.replicas).filter(|&&it| !is_doubted(it));
             let load = |worker: &&NodeId| dealt_bytes.get(worker).copied();
             let worker = replicas.min_by_key(load).or_else(|| anywhere.iter().min_by_key(load));
             let worker = *worker.ok_or_else(|| Error::unavailable("the cluster has no workers"))?;
@@ -287,10 +296,13 @@ fn producer_of(batch: Batch<'_>) -> u64 {
 }
 
 /// A producer gets its home in the region of the node that takes its first batch, which should be this gateway's.
-fn takers_of_new_producers(layout: &Layout, net: &Net) -> Vec<NodeId> {
+fn takers_of_new_producers(
+    layout: &Layout,
+    gateway: NodeId,
+    is_doubted: impl Fn(NodeId) -> bool,
+) -> Vec<NodeId> {
     let mut workers = workers(layout);
-    let handicap =
-        |&it: &NodeId| (net.is_suspect(it), layout.region(it) != layout.region(net.me()));
+    let handicap = |&it: &NodeId| (is_doubted(it), layout.region(it) != layout.region(gateway));
     let least = workers.iter().map(handicap).min();
     workers.retain(|it| Some(handicap(it)) <= least);
     workers

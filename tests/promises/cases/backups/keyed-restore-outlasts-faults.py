@@ -1,4 +1,4 @@
-"""P54, P61, P64, D66: the workers restore a keyed table whole while they, their gateways and the command are killed and paused.
+"""P54, P61, P64, D66: the workers restore a keyed table whole while they, their gateways and the command are killed, paused and cut off.
 
 Its meters move, and it has corrections, a retraction, an erasure, a new column, expired rows and a lasting view. SEED picks the faults,
 and CONTROL=1 has none.
@@ -60,12 +60,18 @@ def restore_under_faults(c, folder):
         if CONTROL or faults >= 12:
             continue
         faults, node = faults + 1, chance.choice(list(c.nodes))
-        if (kind := chance.randrange(5)) == 0:
+        if (kind := chance.randrange(6)) == 0:
             restore.kill()
         elif kind == 1:
             c.pause(node)
             time.sleep(chance.uniform(0.1, 3))
             c.resume(node)
+        elif kind == 2:
+            port = c.nodes[node]["peer"].rsplit(":", 1)[1]
+            rules = f"table inet cut {{\nchain dropping {{\ntype filter hook input priority 0\ntcp dport {port} drop\n}}\n}}\n"
+            subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+            time.sleep(chance.uniform(0.1, 5))
+            subprocess.run(["nft", "delete", "table", "inet", "cut"], check=True)
         else:
             c.kill(node)
             time.sleep(chance.uniform(0, 0.5))

@@ -37,14 +37,17 @@ fn await_erasures(cluster: &Cluster) {
     eventually("all is erased", || text(&cluster.run(&sql, b"").stdout).ends_with("\n0\n"));
 }
 
-async fn follow_changes(table: &str, erases: bool) {
+async fn follow_changes(table: &str, erases: bool, hides_touches: bool) {
     let cluster = Cluster::with_settings(1, if erases { &["erase_within_ms=1000"] } else { &[] });
     cluster
         .ask(&format!("CREATE TABLE t ({table}) WITH (time_column = 'ts', retention = '100 days')"))
         .await;
     let (folder, requests) = (TempDir::new().unwrap(), Arc::new(AtomicUsize::new(0)));
     let counted = requests.clone();
-    let url = forging_relay(cluster.node(0).http, move |request, _| {
+    let url = forging_relay(cluster.node(0).http, move |request, reply| {
+        if hides_touches && request.starts_with("POST /v1/backup/touches") {
+            *reply = b"HTTP/1.1 200 OK\r\ncontent-length: 8\r\n\r\n{\"0\":[]}".into();
+        }
         counted.fetch_add(request.starts_with("POST /v1/backup/parts").into(), Relaxed);
         true
     });
@@ -71,8 +74,8 @@ async fn follow_changes(table: &str, erases: bool) {
     assert_eq!(compare("nothing").await, 0);
     assert_eq!(send(&cluster, "DELETE", "6", "").0, 200);
     compare("a retraction").await;
-    cluster.ask(&format!("DELETE FROM t WHERE k = 2 AND ts = '{}'", day(40))).await;
-    assert!((1..=2).contains(&compare("a deletion at one time").await));
+    cluster.ask(&format!("DELETE FROM t WHERE k = 1 AND ts = '{}'", day(40))).await;
+    assert_eq!(compare("a deletion at one time").await, 2);
     assert_eq!(compare("nothing more").await, 0);
     for change in [
         "DELETE FROM t WHERE k = 3",
@@ -97,17 +100,23 @@ const KEYED: &str = "k INT, ts TIMESTAMP, v INT, PRIMARY KEY (k, ts)";
 
 #[tokio::test]
 async fn a_keyed_table_is_followed_through_every_change() {
-    follow_changes(KEYED, false).await;
+    follow_changes(KEYED, false, false).await;
 }
 
 #[tokio::test]
 async fn so_it_is_if_the_ledger_has_forgotten_each_deletion_by_then() {
-    follow_changes(KEYED, true).await;
+    follow_changes(KEYED, true, false).await;
 }
 
 #[tokio::test]
 async fn so_is_a_table_without_a_key() {
-    follow_changes("k INT, ts TIMESTAMP NOT NULL, v INT", true).await;
+    follow_changes("k INT, ts TIMESTAMP NOT NULL, v INT", true, false).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "after a retraction")]
+async fn a_backup_that_is_told_of_no_change_is_found_out() {
+    follow_changes(KEYED, false, true).await;
 }
 
 #[tokio::test]
