@@ -1,30 +1,34 @@
-//! The usual corrections, which need no election. All that is here blocks.
+//! The usual corrections, each of which has a single rival. All that is here blocks.
 //!
-//! Nearly every correction is the only row that its step has of its key. In a table without versions it then beats
-//! whichever row counted before, so it need not be read again, and the index of recent keys is asked only once.
+//! Nearly every correction is the only row that its step has of its key. It then need not be read again, and the
+//! index of recent keys is asked only once. In a table without versions it beats whichever row counted before.
 
-use tallyfold_model::{Result, RetentionWatermark, Snapshot, Span, Watermarks};
+use std::sync::Arc;
+
+use tallyfold_model::{KeySet, Result, RetentionWatermark, Snapshot, Span, Watermarks};
 
 use super::{
-    election::superseded,
+    election::{Arrivals, Election, superseded},
     finds::Version,
     foresight::Foreseen,
     outcome::Outcome,
     recent_keys::Candidates,
     rows::Rows,
     search::{Order, Quest, Search},
-    sightings::Sightings,
+    sightings::{Sightings, Suspect},
 };
 use crate::{batch::Position, key::Key};
 
 /// A key that more batches may have is left to a search, which lists those once for all such keys.
-pub const MOST_RIVALS: usize = 4;
+pub const MOST_RIVALS: usize = 16;
 
 pub struct Corrections<'a> {
     step: Span,
     foreseen: &'a mut Foreseen,
-    /// The old rows that were found ahead, each with the snapshot of its new row.
-    found: Vec<(Version, Snapshot)>,
+    /// In the order of their keys.
+    arrivals: Vec<Suspect>,
+    /// The old rows that were found ahead.
+    found: Vec<Version>,
     /// A row below them has expired as it arrived.
     floors: Watermarks,
     /// If every earlier batch is in the index, it costs nothing to begin with the newest.
@@ -37,14 +41,12 @@ pub struct Corrections<'a> {
 struct Group {
     /// In order.
     keys: Vec<Key>,
-    /// For each of those, the snapshot of its new row.
-    arrivals: Vec<Snapshot>,
     /// The indexed batches that may have an old row.
     rivals: Vec<(Position, Key)>,
 }
 
 impl<'a> Corrections<'a> {
-    /// For a step all of whose rows have been shown. It is `None` unless each of those is known to count as it arrives.
+    /// For a step all of whose rows have been shown. It is `None` if some may be removed, or not in the index.
     pub fn of(
         rows: &Rows,
         (sightings, foreseen): (&Sightings, &'a mut Foreseen),
@@ -54,7 +56,7 @@ impl<'a> Corrections<'a> {
         let state = rows.shard.folder.shard_state.lock();
         let unindexed = sightings.unindexed(step.through);
         let has_removals = step.after < state.removals.last_through(rows.as_of);
-        if has_removals || rows.columns.version.is_some() || step.after < unindexed.through {
+        if has_removals || step.after < unindexed.through {
             *foreseen = Foreseen::default();
             return None;
         }
@@ -65,50 +67,65 @@ impl<'a> Corrections<'a> {
             floors,
             unindexed,
             foreseen,
+            arrivals: Vec::new(),
             found: Vec::new(),
             groups: Default::default(),
         })
     }
 
     /// Whether it can take the only suspect that the step has of a key, given the other batches that may have that.
-    pub fn suits(&self, key: Key, arrival: Snapshot, rivals: &[Position]) -> bool {
+    pub fn suits(&self, arrival: &Suspect, rivals: &[Position]) -> bool {
         rivals.len() <= MOST_RIVALS
             && rivals.iter().all(|rival| rival.0 <= self.step.after)
-            && self.floors.of(arrival).0 <= key.time
+            && self.floors.of(arrival.batch.0).0 <= arrival.key.time
     }
 
     /// Keys must come in order.
-    pub fn add(&mut self, (key, order): (Key, Order), arrival: Snapshot, rivals: &[Position]) {
-        if let Some(loser) = self.foreseen.take(key, self.unindexed.through, rivals) {
-            return self.found.push((loser, arrival));
+    pub fn add(&mut self, arrival: &Suspect, order: Order, rivals: &[Position]) {
+        self.arrivals.push(*arrival);
+        if let Some(old) = self.foreseen.take(arrival.key, self.unindexed.through, rivals) {
+            return self.found.push(old);
         }
         let order = if self.unindexed.is_empty() { Order::NewestFirst } else { order };
         let group = &mut self.groups[order as usize];
-        group.keys.push(key);
-        group.arrivals.push(arrival);
-        group.rivals.extend(rivals.iter().map(|&rival| (rival, key)));
+        group.keys.push(arrival.key);
+        group.rivals.extend(rivals.iter().map(|&rival| (rival, arrival.key)));
     }
 
     pub fn len(&self) -> usize {
-        self.groups.iter().map(|group| group.keys.len()).sum::<usize>() + self.found.len()
+        self.arrivals.len()
     }
 
-    /// Finds the rows that they beat.
+    /// Finds their old rows, and marks the losers.
     pub fn decide(self, search: &Search, outcome: &mut Outcome) -> Result<()> {
-        for (loser, arrival) in &self.found {
-            outcome.add(loser, superseded(loser, *arrival, *arrival));
-        }
-        let orders = [Order::OldestFirst, Order::NewestFirst];
-        for (Group { keys, arrivals, rivals }, order) in self.groups.into_iter().zip(orders) {
-            let quest = Quest::Counting(Snapshot(self.step.after.0 + 1), order);
-            let scope = (Span::through(self.step.after), quest);
-            search.run_among((&keys, Candidates::of(rivals)), scope, |loser| {
-                let nth =
-                    keys.binary_search(&loser.key).expect("a search gives only what it seeks");
-                outcome.add(&loser, superseded(&loser, arrivals[nth], arrivals[nth]));
+        let Self { step, arrivals, found, groups, .. } = self;
+        let mut election = search.rows.columns.version.map(|_| Arrivals::after(step.after));
+        let mut offer = |old: Version| {
+            if let Some(election) = &mut election {
+                return election.offer(old);
+            }
+            let nth = arrivals.binary_search_by_key(&old.key, |arrival| arrival.key);
+            let by = arrivals[nth.expect("a search gives only what it seeks")].batch.0;
+            outcome.add(&old, superseded(&old, by, by));
+        };
+        found.into_iter().for_each(&mut offer);
+        for (group, order) in groups.into_iter().zip([Order::OldestFirst, Order::NewestFirst]) {
+            let scope =
+                (Span::through(step.after), Quest::Counting(Snapshot(step.after.0 + 1), order));
+            search.run_among((&group.keys, Candidates::of(group.rivals)), scope, |old| {
+                offer(old);
                 Ok(())
             })?;
         }
-        Ok(())
+        let (Some(mut election), any) = (election, Arc::new(KeySet::Any)) else { return Ok(()) };
+        // A row that loses as it arrives has never counted, so nobody needs its values.
+        for Suspect { key, batch, version: number, .. } in arrivals {
+            let (cluster_keys, marks) = (any.clone(), Vec::new());
+            election.offer(Version { key, batch, number, cluster_keys, marks, values: None });
+        }
+        election.decide(|row, verdict| {
+            outcome.add(row, verdict);
+            Ok(())
+        })
     }
 }

@@ -69,7 +69,7 @@ pub fn expect(folder: &Folder, copy: &Bytes) {
 
 fn corrected_keys(folder: &Folder, columns: &KeyColumns, copy: &[u8]) -> Result<Option<Vec<Key>>> {
     let copy = CopyPoints::of(copy)?;
-    let (rows, time) = (copy.rows(), columns.time.filter(|_| columns.version.is_none()));
+    let (rows, time) = (copy.rows(), columns.time);
     let is_likely =
         |&at: &usize| ROWS.contains(&rows) && rows <= ROWS_A_BYTE_OF_TIME * copy.bytes_of(at);
     let Some(times) = time.filter(is_likely).map(|at| copy.integers(at)).transpose()?.flatten()

@@ -14,7 +14,7 @@ use super::{
 use crate::{
     batch::{Position, Wanted},
     folder::Folder,
-    key::{Fingerprint, Key, KeyColumns, series_of},
+    key::{Fingerprint, Key, KeyColumns, series_of, versions_of},
     segment::SegmentMetadata,
     selection::Role,
     series_table::{Cohort, Cursor, SeriesTable, Standing},
@@ -36,6 +36,7 @@ pub struct Suspect {
     pub key: Key,
     pub batch: Position,
     pub standing: Standing,
+    pub version: i128,
     cohort: Option<Cohort>,
 }
 
@@ -69,7 +70,7 @@ impl Sightings {
         (mut tile, batches): (Tile, &[(Wanted, Role)]),
         suspects: &mut Vec<Suspect>,
     ) -> Result<()> {
-        let slices = Runs::all_of(&mut tile, rows.columns)?;
+        let slices = Runs::all_of(&mut tile, rows.columns, rows.columns.version)?;
         if let Some(first) = slices.first() {
             self.cover(rows, step, &first.times)?;
         }
@@ -86,7 +87,7 @@ impl Sightings {
         resolved: Snapshot,
     ) -> Result<()> {
         let mut cursor = Cursor::default();
-        for runs in Runs::all_of(&mut tile, columns)? {
+        for runs in Runs::all_of(&mut tile, columns, None)? {
             let mut table = self.table.write();
             for (series, times) in runs.each() {
                 times.iter().max().into_iter().for_each(|&it| table.prove(&mut cursor, series, it));
@@ -124,7 +125,8 @@ impl Sightings {
                     }
                     if is_suspect {
                         let batch = batches[batch].0.position();
-                        suspect(Suspect { key, batch, standing, cohort });
+                        let version = runs.versions.get(row).copied().unwrap_or(i128::MIN);
+                        suspect(Suspect { key, batch, standing, version, cohort });
                     }
                     (may_pass, row) = (may_pass && !is_suspect, row + 1);
                 });
@@ -226,7 +228,7 @@ impl Sightings {
     fn read(&mut self, rows: &Rows, step: Span, span: Span, times: Option<TimeSpan>) -> Result<()> {
         rows.visit(span, times, |mut tile, batches| {
             self.show_runs(
-                &Runs::all_of(&mut tile, rows.columns)?,
+                &Runs::all_of(&mut tile, rows.columns, None)?,
                 batches,
                 (times.is_none(), false),
                 |_| (),
@@ -260,6 +262,8 @@ struct Runs {
     /// `None` if each run is one row.
     lengths: Option<Vec<u32>>,
     times: Vec<i64>,
+    /// It is empty unless they are wanted and the table has versions.
+    versions: Vec<i128>,
     /// The place of each row's batch in its block, or the only one.
     batches: Vec<u32>,
 }
@@ -286,14 +290,17 @@ impl Runs {
         })
     }
 
-    fn all_of(tile: &mut Tile, columns: &KeyColumns) -> Result<Vec<Self>> {
+    fn all_of(tile: &mut Tile, columns: &KeyColumns, version: Option<usize>) -> Result<Vec<Self>> {
         let mut all = Vec::new();
         while !tile.is_finished() {
             let slice = tile.next_slice(SLICE_ROWS)?;
             if slice.rows() > 0 {
                 let batches =
                     if let &[only] = tile.batches() { vec![only] } else { slice.batches()? };
-                all.push(Self::of(&slice, columns, batches)?);
+                let versions = version.map(|at| slice.column(at, None)).transpose()?;
+                let versions =
+                    versions.map_or(Vec::new(), |it| versions_of(Some(it), slice.rows()));
+                all.push(Self { versions, ..Self::of(&slice, columns, batches)? });
             }
         }
         Ok(all)
@@ -312,6 +319,6 @@ impl Runs {
             }
             None => columns.series_in(slice)?,
         };
-        Ok(Self { series, lengths, times: columns.times_in(slice)?, batches })
+        Ok(Self { series, lengths, times: columns.times_in(slice)?, versions: Vec::new(), batches })
     }
 }

@@ -162,9 +162,7 @@ impl Stepper {
             rivals.extend(self.sightings.rivals(only).take(MOST_RIVALS + 1));
             match &mut corrections {
                 _ if rivals.is_empty() && !may_be_unindexed => {}
-                Some(usual) if usual.suits(only.key, only.batch.0, &rivals) => {
-                    usual.add(key, only.batch.0, &rivals)
-                }
+                Some(usual) if usual.suits(only, &rivals) => usual.add(only, key.1, &rivals),
                 _ => contested.extend([key]),
             }
         }

@@ -131,7 +131,8 @@ async fn rivals_are_found_before_the_commit_and_again_if_anything_comes_between(
     let mut read_bytes = Vec::new();
     for (between, is_flushed) in (0..7).flat_map(|it| [(it, false), (it, true)]) {
         println!("case {between}, flushed: {is_flushed}");
-        let mut fleet = Fleet::new(0, Model::new(&[METER, TIME], None), is_flushed).await;
+        let model = Model::new(&[METER, TIME], (!is_flushed).then_some(VERSION));
+        let mut fleet = Fleet::new(0, model, is_flushed).await;
         let earlier = fleet.corrections(300);
         fleet.save(3, earlier).await;
         fleet.replica.reader(&fleet.model, fleet.model.newest).await.unwrap();
