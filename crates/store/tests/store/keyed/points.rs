@@ -144,7 +144,9 @@ async fn rivals_are_found_before_the_commit_and_again_if_anything_comes_between(
         fleet.replica.put(&waiting).await;
         rest().await;
 
-        let (rivals, model) = (fleet.corrections(100), &mut fleet.model);
+        let (mut rivals, model) = (fleet.corrections(100), &mut fleet.model);
+        // These need an election, which takes none of the rows that were found ahead.
+        rivals.extend_from_within(..50);
         model.newest.0 += 1;
         match between {
             1 => fleet.replica.put(model.save(3, rivals)).await,
