@@ -1,5 +1,7 @@
 //! A column of integers that is decoded only as far as it takes to find any one of them.
 
+use std::ops::Range;
+
 use arrow::{array::BooleanBufferBuilder, buffer::BooleanBuffer};
 use multiversion::multiversion;
 
@@ -88,6 +90,25 @@ impl Ints {
         }
     }
 
+    /// The values of some ranges of rows, which are in order. The gaps are unpacked too.
+    pub fn pick_ranges(&self, ranges: &[Range<u32>]) -> Vec<i64> {
+        let Some((first, last)) = ranges.first().zip(ranges.last()) else { return Vec::new() };
+        let (start, count) = (first.start as usize, (last.end - first.start) as usize);
+        let mut values = match self {
+            Self::Plain(values) => values[start..][..count].to_vec(),
+            Self::Packed(packed) => packed.range(start, count),
+            Self::Grouped(grouped) => grouped.range(start, count),
+            _ => return self.pick(Some(&Vec::from_iter(ranges.iter().cloned().flatten()))),
+        };
+        let mut end = first.len();
+        for range in &ranges[1..] {
+            values.copy_within(range.start as usize - start..range.end as usize - start, end);
+            end += range.len();
+        }
+        values.truncate(end);
+        values
+    }
+
     /// The values of some rows.
     pub fn pick(&self, rows: Rows) -> Vec<i64> {
         let Some(rows) = rows else { return self.to_vec() };
@@ -169,6 +190,10 @@ mod tests {
             let rows = Vec::from_iter(rows.iter().map(|row| row.index(values.len()) as u32));
             let picked = Vec::from_iter(rows.iter().map(|&row| values[row as usize]));
             prop_assert_eq!(ints.pick(Some(&rows)), picked);
+            let ends = Vec::from_iter(std::collections::BTreeSet::from_iter(rows));
+            let ranges = Vec::from_iter(ends.as_chunks().0.iter().map(|&[start, end]| start..end));
+            let within = ranges.iter().cloned().flatten().map(|row| values[row as usize]);
+            prop_assert_eq!(ints.pick_ranges(&ranges), Vec::from_iter(within));
             prop_assert_eq!(ints.into_vec(), values);
         }
     }

@@ -154,23 +154,17 @@ impl Unpacked {
         Ok(Self { data_type: self.data_type.clone(), nulls: self.nulls_of(rows), values, ..*self })
     }
 
-    /// The same of some ranges of rows, in order and apart, which are most of its rows.
-    pub fn gather_ranges(&self, ranges: impl Iterator<Item = Range<usize>>) -> Result<Self> {
-        if self.nulls.is_some() || matches!(self.values, Values::Array(_)) {
-            return self.gather(Some(&Vec::from_iter(ranges.flatten().map(|row| row as u32))));
-        }
-        let mut all = self.gather(None)?;
-        if let Values::Ints(Ints::Plain(values))
-        | Values::Words { codes: Ints::Plain(values), .. } = &mut all.values
-        {
-            let mut end = 0;
-            for range in ranges {
-                values.copy_within(range.clone(), end);
-                end += range.len();
+    /// The same of some ranges of rows, which are in order and have short gaps.
+    pub fn gather_ranges(&self, ranges: &[Range<u32>]) -> Result<Self> {
+        let picked = |all: &Ints| Ints::Plain(all.pick_ranges(ranges));
+        let values = match (&self.values, &self.nulls) {
+            (Values::Ints(ints), None) => Values::Ints(picked(ints)),
+            (Values::Words { words, codes }, None) => {
+                Values::Words { words: words.clone(), codes: picked(codes) }
             }
-            values.truncate(end);
-        }
-        Ok(all)
+            _ => return self.gather(Some(&Vec::from_iter(ranges.iter().cloned().flatten()))),
+        };
+        Ok(Self { data_type: self.data_type.clone(), nulls: None, values, ..*self })
     }
 
     /// The rows whose integers lie in a range, if it is stored as runs and has no NULL.

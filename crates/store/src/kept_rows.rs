@@ -32,7 +32,7 @@ pub fn tiles_of(request: &Request) -> Result<Vec<Tile>> {
     let mut tiles = Vec::new();
     for alike in ceased.chunk_by(|a, b| a.values.num_columns() == b.values.num_columns()) {
         let rows = gathered(alike.iter().map(|row| (&*row.values, row.row)))?;
-        let mut copy = Writer::for_scans();
+        let mut copy = Writer::unsent();
         copy.rows(&rows)?;
         let block = BlockReader::of_copy(copy.into_bytes().into(), alike.len(), schema, columns)?;
         tiles.extend(Tile::all_of(&block, None, conditions)?);

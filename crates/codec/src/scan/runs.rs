@@ -89,6 +89,29 @@ impl Runs {
         })
     }
 
+    /// The positions of its rows, if they rise and are most of those between the first and the last, as under a
+    /// sparse mask. `starts` has the first row of each series.
+    pub fn long_ranges(&self, starts: &[u32]) -> Option<Vec<Range<u32>>> {
+        let position = |at: usize| {
+            starts[self.series[at] as usize]
+                + self.skipped.as_ref().map_or(0, |skipped| skipped[at])
+        };
+        let last = self.series.len().checked_sub(1)?;
+        let hull = position(0)..position(last) + self.lengths[last];
+        (hull.len() < 2 * self.rows()).then_some(())?;
+        let (mut ranges, mut open) = (Vec::new(), hull.start..hull.start);
+        for (at, length) in self.lengths.iter().enumerate() {
+            let start = position(at);
+            if start != open.end {
+                (open.end < start).then_some(())?;
+                ranges.push(std::mem::replace(&mut open, start..start));
+            }
+            open.end += length;
+        }
+        ranges.push(open);
+        Some(ranges)
+    }
+
     /// Takes as many whole runs as have at most so many rows, or else a part of the first.
     pub fn take_front(&mut self, most_rows: usize) -> Self {
         if self.rows() <= most_rows {

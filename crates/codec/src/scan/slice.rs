@@ -367,11 +367,8 @@ impl Slice {
             (Level::Series, _) => Some(self.series_of_rows()),
             (Level::Tick, _) => return tile.column(column)?.gather(Some(self.ticks()?)),
             (Level::Row, None) if count == tile.head().rows => None,
-            (Level::Row, None) if 2 * count > tile.head().rows => {
-                let runs = self.runs().iter();
-                let ranges = runs.map(|(series, rows)| (starts[series] as usize, rows));
-                let ranges = ranges.map(|(start, rows)| start + rows.start..start + rows.end);
-                return tile.column(column)?.gather_ranges(ranges);
+            (Level::Row, None) if let Some(ranges) = self.runs().long_ranges(starts) => {
+                return tile.column(column)?.gather_ranges(&ranges);
             }
             (Level::Row, None) => Some(positions()),
             (Level::Row, Some(packed)) => {
