@@ -24,6 +24,7 @@ A correction has about a dozen cache misses in different pages, and a read of th
 | A kept row that had no mark before is subtracted without a look at its marks, unless some row has been revived. | 0.08 cores |
 | A copy's ids are [compared](../crates/codec/src/points/integer_set.rs) sixteen at a time, for the resolver and for masks. | 0.11 cores, and 1.9 of Q5's first 13 cores |
 | A filter under a mask moves ranges of rows, and later columns are picked from the tile. | 1.6 of those 13 |
+| A copy with a mask is tested by whole columns, its times by their runs, and the mask comes last. | not measured apart |
 | A scan stops indexing the log by a column if most batches have its value, and does not test short rows twice. | 1.1 of those 13 |
 | A histogram's first values are sorted by counting. | 0.06 cores |
 
@@ -41,6 +42,26 @@ A record of context switches on a slice showed the waits: 208 for the key dictio
 
 The catch-up of the newest batches now has the priority of a refresh, whoever asks for it.
 
+## The result
+
+One run of each at the full scale. The second also has that round's changes to intake and to priorities, and other programs disturbed it.
+
+| | before | after |
+| --- | --- | --- |
+| cores | 16.7 | 15.3 |
+| p99 of writes | 295 ms | 222 ms |
+| p99 of dashboards | 570 to 600 ms | 395 to 440 ms |
+| the same, in the editor's seconds | 440 to 670 ms | 260 to 310 ms |
+| the search after the editor's commit | 3.7 core-seconds | 0.6 |
+| Q5 | 20 core-seconds | 15 |
+
+**The run still does not count.** In Q5's seconds the dashboards' median is 390 ms. A slice of 90 nodes has no such stall, and no wait for a lock over 12 ms.
+
+## Not built
+
+- Packed pages of marks. A mark takes 48 bytes in the cache, and in a run of 20 minutes they pushed out the guides: the resolver's share grew from 6 to 11%.
+- Patches on disk, and anything for the analysts' queries. On `keyed` they take 1.3 to 5.2 times the CPU of `collector`, and on `topic` 1.1 to 8.7 times that again.
+
 ## How it is checked
 
-The store's model of keyed shards has tables without versions, which take the short way. A further test puts a correction, a retraction, an erasure, a deletion, a new column or a loss between a copy and its commit.
+The store's model of keyed shards has tables with and without versions, and both take the short way. A further test puts a correction, a retraction, an erasure, a deletion, a new column or a loss between a copy and its commit.
