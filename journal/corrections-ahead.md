@@ -55,7 +55,18 @@ One run of each at the full scale. The second also has that round's changes to i
 | the search after the editor's commit | 3.7 core-seconds | 0.6 |
 | Q5 | 20 core-seconds | 15 |
 
-**The run still does not count.** In Q5's seconds the dashboards' median is 390 ms. A slice of 90 nodes has no such stall, and no wait for a lock over 12 ms.
+**The run still does not count.** In Q5's seconds the dashboards' median is 390 ms. A slice of 90 nodes has no such stall. An overloaded one of 105, with about eight such queries, shows what scans still hold when they lose their core:
+
+| the scan was in | who waited | for |
+| --- | --- | --- |
+| `LocalShard::select`, with the shard's state | the async thread, in `Store::expire` | 321 ms |
+| `Superseded::marks_of` and `changed_batches` | the async thread, in `Folder::resolved` | 77 and 85 ms |
+| `Budget::total_bytes`, which takes the books' lock | another scan | 79 ms |
+| the allocator's arena | another thread | 47 ms |
+
+The full scale has about six times the workers, so one such wait in each query is likely. That is an estimate: no switches have been recorded there.
+The next step is to let scans read both states from shared copies, as they do the dictionary.
+Such a record must be cut to the benchmark's own processes: one that moves to an unrecorded core seems to wait for seconds.
 
 ## Not built
 
