@@ -20,6 +20,7 @@ mod guess;
 mod half_line;
 mod identity;
 mod input;
+mod key_order;
 mod meanings;
 mod parquet;
 mod piece;
@@ -83,7 +84,7 @@ pub struct Args {
     /// Save rows that are old enough to have been loaded by a release before febcaf38, and to have expired
     #[arg(long)]
     never_loaded: bool,
-    /// How many batches are sent at once, unless the table has a primary key or a view that outlives its rows
+    /// How many batches are sent at once, unless they share a primary key or the table has a view that outlives its rows
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(1..=MOST_JOBS as i64))]
     jobs: u8,
     #[command(flatten)]

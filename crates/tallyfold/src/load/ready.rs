@@ -9,6 +9,7 @@ use tallyfold_model::Digest;
 use super::{
     guess,
     identity::{Span, was_saved_with},
+    key_order::Keys,
     piece::{Batch, Piece},
 };
 use crate::connect::KnownTable;
@@ -20,6 +21,7 @@ pub struct Ready {
     /// See [`Cutter::is_at_former_place`](super::cutter::Cutter::is_at_former_place).
     pub ends_at_former_place: bool,
     pub standing: Standing,
+    pub keys: Keys,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -34,7 +36,13 @@ pub enum Standing {
 
 impl Ready {
     fn new(batch: Batch, has_regular_end: bool, standing: Standing) -> Self {
-        Self { batch, has_regular_end, ends_at_former_place: false, standing }
+        Self {
+            batch,
+            has_regular_end,
+            ends_at_former_place: false,
+            standing,
+            keys: Keys::default(),
+        }
     }
 
     /// The batches of a piece that begins where `span` does, whose line may have been saved at the

@@ -16,10 +16,9 @@ use arrow::{
     array::{AsArray, RecordBatch},
     compute::{cast, filter_record_batch},
     datatypes::{DataType, Int64Type},
-    row::{RowConverter, SortField},
 };
-use xxhash_rust::xxh3::xxh3_128;
 
+use super::key_order::{key_columns, key_hashes};
 use crate::connect::KnownTable;
 
 const BUCKETS: usize = 1 << 10;
@@ -43,17 +42,14 @@ pub struct RepeatedKeys {
 impl RepeatedKeys {
     /// `None` for a table without a primary key.
     pub fn of(table: &KnownTable) -> Option<Self> {
-        let spec = &table.stored.spec;
-        let position = |name: &String| spec.columns.iter().position(|it| it.name == *name);
-        let key = Vec::from_iter(table.key.as_ref()?.iter().filter_map(position));
-        let (time, (sender, receiver)) = (spec.time_column, sync_channel::<Counting>(4));
+        let key = key_columns(table)?;
+        let (time, (sender, receiver)) =
+            (table.stored.spec.time_column, sync_channel::<Counting>(4));
         let counter = thread::spawn(move || {
             let mut hashes = Hashes::new(KEPT_HASHES);
             for rows in receiver {
-                let keys = unexpired(&rows, time)?.project(&key)?;
-                let types = keys.columns().iter().map(|it| SortField::new(it.data_type().clone()));
-                for key in &RowConverter::new(types.collect())?.convert_columns(keys.columns())? {
-                    hashes.push(xxh3_128(key.data()), rows.are_new)?;
+                for hash in key_hashes(&unexpired(&rows, time)?, &key)? {
+                    hashes.push(hash, rows.are_new)?;
                 }
             }
             hashes.new_repeats()
@@ -129,6 +125,8 @@ impl Hashes {
 
 #[cfg(test)]
 mod tests {
+    use xxhash_rust::xxh3::xxh3_128;
+
     use super::*;
 
     #[test]

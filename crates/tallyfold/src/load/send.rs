@@ -20,6 +20,7 @@ use super::{
     cutter::{Cutter, widest_alike},
     half_line::{Half, Moved},
     identity::{LISTING_TIMEOUT, Record, Saved, Source, Span, changed, in_doubt},
+    key_order::{InFlight, Keys, key_columns},
     piece::{Batch, Rows},
     ready::{Ready, Standing},
     repeated_keys::{Counting, RepeatedKeys},
@@ -156,6 +157,9 @@ impl<'a> Load<'a> {
             .minding_former_widths(&table);
         let given_up = self.loader.given_up.clone().map(|it| (it, self.source.clone()));
         cutter.given_up = given_up.clone();
+        // What the cluster fills in for a column that the file lacks is not known here.
+        let is_given = |at: &usize| self.given.as_ref().is_none_or(|given| given.contains(at));
+        let key = key_columns(&table).filter(|key| key.iter().all(is_given));
         let runtime = tokio::runtime::Handle::current();
         // Not one of the runtime's threads, which would be awaited even if standard input never ends.
         std::thread::spawn(move || {
@@ -165,6 +169,7 @@ impl<'a> Load<'a> {
                 let start = cut.as_ref().map_or(0, |(piece, _)| piece.rows.start);
                 let span = known.spans.get(&start).cloned();
                 let (mut halves, given_up) = (known.halves(start).to_vec(), given_up.clone());
+                let key = key.clone();
                 let check = move || -> Result<_> {
                     let (piece, has_regular_end) = cut?;
                     if let Some((lost, file)) = given_up.filter(|_| piece.rows.end == start + 1) {
@@ -173,6 +178,9 @@ impl<'a> Load<'a> {
                     let mut all =
                         Ready::all_of(&piece, has_regular_end, span.as_ref(), &halves, &table)?;
                     all[0].ends_at_former_place = is_at_former_place && !piece.ends_in_open_line();
+                    for (ready, key) in all.iter_mut().zip(key.iter().cycle()) {
+                        ready.keys = Keys::of(&ready.batch.values, key)?;
+                    }
                     Ok(all)
                 };
                 if sender.blocking_send(spawn_blocking(check)).is_err() {
@@ -193,22 +201,27 @@ impl<'a> Load<'a> {
         let mut failed = false;
         let sound = batches.take_while(|batch| ready(!replace(&mut failed, batch.is_err())));
         // Until an irregular end is saved, another run may save a batch that reaches over it. The first
-        // new batch is the one that meets whatever such a run has saved since the listing. And in a
-        // keyed table a file's last row must win. A lasting view may refuse a row, after which nothing
-        // must be saved. So all that follows any of these waits for it.
+        // new batch is the one that meets whatever such a run has saved since the listing.
+        // A lasting view may refuse a row, after which nothing must be saved. So all that follows any of
+        // these waits for it.
         let (mut awaited, mut has_sent_new) = (None, false);
+        let mut in_flight = self.loader.table.key.as_ref().map(|_| InFlight::new(self.loader.jobs));
         let sending = sound.map(|batch| {
             let new = batch.as_ref().ok().filter(|it| self.span_of(it).is_none());
-            let must_be_awaited = self.loader.table.key.is_some()
-                || self.loader.table.has_lasting_view && new.is_some()
+            let must_be_awaited = self.loader.table.has_lasting_view && new.is_some()
                 || new.is_some_and(|it| !replace(&mut has_sent_new, true) || !it.has_regular_end);
             let (is_saved, saving) = oneshot::channel();
-            let previous = match must_be_awaited {
-                true => awaited.replace(saving.shared()),
-                false => awaited.clone(),
-            };
+            let saving = saving.shared();
+            let keys = batch.as_ref().map_or_else(|_| Keys::default(), |it| it.keys.clone());
+            let mut previous =
+                in_flight.as_mut().map_or_else(Vec::new, |it| it.push(keys, saving.clone()));
+            previous.extend(if must_be_awaited {
+                awaited.replace(saving)
+            } else {
+                awaited.clone()
+            });
             async move {
-                if let Some(previous) = previous {
+                for previous in previous {
                     previous.await?;
                 }
                 self.save_in_parts(batch?).await.inspect(|_| _ = is_saved.send(()))
