@@ -1,22 +1,26 @@
-//! Text that stays a dictionary between the steps of a query.
+//! Columns that stay narrow between the steps of a query.
 //!
-//! A *coded* column is either an ordinary array, or Arrow's dictionary of texts with its NULLs among the
-//! codes. To sort, pick and write its rows then moves four bytes for each, and hashes nothing. On the wire
-//! and on disk it is a column of text like any other.
+//! A *coded* column is an ordinary array, or Arrow's dictionary of texts with its NULLs among the codes, or a
+//! `Decimal64` in the place of a decimal of up to 18 digits. To sort, pick and write its rows then moves four or eight
+//! bytes for each, and hashes nothing. On the wire and on disk it is a column like any other.
 
-use std::sync::Arc;
+use std::{borrow::Cow, sync::Arc};
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, DictionaryArray, Int32Array, StringArray},
+    array::{Array, ArrayRef, AsArray, Decimal64Array, DictionaryArray, Int32Array, StringArray},
     buffer::NullBuffer,
-    datatypes::{DataType, Int32Type},
+    datatypes::{
+        DECIMAL64_MAX_PRECISION, DataType, Date32Type, Decimal64Type, Decimal128Type, Int32Type,
+        Int64Type, TimeUnit, TimestampMicrosecondType,
+    },
 };
 use tallyfold_model::Result;
 
 use crate::{
     Codes, Evaluated, LARGEST_COLUMN_BYTES, Reader, Writer,
-    column::carrier_byte,
+    column::{carrier_byte, check_size},
     corrupt,
+    lazy::Ints,
     text::{most_words, spell_out},
     unpacked::Values,
 };
@@ -40,9 +44,45 @@ pub fn coded_text(words: ArrayRef, codes: Vec<u32>) -> Result<ArrayRef> {
     Ok(Arc::new(DictionaryArray::try_new(codes, words).map_err(corrupt)?))
 }
 
+/// Some integers as a coded column of decimals of this type, unless it is none that can be coded so.
+pub fn coded_decimals(
+    of: &DataType,
+    values: impl FnOnce() -> Option<(Vec<i64>, Option<NullBuffer>)>,
+) -> Option<ArrayRef> {
+    let &DataType::Decimal128(digits @ ..=DECIMAL64_MAX_PRECISION, scale) = of else { return None };
+    let (values, nulls) = values()?;
+    Some(Arc::new(
+        Decimal64Array::new(values.into(), nulls)
+            .with_data_type(DataType::Decimal64(digits, scale)),
+    ))
+}
+
+/// The integers of a coded column, if it is kept as such, they sort as it does, and none is NULL.
+pub fn integers_of(column: &ArrayRef) -> Option<Cow<'_, [i64]>> {
+    let widened = |narrow: &[i32]| narrow.iter().map(|&it| i64::from(it)).collect();
+    Some(match column.data_type() {
+        _ if column.null_count() > 0 => return None,
+        DataType::Int32 => widened(column.as_primitive::<Int32Type>().values()),
+        DataType::Date32 => widened(column.as_primitive::<Date32Type>().values()),
+        DataType::Int64 => column.as_primitive::<Int64Type>().values()[..].into(),
+        DataType::Decimal64(..) => column.as_primitive::<Decimal64Type>().values()[..].into(),
+        DataType::Timestamp(TimeUnit::Microsecond, _) => {
+            column.as_primitive::<TimestampMicrosecondType>().values()[..].into()
+        }
+        _ => return None,
+    })
+}
+
+/// Decimals in their 128 bits, and any other column as it is.
+fn widened(column: &ArrayRef) -> ArrayRef {
+    let &DataType::Decimal64(digits, scale) = column.data_type() else { return column.clone() };
+    let wide = column.as_primitive::<Decimal64Type>().unary::<_, Decimal128Type>(i128::from);
+    Arc::new(wide.with_data_type(DataType::Decimal128(digits, scale)))
+}
+
 /// A coded column as an ordinary array.
 pub fn spelled_out(column: &ArrayRef) -> Result<ArrayRef> {
-    let Some((words, codes)) = words_and_codes(column) else { return Ok(column.clone()) };
+    let Some((words, codes)) = words_and_codes(column) else { return Ok(widened(column)) };
     let wide = Vec::from_iter(codes.values().iter().map(|&code| i64::from(code)));
     Ok(Arc::new(spell_out(words, &wide, codes.nulls().cloned(), LARGEST_COLUMN_BYTES)?))
 }
@@ -56,7 +96,7 @@ impl Evaluated {
                 let codes = dictionary.keys().values().iter().map(|&code| code as u32).collect();
                 Self { values: dictionary.values().clone(), codes: Codes::Each(codes), count }
             }
-            None => Self { values: column.clone(), codes: Codes::Own, count },
+            None => Self { values: widened(column), codes: Codes::Own, count },
         }
     }
 
@@ -83,6 +123,14 @@ impl Evaluated {
 impl Writer {
     /// As [`Self::column`], for a coded column.
     pub fn coded_column(&mut self, column: &ArrayRef) -> Result<()> {
+        if let Some(decimals) = column.as_primitive_opt::<Decimal64Type>()
+            && decimals.null_count() == 0
+            && !decimals.is_empty()
+        {
+            check_size(decimals.len().saturating_mul(size_of::<i128>()))?;
+            self.narrow_decimals(decimals.values());
+            return Ok(());
+        }
         let column = Evaluated::of_coded(column).into_compact()?;
         match words_and_codes(&column) {
             Some((words, codes))
@@ -100,9 +148,19 @@ impl Writer {
 }
 
 impl Reader<'_> {
-    /// As [`Self::column`], but text that was written as a dictionary stays one.
+    /// As [`Self::column`], but text that was written as a dictionary stays one, and decimals stay narrow.
     pub fn coded_column(&mut self, data_type: &DataType, rows: usize) -> Result<ArrayRef> {
-        let column = self.unpacked(data_type, rows)?;
+        let mut column = self.unpacked(data_type, rows)?;
+        let integers = || {
+            let Values::Ints(values) = &mut column.values else { return None };
+            Some((
+                std::mem::replace(values, Ints::Plain(Vec::new())).into_vec(),
+                column.nulls.take(),
+            ))
+        };
+        if let Some(decimals) = coded_decimals(data_type, integers) {
+            return Ok(decimals);
+        }
         let (Values::Words { words, codes }, DataType::Utf8) = (&column.values, data_type) else {
             return column.whole();
         };

@@ -143,6 +143,14 @@ impl Writer {
         Ok(())
     }
 
+    /// The same for decimals, of which there are any, that fit 64 bits and are not NULL.
+    pub(crate) fn narrow_decimals(&mut self, values: &[i64]) {
+        self.u8(Shape::Wide.tag() | NO_NULLS);
+        // No value needs a high half.
+        self.u8(false.into());
+        self.ints(values);
+    }
+
     /// The same for a column that is not in Arrow's form. Integers and words need not be put into it.
     pub(crate) fn unpacked(&mut self, column: Unpacked) -> Result<()> {
         let shape = Shape::of(&column.data_type);
@@ -151,12 +159,12 @@ impl Writer {
                 if column.nulls.is_none()
                     && matches!(shape, Shape::Signed { .. } | Shape::Wide) =>
             {
-                self.u8(shape.tag() | NO_NULLS);
                 if shape == Shape::Wide {
-                    // No value needs a high half.
-                    self.u8(false.into());
+                    self.narrow_decimals(&values);
+                } else {
+                    self.u8(shape.tag() | NO_NULLS);
+                    self.ints(&values);
                 }
-                self.ints(&values);
             }
             Values::Words { words, codes: Ints::Plain(codes) }
                 if column.nulls.is_none() && words.len() <= most_words(codes.len()) =>

@@ -165,7 +165,7 @@ impl Writer {
             [first, ..] => *first,
         };
         let Profile { min, max, changes } = survey::profile(values);
-        let literal = Literal::choose(values, min, max, self.for_scans);
+        let literal = Literal::choose(values, min, max, self);
         if depth == 0 || min == max {
             return literal.write(values, self);
         }
@@ -182,7 +182,7 @@ impl Writer {
         };
 
         // Each end of a run is a mispredicted branch for whoever decodes it.
-        let shortest_mean_run = if self.for_tiles { 6 } else { 3 };
+        let shortest_mean_run = if self.for_tiles || self.is_unsent { 6 } else { 3 };
         if changes < values.len() / shortest_mean_run {
             let (heads, lengths) = survey::runs(values);
             challenge(self, &|writer| {
@@ -198,15 +198,14 @@ impl Writer {
         }
         let step = survey::common_step(values, min);
         if step > 1 {
-            let multiples: Vec<_> =
-                values.iter().map(|v| (v.abs_diff(min) / step) as i64).collect();
+            let multiples = survey::multiples(values, min, step);
             challenge(self, &|writer| {
                 writer.u8(MULTIPLES);
                 writer.signed(min);
                 writer.varint(step);
                 writer.plain_ints(&multiples, depth - 1);
             });
-        } else if survey::is_smooth(values, min, max) {
+        } else if !self.is_unsent && survey::is_smooth(values, min, max) {
             let pairs = values.iter().zip(&values[1..]);
             let differences: Vec<_> = pairs.map(|(a, b)| b.wrapping_sub(*a)).collect();
             challenge(self, &|writer| {
@@ -248,11 +247,15 @@ struct Literal {
 }
 
 impl Literal {
-    fn choose(values: &[i64], min: i64, max: i64, for_scans: bool) -> Self {
+    fn choose(values: &[i64], min: i64, max: i64, writer: &Writer) -> Self {
         let width = packing::width(max.abs_diff(min));
         let packed = varint_bytes(zigzag(min)) + packing::packed_bytes(values.len(), width);
         // Varints decode several times slower, so for scans they must win by a third.
-        let to_beat = if for_scans { packed * 2 / 3 } else { packed };
+        let to_beat = match writer {
+            Writer { is_unsent: true, .. } => 0,
+            Writer { for_scans: true, .. } => packed * 2 / 3,
+            _ => packed,
+        };
         let tag = if min < 0 { VARINTS } else { NATURAL_VARINTS };
         match bytes_under(values, to_beat, |value| varint_bytes(natural(value, tag))) {
             Some(bytes) => Self { tag, min, bytes: 1 + bytes },

@@ -44,7 +44,7 @@ pub use block::{
     BatchMetadata, Batches, Block, BlockReader, Damage, Layout, Level, MOST_BLOCK_ROWS, Storage,
     Total, Totals, hash_of_integer, hash_of_text,
 };
-pub use coded::{coded_text, spelled_out, words_and_codes};
+pub use coded::{coded_decimals, coded_text, integers_of, spelled_out, words_and_codes};
 pub use delta::{Decoded, DeltaStream, NumberedRows};
 pub use digest::digest;
 pub use key_page::PlacedKey;
@@ -55,7 +55,7 @@ pub use scan::{
     Best, Buckets, Codes, Condition, Entries, Evaluated, Expression, Patch, Patched, Slice, Tile,
 };
 pub use series::{LabelSearch, Labels, PageName, PagedDictionary, SeriesDictionary};
-pub use survey::common_start;
+pub use survey::{changes, common_start, falls};
 pub use uniform::is_uniform;
 
 /// No column takes more memory than this once it is decoded.

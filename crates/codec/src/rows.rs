@@ -30,6 +30,11 @@ impl Writer {
         self.each_column(rows, columns.iter(), |part, column| part.column(column))
     }
 
+    /// The same, from [coded](crate::coded_text) columns.
+    pub fn coded_rows(&mut self, rows: &RecordBatch) -> Result<()> {
+        self.each_column(rows.num_rows(), rows.columns().iter(), Self::coded_column)
+    }
+
     /// The same, from anything that `write` makes a column of.
     pub(crate) fn each_column<T>(
         &mut self,

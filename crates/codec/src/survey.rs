@@ -1,7 +1,11 @@
 //! Passes over a column of integers that tell which codings are worth a try. Each is written so that
 //! the compiler turns it into SIMD instructions, and takes a column of at least one value.
 
+use arrow::buffer::{BooleanBuffer, Buffer};
 use multiversion::multiversion;
+
+/// A common step is guessed from so many values, and then tried on so many at a time.
+const VALUES_A_TRIAL: usize = 64;
 
 pub struct Profile {
     pub min: i64,
@@ -53,6 +57,34 @@ fn run_starts<T: Copy>(values: &[T], follows: impl Fn(T, T) -> bool) -> Vec<usiz
     }
     starts.push(values.len());
     starts
+}
+
+/// For each value, whether it is the first or `begins` a run after the one before it.
+#[inline(always)]
+fn beginnings(values: &[i64], begins: impl Fn(i64, i64) -> bool) -> BooleanBuffer {
+    let (mut words, mut carry) = (Vec::with_capacity(values.len() / 64 + 2), 1);
+    for (befores, afters) in values.chunks(64).zip(values[1..].chunks(64)) {
+        let mut mask = 0u64;
+        for (lane, (&before, &after)) in befores.iter().zip(afters).enumerate() {
+            mask |= u64::from(begins(before, after)) << lane;
+        }
+        words.push((mask << 1 | carry).to_le());
+        carry = mask >> 63;
+    }
+    words.push(carry.to_le());
+    BooleanBuffer::new(Buffer::from_vec(words), 0, values.len())
+}
+
+/// For each of one or more values, whether it is the first or differs from the one before.
+#[multiversion(targets = "simd")]
+pub fn changes(values: &[i64]) -> BooleanBuffer {
+    beginnings(values, |before, value| before != value)
+}
+
+/// The same for whether it is less.
+#[multiversion(targets = "simd")]
+pub fn falls(values: &[i64]) -> BooleanBuffer {
+    beginnings(values, |before, value| value < before)
 }
 
 /// Where each run of consecutive numbers starts, and then where the last ends.
@@ -113,8 +145,55 @@ pub fn is_smooth(values: &[i64], min: i64, max: i64) -> bool {
 }
 
 /// The greatest common divisor of the values' distances from `min`.
+#[multiversion(targets = "simd")]
 pub fn common_step(values: &[i64], min: i64) -> u64 {
-    common_unit(values.iter().map(|value| value.abs_diff(min)))
+    let unit_of = |values: &[i64]| common_unit(values.iter().map(|value| value.abs_diff(min)));
+    let (first, mut rest) = values.split_at(values.len().min(VALUES_A_TRIAL));
+    let mut step = unit_of(first);
+    while step > 1 && !rest.is_empty() {
+        let divisor = Divisor::new(step);
+        let divided =
+            rest.chunks(VALUES_A_TRIAL).take_while(|some| divisor.divides(some, min)).count();
+        rest = &rest[rest.len().min(divided * VALUES_A_TRIAL)..];
+        step = gcd(step, unit_of(&rest[..rest.len().min(VALUES_A_TRIAL)]));
+    }
+    if step == 0 { unit_of(rest) } else { step }
+}
+
+/// How many steps each value lies above `min`. The step must be [common](common_step) to them.
+#[multiversion(targets = "simd")]
+pub fn multiples(values: &[i64], min: i64, step: u64) -> Vec<i64> {
+    let divisor = Divisor::new(step);
+    values.iter().map(|value| divisor.quotient(value.abs_diff(min)) as i64).collect()
+}
+
+/// Divides its multiples by one multiplication (Granlund and Montgomery, 1994).
+struct Divisor {
+    /// Of its odd part, modulo 2^64.
+    inverse: u64,
+    twos: u32,
+    /// Any other number gives more than this.
+    greatest_quotient: u64,
+}
+
+impl Divisor {
+    fn new(divisor: u64) -> Self {
+        let (twos, odd) = (divisor.trailing_zeros(), divisor >> divisor.trailing_zeros());
+        // An odd number is its own inverse in three bits, and each of Newton's steps doubles those.
+        let closer = |it: u64, _| it.wrapping_mul(2u64.wrapping_sub(odd.wrapping_mul(it)));
+        Self { inverse: (0..5).fold(odd, closer), twos, greatest_quotient: u64::MAX / divisor }
+    }
+
+    #[inline(always)]
+    fn quotient(&self, multiple: u64) -> u64 {
+        multiple.wrapping_mul(self.inverse).rotate_right(self.twos)
+    }
+
+    #[inline(always)]
+    fn divides(&self, values: &[i64], min: i64) -> bool {
+        let quotients = values.iter().map(|value| self.quotient(value.abs_diff(min)));
+        quotients.fold(0, u64::max) <= self.greatest_quotient
+    }
 }
 
 pub fn gcd(mut one: u64, mut other: u64) -> u64 {
@@ -136,4 +215,29 @@ pub fn common_unit(numbers: impl Iterator<Item = u64>) -> u64 {
         }
     }
     unit
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn steps_are_those_that_division_gives(
+            base: i64,
+            parts in prop::collection::vec((0..3u32, 0..4u32, 1..200i64), 1..6),
+        ) {
+            let part = |&(twos, power, count): &(u32, u32, i64)| {
+                (0..count).map(move |nth| base / 2 + (((nth / 70 + nth % 3 * i64::from(power)) * 15i64.pow(power)) << (twos * 9)))
+            };
+            let values = Vec::from_iter(parts.iter().flat_map(part));
+            let min = profile(&values).min;
+            let step = common_unit(values.iter().map(|value| value.abs_diff(min)));
+            prop_assert_eq!(common_step(&values, min), step);
+            let divided = values.iter().map(|value| (value.abs_diff(min) / step.max(1)) as i64);
+            prop_assert_eq!(multiples(&values, min, step.max(1)), Vec::from_iter(divided));
+        }
+    }
 }

@@ -34,6 +34,7 @@ mod predicate;
 mod pushdown;
 mod recent;
 mod region;
+mod regrouping;
 mod rounds;
 mod scheduled;
 mod slice;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::{array::RecordBatch, compute::concat_batches};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use tallyfold_codec::{Reader, Writer};
@@ -10,6 +10,7 @@ use tallyfold_model::{Coverage, PartitionId, Result, Span};
 use tokio::time::{sleep, timeout};
 
 use crate::{
+    error::OrModelError,
     fold::batch_of,
     hedge::Hedger,
     messages::{MergeSlice, Merged, Probe, Pull, Pulled},
@@ -82,14 +83,15 @@ impl Tree {
         let whole = sources.iter().map(|&(partition, end, _)| (partition, Span::through(end)));
         let expected = Coverage::try_from(whole.collect::<Vec<_>>())?;
         let (mut partial, memory) = (self.empty_partial(&plan)?, self.memory.clone());
-        let bytes: usize = pulled.iter().map(|it| it.states.len()).sum();
+        let bytes: usize = pulled.iter().map(Pulled::size_bytes).sum();
+        let limit_bytes = self.config.groups_budget_bytes;
         let most_bytes = SLICES_PER_RUN * self.config.slice_bytes;
         let finish = move || {
-            let pulled_bytes = pulled.iter().map(|it| it.states.len() as u32).collect();
+            let pulled_bytes = pulled.iter().map(|it| it.size_bytes() as u32).collect();
             let all = pulled.iter().map(|it| (&it.coverage, &it.states[..]));
             let merged = partial.absorb_range(all, most_bytes)?;
             memory.check_slice(partial.heap_bytes())?;
-            for Pulled { coverage, states } in &pulled[merged..] {
+            for Pulled { coverage, states, .. } in &pulled[merged..] {
                 partial = partial.absorb(coverage, states)?;
                 memory.check_slice(partial.heap_bytes())?;
             }
@@ -101,6 +103,14 @@ impl Tree {
                     plan.present_sorted(open.clone())?
                 }
                 _ => plan.present(&rows)?,
+            };
+            let regrouped = pulled.iter().filter_map(|it| it.regrouped.as_ref());
+            let regrouped =
+                regrouped.map(|it| read_rows(&plan, Reader::with_limit(it, limit_bytes)));
+            let mut all = regrouped.chain([Ok(rows)]).collect::<Result<Vec<_>>>()?;
+            let rows = match all.len() {
+                1 => all.remove(0),
+                _ => concat_batches(&plan.output, &all).or_model()?,
             };
             Ok(Merged::Rows { rows: pack(rows)?, pulled_bytes })
         };

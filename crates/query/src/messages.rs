@@ -82,6 +82,8 @@ pub enum Wording {
     Outlasting(Bytes, RetentionWatermark),
     /// Spelled, for a stream that has superseded rows too. It needs version 11.
     WithSuperseded(Bytes),
+    /// Spelled, with the regrouping that a shuffle applies to its groups. It needs version 12.
+    Regrouped(Bytes, Bytes),
 }
 
 /// How a worker can know that no other partition holds a value.
@@ -348,6 +350,15 @@ pub struct Pull {
 pub struct Pulled {
     pub coverage: Coverage,
     pub states: Bytes,
+    /// What a regrouping has made of the groups that only this partition has. They are not among the states.
+    #[serde(default, with = "tallyfold_model::since_v12")]
+    pub regrouped: Option<Bytes>,
+}
+
+impl Pulled {
+    pub fn size_bytes(&self) -> usize {
+        self.states.len() + self.regrouped.as_ref().map_or(0, Bytes::len)
+    }
 }
 
 /// Pull this slice from all of these, and finish its groups.

@@ -23,6 +23,7 @@ use crate::{
     },
     pushdown::GroupPushdown,
     region::{Region, window},
+    regrouping::Regrouping,
     rounds::Method,
     stream::StreamPlan,
 };
@@ -44,6 +45,8 @@ pub struct Plan {
     pub output: SchemaRef,
     /// See [`Plan::counting`].
     pub counts_last_key: bool,
+    /// See [`Plan::regrouped`].
+    pub regrouping: Option<Regrouping>,
 }
 
 /// What rows are folded into.
@@ -189,6 +192,7 @@ impl Plan {
             target,
             output,
             counts_last_key: false,
+            regrouping: None,
         })
     }
 
@@ -202,6 +206,15 @@ impl Plan {
         let count = Arc::new(Field::new("count", DataType::Int64, false));
         let output = Arc::new(Schema::new([&self.output.fields()[..keys - 1], &[count]].concat()));
         Ok(Self { output, counts_last_key: true, ..self })
+    }
+
+    /// The same groups for a shuffle, which gives only what an encoded regrouping makes of them.
+    pub fn regrouped(self, planner: &Planner, encoded: Bytes) -> Result<Self> {
+        if !self.has_group_by() {
+            return Err(Error::corrupt("a fragment has no groups to regroup"));
+        }
+        let regrouping = Regrouping::compile(planner, encoded, &self.output)?;
+        Ok(Self { output: regrouping.output().clone(), regrouping: Some(regrouping), ..self })
     }
 
     /// About the memory that its expressions take.
@@ -272,7 +285,11 @@ impl Plan {
 
     /// The same from the needed groups of a `GROUP BY`, which are in that order already.
     pub fn present_sorted(&self, groups: RecordBatch) -> Result<RecordBatch> {
-        if self.counts_last_key { self.count_runs(&groups) } else { Ok(groups) }
+        match &self.regrouping {
+            Some(regrouping) => regrouping.apply(&groups),
+            None if self.counts_last_key => self.count_runs(&groups),
+            None => Ok(groups),
+        }
     }
 
     /// The groups that its grouping sets have if no row passes the filter, unless there are none.

@@ -294,13 +294,17 @@ pub mod sort {
     /// A page of such rows, which is large enough for its columns' set-up not to count.
     pub const COLUMN_PAGE_BYTES: usize = 128 << 10;
     /// A merge of such pages sorts so many together, or more if more runs overlap.
-    pub const FEWEST_PAGES_AT_ONCE: usize = 4;
+    pub const FEWEST_PAGES_AT_ONCE: usize = 8;
     /// A core merges about so many at one stroke, which fit its cache.
     pub const PAGES_A_RANGE: usize = 12;
     /// A larger row waits on disk, so that a merge can have any number of them in hand.
     pub const LARGE_ROW_BYTES: usize = 1 << 20;
     /// More runs than this are first merged into longer ones, so an idle cursor on disk takes 1 MiB.
     pub const MERGE_FAN_IN: usize = 32;
+    /// The same for runs of columns that overlap.
+    pub const COLUMN_FAN_IN: usize = 64;
+    /// A window pass takes about so many rows at a time, which stay in the cache through all its steps.
+    pub const WINDOW_ROWS: usize = 8192;
     /// For more rows of each key than this, cutoffs cost more than the sorting that they spare.
     pub const MOST_CUTOFF_RANKS: usize = 64;
 }

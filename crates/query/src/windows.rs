@@ -2,6 +2,7 @@
 //!
 //! The rows are cut into ranges of whole partitions that fit the cache. If the pass's cost is known, a core
 //! merges a range, evaluates the functions, and filters and aggregates their results, all in one step.
+//! Groups that span partitions are kept in a table for each core, and merged at the end.
 //! Any other pass, and a partition that is too large to have in hand, is streamed through a sandbox.
 
 mod joins;
@@ -12,17 +13,17 @@ use std::sync::Arc;
 use arrow::{array::RecordBatch, datatypes::SchemaRef};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tallyfold_model::Result;
+use tallyfold_model::{Code, Error, Result};
 use tallyfold_sql::{Planner, SandboxedPass, WindowFunctions, WindowPass};
 
 pub use self::passes::Windows;
 use crate::{
-    error::OrModelError,
-    fold::{Cells, Grouping, Selected, Selection, batch_of},
+    fold::{BatchFold, Cells},
+    memory::{Grant, too_many_groups},
     sort::{RowFormat, SortedRows, Sorter},
     stream::Rows,
     tree::Tree,
-    tuning::sort::SLICES_PER_RUN,
+    tuning::sort::{SLICES_PER_RUN, WINDOW_ROWS},
 };
 
 /// Called after each step, for those who wonder if this node is stuck.
@@ -37,9 +38,11 @@ struct Pass {
 /// A pass that needs no sandbox.
 struct InNode {
     functions: WindowFunctions,
-    /// From the functions' results to the output, or to the inputs of the grouping.
-    selection: Selection,
-    grouping: Option<Grouping>,
+    following: BatchFold,
+    /// How many of the first sort keys make a partition.
+    partition_keys: usize,
+    /// Whether a group may have rows of several partitions.
+    has_spanning_groups: bool,
 }
 
 /// The sorters of a pass's output. Each core takes one for a step, so there are no more than cores.
@@ -51,11 +54,18 @@ struct Sorters {
 impl Pass {
     fn compile(planner: &Planner, pass: &WindowPass, input: &SchemaRef) -> Result<Self> {
         let in_node = WindowFunctions::of_known_cost(pass, input).map(|functions| {
-            let grouping = pass.measures.as_ref().map(|it| Grouping::new(&pass.outputs, it));
-            let outputs = grouping.as_ref().map_or_else(|| pass.outputs.clone(), Grouping::inputs);
-            let selection =
-                Selection::compile(planner, &functions.windowed, &pass.filter, &outputs);
-            selection.map(|selection| Arc::new(InNode { functions, selection, grouping }))
+            let (outputs, output) =
+                ((&pass.outputs[..], pass.measures.as_deref()), pass.output_schema(input)?);
+            let following =
+                BatchFold::compile(planner, &functions.windowed, &pass.filter, outputs, output)?;
+            let partition_keys = pass.partition_keys().len();
+            let has_spanning_groups = pass.independent_keys() < partition_keys;
+            Result::<_>::Ok(Arc::new(InNode {
+                functions,
+                following,
+                partition_keys,
+                has_spanning_groups,
+            }))
         });
         Ok(Self {
             sandboxed: SandboxedPass::new(planner.sandboxed(), pass, input)?,
@@ -77,29 +87,24 @@ impl Pass {
                 .stream(tree, sorted.into_rows(&tree.host, input.clone()), output, note_progress)
                 .await;
         };
-        let (keys, most_bytes) = (self.independent_keys, SLICES_PER_RUN * tree.config.slice_bytes);
-        let split = move || -> Result<_> {
-            let sized = sorted
-                .split(keys)?
-                .into_iter()
-                .map(|it| (it.narrow_bytes().unwrap_or(usize::MAX), it));
-            Ok(sized.partition::<Vec<_>, _>(|(bytes, _)| *bytes <= most_bytes))
-        };
-        let (small, large) = tree.host.compute(split).await?;
+        if in_node.has_spanning_groups
+            && let Some(copy) = sorted.copy()
+            && let Some(groups) = in_node.spanning_groups(tree, copy, input, note_progress).await?
+        {
+            let mut sorter = Sorter::new(tree, output.clone())?;
+            let in_node = in_node.clone();
+            let add = move || {
+                let (cells, _held) = groups;
+                sorter.add(&in_node.following.finished(&cells)?).map(|()| sorter)
+            };
+            return tree.host.compute(add).await?.finish(|| note_progress()).await;
+        }
+        let (small, large) = ranges_of(tree, sorted, self.independent_keys).await?;
         let first = Sorter::new(tree, output.clone())?;
         let sorters = Arc::new(Sorters { first, idle: Mutex::default() });
-        let largest_bytes = small.iter().map(|(bytes, _)| *bytes).max().unwrap_or(0);
-        let (cores, grant) = tree.memory.cores_for(largest_bytes, tree.host.background_width());
-        let step = |(bytes, range): (usize, SortedRows)| {
-            let (in_node, sorters, schema) =
-                (in_node.clone(), sorters.clone(), output.schema.clone());
-            tree.shuffle_step(bytes, move || {
-                sorters.add(&in_node.apply(range.all_narrow_rows()?, &schema)?)
-            })
-        };
-        let steps = stream::iter(small).map(step).buffer_unordered(cores);
-        steps.inspect(|_| note_progress()).try_collect::<()>().await?;
-        drop(grant);
+        let (in_node, format, shared) = (in_node.clone(), input.clone(), sorters.clone());
+        let step = move |rows| in_node.apply(rows, &format, &mut |output| shared.add(&output));
+        on_all_cores(tree, small, step, note_progress).await?;
 
         let mut sorter = tree.host.compute(move || sorters.joined()).await?;
         for (_, range) in large {
@@ -142,30 +147,115 @@ impl Pass {
     }
 }
 
-impl InNode {
-    /// The output for some whole partitions.
-    fn apply(&self, rows: RecordBatch, output: &SchemaRef) -> Result<RecordBatch> {
-        if rows.num_rows() == 0 {
-            return Ok(RecordBatch::new_empty(output.clone()));
-        }
-        let windowed = self.functions.apply(rows)?.project(&self.selection.reads).or_model()?;
-        let Selected { columns, rows } = self.selection.apply(&windowed)?;
-        let Some(grouping) = &self.grouping else { return batch_of(output, columns, rows) };
-        let mut cells = Cells::new(&grouping.cell_types(&self.selection.types), |_| false)?;
-        cells.add(&columns, &[])?;
-        finished(&cells, grouping, output)
-    }
+/// Ranges of rows, each with about what it takes.
+type Ranges = Vec<(usize, SortedRows)>;
+
+/// Cuts rows where their first so many sort keys change, into the ranges that a core can have in hand and the others.
+async fn ranges_of(tree: &Tree, sorted: SortedRows, keys: usize) -> Result<(Ranges, Ranges)> {
+    let most_bytes = SLICES_PER_RUN * tree.config.slice_bytes;
+    let split = move || {
+        let sized =
+            sorted.split(keys)?.into_iter().map(|it| (it.narrow_bytes().unwrap_or(usize::MAX), it));
+        Ok(sized.partition(|(bytes, _)| *bytes <= most_bytes))
+    };
+    tree.host.compute(split).await
 }
 
-/// The keys and the statistics of some groups.
-fn finished(cells: &Cells, grouping: &Grouping, output: &SchemaRef) -> Result<RecordBatch> {
-    let (mut columns, groups) = (cells.keys().all()?, Vec::from_iter(0..cells.keys().len()));
-    // A grouping without keys has a constant one, which is no part of the output.
-    columns.truncate(output.fields().len() - grouping.statistics.len());
-    for (statistic, state) in &grouping.statistics {
-        columns.push(cells.states()[*state].summaries().finish(statistic, &groups)?);
+/// Gives the coded rows of each range to a step.
+async fn on_all_cores(
+    tree: &Tree,
+    ranges: Ranges,
+    step: impl Fn(RecordBatch) -> Result<()> + Send + Sync + 'static,
+    note_progress: &NoteProgress,
+) -> Result<()> {
+    let largest_bytes = ranges.iter().map(|(bytes, _)| *bytes).max().unwrap_or(0);
+    let (cores, _grant) = tree.memory.cores_for(largest_bytes, tree.host.background_width());
+    let step = Arc::new(step);
+    let step = |(bytes, range): (usize, SortedRows)| {
+        let step = step.clone();
+        tree.shuffle_step(bytes, move || step(range.all_narrow_rows()?))
+    };
+    let steps = stream::iter(ranges).map(step).buffer_unordered(cores);
+    steps.inspect(|_| note_progress()).try_collect().await
+}
+
+impl InNode {
+    /// Hands on the output for some whole partitions, which are all that its groups have.
+    fn apply(
+        &self,
+        rows: RecordBatch,
+        format: &RowFormat,
+        take: &mut dyn FnMut(RecordBatch) -> Result<()>,
+    ) -> Result<()> {
+        let Some(mut cells) = self.following.no_groups()? else {
+            return self.each_piece(rows, format, &mut |piece| take(self.following.apply(&piece)?));
+        };
+        self.each_piece(rows, format, &mut |piece| self.following.add(&mut cells, &piece))?;
+        take(self.following.finished(&cells)?)
     }
-    batch_of(output, columns, groups.len())
+
+    /// Hands on whole partitions with the functions' results, a few at a time.
+    fn each_piece(
+        &self,
+        mut rows: RecordBatch,
+        format: &RowFormat,
+        take: &mut dyn FnMut(RecordBatch) -> Result<()>,
+    ) -> Result<()> {
+        while rows.num_rows() > 0 {
+            let piece = format.take_keys(&mut rows, self.partition_keys, WINDOW_ROWS)?;
+            take(self.functions.apply(format.spelled_out(&piece)?)?)?;
+        }
+        Ok(())
+    }
+
+    /// All the groups with their memory, unless they or a partition are too large to have in hand.
+    async fn spanning_groups(
+        self: &Arc<Self>,
+        tree: &Tree,
+        sorted: SortedRows,
+        format: &Arc<RowFormat>,
+        note_progress: &NoteProgress,
+    ) -> Result<Option<(Cells, Grant)>> {
+        let (small, large) = ranges_of(tree, sorted, self.partition_keys).await?;
+        if !large.is_empty() {
+            return Ok(None);
+        }
+        let idle = Arc::new(Mutex::new(Vec::<(Cells, Grant)>::new()));
+        let (own, format, tables, memory) =
+            (self.clone(), format.clone(), idle.clone(), tree.memory.clone());
+        let step = move |rows| {
+            let table = tables.lock().pop();
+            let empty = || {
+                Ok::<_, Error>((
+                    own.following.no_groups()?.ok_or_else(Error::met_a_bug)?,
+                    memory.grant(),
+                ))
+            };
+            let (mut cells, grant) = table.map_or_else(empty, Ok)?;
+            own.each_piece(rows, &format, &mut |piece| {
+                own.following.add(&mut cells, &piece)?;
+                grant.resize_modestly(cells.heap_bytes()).then_some(()).ok_or_else(too_many_groups)
+            })?;
+            tables.lock().push((cells, grant));
+            Ok(())
+        };
+        let merge = move || {
+            let mut tables = std::mem::take(&mut *idle.lock()).into_iter();
+            let Some((mut all, grant)) = tables.next() else { return Ok::<_, Error>(None) };
+            for (cells, _held) in tables {
+                all.absorb(cells).and_then(|()| grant.resize(all.heap_bytes()))?;
+            }
+            Ok(Some((all, grant)))
+        };
+        let groups = async {
+            on_all_cores(tree, small, step, note_progress).await?;
+            tree.host.compute(merge).await
+        };
+        match groups.await {
+            Err(error) if error.code == Code::TooLarge => Ok(None),
+            groups => groups,
+        }
+    }
 }
 
 impl Sorters {

@@ -28,6 +28,8 @@
 //! into one. This crate must not know any node's insides: it breaks what lies under a node, and
 //! judges by what comes out.
 
+#![recursion_limit = "256"]
+
 mod audit;
 mod clocks;
 mod connections;

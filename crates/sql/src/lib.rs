@@ -70,6 +70,7 @@ mod pruning;
 mod pushdown;
 mod query;
 mod recursion;
+mod regrouping;
 mod relations;
 mod row_set;
 mod sandboxed;
@@ -129,6 +130,7 @@ pub use planner::Planner;
 pub use program::Program;
 pub use pushdown::GroupPushdown;
 pub use query::{OutputColumn, Query};
+pub use regrouping::Regrouping;
 pub use row_set::{RowSet, row_hashes};
 pub use sandboxed::{
     Explanation, NamesRead, OwnRowSource, Planned, PlannedQuery, Sandboxed, SandboxedPass,

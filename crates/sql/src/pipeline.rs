@@ -4,7 +4,7 @@
 //! sorts and limits over a few rows. To send those rows to a sandbox, have DataFusion build
 //! operators for them and send them back costs far more than the steps themselves. So the sandbox
 //! describes such a *pipeline* to the node, which runs it whenever its [`Cost`] on the rows at hand
-//! is small. Otherwise, and if a step fails, the sandbox finishes the query as it does any other.
+//! is small. Projections and filters take any number of rows, piece by piece. Otherwise, and if a step fails, the sandbox finishes the query as it does any other.
 
 use std::{
     ops::Range,
@@ -116,6 +116,13 @@ impl Pipeline {
         steps.reverse();
         let is_small = steps.len() <= MOST_STEPS && !Weight::of_expressions(&all_exprs).is_heavy();
         is_small.then(|| Self { steps, picks, compiled: OnceLock::new() })
+    }
+
+    /// Whether it gives the same if it is run on the rows piece by piece.
+    pub(crate) fn takes_pieces(&self) -> bool {
+        self.steps
+            .iter()
+            .all(|(operator, _)| matches!(operator, Operator::Project | Operator::Filter))
     }
 
     /// The answer's rows, from the fragment's. `None` if they would cost too much, or a step fails.

@@ -55,9 +55,7 @@ impl Trail {
     ) -> Result<Option<Self>> {
         match step {
             LogicalPlan::SubqueryAlias(_) => {}
-            LogicalPlan::Projection(projection) => {
-                self.columns = projection.expr.iter().map(|it| self.portable(it, input)).collect();
-            }
+            LogicalPlan::Projection(projection) => self.project(&projection.expr, input),
             // A second filter may rely on the first to keep it from dividing by zero.
             LogicalPlan::Filter(filter) if pushdown.having.is_none() => {
                 pushdown.having = self.portable(&filter.predicate, input);
@@ -87,8 +85,13 @@ impl Trail {
         Ok(Some(self))
     }
 
+    /// Moves on to a step that has these columns.
+    pub(crate) fn project(&mut self, columns: &[Expr], input: &DFSchema) {
+        self.columns = columns.iter().map(|it| self.portable(it, input)).collect();
+    }
+
     /// An expression of a step over the fragment's output, if every node would compute it alike.
-    fn portable(&self, expr: &Expr, input: &DFSchema) -> Option<Expr> {
+    pub(crate) fn portable(&self, expr: &Expr, input: &DFSchema) -> Option<Expr> {
         let inlined = inline(expr, input, |at| self.columns[at].clone()).ok()??;
         (!inlined.is_volatile() && wire::can_send(&inlined, self.output.as_arrow()))
             .then_some(inlined)

@@ -42,6 +42,7 @@ use crate::{
     pipeline::picks_of,
     planner::guarded,
     pruning::pruned,
+    regrouping::Regrouped,
     scalar,
     session::{self, Session},
     state_tables::{reads_states, with_states},
@@ -285,6 +286,15 @@ impl Query {
 
     pub(crate) fn stand_ins(&self) -> Option<StandIns> {
         StandIns::of(&with_slots_for_own_rows(self.plan.clone(), self.fragments.len()).ok()?.0)
+    }
+
+    /// If a second aggregate follows one of its fragments: how that is cut in two, and the stage that then remains.
+    pub(crate) fn regrouped(&self, catalog: &Catalog) -> Result<Option<(Regrouped, Self)>> {
+        let cut = Regrouped::of(&self.plan, &self.fragments, catalog).map_err(error_of)?;
+        Ok(cut.map(|cut| {
+            let plan = cut.plan.clone();
+            (cut, Self { plan, ..self.clone() })
+        }))
     }
 
     /// The prerequisites in their order, and then the query itself.

@@ -58,6 +58,8 @@ fn bytes_of(values: &dyn Array, rows: Range<usize>) -> usize {
             let lengths = codes.values()[rows.clone()].iter().filter_map(length);
             lengths.map(|[start, end]| (end - start) as usize).sum()
         }
+        // So do narrow decimals.
+        DataType::Decimal64(..) => rows.len() * size_of::<i64>(),
         _ => 0,
     };
     contents + rows.len() * values.data_type().primitive_width().unwrap_or(size_of::<i32>())

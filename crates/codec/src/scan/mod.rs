@@ -18,6 +18,7 @@ mod mask;
 mod passing;
 mod patch;
 mod runs;
+mod series_values;
 mod slice;
 mod stretch;
 mod tile;

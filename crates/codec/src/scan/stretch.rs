@@ -12,7 +12,7 @@ use tallyfold_model::Result;
 
 use super::{
     Codes, Condition, Evaluated, Expression, condition::truths, expression::Operand,
-    passing::unless_all,
+    passing::unless_all, series_values::SeriesValues,
 };
 use crate::{
     block::{Axis, Level, TileReader, Total},
@@ -35,6 +35,8 @@ pub(super) struct Stretch {
     pub conditions: Vec<Condition>,
     /// Expressions that vary in the block and not here, each with its value as an array of one.
     pub fixed: Vec<(Expression, ArrayRef)>,
+    /// Shared by the tiles of a block.
+    pub of_series: Option<Arc<SeriesValues>>,
 }
 
 impl Stretch {
@@ -64,6 +66,13 @@ impl Stretch {
     ) -> Result<Evaluated> {
         if let Some(value) = self.value_of(expression) {
             return Ok(Evaluated { values: value.clone(), codes: Codes::Same, count });
+        }
+        let of_all = || Self::default().evaluate(tile, expression, None, tile.block.head.series);
+        if let Some(known) = &self.of_series
+            && expression.level(&tile.block.head.levels) == Level::Series
+            && let Some(evaluated) = known.get(tile, expression, (places, count), of_all)
+        {
+            return Ok(evaluated);
         }
         let is_mixed = expression.level(&tile.block.head.levels) == Level::Row;
         if let Some(composite) = expression.composite.as_ref().filter(|_| is_mixed)

@@ -115,10 +115,11 @@ impl Tile {
         let is_decided: Vec<bool> =
             shared.map(|condition| narrow(&first.reader, condition, &mut passes)).collect();
         let series: Option<Arc<[u32]>> = unless_all(&passes).map(Into::into);
+        let of_series = (block.head.series > 1 && tiles.len() > 1).then(Arc::default);
         for tile in &mut tiles {
             let mut is_decided = is_decided.iter();
             let stretch = Arc::make_mut(&mut tile.stretch);
-            stretch.series = series.clone();
+            (stretch.series, stretch.of_series) = (series.clone(), of_series.clone());
             stretch.conditions.retain(|condition| {
                 !is_shared(condition.test.level(&block.head.levels))
                     || is_decided.next() == Some(&false)

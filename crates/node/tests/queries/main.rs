@@ -184,6 +184,8 @@ fn main() {
         trials.push(trial(format!("same_bits::seed_{seed}"), test));
         let test = async move || random::run_streams(seed, None).await;
         trials.push(trial(format!("same_bits::streams_{seed}"), test));
+        let test = async move || random::run_second_aggregates(seed).await;
+        trials.push(trial(format!("same_bits::second_aggregates_{seed}"), test));
     }
     for seed in seeds(0..4).filter(|_| has_postgres) {
         let test = async move || random::aggregates::run(seed, Postgres::start()?).await;

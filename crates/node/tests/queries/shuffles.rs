@@ -30,6 +30,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_query_that_turns_into_a_shuffle_reads_no_row_twice", || read_once().boxed_local()),
     ("keys_that_recur_in_every_run_make_no_more_slices", || recurring_keys().boxed_local()),
     ("private_groups_stay_home_with_little_memory", || private_groups().boxed_local()),
+    ("a_second_aggregate_runs_where_the_groups_are", || second_aggregate().boxed_local()),
     ("bytes_follow_the_better_of_states_and_rows", || the_better().boxed_local()),
     ("keys_that_share_a_long_prefix_are_cut_into_slices", || long_prefixes().boxed_local()),
 ];
@@ -324,6 +325,42 @@ async fn private_groups() -> Result<()> {
         save(producer, 4, &mut [key].into_iter()).await?;
     }
     ensure!(heavy(20_000).await?.0 == [(key, 16 * value(key))]);
+    Ok(())
+}
+
+async fn second_aggregate() -> Result<()> {
+    const METERS: i64 = 600;
+    const HOURS: i64 = 40;
+    let cluster = Cluster::start(&SLICED).await;
+    cluster.ask("CREATE TABLE t (k BIGINT, hour INT, v INT)", None).await?;
+    // The first meter reports through every producer, so its groups must be merged before they are regrouped.
+    let meters_of = |producer: i64| (producer + 1..METERS).step_by(12).chain([0]);
+    let mut hours = BTreeMap::<_, i64>::new();
+    for (producer, seq) in (0..12).flat_map(|producer| [(producer, 0), (producer, 1)]) {
+        let mut csv = "k,hour,v\n".to_owned();
+        for (meter, hour) in meters_of(producer).flat_map(|it| (0..HOURS).map(move |at| (it, at))) {
+            let value = value((meter * HOURS + hour) * 24 + producer * 2 + seq);
+            *hours.entry((meter, hour)).or_default() += value;
+            csv += &format!("{meter},{hour},{value}\n");
+        }
+        cluster.save("t", &format!("p{producer}"), seq as u64, &csv).await?;
+    }
+    let peak_of = |meter| hours.range((meter, 0)..(meter + 1, 0)).map(|it| *it.1).max();
+    let expected = Vec::from_iter((0..METERS).filter_map(|it| Some((it, peak_of(it)?))));
+    let inner = "SELECT k, hour, sum(v) AS used FROM t GROUP BY 1, 2";
+    let sql = format!("SELECT k, max(used) FROM ({inner}) AS hours GROUP BY 1 ORDER BY 1");
+    let moved = async |sql: &str| {
+        anyhow::Ok(cluster.ask(sql, None).await?.stats["bytes_moved"].as_u64().unwrap_or(0))
+    };
+    // With slices so small, the samples and calls of a shuffle that gives no group take as much as all the groups.
+    let overhead = moved(&sql.replace("AS hours", "AS hours WHERE used = 77777")).await?;
+    let all_bytes = moved(inner).await? - overhead;
+    let (mut answer, mut got) =
+        (cluster.gateway(0).ask(QueryRequest::new(&sql)).await?, Vec::new());
+    while read_some(&mut answer, &mut got).await? {}
+    ensure!(got == expected, "the peaks are wrong");
+    let bytes = answer.stats.bytes_moved().saturating_sub(overhead);
+    ensure!(bytes * 3 < all_bytes, "it moved {bytes} B, and all the groups take {all_bytes}");
     Ok(())
 }
 

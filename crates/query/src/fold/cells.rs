@@ -1,7 +1,9 @@
 //! A table of groups: for each key, one state of each kind that the query needs.
 
+use std::iter;
+
 use arrow::{array::ArrayRef, datatypes::DataType};
-use tallyfold_codec::{Evaluated, Reader, Writer};
+use tallyfold_codec::{Evaluated, Reader, Totals, Writer, integers_of, spelled_out};
 use tallyfold_host::job::spread;
 use tallyfold_model::Result;
 use tallyfold_summary::{Kind, States};
@@ -31,6 +33,28 @@ impl StateColumn {
         match self {
             Self::Summaries(states) => states.add(groups, values)?,
             Self::Members(members) => members.add(groups, values),
+        }
+        Ok(())
+    }
+
+    /// Gives the i-th run of a coded column's rows, which has `lengths[i]` of them, to group `groups[i]`.
+    pub fn add_runs(&mut self, groups: &[usize], lengths: &[u32], values: &ArrayRef) -> Result<()> {
+        match self {
+            Self::Summaries(states)
+                if states.kind() == Kind::Count && values.logical_null_count() == 0 =>
+            {
+                states
+                    .add_totals(groups, &Totals { counts: lengths.to_vec(), ..Totals::default() });
+            }
+            Self::Summaries(states) if let Some(integers) = integers_of(values) => {
+                states.add_runs(groups, lengths, &integers);
+            }
+            _ => {
+                let runs = groups.iter().zip(lengths);
+                let of_rows =
+                    runs.flat_map(|(&group, &length)| iter::repeat_n(group, length as usize));
+                self.add(&Vec::from_iter(of_rows), &spelled_out(values)?)?;
+            }
         }
         Ok(())
     }
@@ -217,6 +241,10 @@ impl Cells {
         Ok(Groups { keys, states: states.collect::<Result<_>>()? })
     }
 
+    pub fn into_groups(self) -> Result<Groups> {
+        Ok(Groups { keys: self.keys.all_coded()?, states: self.states })
+    }
+
     /// The group of each row's key. Groups that are new have seen no rows.
     pub fn number(&mut self, keys: &[ArrayRef]) -> Result<Vec<usize>> {
         self.keys.number(keys).inspect(|_| self.grow())
@@ -256,6 +284,16 @@ impl Cells {
             self.keep_in_tail(groups, pick_from(sources))?;
         }
         Ok(())
+    }
+
+    /// The same for one run of rows after another, of which the i-th has `lengths[i]` and is all of group i.
+    pub fn add_runs(&mut self, lengths: &[u32], arguments: &[ArrayRef]) -> Result<()> {
+        let groups = Vec::from_iter(0..lengths.len());
+        self.tail = None;
+        self.states
+            .iter_mut()
+            .zip(arguments)
+            .try_for_each(|(column, values)| column.add_runs(&groups, lengths, values))
     }
 
     /// Notes that each of some groups has had so many more rows. If any of them is still small it

@@ -1,12 +1,15 @@
 //! From the statistics that a query names to the states that it needs.
 
-use arrow::datatypes::{DataType, Schema};
+use arrow::{
+    array::RecordBatch,
+    datatypes::{DataType, Schema, SchemaRef},
+};
 use datafusion::logical_expr::{Expr, lit};
-use tallyfold_model::{ColumnType, TableSpec};
+use tallyfold_model::{ColumnType, Result, TableSpec};
 use tallyfold_sql::Measure;
 use tallyfold_summary::{Kind, Statistic};
 
-use super::CellTypes;
+use super::{CellTypes, Cells, batch_of};
 
 /// One state to keep for each group.
 #[derive(Clone, Debug, PartialEq)]
@@ -86,6 +89,17 @@ impl Grouping {
     /// What must be computed from each row: the keys, then an argument for each state.
     pub fn inputs(&self) -> Vec<Expr> {
         self.keys.iter().chain(self.needs.iter().map(|need| &need.argument)).cloned().collect()
+    }
+
+    /// The keys and the statistics of some groups.
+    pub fn finished(&self, cells: &Cells, output: &SchemaRef) -> Result<RecordBatch> {
+        let (mut columns, groups) = (cells.keys().all()?, Vec::from_iter(0..cells.keys().len()));
+        // A grouping without keys has a constant one, which is no part of the output.
+        columns.truncate(output.fields().len() - self.statistics.len());
+        for (statistic, state) in &self.statistics {
+            columns.push(cells.states()[*state].summaries().finish(statistic, &groups)?);
+        }
+        batch_of(output, columns, groups.len())
     }
 
     /// The types of its cells, given those of its [`Self::inputs`].

@@ -2,9 +2,10 @@
 //!
 //! This is how a range of keys is finished, both from a worker's runs and from the partitions of a shuffle.
 //! A range fits the cache, each state is made once from all its rows, and the groups come out in the order in
-//! which they are sent. No key of several columns is hashed.
+//! which they are sent. No key of several columns is hashed, and rows that lie in runs of one series are
+//! [merged](MergedRuns) and not sorted.
 
-use std::ops::Range;
+use std::{iter, ops::Range};
 
 use arrow::array::{ArrayRef, UInt32Array};
 use tallyfold_codec::{Evaluated, spelled_out};
@@ -12,7 +13,7 @@ use tallyfold_model::Result;
 
 use super::{
     Cells, RowLayout, StateColumn,
-    keys::{SortedGroups, concat_ranked, pick},
+    keys::{MergedRuns, SortedGroups, concat_ranked, pick},
 };
 use crate::slice::Slice;
 
@@ -55,6 +56,45 @@ impl<'a> RowFolding<'a> {
         self.add_to(cells, &groups, rows.len(), |at| Ok(rows[at].clone())).map(|()| groups)
     }
 
+    /// Fills an empty table with those keys of some merged rows that lie in a range.
+    fn of_runs(&self, merged: &MergedRuns, empty: Cells, range: &Slice) -> Result<Cells> {
+        let (rows, inputs) = (merged.all()?, &self.layout.inputs);
+        let (keys, arguments) = inputs.split_at(inputs.len() - empty.states().len());
+        let starts = merged.key_starts(&rows);
+        let wanted = range.among(starts.len() - 1, |group| {
+            keys.iter().map(|&at| spelled_out(&rows[at].slice(starts[group] as usize, 1))).collect()
+        })?;
+        let heads = UInt32Array::from(starts[wanted.clone()].to_vec());
+        let mut cells = empty.with_sorted_keys(
+            keys.iter().map(|&at| pick(&rows[at], &heads)).collect::<Result<_>>()?,
+        );
+        let starts = &starts[wanted.start..=wanted.end];
+        let lengths = Vec::from_iter(starts.array_windows().map(|[start, end]| end - start));
+        let (first, count) = (starts[0] as usize, (starts[lengths.len()] - starts[0]) as usize);
+        let column = |at: usize| rows[at].slice(first, count);
+        if count == 0 {
+            return Ok(cells);
+        } else if self.keeps_rows(&cells, rows.len()) {
+            let groups = lengths
+                .iter()
+                .enumerate()
+                .flat_map(|(group, &rows)| iter::repeat_n(group, rows as usize));
+            self.add_to(&mut cells, &Vec::from_iter(groups), rows.len(), |at| Ok(column(at)))?;
+            return Ok(cells);
+        }
+        let argument = |(state, &at): (usize, &usize)| match cells.states()[state] {
+            StateColumn::Members(_) => (self.numbered)(state, spelled_out(&column(at))?),
+            StateColumn::Summaries(_) => Ok(column(at)),
+        };
+        let arguments = arguments.iter().enumerate().map(argument).collect::<Result<Vec<_>>>()?;
+        cells.add_runs(&lengths, &arguments).map(|()| cells)
+    }
+
+    /// Whether a table wants the rows of its small groups, and rows of so many columns have them.
+    fn keeps_rows(&self, cells: &Cells, width: usize) -> bool {
+        cells.tail().is_some() && width == self.layout.types().len()
+    }
+
     /// Folds rows of so many columns into known groups. `column` is asked once for each that is needed.
     fn add_to(
         &self,
@@ -72,7 +112,7 @@ impl<'a> RowFolding<'a> {
         let arguments = inputs[inputs.len() - cells.states().len()..].iter().enumerate();
         let arguments = arguments.map(|(at, it)| (self.numbered)(at, spelled_out(&column(it)?)?));
         let arguments = arguments.collect::<Result<Vec<_>>>()?;
-        let has_sources = cells.tail().is_some() && width == self.layout.types().len();
+        let has_sources = self.keeps_rows(cells, width);
         let sources = sources.iter().filter(|_| has_sources).map(column);
         cells.add_to(groups, &arguments, sources.collect::<Result<_>>()?)
     }
@@ -98,14 +138,38 @@ impl Merge {
     /// groups has there, in the order in which they were added.
     pub fn finish(
         self,
+        empty: impl Fn() -> Result<Cells>,
+        folding: &RowFolding,
+        range: &Slice,
+    ) -> Result<(Cells, Vec<usize>)> {
+        let Self { mut groups, rows, .. } = self;
+        let cells = empty()?;
+        if groups.is_empty() && rows.is_empty() {
+            return Ok((cells, Vec::new()));
+        }
+        let keys = folding.layout.sort_keys(cells.states().len());
+        let Some(merged) = MergedRuns::of(&rows, &keys)? else {
+            return Self::sort(groups, rows, cells, folding, range);
+        };
+        let cells = folding.of_runs(&merged, cells, range)?;
+        drop((merged, rows));
+        if groups.is_empty() {
+            return Ok((cells, Vec::new()));
+        }
+        let added = groups.iter().map(|it| it.keys[0].len()).sum();
+        groups.push(cells.into_groups()?);
+        let (cells, mut numbers) = Self::sort(groups, Vec::new(), empty()?, folding, range)?;
+        numbers.truncate(added);
+        Ok((cells, numbers))
+    }
+
+    fn sort(
+        groups: Vec<Groups>,
+        rows: Vec<Vec<ArrayRef>>,
         empty: Cells,
         folding: &RowFolding,
         range: &Slice,
     ) -> Result<(Cells, Vec<usize>)> {
-        let Self { groups, rows, .. } = self;
-        if groups.is_empty() && rows.is_empty() {
-            return Ok((empty, Vec::new()));
-        }
         let inputs = &folding.layout.inputs;
         let key_places = &inputs[..inputs.len() - empty.states().len()];
         let rows = concat_rows(&rows)?;
@@ -222,7 +286,8 @@ mod tests {
             merge.add_groups(Groups { keys: vec![grouped], states });
             hashed.add(&[plain.clone(), plain.clone()], &[]).unwrap();
             merge.add_rows(vec![plain]);
-            let merged = merge.finish(empty(), &RowFolding::plain(&layout), &Slice::ALL).unwrap().0;
+            let merged =
+                merge.finish(|| Ok(empty()), &RowFolding::plain(&layout), &Slice::ALL).unwrap().0;
             assert_eq!(&sums(&merged), &sums(&hashed));
         }
     }

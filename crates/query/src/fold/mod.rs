@@ -1,5 +1,6 @@
 //! Folding rows into states. Plain functions of their input: no disk, no network, no clock.
 
+mod batch_fold;
 mod best_so_far;
 mod cells;
 mod condition;
@@ -22,13 +23,14 @@ use arrow::{
 };
 use tallyfold_model::Result;
 
+pub use batch_fold::BatchFold;
 pub use best_so_far::BestSoFar;
 pub use cells::{CellTypes, Cells, StateColumn};
 pub use condition::{best, condition, expression};
 pub use first_rows::{FirstRows, RowLimit};
 pub use grouping::{Grouping, Need, identifying_column};
 pub use grouping_sets::{GroupingSets, Pass};
-pub use keys::{Keys, Order, SortedGroups, concat_ranked, pick, ranks_of};
+pub use keys::{Keys, MergedRuns, Order, SortedGroups, concat_coded, pick, pick_all, ranks_of};
 pub use members::Members;
 pub use merge::{Groups, Merge, RowFolding, columns_bytes, concat_rows};
 pub use row_layout::RowLayout;

@@ -1,8 +1,9 @@
 //! The columns of rows that wait to be folded.
 
-use arrow::{array::ArrayRef, datatypes::DataType};
-use tallyfold_codec::{Expression, Reader, Slice, spelled_out};
+use arrow::{array::ArrayRef, compute::SortOptions, datatypes::DataType};
+use tallyfold_codec::{Expression, Reader, Slice, coded_decimals, spelled_out};
 use tallyfold_model::Result;
+use tallyfold_sql::SortKey;
 
 use super::{Selection, TextMeter};
 
@@ -45,6 +46,14 @@ impl RowLayout {
         &self.expressions[..if has_sources { self.types.len() } else { self.width_of_inputs }]
     }
 
+    /// The order of the keys, if it has arguments for so many states.
+    pub fn sort_keys(&self, states: usize) -> Vec<SortKey> {
+        self.inputs[..self.inputs.len() - states]
+            .iter()
+            .map(|&at| (at, SortOptions::default()))
+            .collect()
+    }
+
     pub fn types(&self) -> &[DataType] {
         &self.types
     }
@@ -55,6 +64,7 @@ impl RowLayout {
         let column = |(expression, data_type): (&Expression, &DataType)| {
             let column = match data_type {
                 DataType::Utf8 => slice.evaluate(expression)?.into_compact()?,
+                _ if let Some(decimals) = stored_decimals(slice, expression, data_type) => decimals,
                 _ => slice.values(expression)?,
             };
             texts.note(&column).map(|()| column)
@@ -86,4 +96,12 @@ impl RowLayout {
         let sources = sources.collect::<Result<Vec<_>>>()?;
         (rows > 0 && !sources.is_empty()).then(|| self.of_sources(&sources)).transpose()
     }
+}
+
+/// A column of decimals in the 64 bits that they are stored in. An error is left to the usual way of reading it.
+fn stored_decimals(slice: &Slice, expression: &Expression, of: &DataType) -> Option<ArrayRef> {
+    coded_decimals(of, || {
+        let (values, nulls) = slice.integers(expression.as_column()?).ok()??;
+        Some((values.to_vec(), nulls.cloned()))
+    })
 }

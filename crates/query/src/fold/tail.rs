@@ -11,7 +11,7 @@ use arrow::{
 use hashbrown::HashMap;
 use tallyfold_model::Result;
 
-use super::{concat_rows, pick};
+use super::{concat_rows, pick_all};
 use crate::error::OrModelError;
 
 /// The count of a group that has rows which were never seen here.
@@ -171,11 +171,6 @@ impl Tail {
         let joined = if parts.len() == 1 { parts.remove(0) } else { concat_rows(&parts)? };
         pick_all(&joined, places)
     }
-}
-
-fn pick_all(columns: &[ArrayRef], rows: Vec<u32>) -> Result<Vec<ArrayRef>> {
-    let rows = UInt32Array::from(rows);
-    columns.iter().map(|column| pick(column, &rows)).collect()
 }
 
 /// Picks rows from some columns, which need no copy if all the rows stay.

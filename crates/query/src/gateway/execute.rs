@@ -6,6 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use arrow::array::RecordBatch;
+use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
 use tallyfold_model::{Code, Error, PartitionId, Result, TimeSpan};
 use tallyfold_sql::{Fragment, Shape};
@@ -73,6 +74,8 @@ struct Execution<'a, 'r, 'b> {
     planned: &'a FragmentPlan,
     statistics: &'a Statistics,
     may_advance: bool,
+    /// See [`Run::fragment_or_regrouped`].
+    regrouping: &'r mut Option<Bytes>,
     /// Present under `EXPLAIN ANALYZE`.
     actuals: Option<Vec<Actual<'a>>>,
 }
@@ -92,15 +95,29 @@ fn or_if_empty(rows: Rows, otherwise: RecordBatch) -> Rows {
 impl Run<'_> {
     /// Plans a fragment and runs it. It is planned again whenever partitions were out of reach.
     pub async fn fragment(&mut self, fragment: &Fragment) -> Result<Rows> {
+        self.fragment_or_regrouped(fragment, &mut None).await
+    }
+
+    /// The same. If it takes the encoded regrouping, its rows are what that has made of the groups.
+    pub async fn fragment_or_regrouped(
+        &mut self,
+        fragment: &Fragment,
+        regrouping: &mut Option<Bytes>,
+    ) -> Result<Rows> {
         self.follow_expiry(fragment)?;
         let (is_lookup, may_cache) = (Box::pin(self.note_keys(fragment)).await?, self.may_cache);
         self.may_cache &= !is_lookup;
-        let rows = self.plan_and_run(fragment, is_lookup).await;
+        let rows = self.plan_and_run(fragment, is_lookup, regrouping).await;
         self.may_cache = may_cache;
         rows
     }
 
-    async fn plan_and_run(&mut self, fragment: &Fragment, is_lookup: bool) -> Result<Rows> {
+    async fn plan_and_run(
+        &mut self,
+        fragment: &Fragment,
+        is_lookup: bool,
+        regrouping: &mut Option<Bytes>,
+    ) -> Result<Rows> {
         let may_advance = !std::mem::replace(&mut self.is_snapshot_fixed, true);
         if is_lookup && let Some(rows) = Box::pin(self.point_query(fragment)).await? {
             return self.admitter.metered(stream::iter([Ok(rows)]).boxed(), &self.stats);
@@ -124,6 +141,7 @@ impl Run<'_> {
                 planned: &planned,
                 statistics: &statistics,
                 may_advance,
+                regrouping,
                 actuals,
             };
             let outcome = match admission {
@@ -308,7 +326,10 @@ impl<'a> Execution<'a, '_, '_> {
                 rows
             }
             Step::CountByValue => self.run.count_by_value(plan).await?,
-            Step::Shuffle => return Ok(Output::Streamed(self.run.shuffled(plan).await?)),
+            Step::Shuffle => {
+                let rows = self.run.shuffled_or_regrouped(plan, self.regrouping);
+                return Ok(Output::Streamed(rows.await?));
+            }
             Step::Stream(stream) => {
                 return Ok(Output::Streamed(super::stream::open(self.run, plan, stream).await?));
             }

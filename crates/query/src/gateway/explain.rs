@@ -161,6 +161,8 @@ fn costs(stats: &Stats, rows: usize) -> Vec<String> {
     )];
     let slices = stats.costs().slices;
     lines.extend((slices > 0).then(|| format!("  spilled, and shuffled in {slices} slices")));
+    let is_regrouped = stats.costs().is_regrouped;
+    lines.extend(is_regrouped.then(|| "  aggregated again where they were finished".into()));
     lines.extend(
         levels.iter().map(|(level, (calls, bytes))| {
             format!("  level {level}: {calls} calls, {bytes} bytes")

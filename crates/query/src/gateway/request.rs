@@ -304,6 +304,8 @@ pub(crate) struct Costs {
     pub partitions_with_rows: Option<BTreeSet<PartitionId>>,
     pub open_groups: usize,
     pub slices: usize,
+    /// Whether a shuffle has aggregated its groups once more.
+    pub is_regrouped: bool,
     pub is_queued: bool,
     pub rows_covered: u64,
     pub row_bytes: u64,

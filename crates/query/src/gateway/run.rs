@@ -217,11 +217,11 @@ impl<'a> Run<'a> {
         let fragments = self.overlay.fragments(&query.fragments);
         let weight = Weight::of(fragments.iter());
         let _reserved = self.gateway.planner.sandboxed().reserve(weight).await?;
-        let mut inputs = Vec::new();
+        let (mut inputs, mut regrouped) = (Vec::new(), None);
         for fragment in &query.fragments {
             self.regions.extend(self.region_of(fragment));
         }
-        for fragment in fragments.iter() {
+        for (at, fragment) in fragments.iter().enumerate() {
             // A stream would meet a row with several matches only when it is too late for another plan.
             if matches!(fragment.shape, Shape::Stream(_)) && may_match_several(fragment) {
                 let count = Fragment::count(fragment.table, fragment.filter.clone());
@@ -229,10 +229,16 @@ impl<'a> Run<'a> {
             }
             let folds = self.later_folds.filter(|it| it.states == fragment.table);
             let own = folds.map(|it| std::mem::replace(&mut self.snapshot, it.last));
-            let rows = aside(weight.is_heavy(), self.fragment(fragment)).await;
+            let mut regrouping = query.regrouping_of(at).cloned();
+            let rows = self.fragment_or_regrouped(fragment, &mut regrouping);
+            let rows = aside(weight.is_heavy(), rows).await;
+            if regrouping.is_none() && query.regrouping_of(at).is_some() {
+                regrouped = Some(query.regrouped());
+            }
             self.snapshot = own.unwrap_or(self.snapshot);
             inputs.push(rows?);
         }
+        let query = regrouped.as_ref().unwrap_or(query);
         inputs.extend(query.own_inputs()?);
         let Some(stand_ins) = query.stand_ins(&inputs) else { return query.finish(inputs).await };
         let texts = LongTexts::new(&self.gateway.tree.host);

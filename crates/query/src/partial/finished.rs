@@ -70,6 +70,14 @@ pub fn write(
     Ok(out.into_bytes().into())
 }
 
+/// The keys and the statistics of some groups of a worker's cells.
+pub fn rows(plan: &GroupPlan, cells: &Cells, groups: &[usize]) -> Result<RecordBatch> {
+    let keys = cells.keys().columns(groups)?.into_iter().map(Ok);
+    let statistics =
+        (0..plan.grouping.statistics.len()).map(|nth| statistic(plan, cells, groups, nth));
+    batch_of(&plan.finished, keys.chain(statistics).collect::<Result<_>>()?, groups.len())
+}
+
 /// The plan's nth statistic of some groups, as far as these cells know them.
 pub fn statistic(
     plan: &GroupPlan,
@@ -191,7 +199,7 @@ pub fn read(plan: &GroupPlan, mut input: Reader) -> Result<RecordBatch> {
 
 /// The groups of which these are all the rows.
 fn finish_rows(plan: &GroupPlan, rows: Vec<ArrayRef>) -> Result<RecordBatch> {
-    let (empty, mut merge) = (Cells::new(&plan.types, |_| false)?, Merge::default());
+    let (empty, mut merge) = (|| Cells::new(&plan.types, |_| false), Merge::default());
     merge.add_rows(rows);
     let (cells, _) = merge.finish(empty, &RowFolding::plain(&plan.rows), &Slice::ALL)?;
     let groups: Vec<usize> = (0..cells.keys().len()).collect();

@@ -210,7 +210,7 @@ impl OpenGroups {
                 break;
             }
         }
-        let (empty, count) = (Cells::new(&plan.types, |_| false)?, outlines.len());
+        let (empty, count) = (|| Cells::new(&plan.types, |_| false), outlines.len());
         let numbers;
         (self.cells, numbers) = merge.finish(empty, &RowFolding::plain(&plan.rows), &Slice::ALL)?;
         let mut end = 0;

@@ -8,7 +8,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use arrow::array::RecordBatch;
-use tallyfold_codec::Evaluated;
+use tallyfold_codec::{Evaluated, words_and_codes};
 use tallyfold_model::Result;
 use tallyfold_sql::batch_bytes;
 
@@ -21,6 +21,7 @@ use super::{
 use crate::tuning::sort::{FEWEST_PAGES_AT_ONCE, PAGES_A_RANGE};
 
 /// The rows of some runs, which are merged only as they are read.
+#[derive(Clone)]
 pub struct ColumnMerge {
     pub format: Arc<RowFormat>,
     page_bytes: usize,
@@ -111,18 +112,18 @@ impl ColumnMerge {
         Ok(ranges)
     }
 
-    /// The next rows, of at most so many bytes unless that is a single one. There may be none. It blocks.
+    /// The next coded rows, of at most so many bytes unless that is a single one. There may be none. It blocks.
     pub fn next_rows(&mut self, most_bytes: usize) -> Result<RecordBatch> {
         self.read_on()?;
-        self.format.spelled_out(&take_front(&mut self.ready, most_bytes))
+        Ok(take_front(&mut self.ready, most_bytes))
     }
 
-    /// All its rows, of which none has been read yet. It blocks.
+    /// All its rows as coded columns, of which none has been read yet. It blocks.
     pub fn all_rows(mut self) -> Result<RecordBatch> {
         if !self.pages.is_empty() {
             self.read_pages(usize::MAX)?;
         }
-        self.format.spelled_out(&self.ready)
+        Ok(self.ready)
     }
 
     /// Writes all its rows as one run. It blocks.
@@ -160,7 +161,10 @@ impl ColumnMerge {
         self.ready = rows.slice(0, final_rows);
         // Its dictionaries would otherwise gather the words of all pages.
         let waiting = rows.slice(final_rows, rows.num_rows() - final_rows);
-        let columns = waiting.columns().iter().map(|it| Evaluated::of_coded(it).into_compact());
+        let columns = waiting.columns().iter().map(|it| match words_and_codes(it) {
+            Some(_) => Evaluated::of_coded(it).into_compact(),
+            None => Ok(it.clone()),
+        });
         self.waiting = coded_batch(columns.collect::<Result<_>>()?, waiting.num_rows())?;
         Ok(())
     }

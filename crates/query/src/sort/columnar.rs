@@ -1,6 +1,6 @@
 //! Sorts narrow rows as the columns that they are, into the order that their row format would give.
 //!
-//! A full buffer is [sorted](crate::fold::Order) and spilled as pages, which the codec makes a few bytes a row.
+//! A full buffer is [merged](crate::fold::MergedRuns) or else [sorted](crate::fold::Order), and spilled as pages, which the codec makes a few bytes a row.
 //! [`ColumnMerge`] reads them back.
 
 use std::{mem, sync::Arc};
@@ -17,7 +17,7 @@ use super::{
     column_merge::ColumnMerge,
     run::{Block, RunWriter},
 };
-use crate::tuning::sort::{COLUMN_PAGE_BYTES, MERGE_FAN_IN, NARROW_ROW_BYTES};
+use crate::tuning::sort::{COLUMN_FAN_IN, COLUMN_PAGE_BYTES, NARROW_ROW_BYTES};
 
 /// A row's word in the sort, and the digits of one of its columns.
 const SORTING_BYTES_A_ROW: usize = 16;
@@ -45,7 +45,7 @@ pub struct ColumnPage {
 impl ColumnSorter {
     /// Its pages are so small that a merge has far less than a run in hand.
     pub fn new(format: Arc<RowFormat>, run_bytes: usize) -> Self {
-        let page_bytes = (run_bytes / (4 * MERGE_FAN_IN)).clamp(1, COLUMN_PAGE_BYTES);
+        let page_bytes = (run_bytes / (4 * COLUMN_FAN_IN)).clamp(1, COLUMN_PAGE_BYTES);
         Self { format, page_bytes, buffer: Vec::new(), buffer_bytes: 0, runs: Vec::new() }
     }
 
@@ -83,7 +83,18 @@ impl ColumnSorter {
 
     /// Makes a run of the buffer, unless that is empty.
     pub fn spill(&mut self, writer: &RunWriter) -> Result<()> {
-        let run = self.sort_in_memory()?.write(writer)?;
+        let (batches, mut run) = (mem::take(&mut self.buffer), Vec::new());
+        let write = |rows| ColumnPage::write_all(rows, self.page_bytes, &self.format, writer);
+        if let Some(merged) = self.format.merged(&batches)? {
+            // Each page is gathered by itself, and so is written while it is in the cache.
+            let row_bytes = self.buffer_bytes.div_ceil(merged.rows()) - SORTING_BYTES_A_ROW;
+            for piece in merged.pieces((self.page_bytes / (row_bytes + 1)).max(1)) {
+                run.extend(piece.and_then(|(columns, rows)| write(coded_batch(columns, rows)?))?);
+            }
+        } else {
+            run = write(self.format.sorted_row_by_row(batches)?)?;
+        }
+        self.buffer_bytes = 0;
         self.runs.extend((!run.is_empty()).then_some(run));
         Ok(())
     }
@@ -112,7 +123,7 @@ impl ColumnPage {
             pages.push(Arc::new(Self {
                 first_row: format.row_at(&rows, 0)?,
                 last_row: format.row_at(&rows, rows.num_rows() - 1)?,
-                block: writer.write_block(&out.into_bytes())?,
+                block: writer.write_packed(&out.into_bytes())?,
                 file: writer.file()?,
             }));
         }
@@ -120,7 +131,7 @@ impl ColumnPage {
     }
 
     pub fn read(&self, format: &RowFormat) -> Result<RecordBatch> {
-        let bytes = self.block.read(&*self.file)?;
+        let bytes = self.block.read_packed(&*self.file)?;
         let mut input = Reader::new(&bytes);
         let rows = input.count()?;
         let columns =

@@ -2,6 +2,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tallyfold_codec::{Reader, Writer};
 use tallyfold_host::{File, Host, spill};
@@ -28,7 +29,7 @@ pub struct SpilledRow {
     pub bytes: usize,
 }
 
-/// Some bytes, compressed.
+/// Some bytes of a spill file.
 pub struct Block {
     offset: u64,
     bytes: usize,
@@ -77,13 +78,18 @@ impl RunWriter {
         Ok(SpilledRow { file: self.file()?, chunks, bytes: row.len() })
     }
 
-    pub fn write_block(&self, plain: &[u8]) -> Result<Block> {
-        let (stored, file) = (lz4_flex::compress_prepend_size(plain), self.file()?);
+    fn write_block(&self, plain: &[u8]) -> Result<Block> {
+        self.write_packed(&lz4_flex::compress_prepend_size(plain))
+    }
+
+    /// Writes bytes that would hardly shrink.
+    pub fn write_packed(&self, stored: &[u8]) -> Result<Block> {
+        let file = self.file()?;
         let mut shared = self.file.lock();
         let offset = shared.bytes;
-        file.write_at(offset, &stored)?;
+        file.write_at(offset, stored)?;
         shared.bytes += stored.len() as u64;
-        Ok(Block { offset, bytes: stored.len(), checksum: xxh3_64(&stored) })
+        Ok(Block { offset, bytes: stored.len(), checksum: xxh3_64(stored) })
     }
 
     /// The pages that have been written since the last call.
@@ -136,13 +142,17 @@ impl SpilledRow {
 }
 
 impl Block {
-    pub fn read(&self, file: &dyn File) -> Result<Vec<u8>> {
-        // The rows themselves are sound, so another replica can do better.
-        let damaged = || Error::unavailable("rows that were spilled have been damaged");
-        let stored = file.read_at(self.offset, self.bytes)?;
-        if xxh3_64(&stored) != self.checksum {
-            return Err(damaged());
-        }
-        lz4_flex::decompress_size_prepended(&stored).map_err(|_| damaged())
+    fn read(&self, file: &dyn File) -> Result<Vec<u8>> {
+        lz4_flex::decompress_size_prepended(&self.read_packed(file)?).map_err(|_| damaged())
     }
+
+    pub fn read_packed(&self, file: &dyn File) -> Result<Bytes> {
+        let stored = file.read_at(self.offset, self.bytes)?;
+        (xxh3_64(&stored) == self.checksum).then_some(stored).ok_or_else(damaged)
+    }
+}
+
+/// The rows themselves are sound, so another replica can do better.
+fn damaged() -> Error {
+    Error::unavailable("rows that were spilled have been damaged")
 }

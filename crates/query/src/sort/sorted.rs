@@ -45,12 +45,18 @@ impl SortedRows {
         Ok(columns.split(keys)?.into_iter().map(range).collect())
     }
 
+    /// Another reader of the same rows, if they are all narrow.
+    pub fn copy(&self) -> Option<Self> {
+        let copy = Self::of_columns(self.columns.clone()?, &self.memory, self.memory.grant());
+        Some(Self { grant: self.grant.clone(), ..copy })
+    }
+
     /// About what its rows take, if they are all narrow.
     pub fn narrow_bytes(&self) -> Option<usize> {
         self.columns.as_ref().map(ColumnMerge::size_bytes)
     }
 
-    /// All its rows, which must be narrow. It blocks.
+    /// All its rows as coded columns, which must be narrow. It blocks.
     pub fn all_narrow_rows(self) -> Result<RecordBatch> {
         self.columns.expect("the rows are narrow").all_rows()
     }
@@ -59,7 +65,7 @@ impl SortedRows {
         self.columns.as_ref().map_or_else(|| self.merger.is_finished(), ColumnMerge::is_finished)
     }
 
-    /// As [`Self::next_page`], if the rows are at hand as columns. Then none of them is large.
+    /// As [`Self::next_page`], if the rows are at hand as coded columns. Then none of them is large.
     pub fn next_columns(&mut self, most_bytes: usize) -> Result<Option<RecordBatch>> {
         self.columns.as_mut().map(|columns| columns.next_rows(most_bytes)).transpose()
     }
@@ -68,7 +74,7 @@ impl SortedRows {
     pub fn next_page(&mut self, most_bytes: usize) -> Result<Page> {
         if let Some(columns) = &mut self.columns {
             let rows = columns.next_rows(most_bytes)?;
-            return columns.format.encode(&rows);
+            return columns.format.encode(&columns.format.spelled_out(&rows)?);
         }
         let mut page = Page::default();
         loop {
@@ -89,7 +95,7 @@ impl SortedRows {
 
     pub fn into_rows(self, host: &Host, format: Arc<RowFormat>) -> Rows {
         self.into_stream(host, move |rows| match rows.next_columns(PAGE_BYTES)? {
-            Some(columns) => Ok(columns),
+            Some(columns) => format.spelled_out(&columns),
             None => format.decode(&rows.next_page(PAGE_BYTES)?),
         })
     }

@@ -19,7 +19,7 @@ use super::{
 use crate::{
     memory::{Grant, Memory},
     tree::Tree,
-    tuning::sort::{LARGE_ROW_BYTES, MERGE_FAN_IN, RUN_PAGE_BYTES, SLICES_PER_RUN},
+    tuning::sort::{COLUMN_FAN_IN, LARGE_ROW_BYTES, MERGE_FAN_IN, RUN_PAGE_BYTES, SLICES_PER_RUN},
 };
 
 pub struct Sorter {
@@ -202,11 +202,11 @@ impl Sorter {
         let mut runs = mem::take(&mut self.columns.runs);
         loop {
             let all = self.columns.merge(&runs);
-            if runs.len() <= MERGE_FAN_IN || all.depth() <= MERGE_FAN_IN {
+            if runs.len() <= COLUMN_FAN_IN || all.depth() <= COLUMN_FAN_IN {
                 return Ok(all);
             }
             // Each merge leaves one run in the place of many, and the last need not be a full one.
-            let some = runs.len() - (runs.len() - MERGE_FAN_IN + 1).min(MERGE_FAN_IN);
+            let some = runs.len() - (runs.len() - COLUMN_FAN_IN + 1).min(COLUMN_FAN_IN);
             let merge = self.columns.merge(&Vec::from_iter(runs.drain(some..)));
             let ranges = self.host.compute(|| merge.split(usize::MAX)).await?;
             let largest_bytes = ranges.iter().map(ColumnMerge::size_bytes).max().unwrap_or(0);
@@ -234,6 +234,7 @@ impl Sorter {
                 for _ in 0..MERGE_FAN_IN {
                     let rows = merged.next_rows(self.columns.page_bytes())?;
                     if rows.num_rows() > 0 {
+                        let rows = self.format.spelled_out(&rows)?;
                         self.buffer.extend(&self.format.convert(&rows)?);
                         self.spill_if_due(self.grant.resize_modestly(self.heap_bytes()))?;
                     }

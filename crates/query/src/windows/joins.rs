@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tallyfold_model::Result;
 use tallyfold_sql::{HashJoins, Planner, WindowPass};
 
-use super::{NoteProgress, Sorters, finished};
+use super::{NoteProgress, Sorters};
 use crate::{
     fold::{Cells, Grouping, batch_of},
     memory::Grant,
@@ -134,7 +134,7 @@ impl Joins {
         let own = self.clone();
         let finish = move || match groups.zip(own.grouping.as_ref()) {
             Some(((cells, _held), grouping)) if cells.keys().len() > 0 => {
-                sorters.add(&finished(&cells, grouping, &schema)?)
+                sorters.add(&grouping.finished(&cells, &schema)?)
             }
             _ => Ok(()),
         };

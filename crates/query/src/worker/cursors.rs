@@ -211,7 +211,7 @@ impl Cursor {
         for _ in 0..MOST_PAGES_READ {
             let Some((mut rows, has_large_row)) = self.next_rows()? else { break };
             if let Some(ranker) = &mut self.ranker {
-                (rows, _) = ranker.keep_first(&rows)?;
+                (rows, _) = ranker.keep_first(&self.format.spelled_out(&rows)?)?;
             }
             let skipped = rows.num_rows().min(offset.saturating_sub(self.position) as usize);
             self.position += rows.num_rows() as u64;
@@ -222,15 +222,21 @@ impl Cursor {
                 break;
             }
         }
-        let rows = concat_batches(&self.format.schema, &batches).or_model()?;
-        drop(batches);
+        let rows = match batches.len() {
+            1 => batches.remove(0),
+            _ => {
+                let spelled = batches.into_iter().map(|rows| self.format.spelled_out(&rows));
+                concat_batches(&self.format.schema, &spelled.collect::<Result<Vec<_>>>()?)
+                    .or_model()?
+            }
+        };
         self.was_last_empty = rows.num_rows() == 0;
         let mut out = if self.is_at_gateway { Writer::unsent() } else { Writer::new() };
-        out.rows(&rows)?;
+        out.coded_rows(&rows)?;
         Ok(RowPage { rows: out.into_bytes().into(), is_last: self.is_finished(), rows_scanned: 0 })
     }
 
-    /// Some rows, and whether one is large. It is `None` if an empty page must go before them.
+    /// Some coded rows, and whether one is large. It is `None` if an empty page must go before them.
     fn next_rows(&mut self) -> Result<Option<(RecordBatch, bool)>> {
         if let Some(rows) = self.rows.next_columns(self.page_bytes)? {
             return Ok(Some((rows, false)));

@@ -294,6 +294,10 @@ impl Worker {
                 return compile(encoded).await.map(Arc::new);
             }
             Wording::Counted(encoded) => return compile(encoded).await?.counting().map(Arc::new),
+            Wording::Regrouped(encoded, regrouping) => {
+                let plan = compile(encoded).await?;
+                return plan.regrouped(&self.planner, regrouping.clone()).map(Arc::new);
+            }
             Wording::Numbered(number) => *number,
         };
         if let Some(plan) = self.plans.get(&(task.origin, number)).filter(|it| it.table == table) {

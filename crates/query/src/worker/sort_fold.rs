@@ -21,7 +21,7 @@ use crate::{
     messages::Share,
     sort::{Sorter, coded_batch},
     stream::StreamPlan,
-    tuning::worker::ROWS_AT_ONCE,
+    tuning::{sort::NARROW_ROW_BYTES, worker::ROWS_AT_ONCE},
 };
 
 /// Sorts the rows of a scan that belong to one share.
@@ -44,7 +44,12 @@ impl SortFold {
     fn candidates(&mut self, tile: &mut Tile, most_rows: usize) -> Result<Slice> {
         let Some((keys, best)) = &self.stream.best else {
             tile.cut_by(&[], &[]);
-            return tile.next_slice(most_rows.min(ROWS_AT_ONCE));
+            // The tile itself bounds what its own columns take.
+            let mut columns = self.stream.columns.expressions(false).iter();
+            let are_stored = columns.all(|it| {
+                it.as_column().is_some() && tile.longest_texts(it) <= NARROW_ROW_BYTES / 4
+            });
+            return tile.next_slice(most_rows.min(ROWS_AT_ONCE * if are_stored { 4 } else { 1 }));
         };
         let so_far = self.best_so_far.as_mut().filter(|it| it.suits(tile));
         if let Some(so_far) = so_far.as_ref().filter(|_| tile.is_untouched()) {

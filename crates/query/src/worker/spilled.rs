@@ -14,7 +14,11 @@ use tokio::time::{Instant, timeout};
 use super::{Worker, aggregation::Runs, export::Export};
 use crate::{
     memory::Allowance,
+    merger::write_rows,
     messages::{Keep, LEASE, Pull, Pulled, SpillGroups, SpillMetadata, Ticket},
+    partial::finished,
+    plan::Plan,
+    slice::Slice,
 };
 
 /// A slice that takes this long lies on a disk that has hung, and is better folded elsewhere.
@@ -24,6 +28,25 @@ struct SpilledGroups {
     coverage: Coverage,
     runs: Arc<Runs>,
     export: Arc<Export>,
+    plan: Arc<Plan>,
+}
+
+impl SpilledGroups {
+    /// It blocks.
+    fn pull(&self, slice: &Slice) -> Result<Pulled> {
+        let (mut cells, mut regrouped) = (self.runs.read(slice)?, None);
+        if let Some(regrouping) = &self.plan.regrouping
+            && let (private, open) = self.export.private_and_open(&cells)?
+            && !private.is_empty()
+        {
+            let folder = &self.export.folder;
+            let rows = regrouping.apply(&finished::rows(&folder.plan, &cells, &private)?)?;
+            regrouped = Some(write_rows(rows)?);
+            let all = std::mem::replace(&mut cells, folder.empty()?);
+            cells.merge_some(&all, &open)?;
+        }
+        Ok(Pulled { coverage: self.coverage.clone(), states: self.export.all(&cells)?, regrouped })
+    }
 }
 
 /// What is spilled, and the time at which its lease was last renewed.
@@ -86,7 +109,8 @@ impl Worker {
             return Err(Error::corrupt("a shuffle began before its directory refresh had ended"));
         }
         let runs = folding.spilled(&export).await?;
-        let spilled = Arc::new(SpilledGroups { coverage, runs, export });
+        let spilled =
+            Arc::new(SpilledGroups { coverage, runs, export, plan: folding.plan.clone() });
         self.lot.0.lock().insert((ticket, partition), (spilled.clone(), Instant::now()));
         Ok(SpillMetadata { samples: spilled.runs.samples(), rows_scanned: folding.rows_scanned })
     }
@@ -97,10 +121,7 @@ impl Worker {
         let spilled = self.lot.get(ticket, partition).ok_or_else(lost)?;
         let _permit = self.tree.memory.serving.enter().await;
         let bytes = spilled.runs.bytes().min(self.tree.config.slice_bytes);
-        let serve = self.tree.shuffle_step(bytes, move || {
-            let cells = spilled.runs.read(&slice)?;
-            Ok(Pulled { coverage: spilled.coverage.clone(), states: spilled.export.all(&cells)? })
-        });
+        let serve = self.tree.shuffle_step(bytes, move || spilled.pull(&slice));
         let pulled = timeout(LONGEST_PULL, serve).await.unwrap_or_else(|_| Err(lost()));
         self.scanner.note_progress();
         pulled.inspect_err(|_| drop(self.lot.0.lock().remove(&(ticket, partition))))

@@ -102,6 +102,8 @@ pub(super) enum Request {
     Finish {
         plan: PlanRef,
         stage: usize,
+        /// Whether one of the results has been [regrouped](RegroupingMetadata).
+        is_regrouped: bool,
         inputs: Vec<Piece>,
     },
     /// Begins to run an encoded window pass over rows of this schema.
@@ -189,6 +191,7 @@ pub(super) struct PlanMetadata {
     pub(super) later_tables: BTreeSet<TableId>,
     /// For each stage, the tables of whose uncommitted rows it takes a stream. It is empty if there are no such rows.
     pub(super) own_inputs: Vec<Vec<TableId>>,
+    pub(super) regroupings: Vec<RegroupingMetadata>,
     /// For each prerequisite that is a small side, its metadata and its encoded schema.
     pub(super) sides: Vec<Option<(SideMetadata, Bytes)>>,
     /// The parts of each [`crate::JoinInput`].
@@ -201,6 +204,16 @@ pub(super) struct PlanMetadata {
     pub(super) pipeline: Option<Pipeline>,
     pub stand_ins: Option<crate::StandIns>,
     pub(super) parameters: Vec<Parameter>,
+}
+
+/// A [`Regrouping`](crate::Regrouping) that may be applied to the groups of one fragment of a stage.
+#[derive(Serialize, Deserialize)]
+pub(super) struct RegroupingMetadata {
+    pub(super) stage: usize,
+    pub(super) fragment: usize,
+    pub(super) encoded: Bytes,
+    /// Those of the stage, if it has been.
+    pub(super) stand_ins: Option<crate::StandIns>,
 }
 
 /// The names that a query has looked up in its catalog.

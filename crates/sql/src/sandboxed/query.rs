@@ -19,8 +19,8 @@ use tallyfold_sandbox::{Sandbox, Slot};
 use super::{
     NumberedCatalog, Sandboxed, call_with,
     messages::{
-        Explanation, NamesRead, PlanMetadata, PlanRef, Reply, Request, SideMetadata, Source,
-        Supplied, read_rows, write_batch, write_rows,
+        Explanation, NamesRead, PlanMetadata, PlanRef, RegroupingMetadata, Reply, Request,
+        SideMetadata, Source, Supplied, read_rows, write_batch, write_rows,
     },
     rows::{Input, Rows, is_in_memory, rows_of, rows_within},
 };
@@ -31,6 +31,7 @@ use crate::{
     error_of,
     parameterized::{Parameter, bind},
     pipeline::{Picks, Pipeline},
+    session::BATCH_ROWS,
     size::total_bytes,
     text::{STATEMENT_TIME, mentions},
     weight, wire,
@@ -39,6 +40,8 @@ use crate::{
 /// A small side with no more keys than this is also written into the filter as a list.
 const MOST_LISTED_KEYS: usize = 100;
 const MOST_LISTED_BYTES: usize = 4 << 10;
+/// Smaller pieces of a pipeline would cost more than the way through a sandbox.
+const FEWEST_ROWS_A_PIECE: usize = 256;
 /// A join whose small side has duplicates goes through two plans each time that it runs.
 const PLACEMENTS_KEPT: usize = 2;
 
@@ -73,6 +76,10 @@ pub struct PlannedQuery {
     /// What follows the last stage's fragment, if that needs no sandbox.
     pipeline: Option<Arc<Pipeline>>,
     stand_ins: Option<Arc<StandIns>>,
+    /// As in [`PlanMetadata`].
+    regroupings: Arc<[RegroupingMetadata]>,
+    /// Whether this stage is to be finished from regrouped rows.
+    is_regrouped: bool,
     parameters: Arc<[Parameter]>,
     schema: SchemaRef,
     /// The results of the stages so far.
@@ -155,6 +162,8 @@ impl PlannedQuery {
             validity: Arc::new(validity),
             stand_ins: metadata.stand_ins.map(Arc::new),
             pipeline: metadata.pipeline.map(Arc::new),
+            regroupings: metadata.regroupings.into(),
+            is_regrouped: false,
             parameters: metadata.parameters.into(),
             schema,
             supplied: Vec::new(),
@@ -342,6 +351,21 @@ impl PlannedQuery {
         tables.map(|table| Ok(source()?(&self.catalog.catalog.tables[table]))).collect()
     }
 
+    /// The encoded [`Regrouping`](crate::Regrouping) that may be applied to the groups of this stage's nth fragment.
+    pub fn regrouping_of(&self, fragment: usize) -> Option<&Bytes> {
+        self.regrouping().filter(|it| it.fragment == fragment).map(|it| &it.encoded)
+    }
+
+    /// The same stage, for the case that this has been done.
+    pub fn regrouped(&self) -> Self {
+        let stand_ins = self.regrouping().and_then(|it| it.stand_ins.clone()).map(Arc::new);
+        Self { is_regrouped: true, stand_ins, ..self.clone() }
+    }
+
+    fn regrouping(&self) -> Option<&RegroupingMetadata> {
+        self.regroupings.iter().find(|it| it.stage == self.supplied.len())
+    }
+
     /// Where long texts can be kept out of the sandbox, if streams among these inputs would go through one.
     pub fn stand_ins(&self, inputs: &[Rows]) -> Option<&StandIns> {
         let needs_sandbox = self.picks_from(inputs).is_none() && !inputs.iter().all(is_in_memory);
@@ -372,9 +396,51 @@ impl PlannedQuery {
             if let Some(rows) = pipeline.run(&batches, self.schema.clone()) {
                 return Ok(stream::iter((rows.num_rows() > 0).then_some(Ok(rows))).boxed());
             }
+            let are_few = batches.iter().map(RecordBatch::num_rows).sum::<usize>() <= BATCH_ROWS;
             *input = stream::iter(batches).map(Ok).boxed();
+            if are_few {
+                return self.finish_in_sandbox(inputs).await;
+            }
         }
-        self.finish_in_sandbox(inputs).await
+        match pipeline.filter(|it| it.takes_pieces() && inputs.len() == 1) {
+            Some(pipeline) => self.finish_in_pieces(pipeline.clone(), inputs.remove(0)).await,
+            None => self.finish_in_sandbox(inputs).await,
+        }
+    }
+
+    /// From the first piece on that costs too much or fails, a sandbox takes the rest.
+    async fn finish_in_pieces(&self, pipeline: Arc<Pipeline>, input: Rows) -> Result<Rows> {
+        type Rest = (RecordBatch, Rows, usize);
+        let (query, none) = (Arc::new(self.clone()), RecordBatch::new_empty(self.schema.clone()));
+        let next = move |rest: Option<Rest>| {
+            let (query, pipeline) = (query.clone(), pipeline.clone());
+            async move {
+                let Some((mut rows, mut input, mut most_rows)) = rest else { return Ok(None) };
+                while rows.num_rows() == 0 {
+                    let Some(more) = input.try_next().await? else { return Ok(None) };
+                    rows = more;
+                }
+                while most_rows >= FEWEST_ROWS_A_PIECE {
+                    let count = most_rows.min(rows.num_rows());
+                    if let Some(piece) = pipeline.run(&[rows.slice(0, count)], query.schema.clone())
+                    {
+                        tokio::task::yield_now().await;
+                        let piece =
+                            stream::iter((piece.num_rows() > 0).then_some(Ok(piece))).boxed();
+                        let rest = (rows.slice(count, rows.num_rows() - count), input, most_rows);
+                        return Ok(Some((piece, Some(rest))));
+                    }
+                    most_rows = count / 2;
+                }
+                let rest = stream::iter([Ok(rows)]).chain(input).boxed();
+                Ok::<_, Error>(Some((query.finish_in_sandbox(vec![rest]).await?, None)))
+            }
+        };
+        // As from a sandbox, an error in the first rows comes in the place of the answer.
+        let Some((first, rest)) = next(Some((none, input, BATCH_ROWS))).await? else {
+            return Ok(stream::empty().boxed());
+        };
+        Ok(first.chain(stream::try_unfold(rest, next).try_flatten()).boxed())
     }
 
     async fn finish_in_sandbox(&self, inputs: Vec<Rows>) -> Result<Rows> {
@@ -384,7 +450,8 @@ impl PlannedQuery {
             at_hand.push(input.at_hand().await?);
         }
         let stage = self.supplied.len();
-        let request = Request::Finish { plan: self.plan.clone(), stage, inputs: at_hand };
+        let (plan, is_regrouped) = (self.plan.clone(), self.is_regrouped);
+        let request = Request::Finish { plan, stage, is_regrouped, inputs: at_hand };
         let mut sandbox = self.lease().await?;
         let reply = call_with(&mut sandbox, &request, &self.catalog).await?;
         rows_of(sandbox, inputs, reply)

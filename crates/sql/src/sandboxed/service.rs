@@ -23,8 +23,8 @@ use super::{
     MOST_CATALOGS,
     cursor::Cursor,
     messages::{
-        Explanation, NamesRead, Piece, PlanMetadata, PlanRef, Reply, Request, SideMetadata, Source,
-        Supplied, read_batch, read_rows, write_batch, write_rows,
+        Explanation, NamesRead, Piece, PlanMetadata, PlanRef, RegroupingMetadata, Reply, Request,
+        SideMetadata, Source, Supplied, read_batch, read_rows, write_batch, write_rows,
     },
 };
 use crate::{
@@ -129,8 +129,8 @@ impl SqlService {
                 Some(plan) => Reply::Fragments(plan.fragments_after(supplied)?),
                 None => Reply::NeedsCatalog,
             },
-            Request::Finish { plan, stage, inputs } => match self.recall(&plan)? {
-                Some(plan) => return self.finish(&plan, stage, inputs).await,
+            Request::Finish { plan, stage, is_regrouped, inputs } => match self.recall(&plan)? {
+                Some(plan) => return self.finish(&plan, stage, is_regrouped, inputs).await,
                 None => Reply::NeedsCatalog,
             },
             Request::Window { pass, input } => return self.run_pass(&pass, input).await,
@@ -227,6 +227,7 @@ impl SqlService {
             prerequisites: plan.stages.len() - 1,
             fragments: plan.encoded(&plan.stages[0].fragments)?,
             later_tables: later_fragments.map(|fragment| fragment.table).collect(),
+            regroupings: plan.regroupings()?,
             own_inputs: own_inputs.map(own_tables).collect::<Result<_>>()?,
             sides: plan.stages.iter().map(side).collect::<Result<_>>()?,
             join_inputs: plan.query.joins.inputs.iter().map(input).collect::<Result<_>>()?,
@@ -267,14 +268,26 @@ impl SqlService {
         plan.filter(|plan| plan.fingerprint == *fingerprint).ok_or_else(Error::met_a_bug).map(Some)
     }
 
-    async fn finish(&mut self, plan: &Plan, stage: usize, inputs: Vec<Piece>) -> Result<Answer> {
+    async fn finish(
+        &mut self,
+        plan: &Plan,
+        stage: usize,
+        is_regrouped: bool,
+        inputs: Vec<Piece>,
+    ) -> Result<Answer> {
         if stage + 1 == plan.stages.len() && !plan.may_run_again {
             self.kept.retain(|kept| kept.number != plan.number);
         }
         let query = &plan.stages[stage];
-        let inputs = query.fragments.iter().zip(inputs).map(|(fragment, first)| {
-            Ok((fragment.output_schema(&plan.catalog.tables[&fragment.table])?, first))
-        });
+        let regrouped = if is_regrouped { query.regrouped(&plan.catalog)? } else { None };
+        let query = regrouped.as_ref().map_or(query, |(_, rest)| rest);
+        let inputs =
+            query.fragments.iter().zip(inputs).enumerate().map(|(at, (fragment, first))| {
+                Ok(match &regrouped {
+                    Some((cut, _)) if cut.fragment == at => (cut.rows.clone(), first),
+                    _ => (fragment.output_schema(&plan.catalog.tables[&fragment.table])?, first),
+                })
+            });
         let own = query.own_inputs()?.into_iter().map(|(_, schema)| Ok((schema, Piece::default())));
         let cursor =
             Cursor::open(inputs.chain(own).collect::<Result<_>>()?, |it| query.finish(it)).await?;
@@ -331,6 +344,22 @@ impl Plan {
         let may_run_again = source.may_cache && fragments().next().is_some();
         let number = source.number;
         Ok(Arc::new(Self { number, catalog, query, stages, fingerprint, may_run_again }))
+    }
+
+    fn regroupings(&self) -> Result<Vec<RegroupingMetadata>> {
+        let mut all = Vec::new();
+        for (stage, query) in self.stages.iter().enumerate() {
+            if let Some((cut, rest)) = query.regrouped(&self.catalog)? {
+                let (fragment, encoded) = (cut.fragment, cut.regrouping.encode(&cut.groups)?);
+                all.push(RegroupingMetadata {
+                    stage,
+                    fragment,
+                    encoded,
+                    stand_ins: rest.stand_ins(),
+                });
+            }
+        }
+        Ok(all)
     }
 
     fn names(&self) -> NamesRead {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{ArrayRef, Decimal128Array},
+    array::{ArrayRef, AsArray, Decimal128Array},
     compute::binary,
     datatypes::{
         DataType, Date32Type, Decimal128Type, Float64Type, Int32Type, Int64Type,
@@ -212,6 +212,19 @@ fn decimals(op: Op, call: &Call, [left, right, scale]: [i32; 3]) -> Evaluated {
     })
 }
 
+/// Times plus or minus one interval without months. It gives `None` for any other case, and if a time may be out of range.
+fn shifted_alike(call: &Call, sign: i64) -> Option<ArrayRef> {
+    let by = call.operands[1].as_primitive::<Interval>();
+    let by = by.iter().next().flatten().filter(|it| by.len() == 1 && it.months == 0)?;
+    let times = call.primitive::<Timestamp>(0).ok()?;
+    let bounds = |(least, greatest): (i64, i64), &time: &i64| (least.min(time), greatest.max(time));
+    let (least, greatest) = times.values().iter().fold((i64::MAX, i64::MIN), bounds);
+    calendar::shift(greatest, by, sign).ok()?;
+    let micros = calendar::shift(least, by, sign).ok()?.wrapping_sub(least);
+    let shifted = times.unary::<_, Timestamp>(|time| time.wrapping_add(micros));
+    Some(Arc::new(shifted.with_data_type(call.result.clone())))
+}
+
 fn times(op: Op, call: &Call) -> Evaluated {
     use DataType::{Date32, Float64, Int32};
     let sign = if op == Op::Subtract { -1 } else { 1 };
@@ -232,6 +245,7 @@ fn times(op: Op, call: &Call) -> Evaluated {
         (DataType::Timestamp(..), DataType::Timestamp(..)) => {
             call.zip::<Timestamp, Timestamp, Interval>(calendar::difference)
         }
+        (DataType::Timestamp(..), _) if let Some(times) = shifted_alike(call, sign) => Ok(times),
         (DataType::Timestamp(..), _) => {
             call.zip::<Timestamp, Interval, Timestamp>(|time, by| calendar::shift(time, by, sign))
         }

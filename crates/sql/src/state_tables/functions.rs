@@ -54,7 +54,7 @@ impl AggregateUDFImpl for Merged {
 }
 
 /// A statistic of values of some type, from its merged stored columns.
-pub(super) fn finish(statistic: Statistic, input: DataType, columns: Vec<Expr>) -> Expr {
+pub(crate) fn finish(statistic: Statistic, input: DataType, columns: Vec<Expr>) -> Expr {
     ScalarUDF::from(Finish { statistic, input }).call(columns)
 }
 

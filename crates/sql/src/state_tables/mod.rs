@@ -26,7 +26,7 @@ use datafusion::{
 use tallyfold_model::{Catalog, Table, TableId};
 
 pub(crate) use self::{
-    functions::{MERGED, finished_statistic, merged},
+    functions::{MERGED, finish, finished_statistic, merged},
     layout::Layout,
     reading::with_states,
     statements::{alter, check_dropped_views, create, purge, undrop},

@@ -127,9 +127,15 @@ impl RowStream {
 impl WindowPass {
     /// Rows that differ in any of so many of its first sort keys have no bearing on each other's output.
     pub fn independent_keys(&self) -> usize {
-        let Some(Expr::WindowFunction(call)) = self.calls.first() else { return 0 };
-        let keys = call.params.partition_by.iter().take(self.order.len());
+        let keys = self.partition_keys().iter();
         keys.take_while(|key| self.measures.is_none() || self.outputs.contains(key)).count()
+    }
+
+    /// Its first sort keys, which make a partition.
+    pub fn partition_keys(&self) -> &[Expr] {
+        let Some(Expr::WindowFunction(call)) = self.calls.first() else { return &[] };
+        let keys = &call.params.partition_by;
+        &keys[..keys.len().min(self.order.len())]
     }
 
     /// The columns of its input, followed by the result of each call.

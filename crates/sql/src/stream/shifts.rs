@@ -6,8 +6,7 @@ use std::{ops::Range, sync::Arc};
 
 use arrow::{
     array::{ArrayRef, BooleanBufferBuilder, RecordBatch, UInt64Array},
-    buffer::NullBuffer,
-    compute::take,
+    compute::{concat, nullif},
 };
 use datafusion::{
     common::{DFSchema, ScalarValue},
@@ -63,18 +62,18 @@ impl Positional {
             partitions.iter().for_each(|rows| numbers.extend(1..rows.len() as u64 + 1));
             return Ok(Arc::new(UInt64Array::from(numbers)));
         };
-        let mut are_inside = BooleanBufferBuilder::new(count);
+        let mut are_outside = BooleanBufferBuilder::new(count);
         for rows in partitions {
             let outside = offset.unsigned_abs().min(rows.len());
             let [front, back] = if *offset < 0 { [outside, 0] } else { [0, outside] };
-            are_inside.append_n(front, false);
-            are_inside.append_n(rows.len() - outside, true);
-            are_inside.append_n(back, false);
+            are_outside.append_n(front, true);
+            are_outside.append_n(rows.len() - outside, false);
+            are_outside.append_n(back, true);
         }
-        let sources =
-            (0..count).map(|row| row.saturating_add_signed(*offset).min(count - 1) as u64);
-        let sources =
-            UInt64Array::new(sources.collect(), Some(NullBuffer::new(are_inside.finish())));
-        Ok(take(&argument.evaluate(rows)?.into_array(count)?, &sources, None)?)
+        // The values go round, and those that cross the edge of a partition are then NULL.
+        let values = argument.evaluate(rows)?.into_array(count)?;
+        let first = offset.rem_euclid(count as isize) as usize;
+        let turned = concat(&[&values.slice(first, count - first), &values.slice(0, first)])?;
+        Ok(nullif(&turned, &are_outside.finish().into())?)
     }
 }

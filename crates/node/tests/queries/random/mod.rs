@@ -10,6 +10,7 @@ mod postgres;
 mod query;
 mod rows;
 mod scalar;
+mod second;
 mod table;
 mod verdict;
 
@@ -49,9 +50,22 @@ pub async fn run(seed: u64, postgres: Option<Postgres>) -> Result<()> {
 
 /// The same for queries whose rows are streamed.
 pub async fn run_streams(seed: u64, postgres: Option<Postgres>) -> Result<()> {
+    run_drawn(seed, postgres, rows::draw).await
+}
+
+/// The same for aggregates of aggregates.
+pub async fn run_second_aggregates(seed: u64) -> Result<()> {
+    run_drawn(seed, None, |chance, _| second::draw(chance)).await
+}
+
+async fn run_drawn(
+    seed: u64,
+    postgres: Option<Postgres>,
+    draw: fn(&mut Chance, &Table) -> String,
+) -> Result<()> {
     let chance = &mut Chance::seed_from_u64(seed);
     let table = Table::draw(chance);
-    let queries: Vec<_> = (0..STREAMS).map(|_| rows::draw(chance, &table)).collect();
+    let queries: Vec<_> = (0..STREAMS).map(|_| draw(chance, &table)).collect();
     let create = format!("CREATE TABLE t ({}) WITH ({})", table.columns(), table.options);
     let outcome = play(chance, &table, std::slice::from_ref(&create), &queries, postgres).await;
     outcome.with_context(|| format!("SEEDS={seed}..{}\n{create};\n", seed + 1))

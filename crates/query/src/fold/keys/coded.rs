@@ -7,7 +7,7 @@ use arrow::{
     compute::{SortOptions, concat, take},
     datatypes::DataType,
 };
-use tallyfold_codec::{coded_text, words_and_codes};
+use tallyfold_codec::{coded_text, spelled_out, words_and_codes};
 use tallyfold_model::Result;
 
 use super::{Order, column::ColumnValues};
@@ -17,7 +17,10 @@ use crate::error::OrModelError;
 pub fn concat_ranked<'a>(parts: impl IntoIterator<Item = &'a ArrayRef>) -> Result<ArrayRef> {
     let parts = Vec::from_iter(parts);
     if *parts[0].data_type() != DataType::Utf8 && words_and_codes(parts[0]).is_none() {
-        return concat(&Vec::from_iter(parts.iter().map(|part| part.as_ref()))).or_model();
+        return match parts.iter().all(|part| part.data_type() == parts[0].data_type()) {
+            true => concat(&Vec::from_iter(parts.iter().map(|part| part.as_ref()))).or_model(),
+            false => concat_spelled(&parts),
+        };
     }
     let mut words = ColumnValues::new(&DataType::Utf8)?;
     let mut codes = Vec::with_capacity(parts.iter().map(|part| part.len()).sum());
@@ -40,6 +43,21 @@ pub fn concat_ranked<'a>(parts: impl IntoIterator<Item = &'a ArrayRef>) -> Resul
     coded_text(words.array(&rising)?, codes)
 }
 
+/// The same, but a text stays a dictionary only if its words repeat.
+pub fn concat_coded(parts: &[&ArrayRef]) -> Result<ArrayRef> {
+    let is_text = *parts[0].data_type() == DataType::Utf8 || words_and_codes(parts[0]).is_some();
+    let words = parts.iter().map(|it| words_and_codes(it).map_or(it.len(), |it| it.0.len()));
+    match is_text && 2 * words.sum::<usize>() > parts.iter().map(|it| it.len()).sum() {
+        true => concat_spelled(parts),
+        false => concat_ranked(parts.iter().copied()),
+    }
+}
+
+fn concat_spelled(parts: &[&ArrayRef]) -> Result<ArrayRef> {
+    let parts = parts.iter().copied().map(spelled_out).collect::<Result<Vec<_>>>()?;
+    concat(&Vec::from_iter(parts.iter().map(AsRef::as_ref))).or_model()
+}
+
 /// A column that sorts as a result of [`concat_ranked`] does, and is no dictionary.
 pub fn ranks_of(column: &ArrayRef) -> ArrayRef {
     words_and_codes(column).map_or_else(|| column.clone(), |(_, codes)| Arc::new(codes.clone()))
@@ -56,12 +74,18 @@ pub fn pick(column: &ArrayRef, rows: &UInt32Array) -> Result<ArrayRef> {
     }
 }
 
+/// The same of several.
+pub fn pick_all(columns: &[ArrayRef], rows: Vec<u32>) -> Result<Vec<ArrayRef>> {
+    let rows = UInt32Array::from(rows);
+    columns.iter().map(|column| pick(column, &rows)).collect()
+}
+
 /// Rows in the order of their keys, with NULL first.
 pub struct SortedGroups {
     /// The position that each row had.
     pub rows: Vec<u32>,
     /// Where each key's rows begin among those, and where the last one's end.
-    starts: Vec<u32>,
+    pub starts: Vec<u32>,
 }
 
 impl SortedGroups {

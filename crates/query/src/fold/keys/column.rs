@@ -1,10 +1,20 @@
 //! The distinct values of one column of a key, numbered in order of arrival. NULL is one of them.
 
-use arrow::{array::ArrayRef, datatypes::DataType};
-use tallyfold_codec::is_uniform;
+use arrow::{
+    array::{ArrayRef, UInt32Array},
+    buffer::BooleanBuffer,
+    compute::take,
+    datatypes::DataType,
+};
+use tallyfold_codec::{changes, integers_of, is_uniform};
 use tallyfold_model::Result;
 
 use super::{integers::Integers, others::Others, texts::Texts};
+use crate::error::OrModelError;
+
+/// Shorter runs cost more to find than they spare. So many rows at the start show whether to look for them.
+const SHORTEST_MEAN_RUN: usize = 8;
+const GLANCE_ROWS: usize = 128;
 
 pub enum ColumnValues {
     Integers(Integers),
@@ -70,12 +80,12 @@ impl ColumnValues {
 
     /// The number of each row's value, adding those that are new.
     pub fn number(&mut self, column: &ArrayRef) -> Result<Vec<u32>> {
-        once_if_uniform(column, |column| in_any_form!(self, values => values.number(column)))
+        once_a_run(column, |column| in_any_form!(self, values => values.number(column)))
     }
 
     /// The number of each row's value, or else [`super::ABSENT`].
     pub fn search(&self, column: &ArrayRef) -> Result<Vec<u32>> {
-        once_if_uniform(column, |column| in_any_form!(self, values => values.search(column)))
+        once_a_run(column, |column| in_any_form!(self, values => values.search(column)))
     }
 
     /// The values with these numbers.
@@ -89,13 +99,24 @@ impl ColumnValues {
     }
 }
 
-/// A batch tends to have one district and one hour, and then only its first row is looked up.
-fn once_if_uniform(
+/// A batch tends to have one district and one hour, and sorted rows have runs of one meter. Only the first row of each
+/// is looked up.
+fn once_a_run(
     column: &ArrayRef,
     look_up: impl FnOnce(&ArrayRef) -> Result<Vec<u32>>,
 ) -> Result<Vec<u32>> {
     if column.len() > 1 && is_uniform(column) {
         return Ok(look_up(&column.slice(0, 1))?.repeat(column.len()));
     }
-    look_up(column)
+    let are_long =
+        |starts: &BooleanBuffer| starts.count_set_bits() * SHORTEST_MEAN_RUN <= starts.len();
+    let starts = |column: &ArrayRef| Some(changes(&integers_of(column)?)).filter(are_long);
+    let begins_so = column.len() > GLANCE_ROWS && starts(&column.slice(0, GLANCE_ROWS)).is_some();
+    let Some(starts) = begins_so.then(|| starts(column)).flatten() else { return look_up(column) };
+    let starts = UInt32Array::from_iter_values(starts.set_indices_u32());
+    let heads = look_up(&take(column, &starts, None).or_model()?)?;
+    let ends = starts.values()[1..].iter().map(|&end| end as usize).chain([column.len()]);
+    let mut numbers = Vec::with_capacity(column.len());
+    heads.into_iter().zip(ends).for_each(|(number, end)| numbers.resize(end, number));
+    Ok(numbers)
 }

@@ -12,7 +12,9 @@ mod integers;
 mod order;
 mod others;
 mod pages;
+mod series;
 mod sorted;
+mod stretches;
 #[cfg(test)]
 mod tests;
 mod texts;
@@ -23,8 +25,9 @@ use tallyfold_codec::{Codes, Evaluated};
 use tallyfold_model::{Code, Error, Result};
 
 pub use self::{
-    coded::{SortedGroups, concat_ranked, pick, ranks_of},
+    coded::{SortedGroups, concat_coded, concat_ranked, pick, pick_all, ranks_of},
     order::Order,
+    series::MergedRuns,
 };
 use self::{column::ColumnValues, index::ABSENT, sorted::SortedKeys, tuples::Tuples};
 

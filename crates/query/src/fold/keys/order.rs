@@ -9,7 +9,7 @@ use std::ops::Range;
 use arrow::{
     array::{Array, ArrayRef, AsArray, UInt64Array},
     compute::{SortOptions, cast, take},
-    datatypes::{DataType, Decimal128Type, Float64Type, Int32Type, Int64Type},
+    datatypes::{DataType, Decimal64Type, Decimal128Type, Float64Type, Int32Type, Int64Type},
 };
 use tallyfold_model::Result;
 
@@ -63,7 +63,7 @@ impl Digits {
 
     /// Whether each row is NULL if any is, and then its value.
     fn of_column(column: &ArrayRef, options: SortOptions) -> Result<Vec<Self>> {
-        use DataType::{Boolean, Date32, Decimal128, Float64, Int32, Int64, Timestamp};
+        use DataType::{Boolean, Date32, Decimal64, Decimal128, Float64, Int32, Int64, Timestamp};
         let is_narrow = |value: &i128| i128::from(*value as i64) == *value;
         let mut digits = match column.data_type() {
             Boolean => Self::new(column.as_boolean().values().iter().map(u64::from).collect()),
@@ -75,6 +75,9 @@ impl Digits {
             Int64 | Timestamp(..) => {
                 let integers = cast(column, &Int64).or_model()?;
                 Self::of_integers(integers.as_primitive::<Int64Type>().values().iter().copied())
+            }
+            Decimal64(..) => {
+                Self::of_integers(column.as_primitive::<Decimal64Type>().values().iter().copied())
             }
             Decimal128(..)
                 if let values = column.as_primitive::<Decimal128Type>().values()

@@ -13,9 +13,10 @@ mod stream;
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use tallyfold_model::{Code, Error, NodeId, PartitionId, Result, Shard, Snapshot};
+use tallyfold_model::{Code, Error, NodeId, PartitionId, Result, Shard, Snapshot, Version};
 
 pub use self::lease::Lease;
 use super::{
@@ -65,6 +66,21 @@ impl Run<'_> {
         }
     }
 
+    /// The same, but if the cluster can apply the encoded regrouping to the groups, it takes that and does so.
+    pub async fn shuffled_or_regrouped(
+        &mut self,
+        plan: &Arc<Plan>,
+        regrouping: &mut Option<Bytes>,
+    ) -> Result<Rows> {
+        let Shared { planner, net, .. } = &**self.gateway;
+        let Some(regrouping) = regrouping.take_if(|_| net.versions().has(Version::V12)) else {
+            return self.shuffled(plan).await;
+        };
+        let plan = Plan::compile(planner, plan.table.clone(), plan.fragment.clone())?;
+        self.stats.costs().is_regrouped = true;
+        self.shuffled(&Arc::new(plan.regrouped(planner, regrouping)?)).await
+    }
+
     async fn spill_all(&mut self, plan: &Arc<Plan>, scope: &Scope) -> Result<Option<Rows>> {
         let gateway = self.gateway;
         let unreached = scope.refresh_directory(gateway, |_, _| true, &self.stats).await?;
@@ -72,9 +88,11 @@ impl Run<'_> {
             return self.react(unreached).await.map(|()| None);
         }
         let (origin, table, privacy) = (gateway.origin, plan.table.id, scope.privacy());
-        let fragment = if plan.counts_last_key { Wording::Counted } else { Wording::Spelled }(
-            plan.encoded.clone(),
-        );
+        let fragment = match &plan.regrouping {
+            Some(it) => Wording::Regrouped(plan.encoded.clone(), it.encoded.clone()),
+            None if plan.counts_last_key => Wording::Counted(plan.encoded.clone()),
+            None => Wording::Spelled(plan.encoded.clone()),
+        };
         let mut shuffle = Shuffle {
             gateway: gateway.clone(),
             plan: plan.clone(),

@@ -5,8 +5,8 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
-use arrow::array::{ArrayRef, UInt32Array};
-use tallyfold_codec::{Tile, spelled_out};
+use arrow::array::ArrayRef;
+use tallyfold_codec::{Level, Tile, spelled_out};
 use tallyfold_model::Result;
 
 use super::{
@@ -15,7 +15,10 @@ use super::{
     strategy::{Mode, Probe, Strategy},
 };
 use crate::{
-    fold::{Cells, Keys, SortedGroups, TEXT_BYTES_A_SLICE, columns_bytes, concat_rows, pick},
+    fold::{
+        Cells, Keys, MergedRuns, SortedGroups, TEXT_BYTES_A_SLICE, Tail, columns_bytes,
+        concat_rows, pick_all,
+    },
     memory::Grant,
     tuning::shuffle::{LARGEST_SORTED_GROUP_BYTES, SLICES_PER_RUN},
     worker::scan::{Appetite, Fold},
@@ -29,6 +32,8 @@ const PROBED_ONE_IN: usize = 64;
 const FEWEST_PROBED_ROWS: usize = 16;
 /// A key with more rows in one buffer is folded, since a range cannot be cut within a key.
 const HOT_ROWS: usize = 1024;
+/// A tile whose series have so many rows each is cheap to sort.
+const SHORTEST_MEAN_RUN: usize = 3;
 
 pub struct Aggregator {
     progress: Arc<Progress>,
@@ -67,7 +72,7 @@ impl Aggregator {
             progress: progress.clone(),
             table,
             limit: TableLimit::new(progress.tree.config.slice_bytes),
-            strategy: Strategy::new(states.map(|(kind, _)| *kind)),
+            strategy: Strategy::new(&Vec::from_iter(states.map(|(kind, _)| *kind))),
             buffer: Vec::new(),
             buffer_bytes: 0,
             seen_rows: 0,
@@ -148,32 +153,41 @@ impl Aggregator {
         if self.buffer.is_empty() {
             return Ok(());
         }
-        let (progress, rows) = (self.progress.clone(), concat_rows(&self.take_buffer())?);
+        let (progress, batches) = (self.progress.clone(), self.take_buffer());
         let plan = &progress.export.folder.plan;
-        let keys = plan.rows.inputs[..plan.types.keys.len()].iter().map(|&at| rows[at].clone());
-        let sorted = SortedGroups::by(&Vec::from_iter(keys))?;
-        let (count, groups) = (sorted.rows.len(), sorted.len());
+        let keys = plan.rows.sort_keys(plan.types.states.len());
+        let (rows, starts) = if let Some(merged) = MergedRuns::of(&batches, &keys)? {
+            let rows = merged.all()?;
+            let starts = merged.key_starts(&rows);
+            drop(batches);
+            (rows, starts)
+        } else {
+            let rows = concat_rows(&batches)?;
+            drop(batches);
+            let sorted =
+                SortedGroups::by(&Vec::from_iter(keys.iter().map(|&(at, _)| rows[at].clone())))?;
+            (pick_all(&rows, sorted.rows)?, sorted.starts)
+        };
+        let (count, groups) = (rows[0].len(), starts.len() - 1);
         self.strategy.note_sorted(count, groups);
         let all_rows = progress.sorted_rows.fetch_add(count, Relaxed) + count;
         progress.note_groups(groups.max(self.strategy.fewest_groups(all_rows)));
+        let keys = || starts.array_windows().map(|&[start, end]| start..end);
+        let those = |are_hot: bool| keys().filter(move |rows| (rows.len() > HOT_ROWS) == are_hot);
+        match those(true).count() {
+            0 => self.add_run(&rows, groups),
+            hot if hot == groups => self.fold_rows(&rows),
+            hot => {
+                self.fold_rows(&pick_all(&rows, those(true).flatten().collect())?)?;
+                self.add_run(&pick_all(&rows, those(false).flatten().collect())?, groups - hot)
+            }
+        }
+    }
 
-        let those = |are_hot: bool| -> Vec<u32> {
-            let groups = sorted.iter(0..groups).filter(|rows| (rows.len() > HOT_ROWS) == are_hot);
-            groups.flatten().copied().collect()
-        };
-        let picked = |places: Vec<u32>| {
-            let places = UInt32Array::from(places);
-            rows.iter().map(|column| pick(column, &places)).collect::<Result<Vec<_>>>()
-        };
-        let hot = those(true);
-        let cold = if hot.is_empty() { sorted.rows.clone() } else { those(false) };
-        if !hot.is_empty() {
-            self.fold_rows(&picked(hot)?)?;
-        }
-        if !cold.is_empty() {
-            progress.runs().add_rows(&picked(cold)?)?;
-        }
-        Ok(())
+    fn add_run(&self, rows: &[ArrayRef], groups: usize) -> Result<()> {
+        let runs = self.progress.runs();
+        runs.keep_rows_up_to(self.table.tail().map_or(0, Tail::most_rows));
+        runs.add_rows(rows, groups)
     }
 
     /// Makes a run of the table.
@@ -206,7 +220,7 @@ impl Aggregator {
             && self.table.heap_bytes() >= slice_bytes / TRIAL_AT_ONE_IN
         {
             match self.may_sort_rows() {
-                true => self.strategy.end_trial(self.table.keys().len()),
+                true => self.end_trial()?,
                 false => self.strategy.mode = Mode::Folding,
             }
         }
@@ -225,6 +239,26 @@ impl Aggregator {
             progress.is_large.store(true, Relaxed);
         }
         Ok(())
+    }
+
+    fn end_trial(&mut self) -> Result<()> {
+        let groups = self.table.keys().len();
+        self.strategy.end_trial(groups);
+        if self.strategy.mode == Mode::Sorting && self.strategy.has_runs {
+            self.progress.export.trim_tail(&mut self.table)?;
+            // Where the usual group is better sent as states, the few others are not worth carrying each row's sources.
+            let most_rows = self.table.tail().map_or(0, Tail::most_rows);
+            if self.strategy.rows_a_group(groups) > 1.5 * f64::from(most_rows) {
+                self.table.limit_tail(0)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a tile's rows come in runs of one value of the first key.
+    fn has_runs(&self, tile: &Tile) -> bool {
+        let first_key = &self.progress.export.folder.plan.inputs[0];
+        tile.level(first_key) == Level::Series && tile.series() * SHORTEST_MEAN_RUN <= tile.rows()
     }
 
     /// What it may take beside the pool.
@@ -250,7 +284,10 @@ impl Aggregator {
 
 impl Fold for Aggregator {
     fn add(&mut self, tile: &mut Tile, most_rows: usize) -> Result<Appetite> {
-        self.seen_rows += if tile.is_untouched() { tile.rows() } else { 0 };
+        if tile.is_untouched() {
+            self.seen_rows += tile.rows();
+            self.strategy.has_runs |= self.has_runs(tile);
+        }
         if self.progress.export.folder.plan.selection.makes_pairs() {
             self.fold_pairs(tile, most_rows)?;
         } else if self.strategy.mode == Mode::Sorting {

@@ -6,6 +6,7 @@ use arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
 use bytes::Bytes;
 use tallyfold_codec::{Reader, Writer, spelled_out, words_and_codes};
 use tallyfold_model::{Error, Result};
+use tallyfold_sql::widest_bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
@@ -20,11 +21,17 @@ const PAGE_ENTRIES: RangeInclusive<usize> = 512..=8192;
 const PAGE_BYTES: usize = 1 << 20;
 /// What a group's place in a table takes.
 const PLACE_BYTES: usize = 8;
+/// Rows whose values all take no more than this are sized so many at a time, if that leaves so many sizes.
+const EVEN_BYTES: usize = 64;
+const ROWS_A_SIZE: usize = 64;
+const FEWEST_SIZES: usize = 2048;
 
 pub struct Run {
     pages: Vec<Page>,
     /// How many columns of the plan's layout its rows have. `None` if it has groups.
     row_width: Option<usize>,
+    /// How many keys it has.
+    pub groups: usize,
     pub sample: Sample,
     /// The [`slice::extra_bytes`] of its sample and its pages.
     pub extra_bytes: usize,
@@ -37,6 +44,16 @@ pub struct Page {
     /// Where it lies among the bytes of its run.
     pub place: Range<usize>,
     checksum: u64,
+}
+
+/// The groups or the rows of a run that is to be written.
+struct Entries {
+    count: usize,
+    /// What each so many of them take.
+    sizes: Vec<usize>,
+    at_once: usize,
+    groups: usize,
+    row_width: Option<usize>,
 }
 
 /// What the pages and the sample of the next run are sized by.
@@ -60,32 +77,49 @@ impl Run {
         let keys_at = |places: &[usize]| {
             cells.keys().columns(&Vec::from_iter(places.iter().map(|&at| groups[at])))
         };
-        Self::of(&sizes, None, terms, keys_at, |page, out| cells.write(&groups[page], out))
+        let entries = Entries {
+            count: groups.len(),
+            sizes,
+            at_once: 1,
+            groups: groups.len(),
+            row_width: None,
+        };
+        Self::of(entries, terms, keys_at, |page, out| cells.write(&groups[page], out))
     }
 
-    /// The same of rows in a plan's layout, each of which may come to take so many bytes of states.
+    /// The same of rows in a plan's layout. They have so many keys, each of which will take so many bytes of states.
     pub fn of_rows(
         plan: &GroupPlan,
         rows: &[ArrayRef],
-        states_bytes: usize,
+        (groups, states_bytes): (usize, usize),
         terms: RunTerms,
     ) -> Result<(Self, Vec<u8>)> {
-        let mut sizes = vec![PLACE_BYTES + states_bytes; rows[0].len()];
-        rows.iter().for_each(|column| add_sizes(column, &mut sizes));
+        let count = rows[0].len();
+        let own_bytes = ((PLACE_BYTES + states_bytes) * groups).div_ceil(count);
+        let at_once = match rows
+            .iter()
+            .all(|it| !it.data_type().is_nested() && widest_bytes(it) <= EVEN_BYTES)
+        {
+            true => (count / FEWEST_SIZES).clamp(1, ROWS_A_SIZE),
+            false => 1,
+        };
+        let mut sizes = vec![own_bytes; count.div_ceil(at_once)];
+        rows.iter().for_each(|column| add_sizes(column, at_once, &mut sizes));
+        sizes.iter_mut().for_each(|size| *size *= at_once);
         let keys_at = |places: &[usize]| {
             let places = UInt32Array::from_iter_values(places.iter().map(|&at| at as u32));
             let keys = plan.rows.inputs[..plan.types.keys.len()].iter();
             keys.map(|&key| spelled_out(&pick(&rows[key], &places)?)).collect()
         };
-        Self::of(&sizes, Some(rows.len()), terms, keys_at, |page, out| {
+        let entries = Entries { count, sizes, at_once, groups, row_width: Some(rows.len()) };
+        Self::of(entries, terms, keys_at, |page, out| {
             out.varint(page.len() as u64);
             rows.iter().try_for_each(|it| out.coded_column(&it.slice(page.start, page.len())))
         })
     }
 
     fn of(
-        sizes: &[usize],
-        row_width: Option<usize>,
+        Entries { count, sizes, at_once, groups, row_width }: Entries,
         RunTerms { earlier_runs, earlier_ranges, slice_bytes, salt, extra_bytes }: RunTerms,
         keys_at: impl Fn(&[usize]) -> Result<Vec<ArrayRef>>,
         write: impl Fn(Range<usize>, &mut Writer) -> Result<()>,
@@ -94,18 +128,21 @@ impl Run {
         let sampled =
             KEYS_PER_SAMPLE * sizes.iter().sum::<usize>() / (SLICES_PER_RUN * slice_bytes);
         let sampled = sampled.clamp(KEYS_PER_SAMPLE >> earlier_runs.min(3), KEYS_PER_SAMPLE);
-        let sample = Sample::draw(sizes, sampled, salt, extra_bytes, &keys_at)?;
-        let most_entries = (sizes.len() / (2 * earlier_ranges + 16))
-            .clamp(*PAGE_ENTRIES.start(), *PAGE_ENTRIES.end());
+        let firsts =
+            |places: &[usize]| keys_at(&Vec::from_iter(places.iter().map(|at| at * at_once)));
+        let sample = Sample::draw(&sizes, sampled, salt, extra_bytes, firsts)?;
+        let most_entries =
+            (count / (2 * earlier_ranges + 16)).clamp(*PAGE_ENTRIES.start(), *PAGE_ENTRIES.end());
         let (mut pages, mut bytes, mut start) = (Vec::new(), Vec::new(), 0);
-        while start < sizes.len() {
+        while start < count {
             let mut page_bytes = 0;
             let has_space = |&&size: &&usize| {
                 page_bytes += size;
                 page_bytes - size < PAGE_BYTES
             };
-            let end =
-                start + sizes[start..].iter().take(most_entries).take_while(has_space).count();
+            let taken =
+                sizes[start / at_once..].iter().take(most_entries / at_once).take_while(has_space);
+            let end = count.min(start + taken.count() * at_once);
             let mut out = Writer::unsent();
             write(start..end, &mut out)?;
             let (page, ends) = (out.into_bytes(), sort_keys(&keys_at(&[start, end - 1])?)?);
@@ -118,7 +155,7 @@ impl Run {
         }
         let ends = pages.iter().flat_map(|page| [&page.first, &page.last]);
         let extra_bytes = sample.extra_bytes() + ends.map(slice::extra_bytes).sum::<usize>();
-        Ok((Self { pages, row_width, sample, extra_bytes }, bytes))
+        Ok((Self { pages, row_width, groups, sample, extra_bytes }, bytes))
     }
 
     /// Those of its pages that may have keys of a range.
@@ -148,13 +185,17 @@ impl Run {
     }
 }
 
-/// Adds to each of `sizes` about what that row of a coded column takes once it is spelled out.
-fn add_sizes(column: &ArrayRef, sizes: &mut [usize]) {
+/// Adds to each of `sizes` about what one in every so many rows of a coded column takes once it is spelled out.
+fn add_sizes(column: &ArrayRef, every: usize, sizes: &mut [usize]) {
     if let Some((words, codes)) = words_and_codes(column) {
-        let lengths = codes.values().iter().map(|&code| words.value_length(code as usize));
+        let lengths =
+            codes.values().iter().step_by(every).map(|&code| words.value_length(code as usize));
         sizes.iter_mut().zip(lengths).for_each(|(size, length)| *size += length as usize);
     } else if let Some(texts) = column.as_string_opt::<i32>() {
-        sizes.iter_mut().zip(texts.offsets().lengths()).for_each(|(size, length)| *size += length);
+        sizes
+            .iter_mut()
+            .zip(texts.offsets().lengths().step_by(every))
+            .for_each(|(size, length)| *size += length);
     } else {
         let mean = || column.get_buffer_memory_size() / column.len().max(1);
         let width = column.data_type().primitive_width().unwrap_or_else(mean);

@@ -3,7 +3,13 @@
 //! Several cores add runs at once. A key may be in any number of them. They stay in memory while the pool
 //! has plenty, and otherwise go to one file.
 
-use std::{iter, mem, sync::Arc};
+use std::{
+    iter, mem,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+};
 
 use arrow::array::ArrayRef;
 use bytes::Bytes;
@@ -30,6 +36,8 @@ pub struct Runs {
     tree: Tree,
     folder: Folder,
     stored: RwLock<Stored>,
+    /// The tables that are read back keep the rows of no larger groups than this.
+    most_kept_rows: AtomicU32,
 }
 
 struct Stored {
@@ -50,14 +58,19 @@ impl Runs {
     pub fn new(tree: &Tree, folder: &Folder) -> Self {
         let grant = Some(tree.memory.grant());
         let stored = Stored { runs: Vec::new(), file: None, file_bytes: 0, grant };
-        Self { tree: tree.clone(), folder: folder.clone(), stored: RwLock::new(stored) }
+        Self {
+            tree: tree.clone(),
+            folder: folder.clone(),
+            stored: RwLock::new(stored),
+            most_kept_rows: u32::MAX.into(),
+        }
     }
 
     pub fn samples(&self) -> Vec<Sample> {
         self.stored.read().runs.iter().map(|(run, _)| run.sample.clone()).collect()
     }
 
-    /// About the memory that the groups would take, if no two runs or rows had a key in common.
+    /// About the memory that the groups would take, if no two runs had a key in common.
     pub fn bytes(&self) -> usize {
         Sample::total_bytes(self.stored.read().runs.iter().map(|(run, _)| &run.sample)) as usize
     }
@@ -74,7 +87,10 @@ impl Runs {
         {
             let small = Vec::from_iter(groups.extract_if(.., |it| cells.is_small(*it, u32::MAX)));
             if !small.is_empty() {
-                self.add_rows(&self.folder.plan.rows.of_sources(&cells.rows_of(&small)?)?)?;
+                self.add_rows(
+                    &self.folder.plan.rows.of_sources(&cells.rows_of(&small)?)?,
+                    small.len(),
+                )?;
             }
         }
         match groups.is_empty() {
@@ -83,10 +99,20 @@ impl Runs {
         }
     }
 
-    /// Adds one or more rows in the plan's layout, which are in the order of their keys.
-    pub fn add_rows(&self, rows: &[ArrayRef]) -> Result<()> {
+    /// Adds one or more rows in the plan's layout, which are in the order of their keys and have so many.
+    pub fn add_rows(&self, rows: &[ArrayRef], groups: usize) -> Result<()> {
         let states_bytes = self.folder.empty()?.empty_group_bytes();
-        self.add(Run::of_rows(&self.folder.plan, rows, states_bytes, self.terms())?)
+        self.add(Run::of_rows(&self.folder.plan, rows, (groups, states_bytes), self.terms())?)
+    }
+
+    /// Notes that groups of more rows than this are better sent as states.
+    pub fn keep_rows_up_to(&self, most_rows: u32) {
+        self.most_kept_rows.fetch_min(most_rows, Relaxed);
+    }
+
+    /// How many groups there would be, if no two runs had a key in common.
+    fn groups(&self) -> usize {
+        self.stored.read().runs.iter().map(|(run, _)| run.groups).sum()
     }
 
     fn terms(&self) -> RunTerms {
@@ -139,12 +165,16 @@ impl Runs {
 
     /// The groups of a range, from all runs. It blocks.
     pub fn read(&self, range: &Slice) -> Result<Cells> {
-        let Self { tree, folder, stored } = self;
+        let Self { tree, folder, stored, .. } = self;
         let numbered = |state, values| folder.numbered(state, values);
         let folding = RowFolding { layout: &folder.plan.rows, numbered: &numbered };
         let stored = stored.read();
+        let empty = || {
+            let mut cells = folder.empty()?;
+            cells.limit_tail(self.most_kept_rows.load(Relaxed)).map(|()| cells)
+        };
         let pages = stored.runs.iter().flat_map(|it| it.0.pages_in(range).zip(iter::repeat(it)));
-        let (mut pages, mut cells) = (pages.peekable(), folder.empty()?);
+        let (mut pages, mut cells) = (pages.peekable(), empty()?);
         // One turn is enough, unless the runs are very many or a huge group is in all of them.
         while pages.peek().is_some() {
             let mut merge = Merge::default();
@@ -159,7 +189,7 @@ impl Runs {
                 };
                 run.read((page, &bytes), &folder.plan, &cells, &mut merge)?;
             }
-            cells.absorb(merge.finish(folder.empty()?, &folding, range)?.0)?;
+            cells.absorb(merge.finish(empty, &folding, range)?.0)?;
             tree.memory.check_slice(cells.heap_bytes())?;
         }
         Ok(cells)
@@ -178,7 +208,8 @@ impl Runs {
         }
         let condensed = Arc::new(Self::new(&self.tree, &self.folder));
         condensed.stored.write().grant = None;
-        let share_bytes = self.bytes() / ranges.len();
+        let (share_bytes, share_groups) =
+            (self.bytes() / ranges.len(), self.groups() / ranges.len());
         for (done, range) in (1..).zip(ranges) {
             let (from, into, export) = (self.clone(), condensed.clone(), export.clone());
             let step = move || {
@@ -191,7 +222,9 @@ impl Runs {
                 written => written?,
             }
             note_progress();
-            if 2 * condensed.bytes() > done * share_bytes {
+            if 2 * condensed.bytes() > done * share_bytes
+                || 2 * condensed.groups() > done * share_groups
+            {
                 return Ok(self);
             }
         }

@@ -7,6 +7,9 @@
 //! Keys in random order, or meters that report in turn, have had one row each by then however many will
 //! follow. But the table is a sample of the groups. A few of the sorted rows are looked up in it, and the
 //! share that is found says how many rows each group will have in the end.
+//!
+//! Rows that come in runs of one series are [merged](crate::fold::MergedRuns) for less than a sort, so larger
+//! groups are then worth it.
 
 use tallyfold_summary::Kind;
 
@@ -22,6 +25,10 @@ struct Thresholds {
 const FIXED_STATES: Thresholds = Thresholds { clustered: 1.5, scattered: 4.0 };
 /// A state that holds values is reallocated as it grows, where sorted rows fill it at one stroke.
 const GROWING_STATES: Thresholds = Thresholds { clustered: 8.0, scattered: 256.0 };
+/// The same two for rows in runs. The second holds for states that keep every row's value, and only once a table
+/// has filled up: they are then written out and merged again and again.
+const FIXED_IN_RUNS: Thresholds = Thresholds { clustered: 3.0, scattered: 4.0 };
+const GROWING_IN_RUNS: Thresholds = Thresholds { clustered: 48.0, scattered: 768.0 };
 /// Fewer keys that are found could be chance.
 const TELLING_HITS: usize = 8;
 
@@ -44,16 +51,44 @@ pub struct Probe {
 
 pub struct Strategy {
     pub mode: Mode,
-    thresholds: Thresholds,
+    /// Whether it has met rows in runs.
+    pub has_runs: bool,
+    /// Those without such runs, with them, and with them once a table has filled up.
+    thresholds: [Thresholds; 3],
+    has_filled: bool,
     folded_rows: usize,
     probed_rows: usize,
     hits: usize,
 }
 
 impl Strategy {
-    pub fn new(mut states: impl Iterator<Item = Kind>) -> Self {
-        let thresholds = if states.any(Kind::holds_values) { GROWING_STATES } else { FIXED_STATES };
-        Self { mode: Mode::Trying, thresholds, folded_rows: 0, probed_rows: 0, hits: 0 }
+    pub fn new(states: &[Kind]) -> Self {
+        let holding = || states.iter().filter(|it| it.holds_values());
+        let thresholds = match holding().next() {
+            Some(_) if holding().any(|it| !it.ignores_repeats()) => {
+                [GROWING_STATES, GROWING_STATES, GROWING_IN_RUNS]
+            }
+            Some(_) => [GROWING_STATES; 3],
+            None => [FIXED_STATES, FIXED_IN_RUNS, FIXED_IN_RUNS],
+        };
+        Self {
+            mode: Mode::Trying,
+            has_runs: false,
+            thresholds,
+            has_filled: false,
+            folded_rows: 0,
+            probed_rows: 0,
+            hits: 0,
+        }
+    }
+
+    fn thresholds(&self) -> Thresholds {
+        self.thresholds[usize::from(self.has_runs) + usize::from(self.has_runs && self.has_filled)]
+    }
+
+    /// The mean of a table that has so many.
+    pub fn rows_a_group(&self, groups: usize) -> f64 {
+        self.folded_rows as f64 / groups as f64
     }
 
     pub fn note_folded(&mut self, rows: usize) {
@@ -62,7 +97,7 @@ impl Strategy {
 
     /// The table has outgrown the cache, and has so many groups.
     pub fn end_trial(&mut self, groups: usize) {
-        let is_clustered = self.folded_rows as f64 >= self.thresholds.clustered * groups as f64;
+        let is_clustered = self.folded_rows as f64 >= self.thresholds().clustered * groups as f64;
         self.mode = if is_clustered { Mode::Folding } else { Mode::Sorting };
     }
 
@@ -71,7 +106,7 @@ impl Strategy {
         self.probed_rows += probe.rows;
         self.hits += probe.hits;
         let rows_of_table = self.hits as f64 / self.probed_rows as f64 * all_rows;
-        let Thresholds { clustered, scattered } = self.thresholds;
+        let Thresholds { clustered, scattered } = self.thresholds();
         if probe.rows as f64 >= clustered * probe.distinct_keys as f64
             || self.hits >= TELLING_HITS && rows_of_table >= scattered * groups as f64
         {
@@ -81,19 +116,20 @@ impl Strategy {
 
     /// So many rows have been sorted, and have so many keys.
     pub fn note_sorted(&mut self, rows: usize, groups: usize) {
-        if rows as f64 >= self.thresholds.scattered * groups as f64 {
+        if rows as f64 >= self.thresholds().scattered * groups as f64 {
             self.mode = Mode::Folding;
         }
     }
 
     /// About the fewest groups that so many sorted rows have.
     pub fn fewest_groups(&self, sorted_rows: usize) -> usize {
-        (sorted_rows as f64 / self.thresholds.scattered) as usize
+        (sorted_rows as f64 / self.thresholds().scattered) as usize
     }
 
     /// The table has become a run with so many groups. If it filled up before its keys came again, so will
     /// the next, however many rows each group has in all.
     pub fn note_full(&mut self, groups: usize, may_sort: bool) {
+        self.has_filled = true;
         if may_sort {
             self.end_trial(groups);
         }
@@ -107,7 +143,7 @@ mod tests {
 
     /// The mode after a trial of 30,000 groups, and ten probes of 256 rows.
     fn mode(kind: Kind, folded_rows: usize, hits: usize, all_rows: f64) -> Mode {
-        let mut strategy = Strategy::new([kind].into_iter());
+        let mut strategy = Strategy::new(&[kind]);
         strategy.note_folded(folded_rows);
         strategy.end_trial(30_000);
         for _ in 0..10 {

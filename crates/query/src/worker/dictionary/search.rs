@@ -14,6 +14,7 @@ const VALUES_A_BUCKET: usize = 4;
 /// The buckets are made again once they lack one in so many of the values.
 const REBUILD_AT_ONE_IN: usize = 32;
 const VALUES_AT_ONCE: usize = 8192;
+const SEARCHES_AT_ONCE: usize = 32;
 
 /// Some fingerprints of a table's column.
 pub struct Sought<'a> {
@@ -26,8 +27,23 @@ pub struct Sought<'a> {
 impl Sought<'_> {
     /// Whether each of some values has one of them.
     pub fn has_each(&self, values: &ArrayRef) -> Result<Vec<bool>> {
-        let own = self.fingerprinting.of(self.table, values)?.into_iter();
-        Ok(own.map(|it| self.fingerprints.binary_search(&it).is_ok()).collect())
+        let (own, all) = (self.fingerprinting.of(self.table, values)?, self.fingerprints);
+        let mut found = Vec::with_capacity(own.len());
+        // The searches take their steps together, so that they wait for the memory together.
+        for some in own.chunks(SEARCHES_AT_ONCE) {
+            let (mut places, mut length) = ([0; SEARCHES_AT_ONCE], all.len());
+            while length > 1 {
+                let half = length / 2;
+                for (place, sought) in places.iter_mut().zip(some) {
+                    *place += usize::from(all[*place + half] <= *sought) * half;
+                }
+                length -= half;
+            }
+            found.extend(
+                places.iter().zip(some).map(|(&place, sought)| all.get(place) == Some(sought)),
+            );
+        }
+        Ok(found)
     }
 }
 

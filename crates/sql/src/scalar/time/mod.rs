@@ -15,7 +15,7 @@ pub(super) mod text;
 pub(super) mod to_char;
 pub(super) mod unit;
 
-use std::{cmp::Ordering, sync::Arc};
+use std::{cell::Cell, cmp::Ordering, sync::Arc};
 
 use arrow::{
     array::{Date32Array, PrimitiveArray},
@@ -235,7 +235,17 @@ fn truncate(call: &Call) -> Evaluated {
     }
     let buckets = Buckets::of(unit_in(call, 0)?)?;
     if call.operands.len() == 2 {
-        return call.map::<Timestamp, Timestamp>(1, |time| buckets.start(time));
+        let Buckets::Months { .. } = buckets else {
+            return call.map::<Timestamp, Timestamp>(1, |time| buckets.start(time));
+        };
+        // To find a month is slow, and neighbouring rows tend to be of one day.
+        let last = Cell::new(None);
+        return call.map::<Timestamp, Timestamp>(1, |time| {
+            match (time.div_euclid(DAY), last.get()) {
+                (day, Some((known, start))) if day == known => Ok(start),
+                (day, _) => buckets.start(time).inspect(|&start| last.set(Some((day, start)))),
+            }
+        });
     }
     map_in_zone(call, 2, |zone, instant| buckets.start_in_zone(instant, zone))
 }
