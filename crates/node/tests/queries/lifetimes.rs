@@ -201,6 +201,8 @@ async fn dateless() -> Result<()> {
 
 async fn overdue() -> Result<()> {
     let cluster = Cluster::start(&SETUP).await;
+    // The old row counts only until the next expiry, which this puts off for some seconds.
+    cluster.ledger.hold_for_backup();
     let create = format!("CREATE TABLE t (k INT, ts TIMESTAMP) WITH (time_column = 'ts'{BY_ROW})");
     cluster.ask(&create, None).await?;
     cluster.save("t", "p", 0, "k,ts\n1,2026-12-31 23:00:00\n2,2027-01-01 00:00:00").await?;
