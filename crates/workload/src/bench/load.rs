@@ -184,9 +184,7 @@ impl Driver {
 
     async fn write(&self, source: Source, request: Request, due: Instant) -> Timing {
         let delivery = match source {
-            Source::Editor => {
-                self.feed.schedule().edit(now_s()).expect("the variant has an editor")
-            }
+            Source::Editor => self.feed.edit().await.expect("the variant has an editor"),
             Source::Backfill => self.feed.schedule().backfill(now_s()),
             Source::CatchUp => {
                 self.feed.schedule().catch_up(now_s()).expect("its stream ends in time")

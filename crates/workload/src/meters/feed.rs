@@ -16,6 +16,9 @@ use super::{Batch, Delivery, Fleet, Reading, Schedule, Variant, body, now_s};
 /// Enough batches at once to keep group commits full.
 pub const IN_FLIGHT: usize = 256;
 
+/// Picking these takes under a millisecond.
+const EDITS_A_STEP: f64 = 1000.0;
+
 /// For each attempt at a batch that nobody is timing.
 const UNHURRIED: Duration = Duration::from_secs(30);
 
@@ -83,6 +86,25 @@ impl Feed {
     /// Where the next batch comes from.
     pub fn schedule(&self) -> MutexGuard<'_, Schedule> {
         self.schedule.lock()
+    }
+
+    /// The editing producer's next batch, if there is one. Making it may take a tenth of a second, so the other
+    /// clients get the schedule in between. They would otherwise send nothing meanwhile, with their clocks running.
+    pub async fn edit(&self) -> Option<Delivery> {
+        let (count, mut corrections) = (self.schedule().edits_a_batch()?, Vec::new());
+        let steps = (count / EDITS_A_STEP).ceil();
+        for _ in 0..steps as u32 {
+            corrections.extend(self.some_edits(count / steps));
+            tokio::task::yield_now().await;
+        }
+        Some(self.schedule().edit(now_s(), corrections))
+    }
+
+    fn some_edits(&self, count: f64) -> Vec<Reading> {
+        let mut schedule = self.schedule();
+        let edits = schedule.edits(count);
+        MutexGuard::unlock_fair(schedule);
+        edits
     }
 
     /// Whose batches they are.
@@ -201,5 +223,26 @@ impl Feed {
         let (ended, outcome) = (Instant::now(), first.outcome.inspect(acknowledged));
         let again = if twice && outcome.is_ok() { Some(put().await.outcome) } else { None };
         Sent { batch, replaces, corrections, rows, outcome, ended, retries: first.retries, again }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyfold_client::Client;
+
+    use super::*;
+    use crate::meters::Scale;
+
+    #[tokio::test]
+    async fn others_get_the_schedule_while_the_editor_picks_as_many_corrections() {
+        let fleet = Fleet::new(Scale::Small.size(), Variant::Corrected, 1, now_s());
+        let mut schedule = Schedule::new(fleet.into(), 1, None);
+        (0..4000).for_each(|_| _ = schedule.live(now_s()));
+        let feed = Feed::new(schedule, Gateways::new([Client::new("127.0.0.1:1")]), "t");
+        let mut editing = std::pin::pin!(feed.edit());
+        assert!(futures::poll!(&mut editing).is_pending() && !feed.schedule.is_locked());
+        // A quarter of 2% of 400,000 readings, of which 2% are missing.
+        let count = editing.await.unwrap().corrections.len();
+        assert!((1920..=2000).contains(&count), "{count}");
     }
 }

@@ -147,19 +147,27 @@ impl Schedule {
         (self.fleet.variant() == Variant::Corrected).then(|| 1.0 / f64::from(REPORT_EVERY_S))
     }
 
-    /// The editing producer's next batch, which has only corrections.
-    pub fn edit(&mut self, now_s: i64) -> Option<Delivery> {
+    /// About how many corrections each of its batches has.
+    pub fn edits_a_batch(&self) -> Option<f64> {
         let readings =
             self.batches_per_s() * self.fleet.size().readings_a_batch() / self.edits_per_s()?;
-        let (count, collectors) =
-            (readings * CORRECTED_SHARE * EDITED_SHARE, self.producers.clone());
-        let corrections =
-            self.corrector.as_ref()?.pick(&self.fleet, collectors, count, &mut self.random);
+        Some(readings * CORRECTED_SHARE * EDITED_SHARE)
+    }
+
+    /// About so many of those.
+    pub fn edits(&mut self, count: f64) -> Vec<Reading> {
+        let pick =
+            |it: &Corrector| it.pick(&self.fleet, self.producers.clone(), count, &mut self.random);
+        self.corrector.as_ref().map(pick).unwrap_or_default()
+    }
+
+    /// The editing producer's next batch, which has only corrections.
+    pub fn edit(&mut self, now_s: i64, corrections: Vec<Reading>) -> Delivery {
         let (producer, seq) = self.editor;
         self.editor.1 += 1;
         let rounds = Rounds { first_s: now_s, count: 0, step_ms: 0 };
         let batch = Batch { producer, seq, rounds_before: 0, district: None, rounds };
-        Some(Delivery { batch, twice: false, replaces: None, corrections })
+        Delivery { batch, twice: false, replaces: None, corrections }
     }
 
     /// The next producer's report of 48 hours ago.
@@ -321,7 +329,7 @@ mod tests {
                 sent.push(schedule.live(now_s));
                 from_collectors.extend(sent[sent.len() - 1].corrections.clone());
             }
-            from_editor.extend(schedule.edit(now_s).unwrap().corrections);
+            from_editor.extend(schedule.edits(schedule.edits_a_batch().unwrap()));
         }
         // Of a million readings, 2% are missing.
         assert!((14_400..15_000).contains(&from_collectors.len()), "{}", from_collectors.len());
@@ -341,7 +349,7 @@ mod tests {
         let mut sent = schedule.history(NOW_S);
         let history = sent.len();
         sent.extend((0..500).map(|nth| schedule.live(NOW_S + 2 * nth)));
-        assert!(schedule.edit(NOW_S).is_none());
+        assert!(schedule.edits_a_batch().is_none());
         let all = Vec::from_iter(sent[history..].iter().flat_map(|it| &it.corrections));
         assert!((19_400..19_800).contains(&all.len()), "{}", all.len());
         let recent = all.iter().filter(|row| row.time_ms > (NOW_S - HOUR_S) * 1_000).count();
