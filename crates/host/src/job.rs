@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::{runtime::Handle, task::block_in_place};
 use tokio_util::sync::CancellationToken;
 
-use crate::{Place, Queue, Work};
+use crate::{Place, Queue, Work, idle_class::leave_if_inherited};
 
 /// So many jobs may wait in [`wait_for`] without a core. Each keeps its thread.
 pub const MOST_WAITING: usize = 32;
@@ -43,6 +43,7 @@ impl Running {
                 CURRENT.take();
             }
         }
+        leave_if_inherited();
         let work = self.work.clone();
         CURRENT.set(Some(self));
         let _even_after_a_panic = Finish;
@@ -93,6 +94,7 @@ pub fn spread<T: Send, R: Send>(
         let start = |core| {
             let borrowed = move || {
                 let _core = core;
+                leave_if_inherited();
                 charged_to(payer.as_ref(), work_through)
             };
             // If the system has no thread to give, the others do its share.

@@ -9,6 +9,7 @@ mod backlog;
 mod budget;
 mod consensus_thread;
 mod disk;
+mod idle_class;
 pub mod job;
 mod local;
 mod memory;

@@ -26,6 +26,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     Class, Disk, File, Job, Lane, Machine, Place, Queue, Reserve, Uptime, Work,
+    idle_class::IdleClass,
     job::{MOST_WAITING, Running},
     space::DiskSpace,
     starvation::Starvation,
@@ -61,6 +62,7 @@ pub struct LocalMachine {
     background_width: usize,
     waiting: Queue,
     starvation: Starvation,
+    idle_class: IdleClass,
     /// Only for its threads, which give way to all others. Present until it is dropped.
     background: Option<Runtime>,
 }
@@ -91,6 +93,7 @@ impl LocalMachine {
             background_width,
             waiting: Queue::new(MOST_WAITING),
             starvation: Starvation::default(),
+            idle_class: IdleClass::default(),
             background: Some(background),
         })
     }
@@ -160,6 +163,7 @@ impl Machine for LocalMachine {
         let gives_way = matches!(lane, Lane::Background | Lane::Chore);
         let background = self.background.as_ref().filter(|_| gives_way);
         let background = background.map(|runtime| runtime.handle().clone());
+        let idle_class = (lane == Lane::Background).then(|| self.idle_class.clone());
         let abandoned = CancellationToken::new();
         let running = Running {
             abandoned: abandoned.clone(),
@@ -177,6 +181,10 @@ impl Machine for LocalMachine {
             }
             let start = move |permit: Option<Place>| {
                 let running = Running { permit, ..running };
+                let job = match idle_class {
+                    Some(class) => class.apply(job),
+                    None => job,
+                };
                 background.unwrap_or_else(Handle::current).spawn_blocking(move || running.run(job))
             };
             let _on_drop = abandoned.clone().drop_guard();
