@@ -23,18 +23,44 @@ During the last run the machine's cores waited 176 s in all for their host, agai
 | plain | 668 | 193 | 60 | 4,360 | 49 |
 | `corrected` | 1,120 | 532 | 227 | 4,980 | 200 |
 
+## Three runs under a profiler
+
+These ran on one machine of 32 cores, whose compilers were paused, with call stacks sampled 61 times a second. Each had its own seed and 30 s of warm-up. No answer was wrong, and no request failed.
+
+| `corrected`; seconds | history, s | MB/s | cores | median of writes, ms | p99 of writes; Q1; Q5, ms | counts |
+| --- | --- | --- | --- | --- | --- | --- |
+| `becfa041`; 85 | 78 | 6.86 | 16.7 | 124 | **295; 568;** 1,533 | **no** |
+| with [parts ahead](parts-ahead.md), four Q5 a minute and trial settings; 90 | 91 | 7.58 | 18.8 | 142 | **6,709; 1,410; 4,925** | **no** |
+| with those, paced parts, [corrections ahead](corrections-ahead.md) and a first [idle class](idle-class.md); 85 | 82 | 6.90 | 15.3 | 116 | 222; **430;** 1,557 | **no** |
+
+Another program took five to ten cores during the second run's history and its first 20 s, which left a backlog of seven seconds. In the third, one took up to 25 cores for half of the history, and a small cluster took about one throughout.
+
+| KB/s | TCP/IP | ledger | feed | copies | queries |
+| --- | --- | --- | --- | --- | --- |
+| the first | 1,040 | 532 | 111 | 4,950 | 215 |
+| the third | 1,010 | 528 | 106 | 5,030 | 214 |
+
+## What the profiles showed
+
+- **The worst peak is Q5's,** and not the editor's. The benchmark has them fall due in the same moment. In the third run the dashboards' median was 390 ms for that second, twice in 85, which alone fails their p99.
+- **The editor's peak** took 6.3 core-seconds, of which 3.4 were the resolvers' after its commit. Its worst second had a p99 for Q2 of 440 to 670 ms in the first run, and of 275 to 314 in the third. The gateway's look-ups take 0.5 s, and delay only that batch.
+- **The benchmark [held up its own clients](bugs/tests/editor-holds-up-the-other-clients.md)** for 110 to 170 ms before each of the editor's batches, in all three runs.
+- **The warm-up** takes 23 to 30 cores, and ended after 27 s in the first run and after 22 in the third. The profile is that of the steady state, with about three times as much in connections. Why is not traced.
+- **The history** keeps only 21 cores busy, half of them at the ledger's replicas. The window of backlogs or the limit on keys in flight probably sets its pace, since each holds 16 batches a gateway. Its 1,600 core-seconds would take 55 s on all cores, so the mark of 45 needs less CPU too. Claiming keys before the window was not tried, since live batches' claims would then queue behind a backlog's.
+
+## The floor
+
+| beyond the plain run, KB/s | floor | the second run's frames |
+| --- | --- | --- |
+| 30,000 corrections in collectors' batches, twice; the editor's 10,000 | 320 | about 440 |
+| 400 parts, with their packets | 230 in this design | about 300 |
+| their digests, the editor's positions and hand-overs, in the ledger | 150 | about 290 |
+| the feed; queries | 25; 50 | 45; 165 |
+
+These are by arithmetic. The floor is 1.14 times the plain run's 5.5 MB/s, and the mark 1.2.
+In the first run, workers took 3.2 cores to take, code and decode batches, 1.0 to sync them, 0.8 for connections and 2.3 to wake and change threads. Resolvers and compactions took 2.3, queries 3.1, and the ledger's replicas and gateways 3.4. No step is large.
+
 ## What remains
 
-`corrected` now carries its load, on 1.30 times the bytes and 1.86 times the cores of the older plain run. The marks are 1.2 and 1.1. These are the worst p99s of one second, in each four seconds:
-
-| | ms |
-| --- | --- |
-| writes | 1986 678 232 198 211 **381** 197 245 199 258 **395** 254 202 197 267 **575** 204 226 197 228 **375** 197 |
-| Q1 | 2073 793 215 213 251 **513** 209 280 225 308 **561** 267 216 208 313 **1324** 218 244 203 287 **715** 221 |
-
-- **The warm-up lasts about 38 s.** A profile of an earlier, disturbed run has the view's first fold and the blocks' verification there. Each collector also hands over the meters that have moved since its history.
-- **A peak comes every 20 s,** which is the period of the editor's batch. The worst has the period of Q5 too. Neither is traced.
-- **Between the peaks** the median is 150 ms, against 100 for `keyed`. That leaves little room under 250.
-- **The history** takes 3.9 times the older plain run's time, where the mark is 1.5. `keyed` takes 2.4 times.
-
-Later commits index the feed's exceptions, shorten the feed, stop the frames' coder early and number strays once. None of them has been measured at this scale. Neither has link-time or profile-guided optimisation, or any fault at the peak.
+`corrected` takes 1.25 times the bytes and 1.44 times the cores of the older plain run, and its history 2.5 times as long. The marks are 1.2, 1.1 and 1.5. **No run has counted.**
+The last rule of the idle class and the benchmark's fix have not run at this scale. Neither have 10% of corrections, corrections in one district, a run of 20 minutes, or any fault at the peak.

@@ -39,7 +39,7 @@ use crate::{
     node::Node,
     rules::{Amendment, Finding, LogPosition, Recorded, TimelineHistory},
     sealing::Epochs,
-    storage::{View, encode, first_page},
+    storage::{View, encoded_bytes, first_page},
 };
 
 /// How long a poll is held when there is no news. It bounds how long a dead replica goes unnoticed.
@@ -423,10 +423,8 @@ fn news(view: &View, partition: PartitionId, after: Snapshot, limit_bytes: usize
     for shard in state.shards.changed_shards(partition, after) {
         let sealed = state.seals.of(shard).sealed;
         news.sealed.extend((after < sealed).then_some((shard.table, sealed)));
-        let entries = view.entries(shard, rest(&news), limit_bytes, bytes_of)?;
-        // A store does not keep where a part's rows stood, which may be most of its entry.
-        news.entries
-            .extend(entries.into_iter().map(|it| (shard.table, Entry { part: None, ..it })));
+        let entries = view.entries_for_feed(shard, rest(&news), limit_bytes, bytes_of)?;
+        news.entries.extend(entries.into_iter().map(|entry| (shard.table, entry)));
         news.cut_at(limit_bytes);
     }
     for shard in state.retracted.changed_shards(partition, after) {
@@ -438,7 +436,7 @@ fn news(view: &View, partition: PartitionId, after: Snapshot, limit_bytes: usize
 }
 
 fn bytes_of(entry: &impl Recorded) -> usize {
-    encode(entry).len()
+    encoded_bytes(entry)
 }
 
 impl News {

@@ -73,7 +73,7 @@ pub use rules::{
     Step, Takings, TestedBy, Transaction, UPGRADE_NOTE, conflict, retired, too_old,
 };
 pub use rules::{CROWDED_AT_ONE_IN, CUTS, CheckedWrites, ClusterVersion, LogPosition, WriteSet};
-pub use rules::{Findings, Questions, RowsFound};
+pub use rules::{CompactParts, Findings, Questions, RowsFound};
 pub use scheduling_lag::is_slow_beside;
 pub use sealing::{
     FindUnlisted, FirstSaved, Inventory, Lost, Quarantined, TakeInventory, UnlistedCopy,

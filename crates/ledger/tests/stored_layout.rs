@@ -38,7 +38,7 @@ fn registry(is_tagged: bool) -> Registry {
     {}
     trace!(Declaration, HiddenReason, Loss, Note, ViewChange, KeySet, Outcome, Done, Result<Done>);
     trace!(Appeal, Clause, ErasureStep, KeyChange, MembershipChange, TokenChange, Step, Change);
-    trace!(Command, State, Extension, GapDetail);
+    trace!(CompactParts, Command, State, Extension, GapDetail);
     if is_pinning() { tracer.registry().unwrap() } else { tracer.registry_unchecked() }
 }
 

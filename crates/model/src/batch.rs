@@ -119,6 +119,16 @@ impl ZoneMap {
         }
     }
 
+    /// Whether it would stay as it is if it [included](Self::include) another.
+    pub fn contains(&self, other: &Self) -> bool {
+        let has_keys = match (&self.keys, &other.keys) {
+            (KeySet::Only(ours), KeySet::Only(theirs)) => theirs.is_subset(ours),
+            (ours, _) => *ours == KeySet::Any,
+        };
+        let has_times = |theirs| self.times.is_some_and(|ours| ours.hull(theirs) == ours);
+        has_keys && other.times.is_none_or(has_times)
+    }
+
     /// Widens this zone map to take in another.
     pub fn include(&mut self, other: &Self) {
         self.times = match (self.times, other.times) {

@@ -21,6 +21,7 @@ mod movers;
 mod owner_cache;
 mod pack;
 mod parts;
+mod pieces;
 mod place;
 mod quorum;
 mod relayed;

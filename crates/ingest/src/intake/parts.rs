@@ -12,9 +12,10 @@ use tallyfold_model::{Digest, Error, Part, PartitionId, Placement, Result, Snaps
 
 use super::{
     Shared,
+    pieces::Piece,
     place::spread,
     routing::{BatchKeys, Share},
-    write::{Copier, Copies, Parcel, Piece},
+    write::{Copier, Copies, Parcel},
     writer::OpenAttempt,
 };
 use crate::{copies, positions};

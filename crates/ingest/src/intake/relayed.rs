@@ -13,8 +13,8 @@ use std::{
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyfold_ledger::{
-    Arrival, Beat, Clause, HomeRequest, Ledger, LogPosition, Outcome, Parts, Placed, RelativeBeat,
-    unless_revoked,
+    Arrival, Beat, Clause, CompactParts, HomeRequest, Ledger, LogPosition, Outcome, Parts, Placed,
+    RelativeBeat, unless_revoked,
 };
 use tallyfold_model::{
     Attempt, BatchId, Entry, KeySet, NodeId, PartitionId, Result, Shard, Snapshot, TableId,
@@ -78,8 +78,8 @@ struct Place(TableId, HomeRequest);
 struct TakeLease(u16);
 
 #[derive(Serialize, Deserialize)]
-struct RelayCommit {
-    parts: Parts,
+struct RelayCommit<P = Parts> {
+    parts: P,
     clause: Option<Clause>,
     /// Whether the reply may wait for a query's request to this worker.
     may_linger: bool,
@@ -92,7 +92,20 @@ struct RelayCommit {
 
 /// A commit with the positions in the log of the [provisional](super::relayed_keys) answers that it rests on.
 #[derive(Serialize, Deserialize)]
-struct RelayProvisional(RelayCommit, BTreeSet<LogPosition>);
+struct RelayProvisional(RelayCommit<CompactParts>, BTreeSet<LogPosition>);
+
+impl<P> RelayCommit<P> {
+    fn map<Q>(self, convert: impl FnOnce(P) -> Q) -> RelayCommit<Q> {
+        let Self { parts, clause, may_linger, arrival, token, leaves } = self;
+        RelayCommit { parts: convert(parts), clause, may_linger, arrival, token, leaves }
+    }
+
+    fn allowed_linger(&self) -> Linger {
+        let may_linger = self.may_linger && self.arrival != Arrival::Awaited;
+        let reply = if may_linger { COMMITTED_LINGER } else { Duration::ZERO };
+        Linger { reply, ..Linger::until(self.leaves) }
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 struct Committed {
@@ -137,9 +150,17 @@ impl Request for RelayCommit {
     const METHOD: Method = method(54);
 
     fn linger(&self) -> Linger {
-        let may_linger = self.may_linger && self.arrival != Arrival::Awaited;
-        let reply = if may_linger { COMMITTED_LINGER } else { Duration::ZERO };
-        Linger { reply, ..Linger::until(self.leaves) }
+        self.allowed_linger()
+    }
+}
+
+impl Request for RelayCommit<CompactParts> {
+    type Reply = Committed;
+    const METHOD: Method = method(170);
+    const SINCE: Version = Version::V12;
+
+    fn linger(&self) -> Linger {
+        self.allowed_linger()
     }
 }
 
@@ -149,7 +170,7 @@ impl Request for RelayProvisional {
     const SINCE: Version = Version::V12;
 
     fn linger(&self) -> Linger {
-        self.0.linger()
+        self.0.allowed_linger()
     }
 }
 
@@ -158,15 +179,30 @@ pub fn serve(net: &Net, ledger: &Ledger, writer: &Arc<Writer>) {
     fn relay(
         (net, ledger): (Net, Ledger),
         worker: NodeId,
-        request: RelayProvisional,
+        request: RelayCommit,
+        provisional: BTreeSet<LogPosition>,
     ) -> impl Future<Output = Result<Committed>> {
-        let RelayCommit { token, arrival, .. } = request.0;
-        unless_revoked(token, arrival.scope(relay_commit(net, ledger, worker, request)))
+        let RelayCommit { token, arrival, .. } = request;
+        unless_revoked(
+            token,
+            arrival.scope(relay_commit(net, ledger, worker, request, provisional)),
+        )
     }
-    net.serve_with((net.clone(), ledger.clone()), relay);
+    net.serve_with(
+        (net.clone(), ledger.clone()),
+        |state, worker, RelayProvisional(request, rests_on)| {
+            relay(state, worker, request.map(Parts::from), rests_on)
+        },
+    );
     net.serve_with((net.clone(), ledger.clone()), |state, worker, request: RelayCommit| {
-        relay(state, worker, RelayProvisional(request, BTreeSet::new()))
+        relay(state, worker, request, BTreeSet::new())
     });
+    net.serve_with(
+        (net.clone(), ledger.clone()),
+        |state, worker, it: RelayCommit<CompactParts>| {
+            relay(state, worker, it.map(Parts::from), BTreeSet::new())
+        },
+    );
     net.serve_with(writer.clone(), |writer, worker, TakeLease(count)| writer.lease(worker, count));
     net.serve_with(ledger.clone(), |ledger, _, Newest| async move {
         ledger.newest().await?;
@@ -187,9 +223,9 @@ async fn relay_commit(
     net: Net,
     ledger: Ledger,
     worker: NodeId,
-    request: RelayProvisional,
+    RelayCommit { parts, clause, .. }: RelayCommit,
+    provisional: BTreeSet<LogPosition>,
 ) -> Result<Committed> {
-    let RelayProvisional(RelayCommit { parts, clause, .. }, provisional) = request;
     let arrived = Instant::now();
     let table = parts.table();
     let producer = parts.batch().producer.clone();
@@ -336,7 +372,7 @@ impl Relayed {
         let may_linger = self.relay.net.is_being_queried();
         let CommitTiming { arrival, leaves } = timing;
         let request = RelayCommit {
-            parts,
+            parts: &parts,
             clause,
             may_linger,
             arrival,
@@ -344,15 +380,16 @@ impl Relayed {
             leaves: Some(leaves),
         };
         provisional.retain(|&position| !self.relay.follower.covers(position));
-        let named = RelayProvisional(request, provisional);
-        let Committed { outcome, home, beat } = match named.1.is_empty() {
-            true => self.relay.change(&named.0).await?,
-            false => self.relay.change(&named).await?,
+        let Committed { outcome, home, beat } = if !provisional.is_empty() {
+            self.relay.change(&RelayProvisional(request.map(Into::into), provisional)).await?
+        } else if self.relay.net.versions().has(RelayCommit::<CompactParts>::SINCE) {
+            self.relay.change(&request.map(CompactParts::from)).await?
+        } else {
+            self.relay.change(&request.map(Parts::clone)).await?
         };
-        let request = named.0;
         *self.beat.lock() = beat.map(|beat| (beat.seen_from(leaves), leaves));
-        let (table, zone_map) = (request.parts.table(), request.parts.zone_map());
-        let batch = request.parts.first.batch;
+        let (table, zone_map) = (parts.table(), parts.zone_map());
+        let batch = parts.first.batch;
         let key = (table, batch.producer);
         let bytes = key.1.len();
         let mut producers = self.producers.lock();

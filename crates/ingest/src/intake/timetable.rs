@@ -191,6 +191,19 @@ impl Estimate {
 }
 
 impl Departure<'_> {
+    /// Whether it waits for a beat.
+    pub fn is_kept(&self) -> bool {
+        self.slot.is_some()
+    }
+
+    /// Takes the next slot if its own has begun. A commit that misses its beat costs a tick of its own.
+    pub fn put_off_if_late(&mut self, beat: Option<Beat>) {
+        let now = Instant::now();
+        if self.slot.as_ref().is_some_and(|slot| slot.begins < now) {
+            self.slot = beat.map(|beat| self.timetable.0.lock().next_slot(beat, now));
+        }
+    }
+
     /// Returns when the copies are to be made, with the slot that they are kept for.
     pub async fn wait_to_copy(&self) -> Option<Slot> {
         let slot = self.slot.as_ref()?;

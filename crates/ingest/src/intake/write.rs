@@ -4,7 +4,6 @@
 //! disks was never committed, so it does not count and will be collected.
 
 use std::{
-    borrow::Cow,
     collections::BTreeMap,
     ops::Range,
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -13,11 +12,10 @@ use std::{
 
 use arrow::array::{ArrayRef, RecordBatch};
 use bytes::Bytes;
-use futures::future::join_all;
-use tallyfold_ledger::{Clause, Commit, Outcome, Parts, Premises, Route};
+use tallyfold_ledger::{Clause, Commit, Outcome, Parts};
 use tallyfold_model::{
-    Attempt, BatchId, ClusterKey, Code, Digest, Error, Partition, PartitionId, Result,
-    RetentionWatermark, Shard, Snapshot, Table, WriterId, ZoneMap,
+    Attempt, BatchId, ClusterKey, Code, Digest, Error, PartitionId, Result, RetentionWatermark,
+    Shard, Snapshot, Table, WriterId, ZoneMap,
 };
 use tokio::time::sleep;
 
@@ -26,17 +24,16 @@ use super::{
     floor::unlisted,
     homes::main_key,
     parts::{Rest, Within},
+    pieces::Try,
     place::place,
     routing::{BatchKeys, Share},
     timetable::{CommitTiming, Slot},
     window::Permit,
     writer::OpenAttempt,
 };
-use crate::copies::{self, Form, Keep};
+use crate::copies;
 
 const MOST_TRIES: u32 = 6;
-/// A smaller part travels whole. Its few rows seldom come again, and a delta would open a stream at each replica.
-const FEWEST_ROWS_OF_A_DELTA_PART: u32 = 32;
 const OVERLOAD_PAUSE: Duration = Duration::from_millis(250);
 
 /// A checked batch, or a part of one, ready to travel.
@@ -119,20 +116,6 @@ pub enum Transfer {
     Staged,
 }
 
-/// What one partition is sent of a batch.
-pub struct Piece<'a> {
-    pub partition: PartitionId,
-    pub parcel: Cow<'a, Parcel>,
-    pub route: Option<Route>,
-}
-
-impl Piece<'_> {
-    fn is_small_part(&self) -> bool {
-        self.parcel.rows < FEWEST_ROWS_OF_A_DELTA_PART
-            && self.route.as_ref().is_some_and(|route| route.part.is_some())
-    }
-}
-
 /// A batch that is durable on its replicas, who keep it for as long as this value lives.
 pub struct Copies {
     pub parts: Parts,
@@ -157,12 +140,14 @@ pub struct Copier<'a> {
     pub names: Option<(WriterId, Range<u64>)>,
     /// Whether it waits for owners that are behind, since its sender could not send just this batch again.
     pub is_patient: bool,
-    transfer: Transfer,
+    pub(super) transfer: Transfer,
     home: Option<PartitionId>,
     tries: Range<u32>,
-    failures: BTreeMap<PartitionId, u32>,
+    pub(super) failures: BTreeMap<PartitionId, u32>,
     /// Given if the first try is kept for a beat.
-    slot: Option<Slot>,
+    pub(super) slot: Option<Slot>,
+    /// The first try, if it has [begun ahead](Self::begin_ahead).
+    pub(super) begun: Option<Try<'a>>,
 }
 
 impl<'a> Copier<'a> {
@@ -195,6 +180,7 @@ impl<'a> Copier<'a> {
             tries: 0..MOST_TRIES,
             failures: BTreeMap::new(),
             slot: None,
+            begun: None,
         })
     }
 
@@ -203,16 +189,12 @@ impl<'a> Copier<'a> {
         let Self { intake, parcel, .. } = *self;
         let mut last_error = kept_changing();
         while let Some(tries) = self.tries.next() {
-            let pieces = match &parcel.keys {
-                Some(keys) => self.parts(keys).await?,
-                None => {
-                    let parcel = Cow::Borrowed(parcel);
-                    vec![Piece { partition: self.place()?, parcel, route: None }]
-                }
+            let this_try = match self.begun.take() {
+                Some(begun) => begun,
+                None => self.begin_try().await?,
             };
-            let attempts = self.attempts(pieces.len()).await?;
             let layout = intake.ledger.layout();
-            let (id, error) = match self.copy_pieces(&pieces, &attempts, tries).await {
+            let (id, error) = match self.finish_try(&this_try, tries).await {
                 Ok(mut others) => {
                     let beside = self.rest.as_ref().map(|rest| rest.beside);
                     let parts = Parts { first: others.remove(0), others, beside };
@@ -221,7 +203,7 @@ impl<'a> Copier<'a> {
                     if !self.table.is_keyed() && self.table.spec.expires_by_row() {
                         self.refresh_table();
                     }
-                    return Ok(Copies { parts, attempts });
+                    return Ok(Copies { parts, attempts: this_try.attempts });
                 }
                 Err((_, error)) if error.code == Code::SerializationFailure => return Err(error),
                 Err((_, error))
@@ -268,123 +250,9 @@ impl<'a> Copier<'a> {
         let placed = place(&layout, self.intake.net.me(), self.home, &self.parcel.batch, handicap);
         placed.map(|(id, _)| id).ok_or_else(|| Error::unavailable("the cluster has no workers"))
     }
-
-    async fn attempts(&mut self, count: usize) -> Result<Vec<OpenAttempt>> {
-        if let Some((writer, serials)) = &mut self.names {
-            let name = |serial| Attempt { writer: *writer, serial };
-            let names = Vec::from_iter(serials.take(count).map(name).map(OpenAttempt::within_run));
-            return Some(names).filter(|it| it.len() == count).ok_or_else(kept_changing);
-        }
-        let mut attempts = std::mem::take(&mut self.reserved);
-        let kept = if attempts.len() < count { 0 } else { count };
-        attempts.truncate(kept);
-        attempts.iter().for_each(OpenAttempt::used);
-        if attempts.is_empty() {
-            self.intake.ledger.begin_attempts(count).await
-        } else {
-            Ok(attempts)
-        }
-    }
-
-    /// The commit of each piece, or else a partition that has failed.
-    async fn copy_pieces(
-        &self,
-        pieces: &[Piece<'_>],
-        attempts: &[OpenAttempt],
-        tries: u32,
-    ) -> Result<Vec<Commit>, (PartitionId, Error)> {
-        // Those that seem out of reach go first, so that the others are not copied in vain.
-        let all = pieces.iter().zip(attempts);
-        let (likely, doubtful): (Vec<_>, Vec<_>) =
-            all.partition(|(piece, _)| self.intake.seems_to_reach(piece.partition));
-        let mut commits = Vec::new();
-        for group in [doubtful, likely] {
-            let copies = group.iter().map(|(piece, it)| self.copy_piece(piece, it.name, tries));
-            for (commit, (piece, _)) in
-                join_all(Vec::from_iter(copies)).await.into_iter().zip(&group)
-            {
-                commits.push(commit.map_err(|error| (piece.partition, error))?);
-            }
-        }
-        commits.sort_by_key(|commit| commit.attempt);
-        Ok(commits)
-    }
-
-    async fn copy_piece(&self, piece: &Piece<'_>, attempt: Attempt, tries: u32) -> Result<Commit> {
-        let Self { intake, table, .. } = *self;
-        let (id, parcel) = (piece.partition, &*piece.parcel);
-        let layout = intake.ledger.layout();
-        let Some(partition) = layout.partitions.get(&id) else {
-            intake.ledger.newest().await?;
-            return Err(Error::unavailable("this node had not heard of them"));
-        };
-        let shard = Shard { table: table.id, partition: id };
-        let epoch = self.premises(partition, parcel)?.epoch();
-
-        let since = epoch.max(table.created);
-        let slot = self.slot.filter(|_| tries == 0);
-        let (form, leaves) = (self.whole_form(parcel), slot.and_then(|it| it.copies_leave));
-        let keep = Keep { shard, attempt, since, form, is_spare: false, leaves };
-        let mut delta = None;
-        // A replica stores a delta under the hash of its rows, which the digest of remains is not.
-        if self.transfer == Transfer::Produced
-            && !parcel.digest.is_of_remains()
-            && !piece.is_small_part()
-            && self.failures.is_empty()
-            && partition.replicas != [intake.net.me()]
-        {
-            let is_replica = partition.replicas.contains(&intake.net.me());
-            intake.deltas.forget_dropped_tables(&intake.ledger.catalog());
-            delta = intake.deltas.encode(table, shard, attempt, parcel, is_replica).await;
-        }
-        if !(piece.is_small_part() && tries == 0 && intake.relay_part(partition, &keep).await) {
-            intake.copy(&layout, partition, &keep, delta.as_ref(), tries, slot).await?;
-        }
-        let Parcel { batch, digest, rows, zone_map, .. } = parcel;
-        Ok(Commit {
-            shard,
-            epoch,
-            batch: batch.clone(),
-            attempt,
-            digest: *digest,
-            rows: *rows,
-            zone_map: zone_map.clone(),
-            route: piece.route.clone(),
-        })
-    }
-
-    /// The partition must have been looked up before the call, so that its epoch cannot vouch for an
-    /// `ALTER` that the batch was read without.
-    fn premises(&self, partition: &Partition, parcel: &Parcel) -> Result<Premises> {
-        if self.transfer == Transfer::Staged {
-            return Ok(Premises::of_staged(partition));
-        }
-        let declaration = self.table.history.last_altered();
-        match self.intake.ledger.catalog().tables.get(&self.table.id) {
-            Some(now) if now.history.last_altered() != declaration => {
-                Err(Error::new(Code::SerializationFailure, "the table has been altered meanwhile"))
-            }
-            _ => Ok(Premises {
-                declaration,
-                ..Premises::of_batch(partition, &self.latest, parcel.zone_map.times)
-            }),
-        }
-    }
-
-    fn whole_form(&self, parcel: &Parcel) -> Form {
-        let digest = parcel.digest;
-        let copy = parcel.copy.clone();
-        let is_as_created = self.table.history.alterations.is_empty();
-        match self.transfer {
-            Transfer::Staged if !is_as_created => {
-                Form::Uncommitted { table: self.table.clone(), digest, copy }
-            }
-            Transfer::Staged | Transfer::Produced => Form::Whole { digest, copy },
-        }
-    }
 }
 
-fn kept_changing() -> Error {
+pub fn kept_changing() -> Error {
     Error::unavailable("the cluster kept changing under this batch")
 }
 
@@ -410,6 +278,10 @@ impl Shared {
         let Copier { table, parcel, .. } = copier;
         let (producer, beat) = (&parcel.batch.producer, self.ledger.beat());
         let mut departure = self.timetable.plan(producer, parcel.copy.len(), beat);
+        if parcel.keys.is_some() && departure.is_kept() && !self.window.is_full() {
+            Box::pin(copier.begin_ahead()).await?;
+            departure.put_off_if_late(self.ledger.beat());
+        }
         copier.slot = departure.wait_to_copy().await;
         let mut copies = match &mut permit {
             Some(permit) => permit.copy(parcel, Box::pin(copier.copy())).await?,

@@ -1,6 +1,7 @@
 //! Every version of a key lies in one partition, and a batch in parts is still one batch.
 
 mod alarms;
+mod beats;
 mod growth;
 mod homes;
 mod look_ups;

@@ -13,6 +13,7 @@ use super::{
     claims::KeyChange,
     clock::Anchor,
     commit::{Clause, Outcome, Parts},
+    compact::CompactParts,
     epochs::{Closing, Resealing},
     fences::Spared,
     homes::{HomeRequest, Placed},
@@ -105,6 +106,8 @@ pub enum Command {
     },
     /// Any other command, which then has tags. See [`Self::into_logged`].
     Tagged(Tagged<Box<Command>>),
+    /// A [`Self::CheckedCommit`] in fewer bytes.
+    CompactCommit(Snapshot, CompactParts),
 }
 
 /// A command that would do harm if it took effect twice.
@@ -190,14 +193,24 @@ impl Command {
     /// The form in which it is sent and logged. From version 12 on, only frequent commands go by position. Before
     /// then, one that cannot go by position is tagged too, and so [needs](Self::since) that version.
     pub(crate) fn into_logged(self, has_version_12: bool) -> Self {
+        if let Self::CheckedCommit { parts, checked } = &self
+            && has_version_12
+        {
+            return Self::CompactCommit(*checked, parts.into());
+        }
         match has_version_12 && !self.is_frequent() || positional_bytes(&self).is_none() {
             true => Self::Tagged(Tagged(self.into())),
             false => self,
         }
     }
 
-    pub(super) fn untagged(self) -> Self {
-        if let Self::Tagged(Tagged(command)) = self { *command } else { self }
+    /// The inverse of [`Self::into_logged`].
+    pub(super) fn spelt_out(self) -> Self {
+        match self {
+            Self::Tagged(Tagged(command)) => *command,
+            Self::CompactCommit(checked, it) => Self::CheckedCommit { parts: it.into(), checked },
+            other => other,
+        }
     }
 
     /// Whether it comes with batches or with the clock, so that its bytes count.

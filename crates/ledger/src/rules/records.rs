@@ -67,23 +67,23 @@ pub struct Record<E = Entry> {
 
 /// The owners of all keys, which are too many for memory.
 pub trait Directory {
-    /// Changes the owners of a key at a snapshot.
+    /// Changes the owners of some keys at a snapshot, one after another.
     fn amend(
         &mut self,
         at: Snapshot,
         table: TableId,
-        key: KeyFingerprint,
-        amend: impl FnOnce(Option<Owners>) -> Option<Owners>,
+        keys: &[KeyFingerprint],
+        amend: impl FnMut(KeyFingerprint, Option<Owners>) -> Option<Owners>,
     ) -> Result<()> {
-        self.amend_knowing(at, (table, key), None, amend)
+        self.amend_knowing(at, (table, keys), Snapshot::EMPTY, amend)
     }
-    /// The same, given a snapshot at which the key had no owner, if one is known. That may spare a read.
+    /// The same, given a snapshot at which none of them had an owner. That may spare reads.
     fn amend_knowing(
         &mut self,
         at: Snapshot,
-        key: (TableId, KeyFingerprint),
-        unclaimed_at: Option<Snapshot>,
-        amend: impl FnOnce(Option<Owners>) -> Option<Owners>,
+        keys: (TableId, &[KeyFingerprint]),
+        unclaimed_at: Snapshot,
+        amend: impl FnMut(KeyFingerprint, Option<Owners>) -> Option<Owners>,
     ) -> Result<()>;
     /// Deletes the list of the keys that a shard gave up at a snapshot, which the last release kept.
     fn forget_cession(&mut self, shard: Shard, at: Snapshot);
@@ -98,12 +98,14 @@ impl Directory for MemoryDirectory {
     fn amend_knowing(
         &mut self,
         _: Snapshot,
-        (_, key): (TableId, KeyFingerprint),
-        _: Option<Snapshot>,
-        amend: impl FnOnce(Option<Owners>) -> Option<Owners>,
+        (_, keys): (TableId, &[KeyFingerprint]),
+        _: Snapshot,
+        mut amend: impl FnMut(KeyFingerprint, Option<Owners>) -> Option<Owners>,
     ) -> Result<()> {
-        let owners = amend(self.remove(&key));
-        self.extend(owners.map(|owners| (key, owners)));
+        for &key in keys {
+            let owners = amend(key, self.remove(&key));
+            self.extend(owners.map(|owners| (key, owners)));
+        }
         Ok(())
     }
 

@@ -83,6 +83,7 @@ impl Command {
     pub fn since(&self) -> Version {
         match self {
             Self::Tagged(Tagged(command)) => command.since().max(Version::V12),
+            Self::CompactCommit(..) => Version::V12,
             Self::Once { change, .. } => change.since(),
             Self::CommitWith { clause, .. } => clause.since(),
             Self::Erase(_, step) => step.since(),

@@ -70,6 +70,29 @@ pub fn identity<E: Keyed>(table: TableId, batch: &BatchId) -> Range<Bytes> {
     key(END_OF_PRODUCER)..key(END_OF_PRODUCER + 1)
 }
 
+/// The start of the [`identity`] whose range has a key, if it is of that kind.
+pub fn identity_in(key: &[u8]) -> Option<&[u8]> {
+    const PRODUCER_AT: usize = 4 + 1 + 8;
+    let is_of_identity = matches!(key.get(4), Some(&(Entry::IDENTITY | Tombstone::IDENTITY)));
+    let rest = key.get(PRODUCER_AT..).filter(|_| is_of_identity)?;
+    Some(&key[..=PRODUCER_AT + rest.iter().position(|&byte| byte == END_OF_PRODUCER)?])
+}
+
+/// The start of a range, if that is an [`identity`].
+pub fn as_identity(Range { start, end }: &Range<Bytes>) -> Option<&[u8]> {
+    let identity = identity_in(start).filter(|it| it.len() == start.len())?;
+    let (_, name) = identity.split_last()?;
+    (end.split_last() == Some((&(END_OF_PRODUCER + 1), name))).then_some(identity)
+}
+
+/// The keys of all identities of the table that a key belongs to, and the first key of the next table.
+pub fn identities_around(any: &[u8]) -> Option<([Range<Bytes>; 2], Bytes)> {
+    let table = TableId(u32::from_be_bytes(*any.first_chunk()?));
+    let of_kind = |kind| key(table, kind, &[])..key(table, kind + 1, &[]);
+    let next = Bytes::copy_from_slice(&table.0.checked_add(1)?.to_be_bytes());
+    Some(([Entry::IDENTITY, Tombstone::IDENTITY].map(of_kind), next))
+}
+
 pub fn epoch(shard: Shard, through: Snapshot) -> Bytes {
     key(shard.table, 2, &[&shard.partition.0.to_be_bytes(), &through.0.to_be_bytes()])
 }

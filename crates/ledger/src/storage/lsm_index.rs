@@ -24,6 +24,8 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
 use super::{
     Index, IndexFiles, Pairs, Writes,
+    identity_filter::IdentityFilter,
+    keys,
     spare_files::{Original, SpareFiles},
 };
 
@@ -47,6 +49,8 @@ pub(super) struct LsmIndex {
     /// Held through a flush and its compactions. After one has failed, the tree's memory may lag its
     /// files, and another would overwrite the list that is in use. So the error stays here.
     flushing: Mutex<Option<Error>>,
+    /// It has an identity before the tree does.
+    identities: RwLock<IdentityFilter>,
 }
 
 impl LsmIndex {
@@ -91,6 +95,7 @@ impl LsmIndex {
                 seqnos,
                 writing: Mutex::default(),
                 flushing: Mutex::default(),
+                identities: RwLock::default(),
             })
         };
         // Some damage makes the tree's recovery panic, and no damage may keep a node from starting.
@@ -132,6 +137,31 @@ impl LsmIndex {
         let version = self.tree.current_version();
         drop(flushing);
         version.iter_tables().try_for_each(|it| check_file(&it.path, it.checksum().into_u128()))
+    }
+
+    /// Only one of these may run at a time.
+    fn refill_identity_filter(&self) {
+        let no_write_meanwhile = self.writing.lock();
+        let is_due = self.identities.write().begin_again_if_full();
+        drop(no_write_meanwhile);
+        if is_due {
+            // Damage is for the scrubber to find, and for those who read it.
+            let new = self.hashes_of_identities().ok().map(IdentityFilter::of);
+            self.identities.write().replace(new);
+        }
+    }
+
+    fn hashes_of_identities(&self) -> Result<Vec<u64>> {
+        let (mut hashes, mut from) = (Vec::new(), Bytes::from_static(&[0]));
+        while let Some(first) = self.range(from..Bytes::from_static(keys::PURGED)).next()
+            && let Some((ranges, next)) = keys::identities_around(&first?.0)
+        {
+            for pair in ranges.into_iter().flat_map(|keys| self.range(keys)) {
+                hashes.extend(keys::identity_in(&pair?.0).map(IdentityFilter::hash));
+            }
+            from = next;
+        }
+        Ok(hashes)
     }
 
     fn flush_and_compact(&self) -> lsm_tree::Result<()> {
@@ -204,6 +234,9 @@ impl Index for LsmIndex {
     }
 
     fn range(&self, keys: Range<Bytes>) -> Pairs {
+        if keys::as_identity(&keys).is_some_and(|it| !self.identities.read().may_have(it)) {
+            return Box::new(std::iter::empty());
+        }
         let visible = self.visible.read();
         Box::new(self.tree.range(keys, *visible, None).map(|pair| {
             let (key, value) = pair.into_inner().map_err(blame)?;
@@ -213,6 +246,10 @@ impl Index for LsmIndex {
 
     fn write(&self, writes: Writes) -> Result<()> {
         let writing = self.writing.lock();
+        let added = writes.iter().filter(|(_, value)| value.is_some());
+        for identity in added.filter_map(|(key, _)| keys::identity_in(key)) {
+            self.identities.write().add(IdentityFilter::hash(identity));
+        }
         let seqno = self.seqnos.next();
         let mut memtable_bytes = 0;
         for (key, value) in writes {
@@ -236,7 +273,8 @@ impl Index for LsmIndex {
     }
 
     fn sync(&self) -> Result<()> {
-        self.flush(&mut self.flushing.lock())
+        let failure = &mut *self.flushing.lock();
+        self.flush(failure).map(|()| self.refill_identity_filter())
     }
 
     fn purge(&self) -> Result<()> {

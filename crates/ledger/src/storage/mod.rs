@@ -15,6 +15,7 @@ mod directory;
 mod epochs;
 pub mod frame;
 mod identities;
+mod identity_filter;
 mod index;
 pub mod keys;
 mod log;

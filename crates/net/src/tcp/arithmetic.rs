@@ -19,6 +19,7 @@ impl Odds {
     }
 
     /// It aims beyond the ends of the scale, or its steps would be rounded to nothing far from them.
+    #[inline]
     fn learn(&mut self, bit: bool) {
         let (share, seen) = (i32::from(self.0 >> 4), self.0 & Self::MOST_SEEN);
         let aim = if bit { 4095 + 24 } else { -24 };
@@ -37,6 +38,7 @@ pub trait Coder {
     fn filled_bytes(&self) -> usize;
 
     /// A bit whose odds are learnt as they go.
+    #[inline]
     fn flag(&mut self, odds: &mut Odds, bit: bool) -> bool {
         let bit = self.bit(odds.in_65536ths(), bit);
         odds.learn(bit);
@@ -69,6 +71,7 @@ impl Interval {
     }
 
     /// Keeps the bit's share, and hands over the leading bytes that this settles.
+    #[inline]
     fn narrow(&mut self, divide: u32, bit: bool, settled: impl FnMut(u8)) {
         (self.low, self.high) = if bit { (self.low, divide) } else { (divide + 1, self.high) };
         self.settle(settled);
@@ -86,6 +89,7 @@ impl Interval {
         self.settle(settled);
     }
 
+    #[inline]
     fn settle(&mut self, mut settled: impl FnMut(u8)) {
         while self.low >> 24 == self.high >> 24 {
             settled((self.low >> 24) as u8);
@@ -123,6 +127,7 @@ impl Encoder {
 }
 
 impl Coder for Encoder {
+    #[inline]
     fn bit(&mut self, odds: u16, bit: bool) -> bool {
         self.interval.narrow(self.interval.divide(odds), bit, |byte| self.out.push(byte));
         bit
@@ -164,6 +169,7 @@ fn shift_in(value: &mut u32, ahead: &mut std::slice::Iter<u8>) {
 }
 
 impl Coder for Decoder<'_> {
+    #[inline]
     fn bit(&mut self, odds: u16, _: bool) -> bool {
         let divide = self.interval.divide(odds);
         let bit = self.value <= divide;

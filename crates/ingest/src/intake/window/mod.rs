@@ -111,6 +111,11 @@ impl Window {
         })
     }
 
+    /// Whether batches wait for places.
+    pub fn is_full(&self) -> bool {
+        self.copies.is_full() || self.backlogs.is_full()
+    }
+
     /// Of a batch whose latest row has this time: its flow, whether that has had a batch lately, and whether
     /// it is a backlog. In a table without times, that is whatever comes in quick succession.
     fn classify(

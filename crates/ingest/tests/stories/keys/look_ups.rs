@@ -7,7 +7,7 @@ use tokio::time::{Instant, sleep};
 
 use super::*;
 
-const PLAIN_COMMIT: u8 = 54;
+const PLAIN_COMMIT: u8 = 170;
 const PROBE: u8 = 55;
 const LOOK_UP: u8 = 175;
 const PROVISIONAL_COMMIT: u8 = 177;

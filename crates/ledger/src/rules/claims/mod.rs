@@ -226,29 +226,25 @@ impl Ownership {
         self.0.entry(id).or_default();
         match change {
             KeyChange::Claim(claim) => {
-                for &key in &claim.keys {
-                    directory.amend(at, id, key, |owners| claim.applied_to(key, owners))?;
-                }
+                directory.amend(at, id, &claim.keys, |key, it| claim.applied_to(key, it))?;
             }
             KeyChange::ClaimNew(claim, unclaimed_at) => {
-                for &key in &claim.keys {
-                    let claimed = |owners| claim.applied_to(key, owners);
-                    directory.amend_knowing(at, (id, key), Some(unclaimed_at), claimed)?;
-                }
+                let claimed = |key, owners| claim.applied_to(key, owners);
+                directory.amend_knowing(at, (id, &claim.keys), unclaimed_at, claimed)?;
             }
             KeyChange::ClaimTimes(claim, times) => {
                 let tenures =
                     |owners: &Option<Owners>| owners.iter().flat_map(Owners::tenures).count();
-                for (&key, times) in claim.keys.iter().zip(times) {
-                    directory.amend(at, id, key, |owners| {
-                        let before = tenures(&owners).max(1);
-                        let owners = claim.applied_during(key, times, owners);
-                        if before < tenures(&owners) {
-                            self.0.entry(id).or_default().last_hand_over = at;
-                        }
-                        owners
-                    })?;
-                }
+                let mut times = times.into_iter();
+                directory.amend(at, id, &claim.keys, |key, owners| {
+                    let Some(times) = times.next() else { return owners };
+                    let before = tenures(&owners).max(1);
+                    let owners = claim.applied_during(key, times, owners);
+                    if before < tenures(&owners) {
+                        self.0.entry(id).or_default().last_hand_over = at;
+                    }
+                    owners
+                })?;
             }
             KeyChange::HandOver(hand_over) => {
                 for (partition, from) in self.hand_over(at, table, (&hand_over, 0), directory)? {
@@ -263,9 +259,7 @@ impl Ownership {
                 }
             }
             KeyChange::Doubt(keys) => {
-                for key in keys {
-                    directory.amend(at, id, key, |owners| Some(owners?.doubted(Some(at))))?;
-                }
+                directory.amend(at, id, &keys, |_, owners| Some(owners?.doubted(Some(at))))?;
             }
             KeyChange::Fence(partition) => self.fence(at, shard(partition), directory),
             KeyChange::Vacate { partition, keys, fence } => {
@@ -273,9 +267,7 @@ impl Ownership {
                     Some(doubted_at) if doubted_at < fence => owners.without(partition),
                     _ => Some(owners),
                 };
-                for key in keys {
-                    directory.amend(at, id, key, |owners| vacated(owners?))?;
-                }
+                directory.amend(at, id, &keys, |_, owners| vacated(owners?))?;
                 self.0.entry(id).or_default().vacated_at = at;
             }
             KeyChange::Searched(partition, due) => {
@@ -297,16 +289,14 @@ impl Ownership {
         directory: &mut impl Directory,
     ) -> Result<Vec<(PartitionId, i64)>> {
         let mut ceded = Vec::new();
-        for &key in &hand_over.keys {
-            directory.amend(at, table.id, key, |owners| {
-                let owners = owners?;
-                let Some(from) = self.hand_over_time(table, &owners, request) else {
-                    return Some(owners);
-                };
-                ceded.push((owners.last().1, from));
-                Some(owners.handed_over(from, hand_over.to, table.watermark))
-            })?;
-        }
+        directory.amend(at, table.id, &hand_over.keys, |_, owners| {
+            let owners = owners?;
+            let Some(from) = self.hand_over_time(table, &owners, request) else {
+                return Some(owners);
+            };
+            ceded.push((owners.last().1, from));
+            Some(owners.handed_over(from, hand_over.to, table.watermark))
+        })?;
         if !ceded.is_empty() {
             self.0.entry(table.id).or_default().last_hand_over = at;
         }

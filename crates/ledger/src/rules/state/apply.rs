@@ -26,7 +26,7 @@ impl State {
         commands: Vec<Command>,
         records: &mut impl Records,
     ) -> Result<Vec<Result<Done>>> {
-        let mut commands = Vec::from_iter(commands.into_iter().map(Command::untagged));
+        let mut commands = Vec::from_iter(commands.into_iter().map(Command::spelt_out));
         if let Some(last) = commands.iter().position(|command| command.ends_entry(&self.tokens)) {
             commands.truncate(last + 1);
         }
@@ -61,7 +61,9 @@ impl State {
             self.note_change(at);
         }
         match command {
-            Command::Tagged(_) => return self.apply(at, command.untagged(), records),
+            Command::Tagged(_) | Command::CompactCommit(..) => {
+                return self.apply(at, command.spelt_out(), records);
+            }
             Command::TimelineId(_) | Command::UnlessRevokedSince(_) => {}
             Command::Appeal(appeal) => {
                 let was_stopped = self.timeline_ids.check().is_err();

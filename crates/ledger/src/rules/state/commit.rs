@@ -123,7 +123,10 @@ impl State {
         }
         self.note_times(at, table, zone_map.times);
         let status = self.shards.of_mut(shard);
-        Arc::make_mut(&mut status.zone_map).include(&zone_map);
+        // An earlier view shares it, and it may list a thousand values.
+        if !status.zone_map.contains(&zone_map) {
+            Arc::make_mut(&mut status.zone_map).include(&zone_map);
+        }
         status.key_spans.add(Span { after: at.previous(), through: at }, &zone_map.keys);
         if let Some(times) = zone_map.times {
             Arc::make_mut(&mut status.histogram).add(times, rows);

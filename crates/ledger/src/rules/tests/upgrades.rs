@@ -119,7 +119,8 @@ fn only_rare_commands_get_tags_and_only_from_version_12_on() {
     assert!(has_tags(&drop.clone().into_logged(true)));
     assert_eq!(encode(&drop.clone().into_logged(false)), encode(&drop));
     let insert = Step::Insert { id: TableId(0), name: "t".into(), tightenings: 0 };
-    for frequent in [unchecked(commit(1, 0, 7)), story.command(transact(&[insert]))] {
-        assert_eq!(encode(&frequent.clone().into_logged(true)), encode(&frequent));
-    }
+    let (frequent, batch) = (story.command(transact(&[insert])), unchecked(commit(1, 0, 7)));
+    assert_eq!(encode(&frequent.clone().into_logged(true)), encode(&frequent));
+    assert_eq!(encode(&batch.clone().into_logged(false)), encode(&batch));
+    assert!(matches!(batch.into_logged(true), Command::CompactCommit(..)));
 }

@@ -19,7 +19,7 @@ use crate::{
 /// The directory of a view, and what has been changed in it since.
 pub(in crate::storage) struct Amendments<'a> {
     view: &'a View,
-    changed: FxHashMap<(TableId, KeyFingerprint), Option<Owners>>,
+    changed: BTreeMap<TableId, FxHashMap<KeyFingerprint, Option<Owners>>>,
     /// The same by entry, oldest first.
     journal: BTreeMap<(TableId, Snapshot), Vec<Change>>,
     /// By their keys in the index.
@@ -43,38 +43,33 @@ impl<'a> Amendments<'a> {
         });
         records.chain(self.forgotten_cessions.iter().map(|key| (key.clone(), None))).collect()
     }
-
-    fn owners(
-        &self,
-        table: TableId,
-        key: KeyFingerprint,
-        unclaimed_at: Option<Snapshot>,
-    ) -> Result<Option<Owners>> {
-        if let Some(owners) = self.changed.get(&(table, key)) {
-            return Ok(owners.clone());
-        }
-        // Any later claim is in a later run.
-        let after = unclaimed_at.unwrap_or(Snapshot::EMPTY);
-        Ok(self.view.last_owners(table, &[key], after, Freshness::Exactly)?.pop().flatten())
-    }
 }
 
 impl Directory for Amendments<'_> {
     fn amend_knowing(
         &mut self,
         at: Snapshot,
-        (table, key): (TableId, KeyFingerprint),
-        unclaimed_at: Option<Snapshot>,
-        amend: impl FnOnce(Option<Owners>) -> Option<Owners>,
+        (table, keys): (TableId, &[KeyFingerprint]),
+        unclaimed_at: Snapshot,
+        mut amend: impl FnMut(KeyFingerprint, Option<Owners>) -> Option<Owners>,
     ) -> Result<()> {
-        let before = self.owners(table, key, unclaimed_at)?;
-        let after = amend(before.clone());
-        if after != before {
-            self.journal.entry((table, at)).or_default().push((key, after.clone()));
-            if before.is_some() || after.as_ref().and_then(Owners::sole).is_none() {
-                self.recent.push(OwnersChange { at, table, key, before, after: after.clone() });
+        // Any later claim is in a later run.
+        let stored = self.view.last_owners(table, keys, unclaimed_at, Freshness::Exactly)?;
+        let (changed, mut changes) = (self.changed.entry(table).or_default(), Vec::new());
+        changed.reserve(keys.len());
+        for (&key, stored) in keys.iter().zip(stored) {
+            let before = changed.get(&key).map_or(stored, Clone::clone);
+            let after = amend(key, before.clone());
+            if after != before {
+                changes.push((key, after.clone()));
+                if before.is_some() || after.as_ref().and_then(Owners::sole).is_none() {
+                    self.recent.push(OwnersChange { at, table, key, before, after: after.clone() });
+                }
+                changed.insert(key, after);
             }
-            self.changed.insert((table, key), after);
+        }
+        if !changes.is_empty() {
+            self.journal.entry((table, at)).or_default().append(&mut changes);
         }
         Ok(())
     }

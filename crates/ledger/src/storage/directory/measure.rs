@@ -59,10 +59,11 @@ fn large_directory() {
     view.head.state.membership.version = ClusterVersion::at(Version::V12);
     for entry in 0..keys / KEYS_AN_ENTRY {
         let (mut amendments, began) = (Amendments::to(&view), Instant::now());
-        for nth in entry * KEYS_AN_ENTRY..(entry + 1) * KEYS_AN_ENTRY {
-            let claim = |_| Some(Owners::only(PartitionId((nth / 2000 % 333) as u32)));
-            let (at, unclaimed_at) = (Snapshot(entry + 1), Some(Snapshot(entry)));
-            amendments.amend_knowing(at, (TABLE, key(nth)), unclaimed_at, claim).unwrap();
+        let numbers = Vec::from_iter(entry * KEYS_AN_ENTRY..(entry + 1) * KEYS_AN_ENTRY);
+        for batch in numbers.chunks(2000) {
+            let claim = |_, _| Some(Owners::only(PartitionId((batch[0] / 2000 % 333) as u32)));
+            let (at, keys) = (Snapshot(entry + 1), Vec::from_iter(batch.iter().map(|&it| key(it))));
+            amendments.amend_knowing(at, (TABLE, &keys), Snapshot(entry), claim).unwrap();
         }
         view.index.write(amendments.writes()).unwrap();
         view.head.applied = Some(LogId::new(Ballot { term: 1, node_id: NodeId(0) }, entry + 1));

@@ -79,14 +79,16 @@ impl World {
         let before = self.view.clone();
         for _ in 0..2 {
             let (now, mut amendments) = (before.head.snapshot(), Amendments::to(&before));
-            for (key, owners) in &changes {
-                let unclaimed_at = (!self.truth.contains_key(key)).then_some(now);
-                let amend = |found: Option<Owners>| {
-                    assert_eq!(found.as_ref(), self.truth.get(key));
-                    owners.clone()
+            let (old, new) = changes.split_at(changes.len() - new_keys);
+            for (some, unclaimed_at) in [(old, Snapshot::EMPTY), (new, now)] {
+                let (keys, after): (Vec<_>, Vec<_>) = some.iter().cloned().unzip();
+                let mut after = after.into_iter();
+                let amend = |key, found: Option<Owners>| {
+                    assert_eq!(found.as_ref(), self.truth.get(&key));
+                    after.next().unwrap()
                 };
                 let at = Snapshot(now.0 + 1);
-                amendments.amend_knowing(at, (TABLE, *key), unclaimed_at, amend).unwrap();
+                amendments.amend_knowing(at, (TABLE, &keys), unclaimed_at, amend).unwrap();
             }
             before.index.write(amendments.writes()).unwrap();
             self.view.head.applied =
@@ -300,9 +302,9 @@ fn a_rival_claim_is_found_even_after_it_has_been_folded() {
     world.advance(1, u32::MAX);
     let (&key, rival) = world.truth.first_key_value().unwrap();
     for _ in 0..2 {
-        let keep = |found: Option<Owners>| Some(found.filter(|it| it == rival).unwrap());
+        let keep = |_, found: Option<Owners>| Some(found.filter(|it| it == rival).unwrap());
         let mut amendments = Amendments::to(&world.view);
-        amendments.amend_knowing(Snapshot(2), (TABLE, key), Some(Snapshot::EMPTY), keep).unwrap();
+        amendments.amend_knowing(Snapshot(2), (TABLE, &[key]), Snapshot::EMPTY, keep).unwrap();
         world.view.fold_directory(TABLE).unwrap();
     }
 }

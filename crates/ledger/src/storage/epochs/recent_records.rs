@@ -1,4 +1,5 @@
-//! The last records of each shard, in memory, so that no query of a recent snapshot reads the index.
+//! The last records of each shard, in memory, so that no query of a recent snapshot reads the index, and no
+//! feed that is nearly level.
 //!
 //! A record never changes, and its reader passes over those that are sealed or have expired. So this is a plain
 //! copy, which no expiry, loss or erasure can outdate. A restart or a transfer of the state begins with none.
@@ -9,14 +10,14 @@ use std::{
 };
 
 use parking_lot::{Mutex, RwLock};
-use tallyfold_model::{KeySet, Shard, Snapshot, Span, TimeSpan, ZoneMap};
+use tallyfold_model::{Entry, KeySet, Result, Shard, Snapshot, Span, TimeSpan, ZoneMap};
 
 use super::View;
-use crate::rules::Record;
+use crate::{rules::Record, storage::first_page};
 
 /// A query is seldom behind by more than a few beats. This is 25 seconds of them.
 const SNAPSHOTS: u64 = 256;
-/// With this a shard takes at most 200 KB, however many batches share a snapshot.
+/// With this a shard takes at most 800 KB, however many batches share a snapshot.
 const MOST_RECORDS: usize = 4096;
 
 /// What a query needs of a record.
@@ -37,10 +38,13 @@ pub(super) struct RecentRecords {
     last_discard: Mutex<Snapshot>,
 }
 
+#[derive(Default)]
 struct Tail {
     /// It has every record of a later snapshot than this.
     after: Snapshot,
     records: VecDeque<RecentRecord>,
+    /// One for each of those, without its part.
+    entries: VecDeque<Entry>,
 }
 
 impl RecentRecords {
@@ -53,14 +57,11 @@ impl RecentRecords {
             tails.retain(|&shard, _| state.shards.of(shard).is_some());
         }
         for &(shard, Record { ref entry, batches, rows }) in added {
-            let empty = || Tail { after: before.head.snapshot(), records: VecDeque::new() };
+            let empty = || Tail { after: before.head.snapshot(), ..Tail::default() };
             let (snapshot, times) = (entry.snapshot, entry.zone_map.times);
-            tails.entry(shard).or_insert_with(empty).push(RecentRecord {
-                snapshot,
-                batches,
-                rows,
-                times,
-            });
+            let tail = tails.entry(shard).or_insert_with(empty);
+            tail.entries.push_back(Entry { part: None, ..entry.clone() });
+            tail.push(RecentRecord { snapshot, batches, rows, times });
         }
     }
 }
@@ -71,6 +72,7 @@ impl Tail {
         self.records.push_back(record);
         let is_old = |it: &RecentRecord| it.snapshot.0 + SNAPSHOTS < record.snapshot.0;
         while self.records.len() > MOST_RECORDS || self.records.get(1).is_some_and(is_old) {
+            self.entries.pop_front();
             self.after = self.records.pop_front().map_or(self.after, |it| it.snapshot);
         }
     }
@@ -99,6 +101,30 @@ impl View {
         let tail = tails.get(&shard).filter(|tail| tail.after <= span.after)?;
         let records = self.live_in(tail, shard, span).take(limit);
         Some(records.map(|it| ZoneMap { times: it.times, keys: KeySet::Any }).collect())
+    }
+
+    /// The [entries](Self::entries) of a span, without their parts. A store does not keep where a part's rows
+    /// stood, which may be most of its entry.
+    pub(crate) fn entries_for_feed(
+        &self,
+        shard: Shard,
+        span: Span,
+        limit: usize,
+        weigh: fn(&Entry) -> usize,
+    ) -> Result<Vec<Entry>> {
+        let (state, tails) = (&self.head.state, self.in_memory().records.tails.read());
+        let Some(Tail { entries, .. }) = tails.get(&shard).filter(|it| it.after <= span.after)
+        else {
+            drop(tails);
+            let stored = self.entries(shard, span, limit, weigh)?.into_iter();
+            return Ok(stored.map(|entry| Entry { part: None, ..entry }).collect());
+        };
+        let watermarks = state.definitions.watermarks(shard.table);
+        let after = span.after.max(state.seals.of(shard).sealed);
+        let later = entries.range(entries.partition_point(|it| it.snapshot <= after)..);
+        let live = later.take_while(|it| it.snapshot <= span.through);
+        let live = live.filter(|it| !watermarks.have_passed(it) && state.counts(shard, it));
+        first_page(live.cloned().map(Ok), limit, weigh)
     }
 
     fn live_in<'a>(

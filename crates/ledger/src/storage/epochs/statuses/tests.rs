@@ -176,6 +176,8 @@ fn statuses_and_zone_maps_in_memory_are_those_of_the_index() {
                 let span = Span { after: history.any_snapshot().min(at), through: at };
                 let zone_maps = |view: &View| view.zone_maps(shard, span, 8);
                 assert_eq!(zone_maps(&view), zone_maps(&plain), "seed {seed}, during {span}");
+                let fed = |view: &View| view.entries_for_feed(shard, span, 8, |_| 1);
+                assert_eq!(fed(&view), fed(&plain), "seed {seed}, during {span}");
                 seen.extend(view.fetched_counts(TABLE, at).map(|_| "fetched counts"));
                 seen.extend(view.last_recent_record(shard, at).map(|_| "recent record"));
                 seen.extend(view.recent_zone_maps(shard, span, 8).is_none().then_some("old span"));
