@@ -204,10 +204,18 @@ class Run:
         gateway = self.random.choice(self.gateways)
         for sql in script:
             print("   ", sql[:400])
-            self.compare(sql, answer(gateway, sql), answer(self.pg, sql))
+            self.compare(sql, answer(gateway, sql), self.due(sql))
         changes = self.pg.execute("SELECT statement, (old).*, (new).* FROM audit ORDER BY 1").fetchall()
         for statement in dict.fromkeys(change[0] for change in changes):
             self.apply(statement, [(change[1:9], change[9:]) for change in changes if change[0] == statement])
+
+    def due(self, sql):
+        """Keys are checked once for a whole UPDATE. PostgreSQL does so for a deferrable key, which its ON CONFLICT does not take."""
+        if not (self.key and sql.startswith("UPDATE")):
+            return answer(self.pg, sql)
+        declare = f"ALTER TABLE t DROP CONSTRAINT t_pkey, ADD CONSTRAINT t_pkey PRIMARY KEY ({', '.join(self.key)})"
+        _, rows, _ = (answer(self.pg, it) for it in (f"{declare} DEFERRABLE", sql, declare))  # A failed transaction undoes the first itself.
+        return rows
 
     def apply(self, statement, pairs):
         """Each pair has a row before and after a statement, with NULLs where there is none. Without a key, an updated row stays its batch's."""

@@ -24,5 +24,6 @@ def _():
         must(c, "backup", "--to", "s3://b/nightly")
         c.sql("DROP TABLE t PURGE")
         code, said = tool(c, "backup", "--to", "s3://b/nightly", "--keep-days", "0")
+        assert failed, "no deletion was asked for"
         left = sum(".parquet" in key for key in objects)
         demand(code == 0 and not left, f"exit {code}, and {left} purged file is left: {said[-60:]}")

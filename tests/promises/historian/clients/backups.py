@@ -4,6 +4,7 @@ What a backup's files hold, and what the restored tables answer, become answers 
 """
 import contextlib
 import json
+import re
 import subprocess
 
 import pyarrow as pa
@@ -44,7 +45,17 @@ class Archivist(Client):
         return event["ok"]
 
     def backup_words(self):
-        return "backup", "--to", self.folder, *self.access_words()
+        """Every third seed keeps a keyed table's current rows apart, if the release has that flag."""
+        is_apart = self.shared.seed % 3 == 0 and self.knows("backup", "--current-rows")
+        return "backup", "--to", self.folder, *["--current-rows"] * is_apart, *self.access_words()
+
+    def knows(self, command, flag):
+        return flag in subprocess.run([self.stage.binary, command, "--help"], capture_output=True, text=True).stdout
+
+    def check_an_earlier_backup(self):
+        listed = subprocess.run([self.stage.binary, "restore", "--list", "--from", self.folder], capture_output=True, text=True).stdout
+        if earlier := re.findall(r"snapshot (\d+)", listed)[:-1]:
+            self.demand([53], "to keep an earlier backup whole", "restore", "--check", "--snapshot", self.chance.choice(earlier), "--from", self.folder)
 
     def step(self):
         """A fault may make a backup fail, but the earlier one must then still be whole."""
@@ -56,6 +67,7 @@ class Archivist(Client):
                 self.read_files(event["start"])
                 if biller:
                     biller.read_backup(self.folder, self.manifest()["snapshot"])
+            self.check_an_earlier_backup()
 
     def manifest(self):
         return json.loads((self.folder / "manifest.json").read_text())["backup"]

@@ -38,15 +38,25 @@ pub struct Asked {
 }
 
 impl Asked {
-    /// Judges an answer under each watermark that it may have had, until one bears it out.
+    /// The verdict on an answer under each watermark that it may have had.
+    fn verdicts(
+        &self,
+        query: &Query,
+        answer: &Answer,
+        batches: &[Batch],
+    ) -> impl Iterator<Item = Result<Option<Upheld>, Complaint>> {
+        let possible = self.table.unexpired(batches, *self.flight.start());
+        possible.map(move |batches| judge(query, &self.flight, answer, &batches))
+    }
+
+    /// Judges an answer under each of those watermarks, until one bears it out.
     fn judge(
         &self,
         query: &Query,
         answer: &Answer,
         batches: &[Batch],
     ) -> Result<Option<Upheld>, Complaint> {
-        let possible = self.table.unexpired(batches, *self.flight.start());
-        let verdicts = possible.map(|batches| judge(query, &self.flight, answer, &batches));
+        let verdicts = self.verdicts(query, answer, batches);
         let misses = |it: &Result<Option<Upheld>, _>| match it {
             Ok(upheld) => upheld.as_ref().map_or(0, Upheld::misses),
             Err(_) => usize::MAX,
@@ -209,6 +219,9 @@ impl World {
     }
 
     /// Over HTTP, the two answers must have the same columns, and the same text in the exact ones.
+    ///
+    /// A later `now()` and a later watermark leave out the same rows, so the instant in `query` may not be
+    /// the one that the gateway read. The twin may have any instant at which the answer is right.
     async fn check_twin(
         &self,
         asked: &Asked,
@@ -217,12 +230,26 @@ impl World {
         batches: &[Batch],
     ) -> Result<(), Complaint> {
         let Some(twin) = self.twin(asked, query, answer, batches).await? else { return Ok(()) };
-        let is_comparable = asked.protocol == Protocol::Http;
-        if is_comparable && (answer.columns != twin.columns || exact(answer) != exact(&twin)) {
-            return Err((Promise::Exact, format!("{answer:?}, but without the cache {twin:?}")));
+        let is_same = |twin: &Answer| {
+            asked.protocol != Protocol::Http
+                || answer.columns == twin.columns && exact(answer) == exact(twin)
+        };
+        if is_same(&twin) {
+            self.count("right, and the same without the cache");
+            return Ok(());
         }
-        self.count("right, and the same without the cache");
-        Ok(())
+        let upheld = asked.verdicts(&asked.query, answer, batches).flatten().flatten();
+        let mut others = block_in_place(|| Vec::from_iter(upheld.map(|it| it.query)));
+        others.dedup();
+        for other in others.iter().filter(|&other| other != query) {
+            match self.twin(asked, other, answer, batches).await? {
+                Some(twin) if !is_same(&twin) => continue,
+                Some(_) => self.count("right, and the same without the cache at another instant"),
+                None => self.count("not judged: a twin at another instant got no answer"),
+            }
+            return Ok(());
+        }
+        Err((Promise::Exact, format!("{answer:?}, but without the cache {twin:?}")))
     }
 
     /// The batches of a snapshot, unless some have expired since or the table is gone.

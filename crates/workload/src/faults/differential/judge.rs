@@ -92,8 +92,8 @@ mod tests {
         query::{Ago, Cut, Filter, Statistic},
     };
 
-    /// Whether `count` rows of the last second may be the answer, if there is a row at each second.
-    fn is_upheld(count: u64, flight: Flight) -> bool {
+    /// The query at which `count` rows of the last second are right, if there is a row at each second from `first`.
+    fn upheld(count: u64, first: i64, flight: Flight) -> Option<Query> {
         let query = Query {
             table: Table::Packed,
             filters: vec![Filter::Since(Ago { step: 1, seconds: 1 })],
@@ -101,20 +101,28 @@ mod tests {
             measures: vec![(Statistic::Rows, Column::Mark)],
             cut: Cut::All,
         };
-        let rows = (0..10).map(|second| [Some(second * SECOND); _]).collect();
+        let rows = (first..10).map(|second| [Some(second * SECOND); _]).collect();
         let answer = json!({"columns": [], "rows": [[count]], "snapshot": 1, "complete": true,
             "missing": [], "session": "", "stats": {"bytes_moved": 0, "elapsed_ms": 0}});
         let answer = serde_json::from_value(answer).unwrap();
-        judge(&query, &flight, &answer, &[Batch { snapshot: 1, partition: 0, rows }]).is_ok()
+        let batches = [Batch { snapshot: 1, partition: 0, rows }];
+        Some(judge(&query, &flight, &answer, &batches).ok()??.query)
     }
 
     #[test]
     fn the_clock_may_be_read_at_any_instant_of_the_flight_and_at_no_other() {
         let upheld = |flight: Flight| {
-            Vec::from_iter((0..=10).filter(|&count| is_upheld(count, flight.clone())))
+            Vec::from_iter((0..=10).filter(|&count| upheld(count, 0, flight.clone()).is_some()))
         };
         assert_eq!(upheld(5 * SECOND..=5 * SECOND), [6]);
         assert_eq!(upheld(5 * SECOND..=5 * SECOND + 1), [5, 6]);
         assert_eq!(upheld(5 * SECOND + 1..=7 * SECOND), [4, 5]);
+    }
+
+    #[test]
+    fn one_answer_can_be_right_at_two_instants_under_two_watermarks() {
+        let flight = || 5 * SECOND..=5 * SECOND + 1;
+        let [early, late] = [5, 0].map(|first| upheld(5, first, flight()).unwrap());
+        assert_ne!(early, late);
     }
 }
