@@ -141,6 +141,7 @@ impl TableManifest {
         if self.columns_changed_at.len() != self.former_columns.len() {
             return;
         }
+        self.add_filled_columns_first();
         let history = self.column_history();
         let ends = BTreeSet::from_iter(self.parts.iter().map(|it| it.file.through.snapshot));
         let (mut changes, mut first) = (Vec::new(), 0);
@@ -155,14 +156,35 @@ impl TableManifest {
             if former[0].len() < width {
                 changes.push((at, former[0].clone()));
             }
-            for names in former {
-                let unnamed =
-                    (names.len()..width).map(|position| format!("#{RESTORING}{position}"));
-                changes.push((Snapshot(at.0 + 1), names.iter().cloned().chain(unnamed).collect()));
-            }
+            changes.extend(former.iter().map(|it| (Snapshot(at.0 + 1), widened(it, width))));
         }
         (self.columns_changed_at, self.former_columns) = changes.into_iter().unzip();
     }
+
+    /// The files have the values of fills in older batches too, so their columns are added before any batch, in
+    /// the same way. Only batches that version 11 has rewritten have none.
+    fn add_filled_columns_first(&mut self) {
+        let Some(stamp) = self.spec.stamp_column() else { return };
+        let width = (stamp + 1).max(self.spec.present_stamp() as usize);
+        let mut history = self.column_history();
+        let first = history[0].clone();
+        for names in &mut history {
+            if self.spec.declared.last_filled < Some(names.len()) {
+                *names = widened(names, width);
+            }
+        }
+        history.insert(0, first);
+        let changed_at = [Snapshot::EMPTY].into_iter().chain(self.columns_changed_at.clone());
+        let changes = changed_at.zip(history.windows(2)).filter(|(_, it)| it[0] != it[1]);
+        (self.columns_changed_at, self.former_columns) =
+            changes.map(|(at, it)| (at, it[0].clone())).unzip();
+    }
+}
+
+/// Some columns' names, and then names that no batch uses, until they are so many.
+fn widened(names: &[String], width: usize) -> Vec<String> {
+    let unnamed = (names.len()..width).map(|position| format!("#{RESTORING}{position}"));
+    names.iter().cloned().chain(unnamed).collect()
 }
 
 /// What answers say of a [`Loss`](tallyfold_model::Loss).

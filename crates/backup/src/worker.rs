@@ -13,10 +13,13 @@ use arrow::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyfold_host::Host;
-use tallyfold_ingest::{CopyDecoder, Original, Placed, PredicateCompiler, positions};
+use tallyfold_ingest::{
+    CopyDecoder, FillEvaluator, Original, Placed, PredicateCompiler, positions,
+};
 use tallyfold_ledger::{Follower, ShardStatus};
 use tallyfold_model::{
-    self as model, Digest, Entry, Error, Removals, Result, Snapshot, Table, TimeSpan,
+    self as model, Digest, Entry, Error, Misfit, Removals, Result, Snapshot, Table, TableSpec,
+    TimeSpan,
 };
 use tallyfold_net::{Method, Net, Purpose, Request};
 use tallyfold_store::{BatchCopy, ShardReader, Store, Wanted};
@@ -66,6 +69,7 @@ pub struct PartWorker {
     store: Store,
     follower: Follower,
     compiler: PredicateCompiler,
+    fills: FillEvaluator,
     permits: Semaphore,
 }
 
@@ -77,9 +81,10 @@ impl PartWorker {
         store: Store,
         follower: Follower,
         compiler: PredicateCompiler,
+        fills: FillEvaluator,
     ) {
         let permits = Semaphore::new(PARTS_AT_ONCE);
-        let worker = Self { host, store, follower, compiler, permits };
+        let worker = Self { host, store, follower, compiler, fills, permits };
         net.serve_with(Arc::new(worker), |worker, _, task: WritePart| async move {
             worker.write(Arc::new(task)).await
         });
@@ -210,6 +215,9 @@ impl PartWorker {
             copies,
             decoder,
             schema: task.schema(),
+            spec: spec_at(&task.table, snapshot),
+            fills: self.fills.clone(),
+            last_rewrite: task.table.last_rewrite(),
             dropped: task.dropped_columns(),
             keyed,
         })
@@ -226,7 +234,7 @@ struct Rows {
     counting: Placed,
     /// Present if superseded rows are set apart.
     superseded: Option<Placed>,
-    /// Whether they may have had values in dropped columns, which are NULL here.
+    /// Whether they may have had values in dropped columns, which are NULL here, or have been given those of fills.
     are_blanked: bool,
 }
 
@@ -245,6 +253,10 @@ struct Copies {
     copies: Vec<Option<BatchCopy>>,
     decoder: CopyDecoder,
     schema: SchemaRef,
+    spec: TableSpec,
+    fills: FillEvaluator,
+    /// The batches before it never count again, and are restored without any later column.
+    last_rewrite: Option<Snapshot>,
     /// See [`WritePart::dropped_columns`].
     dropped: Vec<(usize, Snapshot)>,
     /// Tells which rows of a keyed table are superseded, if those are set apart.
@@ -267,14 +279,24 @@ impl Copies {
             let Placed { rows, positions } =
                 self.decoder.rows(entry, copy.as_ref().ok_or_else(lacking)?)?;
             let mask = self.keyed.as_ref().map(|it| it.superseded(entry, &rows)).transpose()?;
-            let mut columns = rows.columns()[..self.schema.fields().len()].to_vec();
-            // A restored part does not show whether it has been blanked before.
-            let are_blanked = self.dropped.iter().any(|&(at, since)| {
-                columns[at].null_count() < rows.num_rows()
-                    || entry.part.is_some() && entry.snapshot < since
-            });
-            for &(at, _) in &self.dropped {
-                columns[at] = new_null_array(columns[at].data_type(), rows.num_rows());
+            let stored = rows.project(&Vec::from_iter(0..self.spec.columns.len()));
+            let mut stored = stored.map_err(|_| Error::met_a_bug())?;
+            let is_filled =
+                self.spec.needs_fill(&stored) && self.last_rewrite <= Some(entry.snapshot);
+            if is_filled {
+                stored = (self.fills.0)(&self.spec, &stored, Misfit::IsNull)?;
+            }
+            let (mut columns, mut are_blanked) = (stored.columns().to_vec(), is_filled);
+            for &(at, since) in &self.dropped {
+                // A restored part does not show whether it has been blanked before.
+                are_blanked |= entry.part.is_some() && entry.snapshot < since;
+                if Some(at) != self.spec.stamp_column() {
+                    are_blanked |= columns[at].null_count() < rows.num_rows();
+                    columns[at] = new_null_array(columns[at].data_type(), rows.num_rows());
+                }
+            }
+            if is_filled {
+                self.spec.stamp(&mut columns);
             }
             let rows = RecordBatch::try_new(self.schema.clone(), columns);
             let all = Placed { rows: rows.map_err(|_| Error::met_a_bug())?, positions };
@@ -370,17 +392,20 @@ impl WritePart {
         spec_at(&self.table, self.request.snapshot).arrow_schema()
     }
 
-    /// The position of each column that the backup's snapshot lacks, and when it was dropped. That is when it
-    /// got its last name, which is a hidden one.
+    /// The position of each column that the backup's snapshot hides, and since when. A dropped one got its last
+    /// name then. The stamp goes by the last filled column, which a restore has given its name.
     fn dropped_columns(&self) -> Vec<(usize, Snapshot)> {
-        let Table { spec, history, .. } = &self.table;
-        let dropped = (0..self.schema().fields().len()).filter(|&at| spec.rules(at).is_dropped);
+        let (spec, history) = (spec_at(&self.table, self.request.snapshot), &self.table.history);
+        let is_stamp = |at| Some(at) == spec.stamp_column();
+        let dropped = (0..spec.columns.len()).filter(|&at| spec.rules(at).is_dropped);
         let dated = dropped.map(|at| {
-            let last =
-                history.alterations.iter().rfind(|it| it.former_names.iter().any(|it| it.0 == at));
+            let named = if is_stamp(at) { spec.present_stamp() as usize - 1 } else { at };
+            let last = history.alterations.iter().rfind(|it| {
+                it.former_width <= named || it.former_names.iter().any(|it| it.0 == named)
+            });
             (at, last.map_or(Snapshot::EMPTY, |it| it.snapshot))
         });
-        dated.filter(|&(_, since)| since <= self.request.snapshot).collect()
+        dated.filter(|&(at, since)| is_stamp(at) || since <= self.request.snapshot).collect()
     }
 
     fn remains(&self, nth: usize, rows: &Rows) -> Remains {

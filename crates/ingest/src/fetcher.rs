@@ -10,14 +10,14 @@ use arrow::{
 use tallyfold_host::Host;
 use tallyfold_ledger::{CountRows, Ledger};
 use tallyfold_model::{
-    BatchId, Code, Deletion, Entry, Error, PartitionId, Removals, Result, Shard, Snapshot, Span,
-    Table, TableSpec, TimeSpan,
+    BatchId, Code, Deletion, Entry, Error, Misfit, PartitionId, Removals, Result, Shard, Snapshot,
+    Span, Table, TableSpec, TimeSpan,
 };
 use tallyfold_net::Net;
 use tallyfold_store::{BatchCopy, CompilePredicate, Erasure, undeleted};
 
 use crate::{
-    Permit, Placed, PredicateCompiler, compiler_for,
+    FillEvaluator, Permit, Placed, PredicateCompiler, compiler_for,
     copies::{Fetch, verified_rows},
 };
 
@@ -28,12 +28,18 @@ pub struct Fetcher {
     net: Net,
     ledger: Ledger,
     compiler: PredicateCompiler,
+    fills: FillEvaluator,
 }
 
 impl Fetcher {
     /// A fetcher that goes by this replica of the ledger.
     pub fn new(host: Host, net: Net, ledger: Ledger, compiler: PredicateCompiler) -> Self {
-        Self { host, net, ledger, compiler }
+        Self { host, net, ledger, compiler, fills: FillEvaluator::default() }
+    }
+
+    /// The same for tables that have fills.
+    pub fn filling(self, fills: FillEvaluator) -> Self {
+        Self { fills, ..self }
     }
 
     /// Has it count a batch's rows for its own gateway, which may need that before a retraction.
@@ -55,7 +61,7 @@ impl Fetcher {
     }
 
     /// The rows of a saved batch that a snapshot has, which by default is the newest. They are
-    /// verified against their digest. After a rewrite they are those of the batch's successor.
+    /// verified against their digest, and then filled. If version 11 has rewritten it, they are its successor's.
     pub async fn fetch(
         &self,
         table: &str,
@@ -145,7 +151,17 @@ impl Fetcher {
             let message = format!("rows that were removed after snapshot {at} have been erased");
             return Err(Error::new(Code::Expired, message));
         }
-        let rows = self.stored_rows(&table, &parts, at, &[], permit).await?;
+        let mut rows = self.stored_rows(&table, &parts, at, &[], permit).await?;
+        let mut then = table.spec.clone();
+        then.columns.truncate(table.column_names_at(at).len());
+        if then.needs_fill(&rows) {
+            let (FillEvaluator(fill), bytes) = (self.fills.clone(), rows.get_array_memory_size());
+            let filling = move || {
+                let stored = rows.project(&Vec::from_iter(0..then.columns.len()));
+                fill(&then, &stored.map_err(|_| Error::met_a_bug())?, Misfit::IsNull)
+            };
+            rows = table.spec.padded(&self.host.bulk_of(bytes, filling).await?)?;
+        }
         only_shown(table.spec_with_types_at(at).as_ref().unwrap_or(&table.spec), &rows)
     }
 
@@ -159,7 +175,7 @@ impl Fetcher {
         uncommitted: &[Arc<Deletion>],
         permit: &mut Permit<'_>,
     ) -> Result<RecordBatch> {
-        let Self { host, net, ledger, compiler } = self;
+        let Self { host, net, ledger, compiler, .. } = self;
         let mut removals = ledger.removals(table.id).state().unwrap_or_default();
         if !uncommitted.is_empty() {
             Arc::make_mut(&mut removals).deletions.extend_from_slice(uncommitted);

@@ -35,7 +35,8 @@ use tallyfold_model::{Predicate, Result, Table};
 use tallyfold_store::CompilePredicate;
 
 pub use check::{
-    CheckEvaluator, CsvRecords, Format, check, conform, parse_timestamp, require_one_parquet_file,
+    CheckEvaluator, CsvRecords, FillEvaluator, Format, check, conform, parse_timestamp,
+    require_one_parquet_file,
 };
 pub use controller::{
     ClusterStatus, ErasureStatus, NodeStatus, PartitionStatus, PlacementController,
@@ -90,6 +91,8 @@ pub struct Config {
     pub has_undeleted_spills: bool,
     /// What holds batches to their tables' `CHECK`s.
     pub checks: CheckEvaluator,
+    /// Computes the fills of older rows.
+    pub fills: FillEvaluator,
 }
 
 impl Config {
@@ -118,6 +121,7 @@ impl Default for Config {
             has_quarantined: false,
             has_undeleted_spills: false,
             checks: CheckEvaluator::default(),
+            fills: FillEvaluator::default(),
         }
     }
 }

@@ -7,7 +7,9 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Column, Snapshot, Table, TableSpec, Version, encoding::positional_bytes};
+use crate::{
+    Catalog, Column, Fills, Snapshot, Table, TableSpec, Version, encoding::positional_bytes,
+};
 
 /// The default declares nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,8 +25,12 @@ pub struct Declared {
     /// What each commit does to a temporary table.
     pub on_commit: Option<OnCommit>,
     /// The position of the last column that was filled, when it was added, by writing every row anew.
+    /// Only version 11 did so.
     #[serde(default)]
     pub last_filled: Option<usize>,
+    /// What older rows have in the columns that have been filled since version 12.
+    #[serde(default, with = "crate::since_v12", skip_serializing_if = "Option::is_none")]
+    pub fills: Option<Fills>,
 }
 
 /// What is declared of one column.
@@ -100,8 +106,10 @@ impl Declared {
             ColumnDefault::Cast { value, original } => vec![value, original],
         });
         let former = self.former_defaults.iter().flat_map(BTreeMap::values);
+        let fills = self.fills.iter().flat_map(|it| it.by_column.values()).map(|it| &it.value);
         defaults
             .chain(former)
+            .chain(fills)
             .chain(self.checks.values())
             .map(|text| size_of::<String>() + text.len())
             .sum()
@@ -130,7 +138,7 @@ impl Table {
         Some(saved_at) <= self.last_rewrite()
     }
 
-    /// The snapshot of the last `ALTER TABLE` that has filled a column.
+    /// The snapshot of the last `ALTER TABLE` that has written every row anew, as those of version 11 did.
     pub fn last_rewrite(&self) -> Option<Snapshot> {
         let filled = self.spec.declared.last_filled?;
         Some(self.history.alterations.iter().rfind(|it| it.former_width <= filled)?.snapshot)
@@ -138,9 +146,10 @@ impl Table {
 
     /// Whether a column may have been added and filled since a snapshot, whose rows then lack its values.
     pub fn was_filled_since(&self, name: &str, at: Snapshot) -> bool {
-        let through_filled = self.spec.declared.last_filled.map_or(0, |last| last + 1);
-        let columns = self.spec.columns.iter().take(through_filled);
-        columns.skip(self.column_names_at(at).len()).any(|it| it.name == name)
+        let is_filled =
+            |at| self.spec.fill(at).is_some() || Some(at) <= self.spec.declared.last_filled;
+        let mut added = self.spec.columns.iter().enumerate().skip(self.column_names_at(at).len());
+        added.any(|(at, it)| it.name == name && is_filled(at))
     }
 
     /// Whether a new declaration gives a column a name that another, which is still shown, once had.

@@ -39,6 +39,7 @@ pub struct Front {
     pub(crate) host: Host,
     pub(crate) sandboxed: Arc<Sandboxed>,
     pub(crate) checks: tallyfold_ingest::CheckEvaluator,
+    pub(crate) fills: tallyfold_ingest::FillEvaluator,
     pub(crate) net: Net,
     pub(crate) long_texts: Budget,
     pub(crate) system_permits: Queue,

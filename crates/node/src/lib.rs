@@ -35,8 +35,8 @@ use futures::{FutureExt, future::BoxFuture};
 use tallyfold_backup::{Backups, PartWorker, RestoreWorker, Restores};
 use tallyfold_host::{Host, Queue};
 use tallyfold_ingest::{
-    CheckEvaluator, Dictionaries, Fetcher, Intake, PlacementController, PredicateCompiler, Relay,
-    Replica, serve_folds, serve_stalls,
+    CheckEvaluator, Dictionaries, Fetcher, FillEvaluator, Intake, PlacementController,
+    PredicateCompiler, Relay, Replica, serve_folds, serve_stalls,
 };
 use tallyfold_ledger::{Follower, Ledger, Outdated, Storage};
 use tallyfold_model::{Code, Error, Member, Result, Rights, TokenHash};
@@ -185,6 +185,10 @@ impl Node {
                 })
             }))
         };
+        ingest.fills = {
+            let planner = planner.clone();
+            FillEvaluator(Arc::new(move |table, rows, misfit| planner.filled(table, rows, misfit)))
+        };
         let dictionaries = match me.roles.worker {
             true => Some(Dictionaries::open(&ingest, host.clone()).await),
             false => None,
@@ -215,7 +219,8 @@ impl Node {
                         net.clone(),
                         ledger.clone(),
                         compiler.clone(),
-                    ),
+                    )
+                    .filling(ingest.fills.clone()),
                     intake,
                     gateway: Gateway::start(
                         host.clone(),
@@ -232,6 +237,7 @@ impl Node {
                     host: host.clone(),
                     sandboxed: planner.sandboxed().clone(),
                     checks: ingest.checks.clone(),
+                    fills: ingest.fills.clone(),
                     activity,
                     net,
                     long_texts: host.budget(long_texts_bytes),
@@ -294,6 +300,7 @@ impl Node {
                     store.clone(),
                     follower.clone(),
                     compiler.clone(),
+                    ingest.fills.clone(),
                 );
                 let replica = Replica::start(
                     &ingest,

@@ -68,7 +68,7 @@ pub(crate) fn plan(alter: &ast::AlterTable, catalog: &Catalog, clock: Clock) -> 
     }
     let mut draft = Draft::of(table.spec.clone(), clock);
     alter.operations.iter().try_for_each(|operation| apply(operation, &mut draft))?;
-    let (mut spec, then) = draft.finish();
+    let (mut spec, then) = draft.finish()?;
     if table.passes_a_name_in(&spec) {
         Arc::make_mut(&mut spec.declared).tightenings += 1;
     }

@@ -78,7 +78,7 @@ impl Clock {
     }
 
     /// Gives each `statement_timestamp()` its value as an argument.
-    pub(crate) fn date_statement(self, query: &mut ast::Query) {
+    pub(crate) fn date_statement(self, query: &mut impl crate::WalkMut) {
         let call =
             format!("{STATEMENT_TIME}(now() + INTERVAL '{} microseconds')", self.delay_micros);
         let _ = walk_expressions_mut(query, |expr| {

@@ -47,6 +47,7 @@ mod declare;
 mod decorrelation;
 mod error;
 mod expand;
+mod fill;
 mod formula;
 mod fragment;
 mod insert;

@@ -18,7 +18,7 @@ use crate::{
     bindings,
     clock::Readings,
     ddl,
-    declare::{self, rules::CompiledChecks},
+    declare::{self, rules::RecentPrograms},
     error::unsupported,
     error_of,
     names::Names,
@@ -40,7 +40,8 @@ pub struct Planner {
     session: OnceLock<Arc<Session>>,
     sandboxed: Arc<Sandboxed>,
     sides: Arc<SideStore>,
-    pub(crate) checks: CompiledChecks,
+    pub(crate) checks: RecentPrograms,
+    pub(crate) fills: RecentPrograms,
     pub(crate) trials: state_tables::CompiledTrials,
 }
 
@@ -67,7 +68,8 @@ impl Planner {
             session: OnceLock::new(),
             sandboxed: Sandboxed::new(pool),
             sides: Arc::default(),
-            checks: CompiledChecks::default(),
+            checks: RecentPrograms::default(),
+            fills: RecentPrograms::default(),
             trials: Default::default(),
         }
     }

@@ -45,7 +45,9 @@ pub async fn catalog(client: &Client, planner: &Planner) -> Result<(Catalog, Ver
             key.version_column =
                 table.columns.iter().position(|it| Some(&it.name) == table.version_column.as_ref());
         }
-        let spec = table.declaration.map_or(Ok(spec), serde_json::from_value)?;
+        let mut spec = table.declaration.map_or(Ok(spec), serde_json::from_value)?;
+        // Fetched rows have all their values.
+        Arc::make_mut(&mut spec.declared).fills = None;
         catalog.tables.insert(id, Arc::new(Table::new(id, Snapshot::EMPTY, spec)));
         for client::View { name, select, .. } in table.views {
             let view = View { id: ViewId(catalog.views.len() as u32), name, table: id, select };

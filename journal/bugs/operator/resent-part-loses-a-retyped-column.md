@@ -6,8 +6,6 @@
 
 **Fix.** The lost rows are held to the present constraints, and the batch is dated by its first part. If they do not fit, or a column has been retyped or filled since, a 409 says to send them under another identity. [Reading them as a new batch](resent-part-gets-other-values.md) gave wrong values.
 
-**Still open.** A plain widening is refused too, since no record tells it from one with `USING`. The case is `operator/resent-part-is-refused-after-a-widening`.
-
-The record is not all that lacks. The digest of the batch's successor could prove that a plain cast gives the right values. But the rows must then be saved as a part of that successor, since fetches and later fills read only that. The search for later corrections dates a batch by its own first entry, which for a successor is the `ALTER TABLE`. So it would undo a correction from before that, if this had been lost whole and sent again first. That search, and the restore of resent parts, would both have to date a successor by its batch. This was only read, and not built.
+**Since then.** A [fill](../../fills-on-reading.md) is computed on reading, so the lost rows are saved as they were first read, and get it. The case is `operator/resent-part-is-refused-after-a-widening`. Only a column that release 0.5 has rewritten still gives the 409.
 
 **Test.** The case, and `a_resent_part_is_refused_if_it_lacks_the_value_of_a_later_column`.

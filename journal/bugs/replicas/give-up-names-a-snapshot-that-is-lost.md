@@ -11,3 +11,5 @@
 **Not covered.** The advice does not consider an erasure or an earlier give-up that has ended look backs to that snapshot.
 
 **Test.** The case, `the_advised_snapshot_precedes_every_lost_rewrite` and `a_predecessor_after_a_lost_batch_is_listed_to_be_fetched`.
+
+The case is now in `upgrades/`, since only release 0.5 rewrites batches.

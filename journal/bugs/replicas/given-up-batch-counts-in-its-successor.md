@@ -12,4 +12,4 @@ Its fetch and its retraction go to that successor too, and answers [name no loss
 
 **Updated rows** were doubled in the same way, by `replicas/advised-resend-doubles-updated-rows`. A refusal now searches for them as a retraction does. If some count, it names their batch, and says to retract the given-up one first. If a statement may have mixed them with others, it says that.
 
-**Test.** Both cases, `replicas/lost-part-counts-in-its-successor`, `a_given_up_batch_whose_successor_counts_is_a_duplicate` and `the_refusal_of_a_resent_batch_names_its_moved_rows`.
+**Test.** Both cases, `upgrades/lost-part-counts-in-its-successor`, `a_given_up_batch_whose_successor_counts_is_a_duplicate` and `the_refusal_of_a_resent_batch_names_its_moved_rows`.

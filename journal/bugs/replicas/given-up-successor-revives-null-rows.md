@@ -24,3 +24,5 @@ It was a wrong guess that a look back can always read them. A worker that has re
 **Not covered.** A predecessor whose own manifest is lost may not be readable before the give-up. Rows that a give-up by `bb7305f1` has already revived go on counting, until they are deleted or sent again under another identity.
 
 **Test.** The case, `predecessors_go_with_their_successors_or_nothing_does` and `a_later_loss_takes_no_predecessor`. The case now takes the way out that the refusal names.
+
+The case is now in `upgrades/`, since only release 0.5 rewrites batches.

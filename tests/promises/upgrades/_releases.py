@@ -12,6 +12,15 @@ def use(binary):
     lab.BINARY = binary
 
 
+def upgrade(c):
+    """Restarts all nodes on this release, and finalizes."""
+    assert c.healthy()
+    c.kill(*c.nodes)
+    use(THIS)
+    c.start(*c.nodes)
+    assert lab.until(lambda: c.call("POST", "/v1/cluster/finalize", {})[0] == 200, 60) and c.healthy()
+
+
 def try_start(c, *nodes):
     for node in nodes:
         try:

@@ -26,16 +26,19 @@ mod thrift;
 use std::{
     fmt::Display,
     panic::{AssertUnwindSafe, catch_unwind},
+    sync::Arc,
 };
 
-use arrow::array::{ArrayRef, RecordBatch};
+use arrow::array::{ArrayRef, Int32Array, RecordBatch};
 use bytes::Bytes;
 use tallyfold_host::job;
 use tallyfold_model::{Code, Column, ColumnDefault, Error, Reason, Result, TableSpec};
 
 use self::{arrays::Values, parquet::Int96};
 pub use self::{
-    csv::CsvRecords, parquet::require_one_parquet_file, rules::CheckEvaluator,
+    csv::CsvRecords,
+    parquet::require_one_parquet_file,
+    rules::{CheckEvaluator, FillEvaluator},
     text::timestamp as parse_timestamp,
 };
 
@@ -95,8 +98,15 @@ pub fn check(
         Format::ParquetWithCutTimes => parquet::read(table, body, budget, Int96::Cut),
     };
     // The Arrow and Parquet libraries answer some malformed input with a panic.
-    let columns: Vec<ArrayRef> = catch_unwind(AssertUnwindSafe(read))
+    let mut columns: Vec<ArrayRef> = catch_unwind(AssertUnwindSafe(read))
         .unwrap_or_else(|_| Err(bad(format_args!("the body is not well-formed {format:?}"))))?;
+    // A body that gave its own stamps would have fills applied to rows that nobody has tried them on.
+    if let Some(at) = table.stamp_column() {
+        let stamp = table.rules(at).default.as_ref().and_then(|it| it.constant()?.parse().ok());
+        let rows = columns[at].len();
+        let stamps = stamp.map(|it| Int32Array::from_value(it, rows));
+        columns[at] = Arc::new(stamps.unwrap_or_else(|| Int32Array::new_null(rows)));
+    }
     rules::finish(table, columns, 0)
 }
 

@@ -4,7 +4,7 @@ use std::{fmt, sync::Arc};
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringArray};
 use tallyfold_model::{
-    Catalog, Error, Reason, Result, Table, TableSpec,
+    Catalog, Error, Misfit, Reason, Result, Table, TableSpec,
     time::{clock_text, parse_time},
 };
 
@@ -28,6 +28,26 @@ impl Default for CheckEvaluator {
 impl fmt::Debug for CheckEvaluator {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("CheckEvaluator")
+    }
+}
+
+type Filling = dyn Fn(&TableSpec, &RecordBatch, Misfit) -> Result<RecordBatch> + Send + Sync;
+
+/// Gives stored rows the values of their table's [fills](tallyfold_model::Fill), which are SQL too. It may block.
+#[derive(Clone)]
+pub struct FillEvaluator(pub Arc<Filling>);
+
+impl Default for FillEvaluator {
+    fn default() -> Self {
+        Self(Arc::new(|table, rows, _| {
+            (!table.needs_fill(rows)).then(|| rows.clone()).ok_or_else(Error::met_a_bug)
+        }))
+    }
+}
+
+impl fmt::Debug for FillEvaluator {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("FillEvaluator")
     }
 }
 

@@ -1,16 +1,17 @@
-//! Saves the given-up parts of a keyed batch again, when its producer replays all of it.
+//! Saves given-up rows again as they were first read, when their producer replays all of their batch.
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use tallyfold_codec::Reader;
-use tallyfold_model::{Code, Error, Result, Snapshot, Table};
+use tallyfold_model::{BatchId, Code, Error, Misfit, Result, Snapshot, Table};
 
 use super::{
     Receipt, Shared,
     parts::Rest,
     write::{Copier, Parcel, Transfer},
 };
-use crate::{CheckEvaluator, conform, copies, positions};
+use crate::{CheckEvaluator, FillEvaluator, Format, conform, copies, positions};
 
 /// How many rows of a batch were too old when it was saved, though the retention may be longer by now. They
 /// are those that no part has, in ascending order, and that are older than all the others.
@@ -66,6 +67,37 @@ impl Shared {
         Ok(Receipt { expired_rows: receipt.expired_rows.max(lacking as u32), ..receipt })
     }
 
+    /// Saves a wholly given-up batch again as it was first read, so that it gets the fills that have come since.
+    /// The ledger has refused its present reading, and takes only the one whose digest it has kept.
+    pub(super) async fn resend_as_first_read(
+        &self,
+        table: &Arc<Table>,
+        batch: &BatchId,
+        format: Format,
+        body: &Bytes,
+    ) -> Result<Option<Receipt>> {
+        let mut tried = Vec::new();
+        for spec in table.specs_before_renames(Snapshot::EMPTY) {
+            let former = Arc::new(Table { spec, ..Table::clone(table) });
+            let saving = async {
+                let (parcel, _reservation) =
+                    self.packer.pack(&former, Arc::default(), batch, format, body).await?;
+                if tried.contains(&parcel.digest) {
+                    return Ok(None);
+                }
+                tried.push(parcel.digest);
+                self.require_fit(table, &parcel, table.history.last_altered()).await?;
+                let permit = self.window.admit(table.id, &batch.producer)?;
+                self.write(table, &parcel, None, permit).await.map(Some)
+            };
+            match saving.await {
+                Ok(None) | Err(Error { code: Code::BadRow | Code::Conflict, .. }) => {}
+                outcome => return outcome,
+            }
+        }
+        Ok(None)
+    }
+
     /// Saves some rows beside their batch's other parts. It gives nothing if they count on in its successor, or
     /// if they do not fit and were never lost.
     async fn write_rest(
@@ -92,8 +124,8 @@ impl Shared {
         self.copy_and_commit(copier, None, None).await.map(Some)
     }
 
-    /// Holds a replay's rows to the table's present rules. No record says how a column was retyped or filled,
-    /// so rows from before that cannot be given its values.
+    /// Holds a replay's rows to the table's fills and present rules. No record says how a version before 12 has
+    /// retyped or filled a column, so rows from before that cannot be given its values.
     async fn require_fit(
         &self,
         table: &Arc<Table>,
@@ -101,12 +133,15 @@ impl Shared {
         saved_at: Snapshot,
     ) -> Result<()> {
         let (spec, width) = (&table.spec, table.column_names_at(saved_at).len());
-        // Earlier releases counted a fill as a tightening, and did not note its column.
-        let has_new_default =
-            (width..spec.columns.len()).any(|at| spec.rules(at).default.is_some());
-        let is_filled = table.spec_with_types_at(saved_at).is_some()
-            || spec.declared.last_filled >= Some(width)
-            || has_new_default && spec.declared.tightenings > 0;
+        // Version 10 counted a fill as a tightening, and did not note its column.
+        let was_written = |at: usize| {
+            spec.rules(at).place.is_some() && !spec.rules(at).is_dropped
+                || Some(at) <= spec.declared.last_filled
+                || spec.rules(at).default.is_some() && spec.declared.tightenings > 0
+        };
+        let has_no_fill = |&at: &usize| spec.fill(at).is_none() && spec.stamp_column() != Some(at);
+        let is_filled = (width..spec.columns.len()).filter(has_no_fill).any(was_written);
+        let FillEvaluator(fill) = self.config.fills.clone();
         let (CheckEvaluator(test), catalog) = (self.config.checks.clone(), self.ledger.catalog());
         let (table, copy) = (table.clone(), replay.copy.clone());
         let check = move || {
@@ -114,6 +149,7 @@ impl Shared {
                 return Err(Error::new(Code::BadRow, "a column has been retyped or filled since"));
             }
             let rows = copies::read(&table.spec, Reader::new(&copy))?;
+            let rows = fill(&table.spec, &rows, Misfit::Fails)?;
             let shown = Vec::from_iter(table.spec.shown().into_iter().map(|(at, _)| at));
             let rows = rows.project(&shown).map_err(|_| Error::met_a_bug())?;
             test(&table, &catalog, &conform(&table.spec, &rows, 0)?)

@@ -342,8 +342,15 @@ impl Intake {
             return Err(refusal);
         }
         self.0.ledger.newest().await?;
+        // A given-up batch is saved again as it was first read, so that it gets the fills that have come since.
+        let may_be_resent =
+            table.real_losses().next().is_some() && table.spec.stamp_column().is_some();
         let Some((partition, saved)) = self.0.ledger.find(table.id, batch).await? else {
-            return Err(refusal);
+            let resent = match may_be_resent && refusal.code == Code::Conflict && clause.is_none() {
+                true => Box::pin(self.0.resend_as_first_read(table, batch, format, body)).await?,
+                false => None,
+            };
+            return resent.ok_or(refusal);
         };
         let mut saved_at = saved.snapshot;
         // That may be a part which was given up, and has been sent again.
@@ -352,7 +359,7 @@ impl Intake {
             saved_at = parts.iter().map(|(_, part)| part.snapshot).fold(saved_at, Snapshot::min);
         }
         // A body that fits the present names is not read by those that had gone before the batch came.
-        if refusal.code == Code::Conflict {
+        if refusal.code == Code::Conflict && !may_be_resent {
             specs = table.specs_before_renames(saved_at);
         }
         if is_too_large || formats.len() > 1 {

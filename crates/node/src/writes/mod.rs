@@ -33,7 +33,6 @@ mod retry;
 mod revivals;
 mod serial;
 mod statement;
-mod successors;
 mod touched;
 mod validation;
 
@@ -44,11 +43,13 @@ use std::{
 
 use arrow::array::{AsArray, RecordBatch};
 use futures::{FutureExt, TryStreamExt};
-use tallyfold_ingest::{CopiedRows, Provenance, StagedBatch};
+use tallyfold_ingest::{CopiedRows, FillEvaluator, Provenance, StagedBatch};
 use tallyfold_ledger::{AdvisoryLock, AlterTable, Step, Transaction, WriteSet};
-use tallyfold_model::{Code, Error, Reason, Result, Snapshot, Span, Table, TableId, TimeSpan};
+use tallyfold_model::{
+    Code, Error, Misfit, Reason, Result, Snapshot, Span, Table, TableId, TimeSpan,
+};
 use tallyfold_query::{Answer, Binding, Change, Order, Overlay, QueryRequest, ReadAt};
-use tallyfold_sql::{Verb, Write};
+use tallyfold_sql::{Verb, Write, batch_bytes};
 use tokio::time::Instant;
 
 pub(crate) use self::own_rows::RowsSoFar;
@@ -90,9 +91,8 @@ struct PendingRows {
     /// None of them is empty.
     buffers: BTreeMap<Lineage, Buffer>,
     staged: Vec<Arc<StagedBatch>>,
-    /// What they would take in memory, apart from those of successors.
+    /// What they would take in memory.
     bytes: usize,
-    successor_bytes: usize,
 }
 
 impl Writes {
@@ -134,7 +134,7 @@ impl Writes {
         Ok(())
     }
 
-    /// The statements that follow an `ALTER TABLE` see to the rows, and would miss those that come later or come back.
+    /// The queries that follow an `ALTER TABLE` check the rows, and would miss those that come later or come back.
     fn guard_rows(&mut self, table: &Table, alter: &AlterTable, since: Snapshot) -> Result<()> {
         if table.spec.declared.tightenings != alter.spec.declared.tightenings {
             return self.require_unchanged(table, since);
@@ -234,23 +234,14 @@ impl Front {
         }
         for sql in parts {
             let part = self.within(writes, request.part(sql));
-            let mut order;
+            let order;
             (*answer, order) = before(deadline, binding.run(&part, Overlay::default())).await?;
             before(deadline, require_no_flaw(answer)).await?;
-            if let Some((id, spec)) = &altered {
-                if spec.primary_key.is_some()
-                    && before(
-                        deadline,
-                        self.finds_superseded_flaw(writes, *id, &binding, &part).boxed(),
-                    )
+            if let Some((id, spec)) = altered.as_ref().filter(|it| it.1.primary_key.is_some())
+                && before(deadline, self.finds_superseded_flaw(*id, &binding, &part).boxed())
                     .await?
-                {
-                    writes.steps.push(Step::BarRetractions { id: *id, name: spec.name.clone() })?;
-                }
-                let filling = self.fill_by_successors(writes, order.as_ref(), answer, &part);
-                if before(deadline, filling.boxed()).await? {
-                    order = None;
-                }
+            {
+                writes.steps.push(Step::BarRetractions { id: *id, name: spec.name.clone() })?;
             }
             if let Some(order) = order {
                 Box::pin(self.carry_out(order, answer, writes, &part, deadline)).await?;
@@ -323,14 +314,7 @@ impl BatchCount {
 
 impl PendingRows {
     fn new(table: Arc<Table>) -> Self {
-        Self {
-            table,
-            reserved: None,
-            buffers: BTreeMap::new(),
-            staged: Vec::new(),
-            bytes: 0,
-            successor_bytes: 0,
-        }
+        Self { table, reserved: None, buffers: BTreeMap::new(), staged: Vec::new(), bytes: 0 }
     }
 
     /// Gives a pending table an id under which workers will keep its rows.
@@ -358,18 +342,26 @@ impl PendingRows {
 }
 
 impl Front {
+    /// Stored rows as a query would show them.
+    async fn filled(&self, table: &Arc<Table>, rows: &RecordBatch) -> Result<RecordBatch> {
+        if !table.spec.needs_fill(rows) {
+            return Ok(rows.clone());
+        }
+        let (FillEvaluator(fill), table, rows) = (self.fills.clone(), table.clone(), rows.clone());
+        self.host.bulk_of(batch_bytes(&rows), move || fill(&table.spec, &rows, Misfit::Fails)).await
+    }
+
     async fn stage(
         &self,
         table: &Arc<Table>,
-        Lineage { lifetime, origin, successor }: Lineage,
+        Lineage { lifetime, origin }: Lineage,
         rows: RecordBatch,
         copied: Option<CopiedRows>,
     ) -> Result<Arc<StagedBatch>> {
         if copied.is_some_and(|it| it.may_be_erased(&self.ledger)) {
             return Err(Provenance::overtaken_by_erasure());
         }
-        let provenance =
-            Provenance { origin, successor, lasts_until: lifetime.last_time(), copied };
+        let provenance = Provenance { origin, lasts_until: lifetime.last_time(), copied };
         self.intake.stage_updated(table, rows, provenance).await.map(Arc::new)
     }
 }

@@ -207,6 +207,7 @@ impl<'a> Redo<'a> {
         if front.gateway.committed_table(table.id)?.spec.columns != table.spec.columns {
             return Err(self.overtaken());
         }
+        let rows = front.filled(table, rows).await?;
         let overlay = Overlay::default().giving(Given::Touched, table, rows.columns().to_vec())?;
         let (mut answer, Some(Order { binding, change: Change::Write(_, mut write) })) =
             self.lone.binding.run(&self.request, overlay).await?

@@ -259,7 +259,7 @@ async fn later_match() -> Result<()> {
 }
 
 async fn later_version() -> Result<()> {
-    for ours in ["DELETE FROM t WHERE k = 1", "TRUNCATE t", "ALTER TABLE t ADD q INT DEFAULT 1"] {
+    for ours in ["DELETE FROM t WHERE k = 1", "TRUNCATE t"] {
         let cluster = with_rows(KEYED).await?;
         let mut open = Open::with(&cluster, &[ours]).await?;
         if ours.starts_with("DELETE") {

@@ -506,9 +506,9 @@ async fn altered() -> Result<()> {
     let changes: [(&[&str], bool); 7] = [
         (&["ADD tariff INT DEFAULT 1"], true),
         (&["ADD tariff INT", "ALTER n SET DEFAULT 2"], true),
-        (&["ALTER n TYPE BIGINT USING n * 1000"], false),
-        (&["ADD tariff INT DEFAULT 1", "ALTER tariff SET DEFAULT 2"], false),
-        (&["ADD tariff INT DEFAULT 1", "ALTER tariff DROP DEFAULT"], false),
+        (&["ALTER n TYPE BIGINT USING n * 1000"], true),
+        (&["ADD tariff INT DEFAULT 1", "ALTER tariff SET DEFAULT 2"], true),
+        (&["ADD tariff INT DEFAULT 1", "ALTER tariff DROP DEFAULT"], true),
         (&["ALTER price SET DEFAULT 40"], false),
         (&["RENAME n TO estimate", "ADD n INT"], false),
     ];

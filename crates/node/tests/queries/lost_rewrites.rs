@@ -1,4 +1,5 @@
-//! Batches are given up whose rows an `UPDATE` or an `ALTER TABLE` had written anew, or the batches that it wrote.
+//! Batches are given up whose rows an `UPDATE`, or an `ALTER TABLE` of version 11, had written anew, or the
+//! batches that it wrote.
 
 use std::{sync::Arc, time::Duration};
 
@@ -19,6 +20,7 @@ use crate::{
     Story,
     cluster::{Cluster, Setup},
     losses::is_first_segment,
+    version_11::rewrite,
 };
 
 pub const STORIES: &[(&str, Story)] = &[
@@ -36,6 +38,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("the_refusal_of_a_resent_batch_names_its_moved_rows", || advised(OPEN).boxed_local()),
     ("so_it_does_without_the_manifest", || advised(SEALED).boxed_local()),
     ("a_restored_table_gives_a_resent_batch_no_other_values", || other_values().boxed_local()),
+    ("a_given_up_batch_that_is_sent_again_gets_later_fills", || refilled().boxed_local()),
     ("a_restored_loss_is_retracted_with_its_moved_rows", || restored_moves().boxed_local()),
 ];
 
@@ -165,7 +168,7 @@ impl Scene {
 async fn counted(setup: &'static Setup) -> Result<()> {
     for create in [PLAIN, KEYED] {
         let mut scene = Scene::with(setup, create).await?;
-        scene.rows(RETYPE).await?;
+        rewrite(&scene.0, RETYPE).await?;
         scene.0.intake(0).retract("t", &batch(3)).await?;
         settle().await;
         scene.put_back(DiskImage::default()).await;
@@ -181,7 +184,7 @@ async fn succeeded() -> Result<()> {
     for create in [PLAIN, KEYED] {
         let mut scene = Scene::with(OPEN, create).await?;
         let before = scene.0.ledger.applied();
-        scene.rows(RETYPE).await?;
+        rewrite(&scene.0, RETYPE).await?;
         scene.lose_first_segment().await;
         ensure!(scene.rows("SELECT sum(kwh)::INT FROM t").await? == json!([[80]]));
         ensure!(scene.given_up().await? == json!([]));
@@ -199,7 +202,7 @@ async fn succeeded() -> Result<()> {
 
 async fn replayed() -> Result<()> {
     let mut scene = Scene::with(OPEN, PLAIN).await?;
-    scene.rows("ALTER TABLE t ADD quality INT DEFAULT 1").await?;
+    rewrite(&scene.0, "ALTER TABLE t ADD quality INT DEFAULT 1").await?;
     scene.lose_first_segment().await;
     ensure!(scene.save("p", 0).await?);
     ensure!(scene.rows("SELECT count(*), sum(meter) FROM t").await? == json!([[4, 6]]));
@@ -212,7 +215,7 @@ async fn shortened() -> Result<()> {
     for (seq, minute) in [(0, 2), (1, 30)] {
         scene.0.save("t", "p", seq, &format!("ts\n2027-01-01 00:{minute:02}:00")).await?;
     }
-    scene.rows("ALTER TABLE t ADD tariff INT DEFAULT 1").await?;
+    rewrite(&scene.0, "ALTER TABLE t ADD tariff INT DEFAULT 1").await?;
     scene.put_back(DiskImage::default()).await;
     scene.give_up(2, 0).await?;
     scene.rows("ALTER TABLE t ADD quality INT DEFAULT 1").await?;
@@ -226,7 +229,7 @@ async fn shortened() -> Result<()> {
 async fn revived(setup: &'static Setup) -> Result<()> {
     let mut scene = Scene::with(setup, KEYED).await?;
     let old = scene.0.machines[0].image();
-    scene.rows(RETYPE).await?;
+    rewrite(&scene.0, RETYPE).await?;
     settle().await;
     scene.put_back(old).await;
     let (_, lost) = scene.0.controller().lost("t").await?;
@@ -254,8 +257,8 @@ async fn revived(setup: &'static Setup) -> Result<()> {
 async fn twice(setup: &'static Setup) -> Result<()> {
     let mut scene = Scene::with(setup, KEYED).await?;
     let old = scene.0.machines[0].image();
-    scene.rows(RETYPE).await?;
-    scene.rows("ALTER TABLE t ADD quality INT DEFAULT 1").await?;
+    rewrite(&scene.0, RETYPE).await?;
+    rewrite(&scene.0, "ALTER TABLE t ADD quality INT DEFAULT 1").await?;
     settle().await;
     scene.put_back(old).await;
     let refusal = scene.give_up(4, 0).await.err().context("they count again")?;
@@ -279,7 +282,7 @@ async fn behind_a_loss() -> Result<()> {
     settle().await;
     let mut old = scene.0.machines[0].image();
     old.files.retain(|path, _| !is_first_segment(path));
-    scene.rows(RETYPE).await?;
+    rewrite(&scene.0, RETYPE).await?;
     settle().await;
     scene.put_back(old).await;
     let refusal = scene.give_up(5, 0).await.err().context("it counts again")?;
@@ -297,7 +300,7 @@ async fn behind_a_loss() -> Result<()> {
 async fn later() -> Result<()> {
     let mut scene = Scene::with(OPEN, KEYED).await?;
     let before = scene.0.ledger.applied();
-    scene.rows(RETYPE).await?;
+    rewrite(&scene.0, RETYPE).await?;
     settle().await;
     let old = scene.0.machines[0].image();
     scene.save("p", 4).await?;
@@ -342,6 +345,22 @@ async fn other_values() -> Result<()> {
         let verdict = scene.save("p", 3).await.map_err(|it| it.code);
         let due = if changes.is_empty() { Ok(false) } else { Err(Code::Conflict) };
         ensure!(verdict == due, "after {changes:?}: {verdict:?}");
+    }
+    Ok(())
+}
+
+async fn refilled() -> Result<()> {
+    for create in [PLAIN, KEYED] {
+        let mut scene = Scene::with(OPEN, create).await?;
+        scene.rows(RETYPE).await?;
+        scene.rows("ALTER TABLE t ADD quality INT DEFAULT 1").await?;
+        scene.rows("ALTER TABLE t ALTER quality SET DEFAULT 2").await?;
+        scene.lose_first_segment().await;
+        scene.give_up(4, 0).await?;
+        let other = scene.0.save("t", "p", 3, "meter,kwh\n3,11").await;
+        ensure!(other.is_err_and(|it| it.code == Code::Conflict));
+        ensure!(!scene.save("p", 3).await? && scene.save("p", 3).await?);
+        ensure!(scene.rows("SELECT * FROM t").await? == json!([[3, 20, 1]]));
     }
     Ok(())
 }

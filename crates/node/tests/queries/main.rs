@@ -9,7 +9,8 @@
 //! - `crowds::*` does the same for crowds that read the clock, or differ in one constant.
 //! - `windows::*` extends cached windows in every shape, and counts the rows that a window covers.
 //! - `lookups::*` counts the partitions that one meter's history asks.
-//! - `rewrites::*` fetches, lists and retracts batches that an `ALTER TABLE` has rewritten.
+//! - `rewrites::*` fetches, lists and retracts batches whose columns an `ALTER TABLE` has filled, also by
+//!   rewriting them as `version_11` did. `fills::*` compares such columns with written ones.
 //! - `redoing::*` changes keys under a large `UPDATE` or `MERGE`.
 //! - `moves::*` moves half the meters to another partition, and holds later windows to a budget.
 //! - `results::*` tries to get a stale or a wrong answer from the result cache.
@@ -54,6 +55,7 @@ mod dialect;
 mod erased_keys;
 mod erasure;
 mod expiry;
+mod fills;
 mod floors;
 mod frozen;
 mod gaps;
@@ -88,6 +90,7 @@ mod summaries;
 mod tiles;
 mod transactions;
 mod two_homes;
+mod version_11;
 mod windows;
 mod years;
 
@@ -123,6 +126,7 @@ fn main() {
         ("secrets", secrets::STORIES),
         ("moves", moves::STORIES),
         ("rewrites", rewrites::STORIES),
+        ("fills", fills::STORIES),
         ("results", results::STORIES),
         ("shuffles", shuffles::STORIES),
         ("state_tables", state_tables::STORIES),

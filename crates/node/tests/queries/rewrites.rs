@@ -1,7 +1,5 @@
 //! A batch keeps its identity, its rows and their order through an `ALTER TABLE` that fills a column.
 
-use std::collections::BTreeMap;
-
 use anyhow::{Result, ensure};
 use arrow::util::display::array_value_to_string;
 use futures::{FutureExt, TryStreamExt};
@@ -13,8 +11,9 @@ use tokio::time::{Duration, sleep};
 
 use crate::{
     Story,
-    cluster::{Cluster, Setup},
+    cluster::Cluster,
     removals::{Open, SMALL, retract},
+    version_11::rewrite,
 };
 
 pub const STORIES: &[(&str, Story)] = &[
@@ -25,8 +24,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_superseded_row_that_takes_no_new_type_stays_superseded", || unfit().boxed_local()),
     ("a_later_check_of_the_migration_sees_superseded_rows", || later_check().boxed_local()),
     ("a_subquery_of_a_large_update_reads_all_batches", || subquery().boxed_local()),
-    ("a_successor_lies_beside_its_batch", || beside().boxed_local()),
-    ("a_rewrite_keeps_no_late_version_of_a_deleted_key", || late_version().boxed_local()),
+    ("a_fill_keeps_no_late_version_of_a_deleted_key", || late_version().boxed_local()),
     ("a_later_check_streams_many_superseded_rows", || many_versions().boxed_local()),
     ("only_a_null_from_after_a_fill_bars_retractions", || later_null().boxed_local()),
 ];
@@ -45,6 +43,17 @@ async fn with_batches(key: &str) -> Result<Cluster> {
     Ok(cluster)
 }
 
+/// Alters the table as this version does, or as version 11 did.
+async fn fill(cluster: &Cluster, sql: &str, rewrites: bool) -> Result<Snapshot> {
+    match rewrites {
+        true => rewrite(cluster, sql).await,
+        false => Ok(Open::with(cluster, &[sql]).await?.commit().await?),
+    }
+}
+
+/// Whether each of two statements rewrites.
+const WAYS: [[bool; 2]; 3] = [[false, false], [true, false], [true, true]];
+
 async fn fetched(cluster: &Cluster, seq: u64, at: Option<Snapshot>) -> Result<String> {
     let (batch, permit) = (BatchId { producer: "p".into(), seq }, &mut Permit::default());
     let rows = cluster.nth_front(1).fetcher.fetch("t", &batch, at, permit).await?;
@@ -59,7 +68,7 @@ async fn expect(cluster: &Cluster, wanted: Value) -> Result<()> {
 }
 
 async fn as_before() -> Result<()> {
-    for key in ["", KEY] {
+    for (key, [first, second]) in ["", KEY].into_iter().flat_map(|key| WAYS.map(|it| (key, it))) {
         let cluster = with_batches(key).await?;
         let list = async |after| {
             let (at, pages) = cluster.nth_front(1).list("t", after, None).await?;
@@ -69,11 +78,11 @@ async fn as_before() -> Result<()> {
             anyhow::Ok((at, lines))
         };
         let (before, listed) = list(Snapshot::EMPTY).await?;
-        let between = Open::with(&cluster, &[RETYPE]).await?.commit().await?;
-        cluster.ask(ADD, None).await?;
+        let between = fill(&cluster, RETYPE, first).await?;
+        fill(&cluster, ADD, second).await?;
         ensure!(fetched(&cluster, 0, Some(before)).await? == "3 1 2");
         ensure!(fetched(&cluster, 0, Some(between)).await? == "30 10 20");
-        // The second time, the old rows have been erased and the batches sealed.
+        // The second time, any rewritten rows have been erased and the batches sealed.
         for seconds in [0, 400] {
             sleep(Duration::from_secs(seconds)).await;
             ensure!(fetched(&cluster, 0, None).await? == "30a 10a 20a");
@@ -120,15 +129,14 @@ async fn reserved() -> Result<()> {
 }
 
 async fn revived() -> Result<()> {
-    for (key, left) in
-        [(KEY, json!(["20a", "40a", "60a"])), (VERSIONED, json!(["20a", "30a", "40a"]))]
-    {
+    let tables = [(KEY, json!(["20a", "40a", "60a"])), (VERSIONED, json!(["20a", "30a", "40a"]))];
+    for ((key, left), [first, second]) in tables.iter().flat_map(|it| WAYS.map(|way| (it, way))) {
         let cluster = with_batches(key).await?;
-        cluster.ask(RETYPE, None).await?;
-        cluster.ask(ADD, None).await?;
+        fill(&cluster, RETYPE, first).await?;
+        fill(&cluster, ADD, second).await?;
         cluster.ask("ALTER TABLE t ALTER n SET NOT NULL", None).await?;
         cluster.nth_front(0).bar_revivals_of_flaws(None, Duration::MAX).await;
-        for (seq, left) in [(2, left), (1, json!(["10a", "20a", "30a"])), (0, json!([]))] {
+        for (seq, left) in [(2, left.clone()), (1, json!(["10a", "20a", "30a"])), (0, json!([]))] {
             ensure!(retract(&cluster, seq).await.is_none());
             expect(&cluster, left).await?;
         }
@@ -163,6 +171,7 @@ async fn unfit() -> Result<()> {
         cluster.ask(alter, None).await?;
         ensure!(retract(&cluster, 2).await == Some(Code::Conflict));
     }
+    ensure!(fetched(&cluster, 0, None).await? == "15a a 30a");
     expect(&cluster, json!(["5a", "6a", "30a"])).await
 }
 
@@ -175,8 +184,7 @@ async fn later_check() -> Result<()> {
 
 async fn later_null() -> Result<()> {
     let cluster = with_batches(KEY).await?;
-    // A superseded row cannot take the type, so this gives no successors, like a fill before version 11.
-    cluster.ask("ALTER TABLE t ALTER n TYPE BIGINT USING 30 / (n - 1)", None).await?;
+    rewrite(&cluster, RETYPE).await?;
     cluster.save("t", "p", 3, "k,v,n\n1,1,1").await?;
     cluster.ask("ALTER TABLE t ADD CONSTRAINT given CHECK (n IS NOT NULL)", None).await?;
     cluster.nth_front(0).bar_revivals_of_flaws(None, Duration::MAX).await;
@@ -206,29 +214,13 @@ async fn subquery() -> Result<()> {
     Ok(())
 }
 
-async fn beside() -> Result<()> {
-    let cluster = Cluster::start(&Setup { nodes: 6, ..SMALL }).await;
-    cluster.ask("CREATE TABLE t (n INT)", None).await?;
-    for nth in 0..8 {
-        cluster.save("t", &format!("c{nth}"), 0, "n\n1").await?;
-    }
-    let places = async || {
-        let lines =
-            cluster.nth_front(0).list("t", Snapshot::EMPTY, None).await?.1.try_concat().await?;
-        anyhow::Ok(BTreeMap::from_iter(lines.into_iter().map(|it| (it.producer, it.partition))))
-    };
-    let before = places().await?;
-    cluster.ask(RETYPE, None).await?;
-    ensure!(before.values().min() < before.values().max() && places().await? == before);
-    Ok(())
-}
-
 async fn late_version() -> Result<()> {
     let cluster = with_batches(VERSIONED).await?;
     let mut open = Open::with(&cluster, &["DELETE FROM t WHERE k = 3"]).await?;
     cluster.save("t", "p", 3, "k,v,n\n3,2,9").await?;
-    ensure!(open.run(ADD).await.is_err_and(|it| it.code == Code::SerializationFailure));
-    Ok(())
+    open.run(ADD).await?;
+    open.commit().await?;
+    expect(&cluster, json!(["2a", "7a"])).await
 }
 
 async fn many_versions() -> Result<()> {

@@ -1,10 +1,11 @@
 //! A table's columns and constraints, as `CREATE TABLE` and `ALTER TABLE` change them one by one.
 //!
-//! No stored row is touched. Where existing rows need new values, or must be shown to keep a new rule, ordinary
-//! statements follow the change in its transaction.
+//! No stored row is touched. Existing rows get their new values from [fills](crate::fill). Where they must be shown
+//! to take those, or to keep a new rule, queries follow the change in its transaction.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::ControlFlow,
     sync::Arc,
 };
 
@@ -13,7 +14,8 @@ use datafusion::{
     sql::sqlparser::ast::{self, AlterColumnOperation, ColumnOption, DataType as Written},
 };
 use tallyfold_model::{
-    Code, Column, ColumnDefault, ColumnRules, ColumnType, Error, Reason, TableSpec,
+    Code, Column, ColumnDefault, ColumnRules, ColumnType, Error, Fill, Fills, Reason, TableSpec,
+    Version,
 };
 
 use super::rules;
@@ -21,11 +23,11 @@ use crate::{
     Clock,
     ddl::{check_width, checked_name, column_position, free_name},
     error::{bad_sql, carry, unsupported},
-    full_name,
+    fill,
     layout::{DROPPED, STORED},
     quoted, quoted_name,
     syntax::{self, name_of, sql_of},
-    type_name, types,
+    type_name, types, walk_expressions_mut,
 };
 
 pub(crate) const CONSTRAINTS: &str = "the only constraints are PRIMARY KEY, NOT NULL and CHECK";
@@ -41,6 +43,8 @@ pub(crate) struct Draft {
     clock: Clock,
     /// The value that each existing row is to get in some columns.
     fills: BTreeMap<usize, Fill>,
+    /// Those of them that may fail on a row.
+    unproven_fills: BTreeSet<usize>,
     /// The checks that existing rows must pass.
     unproven_checks: BTreeSet<String>,
     /// The columns in which they must have values.
@@ -48,30 +52,19 @@ pub(crate) struct Draft {
     is_tightened: bool,
 }
 
-/// An expression over a row as it was before the statement.
-struct Fill {
-    value: ast::Expr,
-    /// The position of each column that it names. Later parts of the statement may give those names to others.
-    columns: BTreeMap<String, usize>,
-}
-
-impl Fill {
-    /// Its text under the names that its columns have in the end.
-    fn into_sql(mut self, table: &TableSpec) -> String {
-        rules::visit_columns(&mut self.value, |column| {
-            if let Some(&at) = self.columns.get(&name_of(column)) {
-                *column = ast::Ident::with_quote('"', &table.columns[at].name);
-            }
-        });
-        sql_of(&self.value)
-    }
-}
-
 impl Draft {
     pub fn of(spec: TableSpec, clock: Clock) -> Self {
-        let (fills, unproven_checks, unproven_columns) = Default::default();
-        let former = spec.clone();
-        Self { spec, former, clock, fills, unproven_checks, unproven_columns, is_tightened: false }
+        let (fills, unproven_fills, unproven_checks, unproven_columns) = Default::default();
+        Self {
+            former: spec.clone(),
+            spec,
+            clock,
+            fills,
+            unproven_fills,
+            unproven_checks,
+            unproven_columns,
+            is_tightened: false,
+        }
     }
 
     /// Adds a column without its `CHECK`s, which may name later ones. Rows from before a column
@@ -126,7 +119,13 @@ impl Draft {
         }
         if is_added && self.spec.rules(at).default.is_some() {
             let value = syntax::parse_expr(&rules::default_sql(&self.spec, at))?;
-            self.fills.insert(at, Fill { value, columns: BTreeMap::new() });
+            let fill = fill::declare(value, &self.spec, at, self.clock)?;
+            if fill::is_a_value(&fill, &self.spec)? {
+                self.unproven_columns.remove(&at);
+            } else {
+                self.unproven_fills.insert(at);
+            }
+            self.fills.insert(at, fill);
         }
         Ok(())
     }
@@ -223,16 +222,17 @@ impl Draft {
         Ok(())
     }
 
-    /// The new declaration, and the statements that must follow its change. A query among those gives
-    /// a row only to say what is wrong.
-    pub fn finish(self) -> (TableSpec, Vec<String>) {
-        let Self {
-            mut spec, former, fills, unproven_checks, unproven_columns, is_tightened, ..
-        } = self;
-        let is_tightened = is_tightened || !fills.is_empty() || spec.displaces_a_column_of(&former);
+    /// The new declaration, and the queries that must follow its change. Each gives a row only to say what is wrong.
+    pub fn finish(mut self) -> Result<(TableSpec, Vec<String>)> {
+        let filled = BTreeSet::from_iter(self.fills.keys().copied());
+        if !filled.is_empty() {
+            self.declare_fills()?;
+        }
+        let Self { mut spec, former, unproven_fills, unproven_checks, unproven_columns, .. } = self;
+        let is_tightened =
+            self.is_tightened || !filled.is_empty() || spec.displaces_a_column_of(&former);
         let declared = Arc::make_mut(&mut spec.declared);
         declared.tightenings += u32::from(is_tightened);
-        declared.last_filled = declared.last_filled.max(fills.keys().copied().max());
         let defaults = former.declared.constant_defaults();
         let all_defaults = |it: &tallyfold_model::Declared| {
             Vec::from_iter(
@@ -244,21 +244,47 @@ impl Draft {
         {
             declared.former_defaults.push(defaults);
         }
-        let name = |at: usize| quoted_name(&spec.columns[at].name);
-        if !fills.is_empty() {
-            // Each row is written anew, and so is held to every rule.
-            let assignment =
-                |(at, fill): (_, Fill)| format!("{} = {}", name(at), fill.into_sql(&spec));
-            let values = Vec::from_iter(fills.into_iter().map(assignment));
-            let update = format!("UPDATE {} SET {}", full_name(&spec.name), values.join(", "));
-            return (spec, vec![update]);
+        let mut probes = Vec::new();
+        for &at in &filled {
+            if !fill::is_short(&spec, at)? || unproven_fills.contains(&at) {
+                // No row passes, but each has its value computed.
+                let name = quoted_name(&spec.columns[at].name);
+                let computes = format!("({name} IS NULL) = ({name} IS NOT NULL)");
+                probes.push(flaw_probe(&spec, ("".into(), computes, false)));
+            }
         }
-        let probes = flaw_probes(
+        let reads_a_fill = |check: &str| {
+            let read = rules::columns_in(&spec.declared.checks[check]).unwrap_or_default();
+            filled.iter().any(|&at| read.contains(&spec.columns[at].name))
+        };
+        probes.extend(flaw_probes(
             &spec,
             |at| unproven_columns.contains(&at),
-            |it| unproven_checks.contains(it),
-        );
-        (spec, probes)
+            |it| unproven_checks.contains(it) || reads_a_fill(it),
+        ));
+        Ok((spec, probes))
+    }
+
+    /// Moves the statement's fills into the declaration, and has new rows stamped as needing none.
+    fn declare_fills(&mut self) -> Result<()> {
+        if self.clock.version < Version::V12 {
+            return Err(unsupported(
+                "a column cannot be added with a default or given another type until the upgrade \
+                 to version 12 is finalized",
+            ));
+        }
+        let stamp_column = self.spec.stamp_column().unwrap_or(self.spec.columns.len());
+        if stamp_column == self.spec.columns.len() {
+            let name = self.hidden_name(stamp_column);
+            self.spec.columns.push(Column { name, column_type: ColumnType::Int, nullable: true });
+            check_width(stamp_column + 1)?;
+        }
+        let fills = &mut Arc::make_mut(&mut self.spec.declared).fills;
+        let fills = fills.get_or_insert(Fills { stamp_column, by_column: BTreeMap::new() });
+        fills.by_column.append(&mut self.fills);
+        let default = Some(ColumnDefault::Constant(self.spec.present_stamp().to_string()));
+        self.spec.change_rules(stamp_column, |it| (it.is_dropped, it.default) = (true, default));
+        Ok(())
     }
 
     /// Another column takes the name, the place and the rules of this one, and is filled from it.
@@ -283,14 +309,10 @@ impl Draft {
         }
         let (takes_null, default) = (self.spec.takes_null(at), rules::default_sql(&self.spec, at));
         let (new, checks) = (self.spec.columns.len(), self.spec.declared.checks.clone());
-        let fill = match using {
+        let value = match using {
             Some(value) => self.over_former_row(value.clone())?,
-            None => Fill {
-                value: ast::Expr::Identifier(ast::Ident::with_quote('"', &former.name)),
-                columns: [(former.name.clone(), at)].into(),
-            },
+            None => fill::reference(&self.spec, at)?,
         };
-        self.fills.insert(new, fill);
         self.hide(at)?;
         self.spec.columns.push(Column { column_type, nullable: true, ..former });
         let place = rules.place.or(Some(at));
@@ -304,6 +326,13 @@ impl Draft {
             }
         });
         self.set_default(new, &default)?;
+        self.fills.insert(new, fill::declare(value, &self.spec, new, self.clock)?);
+        if using.is_some() || is_time || !holds_all_of(column_type, former.column_type) {
+            self.unproven_fills.insert(new);
+        }
+        if using.is_some() || self.unproven_columns.contains(&at) {
+            self.unproven_columns.insert(new);
+        }
         for condition in checks.values() {
             rules::condition(&syntax::parse_expr(condition)?, &self.spec, self.clock)?;
         }
@@ -312,7 +341,7 @@ impl Draft {
     }
 
     /// Binds a `USING` to the columns that have values, which those that the statement adds do not.
-    fn over_former_row(&self, mut value: ast::Expr) -> Result<Fill> {
+    fn over_former_row(&self, mut value: ast::Expr) -> Result<ast::Expr> {
         rules::require_plain(&mut value)?;
         let mut names = BTreeSet::new();
         rules::visit_columns(&mut value, |column| names.extend([name_of(column)]));
@@ -322,9 +351,27 @@ impl Draft {
             let own = column_position(&self.spec, &name).ok().map(|at| place(&self.spec, at));
             let mut former = self.former.shown().into_iter().map(|(at, _)| at);
             let found = former.find(|&at| Some(place(&self.former, at)) == own);
-            found.map_or_else(|| column_position(&self.former, &name), Ok).map(|at| (name, at))
+            let at = found.map_or_else(|| column_position(&self.former, &name), Ok)?;
+            Ok((name, fill::reference(&self.former, at)?))
         });
-        Ok(Fill { value, columns: bound.collect::<Result<_>>()? })
+        let bound = bound.collect::<Result<BTreeMap<_, _>>>()?;
+        let _ = walk_expressions_mut(&mut value, |expr| {
+            let name = match expr {
+                ast::Expr::Identifier(name) => Some(&*name),
+                ast::Expr::CompoundIdentifier(parts) => parts.last(),
+                _ => None,
+            };
+            if let Some(column) = name.and_then(|it| bound.get(&name_of(it))) {
+                *expr = column.clone();
+            }
+            ControlFlow::<()>::Continue(())
+        });
+        Ok(value)
+    }
+
+    fn hidden_name(&self, at: usize) -> String {
+        let is_taken = |name: &str| self.spec.columns.iter().any(|it| it.name == name);
+        free_name(&format!("{DROPPED}{}", at + 1), ".", is_taken)
     }
 
     fn hide(&mut self, at: usize) -> Result<()> {
@@ -339,10 +386,7 @@ impl Draft {
                 columns[at].name
             )));
         }
-        let name = free_name(&format!("{DROPPED}{}", at + 1), ".", |name| {
-            columns.iter().any(|it| it.name == name)
-        });
-        self.rename(at, name)?;
+        self.rename(at, self.hidden_name(at))?;
         self.spec.columns[at].nullable = true;
         self.spec.change_rules(at, |it| {
             *it = ColumnRules {
@@ -412,11 +456,29 @@ pub fn flaw_probes(
     let checks = checks.map(|(name, condition)| {
         (format!("a row breaks the CHECK {name:?}"), format!("NOT ({condition})"), true)
     });
+    nulls.chain(checks).map(|it| flaw_probe(spec, it)).collect()
+}
+
+fn flaw_probe(spec: &TableSpec, (flaw, condition, is_check): (String, String, bool)) -> String {
     let rows = format!("{}.{}", quoted_name(STORED), quoted_name(&spec.name));
-    let probe = |(flaw, condition, is_check): (String, String, bool)| {
-        format!("SELECT {}, {is_check} FROM {rows} WHERE {condition}{FIRST_FLAW}", quoted(&flaw))
+    format!("SELECT {}, {is_check} FROM {rows} WHERE {condition}{FIRST_FLAW}", quoted(&flaw))
+}
+
+/// Whether a type has a value for each of another's.
+fn holds_all_of(to: ColumnType, from: ColumnType) -> bool {
+    use ColumnType::{BigInt, Decimal, Double, Int, Text};
+    let (whole_digits, places) = match from {
+        Int => (10, 0),
+        BigInt => (19, 0),
+        Decimal { precision, scale } => (precision - scale, scale),
+        _ => return to == Text,
     };
-    nulls.chain(checks).map(probe).collect()
+    match to {
+        Text | Double => true,
+        BigInt => whole_digits < 19,
+        Decimal { precision, scale } => whole_digits <= precision - scale && places <= scale,
+        _ => false,
+    }
 }
 
 fn unknown_constraint(name: &str) -> datafusion::error::DataFusionError {

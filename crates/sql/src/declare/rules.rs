@@ -41,7 +41,7 @@ use crate::{
 
 /// Each node plans a table's conditions for itself, outside any sandbox.
 const LONGEST_CONDITIONS_BYTES: usize = 16 << 10;
-/// The conditions of so many tables are kept ready to run.
+/// The programs of so many tables are kept ready to run.
 const MOST_COMPILED: usize = 64;
 
 /// The `DEFAULT` that some SQL is for a column. NULL is the same as none.
@@ -190,12 +190,16 @@ pub(crate) fn require_plain(value: &mut Expr) -> Result<()> {
 }
 
 fn query_of_breaches(condition: &str, table: &TableSpec) -> (String, Catalog) {
-    let spec = TableSpec { name: "t".into(), ..table.clone() };
+    let mut spec = TableSpec { name: "t".into(), ..table.clone() };
+    // The rows that are held to a condition have all their values.
+    Arc::make_mut(&mut spec.declared).fills = None;
+    (format!("SELECT count(*) FROM t WHERE NOT ({condition})"), catalog_of(spec))
+}
+
+/// A catalog with one table.
+pub(crate) fn catalog_of(spec: TableSpec) -> Catalog {
     let tables = [(TableId(0), Arc::new(Table::new(TableId(0), Snapshot::EMPTY, spec)))].into();
-    (
-        format!("SELECT count(*) FROM t WHERE NOT ({condition})"),
-        Catalog { tables, ..Catalog::default() },
-    )
+    Catalog { tables, ..Catalog::default() }
 }
 
 /// The names of the columns that a condition reads.
@@ -240,9 +244,26 @@ pub(crate) fn visit_columns(value: &mut Expr, mut visit: impl FnMut(&mut Ident))
     });
 }
 
-/// The conditions of the tables that were lately written to, the most recent first.
+/// The programs of the tables that have lately needed them, the most recent first.
 #[derive(Default)]
-pub(crate) struct CompiledChecks(Mutex<VecDeque<(TableSpec, Arc<[Program]>)>>);
+pub(crate) struct RecentPrograms(Mutex<VecDeque<(TableSpec, Arc<[Program]>)>>);
+
+impl RecentPrograms {
+    pub fn of(
+        &self,
+        table: &TableSpec,
+        compile: impl FnOnce() -> tallyfold_model::Result<Arc<[Program]>>,
+    ) -> tallyfold_model::Result<Arc<[Program]>> {
+        if let Some((_, programs)) = self.0.lock().iter().find(|(known, _)| known == table) {
+            return Ok(programs.clone());
+        }
+        let programs = compile()?;
+        let mut compiled = self.0.lock();
+        compiled.truncate(MOST_COMPILED - 1);
+        compiled.push_front((table.clone(), programs.clone()));
+        Ok(programs)
+    }
+}
 
 impl Planner {
     /// Fails if a row breaks one of its table's `CHECK`s. It may wait for a sandbox, so it is no job for a socket's thread.
@@ -267,9 +288,6 @@ impl Planner {
 
     /// For each check, what is true of the rows that break it.
     fn programs_of(&self, table: &TableSpec) -> tallyfold_model::Result<Arc<[Program]>> {
-        if let Some((_, programs)) = self.checks.0.lock().iter().find(|(known, _)| known == table) {
-            return Ok(programs.clone());
-        }
         let compile = |condition: &String| {
             let (select, catalog) = query_of_breaches(condition, table);
             let fragment = guarded(&select, || {
@@ -280,11 +298,6 @@ impl Planner {
                 &table.arrow_schema(),
             )
         };
-        let programs: Arc<[_]> =
-            table.declared.checks.values().map(compile).collect::<Result<_, _>>()?;
-        let mut compiled = self.checks.0.lock();
-        compiled.truncate(MOST_COMPILED - 1);
-        compiled.push_front((table.clone(), programs.clone()));
-        Ok(programs)
+        self.checks.of(table, || table.declared.checks.values().map(compile).collect())
     }
 }

@@ -27,11 +27,11 @@ use tallyfold_model::{Catalog, Code, Error, PUBLIC, PlainView, time::SessionZone
 pub use self::sources::table_of;
 pub(crate) use self::{
     functions::FUNCTIONS,
-    sources::{in_memory, rows_of, scanned_size, with_size},
+    sources::{in_memory, rows_of, scanned_size, unfilled_rows, with_size},
 };
 use self::{
     functions::Postgres,
-    sources::{Expanded, Source},
+    sources::{Expanded, Source, to_be_filled},
 };
 use crate::{
     Clock, Given, barrier,
@@ -124,7 +124,7 @@ impl<'a> Names<'a> {
 
     /// DataFusion's plan for a query, not yet typed by our rules.
     pub(crate) fn plan(&self, mut query: Box<ast::Query>) -> Result<LogicalPlan> {
-        self.clock.filter(|it| it.delay_micros > 0).inspect(|it| it.date_statement(&mut query));
+        self.clock.filter(|it| it.delay_micros > 0).inspect(|it| it.date_statement(&mut *query));
         if let Some(system) = self.system {
             system::rewrite(&mut query, self.catalog, system, &|table| self.columns_of(table))?;
         }
@@ -254,6 +254,7 @@ impl ContextProvider for Names<'_> {
             if name.schema() == Some(layout::RAW) || layout::is_as_stored(&table.spec) {
                 return Ok(rows);
             }
+            let rows = to_be_filled(table, rows);
             let shows_all = name.schema() == Some(layout::STORED);
             return Ok(Arc::new(Expanded(layout::projected(rows, &table.spec, shows_all)?)));
         }

@@ -35,12 +35,26 @@ pub(crate) fn scanned_size(scan: &TableScan) -> InputSize {
     scan.source.downcast_ref::<Stored>().map(|stored| stored.size).unwrap_or_default()
 }
 
+/// The table and the stored rows of a scan that has yet to [compute its fills](crate::fill::with_fills).
+pub(crate) fn unfilled_rows(scan: &TableScan) -> Option<(&Arc<Table>, &Source)> {
+    let stored = scan.source.downcast_ref::<Stored>()?;
+    Some((&stored.table, stored.unfilled.as_ref()?))
+}
+
+/// What such a scan reads, if the table has any fill.
+pub(super) fn to_be_filled(table: &Arc<Table>, rows: Source) -> Source {
+    match table.spec.stamp_column() {
+        Some(_) => Arc::new(Stored { unfilled: Some(rows), ..stored(table) }),
+        None => rows,
+    }
+}
+
 /// What a scan of a table reads.
-fn stored(table: &Arc<Table>) -> Source {
+fn stored(table: &Arc<Table>) -> Stored {
     // Every column may hold NULL, so that a plan never rests on there being none.
     let nullable = |c: &tallyfold_model::Column| Field::new(&c.name, c.column_type.arrow(), true);
     let schema = Schema::new(table.spec.columns.iter().map(nullable).collect::<Vec<_>>());
-    Arc::new(Stored { table: table.clone(), schema: Arc::new(schema), size: InputSize::default() })
+    Stored { table: table.clone(), schema: schema.into(), size: Default::default(), unfilled: None }
 }
 
 /// Rows that the gateway has at hand.
@@ -52,11 +66,12 @@ pub(crate) fn in_memory(rows: RecordBatch) -> Result<Source> {
 
 /// A table's rows as they are stored, with what the transaction has added or truncated.
 pub(crate) fn rows_of(table: &Arc<Table>, catalog: &Catalog) -> Result<Source> {
+    let committed = Arc::new(stored(table));
     Ok(match catalog.uncommitted.get(&table.id) {
         Some(uncommitted) => {
-            Arc::new(Expanded(with_uncommitted(table.id, stored(table), uncommitted)?))
+            Arc::new(Expanded(with_uncommitted(table.id, committed, uncommitted)?))
         }
-        None => stored(table),
+        None => committed,
     })
 }
 
@@ -66,6 +81,7 @@ struct Stored {
     schema: SchemaRef,
     /// What this scan reads, in a query that has joins.
     size: InputSize,
+    unfilled: Option<Source>,
 }
 
 impl TableSource for Stored {

@@ -82,7 +82,8 @@ pub(crate) fn typed_with_kinds(
         let plan = typed_within(plan.clone(), &DFSchema::empty(), pass, clock)?;
         let fields = plan.schema().fields().iter();
         let types = fields.map(|field| crate::types::canonical(field.data_type())).collect();
-        Ok((crate::joins::without_laterals(erase::erase(numeric::shown(plan)?)?)?, types))
+        let plan = crate::fill::with_fills(erase::erase(numeric::shown(plan)?)?)?;
+        Ok((crate::joins::without_laterals(plan)?, types))
     };
     let pass = Pass {
         shared_time: TIMESTAMP,

@@ -144,7 +144,7 @@ impl Part {
         table.primary_key.iter().flat_map(|key| &key.columns).any(|at| self.assigned.contains(at))
     }
 
-    /// Makes of some rows of its query: the table's columns as they were, the same as they are to be, and
+    /// Makes of some rows of its query: the table's columns as they were stored, the same as they are to be, and
     /// what is carried. An inserted row was all NULL, and a deleted one stays as it was.
     pub fn changes(
         &self,
@@ -154,13 +154,15 @@ impl Part {
         let converted = self.values.converted(rows)?;
         let null =
             |it: &tallyfold_model::Column| new_null_array(&it.column_type.arrow(), rows.num_rows());
-        let (old, rest): (Vec<ArrayRef>, _) = match self.verb {
+        let (mut old, rest): (Vec<ArrayRef>, _) = match self.verb {
             Verb::Insert => (table.columns.iter().map(null).collect(), &converted[..]),
             _ => (converted[..table.columns.len()].to_vec(), &converted[table.columns.len()..]),
         };
         let (values, carried) = rest.split_at(self.assigned.len());
         let mut new = old.clone();
         self.assigned.iter().zip(values).for_each(|(&at, value)| new[at] = value.clone());
+        table.unfill(&mut old)?;
+        table.stamp(&mut new);
         unnamed_rows([&old, &new, carried].concat())
     }
 }

@@ -115,7 +115,8 @@ impl<'a> Target<'a> {
         let _ = walk_expressions(conditions, &mut note);
         let _ = walk_expressions(joined, note);
         let columns = &self.table.spec.columns;
-        let may_read_all = text.contains(".*");
+        let reads_a_fill = self.table.spec.fills().any(|(at, _)| names.contains(&columns[at].name));
+        let may_read_all = reads_a_fill || text.contains(".*");
         (0..columns.len()).filter(|&at| may_read_all || names.contains(&columns[at].name)).collect()
     }
 

@@ -1,17 +1,19 @@
 """P49: the snapshot that a refused give-up names for copying the predecessors' rows can be read, also after two rewrites.
 
 Every replica loses what it has stored since before both. CONTROL=1 rewrites the table once.
+The rewriting is that of bb7305f1.
 """
-# Nightly: it takes longer than a few seconds.
 import shutil
 import time
 
-from _replicas import CONTROL, lost
+from _releases import CONTROL, EARLIER, upgrade, use
+from cases.replicas._replicas import lost
 from lab import Cluster, case, demand
 
 
 @case
 def _():
+    use(EARLIER)
     with Cluster(3) as c:
         c.sql("CREATE TABLE t (meter INT PRIMARY KEY, kwh INT NOT NULL)")
         saved = c.save("t", "p", 0, "meter,kwh\n1,10\n2,20\n")["snapshot"]
@@ -23,6 +25,7 @@ def _():
         assert c.healthy()
         for change in ["ALTER kwh TYPE BIGINT", "ADD quality INT DEFAULT 1"][:1 if CONTROL else 2]:
             c.sql(f"ALTER TABLE t {change}")
+        upgrade(c)
         c.kill(*c.nodes)
         for node in c.nodes:
             shutil.rmtree(c.data(node) / "shards")

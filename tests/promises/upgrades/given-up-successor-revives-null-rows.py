@@ -3,10 +3,12 @@
 A column gets a new type, and every replica loses what it has stored since. The producer then sends its batches again.
 A give-up may be refused if it names the way out, which is then taken: the old values are read by a look back, and saved again.
 CONTROL=1 rewrites the rows by an UPDATE instead.
+The rewriting is that of bb7305f1.
 """
 import shutil
 
-from _replicas import CONTROL, answer, lost, put
+from _releases import CONTROL, EARLIER, upgrade, use
+from cases.replicas._replicas import answer, lost, put
 from lab import Cluster, case, demand
 
 BATCHES = [f"meter,kwh\n{meter},10\n" for meter in range(4)]
@@ -14,6 +16,7 @@ BATCHES = [f"meter,kwh\n{meter},10\n" for meter in range(4)]
 
 @case
 def _():
+    use(EARLIER)
     with Cluster(3) as c:
         c.sql("CREATE TABLE t (meter INT PRIMARY KEY, kwh INT NOT NULL)")
         for seq, csv in enumerate(BATCHES):
@@ -24,6 +27,7 @@ def _():
             shutil.copytree(c.data(node) / "shards", c.folder / f"{node}.old")
         c.cli("up")
         c.sql("UPDATE t SET kwh = 11" if CONTROL else "ALTER TABLE t ALTER kwh TYPE BIGINT")
+        upgrade(c)
         c.kill(*c.nodes)
         for node in c.nodes:
             shutil.rmtree(c.data(node) / "shards")

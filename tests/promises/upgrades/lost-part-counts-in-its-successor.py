@@ -1,7 +1,9 @@
 """P3, P40, P49: a keyed batch lies in two partitions, and a column gets another type. One partition then loses its rows from
 before that. No answer lacks a row or names a loss, and a replay is a duplicate that changes nothing. CONTROL=1 loses nothing.
+The rewriting is that of bb7305f1.
 """
-from _replicas import CONTROL, answer, flushed, listing, put
+from _releases import CONTROL, EARLIER, upgrade, use
+from cases.replicas._replicas import answer, flushed, listing, put
 from lab import Cluster, case, demand
 
 METERS = 200_000
@@ -14,6 +16,7 @@ def body(meters):
 
 @case
 def _():
+    use(EARLIER)
     with Cluster(6) as c:
         c.sql("CREATE TABLE t (meter INT PRIMARY KEY, kwh INT NOT NULL)")
         c.save("t", "p", 0, body(range(METERS)))
@@ -25,7 +28,7 @@ def _():
         old = [segment for node in holders for segment in c.data(node).glob(shard)]
         c.sql("ALTER TABLE t ALTER kwh TYPE BIGINT USING kwh * 2")
         before = c.rows(sums := "SELECT count(*), count(kwh), sum(kwh) FROM t")
-        assert c.healthy()
+        upgrade(c)
         c.kill(*c.nodes)
         for segment in [] if CONTROL else old:
             segment.unlink()
