@@ -398,6 +398,7 @@ impl WritePart {
         let (spec, history) = (spec_at(&self.table, self.request.snapshot), &self.table.history);
         let is_stamp = |at| Some(at) == spec.stamp_column();
         let dropped = (0..spec.columns.len()).filter(|&at| spec.rules(at).is_dropped);
+        let dropped = dropped.filter(|&at| Some(at) != spec.declared.origin_column);
         let dated = dropped.map(|at| {
             let named = if is_stamp(at) { spec.present_stamp() as usize - 1 } else { at };
             let last = history.alterations.iter().rfind(|it| {

@@ -85,6 +85,8 @@ pub struct Config {
     /// A shard that lacks this many batches learns of no more until it has fetched some. Each takes
     /// about 300 bytes of memory. A segment with more batches than this cannot be shipped.
     pub most_lacking_batches: usize,
+    /// An update gives the rows of so many batches new ones of their own. Those of further batches share theirs.
+    pub most_origins_apart: usize,
     /// Whether the node has quarantined data when a loss of the ledger was accepted.
     pub has_quarantined: bool,
     /// Whether rows that an earlier process has spilled could not be deleted. Erasures then wait.
@@ -118,6 +120,7 @@ impl Default for Config {
             scrub_bytes_per_second: 1 << 20,
             repair_bytes_per_second: 64 << 20,
             most_lacking_batches: 160_000,
+            most_origins_apart: 1 << 14,
             has_quarantined: false,
             has_undeleted_spills: false,
             checks: CheckEvaluator::default(),

@@ -64,7 +64,7 @@ pub use head::LedgerHead;
 pub use high_water_mark::Outdated;
 pub use ledger::Ledger;
 pub use locking::{Lock, LockRequest, Locker};
-pub use moved_rows::CountRows;
+pub use moved_rows::{CountRows, TestOrigins};
 pub use removals::{RemovedBatches, TableRemovals};
 pub use rules::{
     Advance, AlterTable, Claim, Clause, Commit, CountedRows, Dependencies, Epoch, ErasureStep,

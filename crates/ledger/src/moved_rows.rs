@@ -2,16 +2,17 @@
 //!
 //! Their identities [name their origin](RowOrigin). The ledger knows when, and at which times, updates have
 //! moved rows, so only the batches of those snapshots are listed. Updates from before version 11 have left no
-//! note, so a batch that may have lost rows to one of those cannot be retracted.
+//! note, so a batch that may have lost rows to one of those cannot be retracted. Its rows in shared batches
+//! are deleted by the origin that each records.
 //!
 //! With a key an update moves no row, and only the batch's successors have to go with it.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    BatchId, Entry, PartitionId, Result, RowOrigin, Shard, Snapshot, Span, Table, TableId,
-    TimeSpan, Tombstone,
+    BatchId, Entry, PartitionId, Predicate, Result, RowOrigin, Shard, Snapshot, Span, Table,
+    TableId, TimeSpan, Tombstone, Version,
 };
 use tallyfold_net::{Method, Purpose, Request};
 
@@ -27,6 +28,16 @@ pub struct CountRows(pub TableId, pub BatchId);
 impl Request for CountRows {
     type Reply = Option<u32>;
     const METHOD: Method = Method { id: 235, purpose: Purpose::Maintenance, cancellable: true };
+}
+
+/// A gateway asks itself for the predicate that a row [records an origin](RowOrigin::in_rows) within a range.
+#[derive(Serialize, Deserialize)]
+pub struct TestOrigins(pub TableId, pub RangeInclusive<String>);
+
+impl Request for TestOrigins {
+    type Reply = Predicate;
+    const METHOD: Method = Method { id: 237, purpose: Purpose::Maintenance, cancellable: true };
+    const SINCE: Version = Version::V12;
 }
 
 impl Ledger {
@@ -100,7 +111,7 @@ impl Trail {
         // An earlier batch with this identity must have expired, so it ended below the watermark.
         let origin = match batch.origin_of_its_rows() {
             RowOrigin::Batch(first, _) => RowOrigin::Batch(first, Some(table.watermark.0)),
-            RowOrigin::Untraced => RowOrigin::Untraced,
+            several => several,
         };
         let is_of_remains = earliest <= table.created;
         Self {
@@ -138,6 +149,7 @@ pub(crate) struct MovedRows<'a> {
     /// When such a batch was last retracted.
     last_retracted: Option<Snapshot>,
     has_met_untraced_rows: bool,
+    has_met_shared_rows: bool,
     /// The snapshot of the last listed batch that was saved with such rows, however often they had moved on.
     last_with_untraced_rows: Option<Snapshot>,
 }
@@ -153,6 +165,7 @@ impl<'a> MovedRows<'a> {
             found: BTreeMap::new(),
             last_retracted: None,
             has_met_untraced_rows: false,
+            has_met_shared_rows: false,
             last_with_untraced_rows: None,
         }
     }
@@ -199,7 +212,7 @@ impl<'a> MovedRows<'a> {
         self.search(applied).await?;
         Ok(match self.found.into_keys().next() {
             Some(other) => Survivors::In(other),
-            None if self.has_met_untraced_rows => Survivors::Untraced,
+            None if self.has_met_untraced_rows || self.has_met_shared_rows => Survivors::Untraced,
             None => Survivors::None(self.last_retracted),
         })
     }
@@ -244,6 +257,9 @@ impl<'a> MovedRows<'a> {
                 unread.after = page.iter().map(|it| it.snapshot).max().unwrap_or(unread.through);
                 for entry in page.into_iter().filter(|it| it.batch != self.batch.batch) {
                     self.has_met_untraced_rows |= entry.batch.may_hide_origins();
+                    if entry.batch.origin() == Some(RowOrigin::Shared) {
+                        (self.has_met_shared_rows, self.times) = (true, None);
+                    }
                     if entry.rows > 0 && entry.batch.origin_of_its_rows().may_hide_others() {
                         self.last_with_untraced_rows =
                             self.last_with_untraced_rows.max(Some(entry.snapshot));
@@ -269,32 +285,48 @@ impl<'a> MovedRows<'a> {
             self.last_retracted = self.last_retracted.max(Some(tombstone.snapshot));
         } else if truncated <= entry.snapshot {
             let (batch, tombstone) = (entry.batch.clone(), Tombstone::of(entry, None));
-            self.found.insert(batch, Retraction { shard, tombstone });
+            self.found.insert(batch, Retraction::new(shard, tombstone));
         }
     }
 
-    /// What retracts the moved rows. It is `None` if some may share a batch with rows that must stay.
-    pub async fn retractions(mut self) -> Result<Option<Vec<Retraction>>> {
+    /// What retracts the batch's own parts and its moved rows. It is `None` if some of those cannot be told from
+    /// rows that must stay.
+    pub async fn retractions(
+        mut self,
+        mut own: Vec<Retraction>,
+    ) -> Result<Option<Vec<Retraction>>> {
         let table = self.node.state(|state| state.definitions.table(self.table).cloned());
         if let Some(table) = table.filter(|it| it.is_keyed()) {
-            return self.retractions_of_successors(&table).await;
+            return Ok(self.retractions_of_successors(&table).await?.map(|it| [own, it].concat()));
         }
         // Rows that are moved again name their first batch, and not this one.
-        let are_mixed =
-            self.batch.batch.origin().is_some() && !std::mem::take(&mut self.found).is_empty();
-        if are_mixed || self.has_met_untraced_rows {
-            let mut rows = 0;
+        let has_moved_on = !self.found.is_empty() || self.has_met_shared_rows;
+        let are_mixed = self.batch.batch.origin().is_some() && has_moved_on;
+        if are_mixed {
+            self.found.clear();
+        }
+        let mut rows = 0;
+        if are_mixed || self.has_met_untraced_rows || self.has_met_shared_rows {
             for batch in self.found.keys().chain([&self.batch.batch]) {
                 rows += self.rows_left_in(batch).await?;
             }
-            // A restore keeps the identity of each batch that had lost rows, and not just values.
-            let was_trimmed =
-                self.node.state(|state| state.keeps_taken(self.table, &self.batch.batch));
-            if rows < self.batch.rows || self.batch.is_of_remains && (are_mixed || was_trimmed) {
-                return Ok(None);
-            }
         }
-        Ok(Some(self.found.into_values().collect()))
+        // A restore keeps the identity of each batch that had lost rows, and not just values.
+        let was_trimmed = self.node.state(|state| state.keeps_taken(self.table, &self.batch.batch));
+        let lacks_rows =
+            rows < self.batch.rows || self.batch.is_of_remains && (are_mixed || was_trimmed);
+        if lacks_rows && (are_mixed || self.has_met_untraced_rows) {
+            return Ok(None);
+        }
+        own.extend(self.found.into_values());
+        if let Some((first, origins)) = own.first_mut().zip(self.batch.origin.in_rows())
+            && self.has_met_shared_rows
+            && (lacks_rows || self.batch.is_of_remains)
+        {
+            let (net, test) = (&self.node.cluster.net, TestOrigins(self.table, origins));
+            first.shared_rows = Some(net.call(net.me(), &test, COUNT_TIMEOUT).await?.into());
+        }
+        Ok(Some(own))
     }
 
     /// A rewrite that gave the batch no successor has copied only the rows that counted, into shared batches.
@@ -306,9 +338,8 @@ impl<'a> MovedRows<'a> {
         if !is_current && self.rows_left_in(newest).await? > 0 {
             return Ok(None);
         }
-        let retraction = |(partition, entry)| Retraction {
-            shard: Shard { table: table.id, partition },
-            tombstone: Tombstone::of(entry, None),
+        let retraction = |(partition, entry)| {
+            Retraction::new(Shard { table: table.id, partition }, Tombstone::of(entry, None))
         };
         Ok(Some(successors.into_iter().flatten().map(retraction).collect()))
     }

@@ -389,9 +389,11 @@ impl TableRemovals {
         parts: Vec<(PartitionId, Entry)>,
         replacement: Option<NonZeroU64>,
     ) -> Vec<Retraction> {
-        let retraction = |(partition, entry)| Retraction {
-            shard: Shard { table: self.table, partition },
-            tombstone: Tombstone::of(entry, replacement),
+        let retraction = |(partition, entry)| {
+            Retraction::new(
+                Shard { table: self.table, partition },
+                Tombstone::of(entry, replacement),
+            )
         };
         parts.into_iter().map(retraction).collect()
     }
@@ -401,7 +403,7 @@ impl TableRemovals {
     async fn submit_with_moved_rows(
         &self,
         batch: &Trail,
-        mut parts: Vec<Retraction>,
+        parts: Vec<Retraction>,
         command: impl FnOnce(Vec<Retraction>) -> Command,
     ) -> Result<Result<Done>> {
         let Self { node, table } = self;
@@ -433,7 +435,7 @@ impl TableRemovals {
         let now = node.linearizable_read(Lane::Regular).await?;
         let finishing = Box::pin(async move {
             moved.search(now).await?;
-            moved.retractions().await
+            moved.retractions(parts).await
         });
         match lock.held_during(finishing).await.transpose()? {
             None => Ok(Ok(Done::CheckAgain)),
@@ -443,10 +445,7 @@ impl TableRemovals {
                 Identity::Counting(..) | Identity::Lost(_) => Err(updated(&batch.batch)),
                 _ => Ok(Done::CheckAgain),
             }),
-            Some(Some(others)) => {
-                parts.extend(others);
-                self.submit_as_of(now, Some(&lock), parts, command).await.map(Ok)
-            }
+            Some(Some(all)) => self.submit_as_of(now, Some(&lock), all, command).await.map(Ok),
         }
     }
 

@@ -8,7 +8,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Catalog, Column, Fills, Snapshot, Table, TableSpec, Version, encoding::positional_bytes,
+    Catalog, Column, ColumnType, Fills, Snapshot, Table, TableSpec, Version,
+    encoding::positional_bytes,
 };
 
 /// The default declares nothing.
@@ -31,6 +32,9 @@ pub struct Declared {
     /// What older rows have in the columns that have been filled since version 12.
     #[serde(default, with = "crate::since_v12", skip_serializing_if = "Option::is_none")]
     pub fills: Option<Fills>,
+    /// The position of the hidden column in which the rows of [shared](crate::RowOrigin::Shared) batches have their origins.
+    #[serde(default, with = "crate::since_v12", skip_serializing_if = "Option::is_none")]
+    pub origin_column: Option<usize>,
 }
 
 /// What is declared of one column.
@@ -219,6 +223,26 @@ impl TableSpec {
         change(columns.entry(at).or_default());
         columns.retain(|_, rules| *rules != ColumnRules::default());
     }
+
+    /// Adds a column that no client sees, and gives its position.
+    pub fn add_hidden_column(&mut self, column_type: ColumnType) -> usize {
+        let at = self.columns.len();
+        self.columns.push(Column { name: self.hidden_name(at), column_type, nullable: true });
+        self.change_rules(at, |rules| rules.is_dropped = true);
+        at
+    }
+
+    /// A free name for the column at a position, which no client may use.
+    pub fn hidden_name(&self, at: usize) -> String {
+        let mut name = format!("{}{}.", Self::HIDDEN_PREFIX, at + 1);
+        while self.columns.iter().any(|it| it.name == name) {
+            name.push('1');
+        }
+        name
+    }
+
+    /// The name of a hidden column begins with this.
+    pub const HIDDEN_PREFIX: &str = ".dropped.";
 
     /// The first version that understands it.
     pub fn since(&self) -> Version {

@@ -4,24 +4,30 @@
 //! too. The note is part of the new batch's identity, so every manifest and backup has it: the rows of
 //! `collector-7/12` go to a batch such as `sql-n0-5f3a…~collector-7/12`.
 //!
-//! An `ALTER TABLE` that fills a column gives each batch a *successor*: a batch with the same rows in the same
-//! order, which stands for it from then on. Its identity follows from the batch's and from the position of
+//! One commit names all its batches, so a statement that meets very many *shares* batches between their rows.
+//! Each such row [records its origin](RowOrigin::in_row) in a hidden column, and a retraction deletes by that.
+//!
+//! An `ALTER TABLE` of version 11 that filled a column gave each batch a *successor*: a batch with the same rows in
+//! the same order, which stands for it from then on. Its identity follows from the batch's and from the position of
 //! that column, as in `sql-rewrite.5~collector-7/12`, so it can be looked up.
 
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
 use crate::{BatchId, Entry, NodeId};
 
 const STATEMENT_PREFIX: &str = "sql-";
 const SUCCESSOR_PREFIX: &str = "sql-rewrite.";
 const SEPARATOR: char = '~';
+const SHARED: &str = ".shared";
 
 /// Where some rewritten rows were first saved.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum RowOrigin {
     /// All in this batch. Its last time, if known, tells it from one that takes its identity once it has expired.
     Batch(Arc<BatchId>, Option<i64>),
-    /// In any batches with their former times. Their statement was too large to keep them apart.
+    /// In the batch that each row records.
+    Shared,
+    /// In any batches with their former times. A statement of version 11 was too large to keep them apart.
     Untraced,
 }
 
@@ -31,14 +37,28 @@ impl RowOrigin {
         let last_time = saved.batch.noted_time().or(saved.zone_map.times.map(|it| it.last));
         match saved.batch.origin_of_its_rows() {
             Self::Batch(first, _) => Self::Batch(first, last_time.or(Some(i64::MAX))),
-            Self::Untraced => Self::Untraced,
+            other => other,
         }
+    }
+
+    /// What a row of a shared batch records of it, if it is one batch.
+    pub fn in_row(&self) -> Option<String> {
+        self.in_rows().map(|texts| texts.into_inner().0)
+    }
+
+    /// The range of what its rows may record. A row of an earlier batch with its identity has an earlier time.
+    pub fn in_rows(&self) -> Option<RangeInclusive<String>> {
+        let Self::Batch(first, Some(last_time)) = self else { return None };
+        let (producer, seq) = (first.producer.escape_default(), first.seq);
+        let text = |time: i64| format!("\"{producer}\"/{seq}/{:016x}", time ^ i64::MIN);
+        Some(text(*last_time)..=text(i64::MAX))
     }
 
     /// Whether such rows may have been in some unknown batch before.
     pub fn may_hide_others(&self) -> bool {
         match self {
             Self::Batch(first, _) => first.may_hide_origins(),
+            Self::Shared => false,
             Self::Untraced => true,
         }
     }
@@ -51,6 +71,9 @@ impl RowOrigin {
                 let time = last_time.map(|it| format!(".{it}")).unwrap_or_default();
                 let producer = format!("{writer}.{number}{time}{SEPARATOR}{}", first.producer);
                 BatchId { producer, seq: first.seq }
+            }
+            Self::Shared => {
+                BatchId { producer: format!("{writer}{SHARED}{SEPARATOR}"), seq: number }
             }
             Self::Untraced => BatchId { producer: format!("{writer}{SEPARATOR}"), seq: number },
         }
@@ -127,6 +150,7 @@ impl BatchId {
             return Some(first.origin_of_its_rows());
         }
         Some(match self.writer_and_note()? {
+            (writer, "") if writer.ends_with(SHARED) => RowOrigin::Shared,
             (_, "") => RowOrigin::Untraced,
             (_, first) => {
                 RowOrigin::Batch(Self { producer: first.into(), seq: self.seq }.into(), None)
@@ -185,6 +209,20 @@ mod tests {
         let moved = ending(-5).identity(&BatchId::statement_writer(NodeId(0), 255), 3);
         let note = moved.successor(4);
         assert!(note.has_rows_of(&ending(-5)) && !note.has_rows_of(&ending(9)));
+    }
+
+    #[test]
+    fn a_row_is_taken_for_one_of_no_other_batch() {
+        let origins = [("p", 1, -5), ("p", 1, 9), ("p", 10, 0), ("p\"/1/", 1, 0), ("p1", 1, 0)]
+            .map(|(producer, seq, time)| {
+                RowOrigin::Batch(BatchId { producer: producer.into(), seq }.into(), Some(time))
+            });
+        for (one, sought) in origins.iter().enumerate() {
+            for (other, row) in origins.iter().enumerate() {
+                let is_taken = sought.in_rows().unwrap().contains(&row.in_row().unwrap());
+                assert_eq!(is_taken, one == other || (one, other) == (0, 1));
+            }
+        }
     }
 
     #[test]

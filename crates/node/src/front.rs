@@ -40,6 +40,7 @@ pub struct Front {
     pub(crate) sandboxed: Arc<Sandboxed>,
     pub(crate) checks: tallyfold_ingest::CheckEvaluator,
     pub(crate) fills: tallyfold_ingest::FillEvaluator,
+    pub(crate) most_origins_apart: usize,
     pub(crate) net: Net,
     pub(crate) long_texts: Budget,
     pub(crate) system_permits: Queue,

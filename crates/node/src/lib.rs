@@ -237,6 +237,7 @@ impl Node {
                     host: host.clone(),
                     sandboxed: planner.sandboxed().clone(),
                     checks: ingest.checks.clone(),
+                    most_origins_apart: ingest.most_origins_apart,
                     fills: ingest.fills.clone(),
                     activity,
                     net,
@@ -248,6 +249,7 @@ impl Node {
             if let Some(front) = node.front.clone() {
                 front.intake.serve_expiries(front.locker.clone());
                 front.fetcher.serve_counts();
+                front.serve_tests_of_origins();
                 front.serve_erasures(ingest.erasure_grace());
                 host.spawn(front.keep_clearing_leftovers());
             }

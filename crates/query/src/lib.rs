@@ -54,7 +54,9 @@ pub use gateway::{
 pub use log::{QueryId, StatementLine};
 pub use memory::Memory;
 pub use messages::Edge;
-pub use predicate::{compile_predicate, predicate_among, predicate_among_each};
+pub use predicate::{
+    compile_predicate, predicate_among, predicate_among_each, predicate_of_origins,
+};
 pub use rounds::RoundsConfig;
 use tallyfold_host::limit_of_a_use;
 use tallyfold_model::Roles;

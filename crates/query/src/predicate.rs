@@ -1,8 +1,8 @@
 //! The predicate of a `DELETE`, on its way into the ledger and out of it.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc};
 
-use datafusion::logical_expr::{Case, Expr, Operator, binary_expr, lit};
+use datafusion::logical_expr::{Case, Expr, Operator, binary_expr, ident, lit};
 use tallyfold_codec::Condition;
 use tallyfold_model::{
     Catalog, Criterion, Error, Predicate, Result, Table, TableSpec, TimeSpan, ZoneMap,
@@ -52,6 +52,14 @@ pub fn predicate_among_each(table: &Table, lists: Vec<(usize, RowSet)>) -> Resul
     for (column, values) in lists {
         filter.extend(among(&table.spec, &[column], values.into())?);
     }
+    predicate_of(&Fragment::count(table.id, filter), table)
+}
+
+/// The predicate that a row of a shared batch records an origin within a range.
+pub fn predicate_of_origins(table: &Table, origins: RangeInclusive<String>) -> Result<Predicate> {
+    let at = table.spec.declared.origin_column.ok_or_else(Error::met_a_bug)?;
+    let (origin, (least, greatest)) = (ident(&table.spec.columns[at].name), origins.into_inner());
+    let filter = vec![origin.clone().gt_eq(lit(least)), origin.lt_eq(lit(greatest))];
     predicate_of(&Fragment::count(table.id, filter), table)
 }
 

@@ -26,8 +26,7 @@ pub(crate) const STORED: &str = "\u{2}stored";
 /// The same, and each column has its stored type.
 pub(crate) const RAW: &str = "\u{2}raw";
 
-/// The name of a dropped column begins with this.
-pub(crate) const DROPPED: &str = ".dropped.";
+const DROPPED: &str = TableSpec::HIDDEN_PREFIX;
 
 /// False for nearly every text that [`refuse_private_names`] lets pass.
 pub(crate) fn may_have_private_names(sql: &str) -> bool {

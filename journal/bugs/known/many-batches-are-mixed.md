@@ -4,6 +4,6 @@
 
 **Cause.** Rows keep their batch by getting a batch of their own, and one commit names all of those.
 
-**Fix.** Open. The bound was raised from 4,096, and [those on rows and bytes are gone](../../rewriting-batch-by-batch.md). At 16,000 batches a statement took 20 s of CPU in the tests' build, so a higher one would turn updates that work into timeouts. To end it, a stored batch must keep the origins of runs of its rows, and a retraction must remove such a run.
+**Fix.** An `ALTER TABLE` [writes no row](../../fills-on-reading.md). Beyond the bound, an updated row [records its origin](../../shared-batches.md), by which a retraction deletes it.
 
-**Test.** The case, which is expected to fail.
+**Test.** The case, and the stories `shared_batches::*`.

@@ -29,7 +29,7 @@ use std::{
     sync::Arc,
 };
 
-use arrow::array::{ArrayRef, Int32Array, RecordBatch};
+use arrow::array::{ArrayRef, Int32Array, RecordBatch, new_null_array};
 use bytes::Bytes;
 use tallyfold_host::job;
 use tallyfold_model::{Code, Column, ColumnDefault, Error, Reason, Result, TableSpec};
@@ -106,6 +106,10 @@ pub fn check(
         let rows = columns[at].len();
         let stamps = stamp.map(|it| Int32Array::from_value(it, rows));
         columns[at] = Arc::new(stamps.unwrap_or_else(|| Int32Array::new_null(rows)));
+    }
+    // One that gave origins would lose its rows with other batches.
+    if let Some(origins) = table.declared.origin_column.and_then(|at| columns.get_mut(at)) {
+        *origins = new_null_array(origins.data_type(), origins.len());
     }
     rules::finish(table, columns, 0)
 }

@@ -140,7 +140,7 @@ impl SqlProducer {
         }
         names.last_seq += 1;
         match origin {
-            Some(untraced) => untraced.identity(&names.writer, names.last_seq),
+            Some(several) => several.identity(&names.writer, names.last_seq),
             None => BatchId { producer: names.writer.clone(), seq: names.last_seq },
         }
     }

@@ -6,8 +6,8 @@ use std::{
 };
 
 use tallyfold_model::{
-    BatchId, Entry, Loss, NodeId, PartitionId, Result, RetentionWatermark, Shard, Snapshot, Span,
-    Table, TableId, TimeSpan, ZoneMap,
+    BatchId, Entry, Loss, NodeId, PartitionId, Result, Shard, Snapshot, Span, Table, TableId,
+    TimeSpan, ZoneMap,
 };
 
 use super::{Ledger, check_producer};
@@ -62,12 +62,6 @@ impl Ledger {
     /// Whether retention is among the causes of [`Self::lost_during`].
     pub fn has_expired(&self, table: TableId, span: Span, times: TimeSpan) -> bool {
         self.0.state(|state| state.expired(table, span, times).next().is_some())
-    }
-
-    /// A table's TTL buckets, each with the times that its batches span. There are none before version 11.
-    pub fn ttl_buckets(&self, table: TableId) -> Vec<(RetentionWatermark, TimeSpan)> {
-        let expiries = self.0.state(|state| state.expiries(table).cloned());
-        expiries.iter().flat_map(|it| it.ttl_buckets()).collect()
     }
 
     /// The [`Step::TrimExpired`] that a transaction still needs if it deletes from a table. None does before

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Amount, Attempt, Code, Error, Layout, Loss, NodeId, RetentionWatermark, Shard, Snapshot,
-    TableId, TableSpec, Tombstone, Version, WriterId,
+    Amount, Attempt, Code, Error, Layout, Loss, NodeId, Predicate, RetentionWatermark, Shard,
+    Snapshot, TableId, TableSpec, Tombstone, Version, WriterId,
     encoding::{Tagged, positional_bytes},
 };
 
@@ -150,6 +150,15 @@ pub struct Retraction {
     /// Where the batch is.
     pub shard: Shard,
     pub tombstone: Tombstone,
+    /// Matches those of its rows that updates have moved to shared batches, which are deleted with it.
+    #[serde(default, with = "tallyfold_model::since_v12")]
+    pub shared_rows: Option<Box<Predicate>>,
+}
+
+impl Retraction {
+    pub fn new(shard: Shard, tombstone: Tombstone) -> Self {
+        Self { shard, tombstone, shared_rows: None }
+    }
 }
 
 /// A request to tally some batches of a table in narrower TTL buckets.

@@ -125,11 +125,6 @@ impl Expiries {
         self.kept.values().any(|it| it.times.first < limit.0 && watermark.0 <= it.times.last)
     }
 
-    /// Each TTL bucket that has not expired whole, with the times that its batches span.
-    pub fn ttl_buckets(&self) -> impl Iterator<Item = (RetentionWatermark, TimeSpan)> {
-        self.kept.iter().map(|(&ttl_bucket, batches)| (ttl_bucket, batches.times))
-    }
-
     /// The oldest time in any batch that has not expired whole.
     pub fn oldest_time(&self) -> Option<i64> {
         self.kept.values().map(|it| it.times.first).min()

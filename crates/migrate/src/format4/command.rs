@@ -257,7 +257,7 @@ impl Change {
 
 impl From<Retraction> for rules::Retraction {
     fn from(Retraction { shard, tombstone, .. }: Retraction) -> Self {
-        Self { shard, tombstone: tombstone.into() }
+        Self::new(shard, tombstone.into())
     }
 }
 

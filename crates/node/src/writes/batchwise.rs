@@ -30,7 +30,7 @@ use super::{
     buffer::joined,
     held::HeldRows,
     lifetime::rows_at,
-    origins::{MOST_HOLDERS, RETRY_PAUSE, Trace},
+    origins::{RETRY_PAUSE, Trace},
     overtaken_by_expiry,
     own_rows::Piece,
     statement::{Changes, Writer},
@@ -54,7 +54,7 @@ pub(super) type Parts = Vec<(PartitionId, Entry)>;
 impl Front {
     /// The parts of each batch that stands for an identity at a snapshot, in the ledger's order. It is `None`
     /// if they are too many, or if a loss has left the rows of one identity in several places of that order.
-    pub(super) async fn current_batches(
+    async fn current_batches(
         &self,
         table: &Table,
         at: Snapshot,
@@ -78,7 +78,7 @@ impl Front {
                     let parts = batches.entry(entry.batch.first_identity()).or_default();
                     parts.push((partition, entry));
                 }
-                if batches.len() > MOST_HOLDERS {
+                if batches.len() > self.most_origins_apart {
                     return Ok(None);
                 }
             }

@@ -2,8 +2,8 @@
 //!
 //! A query cannot tell which batch a row is from, so the workers are asked for the batches that hold the
 //! old rows. The new rows of each origin then get batches of their own, whose identities
-//! [name it](RowOrigin). That takes a scan for each chunk and a batch for each origin, so beyond a number of
-//! origins a statement leaves its rows untraced.
+//! [name it](RowOrigin). One commit names all of those, so beyond a number of origins a statement
+//! [shares batches](super::shared_batches) between them.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -20,12 +20,17 @@ use tallyfold_query::predicate_among_each;
 use tallyfold_sql::{RowSet, row_hashes};
 use tokio::time::sleep;
 
-use super::{Lifetime, lifetime::rows_at, removal::is_long, statement::Writer};
+use super::{
+    Lifetime,
+    lifetime::{lifetimes, rows_at},
+    removal::is_long,
+    statement::Writer,
+};
 
-/// A statement keeps apart the rows of so many batches of a table.
-pub(super) const MOST_HOLDERS: usize = 1 << 14;
 /// One search is for so many rows, which bounds the size of its message.
 const ROWS_A_SEARCH: usize = 1 << 18;
+/// A shard's reply names at most so many batches, which bounds its size.
+const HOLDERS_A_SEARCH: usize = 1 << 17;
 /// The lists of values by which it skips rows take no more than this.
 const LISTS_BYTES: usize = 4 << 20;
 /// Chunks come in the order of their values, so the first columns tell them apart best.
@@ -65,8 +70,8 @@ pub(super) struct Trace {
     /// By a row's hash, the batches with copies that have yet to be rewritten, and how many. Equal
     /// rows may come in different chunks.
     copies: HashMap<u128, Vec<(Arc<Lineage>, u32)>>,
+    /// Those that it has met, until they are too many.
     holders: BTreeSet<(Snapshot, Attempt)>,
-    has_too_many_holders: bool,
 }
 
 impl Trace {
@@ -98,18 +103,19 @@ impl Writer<'_> {
         new: &RecordBatch,
     ) -> Result<Vec<(Lineage, RecordBatch)>> {
         let former = self.lineages_of(old).await?;
-        let known = Vec::from_iter(former.iter().map(|it| Some(it.as_ref()?.lifetime)));
-        let lifetimes = self.lifetimes(old, new, &known).await?;
-        let untraced = Some(RowOrigin::Untraced);
-        let mut groups = BTreeMap::<_, Vec<_>>::new();
-        for (row, (former, lifetime)) in former.iter().zip(lifetimes).enumerate() {
-            let origin = former.as_ref().map_or(&untraced, |it| &it.origin);
-            groups.entry((lifetime, origin)).or_default().push(row);
+        // A row that has not been found has been removed since, and the transaction will fail for that.
+        let untraced = Arc::new(Lineage { origin: Some(RowOrigin::Untraced), ..Lineage::INSERTED });
+        let former = Vec::from_iter(former.iter().map(|it| it.as_ref().unwrap_or(&untraced)));
+        let lifetimes = lifetimes(self.table, [old, new], |row| former[row].lifetime)?;
+        let pending = self.writes.rows.get(&self.table.id);
+        // An origin gets a batch each time that the buffers are full.
+        let batches = pending.map_or(0, |it| it.staged.len() + it.buffers.len());
+        let most = self.front.most_origins_apart;
+        if most < self.trace.holders.len() || 2 * most < batches {
+            let origins = Vec::from_iter(former.iter().map(|it| &it.origin));
+            return Box::pin(self.in_shared_batches(new, &origins, &lifetimes)).await;
         }
-        let pieces = groups.into_iter().map(|((lifetime, origin), rows)| {
-            Ok((Lineage { lifetime, origin: origin.clone() }, rows_at(new, &rows)?))
-        });
-        pieces.collect()
+        grouped(new, lifetimes.into_iter().zip(former.iter().map(|it| &it.origin)))
     }
 
     /// The lineage of each of some rows that the transaction sees, if that can be found.
@@ -125,11 +131,19 @@ impl Writer<'_> {
         for rows in unknown.chunks(ROWS_A_SEARCH) {
             let is_new = |row: &usize| !self.trace.copies.contains_key(&hashes[*row]);
             let sought = Vec::from_iter(rows.iter().copied().filter(is_new));
-            if !sought.is_empty() && !self.trace.has_too_many_holders {
+            let mut searches = Vec::from_iter((!sought.is_empty()).then_some(sought));
+            while let Some(sought) = searches.pop() {
                 let distinct = BTreeSet::from_iter(sought.iter().map(|&row| hashes[row]));
+                let distinct = Arc::<[_]>::from_iter(distinct);
                 let enough = if are_all_copies { sought.len() } else { usize::MAX };
-                let sought = rows_at(old, &sought)?;
-                Box::pin(self.find_copies(&sought, Arc::from_iter(distinct), enough)).await?;
+                let values = rows_at(old, &sought)?;
+                match Box::pin(self.find_copies(&values, distinct.clone(), enough)).await {
+                    Err(Error { code: Code::TooLarge, .. }) if distinct.len() > 1 => {
+                        let is_low = |row: &usize| hashes[*row] < distinct[distinct.len() / 2];
+                        searches.extend(<[_; 2]>::from(sought.into_iter().partition(is_low)));
+                    }
+                    outcome => outcome?,
+                }
             }
             rows.iter().for_each(|&row| lineages[row] = self.trace.take_copy(hashes[row]));
         }
@@ -150,7 +164,7 @@ impl Writer<'_> {
         Ok(lineages)
     }
 
-    /// Adds the committed copies of some rows to the trace, or ends that if they are in too many batches.
+    /// Adds the committed copies of some rows to the trace. It gives `TooLarge` if they are in too many batches.
     async fn find_copies(
         &mut self,
         rows: &RecordBatch,
@@ -160,26 +174,19 @@ impl Writer<'_> {
         let table = self.front.gateway.committed_table(self.table.id)?;
         let width = self.front.gateway.committed_width(self.table);
         let predicate = predicate_around(&table, &rows.columns()[..width])?;
-        let pending = self.writes.rows.get(&table.id);
-        let batches = pending.map_or(0, |it| it.staged.len() + it.buffers.len());
-        let mut holders = loop {
-            match self.holders((&predicate, &hashes), MOST_HOLDERS, enough).await {
-                Err(error) if error.code == Code::TooLarge => break None,
+        let holders = loop {
+            match self.holders((&predicate, &hashes), enough).await {
                 Err(error) if matches!(error.code, Code::Unavailable | Code::Overloaded) => {
                     sleep(RETRY_PAUSE).await
                 }
-                found => break Some(found?),
+                found => break found?,
             }
         };
         let trace = &mut self.trace;
-        trace.holders.extend(holders.iter().flatten().map(|(it, _)| (it.snapshot, it.attempt)));
-        // An origin gets a batch each time that the buffers are full.
-        holders.take_if(|_| MOST_HOLDERS < trace.holders.len() || 2 * MOST_HOLDERS < batches);
-        let Some(holders) = holders else {
-            trace.has_too_many_holders = true;
-            return Ok(());
-        };
         for (batch, numbers) in holders {
+            if trace.holders.len() <= self.front.most_origins_apart {
+                trace.holders.insert((batch.snapshot, batch.attempt));
+            }
             let lineage = Arc::new(Lineage::of_committed(&batch));
             for (number, count) in numbers {
                 let hash = hashes.get(number as usize).ok_or_else(Error::met_a_bug)?;
@@ -193,15 +200,13 @@ impl Writer<'_> {
     async fn holders(
         &self,
         sought: (&Predicate, &Arc<[u128]>),
-        most_batches: usize,
         enough: usize,
     ) -> Result<Vec<(Entry, BTreeMap<u32, u32>)>> {
         let gateway = &self.front.gateway;
         let table = gateway.committed_table(self.table.id)?;
-        let mut replies = gateway.holders(&table, self.snapshot(), sought, most_batches)?;
+        let mut replies = gateway.holders(&table, self.snapshot(), sought, HOLDERS_A_SEARCH)?;
         let (mut holders, mut copies) = (Vec::new(), 0);
         while copies < enough
-            && holders.len() <= most_batches
             && let Some(reply) = replies.try_next().await?
         {
             copies += reply
@@ -213,6 +218,19 @@ impl Writer<'_> {
         }
         Ok(holders)
     }
+}
+
+/// Some rows by their lineages, given the lifetime and the origin of each.
+pub(super) fn grouped<'a>(
+    rows: &RecordBatch,
+    lineages: impl Iterator<Item = (Lifetime, &'a Option<RowOrigin>)>,
+) -> Result<Vec<(Lineage, RecordBatch)>> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    lineages.enumerate().for_each(|(row, it)| groups.entry(it).or_default().push(row));
+    let pieces = groups.into_iter().map(|((lifetime, origin), own)| {
+        Ok((Lineage { lifetime, origin: origin.clone() }, rows_at(rows, &own)?))
+    });
+    pieces.collect()
 }
 
 /// A predicate that some rows match, and few others. It tests each column by itself, which a scan decides

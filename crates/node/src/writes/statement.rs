@@ -23,7 +23,6 @@ use super::{
     held::{HeldRows, columns_at, rows_where, with_defaults},
     insert::slices_of,
     key_states::KeyStates,
-    late_rows::LateRows,
     origins::Trace,
 };
 use crate::Front;
@@ -54,8 +53,6 @@ pub(super) struct Writer<'a> {
     pub is_removed_by_where: bool,
     /// The keys that an `ON CONFLICT DO UPDATE` has written so far.
     pub upserted: KeyStates,
-    /// What it has read so far to find the lifetimes of its rows.
-    pub late_rows: LateRows,
     pub trace: Trace,
     count: u64,
     returned: HeldRows,
@@ -89,7 +86,6 @@ impl<'a> Writer<'a> {
             had_own_rows,
             is_removed_by_where: false,
             upserted,
-            late_rows: LateRows::default(),
             trace: Trace::default(),
             count: 0,
             returned,

@@ -12,6 +12,9 @@ use crate::{
 
 pub const STORIES: &[(&str, Story)] = &[
     ("updated_rows_expire_with_their_batches", || twins(BY_BATCH, UPDATE).boxed_local()),
+    ("so_they_do_in_shared_batches", || shared(BY_BATCH, UPDATE).boxed_local()),
+    ("and_when_those_are_updated_again", || shared(BY_BATCH, AGAIN).boxed_local()),
+    ("and_where_other_rows_go_alone", || shared(BY_ROW, UPDATE).boxed_local()),
     ("a_new_type_changes_no_expiry", || twins(BY_BATCH, RETYPE).boxed_local()),
     ("rows_that_are_updated_again_and_again_keep_it", || twins(BY_BATCH, AGAIN).boxed_local()),
     ("rows_without_a_time_keep_it_where_others_go_alone", || twins(BY_ROW, UPDATE).boxed_local()),
@@ -48,7 +51,11 @@ const BATCHES: &[&[(u32, Option<i32>)]] = &[
 ];
 
 async fn filled(options: &str) -> Result<Cluster> {
-    let cluster = Cluster::start(&SETUP).await;
+    filled_in(&SETUP, options).await
+}
+
+async fn filled_in(setup: &'static Setup, options: &str) -> Result<Cluster> {
+    let cluster = Cluster::start(setup).await;
     let row = |&(k, seconds): &(u32, Option<i32>)| {
         let time = seconds.map(|it| match it.rem_euclid(86_400) {
             of_day if it < 0 => format!("2026-12-31 23:{:02}:{:02}", of_day / 60 % 60, of_day % 60),
@@ -81,7 +88,17 @@ async fn history(cluster: &Cluster, table: &str) -> Result<Vec<String>> {
 }
 
 async fn twins(options: &str, statements: &[&str]) -> Result<()> {
-    let cluster = filled(options).await?;
+    twins_in(&SETUP, options, statements).await
+}
+
+async fn shared(options: &str, statements: &[&str]) -> Result<()> {
+    const SHARING: Setup =
+        Setup { name: "sharing", tune: |it| it.ingest.most_origins_apart = 1, ..SETUP };
+    twins_in(&SHARING, options, statements).await
+}
+
+async fn twins_in(setup: &'static Setup, options: &str, statements: &[&str]) -> Result<()> {
+    let cluster = filled_in(setup, options).await?;
     if options == BY_BATCH {
         // The first row is older than the retention by now, and counts only with its batch.
         sleep(Duration::from_secs(65)).await;

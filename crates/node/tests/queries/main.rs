@@ -11,6 +11,7 @@
 //! - `lookups::*` counts the partitions that one meter's history asks.
 //! - `rewrites::*` fetches, lists and retracts batches whose columns an `ALTER TABLE` has filled, also by
 //!   rewriting them as `version_11` did. `fills::*` compares such columns with written ones.
+//! - `shared_batches::*` retracts batches whose updated rows lie beside those of others.
 //! - `redoing::*` changes keys under a large `UPDATE` or `MERGE`.
 //! - `moves::*` moves half the meters to another partition, and holds later windows to a budget.
 //! - `results::*` tries to get a stale or a wrong answer from the result cache.
@@ -78,6 +79,7 @@ mod rewrites;
 mod rounds;
 mod script;
 mod secrets;
+mod shared_batches;
 mod sharing;
 mod shortcuts;
 mod shuffles;
@@ -127,6 +129,7 @@ fn main() {
         ("moves", moves::STORIES),
         ("rewrites", rewrites::STORIES),
         ("fills", fills::STORIES),
+        ("shared_batches", shared_batches::STORIES),
         ("results", results::STORIES),
         ("shuffles", shuffles::STORIES),
         ("state_tables", state_tables::STORIES),

@@ -37,7 +37,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("equal_rows_of_two_batches_are_retracted_apart", || equal_rows().boxed_local()),
     ("a_row_is_retracted_wherever_its_time_has_been_moved", || moved_times().boxed_local()),
     ("millions_of_updated_rows_keep_their_batches", || many_copies().boxed_local()),
-    ("a_batch_stays_whose_rows_an_update_may_have_mixed", || untraced_rows().boxed_local()),
+    ("rows_that_one_search_cannot_report_are_traced_too", || many_copies().boxed_local()),
     ("no_retraction_revives_a_row_that_breaks_a_valid_check", || revivals().boxed_local()),
     ("a_commit_beside_a_new_type_fails_at_once", || retyped().boxed_local()),
     ("a_view_of_another_schemas_table_fails_no_migration", || other_schema().boxed_local()),
@@ -487,7 +487,7 @@ async fn many_copies() -> Result<()> {
 }
 
 /// Five batches have the same 2^18 rows, which are more pairs of a row and a batch than a worker reports.
-async fn untraced_rows() -> Result<()> {
+async fn many_copies() -> Result<()> {
     let rows = String::from_iter((0..1 << 18).map(|n| format!("1,{n}\n")));
     let cluster = with_rows(&rows).await?;
     for seq in 0..4 {
@@ -497,12 +497,12 @@ async fn untraced_rows() -> Result<()> {
     cluster.ask("UPDATE t SET n = 3 WHERE k = 2", None).await?;
     cluster.ask("UPDATE t SET n = 5 FROM (SELECT 1 AS k) s WHERE t.k = s.k", None).await?;
     // First while the old rows are only hidden, and then once they have been erased.
-    for seconds in [0, 400] {
+    for (seconds, seq) in [(0, 0), (400, 10)] {
         sleep(Duration::from_secs(seconds)).await;
-        ensure!(retract(&cluster, 0).await == Some(Code::Conflict));
+        ensure!(retract(&cluster, seq).await.is_none());
     }
     ensure!(retract(&cluster, 1).await.is_none());
-    ensure!(cluster.ask("SELECT min(n) FROM t", None).await?.rows == [[5]]);
+    ensure!(cluster.ask("SELECT min(n), count(*) FROM t", None).await?.rows == [[5, 3 << 18]]);
     Ok(())
 }
 

@@ -4,26 +4,22 @@ use std::{borrow::Cow, collections::BTreeMap, sync::Arc};
 
 use arrow::array::{ArrayRef, RecordBatch};
 use bytes::Bytes;
-use datafusion::{
-    common::ScalarValue,
-    logical_expr::{Expr, ident, lit, utils::conjunction},
-};
+use datafusion::logical_expr::{Expr, lit, utils::conjunction};
 use tallyfold_model::{
-    Catalog, Predicate, Result, RetentionWatermark, Snapshot, Table, TableId, TimeSpan, Uncommitted,
+    Catalog, Predicate, Result, Snapshot, Table, TableId, TimeSpan, Uncommitted,
 };
 use tallyfold_sql::{
     Fragment, Given, Planner, RowSet, among, encode_rows, lists_exclude_each_other,
 };
 
 use super::Gateway;
-use crate::{error::OrModelError, messages::Wording, predicate::mismatch, region::column_within};
+use crate::{messages::Wording, predicate::mismatch, region::column_within};
 
 /// Conditions on the committed rows of some tables, and rows that stand for further tables.
 #[derive(Clone, Debug, Default)]
 pub struct Overlay {
     filters: BTreeMap<TableId, Vec<Expr>>,
     given: BTreeMap<TableId, Arc<Uncommitted>>,
-    outlasting: Option<RetentionWatermark>,
     pub(super) has_superseded: bool,
     pub(super) saved_after: Snapshot,
 }
@@ -32,16 +28,6 @@ impl Overlay {
     /// Keeps only those of a table's rows that have a row of the set in these columns.
     pub fn among(mut self, table: &Table, columns: &[usize], rows: Arc<RowSet>) -> Result<Self> {
         self.filter(table).extend(among(&table.spec, columns, rows)?);
-        Ok(self)
-    }
-
-    /// Keeps only those whose own times lie below a watermark.
-    pub fn below(mut self, table: &Table, watermark: RetentionWatermark) -> Result<Self> {
-        if let Some(column) = table.spec.time_column.map(|at| &table.spec.columns[at]) {
-            let last = ScalarValue::TimestampMicrosecond(Some(watermark.times_below().last), None);
-            let last = last.cast_to(&column.column_type.arrow()).or_model()?;
-            self.filter(table).push(ident(&column.name).lt_eq(lit(last)));
-        }
         Ok(self)
     }
 
@@ -68,11 +54,6 @@ impl Overlay {
         Ok(self)
     }
 
-    /// Has [`Gateway::rows`] leave out the batches that would expire under a watermark. It needs version 11.
-    pub fn outlasting(self, watermark: RetentionWatermark) -> Self {
-        Self { outlasting: Some(watermark), ..self }
-    }
-
     /// Has a stream give superseded rows too. It needs version 11.
     pub fn with_superseded(self) -> Self {
         Self { has_superseded: true, ..self }
@@ -85,10 +66,9 @@ impl Overlay {
 
     /// How workers are told to stream an encoded fragment.
     pub(super) fn wording(&self, fragment: Bytes) -> Wording {
-        match self.outlasting {
-            Some(watermark) => Wording::Outlasting(fragment, watermark),
-            None if self.has_superseded => Wording::WithSuperseded(fragment),
-            None => Wording::Spelled(fragment),
+        match self.has_superseded {
+            true => Wording::WithSuperseded(fragment),
+            false => Wording::Spelled(fragment),
         }
     }
 
@@ -149,7 +129,6 @@ impl Overlay {
     pub(super) fn is_empty(&self) -> bool {
         self.filters.is_empty()
             && self.given.is_empty()
-            && self.outlasting.is_none()
             && !self.has_superseded
             && self.saved_after == Snapshot::EMPTY
     }

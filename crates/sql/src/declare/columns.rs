@@ -24,7 +24,7 @@ use crate::{
     ddl::{check_width, checked_name, column_position, free_name},
     error::{bad_sql, carry, unsupported},
     fill,
-    layout::{DROPPED, STORED},
+    layout::STORED,
     quoted, quoted_name,
     syntax::{self, name_of, sql_of},
     type_name, types, walk_expressions_mut,
@@ -273,17 +273,16 @@ impl Draft {
                  to version 12 is finalized",
             ));
         }
-        let stamp_column = self.spec.stamp_column().unwrap_or(self.spec.columns.len());
-        if stamp_column == self.spec.columns.len() {
-            let name = self.hidden_name(stamp_column);
-            self.spec.columns.push(Column { name, column_type: ColumnType::Int, nullable: true });
-            check_width(stamp_column + 1)?;
-        }
+        let stamp_column = match self.spec.stamp_column() {
+            Some(at) => at,
+            None => self.spec.add_hidden_column(ColumnType::Int),
+        };
+        check_width(self.spec.columns.len())?;
         let fills = &mut Arc::make_mut(&mut self.spec.declared).fills;
         let fills = fills.get_or_insert(Fills { stamp_column, by_column: BTreeMap::new() });
         fills.by_column.append(&mut self.fills);
         let default = Some(ColumnDefault::Constant(self.spec.present_stamp().to_string()));
-        self.spec.change_rules(stamp_column, |it| (it.is_dropped, it.default) = (true, default));
+        self.spec.change_rules(stamp_column, |rules| rules.default = default);
         Ok(())
     }
 
@@ -369,11 +368,6 @@ impl Draft {
         Ok(value)
     }
 
-    fn hidden_name(&self, at: usize) -> String {
-        let is_taken = |name: &str| self.spec.columns.iter().any(|it| it.name == name);
-        free_name(&format!("{DROPPED}{}", at + 1), ".", is_taken)
-    }
-
     fn hide(&mut self, at: usize) -> Result<()> {
         let TableSpec { time_column, cluster_by, primary_key: key, columns, .. } = &self.spec;
         let is_of_key =
@@ -386,7 +380,7 @@ impl Draft {
                 columns[at].name
             )));
         }
-        self.rename(at, self.hidden_name(at))?;
+        self.rename(at, self.spec.hidden_name(at))?;
         self.spec.columns[at].nullable = true;
         self.spec.change_rules(at, |it| {
             *it = ColumnRules {

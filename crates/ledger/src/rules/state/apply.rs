@@ -85,7 +85,7 @@ impl State {
                 let advanced = self.offsets.advance(at, advance, &self.definitions.catalog);
                 return Ok(advanced.map(|()| Done::Changed(at)));
             }
-            Command::Retract(retractions) => return self.retract(at, retractions, records).map(Ok),
+            Command::Retract(retractions) => return self.retract(at, retractions, records),
             Command::Replace { parts, checked, retractions } => {
                 return self.replace(at, (parts, checked), retractions, records);
             }

@@ -11,7 +11,7 @@ use tallyfold_model::{
     ZoneMap,
 };
 
-use super::State;
+use super::{State, transact::too_many_deletions};
 use crate::rules::{
     command::{Done, Retraction},
     commit::{Outcome, Parts},
@@ -35,14 +35,21 @@ impl State {
         at: Snapshot,
         retractions: Vec<Retraction>,
         records: &mut impl Records,
-    ) -> Result<Done> {
-        if self.may_retract(&retractions, records)? {
+    ) -> Result<Result<Done>> {
+        if self.lacks_room_for(&retractions) {
+            return Ok(Err(too_many_deletions()));
+        } else if self.may_retract(&retractions, records)? {
             retractions.into_iter().for_each(|it| self.add_tombstone(at, it, records));
             if self.is_extended() {
-                return Ok(Done::Changed(at));
+                return Ok(Ok(Done::Changed(at)));
             }
         }
-        Ok(Done::CheckAgain)
+        Ok(Ok(Done::CheckAgain))
+    }
+
+    fn lacks_room_for(&self, retractions: &[Retraction]) -> bool {
+        let mut tables = retractions.iter().filter(|it| it.shared_rows.is_some());
+        tables.any(|it| !self.has_capacity_for(it.shard.table, 1))
     }
 
     /// Saves a batch and retracts another, or does neither.
@@ -56,6 +63,8 @@ impl State {
         let is_saved = self.find_open(parts.table(), parts.batch(), records)?.is_some();
         if is_saved || !self.may_retract(&retractions, records)? {
             return Ok(Ok(Done::CheckAgain));
+        } else if self.lacks_room_for(&retractions) {
+            return Ok(Err(too_many_deletions()));
         }
         if let Err(refusal) =
             retractions.iter().try_for_each(|it| self.require_no_revival(&parts, &it.tombstone))
@@ -74,13 +83,15 @@ impl State {
     fn may_retract(&self, parts: &[Retraction], records: &impl Records) -> Result<bool> {
         let Some(first) = parts.first() else { return Ok(false) };
         let (table, batch) = (first.shard.table, &first.tombstone.batch);
-        let counts = |Retraction { shard, tombstone }: &Retraction| {
+        let counts = |Retraction { shard, tombstone, shared_rows }: &Retraction| {
+            // Rows in shared batches may have been given any times.
+            let times = tombstone.times.filter(|_| shared_rows.is_none());
             self.tombstone_counts(*shard, tombstone)
-                && !self.locks.exclude(&WriteSet::during(table, tombstone.times), None)
-                && !self.is_being_folded(table, tombstone.times)
+                && !self.locks.exclude(&WriteSet::during(table, times), None)
+                && !self.is_being_folded(table, times)
                 && self.removals.last_truncation(table) <= tombstone.saved_at
                 // Until a tombstone is recorded, it has the snapshot through which its sender has searched.
-&& self.next_moves(table, tombstone.snapshot, tombstone.times).is_none()
+                && self.next_moves(table, tombstone.snapshot, times).is_none()
         };
         let is_other = |entry: &Entry| parts.iter().all(|it| it.tombstone.attempt != entry.attempt);
         let is_keyed = self.definitions.table(table).is_some_and(|it| it.is_keyed());
@@ -180,7 +191,10 @@ impl State {
     }
 
     fn add_tombstone(&mut self, at: Snapshot, retraction: Retraction, records: &mut impl Records) {
-        let Retraction { shard, tombstone } = retraction;
+        let Retraction { shard, tombstone, shared_rows } = retraction;
+        if let Some(predicate) = shared_rows {
+            self.add_deletion(at, shard.table, Some((*predicate, at.previous())));
+        }
         if self.removals.of(shard.table).is_none_or(|it| it.tombstones_after.is_none()) {
             self.removals.of_mut(at, shard.table).tombstones_after = Some(at.previous());
         }

@@ -442,7 +442,7 @@ impl State {
     }
 }
 
-fn too_many_deletions() -> Error {
+pub(super) fn too_many_deletions() -> Error {
     let message = "too many deletions from this table await their erasure; try again soon";
     Error::new(Code::Overloaded, message)
 }

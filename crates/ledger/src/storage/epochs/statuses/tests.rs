@@ -108,7 +108,7 @@ impl History {
             (0..6, _) => vec![Command::Expire(TABLE, newest.0 as i64 * SECOND)],
             (6..9, Some(entry)) => {
                 let tombstone = Tombstone { snapshot: newest, ..Tombstone::of(entry, None) };
-                vec![Command::Retract(vec![Retraction { shard, tombstone }])]
+                vec![Command::Retract(vec![Retraction::new(shard, tombstone)])]
             }
             (9..11, _) => {
                 let predicate = Some(Predicate::new(Vec::new(), ZoneMap::EVERYTHING));
