@@ -16,8 +16,9 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::controller::survey::ProbeLedger;
 
-/// How long one gateway is waited for before the next is asked as well. It doubles each time.
-const FIRST_PATIENCE: Duration = Duration::from_millis(500);
+/// How long one gateway is waited for before the next is asked as well, which then answers within half a second
+/// of the first asking. It doubles each time.
+const FIRST_PATIENCE: Duration = Duration::from_millis(380);
 /// A gateway waits for the ledger through an election, and so must its caller.
 const CALL_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long a refusal waits for the other gateways that were asked.

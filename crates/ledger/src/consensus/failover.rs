@@ -5,7 +5,7 @@
 //!
 //! 1. It *doubts* the leader when a heartbeat is late or their connection closes, and sends a ping.
 //!    The leader answers a ping without its disk and without Raft's task, but says that it leads no
-//!    longer once its disk has hung.
+//!    longer once its disk has hung or is [slow](super::slow_disk).
 //! 2. It has *lost* the leader when the ping fails or stays unanswered. The time allowed counts only
 //!    while the follower itself is running, and grows when recent pings were slow.
 //! 3. It then asks the other voters for their backing. A voter backs only a follower with a better
@@ -90,8 +90,8 @@ impl DecayingMax {
 
 pub(super) fn serve(node: &Arc<Node>) {
     node.serve(|node, _, Ping| async move {
-        let is_hung = node.incarnation()?.log.watchdog.is_hung();
-        Ok(*node.leader.borrow() == Some(node.config.me.id) && !is_hung)
+        let is_silent = node.incarnation()?.is_silent();
+        Ok(*node.leader.borrow() == Some(node.config.me.id) && !is_silent)
     });
     node.serve(|_, _, Hold| pending());
     node.serve(|node, candidate, AskBacking { lost, last }| async move {

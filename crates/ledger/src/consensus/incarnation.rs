@@ -34,6 +34,7 @@ use super::{
     peers::Peers,
     presumed_loss::testify_until_accepted,
     runtime::OnHost,
+    slow_disk::{DiskPace, make_way_for_faster_disks},
     sole_voter::greet_the_silent,
     standing::{Standing, come_back, give_way_to_twin},
     transfer::Transfers,
@@ -58,6 +59,7 @@ pub(crate) struct Incarnation {
     pub(super) standing: Mutex<Standing>,
     pub(super) transfers: Transfers,
     pub(super) detector: FailureDetector,
+    pub(super) disk_pace: DiskPace,
     pub lease: Duration,
     /// What it puts before its commands, if it comes to lead.
     pub timeline_id: TimelineId,
@@ -113,7 +115,7 @@ impl Incarnation {
 
     /// Whether its disk answers, and holds what was written.
     pub fn has_sound_disk(&self) -> bool {
-        !self.log.watchdog.is_hung() && !self.is_rotten.load(Relaxed)
+        !(self.log.watchdog.is_hung() || self.has_overdue_sync() || self.is_rotten.load(Relaxed))
     }
 
     /// See [`crate::Ledger::log_erased_through`].
@@ -271,6 +273,7 @@ async fn one_incarnation(
         standing: Mutex::new(standing),
         transfers: Transfers::default(),
         detector: FailureDetector::default(),
+        disk_pace: DiskPace::default(),
         lease,
         is_rotten: AtomicBool::new(false),
         has_missed_seeds: AtomicBool::new(false),
@@ -295,6 +298,7 @@ async fn one_incarnation(
         tokio::join!(
             biased;
             voters::tend(node, &incarnation),
+            make_way_for_faster_disks(node, &incarnation),
             watch_over_leaders(node, &incarnation),
             testify_until_accepted(node),
         );

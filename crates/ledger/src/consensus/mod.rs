@@ -30,6 +30,7 @@ mod presumed_loss;
 mod prospect;
 mod returning;
 mod runtime;
+mod slow_disk;
 mod sole_voter;
 mod standing;
 mod succession;
@@ -104,6 +105,7 @@ pub(crate) fn serve(node: &Arc<Node>) {
     peer_reports::serve(node);
     peers::serve(node);
     prospect::serve(node);
+    slow_disk::serve(node);
     sole_voter::serve(node);
     standing::serve(node);
     succession::serve(node);

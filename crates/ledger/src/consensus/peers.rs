@@ -190,9 +190,8 @@ impl Peer {
         is_notice: bool,
     ) -> Called<AppendResult<Types>> {
         let Peers { node, log, .. } = &self.peers;
-        // A leader that can write nothing falls silent, so that the others elect another.
-        if log.watchdog.is_hung() {
-            return Err(unreachable(unavailable("this replica's disk hangs")).into());
+        if node.incarnation().is_ok_and(|incarnation| incarnation.is_silent()) {
+            return Err(unreachable(unavailable("this replica's disk is too slow to lead")).into());
         }
         let last = request.last_log_id();
         let sizes = request.entries.iter().map(|entry| match &entry.payload {

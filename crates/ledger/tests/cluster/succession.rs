@@ -110,6 +110,24 @@ async fn a_leader_with_a_slow_disk_makes_way_unless_all_are_as_slow() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_leader_whose_syncs_become_slow_holds_no_batch_for_two_seconds() {
+    for (seed, delay) in (0..12).zip([400, 1000, 3000, 60_000].into_iter().cycle()) {
+        let voters = if seed < 4 { 3 } else { 6 };
+        let cluster = Cluster::new(seed, voters, voters, |_| {}).await;
+        let leader = cluster.leader(0).await;
+        let writer = Writer::open(cluster.ledger((leader + 1) % 3)).await;
+        sleep(ms(4000 + 21 * seed)).await;
+        cluster.nodes[&leader].machine.slow_syncs(move |_| ms(delay));
+        let save = async |seq| {
+            sleep(ms(100 * seq)).await;
+            time_to_save(&writer, seq).await
+        };
+        let longest = futures::future::join_all((0..80).map(save)).await.into_iter().max();
+        assert!(longest < Some(ms(2000)), "seed {seed}, {delay} ms: {longest:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn waiting_for_absent_workers_costs_no_election() {
     let mut cluster = Cluster::new(1, 9, 3, |_| {}).await;
     cluster.enrol_workers().await;
