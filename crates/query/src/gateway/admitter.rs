@@ -2,7 +2,10 @@
 
 use std::{
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
-    sync::{Arc, Weak},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use futures::StreamExt;
@@ -26,6 +29,7 @@ pub struct Admitter<'a> {
     place: StatementPlace<'a>,
     fragments: u64,
     current: Weak<Admission<'a>>,
+    has_stood_aside: AtomicBool,
 }
 
 impl<'a> Admitter<'a> {
@@ -38,6 +42,7 @@ impl<'a> Admitter<'a> {
             place,
             fragments: 0,
             current: Weak::new(),
+            has_stood_aside: AtomicBool::new(false),
         }
     }
 
@@ -67,6 +72,15 @@ impl<'a> Admitter<'a> {
             partitions: statistics.shards_in(region).count(),
             all_partitions: self.gateway.ledger.layout().partitions.len(),
         };
+        // The tries of those that wait would fill the line, and keep out the scans that need no such partition.
+        let needed = || statistics.shards_in(region).map(|it| it.partition);
+        while self.has_stood_aside.load(Relaxed)
+            && scans.cost_of(&reading).is_some()
+            && Instant::now() < deadline
+            && !self.gateway.places.gives_turn_to_retry(needed())
+        {
+            sleep(self.place.wait()?).await;
+        }
         if !self.place.is_among(scans.statements()) && scans.cost_of(&reading).is_some() {
             self.place.move_to(scans.statements(), deadline).await.ok_or_else(too_many)?;
         }
@@ -99,6 +113,7 @@ impl<'a> Admitter<'a> {
     /// Pauses before a partition that was out of reach is tried again, and lets others run and scan meanwhile.
     pub async fn stand_aside(&self) -> Result<()> {
         self.current.upgrade().inspect(|admission| _ = admission.end());
+        self.has_stood_aside.store(true, Relaxed);
         sleep(self.place.wait()?).await;
         Ok(())
     }

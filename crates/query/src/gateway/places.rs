@@ -20,6 +20,8 @@ pub struct Places {
     others: Kind,
     /// When a statement last found each partition out of reach.
     away: Mutex<BTreeMap<PartitionId, Instant>>,
+    /// When a waiting scan last had the turn to try each of those again.
+    tried: Mutex<BTreeMap<PartitionId, Instant>>,
 }
 
 struct Kind {
@@ -42,7 +44,7 @@ impl Places {
             running: Queue::new(most_running),
             waiting: Queue::new(WAITING_FOR_EACH_RUNNING * most_running),
         });
-        Self { lookups, others, away: Mutex::default() }
+        Self { lookups, others, away: Mutex::default(), tried: Mutex::default() }
     }
 
     /// A statement's handle, with nothing held yet.
@@ -60,6 +62,18 @@ impl Places {
         let mut away = self.away.lock();
         away.retain(|_, noted| noted.elapsed() < AWAY_FOR);
         !away.is_empty() && list().any(|partition| away.contains_key(&partition))
+    }
+
+    /// Whether a waiting scan of some partitions may try again. If any of them is away, one scan at a time finds
+    /// out for all whether it is back.
+    pub fn gives_turn_to_retry(&self, partitions: impl Iterator<Item = PartitionId>) -> bool {
+        let (away, mut tried) = (self.away.lock(), self.tried.lock());
+        tried.retain(|_, at| at.elapsed() < RETRY);
+        let is_away = |it: &PartitionId| away.get(it).is_some_and(|at| at.elapsed() < AWAY_FOR);
+        let lacking = Vec::from_iter(partitions.filter(is_away));
+        let has_turn = lacking.is_empty() || lacking.iter().any(|it| !tried.contains_key(it));
+        tried.extend(lacking.into_iter().filter(|_| has_turn).map(|it| (it, Instant::now())));
+        has_turn
     }
 }
 
@@ -129,4 +143,27 @@ impl StatementPlace<'_> {
 
 fn too_many_running() -> Error {
     Error::new(Code::Overloaded, "this gateway is running too many queries")
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn one_scan_at_a_time_tries_a_partition_that_is_away() {
+        let places = Places::new(1);
+        let may_retry =
+            |it: &[u32]| places.gives_turn_to_retry(it.iter().copied().map(PartitionId));
+        places.note_away([1, 2].map(PartitionId));
+        assert_eq!(
+            [&[0, 1][..], &[1], &[0], &[1, 2], &[2]].map(may_retry),
+            [true, false, true, true, false]
+        );
+        sleep(RETRY).await;
+        assert_eq!([&[1][..]; 2].map(may_retry), [true, false]);
+        sleep(AWAY_FOR).await;
+        assert_eq!([&[1][..]; 2].map(may_retry), [true, true]);
+    }
 }
