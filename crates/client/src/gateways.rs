@@ -27,11 +27,14 @@ pub struct Tried<T> {
     pub outcome: Result<T, Failure>,
     /// How many attempts failed before it.
     pub retries: u32,
+    /// The port of the first attempt's node, which tells the nodes of one machine apart.
+    pub first_port: Option<u16>,
 }
 
 impl Tried<Saved> {
     fn receipt(self) -> Tried<Receipt> {
-        Tried { outcome: self.outcome.map(|saved| saved.receipt), retries: self.retries }
+        let Self { outcome, retries, first_port } = self;
+        Tried { outcome: outcome.map(|saved| saved.receipt), retries, first_port }
     }
 }
 
@@ -143,12 +146,12 @@ impl Gateways {
                 .unwrap_or_else(|| self.next(&self.write_turn))
                 .clone()
         });
-        let Tried { outcome, retries } = persist(nodes, attempt, Failure::is_retryable).await;
-        let hint = outcome.as_ref().ok().and_then(|saved| saved.home.as_deref());
+        let tried = persist(nodes, attempt, Failure::is_retryable).await;
+        let hint = tried.outcome.as_ref().ok().and_then(|saved| saved.home.as_deref());
         if let Some(homes) = &self.homes {
             homes.lock().follow(key, hint, &self.all[0].client);
         }
-        Tried { outcome, retries }
+        tried
     }
 
     /// Asks, and goes elsewhere only if a gateway is silent: a refusal is the cluster's answer.
@@ -187,9 +190,10 @@ async fn persist<T, Attempt: Future<Output = Result<T, Failure>>>(
 ) -> Tried<T> {
     let began = Instant::now();
     let mut pause = FIRST_PAUSE;
-    let mut retries = 0;
+    let (mut retries, mut first_port) = (0, None);
     loop {
         let node = nodes.next().expect("the gateways take turns for ever");
+        first_port = first_port.or_else(|| node.client.url().rsplit_once(':')?.1.parse().ok());
         let outcome = attempt(&node.client).await;
         if let Err(Failure::Unanswered(_)) = outcome {
             node.pass_over();
@@ -197,7 +201,7 @@ async fn persist<T, Attempt: Future<Output = Result<T, Failure>>>(
         // One frozen node may use up all the patience, and says nothing about the others.
         let is_weary = retries > 0 && began.elapsed() > PATIENCE;
         if !outcome.as_ref().is_err_and(&is_worth_retrying) || is_weary {
-            return Tried { outcome, retries };
+            return Tried { outcome, retries, first_port };
         }
         sleep(pause).await;
         pause = LONGEST_PAUSE.min(pause * 2);

@@ -6,6 +6,8 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use serde::{Deserialize, Serialize};
 use tallyfold_client::{Client, Credentials};
 
@@ -60,6 +62,12 @@ impl Node {
     /// A client of this node, with every right.
     pub fn client(&self) -> Client {
         self.credentials.client(&self.http.to_string())
+    }
+
+    /// Sends its process a signal.
+    pub fn signal(&self, signal: Signal) -> Result<()> {
+        let sent = kill(Pid::from_raw(self.pid.try_into()?), signal);
+        sent.with_context(|| format!("{} died by itself", self.id))
     }
 
     /// The most memory that its process has had resident, as Linux tells.

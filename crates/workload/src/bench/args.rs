@@ -210,6 +210,8 @@ pub enum Phase {
     Backfill,
     /// Everything, while a tenth of the producers send 48 hours at once, at twelve times the usual rate
     CatchUp,
+    /// Everything, while the leader is killed, a gateway frozen, a site killed and all workers restarted
+    Outages,
     /// As many dashboard queries as the cluster answers, at rest
     PeakQueries,
     /// The same while readings arrive
@@ -253,6 +255,11 @@ impl Args {
         ensure!(
             stores_readings || !self.phases.contains(&Phase::CatchUp),
             "the phase `catch-up` is for the scales regional and national"
+        );
+        ensure!(
+            self.cluster.is_none() && self.gateways.is_empty()
+                || !self.phases.contains(&Phase::Outages),
+            "the phase `outages` is for a cluster that the run starts"
         );
         if self.variant.has_topic() {
             let fits = !stores_readings && self.scale != Scale::Deep;

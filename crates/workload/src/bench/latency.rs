@@ -49,19 +49,21 @@ pub struct Timing<Time = Instant> {
     /// The readings saved, which for a query are none; or why it failed.
     pub outcome: Result<u64, String>,
     pub retries: u32,
+    /// Of the node that it went to first, if that is known.
+    pub first_port: Option<u16>,
 }
 
 impl Timing {
     pub fn since(self, start: Instant) -> Timing<Duration> {
-        let Self { request, due, ended, outcome, retries } = self;
-        Timing { request, due: due - start, ended: ended - start, outcome, retries }
+        let Self { request, due, ended, outcome, retries, first_port } = self;
+        Timing { request, due: due - start, ended: ended - start, outcome, retries, first_port }
     }
 }
 
 impl Timing<Duration> {
     pub fn after(self, start: Instant) -> Timing {
-        let Self { request, due, ended, outcome, retries } = self;
-        Timing { request, due: start + due, ended: start + ended, outcome, retries }
+        let Self { request, due, ended, outcome, retries, first_port } = self;
+        Timing { request, due: start + due, ended: start + ended, outcome, retries, first_port }
     }
 }
 
@@ -153,6 +155,7 @@ mod tests {
                 ended: due + ms(took_ms),
                 outcome: Ok(1),
                 retries: 0,
+                first_port: None,
             }
         };
         let timings: Vec<_> = (0..200).map(timing).collect();

@@ -7,6 +7,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -19,10 +20,13 @@ use super::dashboard::{Address, Dashboard};
 use super::latency::{Request, Timing};
 use super::query::{Mix, Query};
 use super::record::{Kept, Record};
-use crate::meters::{Feed, now_s};
+use crate::meters::{Feed, Sent, now_s};
 
 /// How many of a stream's requests may be out at once, unless more fall due in half a second.
 const IN_FLIGHT: usize = 512;
+
+/// How often a slow stream looks whether it is to stop.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 /// A closed loop may be sent a gigabyte of answers a second. All are checked for staleness, and one
 /// in so many is kept to be recomputed.
@@ -62,6 +66,8 @@ pub struct Driver {
     pub cache: bool,
     /// For a request's wait for its turn, and for each attempt.
     pub timeout: Duration,
+    /// While this is set, streams at a fixed rate end before their time.
+    pub is_stopping: AtomicBool,
 }
 
 impl Driver {
@@ -89,7 +95,12 @@ impl Driver {
         let count = ((period.end - period.start).as_secs_f64() * rate).round() as u64;
         for number in 0..count {
             let due = period.start + Duration::from_secs_f64((number as f64 + 0.5) / rate);
-            sleep_until(due).await;
+            while Instant::now() < due && !self.is_stopping.load(Relaxed) {
+                sleep_until(due.min(Instant::now() + LOOK_EVERY)).await;
+            }
+            if self.is_stopping.load(Relaxed) {
+                break;
+            }
             let (driver, turns) = (self.clone(), turns.clone());
             requests.spawn(async move { driver.request(source, due, &turns).await });
             while let Some(timing) = requests.try_join_next() {
@@ -150,7 +161,14 @@ impl Driver {
         let outcome = dashboard.ask(query.sql(self.feed.table()), record).await.flatten();
         let outcome = outcome.map_err(|failure| format!("{failure:#}"));
         let ended = Instant::now();
-        Timing { request: Request::Query(query.kind), due, ended, outcome, retries: 0 }
+        Timing {
+            request: Request::Query(query.kind),
+            due,
+            ended,
+            outcome,
+            retries: 0,
+            first_port: None,
+        }
     }
 
     async fn request(&self, source: Source, due: Instant, turns: &Semaphore) -> Timing {
@@ -174,7 +192,14 @@ impl Driver {
 
         let Ok(_turn) = timeout_at(due + self.timeout, turns.acquire()).await else {
             let outcome = Err("never sent, since too many before it were unanswered".into());
-            return Timing { request, due, ended: Instant::now(), outcome, retries: 0 };
+            return Timing {
+                request,
+                due,
+                ended: Instant::now(),
+                outcome,
+                retries: 0,
+                first_port: None,
+            };
         };
         match query {
             Some(query) => self.ask(query, due, self.cache, self.timeout).await,
@@ -197,7 +222,8 @@ impl Driver {
         let acknowledged = |receipt: &_| self.record.lock().acknowledged(receipt);
         let sent = self.feed.send(delivery, self.timeout, acknowledged).await;
         let outcome = sent.outcome.as_ref().map(|_| sent.rows).map_err(ToString::to_string);
-        let timing = Timing { request, due, ended: sent.ended, outcome, retries: sent.retries };
+        let Sent { ended, retries, first_port, .. } = sent;
+        let timing = Timing { request, due, ended, outcome, retries, first_port };
         self.record.lock().batches.push(sent);
         timing
     }
@@ -206,13 +232,13 @@ impl Driver {
     pub async fn ask(&self, query: Query, due: Instant, cache: bool, timeout: Duration) -> Timing {
         let query_request = query_request(query.sql(self.feed.table()), cache, timeout);
         let (seen_before, asked_s) = (self.record.lock().newest_seen, now_s());
-        let Tried { outcome, retries } = self.feed.gateways().ask(&query_request).await;
+        let Tried { outcome, retries, first_port } = self.feed.gateways().ask(&query_request).await;
         let ended = Instant::now();
 
         let answer = outcome.and_then(|json| Kept::new(query, asked_s..=now_s(), &json));
         let outcome = answer.map(|answer| self.record.lock().answered(answer, seen_before));
         let outcome = outcome.map(|()| 0).map_err(|failure| failure.to_string());
-        Timing { request: Request::Query(query.kind), due, ended, outcome, retries }
+        Timing { request: Request::Query(query.kind), due, ended, outcome, retries, first_port }
     }
 }
 

@@ -15,6 +15,7 @@ mod deep;
 mod groups;
 mod latency;
 mod load;
+mod outages;
 mod phases;
 mod print;
 mod query;
@@ -137,6 +138,7 @@ async fn benchmark(args: &Args, team: &mut Team) -> Result<Report> {
         addresses: target.addresses(args.protocol)?,
         cache: !args.no_cache,
         timeout: Duration::from_millis(args.timeout_ms.into()),
+        is_stopping: false.into(),
     });
 
     eprintln!("history, seed {}", args.seed);
@@ -155,7 +157,7 @@ async fn benchmark(args: &Args, team: &mut Team) -> Result<Report> {
         eprintln!("{}", phase.name());
         run.phase(phase).await.with_context(|| format!("in the phase `{}`", phase.name()))?;
     }
-    let Run { first_askings, measured, notes, .. } = run;
+    let Run { first_askings, measured, outages, notes, .. } = run;
 
     eprintln!("checking");
     let listed = list_batches(&feed).await.context("listing the batches")?;
@@ -172,6 +174,7 @@ async fn benchmark(args: &Args, team: &mut Team) -> Result<Report> {
         history,
         first_askings,
         phases: measured,
+        outages,
         storage,
         check,
         check_seconds: began.elapsed().as_secs_f64(),

@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::latency::{Latencies, Request, Timing};
 use super::load::{Driver, Pace, Source, query_request};
+use super::outages::{self, Outage};
 use super::query::{Mix, Query};
 use super::report::{ColdQuery, Measured, ReadingCost};
 use super::target::Target;
@@ -38,6 +39,7 @@ pub struct Run<'a> {
     has_rollup: bool,
     pub first_askings: Vec<ColdQuery>,
     pub measured: Vec<Measured>,
+    pub outages: Vec<Outage>,
     /// What a reader of the figures should know.
     pub notes: Vec<String>,
 }
@@ -65,8 +67,18 @@ impl<'a> Run<'a> {
         if team.share.count > 1 {
             notes.push(format!("{} processes shared the load.", team.share.count));
         }
-        let (first_askings, measured) = Default::default();
-        Self { args, target, team, driver, has_rollup: false, first_askings, measured, notes }
+        let (first_askings, measured, outages) = Default::default();
+        Self {
+            args,
+            target,
+            team,
+            driver,
+            has_rollup: false,
+            first_askings,
+            measured,
+            outages,
+            notes,
+        }
     }
 
     pub async fn phase(&mut self, phase: Phase) -> Result<()> {
@@ -91,6 +103,14 @@ impl<'a> Run<'a> {
                 return self.climb(phase, Source::Dashboards, &[readings]).await;
             }
             Phase::PeakIngest => return self.climb(phase, Source::Collectors, &[]).await,
+            Phase::Outages => {
+                let cluster =
+                    self.target.started.as_ref().context("the run has no cluster of its own")?;
+                let warm_up = Duration::from_secs(self.args.warm_up_seconds);
+                let streams = Vec::from_iter(everything);
+                self.outages = outages::run(cluster, &self.driver, &streams, warm_up).await?;
+                return Ok(());
+            }
             Phase::Idle => {
                 self.settle().await?;
                 let measured = self.measure(phase, &[], 0, self.brief_s()).await?;

@@ -27,6 +27,7 @@ impl Display for Report {
         self.nodes(f)?;
         self.reading_costs(f)?;
         self.latency(f)?;
+        self.outages(f)?;
         self.answers(f)?;
 
         let Spread { mean, max, .. } = storage.rows;
@@ -129,6 +130,23 @@ impl Report {
             })
         });
         table(f, &["Latency", "", "due", "failed", "retried", "p50 ms", "p99 ms", "max ms"], rows)
+    }
+
+    fn outages(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let rows = self.outages.iter().map(|outage| {
+            let all = || outage.elsewhere.0.values();
+            vec![
+                outage.name.into(),
+                outage.victims.to_string(),
+                all().map(|it| it.due).sum::<usize>().to_string(),
+                all().map(|it| it.failed).sum::<usize>().to_string(),
+                millis(outage.longest_wait_ms),
+                outage.within_limits_after_s.map_or("never".into(), |it| it.to_string()),
+            ]
+        });
+        let heads =
+            ["Outage", "nodes", "requests elsewhere", "failed", "max ms", "limits hold after, s"];
+        table(f, &heads, rows)
     }
 
     fn answers(&self, f: &mut Formatter<'_>) -> fmt::Result {

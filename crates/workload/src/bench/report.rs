@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::check::Findings;
 use super::latency::Latencies;
+use super::outages::Outage;
 use super::query::Kind;
 use super::target::Storage;
 use super::usage::Usage;
@@ -20,6 +21,7 @@ pub struct Report {
     pub history: History,
     pub first_askings: Vec<ColdQuery>,
     pub phases: Vec<Measured>,
+    pub outages: Vec<Outage>,
     pub storage: Storage,
     pub check: Findings,
     pub check_seconds: f64,
@@ -146,6 +148,7 @@ impl Report {
         for ColdQuery { kind, failure, .. } in &self.first_askings {
             objections.extend(failure.iter().map(|why| format!("{kind:?} first asked: {why}")));
         }
+        objections.extend(self.outages.iter().flat_map(|outage| outage.misses.clone()));
         let shape = |size: Size| (size.nodes, size.regions);
         if !self.options.is_standard_load() || shape(self.size) != shape(self.options.scale.size())
         {

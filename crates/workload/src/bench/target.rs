@@ -21,7 +21,8 @@ pub struct Target {
     pub node_count: usize,
     /// Empty for a cluster elsewhere.
     local_nodes: Vec<Node>,
-    _started: Option<LocalCluster>,
+    /// Present if the run has started it.
+    pub started: Option<LocalCluster>,
     /// Present if the sites are to seem far apart.
     _relays: Option<Relays>,
 }
@@ -50,7 +51,7 @@ impl Target {
                 probe,
                 node_count,
                 local_nodes: Vec::new(),
-                _started: None,
+                started: None,
                 _relays: None,
             });
         }
@@ -74,7 +75,7 @@ impl Target {
             probe: Probe::new(&nodes.iter().map(Node::client).collect::<Vec<_>>(), Some(kernel)),
             node_count: nodes.len(),
             local_nodes: nodes,
-            _started: started,
+            started,
             _relays: None,
         })
     }

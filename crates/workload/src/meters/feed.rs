@@ -40,6 +40,9 @@ pub struct Sent {
     pub ended: Instant,
     /// How many attempts failed before it.
     pub retries: u32,
+    /// See [`tallyfold_client::Tried::first_port`].
+    #[serde(skip)]
+    pub first_port: Option<u16>,
     /// What the cluster said when it was sent again on purpose.
     pub again: Option<Result<Receipt, Failure>>,
 }
@@ -222,7 +225,8 @@ impl Feed {
         let first = put().await;
         let (ended, outcome) = (Instant::now(), first.outcome.inspect(acknowledged));
         let again = if twice && outcome.is_ok() { Some(put().await.outcome) } else { None };
-        Sent { batch, replaces, corrections, rows, outcome, ended, retries: first.retries, again }
+        let (retries, first_port) = (first.retries, first.first_port);
+        Sent { batch, replaces, corrections, rows, outcome, ended, retries, first_port, again }
     }
 }
 

@@ -41,6 +41,7 @@ impl Run {
                 outcome,
                 ended,
                 retries: 0,
+                first_port: None,
                 again: None,
             });
             listed.push(Listed {

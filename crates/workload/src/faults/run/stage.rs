@@ -8,10 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
-use nix::{
-    sys::signal::{Signal, kill},
-    unistd::Pid,
-};
+use nix::sys::signal::Signal;
 use serde_json::Value;
 use tallyfold_client::{Client, Status};
 use tokio::{
@@ -67,12 +64,7 @@ impl Stage {
     }
 
     pub fn signal(&self, nodes: &[usize], signal: Signal) -> Result<()> {
-        for &number in nodes {
-            let node = self.node(number)?;
-            let sent = kill(Pid::from_raw(node.pid.try_into()?), signal);
-            sent.with_context(|| format!("{} died by itself", node.id))?;
-        }
-        Ok(())
+        nodes.iter().try_for_each(|&number| self.node(number)?.signal(signal))
     }
 
     /// Kills all at once, and returns when they are gone.
