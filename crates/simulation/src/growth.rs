@@ -13,6 +13,7 @@ use tokio::time::sleep;
 
 use crate::{
     audit, scene,
+    storm::wait_for,
     world::{SITES, World},
 };
 
@@ -67,13 +68,6 @@ async fn strike(world: &World) {
         false => victims.iter().for_each(|&node| world.crash(node, MemoryMachine::power_loss)),
     }
     sleep(Duration::from_millis(world.draw(5000))).await;
-}
-
-/// Waits until a test passes, or for some seconds.
-async fn wait_for(test: impl Fn() -> bool) {
-    for _ in (0..1200).take_while(|_| !test()) {
-        sleep(Duration::from_millis(5)).await;
-    }
 }
 
 fn is_any_full(world: &World) -> bool {

@@ -22,6 +22,7 @@
 //! - [`edits`] adds to those, from seed 40,000,000 on, `UPDATE`, `MERGE` and `ALTER TABLE` on a keyed table that expires,
 //!   and from seed 41,000,000 on a large `UPDATE` whose keys are being corrected.
 //! - [`growth`] is the trouble from seed 50,000,000 on: disks fill, workers join, and keys change hands amid faults.
+//! - [`refills`] is the trouble from seed 62,000,000 on: lists of superseded rows are shipped amid faults.
 //! - [`fading`] adds, in every other seed, a table whose batches expire within seconds.
 //!
 //! `cargo simulate 0 --count 10000` runs many seeds, and `cargo simulate 812 --log debug` looks
@@ -43,6 +44,7 @@ mod lasting;
 mod mixing;
 mod outages;
 mod reconfiguration;
+mod refills;
 mod regions;
 mod scene;
 mod sealing;
@@ -219,6 +221,11 @@ mod tests {
     #[test]
     fn keys_leave_full_disks_in_a_few_seeds() {
         all_pass(growth::FIRST_SEED + 1..growth::FIRST_SEED + 3);
+    }
+
+    #[test]
+    fn marks_are_shipped_in_a_few_seeds() {
+        all_pass(refills::FIRST_SEED + 1..refills::FIRST_SEED + 3);
     }
 
     #[test]

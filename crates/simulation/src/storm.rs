@@ -197,3 +197,10 @@ pub async fn lose_power_within(world: &World, victim: NodeId, steps: u64) {
     }
     world.crash(victim, MemoryMachine::power_loss);
 }
+
+/// Waits until a test passes, or for some seconds.
+pub async fn wait_for(test: impl Fn() -> bool) {
+    for _ in (0..1200).take_while(|_| !test()) {
+        sleep(Duration::from_millis(5)).await;
+    }
+}

@@ -14,7 +14,7 @@ use crate::{
     forgetting, growth,
     keyed::{self, Keyed},
     lasting::{self, Lasting},
-    mixing, outages, reconfiguration, regions, scene, sealing, stalls, storm,
+    mixing, outages, reconfiguration, refills, regions, scene, sealing, stalls, storm,
     tailing::{self, Tailing},
     world::World,
 };
@@ -44,6 +44,7 @@ enum Plot {
     Stalls,
     Regions,
     Growth,
+    Refills,
 }
 
 /// What the clients saw, and whether the cluster came out of it whole.
@@ -55,6 +56,8 @@ pub async fn tell(seed: u64) -> Result<(History, Result<()>)> {
     let load = Load::start(world.clone(), seed, pace).await?.with_transactions().await?;
     let plot = match seed {
         regions::FIRST_SEED..lasting::FIRST_SEED => Regions,
+        refills::FIRST_SEED.. if seed % 5 == 4 => Storm,
+        refills::FIRST_SEED.. => Refills,
         growth::FIRST_SEED.. => Growth,
         keyed::FIRST_SEED.. => [
             Storm,
@@ -142,6 +145,7 @@ async fn trouble(world: &World, load: &Load<World>, plot: Plot, is_unruly: bool)
         Plot::Sealing => return sealing::play(world, load).await,
         Plot::Stalls => return stalls::play(world, load).await,
         Plot::Growth => return growth::play(world, load).await,
+        Plot::Refills => return refills::play(world, load).await,
         Plot::Regions => return regions::play(world, load).await,
         _ => {}
     }

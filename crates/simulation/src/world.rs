@@ -17,7 +17,7 @@ use tallyfold_node::{Config, Node};
 use tallyfold_query::{RoundsConfig, ScanConfig, SummaryConfig};
 use tokio::time::sleep;
 
-use crate::{lasting, regions, tailing};
+use crate::{lasting, refills, regions, tailing};
 
 /// As many as there are gateways: node `i` lies in site `i % SITES`, and the first of each is one.
 /// With several regions, each has so many sites.
@@ -46,6 +46,8 @@ struct State {
     is_cramped: bool,
     /// Whether all but the smallest results are spilled and shuffled.
     is_sliced: bool,
+    /// Whether a few rows fill a block, and a few marks a page.
+    has_tiny_pages: bool,
     /// So few that every seed seals, and most do so twice a second.
     epoch_batches: u64,
     erase_within: Duration,
@@ -117,6 +119,7 @@ impl World {
             regions,
             is_cramped,
             is_sliced,
+            has_tiny_pages: seed >= refills::FIRST_SEED,
             epoch_batches: [1, 2, 4, 8, 24][(seed % 5) as usize],
             erase_within: Duration::from_secs([1, 3, 3, 6, 6, 12, 3600][(seed % 7) as usize]),
             slots: BTreeMap::new(),
@@ -214,6 +217,9 @@ impl World {
             config.query.rounds = RoundsConfig::EAGER;
             config.query.scans = ScanConfig::EAGER;
             config.query.summaries = SummaryConfig::EAGER;
+        }
+        if state.has_tiny_pages {
+            (config.store.block_rows, config.store.masks_budget_bytes) = (200, 8 << 10);
         }
         if state.is_sliced {
             (config.query.gather_bytes, config.query.slice_bytes) = (4000, 8000);

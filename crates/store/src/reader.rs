@@ -9,6 +9,7 @@ use tallyfold_model::{
     Code, Entry, Error, Generation, KeySet, Result, RetentionWatermark, ShardChange, Snapshot,
     Span, TimeSpan, ZoneMap,
 };
+use tokio::time::Instant;
 
 use crate::{
     blobs::Blobs,
@@ -55,6 +56,8 @@ pub struct ShardReader {
     /// See [`Selection::erased`].
     erased: Snapshot,
     pin: Option<Arc<Pin>>,
+    /// When a query began to wait for the resolver, or else got this reader.
+    asked: Option<Instant>,
 }
 
 impl ShardReader {
@@ -79,7 +82,17 @@ impl ShardReader {
             erasing: shard_state.removals.erasing(),
             erased: Snapshot::EMPTY,
             pin: None,
+            asked: None,
         }
+    }
+
+    pub(crate) fn asked_for_at(self, asked: Instant) -> Self {
+        Self { asked: Some(asked), ..self }
+    }
+
+    /// Says that the dashboard or the lookup that has asked for it is answered. See [`crate::Effort`].
+    pub fn note_answered(&self) {
+        self.asked.inspect(|&asked| self.shard.folder.superseded.effort.lock().note_read(asked));
     }
 
     /// Lets it read a snapshot from before an erasure, without the erased rows, if the asker has found

@@ -158,8 +158,24 @@ impl SeriesKeys {
 pub struct Cursor {
     next: Number,
     left: Number,
-    /// A new series joins the cohort of the one before it.
+    /// A new series joins the cohort of the one before it in its batch.
     cohort: Option<Cohort>,
+    /// The place of that batch in its block, and the same cohort for each of the others.
+    batch: usize,
+    cohorts: Vec<Option<Cohort>>,
+}
+
+impl Cursor {
+    /// Says which of a block's batches has the newest row of the next series. If all the series of a block made
+    /// one cohort, each key would be looked for in the batches of every producer.
+    #[inline]
+    pub fn turn_to(&mut self, batch: usize) {
+        if batch != self.batch {
+            self.cohorts.resize(self.cohorts.len().max(batch.max(self.batch) + 1), None);
+            self.cohorts[self.batch] = self.cohort;
+            (self.batch, self.cohort) = (batch, self.cohorts[batch]);
+        }
+    }
 }
 
 pub struct SeriesTable {
@@ -374,6 +390,17 @@ mod tests {
             assert!(table.bytes() <= 2000);
         }
         assert!((0..1000).all(|series| shown(table, 0, series, &[series as i64]) != [First]));
+    }
+
+    #[test]
+    fn the_series_of_a_block_make_one_cohort_for_each_batch() {
+        let (table, cursor) =
+            (&mut SeriesTable::new(Allowance::new(usize::MAX)), &mut Cursor::default());
+        for (series, batch) in (0i128..).zip([2, 0, 2, 1, 0]) {
+            cursor.turn_to(batch);
+            table.prove(cursor, series.into(), 0);
+        }
+        assert_eq!(table.cohorts, [0, 1, 0, 3, 1]);
     }
 
     #[test]

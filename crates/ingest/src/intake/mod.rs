@@ -10,6 +10,7 @@
 //! verdict (no such table, a bad row, a duplicate) might be about a table that has since been made
 //! anew, so it is given only after a look at the newest snapshot.
 
+mod bulk;
 mod delta;
 mod floor;
 mod hint;

@@ -280,6 +280,9 @@ impl Shared {
             Some(permit) => permit.copy(parcel, Box::pin(copier.copy())).await?,
             None => copier.copy().await?,
         };
+        if let Some(permit) = &mut permit {
+            self.await_turns(&copies.parts, permit).await?;
+        }
         if permit.as_ref().is_some_and(Permit::is_awaited) {
             departure.hurry();
         }

@@ -144,7 +144,10 @@ impl Replica {
         digest: Digest,
         copy: &[u8],
     ) -> Result<()> {
-        if !self.follower.catalog().tables.get(&shard.table).is_some_and(|it| it.is_keyed()) {
+        let is_keyed =
+            self.follower.catalog().tables.get(&shard.table).is_some_and(|it| it.is_keyed());
+        // Readers ask the peer, which slows the writers if it must.
+        if !is_keyed || self.is_behind_a_peer(shard) {
             return Ok(());
         }
         let (began, rows) = (Instant::now(), BatchRows::of(copy).count()? as u32);

@@ -10,6 +10,8 @@ mod comparison;
 mod deltas;
 mod disk;
 mod follow;
+mod marks;
+pub(crate) mod pacing;
 mod peers;
 mod quarantine;
 mod released;
@@ -26,7 +28,7 @@ mod summaries;
 mod throttle;
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, atomic::AtomicBool},
     time::Duration,
 };
@@ -64,6 +66,8 @@ pub struct Replica {
     arriving: Mutex<BTreeSet<Attempt>>,
     /// The shards for which a repair task is running.
     repairing: Mutex<BTreeSet<Shard>>,
+    /// The shards that have fallen behind with their corrections, and whether a peer is known to be far ahead.
+    behind: Mutex<BTreeMap<Shard, bool>>,
     /// The shards that are taking their entries from manifests.
     replaying: Mutex<BTreeSet<Shard>>,
     /// The shards that this node no longer holds, and is about to delete.
@@ -72,6 +76,7 @@ pub struct Replica {
     shipments: Semaphore,
     throttle: Throttle,
     backpressure: Backpressure,
+    paces: pacing::Paces,
     /// See [`Config::most_lacking_batches`].
     most_lacking_batches: usize,
     /// Tells the feed to go back for a shard whose entries it has been passing over.
@@ -131,12 +136,14 @@ impl Replica {
             compiler,
             arriving: Mutex::default(),
             repairing: Mutex::default(),
+            behind: Mutex::default(),
             replaying: Mutex::default(),
             releasing: Mutex::default(),
             repair_pages: Semaphore::new(repair::PAGES_AT_ONCE),
             shipments: Semaphore::new(shipping::FILES_AT_ONCE),
             throttle: Throttle::new(config.repair_bytes_per_second),
             backpressure: Backpressure::default(),
+            paces: pacing::Paces::default(),
             most_lacking_batches: config.most_lacking_batches,
             feed_must_rewind: Notify::new(),
             disk: DiskHealth::start(&host),
@@ -151,6 +158,7 @@ impl Replica {
         replica.serve_remains();
         replica.serve_quarantined();
         replica.serve_summaries();
+        replica.serve_marks();
         host.spawn(replica.clone().keep_following());
         host.spawn(replica.clone().announce_start());
         host.spawn(replica.clone().repair_damage());

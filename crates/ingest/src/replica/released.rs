@@ -68,5 +68,6 @@ impl Replica {
         self.store.remove(shard);
         self.dictionaries.remove(shard);
         self.backpressure.forget(shard);
+        self.paces.forget(shard);
     }
 }

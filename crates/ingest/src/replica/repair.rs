@@ -41,7 +41,15 @@ impl Replica {
             if self.needs_repair(shard).is_some() && self.repairing.lock().insert(shard) {
                 self.host.spawn(self.clone().repair(shard));
             }
+            self.start_shipping_marks(shard);
         }
+    }
+
+    /// A shard's other holders, the nearest first.
+    pub(super) fn peers(&self, shard: Shard) -> Vec<NodeId> {
+        let mut holders = copies::holders(&self.net, &self.view.borrow().layout, shard);
+        holders.retain(|&holder| holder != self.net.me());
+        holders
     }
 
     /// The shard's table, if it lacks batches or has had wrong ones. A former replica goes on fetching until it is released,
@@ -167,10 +175,7 @@ impl Sweep<'_> {
     }
 
     pub(super) fn peers(&self) -> Vec<NodeId> {
-        let Replica { net, view, .. } = self.replica;
-        let mut holders = copies::holders(net, &view.borrow().layout, self.shard);
-        holders.retain(|&holder| holder != net.me());
-        holders
+        self.replica.peers(self.shard)
     }
 
     /// The next lacking batches, apart from those whose copies are on their way to the disk.

@@ -12,7 +12,7 @@ use tallyfold_model::{
 use tallyfold_store::{BatchCopy, CopyHash};
 use tokio::time::timeout;
 
-use super::{Replica, View, resent::FindRivals};
+use super::{Replica, View, pacing::AwaitTurn, resent::FindRivals};
 use crate::{
     Relay, budget,
     controller::{
@@ -65,6 +65,9 @@ impl Replica {
         self.net.serve(move |_, take: TakeInventory| replica.clone().inventory(take));
         self.net.serve_with(self.clone(), |replica, _, AskForecast| {
             std::future::ready(Ok(replica.forecast()))
+        });
+        self.net.serve_with(self.clone(), |replica, _, ask: AwaitTurn| async move {
+            Ok(replica.give_turn(ask).await)
         });
         self.serve_absent_keys();
         taken::serve(&self.net, &self.store);

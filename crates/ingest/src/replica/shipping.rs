@@ -70,6 +70,20 @@ impl Replica {
             async move { Ok(store.read_chunk(shard, id, range).await) }
         });
     }
+
+    /// Waits until a shard knows its entries through a snapshot, or the feed brings it no more.
+    pub(super) async fn await_entries(&self, shard: Shard, through: Snapshot) {
+        let mut views = self.view.subscribe();
+        let mut cursor = self.store.cursor(shard);
+        while cursor < through && !self.is_backlogged(shard) {
+            self.hasten_feed(shard, through);
+            let advanced = views.wait_for(|_| self.store.cursor(shard) != cursor);
+            if timeout(FEED_PATIENCE, advanced).await.is_err() {
+                return;
+            }
+            cursor = self.store.cursor(shard);
+        }
+    }
 }
 
 impl Sweep<'_> {
@@ -111,28 +125,13 @@ impl Sweep<'_> {
             if tried.contains(&offer.id) {
                 continue;
             }
-            self.await_entries(offer.id.span.through).await;
+            self.replica.await_entries(shard, offer.id.span.through).await;
             if store.is_worth_shipping(shard, &offer) {
                 tried.insert(offer.id);
                 return Ok(Some((offer.id, erasure)));
             }
         }
         Ok(None)
-    }
-
-    /// Waits until the shard knows its entries through a snapshot, or the feed brings it no more.
-    async fn await_entries(&self, through: Snapshot) {
-        let Self { replica, shard, .. } = *self;
-        let mut views = replica.view.subscribe();
-        let mut cursor = replica.store.cursor(shard);
-        while cursor < through && !replica.is_backlogged(shard) {
-            replica.hasten_feed(shard, through);
-            let advanced = views.wait_for(|_| replica.store.cursor(shard) != cursor);
-            if timeout(FEED_PATIENCE, advanced).await.is_err() {
-                return;
-            }
-            cursor = replica.store.cursor(shard);
-        }
     }
 
     async fn ship(&self, holder: NodeId, id: SegmentId, erasure: Erasure) -> Result<()> {

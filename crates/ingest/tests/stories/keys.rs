@@ -5,6 +5,7 @@ mod beats;
 mod growth;
 mod homes;
 mod look_ups;
+mod marks;
 mod own_keys;
 
 use std::{

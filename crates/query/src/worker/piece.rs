@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tallyfold_host::{Class, Turn};
 use tallyfold_model::{Code, Error, Result, Shard, Snapshot, Span};
 use tallyfold_sql::SmallSide;
 use tallyfold_store::{Morsels, ShardReader};
@@ -63,6 +64,9 @@ impl Folding<'_> {
             Target::Rows(wanted) => self.rows(wanted).await?,
             Target::Stream(_) => return Err(Error::corrupt("a stream cannot be folded")),
         };
+        if Turn::current().class <= Class::Lookup {
+            self.reader.note_answered();
+        }
         let notes = (!self.notes.is_empty()).then_some((self.shard.partition, self.notes));
         Ok(Folded {
             notes: notes.into_iter().collect(),

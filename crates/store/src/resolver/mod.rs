@@ -33,10 +33,10 @@ mod sorted;
 mod step;
 mod sweep;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use tallyfold_model::{Error, Result, RetentionWatermark, Snapshot, Span};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 pub(crate) use self::rows::{Stop, each_block, stops_of};
 pub use self::{
@@ -56,6 +56,7 @@ use crate::{
     key::{Key, KeyColumns},
     shard::LocalShard,
     shard_state::Rivals,
+    shipping::marks::has_fallen_behind,
     superseded::Progress,
 };
 
@@ -63,6 +64,8 @@ use crate::{
 const UNSAVED_BLOCKS: usize = 16;
 /// A row that had to be searched for counts as so many.
 const ROWS_PER_SEARCH: usize = 256;
+/// A step cannot be interrupted, so a resolver that is far behind first leaves this long for a peer's list to be found.
+const HEAD_START: Duration = Duration::from_millis(300);
 
 struct Resolver {
     shard: Arc<LocalShard>,
@@ -77,6 +80,8 @@ struct Resolver {
     swept: Option<RetentionWatermark>,
     must_save: bool,
     has_stepped: bool,
+    /// Whether any step has been due for the present list.
+    has_begun: bool,
 }
 
 /// What a resolver does next.
@@ -107,8 +112,14 @@ pub async fn keep_resolved(shard: &Arc<LocalShard>) {
     let watchdog = folder.watchdog("corrections of {table} are not worked in");
     while !folder.removed.is_cancelled() {
         let (advanced, wanted) = (folder.advanced.notified(), folder.superseded.wanted.notified());
+        let mut turn = folder.superseded.turn.lock().await;
+        if std::mem::take(&mut turn.is_replaced) {
+            resolver.forget_rows();
+            resolver.must_save = true;
+        }
         resolver.note_lag();
         let Some(chore) = resolver.next_chore() else {
+            drop(turn);
             watchdog.note(None);
             let news = async {
                 tokio::select! {
@@ -121,11 +132,20 @@ pub async fn keep_resolved(shard: &Arc<LocalShard>) {
             continue;
         };
         let is_step = matches!(chore, Chore::Step(..));
+        if is_step && !std::mem::replace(&mut resolver.has_begun, true) && has_fallen_behind(folder)
+        {
+            drop(turn);
+            folder.context.damage_found.notify_one();
+            sleep(HEAD_START).await;
+            continue;
+        }
         let outcome;
         let work = move |_: &Arc<LocalShard>| {
             (Error::instead_of_panic(|| resolver.carry_out(chore)), resolver)
         };
         (outcome, resolver) = shard.io(work).await;
+        turn.is_amid_step = resolver.unfinished.is_some();
+        drop(turn);
         watchdog.note(outcome.as_ref().err().map(Error::for_log));
         failures = if outcome.is_ok() { 0 } else { failures + 1 };
         // An expiry or an erasure may overtake a chore, which is then simply done again.
@@ -144,6 +164,8 @@ pub async fn keep_resolved(shard: &Arc<LocalShard>) {
             false => drop(timeout(REST, folder.superseded.wanted.notified()).await),
         }
     }
+    // A page that is still being shipped would make the deleted folder again.
+    drop(folder.superseded.turn.lock().await);
 }
 
 impl Resolver {
@@ -161,14 +183,25 @@ impl Resolver {
             swept,
             must_save,
             has_stepped,
+            has_begun: false,
         }
+    }
+
+    /// For a list that has taken the place of the one that it was working on.
+    fn forget_rows(&mut self) {
+        self.stepper = Stepper::new(&self.shard.folder);
+        self.shard.folder.series.write().forget_times();
+        (self.unfinished, self.sweep, self.swept) = (None, None, None);
+        self.has_begun = false;
     }
 
     fn note_lag(&self) {
         let folder = &self.shard.folder;
         let state = folder.shard_state.lock();
         let after = folder.resolved(&state).map_or(Snapshot::EMPTY, |progress| progress.through);
-        folder.superseded.lag.lock().note(Span { after, through: state.followed() });
+        let mut lag = folder.superseded.lag.lock();
+        lag.note(Span { after, through: state.followed() });
+        lag.has_caught_up |= state.is_fed && state.cursor() <= after;
     }
 
     fn next_chore(&mut self) -> Option<Chore> {
@@ -247,14 +280,14 @@ impl Resolver {
             }
             Chore::BeginAgain(progress) => {
                 list.begin_again(progress);
-                self.stepper = Stepper::new(folder);
-                folder.series.write().forget_times();
-                (self.unfinished, self.sweep) = (None, None);
+                self.forget_rows();
             }
             Chore::Step(span, removed) => {
                 self.unfinished = Some(span);
                 list.advance(|progress| progress.exact_from = progress.exact_from.max(erasing));
+                let (began, rows_before) = (Instant::now(), self.stepper.unsaved_rows);
                 self.stepper.step(&rows(span.through.max(erasing))?, span, &removed)?;
+                list.effort.lock().note_step(self.stepper.unsaved_rows - rows_before, began);
                 list.advance(|progress| progress.through = progress.through.max(span.through));
                 self.unfinished = None;
             }
@@ -262,7 +295,11 @@ impl Resolver {
                 let (begun, sightings) = (self.proof.take(), &mut self.stepper.sightings);
                 self.proof = Proof::advance(begun, (&rows(erasing)?, resolved), sightings);
             }
-            Chore::Foresee(resolved, keys) => self.stepper.foresee(&rows(resolved)?, keys)?,
+            Chore::Foresee(resolved, keys) => {
+                let began = Instant::now();
+                self.stepper.foresee(&rows(resolved)?, keys)?;
+                list.effort.lock().note_step(0, began);
+            }
             Chore::Sweep => {
                 let rows = rows(erasing)?;
                 let search = self.stepper.search(&rows);
@@ -283,7 +320,7 @@ impl Resolver {
                 list.save()?;
             }
         }
-        folder.advanced.notify_waiters();
+        self.shard.folder.advanced.notify_waiters();
         Ok(())
     }
 }

@@ -4,7 +4,7 @@
 //! only a home does. The series that still report have rows among the newest, so only those are read. A series
 //! that is missed costs its writer a question to the ledger.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use arrow::{array::ArrayRef, buffer::BooleanBuffer};
 use tallyfold_model::{KeySet, Result, Snapshot, Span};
@@ -114,7 +114,7 @@ pub async fn has_series(folder: &Folder, series_key: &[ArrayRef], rows: usize) -
             Some(losses) => folder.series.read().are_proven(&series, (losses, watermark)).collect(),
             None => BooleanBuffer::new_unset(rows),
         };
-        if found.count_set_bits() == rows {
+        if found.count_set_bits() == rows || folder.superseded.is_incoming.load(Relaxed) {
             return found;
         } else if is_complete {
             // Rows that have gathered may prove more for the next batch.

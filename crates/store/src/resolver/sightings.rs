@@ -88,8 +88,10 @@ impl Sightings {
     ) -> Result<()> {
         let mut cursor = Cursor::default();
         for runs in Runs::all_of(&mut tile, columns, None)? {
-            let mut table = self.table.write();
+            let (mut table, mut end) = (self.table.write(), 0);
             for (series, times) in runs.each() {
+                end += times.len();
+                cursor.turn_to(runs.batch_before(end));
                 times.iter().max().into_iter().for_each(|&it| table.prove(&mut cursor, series, it));
             }
         }
@@ -116,6 +118,7 @@ impl Sightings {
             while let Some(&series) = runs.series.get(run) {
                 let times = &runs.times[row..][..runs.length(run)];
                 let mut may_pass = runs.lengths.is_none() && of_row.len() == 1;
+                cursor.turn_to(runs.batch_before(row + times.len()));
                 let terms = (&mut cursor, floor, are_unerased);
                 table.show(terms, (series, times), |time, standing, cohort| {
                     let (key, is_suspect) = (Key { time, series }, standing != Standing::First);
@@ -278,6 +281,11 @@ impl Runs {
         let times = if self.lengths.is_none() { &self.times[..] } else { &[] };
         let rows = times.array_windows().enumerate().filter(|(_, [last, own])| own != last);
         rows.map(|(before, _)| self.series[before + 1])
+    }
+
+    /// The place of the batch that has the last of so many rows.
+    fn batch_before(&self, end: usize) -> usize {
+        self.batches[end.clamp(1, self.batches.len()) - 1] as usize
     }
 
     /// Each run's series and times.

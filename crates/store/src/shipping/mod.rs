@@ -6,14 +6,16 @@
 //!
 //! Replicas flush and compact independently, so a file may end in the middle of one of the
 //! receiver's own segments. Such a file is not installed but [unpacked](Unpacker) into copies, and so
-//! is one that fails a check.
+//! is one that fails a check. A keyed shard's [marks] follow its segments.
 
 mod incoming;
+pub mod marks;
 mod offer;
 mod unpacker;
 
 pub use self::{
     incoming::{Arrival, Incoming},
+    marks::IncomingMarks,
     offer::{Offer, SegmentId},
     unpacker::{Flaw, Unpacker},
 };

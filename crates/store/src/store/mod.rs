@@ -3,6 +3,7 @@
 mod comparison;
 mod erasure;
 mod feed;
+mod marks;
 mod reads;
 mod repair;
 

@@ -7,8 +7,11 @@ use tallyfold_model::{
     Attempt, Entry, Error, Result, RetentionWatermark, Shard, Snapshot, Span, Watermarks,
 };
 
+use tokio::time::Instant;
+
 use super::{Store, not_held};
 use crate::{
+    effort::Effort,
     folder::Folder,
     reader::ShardReader,
     resolver::has_series,
@@ -39,20 +42,21 @@ impl Store {
         batches: u64,
     ) -> Result<ShardReader> {
         let local = self.local(shard)?;
-        let folder = &local.folder;
+        let (folder, mut held_since) = (&local.folder, None);
         loop {
             let advanced = folder.advanced.notified();
             if folder.removed.is_cancelled() {
                 return Err(not_held(shard));
             }
             let is_keyed = matches!(folder.key_columns(), Ok(Some(_)));
-            let is_ready = |shard_state: &ShardState| {
+            let mut is_ready = |shard_state: &ShardState| {
                 // The asker may take a row that it is given for one that this erasure has spared.
                 let has_heard = shard_state.is_fed && shard_state.removals.erasing() >= erased;
                 let is_held = has_heard && shard_state.followed() >= through;
                 let is_ready = is_held && readable(folder, shard_state, is_keyed) >= through;
                 if is_held && !is_ready {
                     folder.expected.note_asked();
+                    held_since.get_or_insert_with(Instant::now);
                     folder.superseded.wanted.notify_one();
                 }
                 is_ready
@@ -72,7 +76,7 @@ impl Store {
                 })?;
                 let held = count_rest(&local, counted, uncounted, through, &watermarks).await?;
                 if held == batches {
-                    return Ok(reader);
+                    return Ok(reader.asked_for_at(held_since.unwrap_or_else(Instant::now)));
                 }
                 // With more, the news of an expiry is on its way. With fewer, the asker's is.
                 if held < batches {
@@ -173,6 +177,11 @@ impl Store {
     /// About how long its oldest batch that is not [resolved](Self::resolved) has been held.
     pub fn resolver_lag(&self, shard: Shard) -> Duration {
         self.folder(shard).map_or(Duration::ZERO, |folder| folder.superseded.lag.lock().get())
+    }
+
+    /// What a keyed shard's resolver and readers have spent.
+    pub fn effort(&self, shard: Shard) -> Effort {
+        self.folder(shard).map(|folder| *folder.superseded.effort.lock()).unwrap_or_default()
     }
 
     /// The newest time among a shard's committed rows.

@@ -1,20 +1,21 @@
 //! The list on disk: pages that are named by their hashes, and a manifest with all the rest.
 //!
 //! A page's file stays until a manifest no longer names it, so a crash leaves the last checkpoint whole.
-//! All that is here blocks, and only the resolver writes.
+//! All that is here blocks, and only whoever has the list's [turn](super::Turn) writes.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::SeqCst},
 };
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::{Error, Result, Shard, Snapshot};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    BatchMarks, Edition, Marks, Page, Progress, State, Superseded,
+    BatchMarks, Edition, Lag, Marks, Page, Progress, State, Superseded,
     marks::{self, bytes_of},
 };
 use crate::{
@@ -67,17 +68,42 @@ fn end_of_first_page(marks: &Marks, page_bytes: usize) -> Option<Position> {
 #[derive(Default)]
 pub struct HeldMarks(BTreeMap<(u64, Position), Option<Arc<BatchMarks>>>);
 
+/// A manifest that has been read.
+pub struct Checkpoint {
+    pub progress: Progress,
+    state: State,
+}
+
+impl Checkpoint {
+    /// The hashes of the files that it needs.
+    pub fn pages(&self) -> impl Iterator<Item = u64> {
+        self.state.pages.values().filter_map(|page| page.hash)
+    }
+}
+
 impl Superseded {
     /// Takes in the last checkpoint, if there is a sound one.
     pub fn restore(&self) -> Result<()> {
         let file = self.blobs.try_get(Blobs::MANIFEST)?;
-        if let Some(state) = file.and_then(|it| self.read_manifest(&it)) {
-            *self.state.lock() = state;
-        }
+        file.and_then(|it| self.read_manifest(&it)).into_iter().for_each(|it| self.adopt(it));
         Ok(())
     }
 
-    fn read_manifest(&self, file: &[u8]) -> Option<State> {
+    /// Makes it the list of a checkpoint, whose pages must be on the disk.
+    pub fn adopt(&self, checkpoint: Checkpoint) {
+        self.replace(checkpoint.state);
+    }
+
+    fn replace(&self, state: State) {
+        self.context.patches.forget(self.shard);
+        *self.state.lock() = state;
+        *self.lag.lock() = Lag::default();
+        // It may be far behind, and then another replica's list is looked for.
+        self.context.damage_found.notify_one();
+    }
+
+    /// It is `None` unless the file is sound, and of this shard.
+    pub fn read_manifest(&self, file: &[u8]) -> Option<Checkpoint> {
         let (bytes, _) =
             file.split_last_chunk().filter(|it| xxh3_64(it.0).to_le_bytes() == *it.1)?;
         let (Manifest { format, shard, progress, last_change, pages }, rest) =
@@ -93,26 +119,42 @@ impl Superseded {
         let recent = marks::read(&mut Reader::new(recent)).ok()?;
         let newest_in_files = pages.values().map(|page| page.newest).max().unwrap_or_default();
         let (recent_bytes, empty) = (bytes_of(&recent), State::new(&self.context, last_change));
-        let progress = Some(progress);
-        Some(State { progress, pages, recent, recent_bytes, newest_in_files, ..empty })
+        let state = State {
+            progress: Some(progress),
+            pages,
+            recent,
+            recent_bytes,
+            newest_in_files,
+            ..empty
+        };
+        Some(Checkpoint { progress, state })
     }
 
     /// Makes it an empty list. The files stay until the next checkpoint.
     pub fn begin_again(&self, progress: Progress) {
         let pages = [(last_of(Snapshot::EMPTY), Page::default())].into();
-        self.context.patches.forget(self.shard);
-        *self.state.lock() =
-            State { progress: Some(progress), pages, ..State::new(&self.context, Snapshot::EMPTY) };
+        let empty = State::new(&self.context, Snapshot::EMPTY);
+        self.replace(State { progress: Some(progress), pages, ..empty });
     }
 
     /// Writes a checkpoint, and deletes all other files. No step may be under way.
     pub fn save(&self) -> Result<()> {
-        let (progress, last_change, pages, recent) = {
-            let State { progress, pages, recent, changes, .. } = &*self.state.lock();
-            let Some(progress) = *progress else { return Ok(()) };
-            (progress, changes.last_through(progress.through), pages.clone(), recent.clone())
+        let Some(progress) = self.progress() else { return Ok(()) };
+        let hashes = Vec::from_iter(self.state.lock().pages.values().filter_map(|it| it.hash));
+        let names = BTreeSet::from_iter(hashes.into_iter().map(name_of));
+        self.blobs.put(Blobs::MANIFEST, &self.manifest(progress))?;
+        self.checkpoints.fetch_add(1, SeqCst);
+        self.blobs.retain(|name| name == Blobs::MANIFEST || names.contains(name))?;
+        *self.erased_on_disk.lock() = progress.erased;
+        Ok(())
+    }
+
+    /// The file that says that the list, as it is now, has come so far. No step may be under way.
+    pub fn manifest(&self, progress: Progress) -> Vec<u8> {
+        let (last_change, pages, recent) = {
+            let State { pages, recent, changes, .. } = &*self.state.lock();
+            (changes.last_through(progress.through), pages.clone(), recent.clone())
         };
-        let names = BTreeSet::from_iter(pages.values().filter_map(|it| it.hash).map(name_of));
         let (whole, split): (Vec<_>, Vec<_>) =
             pages.into_iter().partition(|(after, _)| *after == last_of(after.0));
         let format = if split.is_empty() { FORMAT } else { FORMAT_WITH_SPLIT_SNAPSHOTS };
@@ -127,17 +169,30 @@ impl Superseded {
         marks::write(&recent, &mut out);
         let mut bytes = out.into_bytes();
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
-        self.blobs.put(Blobs::MANIFEST, &bytes)?;
-        self.blobs.retain(|name| name == Blobs::MANIFEST || names.contains(name))?;
-        *self.erased_on_disk.lock() = progress.erased;
-        Ok(())
+        bytes
+    }
+
+    /// Says that pages are about to arrive which are [erased](Progress::erased) only so far.
+    pub fn expect_pages(&self, erased: Snapshot) {
+        let on_disk = &mut *self.erased_on_disk.lock();
+        *on_disk = erased.min(*on_disk);
+    }
+
+    /// Stores the file of a page, which the next checkpoint deletes unless it names it.
+    pub fn store_page(&self, bytes: &[u8]) -> Result<u64> {
+        let hash = xxh3_64(bytes);
+        self.blobs.put(&name_of(hash), bytes).map(|()| hash)
+    }
+
+    /// The file of a page, if there is a sound one.
+    pub fn read_page(&self, hash: u64) -> Result<Option<Bytes>> {
+        Ok(self.blobs.try_get(&name_of(hash))?.filter(|bytes| xxh3_64(bytes) == hash))
     }
 
     pub(super) fn load_page(&self, hash: u64) -> Result<Arc<Marks>> {
         self.context.cache.get_or_make((self.shard, Subject::Page(hash)), || {
-            let bytes = self.blobs.try_get(&name_of(hash))?.filter(|bytes| xxh3_64(bytes) == hash);
-            let bytes = bytes.ok_or_else(|| Error::corrupt("a page of marks is damaged"))?;
-            let marks = marks::read(&mut Reader::new(&bytes))?;
+            let missing = || Error::corrupt(format!("page {} is damaged or gone", name_of(hash)));
+            let marks = marks::read(&mut Reader::new(&self.read_page(hash)?.ok_or_else(missing)?))?;
             if end_of_first_page(&marks, 2 * self.page_bytes()).is_some() {
                 *self.oversized.lock() = Some(hash);
                 self.wanted.notify_one();
@@ -270,9 +325,7 @@ impl Superseded {
     fn write_page(&self, marks: &Marks) -> Result<Page> {
         let mut out = Writer::for_scans();
         marks::write(marks, &mut out);
-        let bytes = out.into_bytes();
-        let hash = xxh3_64(&bytes);
-        self.blobs.put(&name_of(hash), &bytes)?;
+        let hash = self.store_page(&out.into_bytes())?;
         let mut page = Page { hash: Some(hash), ..Page::default() };
         marks.values().for_each(|batch| page.include(batch));
         Ok(page)

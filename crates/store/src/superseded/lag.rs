@@ -7,7 +7,11 @@ use tokio::time::Instant;
 
 /// It remembers one moment's backlog at a time, so it may overstate the lag by the time that one takes.
 #[derive(Default)]
-pub struct Lag(Option<Backlog>);
+pub struct Lag {
+    backlog: Option<Backlog>,
+    /// Whether the list has ever covered all that the ledger was known to have.
+    pub has_caught_up: bool,
+}
 
 struct Backlog {
     /// All that was held before this moment has been resolved.
@@ -20,16 +24,16 @@ impl Lag {
     /// Takes in what is held and not yet resolved.
     pub fn note(&mut self, unresolved: Span) {
         let now = Instant::now();
-        let since = match &self.0 {
+        let since = match &self.backlog {
             _ if unresolved.is_empty() => None,
             Some(backlog) if unresolved.after < backlog.next.1 => return,
             Some(backlog) => Some(backlog.next.0),
             None => Some(now),
         };
-        self.0 = since.map(|since| Backlog { since, next: (now, unresolved.through) });
+        self.backlog = since.map(|since| Backlog { since, next: (now, unresolved.through) });
     }
 
     pub fn get(&self) -> Duration {
-        self.0.as_ref().map_or(Duration::ZERO, |backlog| backlog.since.elapsed())
+        self.backlog.as_ref().map_or(Duration::ZERO, |backlog| backlog.since.elapsed())
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! A [`Mark`] names a row by its batch and its key, so it holds wherever that batch lies: in the log, in
 //! any segment, fetched again or trimmed. Rows without a mark count, so a shard that is never corrected
-//! has an empty list. Scans read it, and only the [resolver](crate::resolver) changes it.
+//! has an empty list. Scans read it, and the [resolver](crate::resolver) changes it, unless another replica's
+//! is [shipped](crate::shipping::IncomingMarks) to take its place.
 //!
 //! ```text
 //! snapshots of the batches  0 ─────────────────────────────────────────▶
@@ -21,7 +22,10 @@ mod marks;
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, atomic::AtomicU64},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+    },
 };
 
 use arrow::array::RecordBatch;
@@ -35,13 +39,14 @@ use tokio::sync::Notify;
 use self::{changes::Changes, lag::Lag};
 pub use self::{
     changes::{Change, Changed, Sign},
-    files::{FOLDER, HeldMarks},
+    files::{Checkpoint, FOLDER, HeldMarks},
     marks::{BatchMarks, Mark, Marks, Repeat},
 };
 use crate::{
     batch::{BatchRange, Position, last_of, positions},
     blobs::Blobs,
     context::StoreContext,
+    effort::Effort,
     key::Key,
 };
 
@@ -146,6 +151,15 @@ impl State {
     }
 }
 
+/// What one writer of a list tells the next.
+#[derive(Default)]
+pub struct Turn {
+    /// A step has failed, and may have left marks that are beyond the progress.
+    pub is_amid_step: bool,
+    /// The list is another replica's now, so the resolver has not seen the rows that it covers.
+    pub is_replaced: bool,
+}
+
 pub struct Superseded {
     context: Arc<StoreContext>,
     shard: Shard,
@@ -161,6 +175,13 @@ pub struct Superseded {
     /// The rows that have been committed since it was last idle.
     pub gathered_rows: AtomicU64,
     pub lag: Mutex<Lag>,
+    pub effort: Mutex<Effort>,
+    /// How many checkpoints have begun to delete files.
+    checkpoints: AtomicU64,
+    /// Held by the resolver through each chore, and by whoever offers the list or replaces it.
+    pub turn: Arc<tokio::sync::Mutex<Turn>>,
+    /// Whether the resolver is paused, because another replica's list is on its way.
+    pub is_incoming: AtomicBool,
 }
 
 impl Superseded {
@@ -168,7 +189,21 @@ impl Superseded {
         let blobs = Blobs::new(context.host.clone(), format!("{shard_path}/{FOLDER}"));
         let state = Mutex::new(State::new(&context, Snapshot::EMPTY));
         let (erased_on_disk, oversized, wanted, gathered_rows, lag) = Default::default();
-        Self { context, shard, blobs, state, erased_on_disk, oversized, wanted, gathered_rows, lag }
+        Self {
+            context,
+            shard,
+            blobs,
+            state,
+            erased_on_disk,
+            oversized,
+            wanted,
+            gathered_rows,
+            lag,
+            effort: Mutex::default(),
+            checkpoints: AtomicU64::new(0),
+            turn: Arc::default(),
+            is_incoming: AtomicBool::new(false),
+        }
     }
 
     pub fn progress(&self) -> Option<Progress> {
@@ -316,8 +351,8 @@ impl Superseded {
     ) -> Result<(Option<Stored>, T)> {
         let unusable =
             || Error::unavailable(format!("{} is working out which rows count", self.shard));
-        let mut unreadable = None;
         loop {
+            let checkpoints = self.checkpoints.load(SeqCst);
             let mut state = self.state.lock();
             state
                 .progress
@@ -325,18 +360,19 @@ impl Superseded {
                 .ok_or_else(unusable)?;
             let (hash, recent) = (state.page_of(batch).hash, pick(&state.recent));
             let Some(hash) = hash else { return Ok((None, recent)) };
-            // A page that has been replaced meanwhile is not damaged.
-            if unreadable.replace(hash) == Some(hash) {
-                tracing::warn!(shard = %self.shard, "the list of superseded rows is damaged");
-                state.progress = None;
-                self.wanted.notify_one();
-                return Err(unusable());
-            }
             drop(state);
             match load(hash) {
                 Ok(stored) => return Ok((Some(stored), recent)),
                 Err(error) if is_out_of_descriptors(&error) => return Err(error),
-                Err(_) => {}
+                // Its file may have been deleted. The page's hash cannot tell, since an erasure may bring it back.
+                Err(_) if checkpoints != self.checkpoints.load(SeqCst) => {}
+                Err(error) => {
+                    let (shard, error) = (self.shard, error.for_log());
+                    tracing::warn!(%shard, error, "the list of superseded rows is damaged");
+                    self.state.lock().progress = None;
+                    self.wanted.notify_one();
+                    return Err(unusable());
+                }
             }
         }
     }

@@ -196,6 +196,12 @@ impl Permit<'_> {
         Work::new(class).run(copying).await.inspect(|_| window.copies.note(began, bytes))
     }
 
+    /// Says that it waits elsewhere, as a backlog may, and gives how long. It is then no sign of a stall.
+    pub fn stand_aside(&mut self) -> Duration {
+        self.under_way = None;
+        self.window.backlog_patience()
+    }
+
     /// Whether other batches may be waiting for its place, which it has until it is committed.
     pub fn is_awaited(&self) -> bool {
         self.is_awaited

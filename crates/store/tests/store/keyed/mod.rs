@@ -5,6 +5,7 @@ mod pace;
 mod points;
 mod proofs;
 mod replica;
+mod shipping;
 mod stories;
 
 use std::time::Duration;
@@ -28,6 +29,8 @@ struct Story {
     clock: i64,
     values: i64,
     asks_for_proofs: bool,
+    /// If the replicas take each other's lists, how often they have.
+    lists_shipped: Option<usize>,
 }
 
 impl Story {
@@ -45,7 +48,16 @@ impl Story {
         };
         let (steady, unlucky) = (start().await, start().await);
         let model = Model::new(key, (!seed.is_multiple_of(3)).then_some(VERSION));
-        Self { random, model, steady, unlucky, clock: 0, values: 0, asks_for_proofs: false }
+        Self {
+            random,
+            model,
+            steady,
+            unlucky,
+            clock: 0,
+            values: 0,
+            asks_for_proofs: false,
+            lists_shipped: None,
+        }
     }
 
     fn row(&mut self, meter: i64, time: i64, is_usual: bool) -> Row {
@@ -132,12 +144,12 @@ impl Story {
         }
     }
 
-    async fn run(mut self) {
+    async fn run(&mut self) {
         let mut old_disk = self.unlucky.machine.image();
         self.steady.feed(&self.model);
         for _ in 0..60 {
             self.commit().await;
-            let Self { random, model, steady, unlucky, asks_for_proofs, .. } = &mut self;
+            let Self { random, model, steady, unlucky, asks_for_proofs, lists_shipped, .. } = self;
             steady.feed(model);
             let through = random.random_range(model.removals.erasing.0..=model.newest.0);
             let through = if random.random() { through } else { model.newest.0 };
@@ -176,13 +188,29 @@ impl Story {
                 }
                 _ => {}
             }
+            if let Some(count) = lists_shipped.as_mut().filter(|_| random.random_bool(0.5)) {
+                if random.random_bool(0.1) {
+                    unlucky.restart(MemoryMachine::new(random.random())).await;
+                }
+                if random.random() {
+                    unlucky.feed(model);
+                    unlucky.repair(steady).await;
+                }
+                tokio::time::sleep(Duration::from_millis(random.random_range(1..900))).await;
+                let (to, from) = if random.random_bool(0.8) {
+                    (&*unlucky, &*steady)
+                } else {
+                    (&*steady, &*unlucky)
+                };
+                *count += usize::from(to.take_marks(from).await.is_ok());
+            }
             if *asks_for_proofs {
                 steady.proven_meters(model).await;
                 unlucky.feed(model);
                 unlucky.proven_meters(model).await;
             }
         }
-        let Self { model, steady, unlucky, .. } = &self;
+        let Self { model, steady, unlucky, .. } = &*self;
         rest().await;
         unlucky.check_recovers(model, steady).await;
         steady.check_recovers(model, steady).await;
@@ -196,12 +224,15 @@ impl Story {
     }
 }
 
-fn for_seeds(key: &[usize]) {
-    let seeds = std::env::var("SEEDS").map_or(0..8, |range| {
+fn seeds() -> std::ops::Range<u64> {
+    std::env::var("SEEDS").map_or(0..8, |range| {
         let (first, end) = range.split_once("..").expect("SEEDS is a range");
         first.parse().unwrap()..end.parse().unwrap()
-    });
-    for seed in seeds {
+    })
+}
+
+fn for_seeds(key: &[usize]) {
+    for seed in seeds() {
         println!("seed {seed}");
         runtime().block_on(async { Story::new(seed, key).await.run().await });
     }

@@ -85,6 +85,18 @@ impl Replica {
         }
     }
 
+    /// Takes a peer's list of superseded rows in place of its own, whether or not that is further.
+    pub async fn take_marks(&self, peer: &Self) -> Result<()> {
+        let mut incoming = self.store.receive_marks(SHARD).await?;
+        incoming.consider(peer.store.offer_marks(SHARD).await?).await?;
+        for hash in incoming.missing_pages().await? {
+            if let Some(page) = peer.store.read_marks(SHARD, hash).await? {
+                incoming.put(hash, page).await?;
+            }
+        }
+        incoming.install()
+    }
+
     pub fn erased(&self) -> Snapshot {
         self.store.local_reader(SHARD).unwrap().note_summaries_erased();
         self.store.erased(SHARD)

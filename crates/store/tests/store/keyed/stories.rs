@@ -8,7 +8,7 @@ use super::{model::*, replica::*};
 use crate::world::{SHARD, rest, tiny};
 
 /// So many rounds of some meters, each of which also corrects the first meter's reading of the round before.
-async fn corrected(meters: i64, rounds: i64, config: StoreConfig) -> (Model, Replica) {
+pub async fn corrected(meters: i64, rounds: i64, config: StoreConfig) -> (Model, Replica) {
     let mut model = Model::new(&[METER, TIME], None);
     let replica = Replica::start(MemoryMachine::new(0), config).await;
     for round in 1..=rounds {
@@ -28,11 +28,11 @@ async fn corrected(meters: i64, rounds: i64, config: StoreConfig) -> (Model, Rep
     (model, replica)
 }
 
-fn files_of_list(replica: &Replica) -> Vec<String> {
+pub fn files_of_list(replica: &Replica) -> Vec<String> {
     replica.machine.image().files.into_keys().filter(|path| path.contains("superseded/")).collect()
 }
 
-fn paged() -> StoreConfig {
+pub fn paged() -> StoreConfig {
     StoreConfig { masks_budget_bytes: 1 << 10, ..tiny() }
 }
 
