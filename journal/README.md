@@ -15,7 +15,7 @@ Entries name releases by commit, and the [changelog](../CHANGELOG.md) has their 
 | [returning-voter](returning-voter.md) | A restarted voter takes no part until it has heard from every quorum that it could have been in. | Yes |
 | [who-votes](who-votes.md) | The leader promotes workers, and takes the best shape of voters that the living can fill. | Yes |
 | [leader-loss](leader-loss.md) | Followers judge a leader's silence themselves, since the library's timers cannot be short enough. | Yes |
-| [slow-and-cut-off-nodes](slow-and-cut-off-nodes.md) | A leader whose timers fire late hands over, and a cut-off gateway refuses within seconds. | Yes |
+| [slow-and-cut-off-nodes](slow-and-cut-off-nodes.md) | A leader with late timers or slow syncs makes way, and a cut-off gateway refuses within seconds. | Yes |
 | [consensus-thread](consensus-thread.md) | Raft and the connections between replicas have a thread that no query runs on. | Yes |
 | [accepting-a-loss](accepting-a-loss.md) | `accept-loss` takes no empty disk for a witness, and revokes tokens that it cannot vouch for. | Yes |
 | [sealing](sealing.md) | Workers keep old batches' records in manifests, and the ledger keeps a digest and a filter. | Yes |
@@ -74,6 +74,7 @@ Entries name releases by commit, and the [changelog](../CHANGELOG.md) has their 
 | --- | --- | --- |
 | [repair](repair.md) | The replica that lacks a batch fetches it, whatever the cause. | In part. Large gaps are filled by [files](shipping-files.md). |
 | [shipping-files](shipping-files.md) | Repair takes whole segments first, and then the batches that are left. | Yes |
+| [shipping-marks](shipping-marks.md) | A replica that is far behind takes a peer's list of superseded rows, after the segments. | Yes |
 | [equal-segments](equal-segments.md) | Replicas agree on their segments' boundaries, so that they can mend each other's pages. | Yes |
 | [wide-parity](wide-parity.md) | A segment that differs between replicas gets more parity. | Yes |
 | [last-copies](last-copies.md) | A copy that may be the last is kept, under a new identity if need be. | Yes |
@@ -96,6 +97,7 @@ Entries name releases by commit, and the [changelog](../CHANGELOG.md) has their 
 | [own-keys](own-keys.md) | A worker proves its keys by its rows, and hears of a hand-over before it can be refused. | Yes |
 | [superseded-rows](superseded-rows.md) | Each replica works out by itself which of a key's rows count, and scans mask the rest. | Yes |
 | [resolver-backlog](resolver-backlog.md) | The resolver divides its work by snapshots, and slows writers when it is behind. | Yes |
+| [turns-of-bulk-rows](turns-of-bulk-rows.md) | A large batch waits for a turn before its commit, while its shard has readers. | Yes |
 | [sorted-elections](sorted-elections.md) | Many contested keys are settled by one sort, and not by a search for each. | Yes |
 | [subtraction](subtraction.md) | Caches and rollups subtract the rows that have ceased to count. | Yes |
 | [cost-of-corrections](cost-of-corrections.md) | Corrections miss the mark of 1.5 times the plain run, and this traces where the bytes go. | A record |

@@ -74,3 +74,31 @@ An explicit `wait` may be sent away in no fault at all, where only those of a da
 In six faults on processes, 9 of 172 queries without the option met such a refusal, and none of 261 with `wait` was refused before its timeout by a gateway that was cut off.
 
 A gateway that is cut off cannot check a token either, and refuses it before it has read the request. So on a secure cluster only the root token is held.
+
+## A leader whose syncs are slow
+
+A leader handed over after eight slow appends, and the hand-over waited for its disk too. With syncs of a second, requests elsewhere waited for up to 7.1 s in one run, and 2.05 s in another.
+
+| option | verdict |
+| --- | --- |
+| Hand over after fewer appends. | The hand-over still waits for the last entries and for the leader's vote. |
+| Take a disk for hung after half a second. | Voters that share a disk would hold an election at each stall. |
+| **Once an entry has waited 250 ms, have the voters time a sync. If a quorum is quick and the entry waits as long again, fall silent.** | [Chosen](../crates/ledger/src/consensus/slow_disk.rs). The election needs nothing of the slow disk. One sync of 500 to 750 ms, at the leader alone, now costs an election. |
+
+| `benchmarks/slow-syncs-hold-requests.py`: the longest wait elsewhere, ms | before | after |
+| --- | --- | --- |
+| syncs of 3 s at a worker | 182 | 156 |
+| of 1 s at the leader | 2,052 | 977 |
+| of 0.4 s at the leader | 1,044 | 829 |
+
+Each is one run. Before, the median write took 1,273 ms while the leader's syncs took a second, and now it takes 84.
+
+A worker now asks a second gateway after 380 ms, and not 500, so that the answer comes within the half second. With a frozen gateway the writes' p99 had been 3.3 times the calm.
+
+## A partition that is away
+
+`benchmarks/partition-away-holds-others.py` kills all three replicas of a partition with 35% of the meters. It held without a change: of 905 batches, dashboards and lookups that needed none of its rows, none failed, and the longest took 234 ms.
+Only 26 districts had no row there, since one meter that has moved is enough.
+
+With `REGIONS=1` it kills one region of three, and there all 251 dashboards that needed none of it waited for its return. They had lost the shared partial, so each was a scan, and the line of scans was full of the retries of those that waited.
+Now one waiting scan at a time tries a partition that is away. The others may therefore wait two seconds longer after its return.
