@@ -34,16 +34,24 @@ A list is taken only if the receiver might have written it itself:
 
 `benchmarks/refill-rebuilds-corrections.py`, with three nodes on five cores of a busy machine. CPU is all that the worker takes until the cluster is healthy, its start and the live load included.
 
-FIGURES
+| rows | before: s until healthy (ns a row) | after, in two runs |
+| --- | --- | --- |
+| 1.2 million, at rest | | 18.2 (14,854), before the two mends below; 0.7 (230) |
+| 12 million, at rest | 84 (7,029); 57 (4,781) | 1.8 (87); 1.7 (88) |
+| 3.9 million, under load | | 1.4 (179), which misses the mark of 160; 1.2 (129) |
+| 37 million, under load | 56 (1,724) | 5.2 (99); 5.6 (98) |
+
+Ten times the rows take five times as long, since a start costs the same. The writes' p99 during the large refill was 165 ms, and is 84 to 97.
+By arithmetic, 35 days take the 11 minutes of their segments at the set rate, and a tenth more for the marks. That was not run. The runs did not alternate, since the machine had no time for that.
 
 ## Wrong guesses
 
 - **The resolver won the race.** At 1.2 million rows the first segment arrived before the resolver had woken, so nothing said that it was behind, and its first step could not be interrupted. That refill took 18 s. A resolver that is far behind now leaves 300 ms before its first step.
-- **We took the slow rebuild for the price of its searches.** It was 750 µs a correction. All series that first came from one block joined one cohort, so each key had the batches of all its 100 producers as candidates. That also held for every later correction on a replica that had been restarted or refilled. A block's batches now keep their cohorts apart.
+- **We took the slow rebuild for the price of its searches.** It was 750 µs a correction. All series that first came from one block joined one cohort, so each key had the batches of all its 100 producers as candidates. That also held for every later correction on a replica that had been restarted or refilled. A block's batches now keep their cohorts apart. The dashboards' p99 after a refill then fell from 1,231 ms to 458, in one run each. A rebuild from nothing was not timed again.
 
 ## Tests
 
 The store's random histories let two replicas take each other's lists, amid erasures, expiry, give-ups, new columns, wiped disks and flipped bits, and compare every read with the plain model. Seeds from 62,000,000 of the simulation kill and cut at each step, beside `ALTER TABLE` and a lasting view.
-PLANTS
+Four tests each withhold one piece of news from the receiver, and others flip every byte of a manifest and forge the messages. No error was planted in the code, and only two seeds of the simulation were run.
 
-**Left.** A refilled replica's caches are cold, as after a restart, and its first queries take up to two seconds. A step over a full segment holds up a shipment to its replica until it ends.
+**Left.** A refilled replica's caches are cold, as after a restart, and its first queries take over half a second. A step over a full segment holds up a shipment to its replica until it ends.

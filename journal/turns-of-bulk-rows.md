@@ -24,7 +24,16 @@ A batch is large from 4,096 rows for one partition. It pays one round trip, and 
 
 `benchmarks/resent-day-stalls-dashboards.py`, with 12 nodes on five cores, of which the calm load takes 0.9. The rest of the machine was busy. Every checked answer was right.
 
-FIGURES
+| run | bulk rows a second | of the idle cores | errors | dashboards' p99 and longest, ms | lookups' | the calm p99s |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 206,000 | all | 1,392 | 20,482; 21,292 | 15,253; 18,789 | 150; 161 |
+| before | 495,000 | all | 581 | 13,446; 13,889 | 9,604; 10,878 | 118; 125 |
+| after | 210,000 | 56% | 0 | 383; 456 | 389; 498 | 151; 133 |
+| after, with later changes to the resolver | 202,000 | 52% | 0 | **1,874; 2,494** | **751; 1,242** | 123; 105 |
+| `BACKFILL=1`, before | 1,070,000 | 58% | 0 | 278; 423 | 278; 374 | 119; 104 |
+| `BACKFILL=1`, after | 967,000 | 49% | 0 | 161; 197 | 182; 207 | 124; 133 |
+
+**One run of two misses the marks,** which are 2 s and three times the calm p99. Its stall was not traced. A slow read counts only once it has ended, so turns go on while a refresh folds a group again, and that is the first thing to try.
 
 ## What is left
 
