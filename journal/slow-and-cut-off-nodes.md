@@ -93,7 +93,7 @@ A leader handed over after eight slow appends, and the hand-over waited for its 
 
 Each is one run. Before, the median write took 1,273 ms while the leader's syncs took a second, and now it takes 84.
 
-A worker now asks a second gateway after 380 ms, and not 500, so that the answer comes within the half second. With a frozen gateway the writes' p99 had been 3.3 times the calm.
+A worker now asks a second gateway after 380 ms, and not 500, so that the answer comes within the half second. With a frozen gateway the writes' p99 had been 3.3 times the calm, and is 2.5. `benchmarks/single-faults.py` then held in one run, but a frozen leader leaves the dashboards' p99 at 2.96 times the calm, where 3 is the mark.
 
 ## A partition that is away
 
@@ -102,3 +102,14 @@ Only 26 districts had no row there, since one meter that has moved is enough.
 
 With `REGIONS=1` it kills one region of three, and there all 251 dashboards that needed none of it waited for its return. They had lost the shared partial, so each was a scan, and the line of scans was full of the retries of those that waited.
 Now one waiting scan at a time tries a partition that is away. The others may therefore wait two seconds longer after its return.
+
+## Outages under the benchmark's load
+
+`bench --scale small --variant corrected --phases outages`, once, with 24 nodes and the load on six cores of an overloaded machine. No answer was wrong. Two waits miss the mark of 2 s.
+
+| fault | requests that failed elsewhere | the longest wait there, ms | the limits hold after, s |
+| --- | --- | --- | --- |
+| the leader killed | 0 | **2,363** | 0 |
+| a gateway frozen for 4 s | 0 | **4,122** | 0 |
+| the leader's site killed | 0 | 710 | 4 |
+| all workers restarted | 3,041 | 16,428 | 24 |

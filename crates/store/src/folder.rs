@@ -62,7 +62,7 @@ impl Folder {
         let removed = CancellationToken::new();
         Self {
             summaries: Summaries::new(context.host.clone(), path.clone(), removed.clone()),
-            superseded: Superseded::new(context.clone(), shard, &path),
+            superseded: Superseded::new(context.clone(), shard, &path, removed.clone()),
             series: Arc::new(SeriesTable::new(context.series_tables.clone()).into()),
             proof: Mutex::default(),
             expected: Expected::default(),

@@ -35,6 +35,7 @@ use serde::{Deserialize, Serialize};
 use tallyfold_host::is_out_of_descriptors;
 use tallyfold_model::{Error, Generation, Result, Shard, Snapshot, Span, TimeSpan, ZoneMap};
 use tokio::sync::Notify;
+use tokio_util::sync::CancellationToken;
 
 use self::{changes::Changes, lag::Lag};
 pub use self::{
@@ -164,6 +165,8 @@ pub struct Superseded {
     context: Arc<StoreContext>,
     shard: Shard,
     blobs: Blobs,
+    /// Cancelled before the shard's files are deleted.
+    removed: CancellationToken,
     /// Never held through I/O, and taken after the shard's state.
     state: Mutex<State>,
     /// How far the list on the disk is [erased](Progress::erased).
@@ -185,7 +188,12 @@ pub struct Superseded {
 }
 
 impl Superseded {
-    pub fn new(context: Arc<StoreContext>, shard: Shard, shard_path: &str) -> Self {
+    pub fn new(
+        context: Arc<StoreContext>,
+        shard: Shard,
+        shard_path: &str,
+        removed: CancellationToken,
+    ) -> Self {
         let blobs = Blobs::new(context.host.clone(), format!("{shard_path}/{FOLDER}"));
         let state = Mutex::new(State::new(&context, Snapshot::EMPTY));
         let (erased_on_disk, oversized, wanted, gathered_rows, lag) = Default::default();
@@ -193,6 +201,7 @@ impl Superseded {
             context,
             shard,
             blobs,
+            removed,
             state,
             erased_on_disk,
             oversized,
@@ -364,6 +373,7 @@ impl Superseded {
             match load(hash) {
                 Ok(stored) => return Ok((Some(stored), recent)),
                 Err(error) if is_out_of_descriptors(&error) => return Err(error),
+                Err(_) if self.removed.is_cancelled() => return Err(unusable()),
                 // Its file may have been deleted. The page's hash cannot tell, since an erasure may bring it back.
                 Err(_) if checkpoints != self.checkpoints.load(SeqCst) => {}
                 Err(error) => {
