@@ -113,3 +113,5 @@ Now one waiting scan at a time tries a partition that is away. The others may th
 | a gateway frozen for 4 s | 0 | **4,122** | 0 |
 | the leader's site killed | 0 | 710 | 4 |
 | all workers restarted | 3,041 | 16,428 | 24 |
+
+A second run, made to learn which requests wait, had no wrong answer and no failed request. It does not cancel the first. The longest waits were 348 ms, **3,913 ms**, 426 ms and 3,205 ms, in the table's order, and the limits held 4 s after the restart. Behind the frozen gateway only writes waited, for as long as it was frozen; no query took more than 405 ms. The cause is not traced.
