@@ -37,7 +37,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("equal_rows_of_two_batches_are_retracted_apart", || equal_rows().boxed_local()),
     ("a_row_is_retracted_wherever_its_time_has_been_moved", || moved_times().boxed_local()),
     ("millions_of_updated_rows_keep_their_batches", || many_copies().boxed_local()),
-    ("rows_that_one_search_cannot_report_are_traced_too", || many_copies().boxed_local()),
+    ("rows_that_one_search_cannot_report_are_traced_too", || many_pairs().boxed_local()),
     ("no_retraction_revives_a_row_that_breaks_a_valid_check", || revivals().boxed_local()),
     ("a_commit_beside_a_new_type_fails_at_once", || retyped().boxed_local()),
     ("a_view_of_another_schemas_table_fails_no_migration", || other_schema().boxed_local()),
@@ -487,7 +487,7 @@ async fn many_copies() -> Result<()> {
 }
 
 /// Five batches have the same 2^18 rows, which are more pairs of a row and a batch than a worker reports.
-async fn many_copies() -> Result<()> {
+async fn many_pairs() -> Result<()> {
     let rows = String::from_iter((0..1 << 18).map(|n| format!("1,{n}\n")));
     let cluster = with_rows(&rows).await?;
     for seq in 0..4 {
