@@ -6,8 +6,11 @@
 //! under a [mark](marked), and these pass it only with what is [leakproof](is_leakproof):
 //!
 //! - `joins::pushdown` moves conditions below joins;
+//! - `joins::row_functions` moves them below a lateral subquery;
 //! - `joins::preaggregation` moves keys and measures there;
 //! - `cut` moves conditions on a group's keys below its aggregate, and so below a `HAVING`.
+//!
+//! `state_tables::groups` would make one aggregate of a view and its reader's steps, so it stops at the mark.
 
 use std::ops::ControlFlow;
 

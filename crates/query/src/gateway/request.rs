@@ -113,14 +113,14 @@ impl QueryRequest {
             Some(transaction) => transaction.applied_to(committed)?,
             None => committed,
         };
+        // A barrier may read a view that the token cannot see.
+        let may_read_user = catalog.plain_views.values().any(|view| view.security.reads_user);
         let mut catalog = self.rights.visible(catalog);
         if self.search_path.is_some() {
             Arc::make_mut(&mut catalog).search_path = self.search_path.clone();
         }
         // Otherwise all users have the same catalog, and so share their plans and results.
-        if catalog.plain_views.values().any(|view| view.security.reads_user)
-            || mentions(&self.sql, CURRENT_USER)
-        {
+        if may_read_user || mentions(&self.sql, CURRENT_USER) {
             Arc::make_mut(&mut catalog).user = Some(self.user());
         }
         Ok(catalog)

@@ -22,7 +22,11 @@ use super::{
     hidden::Names,
     reads_table,
 };
-use crate::{subquery::lateral, typing::renamed};
+use crate::{
+    barrier::{is_barrier, is_leakproof},
+    subquery::lateral,
+    typing::renamed,
+};
 
 /// Filters the outer rows of each such subquery first, since it may fail on a row that a condition drops.
 pub(super) fn with_filters_first(plan: LogicalPlan) -> Result<LogicalPlan> {
@@ -48,8 +52,9 @@ fn is_row_function(side: &LogicalPlan) -> bool {
 fn filtered_first(step: LogicalPlan, conditions: &[Expr]) -> Result<LogicalPlan> {
     let schema = step.schema().clone();
     // Further down, a condition meets rows that would not have reached it.
-    let may_move =
-        |it: &&Expr| reads_only(it, &schema) && !has_subquery(it) && !may_fail(it, &schema);
+    let is_safe =
+        |it: &Expr| if is_barrier(&step) { is_leakproof(it) } else { !may_fail(it, &schema) };
+    let may_move = |it: &&Expr| reads_only(it, &schema) && !has_subquery(it) && is_safe(it);
     let conditions = Vec::from_iter(conditions.iter().filter(may_move).cloned());
     let values = match step {
         _ if conditions.is_empty() => return Ok(step),

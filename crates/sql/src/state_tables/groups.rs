@@ -27,6 +27,7 @@ use tallyfold_summary::Fraction;
 use super::functions::MERGED;
 use crate::{
     Measure, Statistic,
+    barrier::is_barrier,
     cut::{inline, position},
     error::carry,
     expand::call_of,
@@ -120,11 +121,11 @@ pub(super) fn is_local(expr: &Expr) -> bool {
 }
 
 impl Groups {
-    /// `None` if the step is anything else.
+    /// `None` if the step is anything else, or has a security barrier above that aggregate.
     #[recursive::recursive]
     pub fn of(step: &LogicalPlan, catalog: &Catalog) -> Result<Option<Self>> {
         let [input] = step.inputs()[..] else { return Ok(None) };
-        if !step.expressions().iter().all(is_local) {
+        if is_barrier(step) || !step.expressions().iter().all(is_local) {
             return Ok(None);
         }
         let (schema, below) = (input.schema(), Self::of(input, catalog)?);
