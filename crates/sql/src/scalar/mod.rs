@@ -131,13 +131,17 @@ pub(crate) fn is_builtin(function: &ScalarUDF) -> bool {
     function.inner().downcast_ref::<Function>().is_some()
 }
 
-/// Whether it calls a builtin that version 11 lacks, or gives one a type that it did not take then.
+/// Whether it calls a builtin that version 11 lacks, or gives one a type or a pattern that it did not take then.
 pub(crate) fn is_since_version_12(node: &Expr, schema: &DFSchema) -> bool {
     let Expr::ScalarFunction(call) = node else { return false };
     let has = |wanted| call.args.iter().any(|it| it.get_type(schema).is_ok_and(|it| it == wanted));
     match call.name() {
         "overlaps" | "position_among" | "to_char_in_zone" => true,
         "+" | "-" => has(TIME),
+        "to_char" if has(TIMESTAMP) => {
+            let template = call.args[1].as_literal().and_then(ScalarValue::try_as_str);
+            template.is_none_or(|it| it.is_some_and(time::to_char::has_pattern_since_version_12))
+        }
         "date_trunc" | "to_char" => has(TIME) || has(INTERVAL),
         "cast" => has(TIME) && has(INTERVAL),
         _ => false,
