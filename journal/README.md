@@ -21,6 +21,8 @@ Entries name releases by commit, and the [changelog](../CHANGELOG.md) has their 
 | [sealing](sealing.md) | Workers keep old batches' records in manifests, and the ledger keeps a digest and a filter. | Yes |
 | [admission](admission.md) | One rule admits a commit, and one lookup tells an identity's state. | Yes |
 | [statuses-in-memory](statuses-in-memory.md) | A replica keeps each shard's recent records in memory, and queries share one list of statuses. | Yes |
+| [reads-before-the-entry](reads-before-the-entry.md) | A read gets the snapshot before its tick's entry, so a refresh serves two ticks. | Yes |
+| [catching-up-by-files](catching-up-by-files.md) | A replica that is behind the log borrows a near one's files, which the leader approves. | Yes |
 | [what-the-ledger-deletes](what-the-ledger-deletes.md) | It lists each place where the ledger deletes, with the evidence that it needs. | A record |
 
 ## Saving and placement
@@ -271,6 +273,7 @@ Entries name releases by commit, and the [changelog](../CHANGELOG.md) has their 
 | [cost-of-the-fixes](cost-of-the-fixes.md) | It sums what each release's fixes cost the benchmark. | A record |
 | [past-runs](past-runs.md) | It has every figure up to 0.3, with the worse runs. | A record |
 | [past-fixes](past-fixes.md) | It lists what each release mended. | A record |
+| [regional-on-one-machine](regional-on-one-machine.md) | The regional scale runs without a failure, and misses its limits. | A record |
 | [national-fleet](national-fleet.md) | It ran the regional and national scales on many machines. | Never released |
 | [runs-of-0.2](runs-of-0.2.md) | It timed the abandoned work. | Never released |
 | [unreleased-work](unreleased-work.md) | An abandoned line of work was dropped, and its fixes came back one by one. | Yes |

@@ -53,8 +53,13 @@ The larger run first stopped at a debug assertion of `lsm-tree` 3.1.10, "next le
 
 The tests compare the directory with a plain map. Five of them caught runs that were read in the wrong order, and one caught pages whose checksums were ignored.
 
+## One pass for an expiry
+
+An expiry read the directory once for each shard. One pass now lists the keys of all shards that are due, and spills all but the last two million to a file without a name. If the disk takes no more, the pass ends early and another goes on.
+To hand each range of fingerprints to all shards at once would need no file, but each worker would scan its shard 125 times at the national scale. The gain was not measured.
+
 ## Not done
 
-- An expiry still reads the directory once for each shard.
-- After a transfer or damage, the runs are made while look-ups and the log wait.
+- A key still takes 50 to 58 B of writing.
+- After damage, or a transfer that is not [by files](catching-up-by-files.md), the runs are made while look-ups and the log wait.
 - The directory is on disk three times: in the index, in its spare copy and in the runs.

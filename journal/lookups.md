@@ -79,7 +79,7 @@ One run of `--nodes 200 --lookups 6000` each, at rest, on 32 cores that four sma
 
 ## Point queries
 
-*This is about work that was [never released](unreleased-work.md).*
+*This was first built in work that was [never released](unreleased-work.md), and was [brought back](#brought-back).*
 
 A slice of the regional scale (nine nodes that are all gateways, 12,000 producers, 500 lookups a second beside the batches) had no hot spot. A lookup went the way of a query over 200 partitions, and each step took a little:
 
@@ -131,3 +131,20 @@ The script's eight clients ask in a loop, so nearly every lookup also pays for a
 The next gain in the scan needs a new format: an offset for every 64th series of a tile.
 
 A key that two partitions hold, a history of over some 9,000 rows, and windows or joins still take the long path. An unkeyed table still refreshes its directory from each changed partition on every beat.
+
+### Brought back
+
+`d69fee6e` has point queries again, from version 12 on. Only a lookup of the present takes them, so a look back and the first 300 keys after a start go the long way.
+Compiling each template once within the ordinary path was considered. By the profile it would have saved 0.4 of 1.9 ms, and left the scan's evaluation for each tile.
+
+`wide-gateway.py --seconds 8` ran for `becfa041` and `d69fee6e` side by side, three times, on six quiet cores each.
+
+| ms of CPU for a lookup | before | after |
+| --- | --- | --- |
+| 33 partitions: at its gateway | 0.96, 1.14, 0.98 | 0.64, 0.47, 0.45 |
+| in all | 2.25, 2.75, 2.25 | 1.55, 1.04, 0.92 |
+| 333 partitions: at its gateway | 0.95, 0.87, 1.07 | 0.46, 0.42, 0.47 |
+| in all | 1.77, 1.83, 2.37 | 0.78, 0.63, 0.86 |
+
+**The mark of 0.5 ms is missed.** Those partitions are nearly empty. On three at their true density a lookup took 2.45, 1.66 and 0.97 ms, and at the [regional scale](regional-on-one-machine.md) 2.8, where a gateway has only 111 a second.
+On a dense partition, asking which of a tile's batches have new marks took 0.13 ms. The test compares each point query with a scan, and caught a planted one that ignored its window.
