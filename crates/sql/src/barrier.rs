@@ -95,9 +95,6 @@ struct Naming<'a> {
 fn is_user(expr: &ast::Expr) -> bool {
     match expr {
         ast::Expr::Identifier(it) => it.quote_style.is_none() && name_of(it) == CURRENT_USER,
-        ast::Expr::CompoundIdentifier(parts) => {
-            parts.iter().map(name_of).eq(["pg_catalog", CURRENT_USER])
-        }
         ast::Expr::Function(call) => parts_of(&call.name) == ["pg_catalog", CURRENT_USER],
         _ => false,
     }

@@ -125,6 +125,10 @@ impl<'a> Names<'a> {
     /// DataFusion's plan for a query, not yet typed by our rules.
     pub(crate) fn plan(&self, mut query: Box<ast::Query>) -> Result<LogicalPlan> {
         self.clock.filter(|it| it.delay_micros > 0).inspect(|it| it.date_statement(&mut *query));
+        if let Some(user) = self.catalog.user.as_deref() {
+            let is_shared = self.is_for_all_users || self.text.get() == Text::MaterializedView;
+            barrier::name_user(&mut query, Some(user).filter(|_| !is_shared))?;
+        }
         if let Some(system) = self.system {
             system::rewrite(&mut query, self.catalog, system, &|table| self.columns_of(table))?;
         }
@@ -132,10 +136,6 @@ impl<'a> Names<'a> {
             syntax::tell_namesakes_apart(&mut query, |parts| self.resolve(parts).ok())?;
         }
         let lookalikes = syntax::spell_out(&mut query, &|table| self.columns_of(table))?;
-        if let Some(user) = self.catalog.user.as_deref() {
-            let is_shared = self.is_for_all_users || self.text.get() == Text::MaterializedView;
-            barrier::name_user(&mut query, Some(user).filter(|_| !is_shared))?;
-        }
         let options = ParserOptions::new()
             .with_parse_float_as_decimal(true)
             .with_map_string_types_to_utf8view(false);
