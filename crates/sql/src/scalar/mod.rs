@@ -138,11 +138,11 @@ pub(crate) fn is_since_version_12(node: &Expr, schema: &DFSchema) -> bool {
     match call.name() {
         "overlaps" | "position_among" | "to_char_in_zone" => true,
         "+" | "-" => has(TIME),
-        "to_char" if has(TIMESTAMP) => {
+        "date_trunc" | "to_char" if has(TIME) || has(INTERVAL) => true,
+        "to_char" => {
             let template = call.args[1].as_literal().and_then(ScalarValue::try_as_str);
             template.is_none_or(|it| it.is_some_and(time::to_char::has_pattern_since_version_12))
         }
-        "date_trunc" | "to_char" => has(TIME) || has(INTERVAL),
         "cast" => has(TIME) && has(INTERVAL),
         _ => false,
     }
