@@ -127,7 +127,7 @@ class Psycopg(unittest.TestCase):
             db = self.enterContext(psycopg.connect(url, password=token.read().strip()))
         # This cancel goes over TLS too, and comes too early to stop anything.
         db.cancel_safe()
-        self.assertEqual(one(db, "SELECT current_user"), ("analyst",))
+        self.assertEqual(one(db, "SELECT session_user, current_user"), ("analyst", "(root)"))
 
     def test_a_partial_answer_warns_and_a_session_never_goes_back(self):
         cluster, said = Cluster(9), []
