@@ -60,7 +60,24 @@ Another program took five to ten cores during the second run's history and its f
 These are by arithmetic. The floor is 1.14 times the plain run's 5.5 MB/s, and the mark 1.2.
 In the first run, workers took 3.2 cores to take, code and decode batches, 1.0 to sync them, 0.8 for connections and 2.3 to wake and change threads. Resolvers and compactions took 2.3, queries 3.1, and the ledger's replicas and gateways 3.4. No step is large.
 
+## In turn with `bb7305f1`
+
+These ran on 32 AMD EPYC cores that ran nothing else, each after 30 s of warm-up, and the new binary drove both. The plain runs were of 40 s, where the mark asks for two minutes, and the others of 120 s. No request failed, and no answer was wrong.
+
+| build, variant; seed | history, s | MB/s | cores | p99 of writes; worst of Q1 to Q4; Q5, ms | counts |
+| --- | --- | --- | --- | --- | --- |
+| `bb7305f1`, plain; 17209 | 35.2 | 5.72 | 10.07 | 164; 145; 567 | yes |
+| `e1de9f80`, `corrected`; 16526 | 79.4 | 6.94 | 15.12 | 194; **350**; **2,610** | **no** |
+| `bb7305f1`, plain; 23850 | 35.8 | 5.77 | 10.22 | 171; 162; 623 | yes |
+| `e1de9f80`, `corrected`; 23459 | 78.1 | 6.94 | 13.92 | 169; 237; 1,725 | yes |
+| `bb7305f1`, plain; 26789 | 35.9 | 5.82 | 10.90 | 167; 147; 540 | yes |
+| `e1de9f80`, `corrected`; 8470 | 78.3 | 6.99 | 14.74 | 185; **300**; 1,698 | **no** |
+
+Part of the gain in latency since the profiled runs is the benchmark's own, which no longer holds up its clients. How much was not measured.
+The two runs that do not count also recomputed slightly fewer answers than the other, such as 1,796 and 1,797 of Q3 against 1,800. That is not traced.
+
 ## What remains
 
-`corrected` takes 1.25 times the bytes and 1.44 times the cores of the older plain run, and its history 2.5 times as long. The marks are 1.2, 1.1 and 1.5. **No run has counted.**
-The last rule of the idle class and the benchmark's fix have not run at this scale. Neither have 10% of corrections, corrections in one district, a run of 20 minutes, or any fault at the peak.
+**One run in three counts.** `corrected` takes 1.20 to 1.21 times the bytes and 1.35 to 1.50 times the cores of the older plain run, and its history 2.2 to 2.3 times as long. The marks are 1.2, 1.1 and 1.5.
+The likeliest cause of the misses is that Q5's scans lose their cores while they hold a shard's locks; see [corrections-ahead](corrections-ahead.md).
+Nothing has run at this scale with 10% of corrections, with corrections in one district, for 20 minutes, or with a fault at the peak.
