@@ -6,6 +6,7 @@
 //!
 //! But beside other busy programs such a thread gets one part in 340, and it may hold a lock. So a step that
 //! starves is raised again, and the next ones are only nice. A process that may not raise a thread does without.
+//! A step is also raised when another thread waits for a [lock](crate::lock).
 
 use std::{
     mem::replace,
@@ -28,6 +29,9 @@ const STARVED_AT_ONE_IN: u32 = 150;
 /// For so long after a step has starved, none enters the class.
 const AVOIDED_FOR: Duration = Duration::from_secs(10);
 
+/// The threads of this process that are in a step. None takes this lock while it is in the class.
+static IN_STEPS: Mutex<Vec<i32>> = Mutex::new(Vec::new());
+
 /// When a step last starved.
 #[derive(Clone, Default)]
 pub struct IdleClass(Arc<Mutex<Option<Instant>>>);
@@ -36,7 +40,10 @@ impl IdleClass {
     /// The same job, for a thread that is nice already. It is called in a runtime, as the job is about to start.
     pub fn apply(&self, job: Job) -> Job {
         if self.0.lock().is_some_and(|at| at.elapsed() < AVOIDED_FOR) {
-            return job;
+            return Box::new(move || {
+                let _step = may_leave().then(Step::begin);
+                job();
+            });
         }
         let (member, (ending, mut ended)) = (Arc::<Member>::default(), oneshot::channel::<()>());
         let (watched, last_starved) = (member.clone(), self.0.clone());
@@ -53,9 +60,43 @@ impl IdleClass {
         });
         Box::new(move || {
             let _ending = ending;
+            let _step = may_leave().then(Step::begin);
             let _membership = may_leave().then(|| Membership::begin(member));
             job();
         })
+    }
+}
+
+/// Others may [lend](lend_priority) the calling thread their priority until this is dropped.
+struct Step {
+    thread: i32,
+    own_niceness: i32,
+}
+
+impl Step {
+    fn begin() -> Self {
+        let step =
+            Self { thread: system::own_thread(), own_niceness: system::niceness(system::CALLER) };
+        IN_STEPS.lock().push(step.thread);
+        step
+    }
+}
+
+impl Drop for Step {
+    fn drop(&mut self) {
+        IN_STEPS.lock().retain(|&thread| thread != self.thread);
+        system::set_niceness(system::CALLER, self.own_niceness);
+    }
+}
+
+/// Gives the steps that are under way at least the calling thread's priority, as far as this process may.
+pub fn lend_priority() {
+    if system::is_usual() {
+        let niceness = system::niceness(system::CALLER);
+        for &thread in IN_STEPS.lock().iter() {
+            system::set_niceness(thread, niceness.min(system::niceness(thread)));
+            system::set_idle(thread, false);
+        }
     }
 }
 
@@ -133,6 +174,16 @@ mod system {
         unsafe { libc::syscall(libc::SYS_sched_setscheduler, thread, policy, &0 as &libc::c_int) };
     }
 
+    pub fn niceness(thread: i32) -> i32 {
+        // SAFETY: the call touches no memory.
+        unsafe { libc::getpriority(libc::PRIO_PROCESS, thread as _) }
+    }
+
+    pub fn set_niceness(thread: i32, niceness: i32) {
+        // SAFETY: the call touches no memory.
+        unsafe { libc::setpriority(libc::PRIO_PROCESS, thread as _, niceness) };
+    }
+
     pub fn is_usual() -> bool {
         // SAFETY: the call touches no memory.
         unsafe { libc::syscall(libc::SYS_sched_getscheduler, CALLER) == libc::SCHED_OTHER.into() }
@@ -161,6 +212,12 @@ mod system {
     }
 
     pub fn set_idle(_: i32, _: bool) {}
+
+    pub fn niceness(_: i32) -> i32 {
+        0
+    }
+
+    pub fn set_niceness(_: i32, _: i32) {}
 
     pub fn is_usual() -> bool {
         true
@@ -206,8 +263,37 @@ mod tests {
         assert!(!read.is_zero() && (before..=thread_cpu_time()).contains(&read));
     }
 
+    /// A waiter raises all the steps of its process, so these tests take turns.
+    static TURN: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+
+    #[tokio::test]
+    async fn a_step_has_the_priority_of_whoever_waits_for_its_lock_until_it_ends() {
+        let _turn = TURN.lock().await;
+        let (lock, (tell, told)) = (Arc::new(crate::lock::Mutex::new(())), oneshot::channel());
+        let (held, usual) = (lock.clone(), system::niceness(system::CALLER));
+        let job = IdleClass::default().apply(Box::new(move || {
+            let (_held, began) = (held.lock(), Instant::now());
+            tell.send(()).unwrap();
+            while may_leave() && (system::niceness(system::CALLER) > usual || !system::is_usual()) {
+                assert!(began.elapsed() < 100 * PERIOD, "nobody has lent it a priority");
+                std::thread::sleep(PERIOD / 100);
+            }
+        }));
+        let holder = std::thread::spawn(move || {
+            system::set_niceness(system::CALLER, usual + 1);
+            may_leave();
+            let own = system::niceness(system::CALLER);
+            job();
+            assert_eq!(system::niceness(system::CALLER), own);
+        });
+        told.await.unwrap();
+        drop(lock.lock());
+        holder.join().unwrap();
+    }
+
     #[tokio::test]
     async fn a_step_that_gets_no_time_is_raised_and_the_next_stays_out() {
+        let _turn = TURN.lock().await;
         let class = IdleClass::default();
         assert_eq!(step(&class, true).await, [may_leave(), false]);
         assert_eq!(step(&class, false).await, [false; 2]);

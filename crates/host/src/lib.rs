@@ -12,6 +12,7 @@ mod disk;
 mod idle_class;
 pub mod job;
 mod local;
+pub mod lock;
 mod memory;
 pub mod note;
 mod queue;

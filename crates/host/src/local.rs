@@ -71,6 +71,16 @@ impl LocalMachine {
     /// Keeps its files under `root`, and runs at most `cores` computations at once in a lane.
     /// Threads that it starts itself get `stack_bytes`.
     pub fn new(root: impl AsRef<Path>, cores: usize, stack_bytes: usize) -> Result<Self> {
+        Self::preparing_background(root, cores, stack_bytes, || ())
+    }
+
+    /// The same, and each of its threads of low priority first calls `prepare`.
+    pub fn preparing_background(
+        root: impl AsRef<Path>,
+        cores: usize,
+        stack_bytes: usize,
+        prepare: fn(),
+    ) -> Result<Self> {
         let root = std::path::absolute(root)?;
         make_folder(&root)?;
         let background_width = cores.div_ceil(2);
@@ -79,7 +89,10 @@ impl LocalMachine {
         let background = Builder::new_current_thread()
             .thread_name("background")
             .thread_stack_size(stack_bytes)
-            .on_thread_start(give_way)
+            .on_thread_start(move || {
+                prepare();
+                give_way();
+            })
             .build()?;
         let anchored = Mutex::default();
         Ok(Self {

@@ -14,7 +14,8 @@ use std::{
 };
 
 use futures::{Stream, StreamExt, stream};
-use parking_lot::Mutex;
+
+use crate::lock::Mutex;
 
 /// A scan falls back in line by so many times the CPU that it has had. Short scans therefore run in the
 /// order of their admission, and a long one cannot keep the later ones waiting.

@@ -8,8 +8,7 @@
 
 use std::sync::Arc;
 
-use parking_lot::Mutex;
-use tallyfold_host::{Budget, Queue, Reservation};
+use tallyfold_host::{Budget, Queue, Reservation, lock::Mutex};
 use tallyfold_model::{Code, Error, Result};
 use tallyfold_sql::SidePool;
 

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
-use parking_lot::Mutex;
+use tallyfold_host::lock::Mutex;
 use tokio::time::Instant;
 
 /// A dashboard that has not asked for this long has been closed.

@@ -8,9 +8,9 @@ use std::{
     },
 };
 
-use parking_lot::Mutex;
 use quick_cache::{Weighter, unsync};
 use tallyfold_codec::Patched;
+use tallyfold_host::lock::Mutex;
 use tallyfold_model::{Result, Shard, Snapshot};
 use xxhash_rust::xxh3::xxh3_64;
 

@@ -6,9 +6,11 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use parking_lot::{Mutex, RwLock};
 use tallyfold_codec::{BatchRows, Layout, Reader};
-use tallyfold_host::{Host, Watchdog};
+use tallyfold_host::{
+    Host, Watchdog,
+    lock::{Mutex, RwLock},
+};
 use tallyfold_model::{Code, Error, Result, Shard, Snapshot, Table, VersionRange};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;

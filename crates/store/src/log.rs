@@ -12,9 +12,8 @@ use std::{
 };
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use tallyfold_codec::{Reader, Writer};
-use tallyfold_host::{File, Host, is_out_of_descriptors};
+use tallyfold_host::{File, Host, is_out_of_descriptors, lock::Mutex};
 use tallyfold_model::{Attempt, Digest, Error, Result, WriterId, ZoneMap};
 
 use crate::{

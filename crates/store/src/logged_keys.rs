@@ -9,8 +9,8 @@ use arrow::{
     array::{Array, AsArray},
     datatypes::{DataType, Int32Type, Int64Type, Schema},
 };
-use parking_lot::Mutex;
 use tallyfold_codec::{BatchRows, Condition, hash_of_integer, hash_of_text};
+use tallyfold_host::lock::Mutex;
 use tallyfold_model::{Result, Snapshot, Span};
 
 use crate::{

@@ -11,8 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use parking_lot::Mutex;
-use tallyfold_host::{File, Host};
+use tallyfold_host::{File, Host, lock::Mutex};
 
 pub struct OpenFiles {
     host: Host,

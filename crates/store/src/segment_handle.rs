@@ -5,8 +5,7 @@ use std::{
     sync::{Arc, OnceLock, atomic::AtomicBool},
 };
 
-use parking_lot::Mutex;
-use tallyfold_host::{File, Host};
+use tallyfold_host::{File, Host, lock::Mutex};
 use tallyfold_model::{Result, Snapshot, Span, Watermarks};
 use tokio::time::Instant;
 

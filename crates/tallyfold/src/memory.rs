@@ -5,7 +5,15 @@
 //! their memory for ever. Its own remedy is one more thread for each process; a timer does as well.
 //! Nor does it always use those pages again, so a busy node returns them early when it is nearly full.
 
-use std::{ffi::CStr, ptr::null_mut, time::Duration};
+use std::{
+    ffi::CStr,
+    ptr::null_mut,
+    sync::{
+        LazyLock,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use tallyfold_host::{REST_STEP, rest};
 use tallyfold_sandbox::{Metered, own_resident_bytes};
@@ -63,6 +71,26 @@ pub async fn keep_within(memory_bytes: usize) {
 /// Returns all free pages to the system now.
 pub fn trim() {
     control(c"arena.4096.purge");
+}
+
+/// Has the calling thread allocate apart from those of the usual priority. It may lose its core for a tenth of a
+/// second with its arena's lock, and that lock [lends no priority](tallyfold_host::lock).
+#[allow(unsafe_code)]
+pub fn use_background_arena() {
+    use tikv_jemalloc_sys::mallctl;
+    static THREADS: AtomicUsize = AtomicUsize::new(0);
+    static ARENAS: LazyLock<[u32; 2]> = LazyLock::new(|| {
+        [0; 2].map(|mut arena: u32| {
+            let (name, mut bytes) = (c"arenas.create".as_ptr(), size_of::<u32>());
+            // SAFETY: the control writes one `u32`. If it fails, the first arena stands in.
+            unsafe { mallctl(name, (&raw mut arena).cast(), &raw mut bytes, null_mut(), 0) };
+            arena
+        })
+    });
+    let mut arena = ARENAS[THREADS.fetch_add(1, Relaxed) % ARENAS.len()];
+    let name = c"thread.arena".as_ptr();
+    // SAFETY: the control reads one `u32`.
+    unsafe { mallctl(name, null_mut(), null_mut(), (&raw mut arena).cast(), size_of::<u32>()) };
 }
 
 /// Runs one of jemalloc's controls that have no value. In its name, arena 4096 stands for all arenas.

@@ -71,7 +71,12 @@ async fn serve(settings: &Settings) -> Result<()> {
     let (me, folder) = (settings.member()?, &settings.data_dir);
     let load = |dir: &Path| certs::load(dir).with_context(|| format!("reading {}", dir.display()));
     let (keys, peer_tls) = settings.certs.as_deref().map(load).transpose()?.unzip();
-    let machine = LocalMachine::new(folder, settings.cores, STACK_BYTES);
+    let machine = LocalMachine::preparing_background(
+        folder,
+        settings.cores,
+        STACK_BYTES,
+        crate::memory::use_background_arena,
+    );
     let machine = machine.with_context(|| format!("opening {}", folder.display()))?;
     let host =
         Host::new(machine).with_pool(settings.pool_bytes()).with_consensus_thread(STACK_BYTES);

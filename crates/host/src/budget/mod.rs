@@ -17,12 +17,11 @@ mod tests;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use self::line::{Client, Line, Position, Waiter};
 pub use self::pool::limit_of_a_use;
-use crate::Turn;
+use crate::{Turn, lock::Mutex};
 
 /// A cheap handle on the memory for one use, or on one client's portion of that.
 #[derive(Clone)]

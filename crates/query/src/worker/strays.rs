@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use arrow::array::ArrayRef;
 use futures::future::try_join_all;
-use parking_lot::Mutex;
 use roaring::RoaringBitmap;
+use tallyfold_host::lock::Mutex;
 use tallyfold_ledger::Follower;
 use tallyfold_model::{Error, PartitionId, Result, Table};
 use tallyfold_net::Net;

@@ -3,8 +3,8 @@
 
 use std::sync::Arc;
 
-use parking_lot::RwLock;
 use tallyfold_codec::{Expression, Slice, Tile};
+use tallyfold_host::lock::RwLock;
 use tallyfold_model::{Result, Snapshot, Span, TimeSpan};
 
 use super::{

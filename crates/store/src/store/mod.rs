@@ -13,8 +13,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use parking_lot::Mutex;
-use tallyfold_host::{Budget, Host};
+use tallyfold_host::{Budget, Host, lock::Mutex};
 use tallyfold_model::{Attempt, Code, Digest, Error, Result, Shard, Snapshot, Span};
 use tokio::sync::{mpsc, oneshot};
 

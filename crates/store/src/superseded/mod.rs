@@ -30,9 +30,8 @@ use std::{
 
 use arrow::array::RecordBatch;
 use hashbrown::HashSet;
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tallyfold_host::is_out_of_descriptors;
+use tallyfold_host::{is_out_of_descriptors, lock::Mutex};
 use tallyfold_model::{Error, Generation, Result, Shard, Snapshot, Span, TimeSpan, ZoneMap};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;

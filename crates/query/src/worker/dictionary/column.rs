@@ -8,10 +8,12 @@ use std::{
     },
 };
 
-use parking_lot::{Mutex, RwLock};
 use roaring::RoaringBitmap;
 use tallyfold_codec::Condition;
-use tallyfold_host::{Class, Work};
+use tallyfold_host::{
+    Class, Work,
+    lock::{Mutex, RwLock},
+};
 use tallyfold_model::{
     Error, KeySet, Result, RetentionWatermark, Shard, Snapshot, Span, Table, TimeSpan,
 };

@@ -28,8 +28,8 @@ use std::{
 };
 
 use arrow::datatypes::DataType;
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tallyfold_host::lock::Mutex;
 use tallyfold_model::{Code, Error, Result, Shard, Snapshot, Table};
 use tallyfold_store::ShardReader;
 

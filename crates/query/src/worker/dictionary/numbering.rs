@@ -7,10 +7,12 @@ use arrow::{
     compute::filter,
     datatypes::DataType,
 };
-use parking_lot::{Mutex, RwLock};
 use roaring::RoaringBitmap;
 use tallyfold_codec::{Reader, Writer};
-use tallyfold_host::unshare;
+use tallyfold_host::{
+    lock::{Mutex, RwLock},
+    unshare,
+};
 use tallyfold_model::{Code, Error, Result};
 
 use super::search::Buckets;

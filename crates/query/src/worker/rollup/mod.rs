@@ -22,7 +22,7 @@ mod stored;
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use parking_lot::{Mutex, RwLock};
+use tallyfold_host::lock::{Mutex, RwLock};
 use tallyfold_model::{Result, RetentionWatermark, ViewId};
 
 use self::{advance::Progress, pages::PageTable};

@@ -18,8 +18,7 @@ use std::{
     sync::{Arc, atomic::AtomicUsize},
 };
 
-use parking_lot::Mutex;
-use tallyfold_host::Host;
+use tallyfold_host::{Host, lock::Mutex};
 use tallyfold_model::{Catalog, Shard, Snapshot, Table, ViewId};
 use tallyfold_sql::Planner;
 use tallyfold_store::{ShardReader, Store};

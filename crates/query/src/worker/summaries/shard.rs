@@ -2,8 +2,8 @@
 
 use std::{collections::BTreeMap, mem, sync::Arc};
 
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tallyfold_host::lock::Mutex;
 use tallyfold_model::{Catalog, Error, Generation, Result, Shard, Table, View, ViewId};
 use tallyfold_store::ShardReader;
 use tallyfold_summary::hash_seed;
