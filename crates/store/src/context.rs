@@ -44,6 +44,8 @@ pub struct StoreContext {
     /// larger, and would drive it out.
     pub losers: Cache,
     pub patches: Cache,
+    /// The pages of marks, which grow with every correction, and would drive out the guides of point reads.
+    pub pages: Cache,
     /// What the resolvers may keep: their tables of series, an index of the newest batches, marks that
     /// are in no page yet, and the rows that were superseded last.
     pub series_tables: Allowance,
@@ -69,6 +71,7 @@ impl StoreContext {
             cache: Cache::new(budget_bytes / 16 * 5),
             losers: Cache::new(budget_bytes / 4),
             patches: Cache::new(budget_bytes / 4 * 3),
+            pages: Cache::new(budget_bytes / 4),
             series_tables: Allowance::new(budget_bytes),
             recent_keys: Allowance::new(budget_bytes / 4),
             kept_rows: Allowance::new(budget_bytes / 16),

@@ -97,11 +97,21 @@ impl Masks {
 
     /// Those of a tile's batches whose losers may differ from some known ones, if the list can tell.
     fn changed_batches(&self, tile: &Tile, known: &Losers) -> Option<HashSet<Position>> {
+        let list = &self.request.shard.folder.superseded;
+        let batches = self.places_in(tile).map(|at| self.batches()[at].0.position());
+        list.changed_batches(&known.edition, self.needs_between(known), batches)
+    }
+
+    fn needs_between(&self, known: &Losers) -> Needs {
         let (at, needs) = (self.as_of(), self.request.selection.needs());
-        let needs = Needs { first: at.min(known.at), last: at.max(known.at), ..needs };
-        let batches = tile.batches().chunk_by(|a, b| a == b);
-        let batches = batches.map(|ticks| self.batches()[ticks[0] as usize].0.position());
-        self.request.shard.folder.superseded.changed_batches(&known.edition, needs, batches)
+        Needs { first: at.min(known.at), last: at.max(known.at), ..needs }
+    }
+
+    /// The place in the block of each batch of a tile, once. A batch has a further tick for each of its corrections.
+    fn places_in(&self, tile: &Tile) -> impl Iterator<Item = usize> {
+        let mut is_seen = vec![false; self.batches().len()];
+        let places = tile.batches().iter().map(|&at| at as usize);
+        places.filter(move |&at| !std::mem::replace(&mut is_seen[at], true))
     }
 
     /// The losers of a whole tile, which follow from those of another snapshot if its changes are known.
@@ -114,7 +124,17 @@ impl Masks {
         let whole = tile.shared(None, &[])?;
         let tile = whole.as_ref().unwrap_or(tile);
         if let Some((changed, known)) = known {
-            let marks = self.marks(tile, |batch, _| changed.contains(&batch.position()))?;
+            let needs = self.needs_between(&known);
+            let marks = self.marks_by(tile, |batch, _| match batch.position() {
+                batch if !changed.contains(&batch) => Ok(None),
+                batch
+                    if known.at < at
+                        && let Some(added) = list.marks_added(batch, needs) =>
+                {
+                    Ok(Some(added.into()))
+                }
+                batch => self.marks_of(batch),
+            })?;
             // Marks that have been rewritten meanwhile may no longer say what held at the other snapshot.
             if list.edition() == known.edition {
                 let mut superseded = &known.superseded - marks.superseded(known.at, Some(at))?;
@@ -140,14 +160,25 @@ impl Masks {
         tile: &'a Tile,
         is_wanted: impl Fn(Wanted, Role) -> bool,
     ) -> Result<TileMarks<'a>> {
-        let (list, needs) = (&self.request.shard.folder.superseded, self.request.selection.needs());
+        self.marks_by(tile, |batch, role| match is_wanted(batch, role) {
+            true => self.marks_of(batch.position()),
+            false => Ok(None),
+        })
+    }
+
+    fn marks_of(&self, batch: Position) -> Result<Option<Arc<BatchMarks>>> {
+        self.request.shard.folder.superseded.marks_of(batch, Some(self.request.selection.needs()))
+    }
+
+    fn marks_by<'a>(
+        &'a self,
+        tile: &'a Tile,
+        of_batch: impl Fn(Wanted, Role) -> Result<Option<Arc<BatchMarks>>>,
+    ) -> Result<TileMarks<'a>> {
         let mut by_batch = vec![None; self.batches().len()];
-        for ticks in tile.batches().chunk_by(|a, b| a == b) {
-            let at = ticks[0] as usize;
+        for at in self.places_in(tile) {
             let (batch, role) = self.batches()[at];
-            if is_wanted(batch, role) {
-                by_batch[at] = list.marks_of(batch.position(), Some(needs))?;
-            }
+            by_batch[at] = of_batch(batch, role)?;
         }
         Ok(TileMarks { masks: self, tile, by_batch, series: None })
     }

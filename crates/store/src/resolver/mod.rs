@@ -80,6 +80,8 @@ struct Resolver {
     swept: Option<RetentionWatermark>,
     must_save: bool,
     has_stepped: bool,
+    /// Whether no marks have been spilled ahead since the last step.
+    may_spill: bool,
     /// Whether any step has been due for the present list.
     has_begun: bool,
 }
@@ -93,6 +95,7 @@ enum Chore {
     Foresee(Snapshot, Vec<Key>),
     Sweep,
     SplitPage(u64),
+    Spill,
     Save,
 }
 
@@ -183,6 +186,7 @@ impl Resolver {
             swept,
             must_save,
             has_stepped,
+            may_spill: false,
             has_begun: false,
         }
     }
@@ -261,9 +265,11 @@ impl Resolver {
             let keys = folder.expected.take().filter(|_| erasing <= progress.through)?;
             Some(Chore::Foresee(progress.through, keys))
         };
+        let spill = self.may_spill && folder.superseded.is_nearly_full();
         span.map(|span| Chore::Step(span, state.rivals_removed_in(span)))
             .or(upkeep)
             .or_else(foresee)
+            .or(spill.then_some(Chore::Spill))
     }
 
     fn carry_out(&mut self, chore: Chore) -> Result<()> {
@@ -289,7 +295,7 @@ impl Resolver {
                 self.stepper.step(&rows(span.through.max(erasing))?, span, &removed)?;
                 list.effort.lock().note_step(self.stepper.unsaved_rows - rows_before, began);
                 list.advance(|progress| progress.through = progress.through.max(span.through));
-                self.unfinished = None;
+                (self.unfinished, self.may_spill) = (None, true);
             }
             Chore::Prove(resolved) => {
                 let (begun, sightings) = (self.proof.take(), &mut self.stepper.sightings);
@@ -314,6 +320,11 @@ impl Resolver {
                 *list.oversized.lock() = None;
                 self.must_save = true;
                 split?;
+            }
+            Chore::Spill => {
+                self.may_spill = false;
+                // If the disk goes on refusing, the step that must spill will say so.
+                list.spill_ahead().ok();
             }
             Chore::Save => {
                 (self.stepper.unsaved_rows, self.stepper.unsaved_searches) = (0, 0);

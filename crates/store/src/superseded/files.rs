@@ -34,6 +34,8 @@ const FORMAT: u8 = 1;
 const FORMAT_WITH_SPLIT_SNAPSHOTS: u8 = 2;
 /// A page takes about this part of the budget.
 const PAGES_IN_BUDGET: usize = 128;
+/// The recent marks of all shards may take eight pages. One that has so many [spills ahead](Superseded::spill_ahead).
+const PAGES_OF_RECENT_MARKS: usize = 6;
 
 #[derive(Serialize, Deserialize)]
 struct Manifest {
@@ -115,18 +117,11 @@ impl Superseded {
             _ => return None,
         };
         let pages = pages.into_iter().map(|(after, page)| (last_of(after), page));
-        let pages = BTreeMap::from_iter(pages.chain(split));
+        let mut pages = BTreeMap::from_iter(pages.chain(split));
+        pages.values_mut().for_each(|page| page.newest_in_file = page.newest);
         let recent = marks::read(&mut Reader::new(recent)).ok()?;
-        let newest_in_files = pages.values().map(|page| page.newest).max().unwrap_or_default();
         let (recent_bytes, empty) = (bytes_of(&recent), State::new(&self.context, last_change));
-        let state = State {
-            progress: Some(progress),
-            pages,
-            recent,
-            recent_bytes,
-            newest_in_files,
-            ..empty
-        };
+        let state = State { progress: Some(progress), pages, recent, recent_bytes, ..empty };
         Some(Checkpoint { progress, state })
     }
 
@@ -190,7 +185,7 @@ impl Superseded {
     }
 
     pub(super) fn load_page(&self, hash: u64) -> Result<Arc<Marks>> {
-        self.context.cache.get_or_make((self.shard, Subject::Page(hash)), || {
+        self.context.pages.get_or_make((self.shard, Subject::Page(hash)), || {
             let missing = || Error::corrupt(format!("page {} is damaged or gone", name_of(hash)));
             let marks = marks::read(&mut Reader::new(&self.read_page(hash)?.ok_or_else(missing)?))?;
             if end_of_first_page(&marks, 2 * self.page_bytes()).is_some() {
@@ -251,13 +246,7 @@ impl Superseded {
     /// Moves half of the recent marks into their pages, those with the most first, and gives the size
     /// of the rest.
     pub fn spill(&self) -> Result<usize> {
-        let (mut pages, all_bytes) = {
-            let state = self.state.lock();
-            let bytes = |range| state.recent.range(range).map(|it| it.1.bytes()).sum::<usize>();
-            let pages = state.pages_after(last_of(Snapshot::EMPTY));
-            (Vec::from_iter(pages.map(|(range, _)| (bytes(range), range))), state.recent_bytes)
-        };
-        pages.sort_unstable();
+        let (mut pages, all_bytes) = (self.recent_bytes_by_page(), self.state.lock().recent_bytes);
         let mut left_bytes = all_bytes;
         while left_bytes > all_bytes / 2
             && let Some((bytes, range)) = pages.pop()
@@ -266,6 +255,26 @@ impl Superseded {
             left_bytes -= bytes;
         }
         Ok(left_bytes)
+    }
+
+    /// Whether a step would soon have to [spill](Self::spill), while readers wait for it.
+    pub fn is_nearly_full(&self) -> bool {
+        self.state.lock().recent_bytes > PAGES_OF_RECENT_MARKS * self.page_bytes()
+    }
+
+    /// Moves the recent marks of one page into it, which is brief enough to be done between two steps.
+    pub fn spill_ahead(&self) -> Result<()> {
+        self.recent_bytes_by_page().pop().map_or(Ok(()), |(_, range)| self.rewrite_page(range))
+    }
+
+    /// The size of each page's recent marks with its range, the largest last.
+    fn recent_bytes_by_page(&self) -> Vec<(usize, BatchRange)> {
+        let state = self.state.lock();
+        let bytes = |range| state.recent.range(range).map(|it| it.1.bytes()).sum::<usize>();
+        let pages = state.pages_after(last_of(Snapshot::EMPTY));
+        let mut pages = Vec::from_iter(pages.map(|(range, _)| (bytes(range), range)));
+        pages.sort_unstable();
+        pages
     }
 
     /// Writes the page with this hash anew as pages of the usual size, if the list still has it.
@@ -306,8 +315,6 @@ impl Superseded {
         }
         let state = &mut *self.state.lock();
         edition.into_iter().for_each(|edition| state.edition = edition);
-        let newest = pages.iter().map(|(_, page)| page.newest);
-        state.newest_in_files = newest.fold(state.newest_in_files, Snapshot::max);
         let spilled = state.recent.extract_if(range, |_, _| true);
         state.recent_bytes -= spilled.map(|(_, batch)| batch.bytes()).sum::<usize>();
         state.pages.insert(range.after, Page::default());
@@ -328,6 +335,6 @@ impl Superseded {
         let hash = self.store_page(&out.into_bytes())?;
         let mut page = Page { hash: Some(hash), ..Page::default() };
         marks.values().for_each(|batch| page.include(batch));
-        Ok(page)
+        Ok(Page { newest_in_file: page.newest, ..page })
     }
 }

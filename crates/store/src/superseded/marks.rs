@@ -90,6 +90,13 @@ impl BatchMarks {
         chosen.map(|marks| marks[0].key).collect()
     }
 
+    /// The marks that speak of a later snapshot than this, unless one of those has ended.
+    pub fn added_after(&self, snapshot: Snapshot) -> Option<Self> {
+        let later = self.marks.iter().filter(|mark| snapshot < mark.newest());
+        let marks = later.map(|&mark| (mark.until == Mark::OPEN).then_some(mark));
+        Some(Self { marks: marks.collect::<Option<_>>()?, repeats: Vec::new() })
+    }
+
     pub fn winner_of(&self, key: Key) -> Option<Fingerprint> {
         let found = self.repeats.binary_search_by_key(&key, |repeat| repeat.key);
         found.ok().map(|at| self.repeats[at].winner)

@@ -89,6 +89,9 @@ pub struct Page {
     pub times: Option<TimeSpan>,
     /// The last snapshot that any of its marks speaks of.
     pub newest: Snapshot,
+    /// No mark in its file speaks of a later one.
+    #[serde(skip)]
+    newest_in_file: Snapshot,
 }
 
 impl Page {
@@ -106,8 +109,6 @@ struct State {
     recent: Marks,
     recent_bytes: usize,
     changes: Changes,
-    /// No mark in the file of a page speaks of a later snapshot.
-    newest_in_files: Snapshot,
     edition: Edition,
 }
 
@@ -131,7 +132,6 @@ impl State {
             recent: Marks::new(),
             recent_bytes: 0,
             changes,
-            newest_in_files: Snapshot::EMPTY,
             edition: Edition::default(),
         }
     }
@@ -263,12 +263,25 @@ impl Superseded {
         let state = &mut *self.state.lock();
         state.progress.filter(|it| it.serves(needs) && *edition == state.edition)?;
         let is_changed = |batch: &Position| {
+            let page = *state.page_of(*batch);
             needs.first < needs.last
-                && needs.first < state.page_of(*batch).newest
-                && (needs.first < state.newest_in_files
+                && needs.first < page.newest
+                && (needs.first < page.newest_in_file
                     || state.recent.get(batch).is_some_and(|it| needs.first < it.newest()))
         };
         Some(batches.filter(is_changed).collect())
+    }
+
+    /// The marks that a batch has gained since a read's first snapshot, if no page need be read for them, and
+    /// no mark of that batch has ended since.
+    pub fn marks_added(&self, batch: Position, needs: Needs) -> Option<BatchMarks> {
+        let recent = {
+            let state = &mut *self.state.lock();
+            state.progress.filter(|it| it.serves(needs))?;
+            (state.page_of(batch).newest_in_file <= needs.first).then_some(())?;
+            state.recent.get(&batch)?.clone()
+        };
+        recent.added_after(needs.first)
     }
 
     /// See [`Changes::zone_maps`]. It is `None` unless the list has come that far.
