@@ -86,6 +86,24 @@ impl Ints {
             (Self::Packed(packed), None) if let Some(codes) = packed.narrow() => {
                 are_below(&codes, end).then_some(codes)
             }
+            (Self::Runs(runs), None) => {
+                let mut codes = Vec::with_capacity(runs.last().map_or(0, |&(_, end)| end));
+                for &(value, rows_end) in runs {
+                    let code = u32::try_from(value).ok().filter(|&it| (it as usize) < end);
+                    // A run without rows may have any value.
+                    if codes.len() < rows_end {
+                        codes.resize(rows_end, code?);
+                    }
+                }
+                Some(codes)
+            }
+            (Self::Packed(packed), Some(rows))
+                if packed.len() <= 2 * rows.len()
+                    && let Some(all) = packed.narrow() =>
+            {
+                let codes = Vec::from_iter(rows.iter().map(|&row| all[row as usize]));
+                are_below(&codes, end).then_some(codes)
+            }
             _ => narrowed(&self.pick(rows), 0, end as u64),
         }
     }
@@ -182,13 +200,16 @@ mod tests {
         ) {
             let values = Vec::from_iter((0..count).map(|row| {
                 let chance = xxhash_rust::xxh3::xxh3_64_with_seed(&(row / run).to_le_bytes(), seed);
-                (chance.unbounded_shr(64 - width) >> (chance % skew)).wrapping_sub(7) as i64
+                (chance.unbounded_shr(64 - width) >> (chance % skew)).wrapping_sub(seed % 2 * 7) as i64
             }));
             let mut out = if is_tile { Writer::for_tiles() } else { Writer::for_scans() };
             out.ints(&values);
             let ints = Reader::new(&out.out).lazy_ints(values.len()).unwrap();
             let rows = Vec::from_iter(rows.iter().map(|row| row.index(values.len()) as u32));
             let picked = Vec::from_iter(rows.iter().map(|&row| values[row as usize]));
+            let as_codes = |some: &[i64]| crate::unpacked::narrowed(some, 0, 1 << 20);
+            prop_assert_eq!(ints.codes(None, 1 << 20), as_codes(&values));
+            prop_assert_eq!(ints.codes(Some(&rows), 1 << 20), as_codes(&picked));
             prop_assert_eq!(ints.pick(Some(&rows)), picked);
             let ends = Vec::from_iter(std::collections::BTreeSet::from_iter(rows));
             let ranges = Vec::from_iter(ends.as_chunks().0.iter().map(|&[start, end]| start..end));

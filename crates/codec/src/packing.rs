@@ -139,6 +139,10 @@ impl Packed {
         self.bits.0.len()
     }
 
+    pub fn len(&self) -> usize {
+        self.count
+    }
+
     pub fn is_constant(&self) -> bool {
         self.width == 0
     }

@@ -90,17 +90,22 @@ impl Presence {
         let series = starts.len() - 1;
         let firsts = input.counts(series, ticks - 1)?;
         let lengths = input.counts(series, ticks)?;
-        let mut gap_starts = vec![0u32; series + 1];
-        for (at, &[start, end]) in starts.array_windows().enumerate() {
-            let gaps = lengths[at].checked_sub(end - start);
-            let gaps = gaps.filter(|_| (firsts[at] + lengths[at]) as usize <= ticks);
-            let total = gaps.and_then(|gaps| gaps.checked_add(gap_starts[at]));
-            gap_starts[at + 1] = total.ok_or_else(misfit)?;
+        // Few series have gaps, and no branch can foresee which.
+        let (mut gap_starts, mut with_gaps) = (vec![0u32; series + 1], vec![0u32; series + 1]);
+        let (mut total, mut count, mut fits) = (0u64, 0, true);
+        let bands = starts.array_windows().zip(&firsts).zip(&lengths).zip(&mut gap_starts[1..]);
+        for (at, (((&[start, end], &first), &length), gaps_end)) in (0..).zip(bands) {
+            let gaps = length.wrapping_sub(end - start);
+            fits &= (end - start <= length) & (first as usize + length as usize <= ticks);
+            total += u64::from(gaps);
+            (*gaps_end, with_gaps[count]) = (total as u32, at);
+            count += usize::from(gaps > 0);
         }
-        let gaps = input.counts(gap_starts[series] as usize, ticks)?;
-        for (&[start, end], &length) in gap_starts.array_windows().zip(&lengths) {
-            let own = &gaps[start as usize..end as usize];
-            if !own.is_sorted_by(|a, b| a < b) || own.last().is_some_and(|&last| last >= length) {
+        let total = u32::try_from(total).ok().filter(|_| fits).ok_or_else(misfit)?;
+        let gaps = input.counts(total as usize, ticks)?;
+        for at in with_gaps[..count].iter().map(|&at| at as usize) {
+            let own = &gaps[gap_starts[at] as usize..gap_starts[at + 1] as usize];
+            if !own.is_sorted_by(|a, b| a < b) || own[own.len() - 1] >= lengths[at] {
                 return Err(misfit());
             }
         }

@@ -393,8 +393,11 @@ impl TileReader {
     pub fn packed_column(&self, column: usize) -> Result<Option<&PackedRuns>> {
         let head = &self.head().columns[column];
         let read = || {
-            let bounds = self.read_totals(column, Axis::Series, Total::Bounds, true)?;
-            let bounds = (&bounds.least[..], &bounds.greatest[..]);
+            let known = self.columns[column].series_totals[Total::Bounds as usize].get();
+            let bounds = match known.cloned().flatten() {
+                Some(bounds) => bounds,
+                None => self.read_totals(column, Axis::Series, Total::Bounds, true)?.into(),
+            };
             let part = self.block.read(&head.values)?;
             PackedRuns::read(
                 part,

@@ -5,13 +5,13 @@
 //! meters count in steps, such as 10 Wh, so each series may also have a *unit* that its run is divided by.
 //! A home draws little for hours and then much, so a run may be cut into *groups* with widths of their own.
 
-use std::{borrow::Cow, ops::Range};
+use std::{borrow::Cow, ops::Range, sync::Arc};
 
 use arrow::buffer::NullBuffer;
 use bytes::Bytes;
 use tallyfold_model::Result;
 
-use super::codes::Encoded;
+use super::{Totals, codes::Encoded, write::starts_of};
 use crate::{
     Reader, Writer, corrupt,
     groups::{self, GROUP_VALUES},
@@ -130,22 +130,18 @@ pub fn write(column: &Encoded, starts: &[u32], (least, greatest): Bounds) -> (Wr
     (out, Packing { has_units, has_groups })
 }
 
+/// A scan that wants few of a tile's series still has to make all this, so it is kept small.
 pub struct PackedRuns {
     pub nulls: Option<NullBuffer>,
     bytes: Bytes,
-    series: Vec<Frame>,
-    /// Each group's offset and width, series by series. There are none unless the runs are cut so.
-    groups: Vec<(u32, u8)>,
-}
-
-/// How one series is packed.
-#[derive(Clone, Copy)]
-pub struct Frame {
-    pub base: i64,
-    pub unit: u32,
-    /// The offset of its run, or else the position of its first group.
-    start: u32,
-    width: u8,
+    /// The minimum of each series is its base.
+    bounds: Arc<Totals>,
+    units: Option<Vec<u32>>,
+    /// The position of each series' first group, if the runs are cut so. Otherwise each run is one group.
+    first_groups: Option<Vec<u32>>,
+    /// Those of each group, series by series.
+    offsets: Vec<u32>,
+    widths: Vec<u8>,
 }
 
 impl PackedRuns {
@@ -153,41 +149,47 @@ impl PackedRuns {
         part: Bytes,
         (has_nulls, packing): (bool, Packing),
         starts: &[u32],
-        (least, greatest): Bounds,
+        bounds: Arc<Totals>,
     ) -> Result<Self> {
         let mut input = Reader::new(&part);
         let rows = starts[starts.len() - 1] as usize;
         let are_valid = has_nulls.then(|| input.counts(rows, 1)).transpose()?;
         let nulls = are_valid.map(|each| each.iter().map(|&is_valid| is_valid == 1).collect());
-        let units = packing.has_units.then(|| input.counts(least.len(), usize::MAX)).transpose()?;
+        let units = packing.has_units.then(|| input.counts(starts.len() - 1, usize::MAX));
+        let mut units = units.transpose()?;
+        units.iter_mut().flatten().for_each(|unit| *unit = (*unit).max(1));
         let lengths = starts.array_windows().map(|&[start, end]| (end - start) as usize);
-        let count = || lengths.clone().map(|rows| rows.div_ceil(GROUP_VALUES)).sum();
-        let widths =
-            packing.has_groups.then(|| input.counts(count(), u64::BITS as usize)).transpose()?;
+        let groups = lengths.clone().map(|rows| rows.div_ceil(GROUP_VALUES) as u32);
+        let first_groups = packing.has_groups.then(|| starts_of(groups));
+        let widths: Vec<u8> = match (&first_groups, &units) {
+            (Some(firsts), _) => {
+                let widths = input.counts(firsts[firsts.len() - 1] as usize, u64::BITS as usize)?;
+                widths.iter().map(|&width| width as u8).collect()
+            }
+            (None, units) => {
+                let unit = |series: usize| units.as_ref().map_or(1, |units| units[series]);
+                let each = bounds.least.iter().zip(&bounds.greatest).enumerate();
+                each.map(|(series, (&least, &most))| width(least, most, unit(series))).collect()
+            }
+        };
         let bytes = part.slice(part.len() - input.remaining()..);
 
-        let (mut offset, mut groups) = (0, Vec::with_capacity(widths.as_ref().map_or(0, Vec::len)));
-        let frame = |(series, rows): (usize, usize)| {
-            let (base, unit) =
-                (least[series], units.as_ref().map_or(1, |units| units[series].max(1)));
-            let Some(widths) = &widths else {
-                let (start, width) = (offset as u32, width(base, greatest[series], unit));
-                offset += packing::packed_bytes(rows, width);
-                return Frame { base, unit, start, width };
-            };
-            let start = groups.len() as u32;
-            for first in (0..rows).step_by(GROUP_VALUES) {
-                let width = widths[groups.len()] as u8;
-                groups.push((offset as u32, width));
-                offset += packing::packed_bytes(GROUP_VALUES.min(rows - first), width);
+        let (mut end, mut offsets) = (0, Vec::with_capacity(widths.len()));
+        let most_rows = if packing.has_groups { GROUP_VALUES } else { usize::MAX };
+        for mut rows in lengths {
+            let mut is_left = rows > 0 || !packing.has_groups;
+            while is_left {
+                let (count, width) = (rows.min(most_rows), widths[offsets.len()]);
+                offsets.push(end as u32);
+                end += packing::packed_bytes(count, width);
+                rows -= count;
+                is_left = rows > 0;
             }
-            Frame { base, unit, start, width: 0 }
-        };
-        let series = lengths.enumerate().map(frame).collect();
-        if offset + WINDOW_BYTES != bytes.len() {
+        }
+        if end + WINDOW_BYTES != bytes.len() {
             return Err(corrupt("its runs do not fit it"));
         }
-        Ok(Self { nulls, bytes, series, groups })
+        Ok(Self { nulls, bytes, bounds, units, first_groups, offsets, widths })
     }
 
     /// The packed values, with which its part ends.
@@ -195,29 +197,39 @@ impl PackedRuns {
         &self.bytes
     }
 
-    pub fn frames(&self) -> &[Frame] {
-        &self.series
+    /// What the values of each series are counted from.
+    pub fn bases(&self) -> &[i64] {
+        &self.bounds.least
+    }
+
+    /// The step in which they are counted.
+    #[inline]
+    pub fn unit(&self, series: usize) -> u32 {
+        self.units.as_ref().map_or(1, |units| units[series])
+    }
+
+    pub fn has_units(&self) -> bool {
+        self.units.iter().flatten().any(|&unit| unit != 1)
     }
 
     pub fn has_groups(&self) -> bool {
-        !self.groups.is_empty()
+        self.first_groups.is_some()
+    }
+
+    #[inline]
+    fn first_group(&self, series: usize) -> usize {
+        self.first_groups.as_ref().map_or(series, |firsts| firsts[series] as usize)
     }
 
     /// Where the run of a series begins. It must have rows.
     pub fn offset(&self, series: usize) -> u32 {
-        let start = self.series[series].start;
-        if self.has_groups() { self.groups[start as usize].0 } else { start }
+        self.offsets[self.first_group(series)]
     }
 
     /// Gives the width of each group in a series' run of so many rows, or the only one.
-    pub fn each_width(&self, series: usize, rows: usize, mut each: impl FnMut(u8)) {
-        let Frame { start, width, .. } = self.series[series];
-        if !self.has_groups() {
-            return each(width);
-        }
-        self.groups[start as usize..][..rows.div_ceil(GROUP_VALUES)]
-            .iter()
-            .for_each(|it| each(it.1));
+    pub fn each_width(&self, series: usize, rows: usize, each: impl FnMut(u8)) {
+        let groups = if self.has_groups() { rows.div_ceil(GROUP_VALUES) } else { 1 };
+        self.widths[self.first_group(series)..][..groups].iter().copied().for_each(each);
     }
 
     /// Makes `values` those of some series, each in some rows that are counted from the start of its run.
@@ -228,19 +240,21 @@ impl PackedRuns {
     ) {
         let mut stretches = Vec::with_capacity(wanted.size_hint().0);
         for (series, mut rows) in wanted {
-            let Frame { base, unit, start, width } = self.series[series];
-            let mut add = |(offset, width): (u32, u8), first: usize, count: usize| {
-                let bit = offset as usize * 8 + first * usize::from(width);
+            let (base, unit, start) =
+                (self.bases()[series], self.unit(series), self.first_group(series));
+            let mut add = |group: usize, first: usize, count: usize| {
+                let width = self.widths[group];
+                let bit = self.offsets[group] as usize * 8 + first * usize::from(width);
                 stretches.push(Stretch { bit, count, width, base, unit });
             };
-            if self.groups.is_empty() {
-                add((start, width), rows.start, rows.len());
+            if !self.has_groups() {
+                add(start, rows.start, rows.len());
                 continue;
             }
             while !rows.is_empty() {
                 let (group, first) = (rows.start / GROUP_VALUES, rows.start % GROUP_VALUES);
                 let count = rows.len().min(GROUP_VALUES - first);
-                add(self.groups[start as usize + group], first, count);
+                add(start + group, first, count);
                 rows.start += count;
             }
         }

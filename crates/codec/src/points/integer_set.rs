@@ -10,7 +10,7 @@ use crate::{
 /// So many values are compared with one integer at a stroke.
 const LANES: usize = 64;
 /// To compare each value with more integers than this takes longer than a look into a bitmap.
-const MOST_COMPARED: usize = 16;
+const MOST_COMPARED: usize = 32;
 const BITS_AN_INTEGER: usize = 128;
 const MOST_BITS: usize = 1 << 20;
 
@@ -81,7 +81,7 @@ mod tests {
         #[test]
         fn every_row_with_a_sought_value_is_found_once(
             values in prop::collection::vec(0..300i64, 1..400),
-            sought in prop::collection::vec(0..300i64, 0..40),
+            sought in prop::collection::vec(0..300i64, 0..60),
             step in prop::sample::select(vec![1, -7, 1 << 31, 1 << 40]),
         ) {
             let [values, sought] = [values, sought].map(|all| Vec::from_iter(all.iter().map(|it| it * step)));

@@ -103,8 +103,8 @@ impl SeriesRows {
     pub fn of(tile: &TileReader, packed: &[&PackedRuns]) -> Result<Self> {
         let (row_starts, presence) = (tile.series_starts()?, tile.presence()?);
         let columns = Vec::from_iter(packed.iter().map(|runs| PackedColumn {
-            least: runs.frames().iter().map(|frame| frame.base).min().unwrap_or(0),
-            has_units: runs.frames().iter().any(|frame| frame.unit != 1),
+            least: runs.bases().iter().copied().min().unwrap_or(0),
+            has_units: runs.has_units(),
             group_values: if runs.has_groups() { GROUP_VALUES } else { usize::MAX },
         }));
         let (mut out, mut starts, mut ticks) = (Writer::new(), vec![0], Vec::new());
@@ -127,9 +127,8 @@ impl SeriesRows {
                     presence.push_ticks(series, rows.start, 0..rows.end - rows.start, &mut ticks);
                     Steps::write(&ticks, &band, &mut scratch, &mut out);
                     for (runs, column) in packed.iter().zip(&columns) {
-                        let frame = runs.frames()[series];
-                        out.varint(frame.base.abs_diff(column.least));
-                        column.has_units.then(|| out.varint(frame.unit.into()));
+                        out.varint(runs.bases()[series].abs_diff(column.least));
+                        column.has_units.then(|| out.varint(runs.unit(series).into()));
                         runs.each_width(series, rows.len(), |width| out.u8(width));
                     }
                 }

@@ -7,6 +7,7 @@ use arrow::{
     compute::cast,
     datatypes::{DataType, Decimal128Type, Int64Type},
 };
+use multiversion::multiversion;
 use tallyfold_model::TimeSpan;
 
 use super::{Codes, Evaluated, Expression};
@@ -78,6 +79,19 @@ pub(super) fn truths(tested: &Evaluated) -> Vec<bool> {
     match &tested.codes {
         Codes::Same => vec![of_value[0]; tested.count],
         Codes::Own => of_value,
+        Codes::Each(codes) if of_value.len() <= u32::BITS as usize => {
+            bits_at(of_value.iter().rfold(0, |bits, &it| bits << 1 | u32::from(it)), codes)
+        }
         Codes::Each(codes) => codes.iter().map(|&code| of_value[code as usize]).collect(),
     }
+}
+
+/// One bit of a word for each code. Unlike a look into a table, that is done for many at a stroke.
+#[multiversion(targets = "simd")]
+fn bits_at(bits: u32, codes: &[u32]) -> Vec<bool> {
+    let mut truths = vec![false; codes.len()];
+    for (truth, &code) in truths.iter_mut().zip(codes) {
+        *truth = bits.wrapping_shr(code) & 1 != 0;
+    }
+    truths
 }

@@ -42,6 +42,7 @@ impl Passed {
 
 #[multiversion(targets = "simd")]
 fn push_set_bits(bitmap: &[u64], first_row: u32, rows: &mut Vec<u32>) {
+    rows.reserve(bitmap.iter().map(|word| word.count_ones() as usize).sum());
     for (&word, start) in bitmap.iter().zip((first_row..).step_by(WORD_BITS)) {
         let mut rest = word;
         rows.extend((0..word.count_ones()).map(|_| {

@@ -456,7 +456,11 @@ impl Tile {
             {
                 Ok(slice)
             }
-            Some(mask) if runs.skipped.is_none() && self.is_worth_patching(mask) => {
+            Some(mask)
+                if runs.skipped.is_none()
+                    && stretch.conditions.is_empty()
+                    && self.is_worth_patching(mask) =>
+            {
                 Slice::patched(reader, runs, mask.clone(), stretch)
             }
             Some(mask) => {
@@ -491,6 +495,16 @@ fn decided(reader: &TileReader, condition: &Condition) -> Option<bool> {
 /// Clears `passes` for each series or tick that fails a condition, and says whether it could tell.
 /// It cannot if the test fails on any of them, for that one may have no row that gets so far.
 fn narrow(reader: &TileReader, condition: &Condition, passes: &mut [bool]) -> bool {
+    // The time of a copy is one integer, and to run an expression on that takes as long as a thousand rows do.
+    if let (Some(range), &[column]) = (&condition.range, condition.test.columns())
+        && reader.level(column) == Level::Constant
+        && let Some(only) = reader.column(column).ok().and_then(|it| it.only_integer())
+    {
+        if !range.contains(&only) {
+            passes.fill(false);
+        }
+        return true;
+    }
     let Ok(tested) = Stretch::default().evaluate(reader, &condition.test, None, passes.len())
     else {
         return false;
