@@ -2,7 +2,7 @@
 
 use tallyfold_host::{Disk, MemoryMachine};
 use tallyfold_model::*;
-use tallyfold_store::{Scan, Sign, StoreConfig};
+use tallyfold_store::{Blobs, Scan, Sign, StoreConfig};
 
 use super::{model::*, replica::*};
 use crate::world::{SHARD, rest, tiny};
@@ -109,6 +109,50 @@ async fn losers_and_patches_outlast_marks_that_outgrow_the_cache() {
         replica.machine.read_bytes() - before
     });
     assert!(read_bytes[1] * 3 < read_bytes[0], "{read_bytes:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn marks_go_into_pages_before_a_step_has_to_write_them() {
+    // The memory is full at 94 batches with a mark each.
+    for (rounds, has_pages) in [(60, false), (84, true)] {
+        let config = StoreConfig { masks_budget_bytes: 256 << 10, ..tiny() };
+        let (model, replica) = corrected(4, rounds, config).await;
+        let mut files = files_of_list(&replica).into_iter();
+        assert_eq!(files.any(|path| !path.ends_with(Blobs::MANIFEST)), has_pages);
+        replica.check(&model, Span { after: Snapshot(9), through: model.newest }).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_scan_reads_no_page_of_marks_for_the_corrections_since_the_last_one() {
+    let sizes = StoreConfig { block_rows: 1 << 20, segment_batches: 96, ..tiny() };
+    let config = StoreConfig { masks_budget_bytes: 256 << 10, ..sizes };
+    let (mut model, replica) = corrected(400, 96, config).await;
+    let schema = model.table.spec.arrow_schema();
+    let mut correct_and_scan = async |is_corrected: &dyn Fn(&Row) -> bool,
+                                      must_do_without_pages| {
+        let rows = model.winners(model.newest).into_keys().filter(is_corrected);
+        let rows = Vec::from_iter(rows.map(|row| Row { value: -row.value - 1, ..row }));
+        model.newest.0 += 1;
+        replica.put(model.save(1, rows)).await;
+        replica.feed(&model);
+        rest().await;
+        let reader = replica.reader(&model, model.newest).await.unwrap();
+        for path in files_of_list(&replica).into_iter().filter(|_| must_do_without_pages) {
+            replica.machine.remove(&path).unwrap();
+        }
+        let span = Span::through(model.newest);
+        let scan = Scan { span, times: None, keys: KeySet::Any, columns: vec![VALUE] };
+        let counting = Vec::from_iter(model.winners(model.newest).keys().map(|row| row.value));
+        let found = totals(reader.scan_where(scan, &schema, Vec::new()), true).unwrap();
+        assert_eq!(found, totals_of(&counting));
+    };
+    correct_and_scan(&|row| row.meter % 6 == 1, false).await;
+    // Each step moves some more of those marks into pages, which outgrow their cache.
+    for time in 1..12 {
+        correct_and_scan(&|row| (row.meter, row.time) == (3, time), false).await;
+    }
+    correct_and_scan(&|row| row.meter == 2 && row.time % 16 == 0, true).await;
 }
 
 #[tokio::test(start_paused = true)]
