@@ -64,7 +64,7 @@ impl Writer {
     pub fn ints(&mut self, values: &[i64]) {
         let start = self.len();
         self.plain_ints(values, DEEPEST);
-        if self.is_unsent {
+        if self.is_unmodelled {
             return;
         }
         if self.for_tiles {

@@ -46,7 +46,8 @@ impl Writer {
         self.u8(VERSION);
         self.varint(rows as u64);
         self.varint(columns.len() as u64);
-        let mut part = if self.is_unsent { Self::unsent() } else { Self::for_scans() };
+        let Self { is_unmodelled, is_unsent, .. } = *self;
+        let mut part = Self { is_unmodelled, is_unsent, ..Self::for_scans() };
         for column in columns {
             part.out.clear();
             write(&mut part, column)?;

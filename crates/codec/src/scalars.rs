@@ -12,6 +12,8 @@ pub struct Writer {
     pub(crate) for_scans: bool,
     /// Whether it is worth several bits a value.
     pub(crate) for_tiles: bool,
+    /// Whether the distribution of integers goes unmodelled, which would take most of the time.
+    pub(crate) is_unmodelled: bool,
     /// Whether their size hardly matters, so that nothing is modelled or compressed.
     pub(crate) is_unsent: bool,
 }
@@ -27,9 +29,14 @@ impl Writer {
         Self { for_scans: true, ..Self::default() }
     }
 
+    /// An empty buffer for rows that travel in another form, and are soon packed anew.
+    pub fn unmodelled() -> Self {
+        Self { is_unmodelled: true, ..Self::for_scans() }
+    }
+
     /// An empty buffer for bytes that are read once, by their own node. They are only bit-packed.
     pub fn unsent() -> Self {
-        Self { is_unsent: true, ..Self::for_scans() }
+        Self { is_unsent: true, ..Self::unmodelled() }
     }
 
     /// An empty buffer for a column of a tile, which every scan of it decodes whole.

@@ -26,7 +26,11 @@ use crate::{
 
 /// The copy of some rows.
 pub fn encode(rows: &RecordBatch) -> Result<Bytes> {
-    let mut writer = Writer::new();
+    encode_with(Writer::new(), rows)
+}
+
+/// The same by an empty writer, which says how hard to try.
+pub fn encode_with(mut writer: Writer, rows: &RecordBatch) -> Result<Bytes> {
     writer.rows(rows)?;
     Ok(writer.into_bytes().into())
 }

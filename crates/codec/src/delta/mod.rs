@@ -87,7 +87,7 @@ impl NumberedRows {
     ) -> Result<Option<Self>> {
         let coded = Reader::with_limit(copy, LARGEST_BYTES).coded_rows()?;
         let (rows, width) = (coded.rows, coded.columns.len());
-        if !fits(rows, width) || width > schema.fields().len() {
+        if !Self::fit(rows, width) || width > schema.fields().len() {
             return Ok(None);
         }
         let (mut labels, mut measures, mut exceptions) = (Vec::new(), Vec::new(), None);
@@ -121,10 +121,11 @@ impl NumberedRows {
             new_page,
         }))
     }
-}
 
-fn fits(rows: usize, width: usize) -> bool {
-    (1..=MOST_ROWS).contains(&rows) && rows * width * size_of::<i64>() <= LARGEST_BYTES
+    /// Whether so many rows and columns can be a delta.
+    pub fn fit(rows: usize, width: usize) -> bool {
+        (1..=MOST_ROWS).contains(&rows) && rows * width * size_of::<i64>() <= LARGEST_BYTES
+    }
 }
 
 /// What a delta was found to hold.
@@ -231,7 +232,7 @@ impl DeltaStream {
         let labels = dictionary.labels();
         let measured = (0..schema.fields().len()).filter(|&at| !labels.has(at));
         let (rows, width) = self.code_size(&mut coder, 0, 0, measured.clone().count());
-        if !fits(rows, width) || width > schema.fields().len() {
+        if !NumberedRows::fit(rows, width) || width > schema.fields().len() {
             return Err(corrupt("it has too many rows or columns"));
         }
         self.code_pages(&mut coder, Vec::new(), rows, donor)?;
@@ -257,7 +258,7 @@ impl DeltaStream {
         };
         self.slots.translate(&mut slots, |page| starts[pages.partition_point(|&it| it < page)]);
         let mut names = dictionary.series.unpacked_labels(&slots)?.into_iter();
-        let (mut measures, mut out) = (measures.into_iter(), Writer::new());
+        let (mut measures, mut out) = (measures.into_iter(), Writer::unmodelled());
         out.each_column(rows, 0..width, |out, at| match labels.has(at) {
             true => out.unpacked(names.next().expect("the dictionary has each label")),
             false => {

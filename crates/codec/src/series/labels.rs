@@ -28,7 +28,8 @@ impl Labels {
         (0..schema.fields().len().min(MOST_COLUMNS)).filter(is_name).collect()
     }
 
-    pub(crate) fn has(self, column: usize) -> bool {
+    /// Whether the column at this position is one of them.
+    pub fn has(self, column: usize) -> bool {
         column < MOST_COLUMNS && self.0 >> column & 1 == 1
     }
 

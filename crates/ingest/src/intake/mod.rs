@@ -425,8 +425,9 @@ impl Intake {
             table.is_keyed() && saved.as_ref().is_some_and(|it| it.1.part.is_none());
         let is_a_part = may_be_a_part && ledger.find_parts(table.id, batch).await?.len() > 1;
         let saved = saved.filter(|_| !is_a_part);
+        let form = self.0.deltas.likely_form(table.id);
         let (parcel, _reservation) =
-            self.0.packer.pack(table, self.0.ledger.catalog(), batch, format, body).await?;
+            self.0.packer.pack_for(form, table, ledger.catalog(), batch, format, body).await?;
         // A 410 has a producer drop all of a batch, and a consumer go on past it.
         let is_all_old =
             table.watermark.is_above(parcel.zone_map.times) && (clause.is_none() || is_replacement);

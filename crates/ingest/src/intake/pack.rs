@@ -12,7 +12,7 @@ use tallyfold_host::{Budget, Host, Reservation};
 use tallyfold_model::{BatchId, Catalog, Code, Error, Result, Table};
 use tokio::time::timeout;
 
-use super::write::Parcel;
+use super::{delta::LikelyForm, write::Parcel};
 use crate::{CheckEvaluator, Format, check};
 
 /// Each try has this many times the space of the last, so the failed ones add a third to the work.
@@ -54,6 +54,19 @@ impl Packer {
         format: Format,
         body: &Bytes,
     ) -> Result<(Parcel, Option<Reservation>)> {
+        self.pack_for(LikelyForm::Whole, table, catalog, batch, format, body).await
+    }
+
+    /// The same for a copy that may travel in another form.
+    pub async fn pack_for(
+        &self,
+        form: LikelyForm,
+        table: &Arc<Table>,
+        catalog: Arc<Catalog>,
+        batch: &BatchId,
+        format: Format,
+        body: &Bytes,
+    ) -> Result<(Parcel, Option<Reservation>)> {
         let mut limit_bytes = body.len().max(LEAST_BYTES / GROWTH);
         loop {
             limit_bytes = (limit_bytes * GROWTH).min(self.largest_bytes);
@@ -64,7 +77,7 @@ impl Packer {
             let job = move || -> Result<_> {
                 let rows = check(&table.spec, format, &body, limit_bytes)?;
                 test(&table, &catalog, &rows)?;
-                let parcel = Parcel::of(&table, batch, rows)?;
+                let parcel = Parcel::in_form(form, &table, batch, rows)?;
                 if let Some(reservation) = &mut reservation {
                     reservation.shrink_to(parcel.heap_bytes());
                 }

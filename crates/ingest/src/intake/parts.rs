@@ -134,7 +134,12 @@ fn cut(table: &Table, whole: &Parcel, shares: &[Share]) -> Result<Vec<Parcel>> {
     let rows = copies::read(&table.spec, Reader::new(&whole.copy))?;
     let part = |share: &Share| {
         let own = take_record_batch(&rows, &UInt32Array::from(share.rows.clone()));
-        Parcel::unkeyed(table, whole.batch.clone(), own.map_err(|_| Error::met_a_bug())?)
+        Parcel::unkeyed(
+            whole.form,
+            table,
+            whole.batch.clone(),
+            own.map_err(|_| Error::met_a_bug())?,
+        )
     };
     let mut parts = shares.iter().map(part).collect::<Result<Vec<_>>>()?;
     // A restored batch keeps its identity for as long as its erased rows would have lasted.

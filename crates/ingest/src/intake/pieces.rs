@@ -61,6 +61,15 @@ impl<'a> Copier<'a> {
         Ok(Try { pieces, attempts, ahead: Ok(Vec::new()) })
     }
 
+    /// Finds the owners of a batch's keys, unless that is done. New keys take some rounds of the ledger, which load no
+    /// worker. Within the window they would pass for a queue, and narrow it.
+    pub(super) async fn route_ahead(&mut self) -> Result<()> {
+        if self.parcel.keys.is_some() && self.begun.is_none() {
+            self.begun = Some(self.begin_try().await?);
+        }
+        Ok(())
+    }
+
     /// Routes a batch that waits for a beat, and delivers its small parts. Those share no packet with others,
     /// and they and the look-ups take further hops, by which the batch would miss its beat.
     pub(super) async fn begin_ahead(&mut self) -> Result<()> {

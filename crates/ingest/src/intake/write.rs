@@ -21,6 +21,7 @@ use tokio::time::sleep;
 
 use super::{
     Receipt, Shared, conflict,
+    delta::LikelyForm,
     floor::unlisted,
     homes::main_key,
     parts::{Rest, Within},
@@ -31,7 +32,6 @@ use super::{
     window::Permit,
     writer::OpenAttempt,
 };
-use crate::copies;
 
 const MOST_TRIES: u32 = 6;
 const OVERLOAD_PAUSE: Duration = Duration::from_millis(250);
@@ -46,6 +46,8 @@ pub struct Parcel {
     /// See [`main_key`].
     pub main_key: Option<ClusterKey>,
     pub copy: Bytes,
+    /// What that was coded for.
+    pub form: LikelyForm,
     /// Present for a whole batch of a keyed table.
     pub keys: Option<Arc<BatchKeys>>,
     /// Present if such a batch is restored without some of the rows that were sent.
@@ -59,9 +61,20 @@ pub struct Parcel {
 impl Parcel {
     /// `rows` have the table's schema.
     pub fn of(table: &Table, batch: BatchId, rows: RecordBatch) -> Result<Self> {
+        Self::in_form(LikelyForm::Whole, table, batch, rows)
+    }
+
+    /// The same with a copy that may travel in another form.
+    pub fn in_form(
+        form: LikelyForm,
+        table: &Table,
+        batch: BatchId,
+        rows: RecordBatch,
+    ) -> Result<Self> {
         let keys = table.is_keyed().then(|| BatchKeys::of(table, &rows)).transpose()?;
         let times = table.spec.row_expiry_column().map(|at| rows.column(at).clone());
-        let parcel = Self { keys: keys.map(Arc::new), times, ..Self::unkeyed(table, batch, rows)? };
+        let parcel =
+            Self { keys: keys.map(Arc::new), times, ..Self::unkeyed(form, table, batch, rows)? };
         Ok(Self { expired_rows: parcel.rows_expired_in(table), ..parcel })
     }
 
@@ -81,7 +94,12 @@ impl Parcel {
     }
 
     /// The same for rows that need no routing.
-    pub fn unkeyed(table: &Table, batch: BatchId, rows: RecordBatch) -> Result<Self> {
+    pub fn unkeyed(
+        form: LikelyForm,
+        table: &Table,
+        batch: BatchId,
+        rows: RecordBatch,
+    ) -> Result<Self> {
         let zone_map = ZoneMap::of(&table.spec, &rows);
         let main_key = main_key(table, &rows, &zone_map.keys);
         let rows = table.stored_form(rows);
@@ -91,7 +109,8 @@ impl Parcel {
             rows: rows.num_rows() as u32,
             zone_map,
             main_key,
-            copy: copies::encode(&rows)?,
+            copy: form.encode(&rows)?,
+            form,
             keys: None,
             within: None,
             times: None,
@@ -277,7 +296,14 @@ impl Shared {
         }
         copier.slot = departure.wait_to_copy().await;
         let mut copies = match &mut permit {
-            Some(permit) => permit.copy(parcel, Box::pin(copier.copy())).await?,
+            Some(permit) => {
+                let standing = permit.standing(parcel);
+                // A backlog's claims wait for its place, or those of live batches would queue behind them.
+                if !standing.is_backlog {
+                    Box::pin(copier.route_ahead()).await?;
+                }
+                permit.copy(standing, Box::pin(copier.copy())).await?
+            }
             None => copier.copy().await?,
         };
         if let Some(permit) = &mut permit {

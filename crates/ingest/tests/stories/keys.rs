@@ -2,6 +2,7 @@
 
 mod alarms;
 mod beats;
+mod first_claims;
 mod growth;
 mod homes;
 mod look_ups;

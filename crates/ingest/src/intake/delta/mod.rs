@@ -16,18 +16,21 @@ use std::{
     time::Duration,
 };
 
+use arrow::array::RecordBatch;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tallyfold_codec::{DeltaStream, Labels, NumberedRows, PagedDictionary};
+use tallyfold_codec::{DeltaStream, Labels, NumberedRows, PagedDictionary, Writer};
 use tallyfold_host::Host;
-use tallyfold_model::{Attempt, Catalog, Error, NodeId, Result, Shard, Table, TableId, Version};
+use tallyfold_model::{
+    Attempt, Catalog, Column, ColumnType, Error, NodeId, Result, Shard, Table, TableId, Version,
+};
 use tallyfold_net::Versions;
 use tokio::{sync::watch, time::Instant};
 
 use super::{study::Study, write::Parcel};
 use crate::{
     Dictionaries,
-    copies::{DeltaExtras, DeltaMessage, DigestPrefix, NewPage},
+    copies::{self, DeltaExtras, DeltaMessage, DigestPrefix, NewPage},
     dictionaries::{
         Context, DictionaryGeneration, Expiry, ProducerHash, Room, ShardDictionary, StreamId,
     },
@@ -49,6 +52,24 @@ const ROWS_PER_NEWCOMER: usize = 8;
 /// Producers share this many bits. Of two that clash, the second spells its series one batch later.
 const INTRODUCED_BITS: usize = 1 << 24;
 
+/// How a copy is likely to travel.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum LikelyForm {
+    Whole,
+    Delta,
+}
+
+impl LikelyForm {
+    /// The copy of some rows. To model its numbers would take most of the time, and gain a delta nothing.
+    pub fn encode(self, rows: &RecordBatch) -> Result<Bytes> {
+        let may_be_delta =
+            self == Self::Delta && NumberedRows::fit(rows.num_rows(), rows.num_columns());
+        let quick =
+            may_be_delta.then(|| copies::encode_with(Writer::unmodelled(), rows)).transpose()?;
+        quick.filter(|it| it.len() <= LARGEST_COPY_BYTES).map_or_else(|| copies::encode(rows), Ok)
+    }
+}
+
 /// Cheap to clone.
 #[derive(Clone)]
 pub struct DeltaEncoder(Arc<Shared>);
@@ -58,6 +79,8 @@ struct Shared {
     versions: watch::Receiver<Versions>,
     dictionaries: Dictionaries,
     studies: Mutex<BTreeMap<TableId, Arc<Mutex<Option<Study>>>>>,
+    /// The tables whose last copy became a delta that kept none of its coding.
+    recoded: Mutex<BTreeSet<TableId>>,
     streams: Mutex<BTreeMap<Shard, Arc<Outgoing>>>,
     /// A bit for each producer that has had an [introduction](Encoding::introduction).
     introduced: Mutex<Vec<u8>>,
@@ -122,6 +145,7 @@ impl DeltaEncoder {
             versions,
             dictionaries,
             studies: Mutex::default(),
+            recoded: Mutex::default(),
             streams: Mutex::default(),
             introduced: Mutex::default(),
         }))
@@ -130,9 +154,15 @@ impl DeltaEncoder {
     pub fn forget_dropped_tables(&self, catalog: &Catalog) {
         let mut studies = self.0.studies.lock();
         if studies.extract_if(.., |table, _| !catalog.tables.contains_key(table)).count() > 0 {
+            self.0.recoded.lock().retain(|table| catalog.tables.contains_key(table));
             self.0.streams.lock().retain(|shard, _| catalog.tables.contains_key(&shard.table));
             self.0.dictionaries.forget_dropped_tables(catalog);
         }
+    }
+
+    /// How a table's next copy is likely to travel.
+    pub fn likely_form(&self, table: TableId) -> LikelyForm {
+        if self.0.recoded.lock().contains(&table) { LikelyForm::Delta } else { LikelyForm::Whole }
     }
 
     /// The copy as a delta, if it has series. It is coded from the copy and not from the client's
@@ -172,8 +202,21 @@ impl DeltaEncoder {
         };
         let work_bytes = encoding.rows.saturating_mul(table.spec.columns.len() * size_of::<i64>());
         let encode = move || Error::instead_of_panic(|| encoding.run(attempt));
-        self.0.host.bulk_of(work_bytes, encode).await.ok()?
+        let delta = self.0.host.bulk_of(work_bytes, encode).await.ok().flatten();
+        let is_recoded =
+            |delta: &Delta| has_only_numbers_beside(Labels(delta.0.dictionary.1), table);
+        match delta.as_ref().is_some_and(is_recoded) {
+            true => self.0.recoded.lock().insert(table.id),
+            false => self.0.recoded.lock().remove(&table.id),
+        };
+        delta
     }
+}
+
+/// A delta has any other measure as its copy does.
+fn has_only_numbers_beside(labels: Labels, table: &Table) -> bool {
+    let is_number = |it: &Column| !matches!(it.column_type, ColumnType::Text | ColumnType::Boolean);
+    table.spec.columns.iter().enumerate().all(|(at, column)| labels.has(at) || is_number(column))
 }
 
 impl Encoding {
@@ -382,7 +425,7 @@ impl Encoding {
 
 #[cfg(test)]
 mod tests {
-    use arrow::array::{Int64Array, RecordBatch};
+    use arrow::array::Int64Array;
     use tallyfold_host::MemoryMachine;
     use tallyfold_model::{BatchId, PartitionId, WriterId};
 
@@ -405,6 +448,25 @@ mod tests {
             let attempt = Attempt { writer: WriterId(1), serial: 0 };
             let delta = encoder.encode(&table, shard, attempt, &parcel, false).await;
             assert_eq!(delta.is_some(), is_coded);
+            assert_eq!(encoder.likely_form(table.id) == LikelyForm::Delta, is_coded);
+        }
+    }
+
+    #[test]
+    fn only_a_copy_that_can_be_a_delta_goes_unmodelled() {
+        let table = table_of_integers("t");
+        for (count, is_modelled) in [(20_000, false), (70_000, true)] {
+            let noise = |nth: u64| xxhash_rust::xxh3::xxh3_64(&nth.to_le_bytes());
+            let values = (0..count).map(|nth| (noise(nth) % 4).pow(20) as i64);
+            let values = Arc::new(Int64Array::from_iter_values(values));
+            let rows = RecordBatch::try_new(table.spec.arrow_schema(), vec![values]).unwrap();
+            let [whole, quick] =
+                [LikelyForm::Whole, LikelyForm::Delta].map(|it| it.encode(&rows).unwrap());
+            assert_eq!(whole == quick, is_modelled);
+            assert_eq!(
+                copies::read(&table.spec, tallyfold_codec::Reader::new(&quick)).unwrap(),
+                rows
+            );
         }
     }
 }

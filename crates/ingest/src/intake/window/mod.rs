@@ -67,12 +67,20 @@ pub struct Permit<'a> {
     table: TableId,
     producer: &'a str,
     under_way: Option<Admitted<'a>>,
-    /// Known once it has asked for a place.
+    /// Known once its standing is.
     flow: Option<u64>,
     /// When its copying began, and its size.
     began: Option<(Instant, usize)>,
     _of_backlogs: Option<Place>,
     is_awaited: bool,
+}
+
+/// All that decides a batch's turn.
+pub struct Standing {
+    flow: u64,
+    is_busy: bool,
+    pub is_backlog: bool,
+    bytes: usize,
 }
 
 impl Window {
@@ -162,25 +170,26 @@ impl Senders {
 }
 
 impl Permit<'_> {
+    /// Notes that the batch has come, and says where it stands.
+    pub fn standing(&mut self, parcel: &Parcel) -> Standing {
+        self.standing_at(parcel.zone_map.times.map(|times| times.last), parcel.copy.len())
+    }
+
+    fn standing_at(&mut self, last_micros: Option<i64>, bytes: usize) -> Standing {
+        let (flow, is_busy, is_backlog) =
+            self.window.classify(self.table, self.producer, last_micros);
+        self.flow = Some(flow);
+        Standing { flow, is_busy, is_backlog, bytes }
+    }
+
     /// Awaits the copying of the batch, for which it first waits for a place.
     pub async fn copy<T>(
         &mut self,
-        parcel: &Parcel,
-        copying: impl Future<Output = Result<T>>,
-    ) -> Result<T> {
-        let last_micros = parcel.zone_map.times.map(|times| times.last);
-        self.in_turn(last_micros, parcel.copy.len(), copying).await
-    }
-
-    async fn in_turn<T>(
-        &mut self,
-        last_micros: Option<i64>,
-        bytes: usize,
+        Standing { flow, is_busy, is_backlog, bytes }: Standing,
         copying: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let window = self.window;
-        let (flow, is_busy, is_backlog) = window.classify(self.table, self.producer, last_micros);
-        (self.flow, self.under_way) = (Some(flow), None);
+        self.under_way = None;
         let class = if is_backlog { Class::Backlog } else { Class::Live };
         let turn = Turn { class, rank: is_busy.into() };
         if is_backlog {
@@ -274,7 +283,8 @@ mod tests {
                 Ok(())
             };
             let mut permit = self.window.admit(TableId(1), producer)?;
-            permit.in_turn(Some(hour * OLD_MICROS), 0, copying).await.map(|()| permit.committed())
+            let standing = permit.standing_at(Some(hour * OLD_MICROS), 0);
+            permit.copy(standing, copying).await.map(|()| permit.committed())
         }
 
         /// Offers a batch each millisecond, and counts those refused. One that `is_stuck` takes a second more.
