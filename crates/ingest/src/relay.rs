@@ -9,7 +9,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tallyfold_ledger::{Follower, is_slow_beside};
-use tallyfold_model::{Code, Error, NodeId, Result};
+use tallyfold_model::{Code, Error, Layout, NodeId, Result};
 use tallyfold_net::{Net, Request};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -50,6 +50,8 @@ struct Findings {
     slow_call: Notify,
     slow_gateways: Mutex<BTreeSet<NodeId>>,
     last_cut_off: Mutex<Option<Instant>>,
+    /// The gateways of a layout, which may have hundreds of other members.
+    gateways: Mutex<Option<(Arc<Layout>, Vec<NodeId>)>>,
 }
 
 impl Relay {
@@ -168,8 +170,15 @@ impl Relay {
     pub(crate) fn gateways(&self) -> Vec<NodeId> {
         let layout = self.follower.layout();
         let source = self.follower.source();
-        let gateways = layout.members.values().filter(|member| member.roles.gateway);
-        let mut gateways = Vec::from_iter(gateways.map(|member| member.id));
+        let mut known = self.findings.gateways.lock();
+        known.take_if(|(of, _)| !Arc::ptr_eq(of, &layout));
+        let (_, mut gateways) = known
+            .get_or_insert_with(|| {
+                let gateways = layout.members.values().filter(|member| member.roles.gateway);
+                (layout.clone(), gateways.map(|member| member.id).collect())
+            })
+            .clone();
+        drop(known);
         let is_far = |node| layout.site(node) != layout.site(self.net.me());
         let slow = self.findings.slow_gateways.lock();
         gateways.sort_by_key(|&node| {

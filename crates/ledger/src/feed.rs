@@ -225,6 +225,8 @@ impl Drop for Bell<'_> {
     }
 }
 
+type Held = [(PartitionId, Snapshot)];
+
 /// The partitions that a worker holds, each with how far it has followed it.
 pub(crate) fn held(
     layout: &Layout,
@@ -233,6 +235,11 @@ pub(crate) fn held(
 ) -> impl Iterator<Item = (PartitionId, Snapshot)> {
     let held = layout.partitions.iter().filter(move |(_, p)| p.is_held_by(worker));
     held.map(|(&id, _)| (id, cursor.get(&id).copied().unwrap_or_default()))
+}
+
+/// The same as a list, since to find them takes a pass over all partitions.
+fn held_in(view: &View, worker: NodeId, follow: &Follow) -> Vec<(PartitionId, Snapshot)> {
+    held(&view.head.state.membership.layout, worker, &follow.cursor).collect()
 }
 
 pub(crate) fn serve(node: &Arc<Node>) {
@@ -276,10 +283,11 @@ async fn answer(node: Arc<Node>, worker: NodeId, poll: FollowV12) -> Result<(Pag
         if has_missed_a_loss && follow.log_position.snapshot < follow.followed {
             return Err(given_up(worker));
         }
-        let has_batches = has_new_batches(&view, worker, &follow);
+        let held = held_in(&view, worker, &follow);
+        let has_batches = has_new_batches(&view, &held);
         let since = bell.gathering_since().filter(|_| may_gather && has_batches);
         let is_due = has_batches && (since.is_none() || has_gathered);
-        if is_due || has_pressing_news(&view, worker, &follow) || Instant::now() >= deadline {
+        if is_due || has_pressing_news(&view, &held, &follow) || Instant::now() >= deadline {
             break;
         }
         drop(view);
@@ -306,24 +314,25 @@ async fn answer(node: Arc<Node>, worker: NodeId, poll: FollowV12) -> Result<(Pag
 /// Whether a worker lacks only records that have just been written, and so are in memory. To have another
 /// thread read those would cost more than the reading.
 fn is_nearly_level(view: &View, worker: NodeId, follow: &Follow) -> bool {
-    let is_recent = |(_, after): (_, Snapshot)| {
+    let is_recent = |(_, after): &(_, Snapshot)| {
         view.head.snapshot().0 <= after.0.saturating_add(RECENT_SNAPSHOTS)
     };
-    held(&view.head.state.membership.layout, worker, &follow.cursor).all(is_recent)
+    let held = held_in(view, worker, follow);
+    held.iter().all(is_recent)
         && follow.seen.is_some()
-        && unlisted(view, worker, follow).next().is_none()
+        && unlisted(view, &held, follow).next().is_none()
 }
 
-fn has_pressing_news(view: &View, worker: NodeId, follow: &Follow) -> bool {
+fn has_pressing_news(view: &View, held: &Held, follow: &Follow) -> bool {
     let state = &view.head.state;
     Some(state.definitions.catalog.version.max(state.membership.layout.version)) > follow.seen
-        || new_removals(view, worker, follow).next().is_some()
-        || unlisted(view, worker, follow).next().is_some()
+        || new_removals(view, held, follow).next().is_some()
+        || unlisted(view, held, follow).next().is_some()
 }
 
-fn has_new_batches(view: &View, worker: NodeId, follow: &Follow) -> bool {
+fn has_new_batches(view: &View, held: &Held) -> bool {
     let state = &view.head.state;
-    held(&state.membership.layout, worker, &follow.cursor).any(|(partition, after)| {
+    held.iter().any(|&(partition, after)| {
         let retracted = state.retracted.changed_shards(partition, after);
         state.shards.changed_shards(partition, after).chain(retracted).next().is_some()
     })
@@ -333,11 +342,11 @@ fn has_new_batches(view: &View, worker: NodeId, follow: &Follow) -> bool {
 /// that has changed may be new to it, with deletions that it has never been sent.
 fn new_removals<'a>(
     view: &'a View,
-    worker: NodeId,
+    held: &'a Held,
     follow: &'a Follow,
 ) -> impl Iterator<Item = (TableId, Removals)> + 'a {
     let (layout, now) = (&view.head.state.membership.layout, view.head.snapshot());
-    let own = move || held(layout, worker, &follow.cursor).map(|(partition, _)| partition);
+    let own = move || held.iter().map(|&(partition, _)| partition);
     let stamps = &view.head.state.membership.stamps.partitions;
     let is_unchanged = |seen| own().all(|partition| stamps.get(&partition) <= Some(&seen));
     let seen = follow.seen.filter(|&seen| layout.version <= seen || is_unchanged(seen));
@@ -354,10 +363,9 @@ fn new_removals<'a>(
 }
 
 /// The shards that have closed epochs of which a worker has not heard, each with their span.
-fn unlisted(view: &View, worker: NodeId, follow: &Follow) -> impl Iterator<Item = (Shard, Span)> {
+fn unlisted(view: &View, held: &Held, follow: &Follow) -> impl Iterator<Item = (Shard, Span)> {
     let state = &view.head.state;
-    let shards = held(&state.membership.layout, worker, &follow.cursor)
-        .flat_map(|(id, _)| state.seals.in_partition(id));
+    let shards = held.iter().flat_map(|&(id, _)| state.seals.in_partition(id));
     let spans = shards.map(|(shard, seals)| {
         let after = follow.listed.get(&shard).copied().unwrap_or_default();
         (shard, Span { after, through: seals.closed })
@@ -376,7 +384,7 @@ fn epochs(view: &View, shard: Shard, mut span: Span) -> Result<Epochs> {
 
 fn page(view: &View, worker: NodeId, follow: &Follow) -> Result<(Page, ExceptionNews)> {
     let (state, through) = (&view.head.state, view.head.snapshot());
-    let held: Vec<_> = held(&state.membership.layout, worker, &follow.cursor).collect();
+    let held = held_in(view, worker, follow);
     let mut all_news = BTreeMap::new();
     for &(partition, after) in &held {
         let news = news(view, partition, after, PAGE_BYTES.div_ceil(held.len()))?;
@@ -385,7 +393,7 @@ fn page(view: &View, worker: NodeId, follow: &Follow) -> Result<(Page, Exception
         }
     }
     let is_new = |version| Some(version) > follow.seen;
-    let removals = BTreeMap::from_iter(new_removals(view, worker, follow));
+    let removals = BTreeMap::from_iter(new_removals(view, &held, follow));
     let needs_timeline_ids = is_new(state.definitions.catalog.version) || !removals.is_empty();
     let page = Page {
         through,
@@ -407,7 +415,7 @@ fn page(view: &View, worker: NodeId, follow: &Follow) -> Result<(Page, Exception
         fences: is_new(state.fences.version).then(|| state.fences.clone()),
         digests: follow.knows_digests.then(|| known_digests::leave_out(&mut all_news)).flatten(),
         news: all_news,
-        epochs: unlisted(view, worker, follow)
+        epochs: unlisted(view, &held, follow)
             .map(|(shard, span)| epochs(view, shard, span))
             .collect::<Result<_>>()?,
     };

@@ -144,11 +144,13 @@ impl Owners {
     }
 
     /// The same owners, who must keep the key through at least this time.
+    #[inline]
     pub fn reserving(self, through: Option<i64>) -> Self {
         self.amended(|details| details.reserved_through = details.reserved_through.max(through))
     }
 
     /// The same owners with a [doubt](Self::doubted_at), or without.
+    #[inline]
     pub fn doubted(self, at: Option<Snapshot>) -> Self {
         self.amended(|details| details.doubted_at = at)
     }
@@ -172,10 +174,11 @@ impl Owners {
         Some(owners.reserving(self.reserved_through()))
     }
 
+    #[inline]
     fn amended(self, amend: impl FnOnce(&mut Details)) -> Self {
-        let mut details = self.details.unwrap_or_default();
+        let mut details = self.details.map_or_else(Details::default, |it| *it);
         amend(&mut details);
-        Self { details: (*details != Details::default()).then_some(details), ..self }
+        Self { details: (details != Details::default()).then(|| details.into()), ..self }
     }
 }
 

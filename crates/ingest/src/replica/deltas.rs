@@ -17,8 +17,8 @@ use crate::{
 
 /// A dictionary whose deltas give wrong rows so often is taken to be wrong itself.
 const MOST_MISMATCHES: u32 = 3;
-/// A delta's rows take about so many times its bytes once they are unpacked.
-const EXPANSION: usize = 48;
+/// Coded rows take about so many times their bytes once they are unpacked.
+pub(super) const EXPANSION: usize = 48;
 
 /// The work of decoding one delta.
 struct Decoding {

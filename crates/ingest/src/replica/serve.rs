@@ -12,7 +12,7 @@ use tallyfold_model::{
 use tallyfold_store::{BatchCopy, CopyHash};
 use tokio::time::timeout;
 
-use super::{Replica, View, pacing::AwaitTurn, resent::FindRivals};
+use super::{Replica, View, deltas::EXPANSION, pacing::AwaitTurn, resent::FindRivals};
 use crate::{
     Relay, budget,
     controller::{
@@ -153,11 +153,13 @@ impl Replica {
                     .await;
             }
         };
+        let values = Reader::new(&copy).row_count()?.saturating_mul(table.spec.columns.len());
+        let work_bytes = values.saturating_mul(size_of::<i64>()).max(EXPANSION * copy.len());
         let check = move || {
             let hash = CopyHash::of(&copy);
             copies::verify(&table, &copy, digest).map(|()| (copy, hash))
         };
-        let (copy, hash) = self.host.bulk(check).await?;
+        let (copy, hash) = self.host.bulk_of(work_bytes, check).await?;
         self.put_new(shard, attempt, digest, copy, Some(hash)).await.map(|()| Kept::Durable)
     }
 
