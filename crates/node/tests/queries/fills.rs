@@ -18,6 +18,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_fill_that_cannot_fail_reads_no_row_and_lets_batches_in", || unread().boxed_local()),
     ("a_new_type_is_tried_on_the_rows_that_count", || tried().boxed_local()),
     ("a_fill_keeps_the_time_of_its_statement", || timed().boxed_local()),
+    ("a_transaction_keeps_the_fills_of_its_own_rows", || own_rows().boxed_local()),
     ("a_batch_cannot_choose_its_stamp", || stamped().boxed_local()),
     ("a_column_takes_many_types_in_turn", || chained().boxed_local()),
 ];
@@ -137,6 +138,19 @@ async fn timed() -> Result<()> {
     sleep(Duration::from_secs(100)).await;
     let older = "SELECT made FROM t WHERE made < now() - INTERVAL '99 seconds'";
     ensure!(run(&cluster, older).await? == first);
+    Ok(())
+}
+
+async fn own_rows() -> Result<()> {
+    let cluster = Cluster::start(&SMALL).await;
+    run(&cluster, "CREATE TABLE t (k INT, n INT)").await?;
+    let statements = [
+        "INSERT INTO t VALUES (1, 1), (2, 2)",
+        "ALTER TABLE t ADD q INT DEFAULT 5, ALTER n TYPE BIGINT USING n * 10",
+        "DELETE FROM t WHERE k = 1",
+    ];
+    Open::with(&cluster, &statements).await?.commit().await?;
+    ensure!(run(&cluster, "SELECT * FROM t").await? == json!([[2, 20, 5]]));
     Ok(())
 }
 

@@ -18,6 +18,7 @@ use crate::{
 pub const STORIES: &[(&str, Story)] = &[
     ("a_token_may_move_only_so_many_bytes", || limit_on_bytes().boxed_local()),
     ("a_result_is_kept_until_a_batch_can_change_it", || batches().boxed_local()),
+    ("a_batch_that_spares_one_result_may_change_another", || neighbours().boxed_local()),
     ("a_name_may_come_to_mean_another_table", || names().boxed_local()),
     ("a_look_back_and_a_stranger_get_nothing_from_it", || others().boxed_local()),
     ("a_crowd_shares_one_run_though_its_window_slides", || a_crowd().boxed_local()),
@@ -77,6 +78,22 @@ async fn batches() -> Result<()> {
     ensure!(
         is_written(&cluster, SUM).await? && value(&cluster, QueryRequest::new(SUM)).await? == "2"
     );
+    Ok(())
+}
+
+/// A gateway remembers for which rows a span of snapshots has changed nothing.
+async fn neighbours() -> Result<()> {
+    let cluster = started().await?;
+    let others = [SUM.replace("'a'", "'b'"), SUM.replace(">=", "<")];
+    for seq in 1..4 {
+        let rows = "k,ts,n\nb,2026-12-31 10:00:00,1\n";
+        cluster.save("t", "p", seq, rows).await?;
+        cluster.save("t", "q", seq, &rows.replace("b,2026-12-31", "a,2026-12-30")).await?;
+        ensure!(value(&cluster, QueryRequest::new(SUM)).await? == "1");
+        for sql in &others {
+            ensure!(value(&cluster, QueryRequest::new(sql)).await? == seq.to_string(), "{sql}");
+        }
+    }
     Ok(())
 }
 

@@ -336,4 +336,35 @@ mod tests {
             assert!(joined(pieces.collect()) == spelled(&all), "seed {seed}");
         }
     }
+
+    /// One run of a meter, with a measure that falls.
+    fn run(meter: i64, times: impl IntoIterator<Item = i64>) -> Vec<ArrayRef> {
+        let times = Vec::from_iter(times);
+        let measures = (0..times.len() as i64).rev().collect();
+        let columns = [vec![meter; times.len()], times, measures];
+        columns.map(|it| Arc::new(Int64Array::from(it)) as ArrayRef).into()
+    }
+
+    #[test]
+    fn an_order_that_the_runs_do_not_settle_is_left_to_the_sort() {
+        let keys = [0, 1, 2].map(|at| (at, SortOptions::default()));
+        let is_merged = |runs: &[_], keys: &[_]| MergedRuns::of(runs, keys).unwrap().is_some();
+        let evens = || run(0, (0..80).step_by(2));
+        for tied in [
+            &[run(0, (0..20).chain(19..40))][..],
+            &[evens(), run(0, 78..99)],
+            &[evens(), run(0, [40])],
+        ] {
+            assert!(!is_merged(tied, &keys) && is_merged(tied, &keys[..2]));
+        }
+        let newest_first = [keys[0], (1, SortOptions::default().desc())];
+        assert!(is_merged(&[evens()], &keys) && !is_merged(&[evens()], &newest_first));
+    }
+
+    #[test]
+    fn a_series_begins_a_key_at_the_time_at_which_the_last_one_ends() {
+        let keys = [0, 1].map(|at| (at, SortOptions::default()));
+        let merged = MergedRuns::of(&[run(0, 0..20), run(1, 19..39)], &keys).unwrap().unwrap();
+        assert_eq!(merged.key_starts(&merged.all().unwrap()), Vec::from_iter(0..=40));
+    }
 }

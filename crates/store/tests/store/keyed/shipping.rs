@@ -120,3 +120,30 @@ async fn a_replica_that_has_erased_a_key_takes_no_list_that_may_have_it() {
     rest().await;
     assert_eq!((newcomer.erased(), files_of_list(&newcomer).len()), (model.removals.erasing, 1));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_list_that_has_passed_over_expired_rows_waits_for_that_watermark() {
+    let (mut model, holder, newcomer) = holder_and_newcomer().await;
+    model.table.watermark = RetentionWatermark(9);
+    // The holder has no time to sweep its list, which would record the watermark.
+    holder.feed(&model);
+    assert!(newcomer.take_marks(&holder).await.is_err());
+    newcomer.check_recovers(&model, &holder).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_list_is_offered_amid_a_step_that_has_failed() {
+    let (mut model, holder, newcomer) = holder_and_newcomer().await;
+    let rows = model.batches.iter().flat_map(|batch| &batch.rows);
+    let edits = Vec::from_iter(rows.map(|row| Row { value: row.value + 2_000_000, ..*row }));
+    model.newest.0 += 1;
+    holder.put(model.save(1, edits)).await;
+    holder.machine.set_capacity(Some(0));
+    holder.feed(&model);
+    newcomer.feed(&model);
+    rest().await;
+    assert!(holder.store.resolved(SHARD) < model.newest);
+    assert!(newcomer.take_marks(&holder).await.is_err());
+    holder.machine.set_capacity(None);
+    newcomer.check_recovers(&model, &holder).await;
+}
