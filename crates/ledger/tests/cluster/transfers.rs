@@ -14,9 +14,16 @@ pub const PAGE: u8 = 4;
 const BORROW: u8 = 194;
 const READ: u8 = 195;
 
-/// The methods that are called while a replica returns with an old disk, and whether the one near it
-/// sends much more meanwhile than another voter.
+#[derive(Clone, Copy)]
+enum Disk {
+    Old,
+    Empty,
+}
+
+/// The methods that are called while a replica returns, and whether the one near it sends much more
+/// meanwhile than another voter.
 async fn methods_of_a_return(
+    disk: Disk,
     trouble: fn(&Cluster, u32),
     meddle: fn(u8, Bytes) -> Bytes,
 ) -> (BTreeMap<u8, usize>, bool) {
@@ -36,7 +43,10 @@ async fn methods_of_a_return(
         [near, (leader + 2) % 3 + 3].map(|it| cluster.nodes[&it].net.traffic().total_bytes())
     };
     let before = sent(&cluster);
-    cluster.restart(away).await;
+    match disk {
+        Disk::Old => cluster.restart(away).await,
+        Disk::Empty => cluster.restart_from(away, Default::default()).await,
+    }
     cluster.save(leader, 100..110).await;
     cluster.check([away]).await;
     cluster.restart(away).await;
@@ -47,11 +57,12 @@ async fn methods_of_a_return(
 
 #[tokio::test(start_paused = true)]
 async fn files_come_from_a_near_replica_or_else_from_the_leader() {
-    let from_near = methods_of_a_return(|_, _| {}, |_, body| body).await;
+    let from_near = methods_of_a_return(Disk::Old, |_, _| {}, |_, body| body).await;
+    let to_empty = methods_of_a_return(Disk::Empty, |_, _| {}, |_, body| body).await;
     let freeze = |cluster: &Cluster, near| cluster.network.pause(NodeId(near));
-    let from_leader = methods_of_a_return(freeze, |_, body| body).await;
-    assert_eq!((from_near.1, from_leader.1), (true, false));
-    for (methods, _) in [from_near, from_leader] {
+    let from_leader = methods_of_a_return(Disk::Old, freeze, |_, body| body).await;
+    assert_eq!((from_near.1, to_empty.1, from_leader.1), (true, true, false));
+    for (methods, _) in [from_near, to_empty, from_leader] {
         assert!(methods.contains_key(&BORROW) && methods.contains_key(&READ), "{methods:?}");
         assert!(!methods.contains_key(&PAGE), "{methods:?}");
     }
@@ -66,5 +77,5 @@ async fn damaged_files_are_not_taken() {
         }
         body.into()
     };
-    assert!(methods_of_a_return(|_, _| {}, spoil).await.0.contains_key(&PAGE));
+    assert!(methods_of_a_return(Disk::Old, |_, _| {}, spoil).await.0.contains_key(&PAGE));
 }

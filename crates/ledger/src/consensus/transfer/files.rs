@@ -66,18 +66,17 @@ enum Progress {
 }
 
 /// From the receiver to a lender: a checkpoint that is no older than this entry.
+///
+/// This and [`Read`] name no version, since a receiver with an empty disk has heard of none. Only a
+/// [`CatchUp`] leads to them, and that shows that every member knows them.
 #[derive(Serialize, Deserialize)]
 struct Borrow(LogId);
-message!(Borrow => (Loan, LogPosition), 194, Ledger, {
-    const SINCE: Version = Version::V12;
-});
+message!(Borrow => (Loan, LogPosition), 194, Ledger);
 
 /// A chunk of a loan's files. Without one, the loan is given back.
 #[derive(Serialize, Deserialize)]
 struct Read(u64, Option<Chunk>);
-message!(Read => Bytes, 195, Ledger, {
-    const SINCE: Version = Version::V12;
-});
+message!(Read => Bytes, 195, Ledger);
 
 pub(super) struct Fetch {
     lender: NodeId,
