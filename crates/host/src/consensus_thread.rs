@@ -2,8 +2,7 @@
 //!
 //! A client's request is parsed, planned and answered on the threads for sockets, in steps that are short
 //! but countless. Under a flood each task there waits for hundreds of others, and so would a heartbeat, which
-//! the other voters would take for a slow or a lost leader. The kernel schedules a thread that mostly sleeps at
-//! once, so on this one only a machine that is really slow makes timers late.
+//! the other voters would take for a lost leader.
 
 use std::{
     cell::Cell,
@@ -34,9 +33,9 @@ pub fn is_on_consensus_thread() -> bool {
 
 impl ConsensusThread {
     /// It has threads of its own for the disk too, so no sync of the log waits for a query's.
-    fn start(&self, stop: CancellationToken) -> Handle {
+    fn start(&self, name: &str, stop: CancellationToken) -> Handle {
         let runtime = Builder::new_current_thread()
-            .thread_name("consensus-disk")
+            .thread_name(format!("{name}-disk"))
             .thread_stack_size(self.stack_bytes)
             .enable_all()
             .build()
@@ -47,7 +46,7 @@ impl ConsensusThread {
             runtime.block_on(stop.cancelled());
             runtime.shutdown_background();
         };
-        let thread = thread::Builder::new().name("consensus".into()).stack_size(self.stack_bytes);
+        let thread = thread::Builder::new().name(name.into()).stack_size(self.stack_bytes);
         thread.spawn(run).expect("a node cannot keep the ledger without a thread for it");
         handle
     }
@@ -65,7 +64,15 @@ impl Host {
     /// Like [`Self::spawn`], on the thread for consensus. The tasks that it spawns stay there.
     pub fn spawn_consensus(&self, task: impl Future<Output = ()> + Send + 'static) {
         let thread = self.consensus.as_deref();
-        let _entered = thread.map(|it| it.own.get_or_init(|| it.start(self.stop.clone())).enter());
+        let start = |thread: &ConsensusThread| thread.start("consensus", self.stop.clone());
+        let _entered = thread.map(|it| it.own.get_or_init(|| start(it)).enter());
+        self.spawn(task);
+    }
+
+    /// The same on a further such thread, which runs no other task.
+    pub fn spawn_alone(&self, name: &str, task: impl Future<Output = ()> + Send + 'static) {
+        let own = self.consensus.as_deref().map(|it| it.start(name, self.stop.clone()));
+        let _entered = own.as_ref().map(Handle::enter);
         self.spawn(task);
     }
 

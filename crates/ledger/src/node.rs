@@ -37,7 +37,7 @@ pub(crate) struct Node {
     pub listings: Listings,
     pub rivals: Rivals,
     /// By this a leader is found slow.
-    pub consensus_lag: SchedulingLag,
+    pub machine_lag: SchedulingLag,
     pub peer_reports: PeerReports,
     /// See [`crate::Ledger::note_sound_members`].
     pub sound_members: Mutex<BTreeSet<NodeId>>,
@@ -96,7 +96,7 @@ impl Node {
             config,
             storage,
             host: cluster.host.clone(),
-            consensus_lag: SchedulingLag::of_consensus(&cluster.host),
+            machine_lag: SchedulingLag::of_machine(&cluster.host),
             cluster,
             ticks,
             bells: Bells::default(),

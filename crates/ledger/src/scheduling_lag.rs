@@ -28,10 +28,11 @@ impl SchedulingLag {
         lag
     }
 
-    /// The same on the thread for consensus, which no number of requests makes late.
-    pub fn of_consensus(host: &Host) -> Self {
+    /// The same on a thread that does nothing else, which the kernel runs at once unless the machine is slow.
+    /// On a busy machine the thread for consensus lags on whichever node leads, by that very work.
+    pub fn of_machine(host: &Host) -> Self {
         let lag = Self::none();
-        host.spawn_consensus(lag.clone().keep_sampling());
+        host.spawn_alone("lag", lag.clone().keep_sampling());
         lag
     }
 
@@ -86,5 +87,20 @@ mod tests {
         assert!(lag.may_be_slow(), "{:?}", lag.get());
         sleep(Duration::from_secs(2)).await;
         assert!(!lag.may_be_slow());
+    }
+
+    #[tokio::test]
+    async fn a_machine_is_sampled_however_busy_consensus_is() {
+        let host = Host::new(MemoryMachine::new(0)).with_consensus_thread(1 << 20);
+        let (_end, busy) = std::sync::mpsc::channel::<()>();
+        host.spawn_consensus(async move { _ = busy.recv() });
+        let lag = SchedulingLag::of_machine(&host);
+        let sampled = async {
+            while lag.0.lock().iter().all(Duration::is_zero) {
+                sleep(REST_STEP).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(60), sampled).await.unwrap();
+        host.stop();
     }
 }

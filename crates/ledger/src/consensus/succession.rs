@@ -118,7 +118,7 @@ pub(super) fn serve(node: &Arc<Node>) {
             None => Ok(()),
         }
     });
-    node.serve(|node, _, AskSchedulingLag| async move { Ok(node.consensus_lag.get()) });
+    node.serve(|node, _, AskSchedulingLag| async move { Ok(node.machine_lag.get()) });
     node.serve(|node, voter, Volunteer| async move {
         node.rivals.0.lock().entry(voter).or_default().volunteered = Some(Instant::now());
         Ok(())
@@ -128,7 +128,7 @@ pub(super) fn serve(node: &Arc<Node>) {
 /// The promptest of some voters, if this node is slow beside most of them. Where all are overloaded, an
 /// election would only add to that.
 pub(super) async fn much_prompter(node: &Node, voters: Vec<NodeId>) -> Option<NodeId> {
-    let own = &node.consensus_lag;
+    let own = &node.machine_lag;
     if !own.may_be_slow() {
         return None;
     }
