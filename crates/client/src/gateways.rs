@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use reqwest::Url;
 use tokio::time::{Instant, sleep};
 
 use crate::{Client, Failure, Format, QueryRequest, Receipt, Saved};
@@ -193,7 +194,7 @@ async fn persist<T, Attempt: Future<Output = Result<T, Failure>>>(
     let (mut retries, mut first_port) = (0, None);
     loop {
         let node = nodes.next().expect("the gateways take turns for ever");
-        first_port = first_port.or_else(|| node.client.url().rsplit_once(':')?.1.parse().ok());
+        first_port = first_port.or_else(|| Url::parse(node.client.url()).ok()?.port());
         let outcome = attempt(&node.client).await;
         if let Err(Failure::Unanswered(_)) = outcome {
             node.pass_over();
@@ -251,5 +252,17 @@ impl Node {
                 sleep(LONGEST_PAUSE).await;
             }
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn the_port_of_a_home_is_known_though_its_url_has_a_path() {
+        let home = Client::new("127.0.0.1:1").sibling("http://127.0.0.1:7001/c/5c03e7a1").unwrap();
+        let tried = persist([Node::new(home)].into_iter(), |_| async { Ok(()) }, |_| false).await;
+        assert_eq!(tried.first_port, Some(7001));
     }
 }
