@@ -67,7 +67,11 @@ impl Values<'_> {
     /// Whether the batch has the same home as its producer's last, which had these values.
     pub fn go_on_from(self, last: &KeySet) -> bool {
         let only = self.all.values().filter(|all| all.len() == 1).and_then(|all| all.first());
-        self.all == last || self.main.or(only).is_some_and(|main| last.may_have(main))
+        // The last batch's commit may have [listed](super::value_lists) values that were too many for this one.
+        let are_both_many =
+            *self.all == KeySet::Any && last.values().is_some_and(|it| it.len() > 1);
+        let is_alike = self.all == last || are_both_many && self.main.is_none();
+        is_alike || self.main.or(only).is_some_and(|main| last.may_have(main))
     }
 }
 

@@ -35,6 +35,7 @@ mod routing;
 mod stage;
 mod study;
 mod timetable;
+mod value_lists;
 mod visitors;
 mod window;
 mod write;
@@ -54,7 +55,8 @@ pub(crate) use self::routing::KEYS_IN_A_COMMAND;
 use self::{
     delta::DeltaEncoder, hint::Urls, homes::LastBatches, ledger::LedgerClient,
     owner_cache::OwnerCache, pack::Packer, relayed::Relayed, stage::SqlProducer,
-    timetable::Timetable, visitors::Visitors, window::Window, write::Parcel, writer::Writer,
+    timetable::Timetable, value_lists::Allowances, visitors::Visitors, window::Window,
+    write::Parcel, writer::Writer,
 };
 pub use self::{
     relayed::with_token,
@@ -126,6 +128,7 @@ struct Shared {
     counts: RoutingCounts,
     visitors: Visitors,
     last_batches: LastBatches,
+    allowances: Allowances,
 }
 
 impl Intake {
@@ -213,6 +216,7 @@ impl Intake {
             counts: RoutingCounts::default(),
             visitors: Visitors::new(),
             last_batches: LastBatches::new(),
+            allowances: Allowances::new(),
             host,
             net,
         }))

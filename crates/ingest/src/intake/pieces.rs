@@ -181,7 +181,7 @@ impl<'a> Copier<'a> {
         if !(piece.is_small_part() && tries == 0 && intake.relay_part(partition, &keep).await) {
             intake.copy(&layout, partition, &keep, delta.as_ref(), tries, slot).await?;
         }
-        let Parcel { batch, digest, rows, zone_map, .. } = parcel;
+        let Parcel { batch, digest, rows, .. } = parcel;
         Ok(Commit {
             shard,
             epoch,
@@ -189,7 +189,7 @@ impl<'a> Copier<'a> {
             attempt,
             digest: *digest,
             rows: *rows,
-            zone_map: zone_map.clone(),
+            zone_map: intake.listed_zone_map(table, shard, parcel).await,
             route: piece.route.clone(),
         })
     }
