@@ -245,7 +245,7 @@ impl<'a> Maintenance<'a> {
             }
             let is_idle = is_changed && activity.at.elapsed() >= IDLE;
             let pays =
-                rows >= config.checkpoint_rows.max(bytes as u64 * config.checkpoint_rows_per_byte);
+                rows >= config.checkpoint_rows.max(bytes as u64 / config.checkpoint_bytes_per_row);
             if is_idle || pays {
                 self.save(target).await;
             }

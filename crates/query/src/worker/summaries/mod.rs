@@ -43,15 +43,19 @@ pub struct SummaryConfig {
     pub step_rows: u64,
     /// A busy shard is checkpointed once it has folded at least this many rows since the last time,
     pub checkpoint_rows: u64,
-    /// and this many for each byte of memory that must be encoded. That bounds both the write
+    /// and one for so many bytes of the memory that must be encoded. That bounds both the write
     /// amplification and what a restart must fold again.
-    pub checkpoint_rows_per_byte: u64,
+    pub checkpoint_bytes_per_row: u64,
 }
 
 impl SummaryConfig {
     /// For tests: each bucket has a page, steps are tiny, and every change is checkpointed.
-    pub const EAGER: Self =
-        Self { page_bytes: 0, step_rows: 50, checkpoint_rows: 1, checkpoint_rows_per_byte: 0 };
+    pub const EAGER: Self = Self {
+        page_bytes: 0,
+        step_rows: 50,
+        checkpoint_rows: 1,
+        checkpoint_bytes_per_row: u64::MAX,
+    };
 }
 
 impl Default for SummaryConfig {
@@ -60,7 +64,7 @@ impl Default for SummaryConfig {
             page_bytes: 2 << 20,
             step_rows: 64_000_000,
             checkpoint_rows: 1_000_000,
-            checkpoint_rows_per_byte: 4,
+            checkpoint_bytes_per_row: 4,
         }
     }
 }
