@@ -39,7 +39,7 @@ impl<'a> Amendments<'a> {
             changes.reverse();
             changes.sort_by_key(|&(key, _)| key);
             changes.dedup_by_key(|&mut (key, _)| key);
-            (keys::directory_journal(table, at), Some(Page::encode(changes)))
+            (keys::directory_journal(table, at), Some(Page::of(changes).encode()))
         });
         records.chain(self.forgotten_cessions.iter().map(|key| (key.clone(), None))).collect()
     }

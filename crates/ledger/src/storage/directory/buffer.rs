@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::MutexGuard;
 use rustc_hash::FxHashMap;
-use tallyfold_model::{Code, KeyFingerprint, Owners, Result, Snapshot, Span, TableId};
+use tallyfold_model::{Code, KeyFingerprint, Owners, PartitionId, Result, Snapshot, Span, TableId};
 
 use super::{
     Buffers,
@@ -21,8 +21,10 @@ pub struct Buffer {
     pub runs: Vec<Arc<Run>>,
     /// How far it has read the journal.
     through: Snapshot,
-    /// The last owners of each key that has changed after the runs.
-    newest: FxHashMap<KeyFingerprint, Option<Owners>>,
+    /// The keys that have changed after the runs and now have a [sole](Owners::sole) owner,
+    sole: FxHashMap<u64, PartitionId>,
+    /// and the others.
+    exceptions: FxHashMap<KeyFingerprint, Option<Owners>>,
     /// How many changes that took.
     unfolded: u64,
 }
@@ -36,23 +38,52 @@ pub enum Freshness {
 
 impl Buffer {
     pub fn after(runs: Vec<Arc<Run>>) -> Self {
-        Self { through: end_of(&runs), runs, newest: FxHashMap::default(), unfolded: 0 }
+        let (sole, exceptions) = Default::default();
+        Self { through: end_of(&runs), runs, sole, exceptions, unfolded: 0 }
     }
 
     /// `None` if the key has not changed after the runs.
     pub fn get(&self, key: KeyFingerprint) -> Option<Option<Owners>> {
-        self.newest.get(&key).cloned()
+        let sole = self.sole.get(&key.0).map(|&partition| Some(Owners::only(partition)));
+        sole.or_else(|| self.exceptions.get(&key).cloned())
+    }
+
+    fn newest_keys(&self) -> u64 {
+        (self.sole.len() + self.exceptions.len()) as u64
+    }
+
+    /// Takes in the next record of the journal.
+    fn add(&mut self, at: Snapshot, changes: Page) {
+        (self.through, self.unfolded) = (at, self.unfolded + changes.len() as u64);
+        if !self.exceptions.is_empty() {
+            changes.sole.iter().for_each(|it| _ = self.exceptions.remove(&KeyFingerprint(it.0)));
+        }
+        changes.exceptions.iter().for_each(|(key, _)| _ = self.sole.remove(&key.0));
+        self.sole.extend(changes.sole);
+        self.exceptions.extend(changes.exceptions);
+    }
+
+    /// Makes a run of the newest changes. The hash tables keep their memory, since more are likely to come.
+    fn close_run(&mut self) -> Result<()> {
+        (self.runs, self.unfolded) = (self.all_runs()?, 0);
+        self.sole.clear();
+        self.exceptions.clear();
+        Ok(())
     }
 
     /// At least how many keys the table has, and how many changes its journal has.
     pub fn keys_and_unfolded(&self) -> (u64, u64) {
-        (keys_in(&self.runs) + self.newest.len() as u64, unfolded_in(&self.runs) + self.unfolded)
+        (keys_in(&self.runs) + self.newest_keys(), unfolded_in(&self.runs) + self.unfolded)
     }
 
     /// Its runs, and one in memory of the newest changes.
     pub fn all_runs(&self) -> Result<Vec<Arc<Run>>> {
-        let mut changes = Vec::from_iter(self.newest.iter().map(|(&key, it)| (key, it.clone())));
-        changes.sort_unstable_by_key(|&(key, _)| key);
+        let mut changes = Page {
+            sole: self.sole.iter().map(|(&key, &partition)| (key, partition)).collect(),
+            exceptions: self.exceptions.clone().into_iter().collect(),
+        };
+        changes.sole.sort_unstable_by_key(|it| it.0);
+        changes.exceptions.sort_unstable_by_key(|it| it.0);
         let span = Span { after: end_of(&self.runs), through: self.through };
         let mut writer = RunWriter::new(span, (changes.len() as u64, self.unfolded), true, None);
         writer.add(changes)?;
@@ -112,8 +143,7 @@ impl View {
         let (files, layout) = (&self.directories.files, self.directory_layout(table)?);
         let mut runs = files.load(table, self.head.snapshot().max(layout.folded))?;
         if end_of(&runs) < layout.folded {
-            let pages =
-                self.directory_pages(table).map(|it| Ok(Page::decode(&it?.1)?.into_changes()));
+            let pages = self.directory_pages(table).map(|it| Page::decode(&it?.1));
             let span = Span { after: Snapshot::EMPTY, through: layout.folded };
             runs = vec![files.write(table, span, (layout.keys, 0), pages)?];
         }
@@ -130,11 +160,9 @@ impl View {
         let files = &self.directories.files;
         for record in self.directory_journal(table, buffer.through) {
             let (at, bytes) = record?;
-            let changes = Page::decode(&bytes)?.into_changes();
-            (buffer.through, buffer.unfolded) = (at, buffer.unfolded + changes.len() as u64);
-            buffer.newest.extend(changes);
-            if buffer.newest.len() as u64 >= files.buffered_keys() {
-                buffer = Buffer::after(buffer.all_runs()?);
+            buffer.add(at, Page::decode(&bytes)?);
+            if buffer.newest_keys() >= files.buffered_keys() {
+                buffer.close_run()?;
                 if is_new && let Some((old, new)) = files.merge_due(table, &buffer.runs)? {
                     buffer.replace(&old, new);
                     old.iter().try_for_each(|run| files.remove(run))?;

@@ -116,7 +116,7 @@ impl View {
             next = layout.page_of(KeyFingerprint(first)).end;
             while read < next {
                 let Some((chunk, end)) = chunks.next().transpose()? else { break };
-                claims.extend(chunk);
+                claims.extend(chunk.into_changes());
                 read = end;
             }
             let count = claims.partition_point(|(key, _)| key.0 < next);
@@ -131,7 +131,7 @@ impl View {
 
             writes.insert(keys::directory_page(table, first), None);
             for page in of_page.chunk_by(|one, next| layout.page_of(one.0).contains(&next.0.0)) {
-                let (start, bytes) = (layout.page_of(page[0].0).start, Page::encode(page));
+                let (start, bytes) = (layout.page_of(page[0].0).start, Page::of(page).encode());
                 step_bytes += bytes.len();
                 writes.insert(keys::directory_page(table, start), Some(bytes));
             }

@@ -33,7 +33,7 @@ use tallyfold_model::{KeyFingerprint, Owners, PartitionId, Result, Snapshot, Tab
 pub(super) use self::amendments::Amendments;
 use self::{
     buffer::{Buffer, Freshness},
-    page::{Change, Layout},
+    page::Layout,
     recent::RecentChanges,
     run::merged,
     run_files::RunFiles,
@@ -108,7 +108,20 @@ impl View {
         most: usize,
     ) -> Result<(Claims, Option<KeyFingerprint>)> {
         let is_owned = |(_, it): &(_, Owners)| it.tenures().any(|it| partitions.contains(&it.1));
-        self.claims_where(table, from, most, is_owned)
+        self.with_sound_runs(table, || {
+            let runs = self.with_buffer(table, Freshness::AtLeast, Buffer::all_runs)??;
+            let mut claims = Vec::new();
+            for chunk in merged(&runs, from.0) {
+                let (changes, end) = chunk?;
+                let claimed =
+                    changes.into_changes().into_iter().filter_map(|(key, it)| Some((key, it?)));
+                claims.extend(claimed.filter(is_owned));
+                if claims.len() >= most && end < Layout::END {
+                    return Ok((claims, Some(KeyFingerprint(end))));
+                }
+            }
+            Ok((claims, None))
+        })
     }
 
     /// The keys that have no [sole](Owners::sole) owner, as of this view or a later one. It reads all keys.
@@ -117,33 +130,14 @@ impl View {
         table: TableId,
         mut visit: impl FnMut(KeyFingerprint, &Owners),
     ) -> Result<()> {
-        let is_exception = |(_, owners): &(_, Owners)| owners.sole().is_none();
-        let (all, _) = self.claims_where(table, KeyFingerprint(0), usize::MAX, is_exception)?;
-        all.iter().for_each(|(key, owners)| visit(*key, owners));
-        Ok(())
-    }
-
-    /// About so many claims that pass a test, from a fingerprint on, and the one from which there may be more.
-    fn claims_where(
-        &self,
-        table: TableId,
-        from: KeyFingerprint,
-        most: usize,
-        passes: impl Fn(&(KeyFingerprint, Owners)) -> bool,
-    ) -> Result<(Claims, Option<KeyFingerprint>)> {
-        self.with_sound_runs(table, || {
+        let all = self.with_sound_runs(table, || {
             let runs = self.with_buffer(table, Freshness::AtLeast, Buffer::all_runs)??;
-            let mut claims = Vec::new();
-            for chunk in merged(&runs, from.0) {
-                let (changes, end) = chunk?;
-                let claimed = changes.into_iter().filter_map(|(key, it): Change| Some((key, it?)));
-                claims.extend(claimed.filter(&passes));
-                if claims.len() >= most && end < Layout::END {
-                    return Ok((claims, Some(KeyFingerprint(end))));
-                }
-            }
-            Ok((claims, None))
-        })
+            merged(&runs, 0).map(|chunk| Ok(chunk?.0.exceptions)).collect::<Result<Vec<_>>>()
+        })?;
+        for (key, owners) in all.iter().flatten() {
+            owners.iter().for_each(|owners| visit(*key, owners));
+        }
+        Ok(())
     }
 
     /// At least those keys that have several owners, and have been handed over after a snapshot. One may

@@ -15,27 +15,31 @@ const MOST_KEYS_A_PAGE: u64 = 256;
 /// A key and its owners. One without any has been released.
 pub type Change = (KeyFingerprint, Option<Owners>);
 
-/// Both lists are in order.
+/// Some changes. Both lists are in order, and no key is in both.
 #[derive(Default)]
 pub struct Page {
     /// The keys that do not have a [sole](Owners::sole) owner.
-    exceptions: Vec<Change>,
-    sole: Vec<PlacedKey>,
+    pub exceptions: Vec<Change>,
+    pub sole: Vec<PlacedKey>,
 }
 
 impl Page {
     /// The keys must be in order.
-    pub fn encode(changes: &[Change]) -> Bytes {
+    pub fn of(changes: &[Change]) -> Self {
         let (mut sole, mut exceptions) = (Vec::with_capacity(changes.len()), Vec::new());
         for change @ (key, owners) in changes {
             match owners.as_ref().and_then(Owners::sole) {
                 Some(partition) => sole.push((key.0, partition)),
-                None => exceptions.push(change),
+                None => exceptions.push(change.clone()),
             }
         }
+        Self { exceptions, sole }
+    }
+
+    pub fn encode(&self) -> Bytes {
         let mut out = Writer::new();
-        out.bytes(&encode(&exceptions));
-        out.key_page(&sole);
+        out.bytes(&encode(&self.exceptions));
+        out.key_page(&self.sole);
         out.into_bytes().into()
     }
 
@@ -57,27 +61,66 @@ impl Page {
         }
     }
 
+    pub fn len(&self) -> usize {
+        self.sole.len() + self.exceptions.len()
+    }
+
+    /// Its fingerprints, in no order.
+    pub fn keys(&self) -> impl Iterator<Item = KeyFingerprint> {
+        let sole = self.sole.iter().map(|it| KeyFingerprint(it.0));
+        sole.chain(self.exceptions.iter().map(|it| it.0))
+    }
+
+    /// Adds the keys that another has within a range, which must come after its own.
+    pub fn extend_from(&mut self, other: &Self, range: &Range<u64>) {
+        let ends = [range.start, range.end];
+        let [first, end] = ends.map(|key| other.sole.partition_point(|it| it.0 < key));
+        self.sole.extend_from_slice(&other.sole[first..end]);
+        let [first, end] = ends.map(|key| other.exceptions.partition_point(|it| it.0.0 < key));
+        self.exceptions.extend_from_slice(&other.exceptions[first..end]);
+    }
+
+    /// The keys of both. One that is in both has the owners of the later.
+    pub fn overlaid_with(mut self, mut later: Self) -> Self {
+        let place = |sole: &[PlacedKey], (key, _): &Change| {
+            sole.binary_search_by_key(&key.0, |it| it.0).ok()
+        };
+        let outdated = later.exceptions.iter().filter_map(|it| place(&self.sole, it));
+        let mut outdated =
+            Vec::from_iter(outdated.map(|at| self.sole[at].0)).into_iter().peekable();
+        if outdated.peek().is_some() {
+            self.sole.retain(|it| outdated.next_if_eq(&it.0).is_none());
+        }
+        self.exceptions.retain(|it| place(&later.sole, it).is_none());
+        later.exceptions.append(&mut self.exceptions);
+        later.exceptions.sort_by_key(|it| it.0);
+        later.exceptions.dedup_by_key(|it| it.0);
+        Self { sole: overlay(self.sole, later.sole), ..later }
+    }
+
     /// All its keys, in order.
     pub fn into_changes(self) -> Vec<Change> {
         let sole = self.sole.into_iter();
         let sole = sole.map(|(key, owner)| (KeyFingerprint(key), Some(Owners::only(owner))));
-        overlay(sole.collect(), self.exceptions)
+        let mut all = Vec::from_iter(sole.chain(self.exceptions));
+        all.sort_by_key(|it| it.0);
+        all
     }
 }
 
-/// Merges two lists that are in order. A key that is in both has the owners of the later.
-pub fn overlay(earlier: Vec<Change>, later: Vec<Change>) -> Vec<Change> {
+/// Merges two lists that are in order. Which has the next key cannot be foreseen, so no branch depends on that.
+fn overlay(earlier: Vec<PlacedKey>, later: Vec<PlacedKey>) -> Vec<PlacedKey> {
     if later.is_empty() {
         return earlier;
     }
-    let mut all = Vec::with_capacity(earlier.len() + later.len());
-    let mut earlier = earlier.into_iter().peekable();
-    for change in later {
-        all.extend(std::iter::from_fn(|| earlier.next_if(|it| it.0 < change.0)));
-        earlier.next_if(|it| it.0 == change.0);
-        all.push(change);
+    let (mut all, mut at_old, mut at_new) = (Vec::with_capacity(earlier.len() + later.len()), 0, 0);
+    while let (Some(old), Some(new)) = (earlier.get(at_old), later.get(at_new)) {
+        all.push(*std::hint::select_unpredictable(old.0 < new.0, old, new));
+        at_old += usize::from(old.0 <= new.0);
+        at_new += usize::from(new.0 <= old.0);
     }
-    all.extend(earlier);
+    all.extend_from_slice(&earlier[at_old..]);
+    all.extend_from_slice(&later[at_new..]);
     all
 }
 

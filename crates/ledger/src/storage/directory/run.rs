@@ -11,7 +11,7 @@ use tallyfold_host::{File, Host};
 use tallyfold_model::{Error, KeyFingerprint, Owners, Result, Snapshot, Span};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::page::{Change, Layout, Page, overlay};
+use super::page::{Layout, Page};
 use crate::storage::frame;
 
 /// A look-up decodes a whole page, and each page takes some twenty bytes besides its keys.
@@ -127,10 +127,12 @@ impl Run {
         filter.get(part_of(key.0, filter.len())).is_none_or(|word| word & bits == bits)
     }
 
-    fn changes_in(&self, range: &Range<u64>) -> Result<Vec<Change>> {
+    fn changes_in(&self, range: &Range<u64>) -> Result<Page> {
         let numbers = self.summary.page_of(range.start)..self.summary.page_of(range.end - 1) + 1;
-        let changes = self.pages(numbers)?.into_iter().flat_map(Page::into_changes);
-        Ok(changes.filter(|(key, _)| range.contains(&key.0)).collect())
+        let (pages, mut all) = (self.pages(numbers)?, Page::default());
+        all.sole.reserve(pages.iter().map(Page::len).sum());
+        pages.iter().for_each(|page| all.extend_from(page, range));
+        Ok(all)
     }
 
     fn pages(&self, numbers: Range<usize>) -> Result<Vec<Page>> {
@@ -154,13 +156,13 @@ impl Run {
 
 /// The last change of each key from a fingerprint on, among some runs with the oldest first. They come in
 /// order, a chunk at a time, and each chunk with the fingerprint before which it ends.
-pub fn merged(runs: &[Arc<Run>], from: u64) -> impl Iterator<Item = Result<(Vec<Change>, u64)>> {
+pub fn merged(runs: &[Arc<Run>], from: u64) -> impl Iterator<Item = Result<(Page, u64)>> {
     let keys: u64 = runs.iter().map(|run| run.keys()).sum();
     let length = Layout::END / keys.div_ceil(KEYS_A_CHUNK).next_power_of_two();
     (from / length..Layout::END / length).map(move |nth| {
         let range = from.max(nth * length)..(nth + 1) * length;
-        let with_older = |newer, run: &Arc<Run>| Ok(overlay(run.changes_in(&range)?, newer));
-        runs.iter().rev().try_fold(Vec::new(), with_older).map(|changes| (changes, range.end))
+        let with_older = |newer, run: &Arc<Run>| Ok(run.changes_in(&range)?.overlaid_with(newer));
+        runs.iter().rev().try_fold(Page::default(), with_older).map(|changes| (changes, range.end))
     })
 }
 
@@ -168,7 +170,7 @@ pub fn merged(runs: &[Arc<Run>], from: u64) -> impl Iterator<Item = Result<(Vec<
 pub struct RunWriter {
     summary: Summary,
     page_count: usize,
-    page: Vec<Change>,
+    page: Page,
     file: Option<(Arc<dyn File>, String)>,
     /// What is not in the file yet.
     bytes: Vec<u8>,
@@ -188,32 +190,37 @@ impl RunWriter {
         Self {
             summary: Summary { span, keys: 0, unfolded, offsets, filter },
             page_count: keys.div_ceil(MOST_KEYS_A_PAGE).next_power_of_two() as usize,
-            page: Vec::new(),
+            page: Page::default(),
             file,
             bytes: Vec::new(),
             written: 0,
         }
     }
 
-    pub fn add(&mut self, changes: Vec<Change>) -> Result<()> {
+    pub fn add(&mut self, mut changes: Page) -> Result<()> {
         // The oldest run has no earlier owners to hide, so it keeps no trace of released keys.
-        let is_oldest = self.summary.span.after == Snapshot::EMPTY;
-        for change in changes.into_iter().filter(|(_, owners)| !is_oldest || owners.is_some()) {
-            self.end_pages(part_of(change.0.0, self.page_count))?;
-            let word = part_of(change.0.0, self.summary.filter.len());
-            if let Some(word) = self.summary.filter.get_mut(word) {
-                *word |= filter_bits(change.0);
-            }
-            self.summary.keys += 1;
-            self.page.push(change);
+        if self.summary.span.after == Snapshot::EMPTY {
+            changes.exceptions.retain(|(_, owners)| owners.is_some());
+        }
+        let (mut last, filter) = (0, &mut self.summary.filter);
+        for key in changes.keys() {
+            let word = part_of(key.0, filter.len());
+            filter.get_mut(word).into_iter().for_each(|word| *word |= filter_bits(key));
+            last = last.max(key.0);
+        }
+        self.summary.keys += changes.len() as u64;
+        let length = Layout::END / self.page_count as u64;
+        for number in self.summary.offsets.len() - 1..=part_of(last, self.page_count) {
+            self.end_pages(number)?;
+            self.page
+                .extend_from(&changes, &(number as u64 * length..(number as u64 + 1) * length));
         }
         Ok(())
     }
 
     fn end_pages(&mut self, count: usize) -> Result<()> {
         while self.summary.offsets.len() <= count {
-            let page = Page::encode(&self.page);
-            self.page.clear();
+            let page = std::mem::take(&mut self.page).encode();
             self.bytes.extend(checksum(&page, self.length()));
             self.bytes.extend_from_slice(&page);
             self.summary.offsets.push(self.length());

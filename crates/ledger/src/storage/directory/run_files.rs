@@ -8,7 +8,7 @@ use tallyfold_host::Host;
 use tallyfold_model::{Code, Result, Snapshot, Span, TableId};
 
 use super::{
-    page::Change,
+    page::Page,
     run::{FILTER_BITS_A_KEY, Run, RunWriter, merged},
 };
 
@@ -61,7 +61,7 @@ impl RunFiles {
         table: TableId,
         span: Span,
         (keys, unfolded): (u64, u64),
-        mut chunks: impl Iterator<Item = Result<Vec<Change>>>,
+        mut chunks: impl Iterator<Item = Result<Page>>,
     ) -> Result<Arc<Run>> {
         let mut file = None;
         if keys > self.buffered_keys() {

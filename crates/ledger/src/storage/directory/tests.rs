@@ -7,7 +7,7 @@ use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use tallyfold_host::{Disk, Host, MemoryMachine};
 use tallyfold_model::{Code, Error, NodeId, PartitionId, RetentionWatermark, Version};
 
-use super::*;
+use super::{page::Change, *};
 use crate::{
     Storage,
     consensus::{Ballot, LogId},
@@ -191,6 +191,32 @@ fn owners_are_the_same_whenever_runs_are_merged_and_the_journal_is_folded() {
 }
 
 #[test]
+fn a_key_may_pass_between_one_owner_several_and_none_in_any_order() {
+    let mut world = World::new(5);
+    let keys = Vec::from_iter((0..300).map(|_| world.random.random_range(..Layout::END)));
+    for at in 1..200 {
+        let mut some = Vec::from_iter(keys.iter().copied().map(KeyFingerprint));
+        some.retain(|_| world.random.random_ratio(1, 10));
+        let amend = |key, found: Option<Owners>| {
+            assert_eq!(found, world.truth.remove(&key));
+            let sole = Owners::only(PartitionId(world.random.random_range(..8)));
+            let moved = sole.handed_over(1, PartitionId(40), RetentionWatermark::NONE);
+            let owners =
+                [Some(sole), Some(moved), None][world.random.random_range(..3usize)].clone();
+            world.truth.extend(owners.clone().map(|it| (key, it)));
+            owners
+        };
+        let mut amendments = Amendments::to(&world.view);
+        amendments.amend_knowing(Snapshot(at), (TABLE, &some), Snapshot::EMPTY, amend).unwrap();
+        world.view.index.write(amendments.writes()).unwrap();
+        world.view.head.applied = Some(LogId::new(Ballot { term: 1, node_id: NodeId(0) }, at));
+        world.released = keys.iter().copied().map(KeyFingerprint).collect();
+        world.view.tend_directories().unwrap();
+        world.check();
+    }
+}
+
+#[test]
 fn runs_outlive_a_power_loss_at_any_step_of_a_sweep() {
     for steps in 0..60 {
         let mut world = World::new(steps);
@@ -258,7 +284,10 @@ fn growth_is_never_folded_and_no_run_outlives_a_purge_or_its_table() {
     let runs = |view: &View| view.with_buffer(TABLE, Freshness::AtLeast, Buffer::all_runs);
     let traces = |world: &World| {
         let runs = runs(&world.view).unwrap().unwrap();
-        let all = runs.chunks(1).flat_map(|run| merged(run, 0)).flat_map(|it| it.unwrap().0);
+        let all = runs
+            .chunks(1)
+            .flat_map(|run| merged(run, 0))
+            .flat_map(|it| it.unwrap().0.into_changes());
         all.filter(|(key, _)| world.released.contains(key)).count()
     };
     assert!(traces(&world) > 0 && world.files_of_runs().len() < 8);
