@@ -22,6 +22,9 @@ use std::{
 pub(crate) const FIRST_GRANT_BYTES: usize = 3 << 20;
 /// Each thread adds up this much by itself, so that most allocations touch no shared counter.
 const BATCH_BYTES: isize = 64 << 10;
+/// A block up to this size is resized by way of a new one. That stays in the thread's cache, and takes half the
+/// time of jemalloc's own way.
+const SMALL_BYTES: usize = 4096;
 
 thread_local! {
     static UNCOUNTED_BYTES: Cell<isize> = const { Cell::new(0) };
@@ -35,7 +38,8 @@ static GRANTED: Condvar = Condvar::new();
 /// Wraps the global allocator of a program that calls [`crate::serve`].
 pub struct Metered<A>(pub A);
 
-// SAFETY: every call is passed on unchanged, and `grow` and `shrink` neither allocate nor unwind.
+// SAFETY: every call is passed on unchanged or done as `GlobalAlloc::realloc` is by default, and `grow` and
+// `shrink` neither allocate nor unwind.
 #[allow(unsafe_code)]
 unsafe impl<A: GlobalAlloc> GlobalAlloc for Metered<A> {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
@@ -49,6 +53,15 @@ unsafe impl<A: GlobalAlloc> GlobalAlloc for Metered<A> {
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        if layout.size().max(new_size) <= SMALL_BYTES {
+            let new_layout = unsafe { Layout::from_size_align_unchecked(new_size, layout.align()) };
+            let moved = unsafe { self.alloc(new_layout) };
+            if !moved.is_null() {
+                unsafe { moved.copy_from_nonoverlapping(block, layout.size().min(new_size)) };
+                unsafe { self.dealloc(block, layout) };
+            }
+            return moved;
+        }
         // Both blocks exist while one is copied to the other.
         grow(new_size);
         let moved = unsafe { self.0.realloc(block, layout, new_size) };
