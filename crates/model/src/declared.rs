@@ -54,6 +54,9 @@ pub struct ColumnRules {
     /// Whether it was declared a `DOUBLE PRECISION` and not a `REAL`, which is stored alike.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_double: bool,
+    /// If it is a plain `NUMERIC` that `CREATE TABLE AS` has made for a sum, the places which that sum had.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub places_of_sum: Option<u8>,
 }
 
 /// A `DEFAULT`.
@@ -213,6 +216,7 @@ impl TableSpec {
             is_dropped: false,
             place: None,
             is_double: false,
+            places_of_sum: None,
         };
         self.declared.columns.get(&at).unwrap_or(NONE)
     }

@@ -39,20 +39,30 @@ struct PackedRules {
     kind: u8,
     is_dropped: bool,
     place: Option<usize>,
+    #[serde(default, with = "crate::since_v12")]
+    places_of_sum: Option<u8>,
 }
 
 impl From<&ColumnRules> for PackedRules {
     fn from(rules: &ColumnRules) -> Self {
-        let ColumnRules { default, is_required, is_time, is_dropped, place, is_double } =
-            rules.clone();
+        let ColumnRules {
+            default,
+            is_required,
+            is_time,
+            is_dropped,
+            place,
+            is_double,
+            places_of_sum,
+        } = rules.clone();
         let kind = u8::from(is_time) | u8::from(is_double) << 1;
-        Self { default, is_required, kind, is_dropped, place }
+        Self { default, is_required, kind, is_dropped, place, places_of_sum }
     }
 }
 
 impl From<PackedRules> for ColumnRules {
-    fn from(PackedRules { default, is_required, kind, is_dropped, place }: PackedRules) -> Self {
+    fn from(packed: PackedRules) -> Self {
+        let PackedRules { default, is_required, kind, is_dropped, place, places_of_sum } = packed;
         let (is_time, is_double) = (kind & 1 != 0, kind & 2 != 0);
-        Self { default, is_required, is_time, is_dropped, place, is_double }
+        Self { default, is_required, is_time, is_dropped, place, is_double, places_of_sum }
     }
 }

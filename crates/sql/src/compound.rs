@@ -8,7 +8,7 @@ use datafusion::{
     error::Result,
     sql::sqlparser::ast::{self, CreateTableLikeKind, ObjectType},
 };
-use tallyfold_model::{Catalog, ColumnDefault, ColumnType, Right, time::SessionZone};
+use tallyfold_model::{Catalog, ColumnDefault, ColumnType, Right, Version, time::SessionZone};
 
 use crate::{
     Clock, Planner, Statement,
@@ -23,6 +23,9 @@ use crate::{
     types::{MOST_DIGITS, UNDECLARED_DIGITS, is_numeric, is_wall_clock},
     typing,
 };
+
+/// The type that is written for a stored sum, with its places after it in brackets. The column is a plain `NUMERIC`.
+pub(crate) const STORED_SUM: &str = "\"stored sum\"";
 
 /// `CREATE TABLE … AS query` and `CREATE TABLE … (LIKE table)`, which take their columns from elsewhere.
 pub(crate) fn create_table(
@@ -43,13 +46,8 @@ pub(crate) fn create_table(
             let names = Vec::from_iter(columns.iter().map(|column| quoted_name(&column.name)));
             let insert =
                 format!("INSERT INTO {} ({}) {select}", full_name(&name), names.join(", "));
-            let types = columns.iter().zip(own_types).map(|(column, own)| match own {
-                DataType::Null => "TEXT".into(),
-                _ if is_numeric(&own) => "NUMERIC".into(),
-                DataType::Decimal128(..) => type_name(&own),
-                DataType::Float32 => "REAL".into(),
-                _ => column.type_name(),
-            });
+            let types = columns.iter().zip(own_types);
+            let types = types.map(|(column, own)| own.unwrap_or_else(|| column.type_name()));
             (
                 names
                     .iter()
@@ -115,29 +113,48 @@ fn declarations_like(mut like: ast::CreateTableLike, catalog: &Catalog) -> Resul
     Ok(columns.chain(checks.chain(key).filter(|_| has_all)).collect())
 }
 
-/// The types that a table is to have for a query's columns. Fails if a table could hold one only with another meaning.
-fn own_types(query: Box<ast::Query>, catalog: &Catalog, clock: Clock) -> Result<Vec<DataType>> {
+/// The types that a table is to have for a query's columns, where those are not the answer's.
+/// Fails if a table could hold one only with another meaning.
+fn own_types(
+    query: Box<ast::Query>,
+    catalog: &Catalog,
+    clock: Clock,
+) -> Result<Vec<Option<String>>> {
     let plan = Names::new(catalog, None, Some(clock)).plan(query)?;
-    let mut types = typing::typed_with_kinds(plan.clone(), Some(clock))?.1;
-    for (at, own) in types.iter_mut().enumerate() {
-        if *own == DataType::Float64 && typing::is_real(&plan, at) {
-            *own = DataType::Float32;
-        }
-        // The digits of a computed decimal fit this query's values, and would round those of later rows.
-        let DataType::Decimal128(_, scale @ 0..) = *own else { continue };
-        *own = match typing::declared_type(&plan, at) {
-            Some(declared) if declared == *own => declared,
-            Some(declared) if declared.is_integer() => DataType::Decimal128(MOST_DIGITS, scale),
-            _ => DataType::Decimal128(MOST_DIGITS, scale.max(UNDECLARED_DIGITS.1 as i8)),
-        };
-    }
-    match types.iter().position(is_wall_clock).filter(|_| clock.zone != SessionZone::UTC) {
-        Some(at) => Err(unsupported(format!(
+    let types = typing::typed_with_kinds(plan.clone(), Some(clock))?.1;
+    if let Some(at) =
+        types.iter().position(is_wall_clock).filter(|_| clock.zone != SessionZone::UTC)
+    {
+        return Err(unsupported(format!(
             "column {} of the query is a wall-clock time, and a table holds instants; cast it to TIMESTAMPTZ or to DATE",
             at + 1
-        ))),
-        None => Ok(types),
+        )));
     }
+    let written = |(at, own): (usize, &DataType)| match *own {
+        DataType::Null => Some("TEXT".into()),
+        _ if is_numeric(own) => Some("NUMERIC".into()),
+        DataType::Float64 if typing::is_real(&plan, at) => Some("REAL".into()),
+        // The digits of a computed decimal fit this query's values, and would round those of later rows.
+        DataType::Decimal128(_, scale @ 0..) => {
+            let widest = |scale| type_name(&DataType::Decimal128(MOST_DIGITS, scale));
+            let plain_scale = UNDECLARED_DIGITS.1 as i8;
+            let places = typing::places_to_note(&plan, at, own)
+                .filter(|_| clock.version >= Version::V12 && scale <= plain_scale);
+            Some(match (typing::declared_type(&plan, at), places) {
+                (Some(declared), _)
+                    if declared == *own && (places.is_none() || scale < plain_scale) =>
+                {
+                    type_name(own)
+                }
+                (Some(declared), _) if declared.is_integer() => widest(scale),
+                (_, Some(places)) => format!("{STORED_SUM}({places})"),
+                _ => widest(scale.max(plain_scale)),
+            })
+        }
+        DataType::Decimal128(..) => Some(type_name(own)),
+        _ => None,
+    };
+    Ok(types.iter().enumerate().map(written).collect())
 }
 
 /// Drops some tables and views with all that reads them, and then runs some more statements.

@@ -4,7 +4,7 @@
 
 **Cause.** Every computed decimal had become a plain `NUMERIC`, and a product of two of those kept 20 places and only 18 digits before them.
 
-**Fix.** A field of a time keeps its places, also through sums and products with integers. A sum or a rounded value stays a plain `NUMERIC`: a long text is a lesser harm than a later row that is rounded. So a product of two of them still fails with 22003 from 1e18 on, unless one is cast.
+**Fix.** A field of a time keeps its places, also through sums and products with integers. A sum or a rounded value stays a plain `NUMERIC`: a long text is a lesser harm than a later row that is rounded. Their product [was mended later](square-of-a-stored-sum-overflows.md).
 
 **Test.** The case, and `writes.slt` in the node's `queries`.
 

@@ -45,8 +45,23 @@ pub(super) const BUILTINS: &[Builtin] = &[
     operator!("%", Op::Modulo),
 ];
 
+/// The product of two decimals, in the type of a third.
+pub(super) const PRODUCT_AS: &[Builtin] = &[Builtin {
+    name: "product_as",
+    types: |given, _| {
+        use DataType::Decimal128;
+        let [Decimal128(_, left), Decimal128(_, right), result @ Decimal128(MOST_DIGITS, scale)] =
+            given
+        else {
+            return None;
+        };
+        (scale - left <= *right).then(|| (given.to_vec(), result.clone()))
+    },
+    kernel: |call| evaluate(Op::Multiply, call),
+}];
+
 /// Digits after the point that a quotient keeps, and a product too wide for 38 digits.
-const ROUNDED_SCALE: i32 = 20;
+pub(crate) const ROUNDED_SCALE: i32 = 20;
 /// The same for a quotient that may need the space before the point.
 const LARGE_QUOTIENT_SCALE: i32 = 16;
 

@@ -32,6 +32,7 @@ use std::{
     sync::{Arc, LazyLock},
 };
 
+pub(crate) use arithmetic::ROUNDED_SCALE;
 use arrow::{
     array::{Array, ArrayRef, AsArray, PrimitiveArray},
     datatypes::{ArrowPrimitiveType, DataType, Field, FieldRef},
@@ -112,6 +113,7 @@ static BUILTINS: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(|| {
         time::to_char::BUILTINS,
         time::periods::BUILTINS,
         arrays::POSITION,
+        arithmetic::PRODUCT_AS,
     ];
     let builtins = lists.into_iter().flatten();
     builtins.map(|builtin| Arc::new(ScalarUDF::from(Function(builtin)))).collect()
@@ -136,7 +138,7 @@ pub(crate) fn is_since_version_12(node: &Expr, schema: &DFSchema) -> bool {
     let Expr::ScalarFunction(call) = node else { return false };
     let has = |wanted| call.args.iter().any(|it| it.get_type(schema).is_ok_and(|it| it == wanted));
     match call.name() {
-        "overlaps" | "position_among" | "to_char_in_zone" => true,
+        "overlaps" | "position_among" | "product_as" | "to_char_in_zone" => true,
         "+" | "-" => has(TIME),
         "date_trunc" | "to_char" if has(TIME) || has(INTERVAL) => true,
         "to_char" => {

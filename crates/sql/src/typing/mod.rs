@@ -21,6 +21,7 @@ mod numeric;
 mod origins;
 mod reals;
 mod recursion;
+mod stored_sums;
 mod time;
 mod uses;
 mod using;
@@ -53,6 +54,7 @@ pub(crate) use expr::{PROPERTIES, Typer, compile, fold, guarded_logic, may_fail}
 pub(crate) use interval_aggregates::OF_INTERVALS;
 pub(crate) use numeric::is_costly;
 pub(crate) use reals::is_real;
+pub(crate) use stored_sums::places_to_note;
 use tallyfold_model::time::SessionZone;
 pub(crate) use time::{are_wall_clock, reads_clock};
 pub(crate) use window::by_order as windows_by_order;
@@ -77,7 +79,7 @@ pub(crate) fn typed_with_kinds(
     plan: LogicalPlan,
     clock: Option<Clock>,
 ) -> Result<(LogicalPlan, Vec<DataType>)> {
-    let plan = uses::marked(plan)?;
+    let plan = stored_sums::with_wide_products(uses::marked(plan)?)?;
     let run = |pass: &Pass| -> Result<_> {
         let plan = typed_within(plan.clone(), &DFSchema::empty(), pass, clock)?;
         let fields = plan.schema().fields().iter();
