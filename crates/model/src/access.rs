@@ -157,7 +157,8 @@ impl Rights {
         both.is_some_and(|(owned, (schema, _))| owned.contains(schema))
     }
 
-    fn reaches(&self, relation: &str) -> bool {
+    /// Whether the client may name a table or a view.
+    pub fn reaches(&self, relation: &str) -> bool {
         let Some(scope) = self.scope() else { return true };
         let schema = match relation.split_once('.') {
             Some((PUBLIC, _)) => None,

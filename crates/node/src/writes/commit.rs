@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use tallyfold_ingest::CopiedRows;
 use tallyfold_ledger::{Lock, Staged, Step, conflict};
-use tallyfold_model::{Catalog, Code, Error, Reason, Result, Snapshot, Table};
+use tallyfold_model::{Catalog, Code, Error, Reason, Result, Rights, Snapshot, Table};
 use tallyfold_query::{Answer, QueryRequest, Stats, authorize_step, check_renames};
 
 use super::{PendingRows, Writes, reads::Reads, redo::Redo, validation::Validation};
@@ -67,7 +67,7 @@ impl Front {
         if outcome.as_ref().is_err_and(|error| error.code == Code::Expired) {
             writes.reads.values().try_for_each(|it| it.require_unexpired(&self.ledger))?;
         }
-        outcome
+        outcome.map_err(|error| writes.without_hidden_names(error, &request.rights))
     }
 
     async fn stage_and_commit(
@@ -186,6 +186,19 @@ impl Writes {
         }
         self.steps.put_first(guards);
         Ok(())
+    }
+
+    /// A conflict names what has changed, which may lie behind a security barrier.
+    fn without_hidden_names(&self, error: Error, rights: &Rights) -> Error {
+        let is_hidden = |step: &Step| match step {
+            Step::Unchanged { name, .. } => !rights.reaches(name),
+            Step::SameNames { names, .. } => !names.iter().all(|it| rights.reaches(it)),
+            _ => false,
+        };
+        match error.code == Code::SerializationFailure && self.steps.steps().iter().any(is_hidden) {
+            true => conflict("changed what this one has used".into()),
+            false => error,
+        }
     }
 
     fn set_may_be_committed(&self, may_be_committed: bool) {

@@ -222,6 +222,28 @@ fn oversize_deep_and_broken_messages_cost_only_their_sender() {
 }
 
 #[test]
+fn a_conflict_names_nothing_behind_a_barrier() {
+    let cluster = Cluster::secure(1);
+    let connect = |token| Client::secure(&cluster, &cluster.token(token)).0;
+    let mut admin = connect("create admin --rights read,write,admin");
+    admin.ask("CREATE TABLE secrets (n INT); CREATE VIEW secret_view AS SELECT n FROM secrets");
+    admin.ask("CREATE VIEW own WITH (security_barrier) AS SELECT n FROM secret_view");
+    let mut supplier = connect("create s1 --rights read --tables own --schemas of_s1");
+    assert_eq!(supplier.ask("CREATE SCHEMA of_s1; CREATE TABLE of_s1.t (n BIGINT)"), "C C Z");
+    for change in [
+        "INSERT INTO secrets VALUES (1)",
+        "CREATE OR REPLACE VIEW secret_view AS SELECT n FROM secrets WHERE n > 0",
+    ] {
+        let bill = "BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO of_s1.t SELECT sum(n) FROM own";
+        assert_eq!(supplier.ask(bill), "C C ZT");
+        assert_eq!(admin.ask(change), "C Z");
+        let refusal = supplier.say(b'Q', "COMMIT\0").next_tag();
+        assert!(refusal.contains("40001") && !refusal.contains("secret"), "{refusal}");
+        assert_eq!(supplier.hear(), "Z");
+    }
+}
+
+#[test]
 fn a_secure_gateway_wants_tls_and_a_token_with_the_right() {
     let cluster = Cluster::secure(1);
     let mut plain = Client::new(&cluster);
