@@ -1,8 +1,8 @@
 //! TimescaleDB's `time_bucket_gapfill`, `locf` and `interpolate`, written out as an ordinary query.
 //!
-//! The groups are made by `time_bucket`, on the workers. At the gateway each value of the other keys gets a *filler*
-//! for every bucket of the range, and a bucket's own group takes the place of that. A group and the fillers after it
-//! form a *run*, over which windows carry its value and the next group's.
+//! The groups are made by `time_bucket`, on the workers. The gateway numbers the buckets of the range, and sorts only
+//! the groups, so that each knows the next one of its key. A group then spreads over the numbers up to that one's, and
+//! a key's first group over those before it too. So the filled rows are neither sorted nor kept.
 
 use std::ops::ControlFlow;
 
@@ -96,7 +96,14 @@ fn fill(query: &mut Query) -> Result<()> {
         };
         outputs.push(name_of(alias));
     }
-    let mut columns = Columns { bucket, keys, measures: Vec::new(), carried: Vec::new(), depth: 0 };
+    let mut columns = Columns {
+        bucket,
+        keys,
+        measures: Vec::new(),
+        carried: Vec::new(),
+        has_line: false,
+        depth: 0,
+    };
     select.projection.walk_mut(&mut columns).break_value().map_or(Ok(()), Err)?;
     select.distinct.walk_mut(&mut columns).break_value().map_or(Ok(()), Err)?;
     select.named_window.walk_mut(&mut columns).break_value().map_or(Ok(()), Err)?;
@@ -270,6 +277,8 @@ struct Columns {
     measures: Vec<String>,
     /// The values that `locf` or `interpolate` fill in, over the columns of a group.
     carried: Vec<String>,
+    /// Whether `interpolate` is among those, which also needs the next group.
+    has_line: bool,
     /// How many subqueries lie around the visited expression.
     depth: usize,
 }
@@ -317,6 +326,7 @@ impl VisitorMut for Columns {
                 call.name
             ))));
         };
+        self.has_line |= is_line;
         let at = position(&mut self.carried, sql_of(value));
         let (last, next) = (format!("\"gap last {at}\""), format!("\"gap next {at}\""));
         let since =
@@ -338,9 +348,6 @@ impl Columns {
         };
         let (key_count, carried) = (self.keys.len(), &self.carried);
         let keys = listed(key_count, &|at| format!("\"gap key {at}\""));
-        let by_keys = format!("{keys}\"gap bucket\"");
-        let of_key = format!("PARTITION BY {keys}true ORDER BY \"gap bucket\"");
-        let of_run = format!("PARTITION BY {keys}\"gap run\" ORDER BY \"gap bucket\"");
         let own_keys =
             listed(key_count, &|at| format!("{} AS \"gap key {at}\"", sql_of(&self.keys[at])));
         let measures = listed(self.measures.len(), &|at| {
@@ -348,44 +355,46 @@ impl Columns {
         });
         let numbers = listed(key_count, &|at| (at + 1).to_string());
         let groups = format!(
-            "SELECT {own_keys}{} AS \"gap bucket\", {measures}true AS \"gap is group\" FROM {rows} GROUP BY {numbers}{}{having}",
+            "SELECT {own_keys}{} AS \"gap bucket\", {measures}true AS is_group FROM {rows} GROUP BY {numbers}{}{having}",
             range.bucket_of(&range.time),
             key_count + 1,
         );
-        let series = match key_count {
-            0 => String::new(),
-            _ => {
-                format!("(SELECT DISTINCT {keys}true AS one FROM ({groups}) AS groups) AS series, ")
-            }
-        };
-        let nulls = listed(self.measures.len(), &|at| format!("NULL AS \"gap measure {at}\""));
-        let all = format!(
-            "SELECT DISTINCT ON ({by_keys}) * FROM (({groups}) UNION ALL SELECT {keys}bucket, {nulls}false FROM {series}({}) AS buckets) AS either \
-             ORDER BY {by_keys}, \"gap is group\" DESC",
-            range.buckets(),
+        let (buckets, first) = (range.buckets(), &range.first);
+        let numbered = format!(
+            "(SELECT bucket, row_number() OVER (ORDER BY bucket) AS number FROM ({buckets}) AS buckets) AS numbered"
         );
-        if carried.is_empty() {
-            return all;
-        }
-        // The next group's values are carried backwards, over the fillers before it.
-        let own = |value: &str| format!("CASE WHEN \"gap is group\" THEN {value} END");
-        let groups_so_far = format!("count({}) OVER", own("1"));
-        let runs = format!(
-            "SELECT *, {groups_so_far} ({of_key}) AS \"gap run\", {groups_so_far} ({of_key} DESC) AS \"gap way\" FROM ({all}) AS buckets"
+        // A group outside the range has the place just before it or after it. Without keys, a row of NULLs stands in for no group.
+        let kind = if key_count == 0 { "LEFT" } else { "INNER" };
+        let placed = format!(
+            "SELECT groups.*, beyond, coalesce(number, CASE WHEN \"gap bucket\" < {first} THEN 0 ELSE beyond END) AS place \
+             FROM {numbered} RIGHT JOIN ((SELECT count(*) + 1 AS beyond FROM ({buckets}) AS buckets) AS extent \
+             {kind} JOIN ({groups}) AS groups ON true) ON bucket = \"gap bucket\""
         );
-        let of_way = format!("PARTITION BY {keys}\"gap way\" ORDER BY \"gap bucket\" DESC");
-        let both = |value: &str, before: &str, after: &str| {
-            format!(
-                "first_value({0}) OVER ({of_run}) AS \"gap {before}\", first_value({0}) OVER ({of_way}) AS \"gap {after}\"",
-                own(value)
-            )
-        };
-        let values = listed(carried.len(), &|at| {
-            both(&carried[at], &format!("last {at}"), &format!("next {at}"))
+        let of_key = format!("OVER (PARTITION BY {keys}true ORDER BY \"gap bucket\")");
+        let lines = usize::from(self.has_line);
+        let values = listed(carried.len(), &|at| format!("{} AS \"gap value {at}\"", carried[at]));
+        let nexts = listed(lines * carried.len(), &|at| {
+            format!("lead({}) {of_key} AS \"gap next {at}\"", carried[at])
         });
+        let until = listed(lines, &|_| format!("lead(\"gap bucket\") {of_key} AS \"gap until\""));
+        let runs = format!(
+            "SELECT *, {values}{nexts}{until}lag(place) {of_key} AS previous, lead(place) {of_key} AS next FROM ({placed}) AS placed"
+        );
+        let steps = format!(
+            "SELECT *, unnest(series_array(CASE WHEN previous IS NULL THEN least(place, 1) ELSE place END::BIGINT, \
+             greatest(place, coalesce(next, beyond) - 1)::BIGINT)) AS step FROM ({runs}) AS runs"
+        );
+        let measures = listed(self.measures.len(), &|at| {
+            format!("CASE WHEN step = place THEN \"gap measure {at}\" END AS \"gap measure {at}\"")
+        });
+        let values = listed(carried.len(), &|at| {
+            format!("CASE WHEN step >= place THEN \"gap value {at}\" END AS \"gap last {at}\"")
+        });
+        let nexts = listed(lines * carried.len(), &|at| format!("\"gap next {at}\""));
+        let ends = listed(lines, &|_| "\"gap bucket\" AS \"gap since\", \"gap until\"".into());
         format!(
-            "SELECT *, {values}{} FROM ({runs}) AS runs",
-            both("\"gap bucket\"", "since", "until")
+            "SELECT {keys}{measures}{values}{nexts}{ends}coalesce(bucket, \"gap bucket\") AS \"gap bucket\", step = place AS \"gap is group\" \
+             FROM {numbered} RIGHT JOIN ({steps}) AS steps ON number = step WHERE is_group OR step < place"
         )
     }
 }

@@ -46,6 +46,12 @@ def _():
         months = db.execute("SELECT time_bucket_gapfill('1 month', ts), count(*) FROM t WHERE ts BETWEEN '2026-01-31' AND '2026-05-01' GROUP BY 1 HAVING count(*) > 1 ORDER BY 1").fetchall()
         demand([(month.month, count) for month, count in months] == [(1, None), (2, None), (3, 75), (4, None), (5, None)], f"the months are {months}")
 
+        # Groups outside the range are kept, and carry their values into it.
+        db.execute("CREATE TABLE u (ts TIMESTAMPTZ, n INT)")
+        db.cursor().executemany("INSERT INTO u VALUES (%s, %s)", [*((START + hour * HOUR, hour) for hour in (0, 1, 8, 9)), (None, 7)])
+        given = db.execute("SELECT time_bucket_gapfill('1 hour', ts, %s, %s) AS hour, locf(sum(n)), interpolate(sum(n)) FROM u GROUP BY 1 ORDER BY 1", [START + 3 * HOUR, START + 5 * HOUR]).fetchall()
+        demand(given == [*((START + hour * HOUR, last, hour) for hour, last in [(0, 0), (1, 1), (3, 1), (4, 1), (8, 8), (9, 9)]), (None, 7, 7)], f"around the range: {given}")
+
         bucket = "time_bucket_gapfill('1 hour', ts)"
         for sql, cause in [(f"SELECT {bucket} FROM t GROUP BY 1", "start and a finish"), (f"SELECT {bucket} FROM t WHERE {RANGE}", "groups by"),
                            ("SELECT locf(sum(kwh)) FROM t", "groups by"), (f"SELECT {bucket}, locf(sum(kwh), 0) FROM t WHERE {RANGE} GROUP BY 1", "only a value"),
