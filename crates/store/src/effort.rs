@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tallyfold_model::Snapshot;
 use tokio::time::Instant;
 
 /// Dashboards and lookups should not spend longer on one shard, their wait for its resolver included.
@@ -12,8 +13,12 @@ const SLOW_READ: Duration = Duration::from_millis(80);
 pub struct Effort {
     /// The rows that have been resolved.
     pub rows: u64,
-    /// How long that has taken, with the waits for a core and for the disk.
+    /// Those of the large steps. A small step costs about the same whatever its rows, and says nothing of a row's cost.
+    pub bulk_rows: u64,
+    /// How long the large steps have taken, with the waits for a core and for the disk.
     pub resolving: Duration,
+    /// The snapshot of the newest large batch.
+    pub newest_bulk: Snapshot,
     /// When a dashboard or a lookup last read the shard.
     pub last_read: Option<Instant>,
     /// How many of those reads were slow.
@@ -21,9 +26,15 @@ pub struct Effort {
 }
 
 impl Effort {
+    /// The resolver takes fewer corrections in its stride, and a collector's round has fewer rows.
+    pub const FEWEST_BULK_ROWS: u32 = 4096;
+
     pub(crate) fn note_step(&mut self, rows: usize, began: Instant) {
         self.rows += rows as u64;
-        self.resolving += began.elapsed();
+        if rows >= Self::FEWEST_BULK_ROWS as usize {
+            self.bulk_rows += rows as u64;
+            self.resolving += began.elapsed();
+        }
     }
 
     pub(crate) fn note_read(&mut self, asked: Instant) {

@@ -3,17 +3,16 @@
 use futures::future::join_all;
 use tallyfold_ledger::{Commit, Parts};
 use tallyfold_model::{Code, Error, Result, Version};
+use tallyfold_store::Effort;
 
 use super::{Shared, window::Permit};
 use crate::{copies::ask_holder, replica::pacing::AwaitTurn};
 
-/// The resolver takes fewer corrections in its stride, and a collector's round has fewer rows.
-const FEWEST_BULK_ROWS: u32 = 4096;
-
 impl Shared {
     /// Fails with `Overloaded` if too many such batches are ahead. A replica that does not answer holds up none.
     pub(super) async fn await_turns(&self, parts: &Parts, permit: &mut Permit<'_>) -> Result<()> {
-        let is_bulk = |part: &&Commit| part.route.is_some() && part.rows >= FEWEST_BULK_ROWS;
+        let is_bulk =
+            |part: &&Commit| part.route.is_some() && part.rows >= Effort::FEWEST_BULK_ROWS;
         if !parts.iter().any(|part| is_bulk(&part)) || !self.net.versions().has(Version::V12) {
             return Ok(());
         }

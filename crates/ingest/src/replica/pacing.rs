@@ -2,8 +2,8 @@
 //!
 //! No reader passes the resolver, and a row that supersedes another costs it a hundred times as much as a new one.
 //! So a large batch, once it is copied, asks each replica for a *turn* before it is committed. A replica that has
-//! readers gives turns so far apart that its resolver rests for half of the time, and for longer while readers
-//! are slow. One without readers gives them at once. [Backpressure](super::backpressure) remains the last resort.
+//! readers gives turns so far apart that its resolver rests for half of the time, and for up to nine tenths while
+//! readers are slow. One without readers gives them at once. [Backpressure](super::backpressure) remains the last resort.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -27,7 +27,7 @@ const SPACINGS: [f64; 3] = [2.0, 4.0, 10.0];
 /// A slow read widens the spacing by this factor, and the spacing halves in this time.
 const WIDENING: f64 = 1.2;
 const NARROWING: Duration = Duration::from_secs(3);
-/// No turn is given while the resolver is further behind.
+/// No turn is given while the resolver is further behind, and has yet to pass a large batch.
 const LONGEST_LAG: Duration = Duration::from_millis(250);
 const POLL: Duration = Duration::from_millis(20);
 
@@ -83,7 +83,7 @@ impl Pace {
         // Nothing fades to nothing, so that a pause leaves the last estimate.
         let kept = fading(HALF_LIFE).max(PRESUMED.0 / self.recent.0).min(1.0);
         self.recent = (
-            self.recent.0 * kept + effort.rows.saturating_sub(before.rows) as f64,
+            self.recent.0 * kept + effort.bulk_rows.saturating_sub(before.bulk_rows) as f64,
             self.recent.1.mul_f64(kept) + effort.resolving.saturating_sub(before.resolving),
         );
         let widening = if effort.slow_reads > before.slow_reads { WIDENING } else { 1.0 };
@@ -106,9 +106,14 @@ impl Replica {
         let Ok(mut pace) = timeout_at(deadline, line.lock()).await else { return false };
         pace.take_if(|pace| pace.last.0.elapsed() > LATELY);
         let pace = pace.get_or_insert_with(|| Pace::new(store.effort(shard)));
+        // On starved cores the live batches alone keep a resolver behind, which must not shut large ones out.
+        let is_behind = || {
+            store.resolver_lag(shard) > LONGEST_LAG
+                && store.resolved(shard) < store.effort(shard).newest_bulk
+        };
         // The first in line goes in any case, so that a slow shard does not refuse every large batch.
         while let (due, now) = (pace.next_turn(store.effort(shard)), Instant::now())
-            && (now < due || store.resolver_lag(shard) > LONGEST_LAG)
+            && (now < due || is_behind())
             && now < deadline
         {
             store.hasten_resolver(shard);
@@ -131,7 +136,7 @@ mod tests {
         let end = Instant::now() + 2 * LATELY;
         while Instant::now() < end {
             pace.last = (Instant::now(), ROWS);
-            effort.rows += u64::from(ROWS);
+            effort.bulk_rows += u64::from(ROWS);
             effort.resolving += each_row * ROWS;
             effort.slow_reads += u64::from(are_reads_slow);
             gap = pace.next_turn(effort) - Instant::now();

@@ -9,7 +9,7 @@
 //! 3. For the others, an [index of recent keys](recent_keys) and the zone maps say which batches may have
 //!    them. For a batch that is merely late there are none.
 //! 4. Those batches are [searched](search) for the row that counts, and each loser is marked. The usual
-//!    [corrections] take a shorter way. If the keys are too many for a few searches, their rows are [sorted] on disk.
+//!    [corrections] take a shorter way. If other keys are too many for a few searches, their rows are [sorted] on disk.
 //!
 //! Rows that are being erased are taken to be gone, whether or not this disk still has them. A `DELETE`
 //! is true of all the versions of a key or of none, so it needs no marks of its own.
@@ -302,9 +302,7 @@ impl Resolver {
                 self.proof = Proof::advance(begun, (&rows(erasing)?, resolved), sightings);
             }
             Chore::Foresee(resolved, keys) => {
-                let began = Instant::now();
                 self.stepper.foresee(&rows(resolved)?, keys)?;
-                list.effort.lock().note_step(0, began);
             }
             Chore::Sweep => {
                 let rows = rows(erasing)?;

@@ -7,6 +7,7 @@ use tallyfold_model::{
 use super::Store;
 use crate::{
     batch::{Batch, Listing},
+    effort::Effort,
     removed::RemovalNews,
     resolver::note_committed,
 };
@@ -28,6 +29,9 @@ impl Store {
         let batches =
             Batch::from_entries(entries.iter().filter(|entry| new.contains(entry.snapshot)));
         let rows = batches.iter().map(|batch| u64::from(batch.rows)).sum();
+        if let Some(bulk) = batches.iter().rfind(|batch| batch.rows >= Effort::FEWEST_BULK_ROWS) {
+            folder.superseded.effort.lock().newest_bulk = bulk.id.snapshot;
+        }
         shard_state.learn(Listing { span, batches });
         shard_state.quarantine.hear_ledger();
         let was_fed = std::mem::replace(&mut shard_state.is_fed, true);

@@ -107,3 +107,27 @@ async fn large_batches_take_turns_while_one_replica_has_readers_and_small_ones_p
         seconds(20).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn large_batches_get_their_turns_while_small_ones_keep_a_slow_resolver_busy() {
+    let story = &Story::of(Cluster::of(3).await, spec(&[0, 1])).await;
+    story.save(0, id("a", 0), &readings(0..METERS, 0)).await.unwrap();
+    story.cluster.machine(5).slow_disk(Duration::from_millis(40));
+    let live = async {
+        for seq in 1.. {
+            story.save(0, id("a", seq as u64), &readings(0..METERS, -seq)).await.unwrap();
+            story.reader(5).await.note_answered();
+        }
+    };
+    let bulk = async {
+        seconds(2).await;
+        let began = Instant::now();
+        for seq in 1..=10 {
+            let rows = Vec::from_iter((0..240).flat_map(|it| readings(0..METERS, 240 * seq + it)));
+            story.save(0, id("bulk", seq as u64), &rows).await.unwrap();
+        }
+        began.elapsed()
+    };
+    let took = tokio::select! { () = live => unreachable!(), took = bulk => took };
+    assert!(took < Duration::from_secs(15), "{took:?}");
+}
