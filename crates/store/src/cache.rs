@@ -65,7 +65,9 @@ pub enum Subject {
     Series(BlockId),
     /// Where its rows lie, for point reads.
     Guide(BlockId),
-    /// The same for the copy at an offset of a file of the log.
+    /// How often that has been wanted in vain.
+    MissedGuides(BlockId),
+    /// Where the rows lie of the copy at an offset of a file of the log.
     CopyGuide(LogFileId, u64),
     /// The page of the superseded list that has this hash.
     Page(u64),
@@ -141,7 +143,7 @@ impl Cache {
     /// making. What is always evicted is made ever more seldom.
     pub fn is_worth_making(&self, counter: Key, fewest_uses: u32) -> Result<bool> {
         let uses = self.get_or_make(counter, || Ok((AtomicU32::new(0), 0)))?.fetch_add(1, Relaxed);
-        Ok(uses >= fewest_uses && uses.is_power_of_two())
+        Ok(uses >= fewest_uses && (uses == 0 || uses.is_power_of_two()))
     }
 
     pub fn clear(&self) {

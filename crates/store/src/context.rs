@@ -46,6 +46,8 @@ pub struct StoreContext {
     pub patches: Cache,
     /// The pages of marks, which grow with every correction, and would drive out the guides of point reads.
     pub pages: Cache,
+    /// Those guides, and the maps of their blocks' series. A topic's take 6 B a row, and others a tenth of that.
+    pub guides: Cache,
     /// What the resolvers may keep: their tables of series, an index of the newest batches, marks that
     /// are in no page yet, and the rows that were superseded last.
     pub series_tables: Allowance,
@@ -72,6 +74,7 @@ impl StoreContext {
             losers: Cache::new(budget_bytes / 4),
             patches: Cache::new(budget_bytes / 4 * 3),
             pages: Cache::new(budget_bytes / 4),
+            guides: Cache::new((budget_bytes / 4).saturating_mul(5)),
             series_tables: Allowance::new(budget_bytes),
             recent_keys: Allowance::new(budget_bytes / 4),
             kept_rows: Allowance::new(budget_bytes / 16),

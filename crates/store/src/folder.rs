@@ -166,8 +166,8 @@ impl Folder {
     /// Has all that was worked out from the shard's rows begin again from nothing, here and, once
     /// the ledger has [heard](crate::Store::uncorrected), on every other node.
     pub fn discard_summaries(&self) -> Result<()> {
-        let StoreContext { cache, losers, patches, pages, .. } = &*self.context;
-        [cache, losers, patches, pages].into_iter().for_each(Cache::clear);
+        let StoreContext { cache, losers, patches, pages, guides, .. } = &*self.context;
+        [cache, losers, patches, pages, guides].into_iter().for_each(Cache::clear);
         let discarded = self.summaries.discard();
         self.context.damage_found.notify_one();
         discarded

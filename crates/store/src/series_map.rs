@@ -163,7 +163,7 @@ pub fn places_in(
     wanted: &mut WantedSeries,
     read: impl FnOnce() -> Result<Option<Vec<Fingerprint>>>,
 ) -> Result<Option<Vec<(usize, usize)>>> {
-    let (cache, subject) = (&folder.context.cache, (folder.shard, Subject::Series(block)));
+    let (cache, subject) = (&folder.context.guides, (folder.shard, Subject::Series(block)));
     if let Some(known) = cache.get::<Option<SeriesMap>>(&subject) {
         let (Some(map), table) = (&*known, folder.series.read().keys()) else { return Ok(None) };
         if map.edition == table.edition {

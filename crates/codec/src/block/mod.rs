@@ -52,6 +52,7 @@ pub use totals::{Total, Totals};
 pub use write::{Block, hash_of_integer, hash_of_text};
 
 pub(crate) use head::{Axis, Zone};
+pub(crate) use offsets::Offsets;
 pub(crate) use reader::TileReader;
 pub(crate) use runs::PackedRuns;
 pub(crate) use totals::{FEWEST_ROWS_FOR_SUMS, SUMMABLE_BITS};

@@ -6,6 +6,7 @@
 
 use tallyfold_model::Result;
 
+use super::TileReader;
 use crate::{Reader, Writer, corrupt, packing};
 
 /// The offsets must save this many bits a row to be worth finding each row's tick.
@@ -90,18 +91,41 @@ pub fn write(values: &[i64], ticks: &[u32], Ranges(ranges): &Ranges) -> Writer {
     out
 }
 
+/// What [`write`] has stored.
+pub struct Offsets {
+    /// For each tick.
+    pub least: Vec<i64>,
+    /// For each row.
+    pub offsets: Vec<i64>,
+    /// Their rows, in order, and their values.
+    pub outliers: (Vec<u32>, Vec<i64>),
+}
+
+impl Offsets {
+    /// Those of a column that is offset by tick.
+    pub fn of(tile: &TileReader, column: usize) -> Result<Self> {
+        let head = tile.head();
+        Self::read(&tile.block.read(&head.columns[column].values)?, head.rows, head.batches.len())
+    }
+
+    fn read(part: &[u8], rows: usize, ticks: usize) -> Result<Self> {
+        let mut input = Reader::new(part);
+        let (least, offsets) = (input.ints(ticks)?, input.ints(rows)?);
+        let count = Some(input.count()?).filter(|&count| count <= rows);
+        let count = count.ok_or_else(|| corrupt("it has more outliers than rows"))?;
+        let outliers = (input.counts(count, rows - 1)?, input.ints(count)?);
+        input.finish().map(|()| Self { least, offsets, outliers })
+    }
+}
+
 /// The inverse of [`write`], for a tile of so many ticks.
 pub fn read(part: &[u8], ticks: &[u32], tick_count: usize) -> Result<Vec<i64>> {
-    let mut input = Reader::new(part);
-    let least = input.ints(tick_count)?;
-    let mut values = input.ints(ticks.len())?;
+    let Offsets { least, offsets: mut values, outliers: (rows, outliers) } =
+        Offsets::read(part, ticks.len(), tick_count)?;
     values
         .iter_mut()
         .zip(ticks)
         .for_each(|(value, &tick)| *value = value.wrapping_add(least[tick as usize]));
-    let count = Some(input.count()?).filter(|&count| count <= values.len());
-    let count = count.ok_or_else(|| corrupt("it has more outliers than rows"))?;
-    let rows = input.counts(count, values.len() - 1)?;
-    rows.into_iter().zip(input.ints(count)?).for_each(|(row, value)| values[row as usize] = value);
-    input.finish().map(|()| values)
+    rows.into_iter().zip(outliers).for_each(|(row, value)| values[row as usize] = value);
+    Ok(values)
 }

@@ -11,10 +11,10 @@ use bytes::Bytes;
 use crc32c::crc32c;
 use tallyfold_model::Result;
 
-use super::{Value, series_rows::SeriesRows};
+use super::{Value, row_times::RowTimes, series_rows::SeriesRows};
 use crate::{
     BlockReader, Level, Storage,
-    block::TileReader,
+    block::{Offsets, TileReader},
     corrupt,
     lazy::Ints,
     packing::{self, Stretch},
@@ -26,6 +26,8 @@ const PAGE_BYTES: usize = 1024;
 /// A tile's other columns are kept in memory if it has no more rows than this, or so many for each series.
 const FEW_ROWS: usize = 1 << 14;
 const FEW_ROWS_A_SERIES: usize = 4;
+/// A topic's times take less memory, and are kept as long as a walk through those of a series is short.
+const MOST_TIMES_A_SERIES: usize = 64;
 
 /// Says where each row of a block lies. It holds no file.
 pub struct BlockGuide {
@@ -48,6 +50,7 @@ struct TileGuide {
 enum Column {
     Shared,
     Kept(Unpacked),
+    Times(Box<RowTimes>),
     Paged(Pages),
     /// Its coding allows no point read, and it is too large to keep. A reader decodes it whole.
     Stored,
@@ -79,16 +82,17 @@ pub struct Point {
 impl BlockGuide {
     /// Reads all of a block once. A column that is `left_out` cannot be read through the guide.
     ///
-    /// A block gets none if it has long texts, which would have to be kept, or many rows with a `time` of their
-    /// own, which would have to be read one by one.
+    /// A block gets none if it has long texts, which would have to be kept, or series with many rows that have a
+    /// `time` of their own, which would have to be read one by one.
     pub fn of(
         block: &Arc<BlockReader>,
         left_out: Option<usize>,
         time: Option<usize>,
     ) -> Result<Option<Self>> {
-        let has_own_times = time.is_some_and(|at| block.head.levels.get(at) == Some(&Level::Row));
-        let is_small = (0..block.head.tiles.len()).all(|tile| has_few_rows(block, tile));
-        if !block.head.long_texts.is_empty() || has_own_times && !is_small {
+        let own_times = time.filter(|&at| block.head.levels.get(at) == Some(&Level::Row));
+        let is_small = |at, tile| has_few_rows(block, tile) || has_few_offsets(block, tile, at);
+        let are_small = |at| (0..block.head.tiles.len()).all(|tile| is_small(at, tile));
+        if !block.head.long_texts.is_empty() || !own_times.is_none_or(are_small) {
             return Ok(None);
         }
         let (levels, mut heap_bytes) = (block.head.levels.clone(), 0);
@@ -115,6 +119,11 @@ fn has_few_rows(block: &BlockReader, tile: usize) -> bool {
     block.head.tiles[tile].rows <= FEW_ROWS.max(FEW_ROWS_A_SERIES * block.head.series)
 }
 
+fn has_few_offsets(block: &BlockReader, tile: usize, column: usize) -> bool {
+    let head = &block.head.tiles[tile];
+    head.columns[column].is_offset_by_tick && head.rows <= MOST_TIMES_A_SERIES * block.head.series
+}
+
 fn keep(column: &Unpacked, heap_bytes: &mut usize) -> Unpacked {
     let (column, bytes) = column.compact();
     *heap_bytes += bytes;
@@ -135,6 +144,11 @@ impl TileGuide {
                     *heap_bytes += nulls.as_ref().map_or(0, |nulls| nulls.buffer().len());
                     packed.push(runs);
                     Column::Paged(Pages { nth: packed.len() - 1, range, checksums, nulls })
+                }
+                (Level::Row, None) if has_few_offsets(&tile.block, tile.index, at) => {
+                    let times = RowTimes::of(Offsets::of(tile, at)?);
+                    *heap_bytes += times.heap_bytes();
+                    Column::Times(times.into())
                 }
                 (Level::Row, None) if !has_few_rows(&tile.block, tile.index) => Column::Stored,
                 (_, None) => Column::Kept(keep(tile.column(at)?, heap_bytes)),
@@ -224,6 +238,7 @@ impl<'a> PointReader<'a> {
         match &tile.columns[column] {
             Column::Shared => guide.shared[column].as_ref().expect("it is not left out").value(at),
             Column::Kept(kept) => kept.value(at),
+            Column::Times(times) => Ok(Value::Number(times.get(point.row, point.tick).into())),
             Column::Stored => self.opened()?[point.tile].column(column)?.value(at),
             Column::Paged(pages) if pages.nulls.as_ref().is_some_and(|it| it.is_null(at)) => {
                 Ok(Value::Null)

@@ -8,6 +8,7 @@
 mod copy;
 mod guide;
 mod integer_set;
+mod row_times;
 mod series_rows;
 mod value;
 

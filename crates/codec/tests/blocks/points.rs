@@ -116,6 +116,25 @@ fn many_rows_with_times_of_their_own_are_left_to_a_scan() {
 }
 
 #[test]
+fn a_topics_times_are_kept_in_a_few_bytes_with_those_of_its_corrections() {
+    let shape = Shape { meters_each: 2000, batches_each: 25, has_own_times: true, ..Shape::STEADY };
+    let batches = Shape { order: Order::Shuffled, round_micros: HOUR / 100, ..shape }.batches(0);
+    let batches = Vec::from_iter(batches.into_iter().map(|batch| {
+        let mut columns = batch.columns().to_vec();
+        let times = cast(&columns[TIME], &DataType::Int64).unwrap();
+        let times = times.as_primitive::<Int64Type>().unary::<_, Int64Type>(|it| {
+            it / 1000 * 1000 - if it % 50 == 0 { it % 7 * HOUR } else { 0 }
+        });
+        columns[TIME] = cast(&times, columns[TIME].data_type()).unwrap();
+        RecordBatch::try_new(batch.schema(), columns).unwrap()
+    }));
+    check(&batches, 1 << 19);
+    let block = reader_of(&write(&batches, 1 << 19).unwrap()).unwrap();
+    let bytes = BlockGuide::of(&block, None, Some(TIME)).unwrap().unwrap().heap_bytes();
+    assert!(bytes < 4 * 50_000, "{bytes}");
+}
+
+#[test]
 fn a_copy_gives_each_value_and_null_for_a_later_column() {
     for seed in 0..20 {
         let batch = Shape::any(seed).batches(seed).pop().unwrap();

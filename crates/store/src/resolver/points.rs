@@ -159,7 +159,7 @@ impl Search<'_> {
         Ok(())
     }
 
-    /// Says whether the block is of a kind that allows point reads.
+    /// Says whether it could, which takes a block of a kind that allows point reads.
     fn by_guide(
         &self,
         (request, stored, at): (&Request, &Arc<StoredSegment>, usize),
@@ -187,7 +187,13 @@ impl Search<'_> {
         if places.iter().all(|&(_, nth)| finds.finished.contains(&keys[nth])) {
             return Ok(true);
         }
-        let guide = folder.context.cache.get_or_make((folder.shard, Subject::Guide(id)), || {
+        // A guide costs several scans of its block, and a long history has more of them than the cache holds.
+        let (cache, subject) = (&folder.context.guides, (folder.shard, Subject::Guide(id)));
+        let misses = (folder.shard, Subject::MissedGuides(id));
+        if !cache.has(&subject) && !cache.is_worth_making(misses, 0)? {
+            return Ok(false);
+        }
+        let guide = cache.get_or_make(subject, || {
             let guide = BlockGuide::of(&open()?, columns.integer, columns.time)?;
             let bytes = guide.as_ref().map_or(0, BlockGuide::heap_bytes);
             Ok((guide, bytes))
