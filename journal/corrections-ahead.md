@@ -19,7 +19,7 @@ A correction has about a dozen cache misses in different pages, and a read of th
 
 | change | its line before |
 | --- | --- |
-| [The usual corrections](../crates/store/src/resolver/corrections.rs) have no election. The new row is not read again, and the index of recent keys is asked once and not three times. | 0.25 cores |
+| [The usual corrections](../crates/store/src/resolver/corrections/mod.rs) have no election. The new row is not read again, and the index of recent keys is asked once and not three times. | 0.25 cores |
 | [An asked replica searches](../crates/store/src/resolver/foresight.rs) as a copy of corrections arrives, and the step takes its rows from that cache. | 2.6 core-seconds after each of the editor's commits |
 | A kept row that had no mark before is subtracted without a look at its marks, unless some row has been revived. | 0.08 cores |
 | A copy's ids are [compared](../crates/codec/src/points/integer_set.rs) sixteen at a time, for the resolver and for masks. | 0.11 cores, and 1.9 of Q5's first 13 cores |

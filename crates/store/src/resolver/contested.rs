@@ -4,7 +4,10 @@ use std::{collections::BTreeSet, ops::RangeInclusive};
 
 use tallyfold_model::TimeSpan;
 
-use super::{rows::Rows, search::Order};
+use super::{
+    rows::Rows,
+    search::{Order, Sieve},
+};
 use crate::{bloom::BloomFilter, key::Key};
 
 /// A search may have to read every row, so a step makes only so many. That many are worth trying where
@@ -29,7 +32,7 @@ pub struct KeyFilter {
     /// How many keys it was given.
     pub keys: u64,
     /// The low words of the keys' series.
-    pub series: RangeInclusive<i64>,
+    series: RangeInclusive<i64>,
 }
 
 impl Contested {
@@ -42,9 +45,14 @@ impl Contested {
         }
     }
 
+    /// Whether so many more keys would still be searched for, and not sorted.
+    pub fn can_list(&self, keys: usize) -> bool {
+        self.filter.is_none() && self.listed.len() + keys <= self.most_listed
+    }
+
     pub fn extend(&mut self, keys: impl IntoIterator<Item = (Key, Order)>) {
         for (key, order) in keys {
-            if self.filter.is_none() && self.listed.len() < self.most_listed {
+            if self.can_list(1) {
                 self.listed.push((key, order));
                 continue;
             }
@@ -83,15 +91,20 @@ impl KeyFilter {
         }
     }
 
-    pub fn admits(&self, key: Key) -> bool {
+    fn admits(&self, key: Key) -> bool {
         self.series.contains(&(key.series.low as i64))
             && self.periods.contains(&(key.time >> self.dropped_bits))
             && self.hashes.may_have(key.hash_with(0))
     }
 
-    /// The times that it admits, in order.
-    pub fn periods(&self) -> impl Iterator<Item = TimeSpan> {
+    pub fn sieve(&self) -> Sieve<impl Fn(Key) -> bool> {
         let firsts = self.periods.iter().map(|period| period << self.dropped_bits);
-        firsts.map(|first| TimeSpan { first, last: first | !(-1 << self.dropped_bits) })
+        let periods =
+            firsts.map(|first| TimeSpan { first, last: first | !(-1 << self.dropped_bits) });
+        Sieve {
+            periods: periods.collect(),
+            series: self.series.clone(),
+            admits: |key| self.admits(key),
+        }
     }
 }

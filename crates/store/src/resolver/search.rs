@@ -1,6 +1,6 @@
 //! Finds the stored rows that have certain keys, and are not removed. All that is here blocks.
 
-use std::{ops::RangeInclusive, sync::Arc};
+use std::{borrow::Cow, ops::RangeInclusive, sync::Arc};
 
 use hashbrown::HashSet;
 use roaring::RoaringBitmap;
@@ -35,6 +35,15 @@ pub enum Quest {
     All,
     /// The one that counts at a snapshot, which is looked for in this order.
     Counting(Snapshot, Order),
+}
+
+/// The keys that a scan is for.
+pub struct Sieve<Test> {
+    /// They have all the keys' times, and are in order.
+    pub periods: Vec<TimeSpan>,
+    /// The low words of the keys' series.
+    pub series: RangeInclusive<i64>,
+    pub admits: Test,
 }
 
 /// Searches a shard with the help of what its resolver has seen.
@@ -81,7 +90,7 @@ impl Search<'_> {
         self.aim(&mut request, keys);
         let after = self.sightings.unindexed(span.through).through;
         let indexed = Span { after, through: Snapshot(u64::MAX) };
-        let sought = &Sought { keys, indexed, candidates };
+        let sought = &mut Sought { keys: keys.into(), indexed, candidates };
         request.selection.listed =
             Some(Listed { span: indexed, batches: sought.candidates.batches() });
         let (mut stops, mut counting_at) = (self.rows.stops(&mut request)?, None);
@@ -92,6 +101,7 @@ impl Search<'_> {
         let terms = (counting_at, self.keeps_values);
         let finds = &mut Finds::new((self.rows, &request), keys.len(), terms, &mut found);
         for stop in stops {
+            sought.forget(&finds.finished, keys.len().saturating_sub(finds.finished.len()));
             match stop {
                 _ if finds.finished.len() == keys.len() => break,
                 Stop::Segment(segment) => self.in_segment((&request, &segment), sought, finds)?,
@@ -118,21 +128,22 @@ impl Search<'_> {
         finds.flush()
     }
 
-    /// Gives the rows of a span whose keys a filter admits. It computes the keys of all that may be such.
-    pub fn scan(
+    /// Gives the rows of a span whose keys a sieve admits, from the newest file or copy on. It computes the keys of all
+    /// that may be such.
+    pub fn scan_until(
         &self,
-        filter: &KeyFilter,
-        span: Span,
+        (sieve, span): (Sieve<impl Fn(Key) -> bool>, Span),
+        is_done: impl Fn() -> bool,
         mut found: impl FnMut(Version) -> Result<()>,
     ) -> Result<()> {
-        let mut request = self.request_for(filter, span);
-        for stop in self.rows.stops(&mut request)? {
-            each_block(&request, &stop, |block| {
+        let mut request = self.request_for(&sieve, span);
+        for stop in self.rows.stops(&mut request)?.iter().rev().take_while(|_| !is_done()) {
+            each_block(&request, stop, |block| {
                 let is_read = block.batches.iter().flatten().map(|it| it.1 != Role::None);
                 let is_read = Vec::from_iter(is_read);
                 let find = |tile: &Tile| {
                     let all = tile.shared(Some(&is_read), &[])?;
-                    filter_rows(all, self.rows.columns, |_, key| filter.admits(key))
+                    filter_rows(all, self.rows.columns, |_, key| (sieve.admits)(key))
                 };
                 self.versions_in((&request, &block), find, &mut found)
             })?;
@@ -140,7 +151,7 @@ impl Search<'_> {
         Ok(())
     }
 
-    /// The snapshot after which a [scan](Self::scan) through another reads about so many rows. It is the
+    /// The snapshot after which a [scan](Self::scan_until) through another reads about so many rows. It is the
     /// empty one if there are no more than those.
     pub fn start_of_newest(
         &self,
@@ -148,7 +159,7 @@ impl Search<'_> {
         through: Snapshot,
         mut rows: u64,
     ) -> Result<Snapshot> {
-        let mut request = self.request_for(filter, Span::through(through));
+        let mut request = self.request_for(&filter.sieve(), Span::through(through));
         for stop in self.rows.stops(&mut request)?.iter().rev() {
             let (last, all_rows) = match stop {
                 Stop::Segment(segment) => (segment.metadata.last_snapshot, segment.metadata.weight),
@@ -167,9 +178,10 @@ impl Search<'_> {
         Ok(Snapshot::EMPTY)
     }
 
-    fn request_for(&self, filter: &KeyFilter, span: Span) -> Request {
-        let mut request = self.rows.request(span, filter.periods().reduce(TimeSpan::hull));
-        self.narrow(&mut request, filter.periods(), filter.series.clone());
+    fn request_for<Test>(&self, sieve: &Sieve<Test>, span: Span) -> Request {
+        let periods = sieve.periods.iter().copied();
+        let mut request = self.rows.request(span, periods.clone().reduce(TimeSpan::hull));
+        self.narrow(&mut request, periods, sieve.series.clone());
         request
     }
 
@@ -267,8 +279,8 @@ impl Search<'_> {
 
 /// The keys that a search looks for.
 pub struct Sought<'a> {
-    /// In order.
-    keys: &'a [Key],
+    /// In order. Finished ones may be missing.
+    keys: Cow<'a, [Key]>,
     /// The batches that have none of the keys unless they are candidates.
     indexed: Span,
     pub candidates: Candidates,
@@ -278,6 +290,13 @@ impl Sought<'_> {
     /// Whether the candidates are all that a span has.
     pub fn covers(&self, span: Span) -> bool {
         self.indexed.after <= span.after
+    }
+
+    /// A topic's log has thousands of copies that span all times, and each would test every finished key again.
+    fn forget(&mut self, finished: &HashSet<Key>, unfinished: usize) {
+        if self.keys.len() > 2 * unfinished {
+            self.keys.to_mut().retain(|key| !finished.contains(key));
+        }
     }
 
     /// Those that are unfinished and may have some times, in order.

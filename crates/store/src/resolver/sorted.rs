@@ -59,16 +59,17 @@ fn elect_part(
     election: &mut impl Election,
     mut give: impl FnMut(&Version, Verdict) -> Result<()>,
 ) -> Result<()> {
-    let folder = &search.rows.shard.folder;
-    // A checkpoint deletes what a crash leaves there, and an erasure waits for one.
-    let scratch = |name| format!("{}/{FOLDER}/{name}.sort", folder.path);
-    let mut rows = Sorter::new(&folder.context, scratch("rows"));
-    search.scan(filter, span, |row| match is_in_part(row.key) && election.concerns(&row) {
-        true => records_of(&row).try_for_each(|record| rows.push(record)),
-        false => Ok(()),
-    })?;
+    let mut rows = sorter(search, "rows");
+    search.scan_until(
+        (filter.sieve(), span),
+        || false,
+        |row| match is_in_part(row.key) && election.concerns(&row) {
+            true => records_of(&row).try_for_each(|record| rows.push(record)),
+            false => Ok(()),
+        },
+    )?;
 
-    let mut verdicts = Sorter::new(&folder.context, scratch("verdicts"));
+    let mut verdicts = sorter(search, "verdicts");
     let mut keep = |row: &Version, verdict| verdicts.push(record_of_verdict(row, verdict));
     let (any, mut last) = (Arc::new(KeySet::Any), None);
     rows.finish(|record| {
@@ -84,6 +85,12 @@ fn elect_part(
         let (row, verdict) = verdict_of(record, &any);
         give(&row, verdict)
     })
+}
+
+/// A checkpoint deletes what a crash leaves of its file, and an erasure waits for one.
+pub fn sorter<const N: usize>(search: &Search, name: &str) -> Sorter<N> {
+    let folder = &search.rows.shard.folder;
+    Sorter::new(&folder.context, format!("{}/{FOLDER}/{name}.sort", folder.path))
 }
 
 fn words_of(Key { time, series }: Key, (snapshot, attempt): Position) -> [u64; 6] {

@@ -4,8 +4,9 @@ use tallyfold_model::{Code, Error, Result, Snapshot, Span};
 
 use super::{
     contested::{Contested, KeyFilter},
-    corrections::{Corrections, MOST_RIVALS},
-    election::{Arrivals, Election, Recount},
+    corrections::{Corrections, MOST_RIVALS, Wholesale},
+    election::{Arrivals, Election, Recount, Verdict},
+    finds::Version,
     foresight::Foreseen,
     outcome::Outcome,
     rows::Rows,
@@ -29,6 +30,13 @@ const ELECTION_BYTES: usize = 512;
 const MOST_KEPT_ROWS: usize = 4096;
 /// A sort first looks at so many earlier rows for each key, and each further one at so many times more.
 const LOOK_BACK_GROWTH: u64 = 4;
+
+/// A shorter way than an election, for the keys that suit it.
+enum Shortcut<'a> {
+    Corrections(Corrections<'a>),
+    Wholesale(Wholesale),
+    None,
+}
 
 /// What the steps of one list have in common.
 pub struct Stepper {
@@ -79,25 +87,42 @@ impl Stepper {
             self.recount(rows, span.after, removed, outcome)?;
         }
         let (mut suspects, mut contested) = (Vec::new(), Contested::new(rows, self.most_rows));
-        let mut has_all_suspects = true;
+        let mut shortcut = None;
         rows.visit(span, None, |mut tile, batches| {
             self.unsaved_rows += tile.take_rows_covered();
             outcome.arrived.extend(batches.iter().map(|(batch, _)| (batch.position(), *batch)));
             self.sightings.show((rows, span, are_unerased), (tile, batches), &mut suspects)?;
             if suspects.len() >= self.most_rows {
-                has_all_suspects = false;
-                self.examine(rows, std::mem::take(&mut suspects), span, (&mut contested, None))?;
+                let wholesale =
+                    || Wholesale::of(rows, span).map_or(Shortcut::None, Shortcut::Wholesale);
+                let shortcut = shortcut.get_or_insert_with(wholesale);
+                self.examine(
+                    rows,
+                    std::mem::take(&mut suspects),
+                    span,
+                    (&mut contested, shortcut),
+                )?;
             }
             Ok(())
         })?;
         let corrections = Corrections::of(rows, (&self.sightings, &mut foreseen), span);
-        let mut corrections = corrections.filter(|_| has_all_suspects);
-        self.examine(rows, suspects, span, (&mut contested, corrections.as_mut()))?;
-        if let Some(corrections) = corrections.filter(|it| it.len() > 0) {
-            self.unsaved_searches += corrections.len();
-            let keeps_values = corrections.len() <= MOST_KEPT_ROWS;
-            corrections.decide(&Search { keeps_values, ..self.search(rows) }, outcome)?;
-            self.record(rows, outcome)?;
+        let mut shortcut =
+            shortcut.or(corrections.map(Shortcut::Corrections)).unwrap_or(Shortcut::None);
+        self.examine(rows, suspects, span, (&mut contested, &mut shortcut))?;
+        match shortcut {
+            Shortcut::Corrections(corrections) if corrections.len() > 0 => {
+                self.unsaved_searches += corrections.len();
+                let keeps_values = corrections.len() <= MOST_KEPT_ROWS;
+                corrections.decide(&Search { keeps_values, ..self.search(rows) }, outcome)?;
+                self.record(rows, outcome)?;
+            }
+            Shortcut::Wholesale(wholesale) => {
+                let rest = (&mut contested, self.most_rows);
+                self.record_scanned(rows, outcome, |search, give| {
+                    wholesale.decide(search, rest, give)
+                })?;
+            }
+            Shortcut::Corrections(_) | Shortcut::None => {}
         }
         self.foreseen = foreseen;
         self.elect_arrivals(rows, contested, span, outcome)
@@ -132,13 +157,13 @@ impl Stepper {
         }
     }
 
-    /// Adds the keys of those suspects that cannot be cleared without reading rows: to the corrections if they suit.
+    /// Adds the keys of those suspects that cannot be cleared without reading rows: to the shortcut if they suit.
     fn examine(
         &self,
         rows: &Rows,
         mut suspects: Vec<Suspect>,
         span: Span,
-        (contested, mut corrections): (&mut Contested, Option<&mut Corrections>),
+        (contested, shortcut): (&mut Contested, &mut Shortcut),
     ) -> Result<()> {
         suspects.sort_unstable_by_key(|suspect| suspect.key);
         let unindexed = self.sightings.unindexed(span.through);
@@ -154,17 +179,18 @@ impl Stepper {
             let is_latest = same.iter().any(|suspect| suspect.standing == Standing::Latest);
             let key =
                 (same[0].key, if is_latest { Order::NewestFirst } else { Order::OldestFirst });
-            let [only] = same else {
-                contested.extend([key]);
-                continue;
-            };
             rivals.clear();
-            rivals.extend(self.sightings.rivals(only).take(MOST_RIVALS + 1));
-            match &mut corrections {
-                _ if rivals.is_empty() && !may_be_unindexed => {}
-                Some(usual) if usual.suits(only, &rivals) => usual.add(only, key.1, &rivals),
-                _ => contested.extend([key]),
-            }
+            rivals.extend(self.sightings.rivals(&same[0]).take(MOST_RIVALS + 1));
+            let is_cleared = match (same, &mut *shortcut) {
+                ([_], _) if rivals.is_empty() && !may_be_unindexed => true,
+                ([only], Shortcut::Corrections(usual)) if usual.suits(only, &rivals) => {
+                    usual.add(only, key.1, &rivals);
+                    true
+                }
+                (_, Shortcut::Wholesale(wholesale)) => wholesale.takes(same, key.1, &rivals),
+                _ => false,
+            };
+            contested.extend((!is_cleared).then_some(key));
         }
         Ok(())
     }
@@ -266,9 +292,20 @@ impl Stepper {
         outcome: &mut Outcome,
     ) -> Result<()> {
         self.unsaved_searches += self.most_rows;
+        self.record_scanned(rows, outcome, |search, give| {
+            sorted::elect(search, scope, election, give)
+        })
+    }
+
+    /// Records the verdicts that a scan leads to, which must come batch by batch.
+    fn record_scanned(
+        &mut self,
+        rows: &Rows,
+        outcome: &mut Outcome,
+        decide: impl FnOnce(&Search, &mut dyn FnMut(&Version, Verdict) -> Result<()>) -> Result<()>,
+    ) -> Result<()> {
         let (sightings, mut last) = (&Sightings::new(&rows.shard.folder), None);
-        let search = Search { rows, sightings, keeps_values: false };
-        sorted::elect(&search, scope, election, |row, verdict| {
+        decide(&Search { rows, sightings, keeps_values: false }, &mut |row, verdict| {
             // A batch's marks share a page, which is written only once if they come together.
             if last.replace(row.batch) != Some(row.batch) && outcome.verdicts() >= self.most_rows {
                 self.record(rows, outcome)?;

@@ -7,6 +7,7 @@ mod proofs;
 mod replica;
 mod shipping;
 mod stories;
+mod wholesale;
 
 use std::time::Duration;
 

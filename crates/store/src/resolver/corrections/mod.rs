@@ -2,11 +2,15 @@
 //!
 //! Nearly every correction is the only row that its step has of its key. It then need not be read again, and the
 //! index of recent keys is asked only once. In a table without versions it beats whichever row counted before.
+//! More than one search can find are marked [wholesale].
+
+mod wholesale;
 
 use std::sync::Arc;
 
 use tallyfold_model::{KeySet, Result, RetentionWatermark, Snapshot, Span, Watermarks};
 
+pub use self::wholesale::Wholesale;
 use super::{
     election::{Arrivals, Election, superseded},
     finds::Version,
@@ -45,6 +49,15 @@ struct Group {
     rivals: Vec<(Position, Key)>,
 }
 
+/// The floors below which a step's rows have expired as they arrived, unless any of those may be removed.
+fn floors_without_removals(rows: &Rows, step: Span) -> Option<Watermarks> {
+    let state = rows.shard.folder.shard_state.lock();
+    (state.removals.last_through(rows.as_of) <= step.after).then_some(())?;
+    let mut floors = state.watermarks().clone();
+    floors.newest = RetentionWatermark::NONE;
+    Some(floors)
+}
+
 impl<'a> Corrections<'a> {
     /// For a step all of whose rows have been shown. It is `None` if some may be removed, or not in the index.
     pub fn of(
@@ -53,15 +66,12 @@ impl<'a> Corrections<'a> {
         step: Span,
     ) -> Option<Self> {
         foreseen.drop_if_stale(rows);
-        let state = rows.shard.folder.shard_state.lock();
         let unindexed = sightings.unindexed(step.through);
-        let has_removals = step.after < state.removals.last_through(rows.as_of);
-        if has_removals || step.after < unindexed.through {
+        let floors = floors_without_removals(rows, step);
+        let Some(floors) = floors.filter(|_| unindexed.through <= step.after) else {
             *foreseen = Foreseen::default();
             return None;
-        }
-        let mut floors = state.watermarks().clone();
-        floors.newest = RetentionWatermark::NONE;
+        };
         Some(Self {
             step,
             floors,
@@ -100,11 +110,13 @@ impl<'a> Corrections<'a> {
     pub fn decide(self, search: &Search, outcome: &mut Outcome) -> Result<()> {
         let Self { step, arrivals, found, groups, .. } = self;
         let mut election = search.rows.columns.version.map(|_| Arrivals::after(step.after));
+        let is_one_snapshot = arrivals.array_windows().all(|[a, b]| a.batch.0 == b.batch.0);
         let mut offer = |old: Version| {
             if let Some(election) = &mut election {
                 return election.offer(old);
             }
-            let nth = arrivals.binary_search_by_key(&old.key, |arrival| arrival.key);
+            let find = || arrivals.binary_search_by_key(&old.key, |arrival| arrival.key);
+            let nth = if is_one_snapshot { Ok(0) } else { find() };
             let by = arrivals[nth.expect("a search gives only what it seeks")].batch.0;
             outcome.add(&old, superseded(&old, by, by));
         };
