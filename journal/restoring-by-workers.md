@@ -45,6 +45,25 @@ At 31 million rows the five cores are nearly full, so this machine cannot show w
 Dealing fewer batches to workers that are also gateways should save those up to 40 ns a row. That has not been measured, and is left out.
 A table without a key is still read by the command.
 
+## Why the mark is out of reach
+
+A second profile, of 10.2 million rows on a busy machine, gave 5 ns a row for the command and 100 for the busiest node. The nodes took these ns a row:
+
+| | the three gateways | three further voters | the six other workers |
+| --- | --- | --- | --- |
+| all | 291 to 313 | 234 to 271 | 157 to 255 |
+| applying the ledger's entries | 24 to 26 | 26 to 32 | |
+| look-ups of owners | 13 to 20 | | |
+| the transport, with the compression of headers | 52 to 54 | 24 to 27 | 21 to 29 |
+| the resolver | 34 to 37 | 33 to 46 | 28 to 58 |
+
+The mark allows 28 µs for a batch of 2,000 rows. On the leader, the rules took 6 ns a row for the commits, and 9 for the claims. Decoding the entries, the records and the index took another 10.
+Claims are paid once a meter, so they vanish in 35 days. The rest is paid by the batch on every voter: **up to 16 ns a row, or 20 with the command, before any message is sent.** By arithmetic that is 34 hours for 35 days of the full scale, and several times that with the leader's messages.
+The coordinator's own code took under 5 ns a row. What the profile has under its name is that node's share as a worker, which shrinks with each further one.
+
+So there is no serial loop left to mend. A restored batch must be in the ledger under its identity, and only restoring sealed epochs as such would spare its record. That is the first option above.
+The benchmark's figure also has work that does not grow with the cluster: workers that do not vote differ by 98 ns a row among themselves, by their partitions' shares.
+
 ## Tests
 
 The simulation does not reach a restore, which needs real files and the command. `cases/backups/keyed-restore-outlasts-faults.py` kills, pauses and cuts off workers, gateways and the command.
