@@ -69,6 +69,12 @@ pub struct Args {
     /// Make another district the hot one this often
     #[arg(long, help_heading = LOAD, value_name = "SECONDS")]
     pub hot_spot_moves: Option<NonZeroU32>,
+    /// Instead of 2, in the variant `corrected`
+    #[arg(long, help_heading = LOAD, value_name = "PERCENT", value_parser = value_parser!(u32).range(1..=30))]
+    pub corrected_percent: Option<u32>,
+    /// Have all of that variant's corrections hit the hot district
+    #[arg(long, help_heading = LOAD)]
+    pub hot_corrections: bool,
     /// In the phase `everything`, also replace this share of the batches, some time after they were saved
     #[arg(long, help_heading = LOAD, value_name = "PERCENT", value_parser = value_parser!(u32).range(1..=100))]
     pub replaced_percent: Option<u32>,
@@ -269,6 +275,10 @@ impl Args {
                 "the hot spot cannot move in a variant with a topic"
             );
         }
+        ensure!(
+            self.variant == Variant::Corrected || self.has_usual_corrections(),
+            "--corrected-percent and --hot-corrections are for the variant `corrected`"
+        );
         if self.variant.is_keyed() {
             ensure!(self.scale != Scale::Deep, "the scale `deep` has no keyed variant");
             ensure!(
@@ -289,7 +299,8 @@ impl Args {
             "phases": phases, "seconds": self.measured_s(), "warm_up_seconds": warm_up_seconds,
             "clients": clients, "hot_spot_moves": hot_spot_moves, "ad_hoc_per_s": self.ad_hoc_per_s(),
             "replaced_percent": self.replaced_percent, "no_cache": self.no_cache,
-            "ignore_hints": self.ignore_hints,
+            "ignore_hints": self.ignore_hints, "corrected_percent": self.corrected_percent,
+            "hot_corrections": self.hot_corrections,
         });
         options.to_string()
     }
@@ -348,5 +359,10 @@ impl Args {
             && rates == [None; 3]
             && counts == [None; 5]
             && self.replaced_percent.is_none()
+            && self.has_usual_corrections()
+    }
+
+    fn has_usual_corrections(&self) -> bool {
+        self.corrected_percent.is_none() && !self.hot_corrections
     }
 }

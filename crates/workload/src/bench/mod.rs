@@ -126,8 +126,9 @@ async fn benchmark(args: &Args, team: &mut Team) -> Result<Report> {
     }
     let regions = target.gateways_by_region().await?;
     let size = Size { nodes: target.node_count, regions: regions.len(), ..fleet.size() };
-    let schedule =
-        Schedule::new(fleet.clone(), own_seed, args.hot_spot_moves).for_share(team.share);
+    let schedule = Schedule::new(fleet.clone(), own_seed, args.hot_spot_moves)
+        .for_share(team.share)
+        .correcting(args.corrected_percent, args.hot_corrections);
     let gateways = args.load_gateways(target.gateways.clone());
     let regions = regions.into_iter().map(|it| args.load_gateways(it)).collect();
     let feed = Feed::in_regions(schedule, gateways, regions, &args.table);

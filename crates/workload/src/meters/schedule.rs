@@ -65,6 +65,10 @@ pub struct Schedule {
     /// The batches that are yet to be replaced.
     mistakes: Vec<Batch>,
     corrector: Option<Corrector>,
+    /// So many of all readings come again.
+    corrected_share: f64,
+    /// If only the hot district is corrected, its share of the collectors.
+    hot_share: Option<f64>,
     /// The editing producer, and how many batches it has been given.
     editor: (u32, u32),
 }
@@ -86,6 +90,8 @@ impl Schedule {
             caught_up: 0,
             mistakes: Vec::new(),
             corrector: fleet.variant().has_corrections().then(|| Corrector::new(&fleet, first_s)),
+            corrected_share: CORRECTED_SHARE,
+            hot_share: None,
             editor: (fleet.producers(), 0),
             fleet,
         }
@@ -95,6 +101,25 @@ impl Schedule {
     pub fn for_share(self, share: Share) -> Self {
         let all = self.fleet.producers();
         Self { producers: share.of(all), editor: (all + share.index, 0), ..self }
+    }
+
+    /// The same with another share of corrections, or with all of them in the hot district.
+    pub fn correcting(self, percent: Option<u32>, only_hot: bool) -> Self {
+        let all = self.fleet.size().collectors;
+        let hot = (0..all).filter(|&collector| self.fleet.district(collector) == 0).count();
+        Self {
+            corrected_share: percent.map_or(CORRECTED_SHARE, |it| f64::from(it) / 100.0),
+            hot_share: only_hot.then_some(hot as f64 / f64::from(all)),
+            ..self
+        }
+    }
+
+    /// So many of a producer's readings come again.
+    fn corrected_share_of(&self, producer: u32) -> f64 {
+        match self.hot_share {
+            Some(_) if self.fleet.district(producer) != 0 => 0.0,
+            hot_share => self.corrected_share / hot_share.unwrap_or(1.0),
+        }
     }
 
     /// How many live batches its producers send in a second.
@@ -124,8 +149,8 @@ impl Schedule {
             let count = most_rounds.min((now_s - first_s) / step_s + 1);
             let rounds = Rounds { first_s, count: count as u16, step_ms: step_s as u32 * 1_000 };
             for producer in self.producers.clone() {
-                let delivery =
-                    self.report(producer, self.fleet.present_s(), rounds, CORRECTED_SHARE);
+                let share = self.corrected_share_of(producer);
+                let delivery = self.report(producer, self.fleet.present_s(), rounds, share);
                 arrivals.push((first_s + self.lateness_s(), delivery));
             }
             self.next_history_s += count * step_s;
@@ -139,7 +164,8 @@ impl Schedule {
         let producer = take_turn(&mut self.next_live, &self.producers);
         let time_s = now_s - self.lateness_s();
         let edited = self.edits_per_s().map_or(0.0, |_| EDITED_SHARE);
-        self.report(producer, now_s, self.report_at(time_s), CORRECTED_SHARE * (1.0 - edited))
+        let share = self.corrected_share_of(producer) * (1.0 - edited);
+        self.report(producer, now_s, self.report_at(time_s), share)
     }
 
     /// How many batches the editing producer sends in a second, if there is one.
@@ -151,14 +177,18 @@ impl Schedule {
     pub fn edits_a_batch(&self) -> Option<f64> {
         let readings =
             self.batches_per_s() * self.fleet.size().readings_a_batch() / self.edits_per_s()?;
-        Some(readings * CORRECTED_SHARE * EDITED_SHARE)
+        Some(readings * self.corrected_share * EDITED_SHARE)
     }
 
     /// About so many of those.
     pub fn edits(&mut self, count: f64) -> Vec<Reading> {
+        let count = count / self.hot_share.unwrap_or(1.0);
         let pick =
             |it: &Corrector| it.pick(&self.fleet, self.producers.clone(), count, &mut self.random);
-        self.corrector.as_ref().map(pick).unwrap_or_default()
+        let mut edits = self.corrector.as_ref().map(pick).unwrap_or_default();
+        let meters_each = self.fleet.size().meters_each;
+        edits.retain(|it| self.corrected_share_of(it.meter / meters_each) > 0.0);
+        edits
     }
 
     /// The editing producer's next batch, which has only corrections.
@@ -317,6 +347,19 @@ mod tests {
         let identities: BTreeSet<_> =
             live.iter().map(|d| (d.batch.producer, d.batch.seq)).collect();
         assert_eq!(identities.len(), live.len());
+    }
+
+    #[test]
+    fn a_tenth_of_all_readings_can_come_again_in_the_hot_district_alone() {
+        let mut schedule = schedule(Variant::Corrected, 0).correcting(Some(10), true);
+        schedule.history(NOW_S);
+        let mut all = Vec::new();
+        for now_s in (NOW_S..NOW_S + 100).step_by(20) {
+            all.extend((0..100).flat_map(|_| schedule.live(now_s).corrections));
+            all.extend(schedule.edits(schedule.edits_a_batch().unwrap()));
+        }
+        assert!((9_500..10_100).contains(&all.len()), "{}", all.len());
+        assert!(all.iter().all(|row| schedule.fleet.district(row.meter / 200) == 0));
     }
 
     #[test]
