@@ -176,7 +176,14 @@ impl<'a> Copier<'a> {
         parcel: &'a Parcel,
         transfer: Transfer,
     ) -> Result<Self> {
-        let home = intake.home(table, parcel).await?;
+        // A successor stays beside its batch, so that a loss which frees the identity takes the rows too.
+        let home = if let Some((_, first)) = parcel.batch.succeeded()
+            && let Some((partition, _)) = intake.ledger.find(table.id, &first).await?
+        {
+            Some(partition)
+        } else {
+            intake.home(table, parcel).await?
+        };
         Ok(Self {
             intake,
             table,

@@ -54,7 +54,7 @@ pub(super) type Parts = Vec<(PartitionId, Entry)>;
 impl Front {
     /// The parts of each batch that stands for an identity at a snapshot, in the ledger's order. It is `None`
     /// if they are too many, or if a loss has left the rows of one identity in several places of that order.
-    async fn current_batches(
+    pub(super) async fn current_batches(
         &self,
         table: &Table,
         at: Snapshot,

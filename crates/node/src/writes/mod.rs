@@ -33,6 +33,7 @@ mod revivals;
 mod serial;
 mod shared_batches;
 mod statement;
+mod successors;
 mod touched;
 mod validation;
 
@@ -91,8 +92,9 @@ struct PendingRows {
     /// None of them is empty.
     buffers: BTreeMap<Lineage, Buffer>,
     staged: Vec<Arc<StagedBatch>>,
-    /// What they would take in memory.
+    /// What they would take in memory, apart from those of successors.
     bytes: usize,
+    successor_bytes: usize,
 }
 
 impl Writes {
@@ -134,7 +136,7 @@ impl Writes {
         Ok(())
     }
 
-    /// The queries that follow an `ALTER TABLE` check the rows, and would miss those that come later or come back.
+    /// The statements that follow an `ALTER TABLE` see to the rows, and would miss those that come later or come back.
     fn guard_rows(&mut self, table: &Table, alter: &AlterTable, since: Snapshot) -> Result<()> {
         if table.spec.declared.tightenings != alter.spec.declared.tightenings {
             return self.require_unchanged(table, since);
@@ -209,6 +211,7 @@ impl Front {
             }
             Change::Step(step, dependencies, then) => {
                 if let Step::AlterTable(alter) = &*step {
+                    writes.require_one_kind_of_fill(alter)?;
                     // A new declaration must hold for the rows of the present.
                     altered = Some((alter.id, alter.spec.clone()));
                     binding.at = ReadAt::present(request.pinned);
@@ -234,14 +237,18 @@ impl Front {
         }
         for sql in parts {
             let part = self.within(writes, request.part(sql));
-            let order;
+            let mut order;
             (*answer, order) = before(deadline, binding.run(&part, Overlay::default())).await?;
             before(deadline, require_no_flaw(answer)).await?;
-            if let Some((id, spec)) = altered.as_ref().filter(|it| it.1.primary_key.is_some())
-                && before(deadline, self.finds_superseded_flaw(*id, &binding, &part).boxed())
-                    .await?
-            {
-                writes.steps.push(Step::BarRetractions { id: *id, name: spec.name.clone() })?;
+            if let Some((id, spec)) = &altered {
+                let finding = || self.finds_superseded_flaw(writes, *id, &binding, &part).boxed();
+                if spec.primary_key.is_some() && before(deadline, finding()).await? {
+                    writes.steps.push(Step::BarRetractions { id: *id, name: spec.name.clone() })?;
+                }
+                let filling = self.fill_by_successors(writes, order.as_ref(), answer, &part);
+                if before(deadline, filling.boxed()).await? {
+                    order = None;
+                }
             }
             if let Some(order) = order {
                 Box::pin(self.carry_out(order, answer, writes, &part, deadline)).await?;
@@ -314,7 +321,14 @@ impl BatchCount {
 
 impl PendingRows {
     fn new(table: Arc<Table>) -> Self {
-        Self { table, reserved: None, buffers: BTreeMap::new(), staged: Vec::new(), bytes: 0 }
+        Self {
+            table,
+            reserved: None,
+            buffers: BTreeMap::new(),
+            staged: Vec::new(),
+            bytes: 0,
+            successor_bytes: 0,
+        }
     }
 
     /// Gives a pending table an id under which workers will keep its rows.
@@ -354,14 +368,15 @@ impl Front {
     async fn stage(
         &self,
         table: &Arc<Table>,
-        Lineage { lifetime, origin }: Lineage,
+        Lineage { lifetime, origin, successor }: Lineage,
         rows: RecordBatch,
         copied: Option<CopiedRows>,
     ) -> Result<Arc<StagedBatch>> {
         if copied.is_some_and(|it| it.may_be_erased(&self.ledger)) {
             return Err(Provenance::overtaken_by_erasure());
         }
-        let provenance = Provenance { origin, lasts_until: lifetime.last_time(), copied };
+        let provenance =
+            Provenance { origin, successor, lasts_until: lifetime.last_time(), copied };
         self.intake.stage_updated(table, rows, provenance).await.map(Arc::new)
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! They are sorted only by the step of the retention in which their old batches end. The origins go to a hidden
 //! column, which a table gains when it first needs one, and by which a retraction deletes its batch's rows.
+//! Version 11 knows no such column, so until an upgrade from it is finalized, the rows become untraced.
 
 use std::{sync::Arc, time::Duration};
 
@@ -25,19 +26,8 @@ impl Writer<'_> {
         lifetimes: &[Lifetime],
     ) -> Result<Vec<Piece>> {
         let (table, ledger) = (self.table, &self.front.ledger);
-        let Some(at) = table.spec.declared.origin_column else {
-            self.front.add_origin_column(table.id).await?;
-            let message =
-                "the table had to be prepared for an update of so many batches; try again";
-            return Err(Error::new(Code::SerializationFailure, message).because(Reason::Redefined));
-        };
-        // A row that comes from a shared batch has its origin already.
-        let recorded = rows.column(at).as_string::<i32>().iter().zip(origins);
-        let recorded = recorded.map(|(own, origin)| {
-            own.map(String::from).or_else(|| origin.as_ref().and_then(RowOrigin::in_row))
-        });
-        let mut columns = rows.columns().to_vec();
-        columns[at] = Arc::new(StringArray::from_iter(recorded));
+        let is_traced = self.front.net.versions().has(Version::V12);
+        let rows = if is_traced { self.with_origins(rows, origins).await? } else { rows.clone() };
 
         let shards = ledger.shards(table.id, self.snapshot())?;
         let newest = shards.iter().filter_map(|it| Some(it.zone_map.times?.last)).max();
@@ -52,22 +42,39 @@ impl Writer<'_> {
         let [shared, untraced] = [RowOrigin::Shared, RowOrigin::Untraced].map(Some);
         let origins = origins.iter().map(|origin| match origin {
             None => &None,
-            Some(origin) if origin.may_hide_others() => &untraced,
+            Some(origin) if !is_traced || origin.may_hide_others() => &untraced,
             Some(_) => &shared,
         });
-        let rows = table.spec.padded(&unnamed_rows(columns)?)?;
         grouped(&rows, lifetimes.iter().map(by_step).zip(origins))
+    }
+
+    /// Some rows, each with its origin in the hidden column.
+    async fn with_origins(
+        &self,
+        rows: &RecordBatch,
+        origins: &[&Option<RowOrigin>],
+    ) -> Result<RecordBatch> {
+        let table = self.table;
+        let Some(at) = table.spec.declared.origin_column else {
+            self.front.add_origin_column(table.id).await?;
+            let message =
+                "the table had to be prepared for an update of so many batches; try again";
+            return Err(Error::new(Code::SerializationFailure, message).because(Reason::Redefined));
+        };
+        // A row that comes from a shared batch has its origin already.
+        let recorded = rows.column(at).as_string::<i32>().iter().zip(origins);
+        let recorded = recorded.map(|(own, origin)| {
+            own.map(String::from).or_else(|| origin.as_ref().and_then(RowOrigin::in_row))
+        });
+        let mut columns = rows.columns().to_vec();
+        columns[at] = Arc::new(StringArray::from_iter(recorded));
+        table.spec.padded(&unnamed_rows(columns)?)
     }
 }
 
 impl Front {
     /// It commits by itself, since it changes nothing that a client or a view can see.
     async fn add_origin_column(&self, id: TableId) -> Result<()> {
-        if !self.net.versions().has(Version::V12) {
-            let message = "a statement cannot update the rows of so many batches until the upgrade \
-                           to version 12 is finalized; work in parts";
-            return Err(Error::new(Code::Unsupported, message));
-        }
         self.ledger.newest().await?;
         let (table, catalog) = (self.gateway.committed_table(id)?, self.ledger.catalog());
         if table.spec.declared.origin_column.is_some() {

@@ -15,8 +15,10 @@ use serde_json::Value;
 use tallyfold_host::{DiskImage, Host, MemoryMachine};
 use tallyfold_ingest::{Format, Intake, PlacementController, Receipt};
 use tallyfold_ledger::{Ledger, Storage};
-use tallyfold_model::{BatchId, Layout, Member, NodeId, PartitionId, Result, Roles, Snapshot};
-use tallyfold_net::MemoryNetwork;
+use tallyfold_model::{
+    BatchId, Layout, Member, NodeId, PartitionId, Result, Roles, Snapshot, Version, VersionRange,
+};
+use tallyfold_net::{MemoryNetwork, Net};
 use tallyfold_node::{Caller, Config, Front, Node, Writes, json};
 use tallyfold_query::{
     AggregationBypass, Answer, Gateway, QueryRequest, RoundsConfig, ScanConfig, SummaryConfig,
@@ -48,15 +50,22 @@ impl Setup {
         }
     }
 
-    async fn boot(&self, id: u32, machine: &MemoryMachine, wires: &MemoryNetwork) -> Node {
+    async fn boot(
+        &self,
+        id: u32,
+        machine: &MemoryMachine,
+        wires: &MemoryNetwork,
+        newest: Version,
+    ) -> (Node, Net) {
         let (member, host) = (self.member(id), Host::new(machine.clone()));
         let net = wires.attach(&member, host.clone());
+        net.set_supported(VersionRange { newest, ..VersionRange::SUPPORTED });
         let seeds = (0..GATEWAYS.min(self.nodes)).map(|id| self.member(id).peer).collect();
         let mut config = Config::new(member, seeds, Storage::Plain);
         // So that whatever is read from a disk is read for a query or a rollup.
         config.ingest.scrub_bytes_per_second = 0;
         (self.tune)(&mut config);
-        Node::start(config, host, net).await.unwrap()
+        (Node::start(config, host, net.clone()).await.unwrap(), net)
     }
 }
 
@@ -189,16 +198,23 @@ pub struct Cluster {
 impl Cluster {
     /// Returns once the cluster takes writes. Its clocks show 2027-01-01, a little after midnight.
     pub async fn start(setup: &'static Setup) -> Self {
+        Self::start_at(setup, VersionRange::SUPPORTED.newest).await
+    }
+
+    /// The same for one that was founded at some version, and has been upgraded but not finalized.
+    pub async fn start_at(setup: &'static Setup, version: Version) -> Self {
         let members: Vec<_> = (0..setup.nodes).map(|id| setup.member(id)).collect();
         let machines: Vec<_> = (0..setup.nodes).map(|id| MemoryMachine::new(id.into())).collect();
-        let (wires, mut nodes) = (MemoryNetwork::new(0), Vec::new());
+        let (wires, mut booted) = (MemoryNetwork::new(0), Vec::new());
         for (id, machine) in (0..).zip(&machines) {
-            nodes.push(setup.boot(id, machine, &wires).await);
+            booted.push(setup.boot(id, machine, &wires, version).await);
         }
+        let (nodes, nets): (Vec<_>, Vec<_>) = booted.into_iter().unzip();
         nodes[0].ledger().unwrap().init(members).await.unwrap();
         for node in &nodes {
             timeout(PATIENCE, node.ready()).await.expect("a node never joins").unwrap();
         }
+        nets.iter().for_each(|net| net.set_supported(VersionRange::SUPPORTED));
         let fronts = nodes.iter().filter_map(|node| node.front().ok()).cloned().collect();
         let ledger = nodes[0].ledger().unwrap().clone();
         let stores = nodes.iter().map(|node| node.store().unwrap().clone()).collect();
@@ -245,7 +261,8 @@ impl Cluster {
         self.kill(NodeId(id));
         let machine = &mut self.machines[id as usize];
         *machine = next(machine);
-        let node = self.setup.boot(id, machine, &self.wires).await;
+        let (node, _) =
+            self.setup.boot(id, machine, &self.wires, VersionRange::SUPPORTED.newest).await;
         self.stores[id as usize] = node.store().unwrap().clone();
         if let Ok(front) = node.front() {
             self.fronts[id as usize] = front.clone();

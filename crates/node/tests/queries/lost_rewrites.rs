@@ -13,14 +13,13 @@ use serde_json::{Value, json};
 use tallyfold_backup::TableManifest;
 use tallyfold_host::DiskImage;
 use tallyfold_ingest::Permit;
-use tallyfold_model::{BatchId, Code, Error, NodeId, Snapshot};
+use tallyfold_model::{BatchId, Code, Error, NodeId, Snapshot, Version};
 use tokio::time::sleep;
 
 use crate::{
     Story,
     cluster::{Cluster, Setup},
     losses::is_first_segment,
-    version_11::rewrite,
 };
 
 pub const STORIES: &[(&str, Story)] = &[
@@ -92,7 +91,16 @@ pub async fn restore_row(
 
 impl Scene {
     async fn with(setup: &'static Setup, create: &str) -> Result<Self> {
-        let scene = Self(Cluster::start(setup).await);
+        Self::of(Cluster::start(setup).await, create).await
+    }
+
+    /// The same before an upgrade from version 11 is finalized.
+    async fn to_rewrite(setup: &'static Setup, create: &str) -> Result<Self> {
+        Self::of(Cluster::start_at(setup, Version::V11).await, create).await
+    }
+
+    async fn of(cluster: Cluster, create: &str) -> Result<Self> {
+        let scene = Self(cluster);
         scene.rows(create).await?;
         for seq in 0..4 {
             scene.save("p", seq).await?;
@@ -107,6 +115,16 @@ impl Scene {
 
     async fn rows(&self, sql: &str) -> Result<Value> {
         Ok(json!(self.0.ask(sql, None).await?.rows))
+    }
+
+    /// Runs some `ALTER TABLE`s that write every batch anew, and then finalizes.
+    async fn rewrite(&self, statements: &[&str]) -> Result<()> {
+        for sql in statements {
+            self.rows(sql).await?;
+        }
+        self.0.ledger.finalize().await?;
+        ensure!(self.0.ledger.catalog().table("t")?.last_rewrite().is_some());
+        Ok(())
     }
 
     /// The batches and rows of each loss that an answer names.
@@ -167,8 +185,8 @@ impl Scene {
 
 async fn counted(setup: &'static Setup) -> Result<()> {
     for create in [PLAIN, KEYED] {
-        let mut scene = Scene::with(setup, create).await?;
-        rewrite(&scene.0, RETYPE).await?;
+        let mut scene = Scene::to_rewrite(setup, create).await?;
+        scene.rewrite(&[RETYPE]).await?;
         scene.0.intake(0).retract("t", &batch(3)).await?;
         settle().await;
         scene.put_back(DiskImage::default()).await;
@@ -182,9 +200,9 @@ async fn counted(setup: &'static Setup) -> Result<()> {
 
 async fn succeeded() -> Result<()> {
     for create in [PLAIN, KEYED] {
-        let mut scene = Scene::with(OPEN, create).await?;
+        let mut scene = Scene::to_rewrite(OPEN, create).await?;
         let before = scene.0.ledger.applied();
-        rewrite(&scene.0, RETYPE).await?;
+        scene.rewrite(&[RETYPE]).await?;
         scene.lose_first_segment().await;
         ensure!(scene.rows("SELECT sum(kwh)::INT FROM t").await? == json!([[80]]));
         ensure!(scene.given_up().await? == json!([]));
@@ -201,8 +219,8 @@ async fn succeeded() -> Result<()> {
 }
 
 async fn replayed() -> Result<()> {
-    let mut scene = Scene::with(OPEN, PLAIN).await?;
-    rewrite(&scene.0, "ALTER TABLE t ADD quality INT DEFAULT 1").await?;
+    let mut scene = Scene::to_rewrite(OPEN, PLAIN).await?;
+    scene.rewrite(&["ALTER TABLE t ADD quality INT DEFAULT 1"]).await?;
     scene.lose_first_segment().await;
     ensure!(scene.save("p", 0).await?);
     ensure!(scene.rows("SELECT count(*), sum(meter) FROM t").await? == json!([[4, 6]]));
@@ -210,12 +228,12 @@ async fn replayed() -> Result<()> {
 }
 
 async fn shortened() -> Result<()> {
-    let mut scene = Scene(Cluster::start(OPEN).await);
+    let mut scene = Scene(Cluster::start_at(OPEN, Version::V11).await);
     scene.rows("CREATE TABLE t (ts TIMESTAMP) WITH (time_column = 'ts')").await?;
     for (seq, minute) in [(0, 2), (1, 30)] {
         scene.0.save("t", "p", seq, &format!("ts\n2027-01-01 00:{minute:02}:00")).await?;
     }
-    rewrite(&scene.0, "ALTER TABLE t ADD tariff INT DEFAULT 1").await?;
+    scene.rewrite(&["ALTER TABLE t ADD tariff INT DEFAULT 1"]).await?;
     scene.put_back(DiskImage::default()).await;
     scene.give_up(2, 0).await?;
     scene.rows("ALTER TABLE t ADD quality INT DEFAULT 1").await?;
@@ -227,9 +245,9 @@ async fn shortened() -> Result<()> {
 }
 
 async fn revived(setup: &'static Setup) -> Result<()> {
-    let mut scene = Scene::with(setup, KEYED).await?;
+    let mut scene = Scene::to_rewrite(setup, KEYED).await?;
     let old = scene.0.machines[0].image();
-    rewrite(&scene.0, RETYPE).await?;
+    scene.rewrite(&[RETYPE]).await?;
     settle().await;
     scene.put_back(old).await;
     let (_, lost) = scene.0.controller().lost("t").await?;
@@ -255,10 +273,9 @@ async fn revived(setup: &'static Setup) -> Result<()> {
 }
 
 async fn twice(setup: &'static Setup) -> Result<()> {
-    let mut scene = Scene::with(setup, KEYED).await?;
+    let mut scene = Scene::to_rewrite(setup, KEYED).await?;
     let old = scene.0.machines[0].image();
-    rewrite(&scene.0, RETYPE).await?;
-    rewrite(&scene.0, "ALTER TABLE t ADD quality INT DEFAULT 1").await?;
+    scene.rewrite(&[RETYPE, "ALTER TABLE t ADD quality INT DEFAULT 1"]).await?;
     settle().await;
     scene.put_back(old).await;
     let refusal = scene.give_up(4, 0).await.err().context("they count again")?;
@@ -277,12 +294,12 @@ async fn twice(setup: &'static Setup) -> Result<()> {
 }
 
 async fn behind_a_loss() -> Result<()> {
-    let mut scene = Scene::with(OPEN, KEYED).await?;
+    let mut scene = Scene::to_rewrite(OPEN, KEYED).await?;
     scene.save("p", 4).await?;
     settle().await;
     let mut old = scene.0.machines[0].image();
     old.files.retain(|path, _| !is_first_segment(path));
-    rewrite(&scene.0, RETYPE).await?;
+    scene.rewrite(&[RETYPE]).await?;
     settle().await;
     scene.put_back(old).await;
     let refusal = scene.give_up(5, 0).await.err().context("it counts again")?;
@@ -298,9 +315,9 @@ async fn behind_a_loss() -> Result<()> {
 }
 
 async fn later() -> Result<()> {
-    let mut scene = Scene::with(OPEN, KEYED).await?;
+    let mut scene = Scene::to_rewrite(OPEN, KEYED).await?;
     let before = scene.0.ledger.applied();
-    rewrite(&scene.0, RETYPE).await?;
+    scene.rewrite(&[RETYPE]).await?;
     settle().await;
     let old = scene.0.machines[0].image();
     scene.save("p", 4).await?;

@@ -92,7 +92,6 @@ mod summaries;
 mod tiles;
 mod transactions;
 mod two_homes;
-mod version_11;
 mod windows;
 mod years;
 

@@ -1,7 +1,8 @@
 //! A table's columns and constraints, as `CREATE TABLE` and `ALTER TABLE` change them one by one.
 //!
 //! No stored row is touched. Existing rows get their new values from [fills](crate::fill). Where they must be shown
-//! to take those, or to keep a new rule, queries follow the change in its transaction.
+//! to take those, or to keep a new rule, queries follow the change in its transaction. Under version 11, which has
+//! no fills, an `UPDATE` follows instead.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -224,12 +225,11 @@ impl Draft {
         Ok(())
     }
 
-    /// The new declaration, and the queries that must follow its change. Each gives a row only to say what is wrong.
+    /// The new declaration, and the statements that must follow its change. A query among those gives a row
+    /// only to say what is wrong.
     pub fn finish(mut self) -> Result<(TableSpec, Vec<String>)> {
         let filled = BTreeSet::from_iter(self.fills.keys().copied());
-        if !filled.is_empty() {
-            self.declare_fills()?;
-        }
+        let update = if filled.is_empty() { None } else { self.declare_fills()? };
         let Self { mut spec, former, unproven_fills, unproven_checks, unproven_columns, .. } = self;
         let is_tightened =
             self.is_tightened || !filled.is_empty() || spec.displaces_a_column_of(&former);
@@ -245,6 +245,10 @@ impl Draft {
             && !declared.former_defaults.contains(&defaults)
         {
             declared.former_defaults.push(defaults);
+        }
+        if let Some(update) = update {
+            // Each row is written anew, and so is held to every rule.
+            return Ok((spec, vec![update]));
         }
         let mut probes = Vec::new();
         for &at in &filled {
@@ -268,12 +272,12 @@ impl Draft {
     }
 
     /// Moves the statement's fills into the declaration, and has new rows stamped as needing none.
-    fn declare_fills(&mut self) -> Result<()> {
-        if self.clock.version < Version::V12 {
-            return Err(unsupported(
-                "a column cannot be added with a default or given another type until the upgrade \
-                 to version 12 is finalized",
-            ));
+    /// Under version 11 it gives the `UPDATE` that has their effect.
+    fn declare_fills(&mut self) -> Result<Option<String>> {
+        if self.clock.version.max(self.spec.since()) < Version::V12 {
+            let last_filled = &mut Arc::make_mut(&mut self.spec.declared).last_filled;
+            *last_filled = self.fills.keys().copied().max().max(*last_filled);
+            return fill::as_update(&self.spec, &self.fills).map(Some);
         }
         let stamp_column = match self.spec.stamp_column() {
             Some(at) => at,
@@ -285,7 +289,7 @@ impl Draft {
         fills.by_column.append(&mut self.fills);
         let default = Some(ColumnDefault::Constant(self.spec.present_stamp().to_string()));
         self.spec.change_rules(stamp_column, |rules| rules.default = default);
-        Ok(())
+        Ok(None)
     }
 
     /// Another column takes the name, the place and the rules of this one, and is filled from it.
