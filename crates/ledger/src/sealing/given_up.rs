@@ -142,8 +142,9 @@ impl Node {
     }
 
     /// Whether an identity that no batch has was that of a sealed one, whose seq a migration could not find.
+    /// A younger table keeps identities taken only for the event of a loss.
     fn is_orphaned(&self, table: TableId, batch: &BatchId) -> Result<bool> {
-        Ok(self.state(|state| state.keeps_taken(table, batch))
+        Ok(self.state(|state| state.keeps_taken(table, batch) && state.may_be_migrated(table))
             && !self.view()?.identities(table).look_up(batch)?.is_empty())
     }
 }

@@ -13,6 +13,7 @@ use serde_json::{Value, json};
 use tallyfold_backup::TableManifest;
 use tallyfold_host::DiskImage;
 use tallyfold_ingest::Permit;
+use tallyfold_ledger::IdentitySet;
 use tallyfold_model::{BatchId, Code, Error, NodeId, Snapshot, Version};
 use tokio::time::sleep;
 
@@ -39,6 +40,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_restored_table_gives_a_resent_batch_no_other_values", || other_values().boxed_local()),
     ("a_given_up_batch_that_is_sent_again_gets_later_fills", || refilled().boxed_local()),
     ("a_restored_loss_is_retracted_with_its_moved_rows", || restored_moves().boxed_local()),
+    ("the_identity_of_a_restored_batch_expires_with_it", || restored_identity().boxed_local()),
 ];
 
 const OPEN: &Setup = &Setup {
@@ -389,4 +391,27 @@ async fn restored_moves() -> Result<()> {
     scene.restore_without_rows(&[PLAIN]).await?;
     restore_row(&scene.0, "t", BatchId { producer, seq }, [1, 11]).await?;
     scene.resend_updated_batch().await
+}
+
+async fn restored_identity() -> Result<()> {
+    let scene = Scene(Cluster::start(SEALED).await);
+    scene
+        .rows("CREATE TABLE t (ts TIMESTAMP) WITH (time_column = 'ts', retention = '35 days')")
+        .await?;
+    let save = async |seq, day| scene.0.save("t", "p", seq, &format!("ts\n2026-12-{day}")).await;
+    for seq in 0..8 {
+        save(seq, if seq == 1 { 10 } else { 31 }).await?;
+    }
+    // A restore does this for each batch that had lost rows.
+    let mut trimmed = IdentitySet::default();
+    trimmed.insert(&batch(1));
+    scene.0.nth_front(0).backups.restore_kept_taken("t", trimmed).await?;
+    settle().await;
+    ensure!(save(1, 30).await.is_err_and(|it| it.code == Code::Conflict));
+    scene.rows("ALTER TABLE t SET (retention = '10 days')").await?;
+    settle().await;
+    ensure!(save(1, 10).await.is_err_and(|it| it.code == Code::Expired));
+    ensure!(!save(1, 30).await?.duplicate);
+    ensure!(scene.rows("SELECT count(*) FROM t").await? == json!([[8]]));
+    Ok(())
 }

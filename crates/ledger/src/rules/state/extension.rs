@@ -34,6 +34,11 @@ impl State {
         self.membership.version.has(Version::V11)
     }
 
+    /// Whether a table is old enough to have come through a migration, which only version 10 had.
+    pub(crate) fn may_be_migrated(&self, table: TableId) -> bool {
+        self.definitions.table(table).is_some_and(|it| it.created <= self.moves_noted_after())
+    }
+
     /// Notes that the answers at a snapshot may differ from those at the one before.
     pub(super) fn note_change(&mut self, at: Snapshot) {
         if self.is_extended() {
