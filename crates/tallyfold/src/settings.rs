@@ -185,7 +185,7 @@ impl Default for Settings {
             threads: crate::cores().div_ceil(4).clamp(2, 8),
             cores: crate::cores(),
             max_batch_bytes: None,
-            memory_bytes: usual_memory_bytes(),
+            memory_bytes: usual_memory_bytes(crate::container::memory_limit_bytes()),
             upload_budget_bytes: None,
             ledger_tick_ms: tallyfold_ledger::Config::USUAL_TICK.as_millis() as u64,
             undrop_grace_ms: tallyfold_ledger::Config::USUAL_UNDROP_GRACE.as_millis() as u64,
@@ -214,8 +214,8 @@ impl Default for Settings {
 const LEAST_MEMORY_BYTES: usize = 256 << 20;
 
 /// Under a container's limit, a third is left for what is in no budget.
-fn usual_memory_bytes() -> usize {
-    let within_limit = crate::container::memory_limit_bytes().map_or(usize::MAX, |it| it / 3 * 2);
+fn usual_memory_bytes(limit_bytes: Option<usize>) -> usize {
+    let within_limit = limit_bytes.map_or(usize::MAX, |it| it / 3 * 2);
     within_limit.clamp(LEAST_MEMORY_BYTES, DEFAULT_MEMORY_BYTES)
 }
 
@@ -398,15 +398,17 @@ mod tests {
             rows.map(|(name, rest)| (name, default(rest))).collect();
         documented.retain(|name, _| !name.starts_with("TALLYFOLD_"));
 
-        for (name, actual) in from_value::<Map<_, _>>(json!(Settings::default())).unwrap() {
+        let usual = Settings::default();
+        assert_eq!(usual.memory_bytes, usual_memory_bytes(crate::container::memory_limit_bytes()));
+        assert_eq!(usual_memory_bytes(Some(3 << 30)), 2 << 30);
+        let unconfined = Settings { memory_bytes: usual_memory_bytes(None), ..usual };
+        for (name, actual) in from_value::<Map<_, _>>(json!(unconfined)).unwrap() {
             let Some(given) = documented.remove(&*name) else {
                 panic!("docs/configuration.md lacks {name}, whose default is {actual}")
             };
             match given {
                 Some(given) => assert_eq!(json!(given.parse::<toml::Value>().unwrap()), actual),
-                None => assert!(
-                    actual == Value::Null || ["threads", "cores", "memory_bytes"].contains(&&*name)
-                ),
+                None => assert!(actual == Value::Null || ["threads", "cores"].contains(&&*name)),
             }
         }
         assert!(documented.is_empty(), "there are no such settings: {documented:?}");

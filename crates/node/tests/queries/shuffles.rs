@@ -361,6 +361,28 @@ async fn second_aggregate() -> Result<()> {
     ensure!(got == expected, "the peaks are wrong");
     let bytes = answer.stats.bytes_moved().saturating_sub(overhead);
     ensure!(bytes * 3 < all_bytes, "it moved {bytes} B, and all the groups take {all_bytes}");
+
+    // A worker that is both a source and a merger dies, or hangs, once the groups are being pulled.
+    const PULL: u8 = 92;
+    for (victim, hangs) in [(NodeId(3), false), (NodeId(9), true)] {
+        let (wires, mut pulls) = (cluster.wires.clone(), 0);
+        cluster.wires.set_meddler(move |method, body| {
+            pulls += usize::from(method.id == PULL);
+            if method.id == PULL && pulls == 20 {
+                let wires = wires.clone();
+                tokio::spawn(async move {
+                    if hangs { wires.pause(victim) } else { wires.detach(victim) }
+                });
+            }
+            body
+        });
+        let query = QueryRequest { cache: false, ..QueryRequest::new(&sql) };
+        let (mut disturbed, mut got) = (cluster.gateway(0).ask(query).await?, Vec::new());
+        while read_some(&mut disturbed, &mut got).await? {}
+        ensure!(got == expected, "the peaks are wrong after the loss of {victim}");
+        let [all, with_loss] = [&answer, &disturbed].map(|it| it.stats.rows_scanned());
+        ensure!(all < with_loss, "no row was scanned again after the loss of {victim}");
+    }
     Ok(())
 }
 

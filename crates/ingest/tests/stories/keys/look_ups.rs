@@ -12,6 +12,7 @@ const PROBE: u8 = 55;
 const LOOK_UP: u8 = 175;
 const PROVISIONAL_COMMIT: u8 = 177;
 const LIST_EXCEPTIONS: u8 = 179;
+const MOST_TRIES: usize = 8;
 
 impl Story {
     /// Each message takes a millisecond, so a call's request and reply are seen before the next call.
@@ -75,14 +76,15 @@ impl Story {
     }
 
     /// Saves a batch at a worker that freezes at a reply. Meanwhile the voters go back to older disks, and
-    /// nobody has seen enough to tell. The story then goes on in another way, for longer.
+    /// nobody has seen enough to tell. The story then goes on in another way, for longer. It gives `None` if the
+    /// election took so long that the worker rightly turned its producer away, and so never used the stale reply.
     async fn save_across_a_loss(
-        &mut self,
+        mut self,
         (worker, id, nth): (u32, u8, usize),
         (batch, rows): (BatchId, Rows),
         forgotten: impl AsyncFnOnce(&Self),
         instead: impl AsyncFnOnce(&Self),
-    ) {
+    ) -> Option<Self> {
         // The workers' polls are held for two seconds, and this leaves them time.
         self.cluster
             .ledger(0)
@@ -91,12 +93,11 @@ impl Story {
             .unwrap();
         sleep(Duration::from_millis(500)).await;
         let disks = [0, 1, 2].map(|voter| self.cluster.machine(voter).image());
-        forgotten(self).await;
+        forgotten(&self).await;
         let frozen = self.freeze_at_reply(worker, id, nth);
         let (intake, body) = (self.cluster.intake(worker).clone(), stream_of(&self.arrow(&rows)));
-        let first = batch.clone();
         let saving =
-            tokio::spawn(async move { intake.save("t", first, Format::Arrow, body).await });
+            tokio::spawn(async move { intake.save("t", batch, Format::Arrow, body).await });
         frozen.notified().await;
         let frozen_at = Instant::now();
         sleep(Duration::from_millis(5)).await;
@@ -106,18 +107,26 @@ impl Story {
             self.cluster.start(voter, machine.restart_from(disk)).await;
         }
         self.cluster.ledger(0).newest().await.unwrap();
-        instead(self).await;
+        instead(&self).await;
         while self.cluster.ledger(0).newest().await.unwrap() <= told {
             self.cluster.ledger(0).fence_writer(WriterId(0)).await.unwrap();
         }
         self.cluster.wires.resume(NodeId(worker));
         let was_cut_off = frozen_at.elapsed() > Duration::from_secs(4);
-        if let Err(error) = saving.await.unwrap() {
-            // Now and then the election takes so long that the worker rightly turns its producer away.
-            assert!(was_cut_off && error.message.contains("can reach no gateway"), "{error}");
-            self.save(worker, batch, &rows).await.unwrap();
+        let Err(error) = saving.await.unwrap() else { return Some(self) };
+        assert!(was_cut_off && error.message.contains("can reach no gateway"), "{error}");
+        None
+    }
+}
+
+/// Begins a story again until it has run to its end.
+async fn until_told<T>(story: impl AsyncFn() -> Option<T>) -> T {
+    for _ in 0..MOST_TRIES {
+        if let Some(outcome) = story().await {
+            return outcome;
         }
     }
+    panic!("the worker was cut off in each of {MOST_TRIES} tries");
 }
 
 #[tokio::test(start_paused = true)]
@@ -158,12 +167,17 @@ async fn a_flood_of_new_keys_enters_the_log_a_few_commands_at_a_time() {
 
 #[tokio::test(start_paused = true)]
 async fn a_forgotten_claim_is_refused_although_the_log_is_as_long_again() {
-    let mut story = Story::new().await.settled().await.calm();
-    let worker = story.stranger();
-    let rival =
-        async |story: &Story| _ = story.save(0, id("a", 1), &readings([99], 1)).await.unwrap();
-    let batch = (id("c", 1), readings([99], 1));
-    story.save_across_a_loss((worker, LOOK_UP, 2), batch, async |_| {}, rival).await;
+    let (story, worker) = until_told(async || {
+        let story = Story::new().await.settled().await.calm();
+        let worker = story.stranger();
+        let rival =
+            async |story: &Story| _ = story.save(0, id("a", 1), &readings([99], 1)).await.unwrap();
+        let batch = (id("c", 1), readings([99], 1));
+        let story =
+            story.save_across_a_loss((worker, LOOK_UP, 2), batch, async |_| {}, rival).await?;
+        Some((story, worker))
+    })
+    .await;
     seconds(3).await;
     story.save(worker, id("c", 2), &readings([99], 2)).await.unwrap();
     assert_eq!(story.owner(99, 2), story.owner(0, 0));
@@ -172,18 +186,23 @@ async fn a_forgotten_claim_is_refused_although_the_log_is_as_long_again() {
 
 #[tokio::test(start_paused = true)]
 async fn a_forgotten_listing_hides_no_cession_that_has_taken_its_place() {
-    let mut story = Story::new().await.settled().await.calm();
-    story.restart_workers().await;
-    let (worker, to) = (story.stranger(), story.owner(10, 0));
-    let late = async |story: &Story| {
-        for _ in 0..10 {
-            story.cluster.ledger(0).fence_writer(WriterId(0)).await.unwrap();
-        }
-        story.hand_over(21, to, 0).await;
-    };
-    let batch = (id("editor", 1), readings([21, 22], 9));
-    let early = async |story: &Story| story.hand_over(22, to, 0).await;
-    story.save_across_a_loss((worker, LIST_EXCEPTIONS, 1), batch, late, early).await;
+    let (story, worker, to) = until_told(async || {
+        let mut story = Story::new().await.settled().await.calm();
+        story.restart_workers().await;
+        let (worker, to) = (story.stranger(), story.owner(10, 0));
+        let late = async |story: &Story| {
+            for _ in 0..10 {
+                story.cluster.ledger(0).fence_writer(WriterId(0)).await.unwrap();
+            }
+            story.hand_over(21, to, 0).await;
+        };
+        let batch = (id("editor", 1), readings([21, 22], 9));
+        let early = async |story: &Story| story.hand_over(22, to, 0).await;
+        let story =
+            story.save_across_a_loss((worker, LIST_EXCEPTIONS, 1), batch, late, early).await?;
+        Some((story, worker, to))
+    })
+    .await;
     seconds(3).await;
     story.save(worker, id("editor", 2), &readings([21, 22], 10)).await.unwrap();
     assert_eq!([story.owner(21, 9), story.owner(22, 9)], [story.owner(20, 0), to]);

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, fmt, sync::Arc, time::Duration};
 
 use serde_json::Value;
 use tallyfold_client::{self as client, Answer, Client, OnUnreachable};
-use tokio::task::block_in_place;
+use tokio::{task::block_in_place, time::sleep};
 
 use super::{
     World, code, is_passing,
@@ -21,6 +21,9 @@ use crate::faults::{
 
 /// How many of a table's listings are kept for `as_of` to choose from.
 const LISTINGS_KEPT: usize = 200;
+/// A twin that is to explain a difference is asked so often, to outlast a fault.
+const TWIN_TRIES: usize = 20;
+const TWIN_PAUSE: Duration = Duration::from_millis(500);
 
 /// The batches that a session's answers have covered, each with the partition of a part.
 pub type Session = BTreeSet<(Identity, u64)>;
@@ -242,12 +245,19 @@ impl World {
         let mut others = block_in_place(|| Vec::from_iter(upheld.map(|it| it.query)));
         others.dedup();
         for other in others.iter().filter(|&other| other != query) {
-            match self.twin(asked, other, answer, batches).await? {
-                Some(twin) if !is_same(&twin) => continue,
-                Some(_) => self.count("right, and the same without the cache at another instant"),
-                None => self.count("not judged: a twin at another instant got no answer"),
+            let mut other_twin = None;
+            for _ in 0..TWIN_TRIES {
+                other_twin = self.twin(asked, other, answer, batches).await?;
+                if other_twin.is_some() {
+                    break;
+                }
+                sleep(TWIN_PAUSE).await;
             }
-            return Ok(());
+            // A difference stands unless some twin has explained it.
+            if other_twin.is_some_and(|it| is_same(&it)) {
+                self.count("right, and the same without the cache at another instant");
+                return Ok(());
+            }
         }
         Err((Promise::Exact, format!("{answer:?}, but without the cache {twin:?}")))
     }
