@@ -39,6 +39,7 @@ mod download;
 mod earlier;
 mod gateway;
 mod hold;
+mod inventory;
 mod kept;
 mod location;
 mod manifest;
@@ -54,13 +55,16 @@ pub use completion::{Completed, Completion};
 pub use declarations::RestoredDeclaration;
 pub use destination::{Destination, StoredFile, StoredManifest};
 pub use earlier::Earlier;
-pub use gateway::{Backups, Inventory, PartReply, PartRequest, RestoredStates, ShardSize};
+pub use gateway::{Backups, PartReply, PartRequest};
 pub use hold::Hold;
+pub use inventory::{Inventory, ShardSize};
 pub use location::{LONGEST_PART, Location};
 pub use manifest::{ETags, LostRows, Manifest, TableManifest, ViewManifest};
 pub use merge::MergedBatches;
 pub use part::{Part, PartFile, PartName, Position};
 pub use part_file::{BatchRecord, PartReader};
-pub use restore::{Check, RestoreWorker, Restores, Slice, Source, Stretch, StretchReply};
+pub use restore::{
+    Check, RestoreWorker, RestoredStates, Restores, Slice, Source, Stretch, StretchReply,
+};
 pub use touches::Touches;
 pub use worker::PartWorker;

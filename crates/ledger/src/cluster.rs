@@ -1,13 +1,14 @@
 //! Which cluster a node belongs to, and how it finds the replicas.
 //!
-//! Founding draws an id that is stamped on every message, so that two clusters never mix. A node
-//! with an empty disk takes the id that its seeds have, and keeps it as the name of a file, where no
-//! flipped bit of data can reach it. There are two such files, so that a node which cannot find its
-//! ledger still knows whose rows it holds.
+//! Founding draws an [id] that is [stamped] on every message, so that two clusters never mix. A node with an
+//! empty disk takes the id that its seeds have.
+
+mod id;
+mod stamped;
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
@@ -17,15 +18,19 @@ use std::{
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize};
 use tallyfold_host::Host;
-use tallyfold_model::{Code, Error, Layout, Member, NodeId, Reason, Result, Version, VersionRange};
-use tallyfold_net::{Linger, Method, Net, Purpose, Request, Versions};
+use tallyfold_model::{Code, Error, Layout, Member, NodeId, Reason, Result, VersionRange};
+use tallyfold_net::{Method, Net, Purpose, Request, Versions};
 use tokio::{
     sync::{Mutex as AsyncMutex, SetOnce},
     time::{Instant, sleep},
 };
 
+pub(crate) use self::{
+    id::{ClusterId, HIGH_WATER_MARK_FOLDER},
+    stamped::{Message, Stamped, message},
+};
 use crate::{
     Config, Outdated,
     high_water_mark::{HighWaterMark, given_up},
@@ -35,106 +40,12 @@ use crate::{
     version_marker,
 };
 
-const FOLDER: &str = "ledger";
-/// What a node remembers of its cluster apart from the ledger itself.
-pub(crate) const HIGH_WATER_MARK_FOLDER: &str = "witness";
 const HELLO_TIMEOUT: Duration = Duration::from_millis(500);
 const JOIN_TIMEOUT: Duration = Duration::from_secs(2);
 /// A node that is not yet a member has measured no link, and so doubles those up to this many times.
 const MOST_DOUBLINGS: u32 = 3;
 const WARN_EVERY: Duration = Duration::from_secs(20);
 const SEEK_PAUSE: Duration = Duration::from_millis(200);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct ClusterId(#[serde(with = "postcard::fixint::le")] pub u32);
-
-impl ClusterId {
-    /// Where a replica keeps its files.
-    pub fn folder(self) -> String {
-        format!("{FOLDER}/{:08x}", self.0)
-    }
-
-    /// The cluster that a node's folder belongs to. Blocks.
-    fn load(host: &Host) -> Result<Option<Self>> {
-        let names = [host.list(FOLDER)?, host.list(HIGH_WATER_MARK_FOLDER)?].concat();
-        let id_in = |name: &String| u32::from_str_radix(name.strip_suffix(".member")?, 16).ok();
-        let ids = Vec::from_iter(names.iter().filter_map(id_in));
-        if let [one, .., other] = Vec::from_iter(BTreeSet::from_iter(&ids))[..] {
-            let message = format!("this node's data is of two clusters, {one:08x} and {other:08x}");
-            return Err(Error::new(Code::AlreadyExists, message));
-        }
-        if let [id] = ids[..] {
-            // A node with a full disk must still start, and the next start tries again.
-            let _ = Self(id).save(host);
-        }
-        Ok(ids.first().copied().map(Self))
-    }
-
-    fn save(self, host: &Host) -> Result<()> {
-        for folder in [HIGH_WATER_MARK_FOLDER, FOLDER] {
-            host.create(&format!("{folder}/{:08x}.member", self.0))?;
-            host.sync_folder(folder)?;
-        }
-        Ok(())
-    }
-}
-
-/// A request that only a node of the same cluster may make.
-pub(crate) trait Message: Serialize + DeserializeOwned + Send + 'static {
-    type Reply: Serialize + DeserializeOwned + Send + 'static;
-    const METHOD: Method;
-    /// See [`Request::SINCE`].
-    const SINCE: Version = Version::FIRST;
-    /// See [`Request::IS_CONSENSUS`].
-    const IS_CONSENSUS: bool = matches!(Self::METHOD.purpose, Purpose::Ledger);
-
-    /// See [`Request::linger`].
-    fn linger(&self) -> Linger {
-        Linger::default()
-    }
-
-    /// See [`Request::is_pressing`].
-    fn is_pressing(_reply: &Self::Reply) -> bool {
-        false
-    }
-}
-
-macro_rules! message {
-    ($name:ty => $reply:ty, $id:literal, $purpose:ident $(, { $($more:item)* })?) => {
-        $crate::cluster::message!($name => $reply, $id, $purpose, cancellable: false $(, { $($more)* })?);
-    };
-    ($name:ty => $reply:ty, $id:literal, $purpose:ident, cancellable: $cancellable:literal $(, { $($more:item)* })?) => {
-        impl $crate::cluster::Message for $name {
-            type Reply = $reply;
-            const METHOD: tallyfold_net::Method = tallyfold_net::Method {
-                id: $id,
-                purpose: tallyfold_net::Purpose::$purpose,
-                cancellable: $cancellable,
-            };
-            $($($more)*)?
-        }
-    };
-}
-pub(crate) use message;
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Stamped<M>(pub ClusterId, pub M);
-
-impl<M: Message> Request for Stamped<M> {
-    type Reply = M::Reply;
-    const METHOD: Method = M::METHOD;
-    const SINCE: Version = M::SINCE;
-    const SPANS_LOSSES: bool = true;
-    const IS_CONSENSUS: bool = M::IS_CONSENSUS;
-
-    fn linger(&self) -> Linger {
-        self.1.linger()
-    }
-
-    fn is_pressing(reply: &M::Reply) -> bool {
-        M::is_pressing(reply)
-    }
-}
 
 /// A cluster and the replicas known of it.
 #[derive(Clone, Serialize, Deserialize)]

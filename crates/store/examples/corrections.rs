@@ -5,9 +5,8 @@
 //! The shard has six hours of half-hourly history, and then so many minutes of readings with 2% corrections.
 //! Caches are emptied before each timed batch, as they are on a machine that runs hundreds of nodes.
 
-#[path = "../tests/store/meters.rs"]
-#[allow(dead_code, reason = "only the table is used")]
-mod meters;
+#[path = "../tests/store/readings.rs"]
+mod readings;
 
 use std::{
     error::Error,
@@ -37,7 +36,7 @@ const EVICTING_BYTES: usize = 64 << 20;
 
 fn table() -> TableSpec {
     let key = PrimaryKey { name: "key".into(), columns: vec![0, 4], version_column: None };
-    TableSpec { primary_key: Some(key), ..meters::table() }
+    TableSpec { primary_key: Some(key), ..readings::table() }
 }
 
 /// When a meter is read in a round, in microseconds.

@@ -10,12 +10,14 @@
 //!
 //! What a reader keeps is only a cache, so any worker can take over from another at any step.
 
+mod catalog;
 mod coordinator;
 mod reader;
 mod worker;
 
 use std::{collections::BTreeSet, ops::Range};
 
+pub use catalog::RestoredStates;
 pub use coordinator::Restores;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Layout, NodeId, Snapshot, TableSpec};

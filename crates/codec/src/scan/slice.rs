@@ -1,22 +1,16 @@
 //! Rows that have been taken from a tile. A column is decoded when it is first asked for.
 
-use std::{cell::OnceCell, iter, ops::Range, sync::Arc};
+mod decode;
+mod filter;
 
-use arrow::{
-    array::ArrayRef,
-    buffer::{BooleanBuffer, NullBuffer},
-};
+use std::{cell::OnceCell, iter, sync::Arc};
+
+use arrow::{array::ArrayRef, buffer::NullBuffer};
 use tallyfold_model::Result;
 
 use super::{
-    Codes, Condition, Entries, Evaluated, Expression,
-    best::Picked,
-    condition::truths,
-    expression::Operand,
-    mask::Mask,
-    passing::{Passed, bitmap_of, bitmap_within},
-    runs::Runs,
-    stretch::Stretch,
+    Codes, Entries, Evaluated, Expression, best::Picked, expression::Operand, mask::Mask,
+    passing::Passed, runs::Runs, stretch::Stretch,
 };
 use crate::{
     block::{Axis, Level, TileReader, Total, Totals},
@@ -25,8 +19,6 @@ use crate::{
 
 /// An entry, or a value in Arrow's form, costs its reader about as much as this many decoded integers.
 const WORK_PER_ENTRY: usize = 8;
-/// So many integers leave most of the CPU's first cache to whoever takes them.
-const PIECE_ROWS: usize = 1024;
 /// Finding the ticks that have equal values costs as much for each as this many rows do.
 const ROWS_WORTH_A_TICK: usize = 32;
 
@@ -354,176 +346,6 @@ impl Slice {
         }
         positions
     }
-
-    /// Decodes a column for each row that was taken.
-    pub(crate) fn decode(&self, column: usize) -> Result<Unpacked> {
-        let tile = self.tile();
-        let count = self.taken_rows;
-        tile.note_work(count);
-        let starts = tile.series_starts()?;
-        let positions = || self.taken_positions(starts);
-        let picks = match (tile.level(column), tile.packed_column(column)?) {
-            (Level::Constant, _) => Some(vec![0; count]),
-            (Level::Series, _) => Some(self.series_of_rows()),
-            (Level::Tick, _) => return tile.column(column)?.gather(Some(self.ticks()?)),
-            (Level::Row, None) if count == tile.head().rows => None,
-            (Level::Row, None) if let Some(ranges) = self.runs().long_ranges(starts) => {
-                return tile.column(column)?.gather_ranges(&ranges);
-            }
-            (Level::Row, None) => Some(positions()),
-            (Level::Row, Some(packed)) => {
-                let mut values = Vec::new();
-                packed.unpack(self.runs().iter(), &mut values);
-                let nulls = packed.nulls.as_ref().map(|nulls| {
-                    let are_valid = positions().into_iter().map(|row| nulls.is_valid(row as usize));
-                    NullBuffer::new(BooleanBuffer::from_iter(are_valid))
-                });
-                return Ok(Unpacked::of_integers(&tile.block.types[column], values, nulls));
-            }
-        };
-        tile.column(column)?.gather(picks.as_deref())
-    }
-
-    /// A column in the rows that were taken. If those are all of the tile, it stays in its coding.
-    fn taken(&self, column: usize) -> Result<&Unpacked> {
-        let tile = self.tile();
-        if self.taken_rows == tile.head().rows
-            && let Some(stored) = tile.stored_by_row(column)?
-        {
-            return Ok(stored);
-        }
-        once(&self.taken_columns[column], || self.decode(column))
-    }
-
-    /// A column as the tile has it, if the rows that have passed are better picked from that than from those taken.
-    fn stored_for_few(&self, column: usize) -> Result<Option<&Unpacked>> {
-        let tile = self.tile();
-        let is_better = self.kept.is_some()
-            && self.taken_rows < tile.head().rows
-            && self.taken_columns[column].get().is_none();
-        if is_better { tile.stored_by_row(column) } else { Ok(None) }
-    }
-
-    /// A column in the rows that have passed, out of its coding.
-    fn kept(&self, column: usize) -> Result<&Unpacked> {
-        if let Some(kept) = self.kept_columns[column].get() {
-            return Ok(kept);
-        }
-        if let Some(stored) = self.stored_for_few(column)? {
-            return once(&self.kept_columns[column], || stored.gather(Some(&self.positions()?)));
-        }
-        let taken = self.taken(column)?;
-        if self.kept.is_none() && taken.is_plain() {
-            return Ok(taken);
-        }
-        once(&self.kept_columns[column], || taken.gather(self.kept.as_deref()))
-    }
-
-    /// Visits a column's integers some runs at a time, with the positions of those runs' entries.
-    /// It says whether it could, which is if the column is stored as integers and has no NULLs.
-    ///
-    /// A column that nothing else has wanted is decoded in pieces that stay in the CPU's first cache.
-    pub fn visit_integers(
-        &self,
-        column: usize,
-        mut visit: impl FnMut(Range<usize>, &[i64]),
-    ) -> Result<bool> {
-        let tile = self.tile();
-        let is_untouched = self.kept.is_none() && self.taken_columns[column].get().is_none();
-        if is_untouched
-            && tile.level(column) == Level::Row
-            && let Some(packed) = tile.packed_column(column)?.filter(|it| it.nulls.is_none())
-        {
-            tile.note_work(self.rows);
-            let mut runs = self.runs().iter();
-            let mut values = Vec::new();
-            for (entries, mut rows) in pieces(&self.entries.counts) {
-                let next = || (rows > 0).then(|| runs.next())?.inspect(|run| rows -= run.1.len());
-                packed.unpack(iter::from_fn(next), &mut values);
-                visit(entries, &values);
-            }
-            return Ok(true);
-        }
-        let Some((values, None)) = self.integers(column)? else { return Ok(false) };
-        visit(0..self.entries.counts.len(), values);
-        Ok(true)
-    }
-
-    /// Drops the rows that fail a condition.
-    fn filter(&mut self, condition: &Condition) -> Result<()> {
-        if self.rows == 0 {
-            return Ok(());
-        }
-        if let Some(ranges) = self.ranges_that_pass(condition)? {
-            if ranges.iter().map(Range::len).sum::<usize>() < self.rows {
-                let mut rows = Vec::with_capacity(self.rows);
-                ranges.into_iter().for_each(|range| rows.extend(range));
-                self.keep(Passed::of_one_run(rows));
-            }
-            return Ok(());
-        }
-        let (passed, tested) = match self.filter_by_range(condition)? {
-            Some((passed, tested)) => (passed, Some(tested)),
-            None => {
-                let mut passed = Passed::default();
-                let truths = truths(&self.evaluate(&condition.test)?);
-                passed.add(&bitmap_of(&truths), &self.entries.counts);
-                (passed, None)
-            }
-        };
-        if passed.rows.len() < self.rows {
-            self.keep(passed);
-        }
-        if let Some(tested) = tested {
-            self.kept_columns[condition.test.columns()[0]] = tested.into();
-        }
-        Ok(())
-    }
-
-    /// The rows that pass a range, if it has all the rows of a tile of one series, and the column is stored as runs.
-    /// So are the times of a batch with a few corrections.
-    fn ranges_that_pass(&self, condition: &Condition) -> Result<Option<Vec<Range<u32>>>> {
-        let tile = self.tile();
-        let is_whole = tile.block.head.series == 1 && self.rows == tile.head().rows;
-        let (Some(range), &[column], true) = (&condition.range, condition.test.columns(), is_whole)
-        else {
-            return Ok(None);
-        };
-        Ok(tile.stored_by_row(column)?.and_then(|stored| stored.runs_within(range)))
-    }
-
-    /// The rows that pass and their values, if the condition is a range of integers with no NULLs.
-    fn filter_by_range(&self, condition: &Condition) -> Result<Option<(Passed, Unpacked)>> {
-        let range = condition.range.as_ref().filter(|range| !range.is_empty());
-        let Some((range, &column)) = range.zip(condition.test.columns().first()) else {
-            return Ok(None);
-        };
-        let mut passed = Passed::default();
-        let mut passed_values = Vec::with_capacity(self.rows);
-        passed.rows.reserve(self.rows);
-        let mut start = 0;
-        let has_integers = self.visit_integers(column, |entries, values| {
-            let rows = passed.add(&bitmap_within(values, range), &self.entries.counts[entries]);
-            passed_values.extend(rows.iter().map(|&row| values[row as usize - start]));
-            start += values.len();
-        })?;
-        let tested = Unpacked::of_integers(&self.tile().block.types[column], passed_values, None);
-        Ok(has_integers.then_some((passed, tested)))
-    }
-
-    fn keep(&mut self, Passed { rows, counts, .. }: Passed) {
-        let kept = match &self.kept {
-            Some(kept) => rows.iter().map(|&row| kept[row as usize]).collect(),
-            None => rows,
-        };
-        self.kept_columns.iter_mut().for_each(|column| drop(column.take()));
-        let mut has_rows = counts.iter().map(|&count| count > 0);
-        self.entries.places.retain(|_| has_rows.next() == Some(true));
-        self.entries.counts = counts.into_iter().filter(|&count| count > 0).collect();
-        self.entries.are_whole = false;
-        self.rows = kept.len();
-        self.kept = Some(kept);
-    }
 }
 
 /// An entry for each series that some runs have, under no conditions.
@@ -550,24 +372,4 @@ fn join_neighbours(series: &mut Vec<u32>, counts: &mut Vec<u32>) {
     }
     series.truncate(joined);
     counts.truncate(joined);
-}
-
-/// Cuts entries with these counts into ranges of about [`PIECE_ROWS`], and gives each with its rows.
-fn pieces(counts: &[u32]) -> impl Iterator<Item = (Range<usize>, usize)> {
-    let mut end = 0;
-    iter::from_fn(move || {
-        let (start, mut rows) = (end, 0);
-        while rows < PIECE_ROWS && end < counts.len() {
-            rows += counts[end] as usize;
-            end += 1;
-        }
-        (start < end).then_some((start..end, rows))
-    })
-}
-
-fn once(cell: &OnceCell<Unpacked>, decode: impl FnOnce() -> Result<Unpacked>) -> Result<&Unpacked> {
-    match cell.get() {
-        Some(known) => Ok(known),
-        None => decode().map(|column| cell.get_or_init(|| column)),
-    }
 }

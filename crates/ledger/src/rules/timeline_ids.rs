@@ -55,11 +55,6 @@ impl LogPosition {
         self.timeline_id == other.timeline_id && other.snapshot <= self.snapshot
     }
 
-    /// One that vouches for the same history, but for none of it after a snapshot.
-    pub fn at_most(self, snapshot: Snapshot) -> Self {
-        Self { snapshot: snapshot.min(self.snapshot), ..self }
-    }
-
     /// The snapshot through which a ledger that holds it surely has the same history.
     pub fn vouched(self) -> Snapshot {
         if self.timeline_id == TimelineId::UNKNOWN { Snapshot::EMPTY } else { self.snapshot }

@@ -181,6 +181,15 @@ async fn a_voter_that_has_moved_comes_back_on_a_disk_from_before_its_move() {
     cluster.check(0..3).await;
 }
 
+/// Restarts a node at another address, and waits until the layout has that.
+async fn move_away(cluster: &mut Cluster, i: u32) {
+    cluster.kill(i);
+    let config = &mut cluster.nodes.get_mut(&i).unwrap().config;
+    (config.me.peer, config.has_moved) = (format!("moved:{i}"), true);
+    cluster.restart(i).await;
+    until(|| cluster.ledger(0).layout().members[&NodeId(i)].peer.starts_with("moved")).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn two_voters_that_have_moved_come_back_together_on_disks_from_before() {
     for is_told in [false, true] {
@@ -188,12 +197,7 @@ async fn two_voters_that_have_moved_come_back_together_on_disks_from_before() {
         cluster.save(0, 0..5).await;
         let before = [1, 2].map(|i| (i, cluster.nodes[&i].machine.image()));
         for i in [1, 2] {
-            cluster.kill(i);
-            let config = &mut cluster.nodes.get_mut(&i).unwrap().config;
-            (config.me.peer, config.has_moved) = (format!("moved:{i}"), true);
-            cluster.restart(i).await;
-            until(|| cluster.ledger(0).layout().members[&NodeId(i)].peer.starts_with("moved"))
-                .await;
+            move_away(&mut cluster, i).await;
             cluster.settle().await;
         }
         cluster.save(0, 5..10).await;
@@ -217,12 +221,7 @@ fn voters_come_back_at_addresses_that_only_the_layout_has() {
         let before = [1, 2].map(|i| (i, cluster.nodes[&i].machine.image()));
         for i in [1, 2] {
             cluster.settle().await;
-            cluster.kill(i);
-            let config = &mut cluster.nodes.get_mut(&i).unwrap().config;
-            (config.me.peer, config.has_moved) = (format!("moved:{i}"), true);
-            cluster.restart(i).await;
-            until(|| cluster.ledger(0).layout().members[&NodeId(i)].peer.starts_with("moved"))
-                .await;
+            move_away(&mut cluster, i).await;
         }
 
         (0..3).for_each(|i| cluster.kill(i));

@@ -1,5 +1,8 @@
 //! Meter readings as one shard gets them, in each of the shapes that the store must keep densely.
 
+#[path = "readings.rs"]
+mod readings;
+
 use std::sync::Arc;
 
 use arrow::array::*;
@@ -8,6 +11,8 @@ use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 use rand_distr::LogNormal;
 use tallyfold_codec::{Writer, digest};
 use tallyfold_model::*;
+
+pub use self::readings::table;
 
 pub const HOUR_MICROS: i64 = 3_600_000_000;
 const TARIFFS: [&str; 5] = ["standard", "night", "solar", "business", "social"];
@@ -94,30 +99,6 @@ impl Traffic {
             Arc::new(kwh.with_precision_and_scale(12, 3).unwrap()),
         ];
         RecordBatch::try_new(table().arrow_schema(), columns).unwrap()
-    }
-}
-
-pub fn table() -> TableSpec {
-    let columns = [
-        ("meter_id", ColumnType::BigInt),
-        ("district", ColumnType::Text),
-        ("feeder", ColumnType::Int),
-        ("tariff", ColumnType::Text),
-        ("ts", ColumnType::Timestamp),
-        ("kwh", ColumnType::Decimal { precision: 12, scale: 3 }),
-    ];
-    let column =
-        |(name, column_type): (&str, _)| Column { name: name.into(), column_type, nullable: true };
-    TableSpec {
-        name: "readings".into(),
-        columns: columns.map(column).into(),
-        time_column: Some(4),
-        cluster_by: Some(1),
-        retention: None,
-        placement: Placement::Packed,
-        primary_key: None,
-        expiry: Default::default(),
-        declared: Default::default(),
     }
 }
 

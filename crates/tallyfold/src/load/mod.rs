@@ -28,6 +28,7 @@ mod ready;
 mod recognition;
 mod repeated_hour;
 mod repeated_keys;
+mod requests;
 mod reread;
 mod send;
 mod stub;

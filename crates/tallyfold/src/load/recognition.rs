@@ -19,7 +19,7 @@ use super::{
     input::{self, FirstRow, Input},
     piece::Piece,
     ready::Ready,
-    send::Mark,
+    requests::Mark,
     stub::may_be_cut_from,
 };
 

@@ -4,22 +4,20 @@ use std::{
     cell::{Cell, OnceCell, RefCell},
     mem::replace,
     pin::pin,
-    time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use arrow::array::RecordBatch;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, future::ready, stream};
 use indicatif::ProgressBar;
-use tallyfold_client::{Client, Format, Receipt, Tried, arrow_stream};
+use tallyfold_client::Receipt;
 use tallyfold_model::{Alteration, BatchId, Code, Reason, RetentionWatermark, Table, TimeSpan};
 use tokio::{sync::oneshot, task::spawn_blocking};
 
 use super::{
     Loader, MOST_JOBS,
-    cutter::{Cutter, widest_alike},
+    cutter::Cutter,
     half_line::{Half, Moved},
-    identity::{LISTING_TIMEOUT, Record, Saved, Source, Span, changed, in_doubt},
+    identity::{Record, Source, Span, changed, in_doubt},
     key_order::{InFlight, Keys, key_columns},
     piece::{Batch, Rows},
     ready::{Ready, Standing},
@@ -30,16 +28,6 @@ use crate::{
     connect::{is_refusal, is_refusal_for},
     shell::show::count,
 };
-
-const BATCH_TIMEOUT: Duration = Duration::from_secs(40);
-
-/// What has become of a batch without rows.
-#[derive(PartialEq)]
-pub enum Mark {
-    Saved,
-    /// It was given up, and a removal has kept its identity taken. That marks the place just as well.
-    StaysTaken,
-}
 
 pub struct Load<'a> {
     loader: &'a Loader,
@@ -352,7 +340,7 @@ impl<'a> Load<'a> {
                 }
                 // Half a line may lack its time, and must not outlive the whole one.
                 if let Some(half) = &replaced {
-                    self.retract(half).await?;
+                    self.loader.retract(half).await?;
                 }
                 self.tally(&self.expired_rows, count);
             }
@@ -416,7 +404,7 @@ impl<'a> Load<'a> {
     ) -> Result<bool> {
         match self.loader.follow_half(half, Some(snapshot - 1)).await? {
             Moved::OutOfReach => return Ok(false),
-            Moved::Deleted => self.retract(line).await?,
+            Moved::Deleted => self.loader.retract(line).await?,
             Moved::Updated(row) => {
                 let again = half.origin_of_its_rows().identity(BatchId::LOADER, snapshot);
                 self.loader.put(&again, Some(line), &row, true).await?.outcome?;
@@ -457,18 +445,6 @@ impl<'a> Load<'a> {
         Ok(())
     }
 
-    async fn retract(&self, BatchId { producer, seq }: &BatchId) -> Result<()> {
-        let Loader { table, gateways, .. } = self.loader;
-        let attempt = |client: &Client| {
-            let client = client.with_timeout(BATCH_TIMEOUT);
-            async move { client.retract(&table.spec.name, producer, *seq).await }
-        };
-        match gateways.request(attempt).await.outcome {
-            Err(failure) if is_refusal(&failure, Code::Expired) => Ok(()),
-            outcome => Ok(outcome.map(drop)?),
-        }
-    }
-
     fn tally(&self, tally: &Cell<u64>, rows: u64) {
         tally.update(|before| before + rows);
         self.progress.set_message(self.summary());
@@ -504,68 +480,4 @@ impl<'a> Load<'a> {
 
 fn changed_in(place: &str) -> anyhow::Error {
     changed(&format!("something in {place} has changed"))
-}
-
-impl Loader {
-    pub(super) async fn list(&self) -> Result<Saved> {
-        let Self { table, gateways, .. } = self;
-        let attempt = |client: &Client| {
-            let client = client.with_timeout(LISTING_TIMEOUT);
-            async move { client.identities(&table.spec.name).await }
-        };
-        Saved::of(gateways.request(attempt).await.outcome?)
-    }
-
-    /// Saves a batch without rows.
-    pub(super) async fn mark(&self, batch: &BatchId) -> Result<Mark> {
-        let no_rows = RecordBatch::new_empty(self.table.spec.arrow_schema());
-        let is_lost = self.given_up.as_ref().is_some_and(|it| it.has(batch));
-        match self.put(batch, None, &no_rows, false).await?.outcome {
-            Err(failure) if is_lost && is_refusal(&failure, Code::Conflict) => Ok(Mark::StaysTaken),
-            outcome => Ok(outcome.map(|_| Mark::Saved)?),
-        }
-    }
-
-    /// The `given` columns of some rows, or else all that had not been dropped when they were read.
-    fn without_dropped(&self, rows: &RecordBatch, given: Option<&[usize]>) -> Result<RecordBatch> {
-        let stored = &self.table.stored.spec;
-        let is_shown = |&at: &usize| {
-            !stored.rules(at).is_dropped
-                || *rows.schema_ref().field(at).name() != stored.columns[at].name
-        };
-        let shown = Vec::from_iter((0..rows.num_columns()).filter(is_shown));
-        Ok(rows.project(given.unwrap_or(&shown))?)
-    }
-
-    /// Rows that have the table's defaults filled in are saved only while it has those.
-    async fn put(
-        &self,
-        batch: &BatchId,
-        replaced: Option<&BatchId>,
-        rows: &RecordBatch,
-        has_defaults: bool,
-    ) -> Result<Tried<tallyfold_client::Saved>> {
-        let Self { table, gateways, .. } = self;
-        let name = &table.spec.name;
-        let BatchId { producer, seq } = batch;
-        let body = &arrow_stream(rows)?;
-        let version = &table.condition(widest_alike(table.spec.columns.len()), has_defaults);
-        let attempt = |client: &Client| {
-            let client = client.with_timeout(BATCH_TIMEOUT).for_version(version);
-            async move {
-                match replaced {
-                    Some(old) => {
-                        let old = (old.producer.as_str(), old.seq);
-                        client
-                            .replace_other(name, (producer, *seq), old, Format::Arrow, body.clone())
-                            .await
-                    }
-                    None => {
-                        client.put_for_hint(name, producer, *seq, Format::Arrow, body.clone()).await
-                    }
-                }
-            }
-        };
-        Ok(gateways.save(name, producer, attempt).await)
-    }
 }
