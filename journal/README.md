@@ -152,7 +152,7 @@ Entries name releases by commit, and the [changelog](../CHANGELOG.md) has their 
 | [statement-context](statement-context.md) | A statement's inner requests share one record of reads, and one deadline. | Yes |
 | [lifetime-of-updated-rows](lifetime-of-updated-rows.md) | An updated row expires when its first batch would have. | Yes |
 | [retracting-updated-batches](retracting-updated-batches.md) | Updated rows get a new batch whose identity names the old one. | Yes |
-| [rewriting-batch-by-batch](rewriting-batch-by-batch.md) | A rewriting `ALTER TABLE` gives each batch a successor. | No, but its batches are still read |
+| [rewriting-batch-by-batch](rewriting-batch-by-batch.md) | A rewriting `ALTER TABLE` gives each batch a successor. | Only until an upgrade from 0.5 is finalized |
 | [shared-batches](shared-batches.md) | Beyond 16,384 old batches, each updated row records its origin. The marks of `load` stay batches. | Yes |
 | [fills-on-reading](fills-on-reading.md) | Older rows get a default or a new type when they are read, and a hidden column tells them. | Yes |
 

@@ -55,4 +55,4 @@ A table without fills is planned and stored as before.
 
 - A filter on a filled column is not decided by zone maps or the key index, and its distinct count uses no key dictionary. Nothing retires a fill once its last older row has gone.
 - A give-up can bring back a superseded row on which a fill fails. Queries of that column then fail until a batch supersedes the row, or its key is deleted.
-- Tables that version 11 has rewritten keep their successors, whose identities are in sealed manifests, digests of epochs and backups. So the code that reads them stays, and the stories make them with `version_11::rewrite`.
+- Tables that version 11 has rewritten keep their successors, whose identities are in sealed manifests, digests of epochs and backups. So the code that reads them stays. The code that writes them was deleted too soon, and [came back](bugs/lineage/alter-waits-for-finalize.md) for upgrades.

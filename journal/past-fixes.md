@@ -3,6 +3,16 @@
 The [changelog](../CHANGELOG.md) has what is new, what breaks and how to upgrade. These are the rest of each release's notes, as they were written. [bugs/](bugs) has each cause and test.
 A change that is marked † took effect once that release was finalized.
 
+## 0.6
+
+- A query's portal may be executed again after its last row.
+- In a catalog query, a slice of `indkey` counts from 1, and a renamed `indkey` from 0.
+- A given-up batch's 409 names rows that an `UPDATE` had moved, and its retraction takes them, also after a restore. A restored table gives it no other values.
+- `load` knows a file whose lone first line has expired or been given up, goes on past given-up marks, and brings no expired row back after a table has grown beyond 16 columns.
+- A restarting worker no longer keeps the rows of a table with a lasting view from expiring.
+- The `backup` of 0.4 is also refused if no table has a batch.
+- The identity of a restored batch that had lost rows is free once that has expired.
+
 ## 0.5
 
 - **Wrong answers.** A look back at a deleted meter could lack its rows just as their erasure began. A cached window dropped the readings of a meter that had moved. A materialized view with a join followed its reader's time zone. Two `WITH RECURSIVE` subqueries could give one value, `RETURNING *` repeated shared columns, and `has_table_privilege` ignored the table. A large join saw its transaction's deleted rows, and `SERIALIZABLE` forgot some reads. Chosen values could bias `approx_count_distinct` in a view with a retention; only new views† have a secret hash. A session's partial answer could lack rows that an `UPDATE` had moved. The text of a rounded mean has its trailing zeros. A majority of voters on empty folders went on in silence, and now waits for `accept-loss`.

@@ -30,7 +30,7 @@ One node, the tests' build, 16,400 batches of two rows, and one run: an `UPDATE`
 ## What is left
 
 - Such a retraction counts among the 1,024 deletions that may await erasure, and is refused as overloaded beyond them. Its predicate covers all times, and so does the gap that its erasure leaves.
-- A given-up batch has no record to carry the predicate. If it may have rows in shared batches, its retraction is still a 409.
+- A given-up batch has no record to carry the predicate. If it may have rows in shared batches, its retraction is [still a 409](bugs/known/given-up-batch-stays-in-shared-ones.md).
 - Rows are still traced by their hashes, with one more scan. A row that over 131,072 batches of one shard have, equal in every column, is a 413.
 
 ## The marks of `load`
