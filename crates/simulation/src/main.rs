@@ -15,6 +15,7 @@
 //! - [`tailing`] adds, from seed 5,000,000 on, offsets, `TRUNCATE` and streamed rows to any of those
 //!   troubles, or to wrong [`clocks`].
 //! - [`forgetting`] is the trouble from seed 6,000,000 on: most voters go back to older disks at once.
+//!   From seed 7,000,000 on they do so twice, while clocks jump and workers join.
 //! - [`stalls`] is the trouble from seed 8,000,000 on: the syncs of some files are far slower than others.
 //! - [`keyed`] adds, from seed 9,000,000 on, a keyed table to most of these troubles.
 //! - [`regions`] is the trouble from seed 20,000,000 on: one of two regions is lost, and both grow.
