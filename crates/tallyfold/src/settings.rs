@@ -109,8 +109,12 @@ pub struct Settings {
     pub advertise_http: Option<String>,
     pub pg: Option<String>,
     pub seeds: Vec<String>,
+    /// Lets a node keep its id at a new address. It is off, since a copy of a folder could then take the node's
+    /// place. Turn it on for the one start after a move. See journal/bugs/saving/copy-takes-over.md.
     pub has_moved: bool,
     pub certs: Option<PathBuf>,
+    /// Spares a cluster its certificates. It is off, since whoever reaches the node may then do anything. Turn
+    /// it on only in a private network, as for a benchmark. See journal/security.md.
     pub insecure: bool,
     /// Threads for sockets and protocols.
     pub threads: usize,
@@ -137,6 +141,8 @@ pub struct Settings {
     /// How long a table that is dropped through this gateway can be brought back by `UNDROP TABLE`.
     pub undrop_grace_ms: u64,
     /// How long the node goes on serving after SIGTERM while `/readyz` fails, for a load balancer to notice.
+    /// That spares clients a refused connection. It is 0, since it delays every stop and helps only behind a
+    /// balancer; there, set it to the time that one takes to notice. See journal/rolling-upgrades.md.
     pub drain_ms: u64,
     /// The most partials that this node merges for one query.
     pub fan_in: usize,

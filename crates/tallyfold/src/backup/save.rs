@@ -42,7 +42,8 @@ pub struct Args {
     #[arg(long, overrides_with = "trust_etags")]
     read_all: bool,
     /// Keep a file unread if its ETag, or in a folder its size and time, is unchanged, though it may have decayed
-    // This spares the download of the whole backup, and suits a store that scrubs itself. See journal/buckets.md.
+    // This spares the download of the whole backup. It is off since a damaged file would then be kept. Turn it on
+    // for frequent backups, or for a store that scrubs itself. See journal/buckets.md.
     #[arg(long)]
     trust_etags: bool,
     /// Give a keyed table's current rows files of their own, which other programs can read
