@@ -53,7 +53,11 @@ If the readings are the right side, as for the last reading before a switch, the
 | **Join in the node, after the pass's functions** | The windowed rows are sorted once more. The gateway does the same for strays, and fetches their share of a large side. |
 
 A filter on a rank keeps its own plan, in which partitions send only their first rows, and the gateway joins those.
-The groups of such a join do not spill: unless they include the window's keys, they must fit a worker's memory.
+Groups that span the window's partitions are kept in one table. If that does not fit, the join runs again, its pairs are sorted by the groups' keys, and they are grouped range by range.
+To send a full table's states early would be cheaper, but replicas must give the same sequence of rows.
+
+A check once had a 413 from such a join with 256 MiB and 2.3 million periods, and kept no script. With that memory, few groups were answered for 2.3, 3.4 and 4.8 million periods, also after an update, an overlap and new strays. The last size takes passes, and 16 to 76 s on a busy machine.
+Only a million spanning groups gave a 413, so those are what was mended.
 
 ## Measured
 
@@ -74,6 +78,15 @@ These are single runs of a build for tests, on a machine with three times more w
 | the periods, with one overlap | 1.3 | 368 | 0.6 | 195 |
 
 The last four found their shares at once. A first fetch costs about as much with three matches as with the periods' one. It is 50 times that of one charge, whose side is so regular that it packs to almost nothing.
+
+That ratio is the generator's: its dates follow from the meter's number. With dates that are drawn from ten years, a first fetch meets the mark of three times a plain join's bytes for each match. These are 500,000 meters and 512 MiB.
+
+| dates | one charge, bytes | three charges | for each match |
+| --- | --- | --- | --- |
+| from the meter's number | 1,691 | 168,475 | 33 times |
+| drawn | 452,075 | 1,651,462 | 1.2 times |
+
+So the miss is 0.1 B for each row of the side, where a drawn date has 1.5 B of entropy. No coding was built for it.
 
 The price among 81,700 quarter hours, in three runs each:
 

@@ -39,6 +39,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("three_charges_are_fetched_in_passes", || in_force::charges_in_passes().boxed_local()),
     ("the_nearest_of_many_periods_is_found_on_the_workers", || in_force::nearest().boxed_local()),
     ("steps_of_strays_and_others_meet_their_charges", || in_force::steps().boxed_local()),
+    ("steps_may_have_more_groups_than_fit", || in_force::steps_in_many_groups().boxed_local()),
     ("few_visits_are_sent_only_their_nearest_readings", || in_force::visits().boxed_local()),
     ("a_long_joined_text_is_computed_with", || a_long_text().boxed_local()),
 ];

@@ -123,6 +123,26 @@ pub async fn steps() -> Result<()> {
     utility.expect(&sql, (1..).zip(due).map(|(charge, count)| [charge, count, count])).await
 }
 
+pub async fn steps_in_many_groups() -> Result<()> {
+    const SCARCE: Setup = Setup {
+        tune: |it| {
+            (STORED.tune)(it);
+            it.query.groups_budget_bytes = 2 << 20;
+            it.query.slice_bytes = 64 << 10;
+        },
+        ..STORED
+    };
+    let utility = with_links(&SCARCE).await?;
+    let sql = format!(
+        "SELECT count(*), sum(steps) FROM (SELECT r.meter + 0, r.ts, charge, count(step) AS steps, min(step), avg(wh) \
+         FROM (SELECT *, wh - lag(wh) OVER (PARTITION BY meter ORDER BY ts) AS step FROM readings) r \
+         JOIN links l ON {IN_FORCE} GROUP BY 1, 2, 3) AS groups"
+    );
+    let (rows, _) = utility.ask(&sql).await?;
+    ensure!(rows == texts([[3 * HOURS * METERS, 3 * (HOURS - 1) * METERS]]), "{rows:?}");
+    Ok(())
+}
+
 pub async fn visits() -> Result<()> {
     let utility = Utility::start(&STORED).await?;
     let visits = "SELECT n * 100::bigint AS meter, TIMESTAMP '2026-12-31 02:30' AS day FROM generate_series(0, 39) n";
