@@ -326,8 +326,6 @@ pub mod stream {
     pub const LOOK_AHEAD_FROM_BYTES: usize = 4 << 20;
     /// After a range that gave few rows, the next covers at most so many times more of the table.
     pub const MOST_RANGE_GROWTH: f64 = 16.0;
-    /// So many rows take far longer to send than a range without any takes to open.
-    pub const ROWS_A_LEAP: u64 = 100_000;
     /// A page that takes this long lies on a disk that has hung, or its request was lost.
     pub const LONGEST_FETCH: Duration = Duration::from_secs(10);
     /// Even the smallest node decodes a page of this size, since it may have confirmed a row of 64 MiB.

@@ -133,10 +133,7 @@ async fn open_sources(
         stats: run.stats.clone(),
     });
     run.check_readable(plan)?;
-    let shards = BTreeMap::from_iter(scope.asked.iter().map(|it| (it.partition, it)));
-    let sources = shares.into_iter().map(|(piece, share)| {
-        Source::new(&terms, piece, share, shards.get(&piece.partition).copied())
-    });
+    let sources = shares.into_iter().map(|(piece, share)| Source::new(&terms, piece, share));
     let mut sources = sources.collect::<Result<Vec<_>>>()?;
     loop {
         let outcomes = join_all(sources.iter_mut().map(Source::fetch_first_page)).await;

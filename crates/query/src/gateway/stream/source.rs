@@ -4,7 +4,7 @@
 //! range is opened on another, at the number of rows that have arrived. Rows that need an order or a
 //! window are one range. Others are cut into ranges that are quick to sort and fit in memory.
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
 use arrow::array::RecordBatch;
 use futures::{
@@ -13,7 +13,6 @@ use futures::{
 };
 use parking_lot::Mutex;
 use tallyfold_codec::Reader;
-use tallyfold_ledger::ShardStatus;
 use tallyfold_model::{Code, Error, NodeId, PartitionId, Result, Shard, Snapshot, Span};
 use tallyfold_sql::batch_bytes;
 use tokio::time::{Instant, sleep, timeout};
@@ -27,7 +26,6 @@ use crate::{
     memory::Grant,
     messages::{Consumer, NextRows, OpenRows, Piece, Probe, RowPage, Share, Task},
     plan::Plan,
-    region::window,
     sort::{Page, RowFormat},
     stream::{Pages, StreamPlan},
     tuning::{
@@ -35,7 +33,7 @@ use crate::{
         sort::{LARGE_ROW_BYTES, NARROW_ROW_BYTES},
         stream::{
             FIRST_RANGE_ROW_BYTES, LARGEST_STORED_BYTES, LONGEST_FETCH, LOOK_AHEAD_FROM_BYTES,
-            MOST_RANGE_GROWTH, ROWS_A_LEAP,
+            MOST_RANGE_GROWTH,
         },
     },
 };
@@ -65,8 +63,6 @@ pub struct Source {
     piece: Piece,
     share: Share,
     range: SnapshotRange,
-    /// No range that follows one with few rows is cut to hold more of the table.
-    longest_leap_rows: u64,
     /// That of its terms, as [renewed](Shared::renew_terms) since.
     task: Task,
     /// The last of the partition's ranges that has arrived whole.
@@ -116,15 +112,8 @@ struct RemoteCursor {
 }
 
 impl Source {
-    pub fn new(
-        terms: &Arc<Terms>,
-        piece: &Piece,
-        share: Share,
-        shard: Option<&ShardStatus>,
-    ) -> Result<Self> {
+    pub fn new(terms: &Arc<Terms>, piece: &Piece, share: Share) -> Result<Self> {
         let table_rows = terms.gateway.tree.config.slice_bytes / FIRST_RANGE_ROW_BYTES;
-        let longest_leap_rows = shard.and_then(|it| longest_leap_rows(&terms.plan, it));
-        let longest_leap_rows = longest_leap_rows.unwrap_or(u64::MAX).max(table_rows as u64);
         let table_rows = table_rows.min(terms.most_rows);
         let after = terms.saved_after.min(piece.span.through);
         Ok(Self {
@@ -132,7 +121,6 @@ impl Source {
             piece: piece.clone(),
             share,
             range: SnapshotRange::after(after, table_rows as u64, terms, piece)?,
-            longest_leap_rows,
             task: terms.task.clone(),
             last_received: Arc::default(),
             cursor: None,
@@ -157,29 +145,23 @@ impl Source {
         Ok(())
     }
 
-    /// Its rows. So many of its ranges may be under way at once, and their pages then come as they are ready.
+    /// Its rows in their order. So many of its ranges may be under way at once.
     pub fn into_arrivals(self, ranges_at_once: usize) -> Arrivals {
         let later = self.like();
-        let start = (stream::select_all([self.into_stream(|rows| rows)]), later);
-        let pages = stream::try_unfold(start, move |(mut under_way, mut later)| async move {
-            loop {
-                let last = *later.last_received.lock();
-                let is_long = last.is_some_and(|it| it.had_many_narrow_rows());
-                while let Some(last) = last
-                    && under_way.len() < if is_long { ranges_at_once } else { 1 }
-                    && later.range.span.through < later.piece.span.through
-                {
-                    later.range = later.next_range(&last).await?;
-                    under_way.push(later.like().into_stream(|rows| rows));
-                }
-                if under_way.is_empty() {
-                    return Ok::<_, Error>(None);
-                } else if let Some(page) = under_way.try_next().await? {
-                    return Ok(Some((page, (under_way, later))));
-                }
+        let start = (VecDeque::from([self.into_stream(|rows| rows)]), later);
+        let ranges = stream::try_unfold(start, move |(mut under_way, mut later)| async move {
+            let last = *later.last_received.lock();
+            let is_long = last.is_some_and(|it| it.had_many_narrow_rows());
+            while let Some(last) = last
+                && under_way.len() < if is_long { ranges_at_once } else { 1 }
+                && later.range.span.through < later.piece.span.through
+            {
+                later.range = later.next_range(&last).await?;
+                under_way.push_back(later.like().into_stream(|rows| rows));
             }
+            Ok::<_, Error>(under_way.pop_front().map(|range| (range, (under_way, later))))
         });
-        pages.boxed()
+        ranges.try_flatten().boxed()
     }
 
     /// A source of the same range, which has no cursor yet.
@@ -371,8 +353,7 @@ impl Source {
     async fn next_range(&mut self, last: &SnapshotRange) -> Result<SnapshotRange> {
         let wanted_bytes = self.terms.gateway.tree.config.slice_bytes as f64;
         let growth = (wanted_bytes / last.received_bytes as f64).min(MOST_RANGE_GROWTH);
-        let most_rows = if growth < MOST_RANGE_GROWTH { u64::MAX } else { self.longest_leap_rows };
-        let table_rows = most_rows.min((last.table_rows as f64 * growth) as u64);
+        let table_rows = (last.table_rows as f64 * growth) as u64;
         loop {
             match SnapshotRange::after(
                 self.range.span.through,
@@ -385,14 +366,6 @@ impl Source {
             }
         }
     }
-}
-
-/// The rows of a window of time lie together, after many ranges without any. A range that has grown over those would
-/// take them all at once, and sort them on disk. So if the filter is only a window, leaps are as short as its rows pay for.
-fn longest_leap_rows(plan: &Plan, shard: &ShardStatus) -> Option<u64> {
-    let (times, others) = window(&plan.fragment.filter, plan.table.spec.time_column_name()?);
-    let leaps = shard.rows_during(times.filter(|_| others.is_empty())?) as u64 / ROWS_A_LEAP;
-    shard.rows.checked_div(leaps)
 }
 
 impl SnapshotRange {
