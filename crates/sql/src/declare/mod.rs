@@ -1,5 +1,6 @@
 //! Statements that change the catalog: which module plans each.
 
+mod column_types;
 pub(crate) mod columns;
 mod notes;
 pub(crate) mod rules;
