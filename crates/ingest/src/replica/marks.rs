@@ -66,8 +66,11 @@ impl Request for ReadMarks {
 
 impl Replica {
     pub(super) fn serve_marks(self: &Arc<Self>) {
-        self.net.serve_with(self.store.clone(), |store, _, AskResolved(shard)| {
-            std::future::ready(Ok(store.resolved(shard)))
+        self.net.serve_with(self.clone(), |replica, _, AskResolved(shard)| {
+            // A worker that has just started takes its tables for unkeyed, and so all their rows for resolved.
+            let is_known = replica.follower.catalog().tables.contains_key(&shard.table);
+            let resolved = is_known.then(|| replica.store.resolved(shard));
+            std::future::ready(Ok(resolved.unwrap_or(Snapshot::EMPTY)))
         });
         self.net.serve_with(self.clone(), |replica, _, OfferMarks(shard)| async move {
             // A holder that has been cut off may have followed snapshots that the ledger has given out again.

@@ -8,11 +8,12 @@
 use std::{
     collections::BTreeSet,
     sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
 };
 
 use bytes::Bytes;
 use tallyfold_model::{Error, Result, Snapshot, Span};
-use tokio::sync::OwnedMutexGuard;
+use tokio::{sync::OwnedMutexGuard, time::sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
@@ -25,6 +26,7 @@ use crate::{
 const ROWS_ONE_IN: u64 = 32;
 /// It must also spare this part of a block's rows.
 const BLOCK_ONE_IN: u64 = 8;
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// See [`crate::Store::would_spare_much`].
 pub fn would_spare_much(folder: &Folder, through: Snapshot) -> bool {
@@ -49,7 +51,17 @@ pub fn has_fallen_behind(folder: &Folder) -> bool {
 
 /// See [`crate::Store::offer_marks`].
 pub async fn offer(folder: Arc<Folder>) -> Result<Bytes> {
-    let turn = folder.superseded.turn.clone().lock_owned().await;
+    // This replica may be waiting for the asker's list in turn.
+    let is_taking_one = async {
+        while !folder.superseded.is_incoming.load(Relaxed) {
+            sleep(LOOK_EVERY).await;
+        }
+    };
+    let turn = tokio::select! {
+        biased;
+        turn = folder.superseded.turn.clone().lock_owned() => turn,
+        () = is_taking_one => return Err(Error::unavailable("it is taking a list itself")),
+    };
     let progress = {
         let state = folder.shard_state.lock();
         let progress = folder.resolved(&state).filter(|_| state.is_fed && !turn.is_amid_step);

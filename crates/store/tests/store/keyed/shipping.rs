@@ -1,5 +1,7 @@
 //! A list that was shipped is as good as one that was worked out, and one that may not be is refused.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use tallyfold_host::MemoryMachine;
 use tallyfold_model::*;
@@ -51,6 +53,16 @@ async fn a_new_replica_answers_by_a_shipped_list_without_resolving_and_after_a_r
     newcomer.restart(newcomer.machine.power_loss()).await;
     newcomer.feed(&model);
     newcomer.check(&model, Span::through(model.newest)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicas_that_want_each_others_lists_do_not_wait_for_each_other() {
+    let (_, holder, _) = holder_and_newcomer().await;
+    let incoming = holder.store.receive_marks(SHARD).await.unwrap();
+    let offer = tokio::time::timeout(Duration::from_secs(1), holder.store.offer_marks(SHARD));
+    assert_eq!(offer.await.unwrap().unwrap_err().code, Code::Unavailable);
+    drop(incoming);
+    holder.store.offer_marks(SHARD).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
