@@ -42,3 +42,19 @@ impl Effort {
         self.slow_reads += u64::from(now - asked > SLOW_READ);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_steps_for_a_few_rows_do_not_make_bulk_rows_seem_dear() {
+        let mut effort = Effort::default();
+        for rows in [200, 0, 12_000, 200] {
+            let began = Instant::now();
+            tokio::time::sleep(SLOW_READ).await;
+            effort.note_step(rows, began);
+        }
+        assert_eq!((effort.rows, effort.bulk_rows, effort.resolving), (12_400, 12_000, SLOW_READ));
+    }
+}

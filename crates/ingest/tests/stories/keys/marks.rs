@@ -1,5 +1,6 @@
 //! A new replica takes a peer's list of superseded rows, and large batches take turns beside readers.
 
+use futures::future::join;
 use tallyfold_mutate::for_cases;
 use tallyfold_store::{Scan, ShardReader};
 use tokio::{runtime::Builder, time::Instant};
@@ -112,15 +113,21 @@ async fn large_batches_take_turns_while_one_replica_has_readers_and_small_ones_p
 async fn large_batches_get_their_turns_while_small_ones_keep_a_slow_resolver_busy() {
     let story = &Story::of(Cluster::of(3).await, spec(&[0, 1])).await;
     story.save(0, id("a", 0), &readings(0..METERS, 0)).await.unwrap();
-    story.cluster.machine(5).slow_disk(Duration::from_millis(40));
+    story.cluster.machine(5).slow_disk(Duration::from_millis(610));
     let live = async {
         for seq in 1.. {
             story.save(0, id("a", seq as u64), &readings(0..METERS, -seq)).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let lookups = async {
+        loop {
             story.reader(5).await.note_answered();
+            seconds(1).await;
         }
     };
     let bulk = async {
-        seconds(2).await;
+        seconds(5).await;
         let began = Instant::now();
         for seq in 1..=10 {
             let rows = Vec::from_iter((0..240).flat_map(|it| readings(0..METERS, 240 * seq + it)));
@@ -128,6 +135,6 @@ async fn large_batches_get_their_turns_while_small_ones_keep_a_slow_resolver_bus
         }
         began.elapsed()
     };
-    let took = tokio::select! { () = live => unreachable!(), took = bulk => took };
-    assert!(took < Duration::from_secs(15), "{took:?}");
+    let took = tokio::select! { _ = join(live, lookups) => unreachable!(), took = bulk => took };
+    assert!(took < Duration::from_secs(25), "{took:?}");
 }
