@@ -3,7 +3,7 @@
 //! A series usually reports in every tick from its first to its last, but for a few. Then only that
 //! *band* and its gaps are stored. Otherwise the tick of each row is listed, as a step from the last.
 
-use std::{borrow::Cow, hint::select_unpredictable, ops::Range};
+use std::{borrow::Cow, collections::BTreeSet, hint::select_unpredictable, ops::Range};
 
 use tallyfold_model::Result;
 
@@ -14,7 +14,7 @@ const LISTED: u8 = 1;
 /// The same, with each series' first tick apart. In a topic that may be any, and the steps are alike.
 const FIRSTS_AND_STEPS: u8 = 2;
 /// Fewer series than this do not pay for a column of their own.
-const FEWEST_FIRSTS: usize = 4096;
+pub const FEWEST_FIRSTS: usize = 4096;
 
 /// `ticks` has the tick of each row, and `starts` the first row of each series and then the end.
 pub fn write(ticks: &[u32], starts: &[u32]) -> Writer {
@@ -59,6 +59,7 @@ fn write_bands<'a>(runs: impl Iterator<Item = &'a [u32]>, most_gaps: usize) -> O
     Some(out)
 }
 
+#[derive(Clone)]
 pub enum Presence {
     Bands {
         firsts: Vec<u32>,
@@ -84,6 +85,39 @@ impl Presence {
                 ticks,
             ),
         }
+    }
+
+    /// The ticks of only some series, if those of each row are listed. A topic's tile has a few rows of very many.
+    pub fn read_some(
+        part: &[u8],
+        starts: &[u32],
+        ticks: usize,
+        wanted: &[u32],
+    ) -> Result<Option<Self>> {
+        let mut input = Reader::new(part);
+        if input.u8()? != FIRSTS_AND_STEPS {
+            return Ok(None);
+        }
+        let with_rows =
+            |starts: &[u32]| starts.array_windows().filter(|[start, end]| start < end).count();
+        let (rows, all) = (starts[starts.len() - 1] as usize, with_rows(starts));
+        let (firsts, steps) = (input.lazy_ints(all)?, input.lazy_ints(rows - all)?);
+        let (mut listed, mut passed, mut rank) = (vec![0; rows], 0, 0);
+        for series in BTreeSet::from_iter(wanted.iter().map(|&it| it as usize)) {
+            rank += with_rows(&starts[passed..=series]) as u32;
+            passed = series;
+            let (start, end) = (starts[series], starts[series + 1]);
+            if start == end {
+                continue;
+            }
+            let places = Vec::from_iter(start - rank..end - rank - 1);
+            let first = firsts.codes(Some(&[rank]), ticks);
+            let (first, later) = first.zip(steps.codes(Some(&places), ticks)).ok_or_else(misfit)?;
+            let own = &mut listed[start as usize..end as usize];
+            own.copy_from_slice(&[first, later].concat());
+            add_up(own, ticks)?;
+        }
+        Ok(Some(Self::Listed(listed)))
     }
 
     fn read_bands(input: &mut Reader, starts: &[u32], ticks: usize) -> Result<Self> {
@@ -114,14 +148,7 @@ impl Presence {
 
     fn of_steps(mut listed: Vec<u32>, starts: &[u32], ticks: usize) -> Result<Self> {
         for &[start, end] in starts.array_windows() {
-            let mut tick = 0u32;
-            for step in &mut listed[start as usize..end as usize] {
-                tick = tick.saturating_add(*step);
-                *step = tick;
-            }
-            if tick as usize >= ticks {
-                return Err(misfit());
-            }
+            add_up(&mut listed[start as usize..end as usize], ticks)?;
         }
         Ok(Self::Listed(listed))
     }
@@ -184,6 +211,17 @@ impl Presence {
             }
         }
     }
+}
+
+/// Turns the steps of one series into its ticks.
+#[inline]
+fn add_up(steps: &mut [u32], ticks: usize) -> Result<()> {
+    let mut tick = 0u32;
+    for step in steps {
+        tick = tick.saturating_add(*step);
+        *step = tick;
+    }
+    if (tick as usize) < ticks { Ok(()) } else { Err(misfit()) }
 }
 
 /// The steps of all rows, from those of the series' first rows and those of the others.

@@ -1,10 +1,11 @@
 //! Reads the parts of a block as they are needed. Only bytes that pass their checksum are decoded.
 
 use std::{
+    borrow::Cow,
     ops::Range,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
 };
 
@@ -17,7 +18,7 @@ use super::{
     Axis, Level, SHORT_TEXT_BYTES, SLICE_TEXT_BYTES, Total, Totals,
     head::{ColumnHead, Head, Part, TileHead},
     offsets,
-    presence::Presence,
+    presence::{FEWEST_FIRSTS, Presence},
     runs::PackedRuns,
     totals,
     write::{TILE_TEXT_BYTES, starts_of},
@@ -33,6 +34,10 @@ use crate::{
 const CONSTANT_COLUMN_BYTES: usize = 48;
 /// A block does not say how much its short texts have shrunk. It is seldom by more than this.
 const USUAL_TEXT_SHRINKAGE: usize = 16;
+
+/// The ticks of so few of a block's series are read by themselves. That is done once, since it takes half as long as
+/// to read all.
+const FEW_SERIES_ONE_IN: usize = 256;
 
 /// Where the body of a block is kept.
 pub trait Storage: Send + Sync {
@@ -273,6 +278,7 @@ pub(crate) struct TileReader {
     series_starts: OnceLock<Vec<u32>>,
     tick_lengths: OnceLock<Vec<u32>>,
     presence: OnceLock<Presence>,
+    has_read_some: AtomicBool,
     columns: Vec<TileColumn>,
     work: AtomicUsize,
 }
@@ -294,6 +300,7 @@ impl TileReader {
             series_starts: OnceLock::new(),
             tick_lengths: OnceLock::new(),
             presence: OnceLock::new(),
+            has_read_some: AtomicBool::new(false),
             columns: block.types.iter().map(|_| TileColumn::default()).collect(),
             work: AtomicUsize::new(0),
         }
@@ -349,6 +356,23 @@ impl TileReader {
             let part = self.block.read(&head.presence)?;
             Presence::read(&part, self.series_starts()?, head.batches.len())
         })
+    }
+
+    /// The same, but it may know nothing of other series than these.
+    pub fn presence_of(&self, series: &[u32]) -> Result<Cow<'_, Presence>> {
+        let (head, all) = (self.head(), self.block.head.series);
+        if all > FEWEST_FIRSTS
+            && series.len() * FEW_SERIES_ONE_IN < all
+            && head.batches.len() > 1
+            && self.presence.get().is_none()
+            && !self.has_read_some.swap(true, Relaxed)
+            && let part = self.block.read(&head.presence)?
+            && let Some(some) =
+                Presence::read_some(&part, self.series_starts()?, head.batches.len(), series)?
+        {
+            return Ok(Cow::Owned(some));
+        }
+        self.presence().map(Cow::Borrowed)
     }
 
     /// A column with one value for each thing of its level. It must not be packed by series.

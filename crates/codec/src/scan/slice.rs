@@ -298,7 +298,7 @@ impl Slice {
         if let Some(ticks) = self.ticks.get() {
             return Ok(ticks);
         }
-        let presence = self.tile().presence()?;
+        let presence = self.tile().presence_of(&self.runs().series)?;
         let starts = self.tile().series_starts()?;
         let mut ticks = Vec::with_capacity(self.rows);
         for (series, rows) in self.runs().iter() {

@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{AsArray, RecordBatch},
+    array::{ArrayRef, AsArray, BooleanArray, RecordBatch},
     datatypes::{Decimal128Type, Int64Type, TimestampMicrosecondType},
 };
-use tallyfold_codec::{BatchRows, Block, BlockReader, Expression, Layout, Level, Tile, digest};
+use tallyfold_codec::{
+    BatchRows, Block, BlockReader, Condition, Expression, Layout, Level, Tile, digest,
+};
 
 use crate::{
     rows::homes,
@@ -95,6 +97,41 @@ fn a_block_that_begins_with_one_meters_day_still_has_a_time_for_each_tick() {
     let batches = [Shape { meters: 1, ..day }, day].map(|shape| shape.batches().concat()).concat();
     for tile in tiles(&block_of(&batches), &batches[0]) {
         assert_eq!(tile.level(&Expression::column(TIME)), Level::Tick);
+    }
+}
+
+#[test]
+fn a_few_meters_of_a_topic_have_the_rows_that_a_scan_of_all_finds() {
+    let shape = Shape { order: Order::Random, clock_micros: 0, rounds: 24, ..TOPIC };
+    let batches = shape.batches().concat();
+    // Each tile then lacks most of the block's meters.
+    let layout = Layout { series_key: vec![0], time_column: Some(TIME), ..Layout::guessed(30_000) };
+    let block = Block::laid_out(&filled(&batches), &layout).unwrap();
+    let meters = batches[0].column(0).as_primitive::<Int64Type>().values();
+    let scan = |is_wanted: Option<&[bool]>, conditions: &[Condition]| {
+        let body = Arc::new(block.body.clone());
+        let reader = BlockReader::new(&block.head, body, batches[0].schema_ref(), &[]).unwrap();
+        let mut found = Vec::new();
+        for mut tile in Tile::all_of(&reader, is_wanted, conditions).unwrap() {
+            while !tile.is_finished() {
+                let slice = tile.next_slice(usize::MAX).unwrap();
+                let column = |at| slice.column(at, None).unwrap();
+                found.extend(triples([0, TIME, TIME + 1].map(column)));
+            }
+        }
+        found
+    };
+    let some_batches = Vec::from_iter((0..batches.len()).map(|at| at % 3 > 0));
+    for is_wanted in [None, Some(&some_batches[..])] {
+        let all = scan(is_wanted, &[]);
+        for few in [1, 7, 60].map(|count| meters[..count].to_vec()) {
+            let due = Vec::from_iter(all.iter().copied().filter(|it| few.contains(&it.0)));
+            let is_named = move |columns: Vec<ArrayRef>, _| {
+                let meters = columns[0].as_primitive::<Int64Type>();
+                Ok(Arc::new(BooleanArray::from_unary(meters, |it| few.contains(&it))) as ArrayRef)
+            };
+            assert_eq!(scan(is_wanted, &[Condition::new(Expression::new(vec![0], is_named))]), due);
+        }
     }
 }
 
