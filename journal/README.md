@@ -181,6 +181,7 @@ Entries name releases by commit, and the [changelog](../CHANGELOG.md) has their 
 | [streamed-rows](streamed-rows.md) | Rows are sorted by every column, so any replica can go on where another failed. | Yes |
 | [windows-on-all-cores](windows-on-all-cores.md) | Each core sorts its own rows, and windows run on ranges side by side. | Yes |
 | [series-order](series-order.md) | It read windows and exports in the order of series, without a sort. | Never released |
+| [analysts-classes](analysts-classes.md) | Each class of the analysts' queries against its mark, with its profile. | Yes |
 | [merged-runs](merged-runs.md) | Rows in runs of a series are merged and not sorted, and a second aggregate runs on the workers. | Yes |
 | [joins](joins.md) | The large table stays where it is, and the small side becomes lookups in its fragment. | Yes |
 | [partitioned-joins](partitioned-joins.md) | Each partition fetches its own share of a side that is too large for the gateway. | Yes |
