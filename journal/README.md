@@ -97,6 +97,7 @@ Entries name releases by commit, and the [changelog](../CHANGELOG.md) has their 
 | [parts-ahead](parts-ahead.md) | A batch is routed on arrival, and its small parts leave before its beat. Commits are compact, and new identities read no index. | Yes |
 | [flat-profile](flat-profile.md) | A first load models no copy that travels as a delta, and claims keys before the window. The steady state has no large step left. | Yes |
 | [idle-class](idle-class.md) | A scan's steps run in the scheduler's idle class, and are raised if they starve. | Yes |
+| [scans-at-the-peak](scans-at-the-peak.md) | A thread that waits for a scan's lock lends it its priority, and pages of marks have their own cache and are written between steps. | Yes |
 | [own-keys](own-keys.md) | A worker proves its keys by its rows, and hears of a hand-over before it can be refused. | Yes |
 | [superseded-rows](superseded-rows.md) | Each replica works out by itself which of a key's rows count, and scans mask the rest. | Yes |
 | [resolver-backlog](resolver-backlog.md) | The resolver divides its work by snapshots, and slows writers when it is behind. | Yes |
