@@ -187,7 +187,7 @@ impl Stepper {
                     usual.add(only, key.1, &rivals);
                     true
                 }
-                (_, Shortcut::Wholesale(wholesale)) => wholesale.takes(same, key.1, &rivals),
+                (_, Shortcut::Wholesale(wholesale)) => wholesale.takes(same, key.1),
                 _ => false,
             };
             contested.extend((!is_cleared).then_some(key));

@@ -11,7 +11,6 @@ use tallyfold_model::{Code, KeySet, Result, Snapshot, Span, TimeSpan, Watermarks
 
 use super::floors_without_removals;
 use crate::{
-    batch::Position,
     key::{Fingerprint, Key},
     resolver::{
         contested::Contested,
@@ -90,13 +89,11 @@ impl Wholesale {
         })
     }
 
-    /// Whether it takes a key, given the suspects that one part of the step has of it, and some other batches that may
-    /// have it. It must be asked about every key that would otherwise be contested.
-    pub fn takes(&mut self, same: &[Suspect], order: Order, rivals: &[Position]) -> bool {
+    /// Whether it takes a key, given the suspects that one part of the step has of it. It must be asked about
+    /// every key that would otherwise be contested. A row that has not come here had no rival, so its key has no old row.
+    pub fn takes(&mut self, same: &[Suspect], order: Order) -> bool {
         let Suspect { key, batch: (by, _), .. } = same[0];
-        let is_alone = same.len() == 1
-            && rivals.iter().all(|rival| rival.0 <= self.step.after)
-            && self.floors.of(by).0 <= key.time;
+        let is_alone = same.len() == 1 && self.floors.of(by).0 <= key.time;
         let snapshot = is_alone.then(|| u8::try_from(self.snapshots.number(by)).ok()).flatten();
         let Some(slot) = self.make_slot(key) else { return false };
         let snapshot = snapshot.filter(|_| *slot == Slot::Empty);

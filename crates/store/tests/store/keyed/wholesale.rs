@@ -81,7 +81,12 @@ async fn an_update_of_a_day_reads_neither_its_rows_twice_nor_the_updates_before_
         let mut costs = Vec::new();
         for _ in 0..6 {
             model.newest.0 += 1;
-            save(&mut model, &replica, day(0..5 * METERS)).await;
+            // Its batches share their cohorts and times, so the index takes each for a rival of the others.
+            let batches = if model.batches.is_empty() { 1 } else { 4 };
+            for nth in 0..batches {
+                let keys = day(0..5 * METERS).filter(|(meter, _)| meter % batches == nth);
+                save(&mut model, &replica, keys).await;
+            }
             let before = replica.machine.read_bytes();
             replica.feed(&model);
             replica.reader(&model, model.newest).await.unwrap();
