@@ -13,9 +13,6 @@ use crate::common_start;
 /// The number of a tuple that is not known.
 pub(crate) const UNKNOWN: u32 = u32::MAX;
 
-/// From so many tuples on, packing them anew is worth avoiding.
-const MANY_TUPLES: usize = 1 << 14;
-
 /// One field's value in each of some rows. If it is empty, all are 0.
 pub(crate) type Field = Vec<u64>;
 
@@ -221,18 +218,12 @@ impl Tuples {
         keys
     }
 
-    /// Packs all tuples anew if some field has outgrown its place. That happens at most once for each bit,
-    /// and far less often to many tuples, whose fields share out what is left of their word.
+    /// Packs all tuples anew if some field has outgrown its place. That happens at most once for each bit.
     fn make_room(&mut self, fields: &[Field]) {
         let needed = fields.iter().map(|field| u64::BITS - all_bits(field).leading_zeros());
-        let mut widths =
-            Vec::from_iter(needed.zip(&self.places).map(|(it, place)| it.max(place.bits)));
+        let widths = Vec::from_iter(needed.zip(&self.places).map(|(it, place)| it.max(place.bits)));
         if widths.iter().zip(&self.places).all(|(&bits, place)| bits == place.bits) {
             return;
-        }
-        if self.len() >= MANY_TUPLES {
-            let spare_bits = u64::BITS.saturating_sub(widths.iter().sum()) / widths.len() as u32;
-            widths.iter_mut().for_each(|bits| *bits += spare_bits);
         }
         let mut wider = Self::new(0);
         let mut used = 0;
