@@ -36,4 +36,4 @@ That third run was cut off after 215 s, and it is not known in which step. Loadi
 **By arithmetic,** the national fleet's index has 29 GB after 28 months, and its runs one. With the spare copy that is 59 GB of disk, and 58 more are reserved. A transfer needs as much again until it switches.
 At the measured 350 MiB a second, which had the page cache's help, it takes 80 s. A link of 1 Gbit/s, or the leader at 30 ms, makes that four minutes. It was sixteen. The whole index travels, however short the absence.
 
-**A replica with an empty disk does not yet catch up by files.** It knows of no active version, so it refuses to send `Borrow`, logs that the cluster must be finalized, and takes the leader's records. Only a `CatchUp` of version 12 leads to `Borrow` and `Read`, so they probably need no `SINCE` of their own. That change is untested, and was left out.
+**A replica with an empty disk** at first [took the records](bugs/ledger/empty-disk-takes-no-files.md), since it knew of no version that allows the files.

@@ -20,7 +20,7 @@ A connection moves when both its ends are known to be replicas, with its open ca
 
 The ticks had to move too. A flooded leader no longer hands over, so the other gateways' commits and reads must not wait in its flood. So did `Hello`: a leader that fails to answer it is taken to be out of a gateway's reach, which also ends in a hand-over.
 
-There are now two measures of lateness. The leader is judged by that of the thread for consensus, which a stopped or throttled process delays and a flood does not. Workers still choose their gateway by that of the threads for sockets, and `problems` names it.
+There are now two measures of lateness. The leader is judged by that of an idle thread, which a stopped or throttled process delays and a flood does not. At first it was the thread for consensus, which [leading makes late](bugs/ledger/each-leader-hands-over.md). Workers still choose their gateway by that of the threads for sockets, and `problems` names it.
 
 The hub of shared partials may be the leader. That no longer bears on elections, and a hub that moved with each election would have all its subscribers gather their partials anew.
 

@@ -102,6 +102,7 @@ Only 26 districts had no row there, since one meter that has moved is enough.
 
 With `REGIONS=1` it kills one region of three, and there all 251 dashboards that needed none of it waited for its return. They had lost the shared partial, so each was a scan, and the line of scans was full of the retries of those that waited.
 Now one waiting scan at a time tries a partition that is away. The others may therefore wait two seconds longer after its return.
+That was a wrong guess, and changed nothing there: the dashboards [took the region to be needed](bugs/keys/editor-makes-every-district-need-a-partition.md).
 
 ## Outages under the benchmark's load
 
@@ -114,4 +115,30 @@ Now one waiting scan at a time tries a partition that is away. The others may th
 | the leader's site killed | 0 | 710 | 4 |
 | all workers restarted | 3,041 | 16,428 | 24 |
 
-A second run, made to learn which requests wait, had no wrong answer and no failed request. It does not cancel the first. The longest waits were 348 ms, **3,913 ms**, 426 ms and 3,205 ms, in the table's order, and the limits held 4 s after the restart. Behind the frozen gateway only writes waited, for as long as it was frozen; no query took more than 405 ms. The cause is not traced.
+A second run, made to learn which requests wait, had no wrong answer and no failed request. It does not cancel the first. The longest waits were 348 ms, **3,913 ms**, 426 ms and 3,205 ms, in the table's order, and the limits held 4 s after the restart. Behind the frozen gateway only writes waited, for as long as it was frozen; no query took more than 405 ms. Those writes [had been sent to the frozen node](bugs/tests/outages-count-the-struck-node.md).
+
+One of three further kills of the leader held dashboards for 6 s. Its election took 20 ms. Folds were then slow on all workers, gateways gathered their partials anew, the leadership [went round](bugs/ledger/each-leader-hands-over.md), and commits went through two or three gateways each, since all took over 380 ms.
+So a worker now waits half as long again as its slowest answer of the last two seconds, up to 1.4 s, before it asks a second gateway. To go by the last answer alone still doubled 9 commits of 20 in its test, since the second gateway's answer comes quickly.
+`single-faults.py` held in one run with the first form of that, and `two-replicas-stop-saving.py` in one run before it.
+
+### What a restart costs
+
+At the full scale a killed site, and a restart of all workers, kept 32 cores busy for more than 30 s after the return. These profiles are of a twentieth at the same density: `bench --scale full --nodes 30 --collectors 1000 --variant corrected --phases outages`.
+Each is one run on six cores, of which other programs took about three. So the CPU times say something, and the waits little.
+
+| CPU-seconds above the calm | site, before | after | all workers, before | after, at a second restart |
+| --- | --- | --- | --- | --- |
+| scans for rollups, key dictionaries and queries | 5.3 | 7.2 | 24.3 | 21.5 |
+| the resolver | 3.6 | 1.5 | 12.6 | 9.0 |
+| the gateways' key directory | 2.4 | 1.1 | 4.2 | 2.6 |
+| compaction, at idle priority | 8.2 | under 1.1 | 5.4 | 8.4 |
+| all | 17 | 18 | 33 | 51 |
+| the longest wait at another node, s | 1.7 | **4.4** | 18 | 21; at a first restart 10 |
+
+**The marks are not met, and the work has not shrunk measurably.** Twenty times 33 to 51 CPU-seconds is 40 to 60 s of the 17 cores that the full load leaves on one machine. Each worker's share is under two CPU-seconds, which separate machines would spend side by side. Three causes were found and mended:
+
+- Replicas [waited 20 s for each other's lists](bugs/keys/replicas-wait-for-each-others-lists.md).
+- No summaries had been checkpointed. Checkpoints now took 0.55 CPU-seconds in a whole run, and the scans for key dictionaries after a restart of all fell from 3.0 to about 1.
+- A listing of exceptions decoded every key: by arithmetic 6 s for 40 million, where a worker waits 10 for two passes, and then looks all its keys up. The slice is too small to show that, and its builds lacked the cure.
+
+What is left is that every cached partial of every gateway folds the rows since a rollup's checkpoint, while the rollup folds them too, and hedges double that: 181 of 453 slow folds were cancelled. A query that waited for the rollup would fold them once. That was not built.

@@ -27,7 +27,8 @@ Distinct values are stored as bitmaps of a dictionary's numbers, and two lives o
 
 The price is that a lost manifest or dictionary costs the whole view on that replica, where a lost page costs its own times.
 
-A checkpoint is written when the rows since the last are four times the bytes of memory that it must encode, and at least a million; or after 30 s without rows. So what a restart folds again and what checkpoints write are both bounded, by one ratio.
+A checkpoint is written when the rows since the last are a quarter of the bytes of memory that it must encode, and at least a million; or after 30 s without rows. So what a restart folds again and what checkpoints write are both bounded, by one ratio.
+It was four times those bytes. A meter that moves changes a whole key dictionary, so at the full scale's density [none was written](slow-and-cut-off-nodes.md#what-a-restart-costs) in a run.
 
 ## Forgetting keys without a rescan
 
