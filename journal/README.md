@@ -54,7 +54,7 @@ Entries name releases by commit, and the [changelog](../CHANGELOG.md) has their 
 | [one-beat-for-a-batch](one-beat-for-a-batch.md) | Under a steady load, batches and queries share a beat of 100 ms. | Yes |
 | [fixed-costs](fixed-costs.md) | It tried to cut the CPU of a request, a tick and a wake-up. | In part, [brought back](fewer-wake-ups.md) |
 | [fewer-wake-ups](fewer-wake-ups.md) | A page is made when it can leave, and a busy worker does its chores in strides. | Yes |
-| [link-time-optimisation](link-time-optimisation.md) | The release is built without it, since it gains nothing at the full scale. | Yes |
+| [link-time-optimisation](link-time-optimisation.md) | The release is built without either. Link-time optimisation gains nothing at the full scale, and a guided build saves about a seventh but needs two builds and a further tool. | Yes |
 
 ## The store
 

@@ -1,4 +1,4 @@
-# Link-time optimisation
+# Link-time and profile-guided optimisation
 
 ## The problem
 
@@ -19,4 +19,19 @@ The profile stays as it is. Thin link-time optimisation gains nothing that three
 
 `lto = "fat"` was not tried. It optimises the whole program on one thread, which the README's first command would have to wait for.
 
-**Profile-guided optimisation is still unmeasured.** The one attempt produced no merged profile, and its logs were not kept. It needs `llvm-profdata` and two builds, so only a packaged release could have it, and not a machine with only Rust.
+## Profile-guided optimisation
+
+A first attempt produced no merged profile, and its logs were not kept. The second used an `llvm-profdata` of the compiler's own version, 22.1.2.
+`717e9923` was trained on `bench --scale small --variant corrected --history-hours 6 --phases everything`. Each build then ran the full scale's `corrected` three times in turn, for 40 s after 30 s of warm-up, with seed 70010.
+
+**The host took cores from all six runs**, and none counts. Each began with a backlog of writes, so they show the cost of a reading under overload, and say little of latency.
+
+| build | CPU for a reading, µs | history, s | a node's memory, MB | the cores' wait for their host, s |
+| --- | --- | --- | --- | --- |
+| as it is | 15.54, 9.38, 9.03 | 116, 101, 91 | 175–177 | 1,543, 703, 434 |
+| guided | 9.35, 8.12, 7.65 | 90, 102, 89 | 116–118 | 1,087, 641, 275 |
+
+In the two calmer pairs a reading took 13 and 15% less CPU, though the guided build also waited less for its host. A node's resident memory fell by a third, and the binary from 359 to 312 MB.
+That would take `corrected` from 1.35–1.50 times the cores of the older plain run to about 1.2, where the mark is 1.1.
+
+It is not used. The instrumented build and the training took 14 minutes beside an ordinary build, and the guided build 9, where the README's first command takes 8 on the same cores. It also needs `llvm-profdata`, which a machine with only Rust lacks. A packaged release should have it.
