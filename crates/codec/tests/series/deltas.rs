@@ -289,3 +289,18 @@ fn damaged_deltas_and_pages_and_the_wrong_state_do_no_harm() {
         }
     });
 }
+
+#[test]
+fn a_large_dictionary_whose_labels_grow_wider_still_gives_them_back() {
+    let batch_of = |meters: std::ops::Range<i64>| {
+        let meters = Vec::from_iter(meters);
+        let columns: [(_, ArrayRef); 3] = [
+            ("meter", column!(Int64Array, meters, |&it| it)),
+            ("district", column!(StringArray, meters, |it| format!("d{}", it / 10_000))),
+            ("reading", column!(Int64Array, meters, |it| it % 251)),
+        ];
+        RecordBatch::try_from_iter(columns).unwrap()
+    };
+    let batches = [0..20_000, 20_000..40_000, 1 << 30..(1 << 30) + 100, 0..40_000].map(batch_of);
+    pass_all(&mut ends(Labels(0b11), &batches[0]), &batches);
+}
