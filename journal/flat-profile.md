@@ -38,7 +38,6 @@ Across those rows, the steady state has 1.2 cores in the allocator, 0.7 in futex
 | The directory's sole keys stay pairs of 16 bytes, and [merge without a branch](../crates/ledger/src/storage/directory/page.rs). | 158 core-seconds, in merges and the buffer | below |
 | Owners without details are claimed without an allocation. There were two for each key on each replica. | 23 core-seconds | no |
 | A block of up to 4 KiB is [resized](../crates/sandbox/src/allocator.rs) by a new one and a copy. | 0.33 cores, with the larger blocks | Doubling from 32 B took 60 to 95 ns a step, and takes 27 to 35. With cold caches, 1.7 to 1.9 µs and 1.0 to 1.2. Three runs in turn. |
-| A dictionary of many series shares out the spare bits of its word, and is no longer packed anew for each moved meter's district. | 0.11 cores | no |
 | A poll finds its worker's partitions about five times, and not eighteen. | part of 0.10 cores | no |
 | A worker finds the gateways among 600 members once for each layout. | 0.07 cores | no |
 | A small part is checked on the thread that received it. | 1,200 changes of thread a second | no |
@@ -56,11 +55,13 @@ A new key now misses two hash tables, where it missed one.
 
 **A wrong guess.** The story of first claims first passed without the change. Its batches were small enough to wait for a beat, and those were [routed ahead](parts-ahead.md) already while the window had room. So `regional`, whose batches are small, gains only once its window is full.
 
+**What failed.** A large dictionary is packed anew whenever a moved meter's district needs another bit, which took 0.11 cores. Giving its fields spare bits [broke every delta](bugs/saving/spare-bits-break-every-delta.md), and was taken out. The only runs of a slice in turn with `717e9923` had that bug, so they show nothing of the other changes.
+
 ## What remains, and why
 
 **The history.** By arithmetic about 1,350 core-seconds are left, if the directory's merges take a third of their time. Thirty cores do those in 45 s.
 
-**The steady state.** The changes above reach at most 0.5 of its 13.9 cores, and the mark needs 2.6. No function of the nodes has over 0.3 cores, and that one codes the values.
+**The steady state.** By arithmetic the changes above reach about 0.4 of its 13.9 cores, and the mark needs 2.6. No function of the nodes has over 0.3 cores, and that one codes the values.
 
 | floor of this design, from the table | cores |
 | --- | --- |
