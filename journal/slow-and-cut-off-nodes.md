@@ -118,7 +118,8 @@ That was a wrong guess, and changed nothing there: the dashboards [took the regi
 A second run, made to learn which requests wait, had no wrong answer and no failed request. It does not cancel the first. The longest waits were 348 ms, **3,913 ms**, 426 ms and 3,205 ms, in the table's order, and the limits held 4 s after the restart. Behind the frozen gateway only writes waited, for as long as it was frozen; no query took more than 405 ms. Those writes [had been sent to the frozen node](bugs/tests/outages-count-the-struck-node.md).
 
 One of three further kills of the leader held dashboards for 6 s. Its election took 20 ms. Folds were then slow on all workers, gateways gathered their partials anew, the leadership [went round](bugs/ledger/each-leader-hands-over.md), and commits went through two or three gateways each, since all took over 380 ms.
-So a worker now waits half as long again as its slowest answer of the last two seconds, up to 1.4 s, before it asks a second gateway. To go by the last answer alone still doubled 9 commits of 20 in its test, since the second gateway's answer comes quickly.
+So in `6616d45a` a worker waits half as long again as its slowest answer of the last two seconds, up to 1.4 s, before it asks a second gateway. To go by the last answer alone still doubled 9 commits of 20 in its test, since the second gateway's answer comes quickly.
+**That was taken out.** For two seconds after any slow answer, a worker would wait 1.4 s for a frozen gateway, where P46 promises half a second.
 `single-faults.py` held in one run with the first form of that, and `two-replicas-stop-saving.py` in one run before it.
 
 ### What a restart costs

@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use futures::{FutureExt, StreamExt, TryFutureExt, future::join_all, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tallyfold_ledger::{Follower, is_slow_beside};
 use tallyfold_model::{Code, Error, Layout, NodeId, Result};
@@ -19,10 +19,6 @@ use crate::controller::survey::ProbeLedger;
 /// How long one gateway is waited for before the next is asked as well, which then answers within half a second
 /// of the first asking. It doubles each time.
 const FIRST_PATIENCE: Duration = Duration::from_millis(380);
-/// Just after a slow answer it is half as long again as that took, up to this. Where the ledger is overloaded,
-/// to ask every gateway would treble its load.
-const MOST_FIRST_PATIENCE: Duration = Duration::from_millis(1400);
-const ANSWER_REMEMBERED: Duration = Duration::from_secs(2);
 /// A gateway waits for the ledger through an election, and so must its caller.
 const CALL_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long a refusal waits for the other gateways that were asked.
@@ -51,27 +47,11 @@ pub struct Relay {
 
 #[derive(Default)]
 struct Findings {
-    /// When the slowest of the last answers came, and how long after its own gateway had been asked.
-    slowest_answer: Mutex<Option<(Instant, Duration)>>,
     slow_call: Notify,
     slow_gateways: Mutex<BTreeSet<NodeId>>,
     last_cut_off: Mutex<Option<Instant>>,
     /// The gateways of a layout, which may have hundreds of other members.
     gateways: Mutex<Option<(Arc<Layout>, Vec<NodeId>)>>,
-}
-
-impl Findings {
-    fn slowest_lately(&self) -> Duration {
-        let slowest = self.slowest_answer.lock().filter(|(at, _)| at.elapsed() < ANSWER_REMEMBERED);
-        slowest.map_or(Duration::ZERO, |(_, took)| took)
-    }
-
-    fn note_answer(&self, took: Duration) {
-        // One that is nearly as slow renews it.
-        if took * 5 / 4 >= self.slowest_lately() {
-            *self.slowest_answer.lock() = Some((Instant::now(), took));
-        }
-    }
 }
 
 impl Relay {
@@ -131,17 +111,10 @@ impl Relay {
     ) -> (Result<R::Reply>, FuturesUnordered<impl Future<Output = Result<R::Reply>>>, bool) {
         let mut unasked = self.known_gateways().await.into_iter();
         let mut calls = FuturesUnordered::new();
-        let lately = self.findings.slowest_lately() * 3 / 2;
-        let mut patience = lately.clamp(FIRST_PATIENCE, MOST_FIRST_PATIENCE);
-        let ask = |gateway| {
-            let (findings, asked) = (&self.findings, Instant::now());
-            self.net
-                .call(gateway, request, CALL_TIMEOUT)
-                .inspect_ok(move |_| findings.note_answer(asked.elapsed()))
-        };
+        let mut patience = FIRST_PATIENCE;
         let (mut failure, began) = (None, Instant::now());
         loop {
-            calls.extend(unasked.next().map(ask));
+            calls.extend(unasked.next().map(|to| self.net.call(to, request, CALL_TIMEOUT)));
             match timeout(patience, calls.next()).await {
                 Ok(Some(Err(error))) if is_out_of_reach(&error) => failure = Some(error),
                 Ok(Some(reply)) => {

@@ -1,12 +1,6 @@
 //! Workers take batches too, and replies name the one that a producer should send to.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::time::Duration;
 
 use futures::future::{join, join_all};
 use tallyfold_ingest::Receipt;
@@ -150,24 +144,6 @@ async fn workers_are_no_writers_and_outlive_the_gateway_that_names_their_attempt
     seconds(130).await;
     assert_eq!(cluster.total(uncommitted), 0);
     cluster.assert_holds(8).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_slow_ledger_is_not_sent_each_commit_through_several_gateways() {
-    const COMMIT: u8 = 170;
-    let cluster = packed(6).await;
-    (0..3).for_each(|it| cluster.machine(it).slow_syncs(|_| Duration::from_millis(300)));
-    save_at(&cluster, 3, 1..5).await;
-    let messages = Arc::new(AtomicUsize::new(0));
-    let counted = messages.clone();
-    cluster.wires.set_meddler(move |method, body| {
-        counted.fetch_add(usize::from(method.id == COMMIT), Relaxed);
-        body
-    });
-    let began = Instant::now();
-    save_at(&cluster, 3, 5..25).await;
-    assert!(began.elapsed() > 20 * Duration::from_millis(500), "{:?}", began.elapsed());
-    assert_eq!(messages.load(Relaxed), 2 * 20, "one request and one reply for each");
 }
 
 #[tokio::test(start_paused = true)]
