@@ -120,7 +120,7 @@ fn fill(query: &mut Query) -> Result<()> {
     };
     let from = Vec::from_iter(select.from.iter().map(sql_of)).join(", ");
     let rows = format!("{from}{}", clause("WHERE", select.selection.take()));
-    let filled = columns.filled(&range, &rows, &clause("HAVING", select.having.take()));
+    let filled = columns.filled(&range, (&from, &rows), &clause("HAVING", select.having.take()));
     let SetExpr::Select(written) =
         *parse_query(&format!("SELECT 1 FROM ({filled}) AS filled"))?.body
     else {
@@ -180,13 +180,27 @@ impl Range {
         format!("time_bucket({}, {time}{})", self.width, self.zone)
     }
 
-    /// A query for each `bucket`. Steps of half the width pass over none, however the clocks change.
-    fn buckets(&self) -> String {
-        let Self { width, first, last, .. } = self;
+    /// A query for each `bucket` of the tables in a `FROM`. Steps of half the width pass over none, however the
+    /// clocks change.
+    fn buckets(&self, from: &str) -> String {
+        let Self { width, time, zone, first, last } = self;
+        let instants = format!(
+            "(SELECT at FROM generate_series({first}, {last}, {width} / 2) AS at \
+             UNION ALL SELECT {last} WHERE {first} <= {last}) AS instants"
+        );
+        let of_instant = self.bucket_of("at");
+        if !zone.is_empty() {
+            return format!("SELECT DISTINCT {of_instant} AS bucket FROM {instants}");
+        }
+        // A date or a wall-clock time has buckets by the session's clock. No type is known here yet, but a text
+        // that becomes one of those loses its offset.
+        let kind = format!(
+            "(SELECT coalesce(min({time}), '2000-01-01 00:00+00') = coalesce(min({time}), '2000-01-01 00:00+01') \
+             AS is_local FROM {from} WHERE false) AS kind"
+        );
         format!(
-            "SELECT DISTINCT {} AS bucket FROM (SELECT at FROM generate_series({first}, {last}, {width} / 2) AS at \
-             UNION ALL SELECT {last} WHERE {first} <= {last}) AS instants",
-            self.bucket_of("at")
+            "SELECT DISTINCT CASE WHEN is_local THEN {}::TIMESTAMPTZ ELSE {of_instant} END AS bucket FROM {instants}, {kind}",
+            self.bucket_of("at::TIMESTAMP")
         )
     }
 }
@@ -329,8 +343,11 @@ impl VisitorMut for Columns {
         self.has_line |= is_line;
         let at = position(&mut self.carried, sql_of(value));
         let (last, next) = (format!("\"gap last {at}\""), format!("\"gap next {at}\""));
-        let since =
-            |time| format!("extract(epoch FROM \"gap {time}\" - \"gap since\")::DOUBLE PRECISION");
+        let since = |time| {
+            format!(
+                "extract(epoch FROM \"gap {time}\"::TIMESTAMPTZ - \"gap since\"::TIMESTAMPTZ)::DOUBLE PRECISION"
+            )
+        };
         let line = format!(
             "CASE WHEN \"gap is group\" THEN {last} ELSE {last} + ({next} - {last})::DOUBLE PRECISION * {} / {} END",
             since("bucket"),
@@ -342,7 +359,7 @@ impl VisitorMut for Columns {
 
 impl Columns {
     /// A query for the filled groups of some `rows`, which are a `FROM` and a `WHERE`.
-    fn filled(&self, range: &Range, rows: &str, having: &str) -> String {
+    fn filled(&self, range: &Range, (from, rows): (&str, &str), having: &str) -> String {
         let listed = |count: usize, item: &dyn Fn(usize) -> String| {
             String::from_iter((0..count).map(|at| item(at) + ", "))
         };
@@ -359,7 +376,7 @@ impl Columns {
             range.bucket_of(&range.time),
             key_count + 1,
         );
-        let (buckets, first) = (range.buckets(), &range.first);
+        let (buckets, first) = (range.buckets(from), &range.first);
         let numbered = format!(
             "(SELECT bucket, row_number() OVER (ORDER BY bucket) AS number FROM ({buckets}) AS buckets) AS numbered"
         );
