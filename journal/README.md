@@ -103,6 +103,8 @@ Entries name releases by commit, and the [changelog](../CHANGELOG.md) has their 
 | [resolver-backlog](resolver-backlog.md) | The resolver divides its work by snapshots, and slows writers when it is behind. | Yes |
 | [turns-of-bulk-rows](turns-of-bulk-rows.md) | A large batch waits for a turn before its commit, while its shard has readers. | Yes |
 | [sorted-elections](sorted-elections.md) | Many contested keys are settled by one sort, and not by a search for each. | Yes |
+| [wholesale-marks](wholesale-marks.md) | A large update's old rows are found by one scan. Its readers still wait for over 2 s. | Yes |
+| [guides-of-topics](guides-of-topics.md) | A topic's guides keep its times as offsets, and have a cache of their own. | Yes |
 | [subtraction](subtraction.md) | Caches and rollups subtract the rows that have ceased to count. | Yes |
 | [cost-of-corrections](cost-of-corrections.md) | Corrections miss the mark of 1.5 times the plain run, and this traces where the bytes go. | A record |
 | [corrections-at-the-mark](corrections-at-the-mark.md) | It brought the small scale's corrections within that mark. | Never released |

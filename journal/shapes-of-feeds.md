@@ -57,7 +57,7 @@ With the readings of the Swiss homes, whose entropy is not known, a plain row ta
 | on twelve nodes in its second round, without queries | 191 | 171 | 3 | 1 | | 16 |
 | with 48 h, on `5d674168` | 452 | 207 | 40 | 14 | 86 | 104 |
 
-**The last run does not count.** Its history took 163 s to load, mostly in the resolver, and 93% of its queries were refused because the workers were behind. It had six cores, which builds shared. Why a second round's copies are so much larger than a fourth's is not known.
+**The last run does not count.** Its history took 163 s to load, mostly in the resolver, and 93% of its queries were refused because the workers were behind. It had six cores, which builds shared. [The cause](guides-of-topics.md) was found later. Why a second round's copies are so much larger than a fourth's is not known.
 
 The key ends the strays, and with them three quarters of the queries' bytes. The rest is placement. Four producers are too heavy for four of eight partitions, so the review deals each one's new keys to three to five.
 Every batch then enters at a gateway and has as many parts. That makes three copies where a home sends two, which is 177 KB/s at their entropy. Each part's positions go through the ledger, and each district has a sample in every partition.

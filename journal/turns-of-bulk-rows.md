@@ -35,8 +35,22 @@ A batch is large from 4,096 rows for one partition. It pays one round trip, and 
 
 **One run of two misses the marks,** which are 2 s and three times the calm p99. Its stall was not traced. A slow read counts only once it has ended, so turns go on while a refresh folds a group again, and that is the first thing to try.
 
+## On starved cores
+
+Large batches [could nearly stall](bugs/overload/small-batches-starve-large-ones.md), and now get a tenth of the resolver's time at least. Two further runs had only two to three of their six cores to themselves, and both miss the marks:
+
+| | bulk rows a second | of the idle cores | errors | dashboards' p99 and longest, ms |
+| --- | --- | --- | --- | --- |
+| before that mend | 82,000 | 31% | 0 | 700; 1,008 |
+| after it | 68,000 | 25% | 1,571 | 22,543; 28,812 |
+
+The second had a stall of 28 s, in which writes took a second too. A test suite shared its cores then, and its build had a bug by which deltas failed. **It was not traced, and the mend is not cleared of it**: no run on free cores followed, nor one with `BACKFILL=1`.
+One suspect is that a shard has readers only while their reads end, so a stall of ten seconds ends the pacing. Batches that have all waited for eight seconds also get their turns one right after another.
+
+A `load` into an idle cluster is not paced, since it asks the table nothing while it sends, and a shard without readers gives turns at once. Each batch pays one round trip. That was read from the code, and not timed.
+
 ## What is left
 
-- **A large `UPDATE` still holds readers for 4.3 to 5 s,** against a mark of 2. Its 1.7 million rows are one commit, which no pace can divide. Each replica sorts for 2.3 s, of which half is the scan for keys and half the two sorts. The refreshes then take 1.7 s more, half of it in finding the losers by their keys. Neither part alone can meet the mark.
+- **A large `UPDATE` still holds readers for 4.3 to 5 s,** against a mark of 2. Its 1.7 million rows are one commit, which no pace can divide. Each replica sorts for 2.3 s, of which half is the scan for keys and half the two sorts. The refreshes then take 1.7 s more, half of it in finding the losers by their keys. Neither part alone can meet the mark. The sort by key has [since gone](wholesale-marks.md).
 - A flood of small batches of corrections meets only the window for backlogs, and backpressure.
 - One batch of 400,000 corrections holds readers for about a second whenever its turn comes.
