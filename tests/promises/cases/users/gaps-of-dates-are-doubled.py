@@ -18,3 +18,7 @@ def _():
                 demand(given == [(f"{day} 00:00:00", n if n == 5 else 1) for day, n in DAYS], f"{time} in {zone}: {given}")
                 line = [round(n) for _, n in db.execute(sql % "interpolate(sum(n))")]
                 demand(line == [n for _, n in DAYS], f"the line of {time} in {zone}: {line}")
+            days = "time_bucket_gapfill('1 day', ts, '2026-03-26 00:00Z', '2026-03-31 00:00Z')"
+            db.execute(f"CREATE OR REPLACE VIEW v AS SELECT {days} AS day, sum(n) AS n FROM t GROUP BY 1")
+            given = db.execute("SELECT count(*), count(n), max(extract(epoch FROM day) % 86400) FROM v").fetchall()
+            demand(given == [(5, 2, 0)], f"a view of instants in {zone}: {given}")
