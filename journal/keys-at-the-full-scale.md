@@ -76,8 +76,22 @@ These ran on 32 AMD EPYC cores that ran nothing else, each after 30 s of warm-up
 Part of the gain in latency since the profiled runs is the benchmark's own, which no longer holds up its clients. How much was not measured.
 The two runs that do not count also recomputed slightly fewer answers than the other, such as 1,796 and 1,797 of Q3 against 1,800. That is not traced.
 
-## What remains
+## Faults at the peak, and a higher rate
 
-**One run in three counts.** `corrected` takes 1.20 to 1.21 times the bytes and 1.35 to 1.50 times the cores of the older plain run, and its history 2.2 to 2.3 times as long. The marks are 1.2, 1.1 and 1.5.
-The likeliest cause of the misses is that Q5's scans lose their cores while they hold a shard's locks; see [corrections-ahead](corrections-ahead.md).
-Nothing has run at this scale with 10% of corrections, with corrections in one district, for 20 minutes, or with a fault at the peak.
+These are single runs of `corrected` on 32 AMD EPYC cores that ran nothing else. The longest waits are those of requests that went to another node first.
+
+| `--phases outages` | the leader killed | a gateway frozen | a site killed | all workers restarted |
+| --- | --- | --- | --- | --- |
+| `717e9923`, seed 70000 | not kept | not kept | **20 s**, and 429s; writes' p99 was 5 s half a minute after the return | **65%** of writes unsent after 30 s |
+| `717e9923`, seed 70001 | not kept | not kept | **36 s**; 74% of writes unsent after 30 s | **79%** |
+| `02db7086`, seed 70021 | **8.2 s**; within limits after 8 s | **3.0 s**; after 2 s | **11.5 s**; 72% | **44%** |
+
+The workers are restarted 41 s after the site's return, so that column includes what the site's loss has left. [A slice's profile](slow-and-cut-off-nodes.md#what-a-restart-costs) shows the cause: to return takes a worker under two CPU-seconds, and here 200 or 600 share the 17 cores that the load leaves.
+
+`02db7086` had a bug that no test had noticed: every delta of a large dictionary failed, and copies travelled whole. Its two minutes of `everything` moved 23.1 MB/s on 18.6 cores, with a p99 of 563 ms for Q1, while the cores waited 234 s for their host.
+
+At 3 million readings a second, `717e9923` moved 11.0 MB/s and failed no request in a minute, but the p99 was 4.0 s for writes and 1.5 s for dashboards. So the highest rate within the limits is no more than the benchmark's 2 million, and 4 million is out of reach on this machine.
+Under the profiler the same build took 7.15 MB/s and 14.8 cores at the usual rate, and missed with a p99 of 240 to 266 ms. [Its profile](flat-profile.md) has the roofline.
+
+FINAL
+

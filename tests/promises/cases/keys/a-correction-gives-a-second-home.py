@@ -3,6 +3,7 @@
 CONTROL=1 leaves out the corrections and the editor.
 """
 import os
+import time
 
 from lab import Cluster, case, demand
 
@@ -27,6 +28,10 @@ def _():
         def report(nth, hour, corrects):
             return send(f"c{nth}", hour, [(100 * nth + it, hour) for it in range(50)] + [(100 * ((nth + 1) % COLLECTORS), 0)] * corrects)
 
+        # A gateway names itself until it has learned a home's address, for which a reply waits only 50 ms.
+        for nth in range(COLLECTORS):
+            report(nth, 0, False)
+        time.sleep(2)
         first = {nth: report(nth, 0, False) for nth in range(COLLECTORS)}
         for hour in 1, 2:
             later = {nth: report(nth, hour, not CONTROL) for nth in reversed(first)}
