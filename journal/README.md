@@ -92,7 +92,7 @@ Entries name releases by commit, and the [changelog](../CHANGELOG.md) has their 
 | [point-reads](point-reads.md) | A shard has one table of series, and a guide in memory leads to a correction's old row. | Yes |
 | [corrections-ahead](corrections-ahead.md) | The usual corrections need no election, an asked replica finds their old rows before the commit, and scans hold no lock that a refresh needs. | Yes |
 | [patches](patches.md) | Scans cache each tile's losers and true totals, blocks follow the key, and a new stray opens only its group. | Yes |
-| [keys-at-the-full-scale](keys-at-the-full-scale.md) | `keyed` counts at the full scale. `corrected` carries its load, but misses the limits on latency. | A record |
+| [keys-at-the-full-scale](keys-at-the-full-scale.md) | `corrected` counts at the full scale for two minutes. It misses its marks on bytes, cores and recovery. | A record |
 | [look-ups-of-owners](look-ups-of-owners.md) | A worker's look-up of owners waits for no feed, and probes only for new keys. | Yes |
 | [parts-ahead](parts-ahead.md) | A batch is routed on arrival, and its small parts leave before its beat. Commits are compact, and new identities read no index. | Yes |
 | [flat-profile](flat-profile.md) | A first load models no copy that travels as a delta, and claims keys before the window. The steady state has no large step left. | Yes |

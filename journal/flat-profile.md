@@ -59,7 +59,7 @@ A new key now misses two hash tables, where it missed one.
 
 ## What remains, and why
 
-**The history.** By arithmetic about 1,350 core-seconds are left, if the directory's merges take a third of their time. Thirty cores do those in 45 s.
+**The history.** By arithmetic about 1,350 core-seconds are left, if the directory's merges take a third of their time. Thirty cores do those in 45 s. It [then took](keys-at-the-full-scale.md#the-last-runs) 60 to 63 s.
 
 **The steady state.** By arithmetic the changes above reach about 0.4 of its 13.9 cores, and the mark needs 2.6. No function of the nodes has over 0.3 cores, and that one codes the values.
 

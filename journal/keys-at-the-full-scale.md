@@ -93,5 +93,42 @@ The workers are restarted 41 s after the site's return, so that column includes 
 At 3 million readings a second, `717e9923` moved 11.0 MB/s and failed no request in a minute, but the p99 was 4.0 s for writes and 1.5 s for dashboards. So the highest rate within the limits is no more than the benchmark's 2 million, and 4 million is out of reach on this machine.
 Under the profiler the same build took 7.15 MB/s and 14.8 cores at the usual rate, and missed with a p99 of 240 to 266 ms. [Its profile](flat-profile.md) has the roofline.
 
-FINAL
+## The last runs
 
+These ran in turn on 32 AMD EPYC cores that ran nothing else, for 120 s after 30 s of warm-up, and the new binary drove both. No request failed, and no answer was wrong. The final code differs from `e7f3be30` in filling gaps, and in asking a second gateway sooner when commits are slow.
+
+| build, variant; seed | history, s | MB/s | cores | p99 of writes; worst of Q1 to Q4; Q5, ms | counts |
+| --- | --- | --- | --- | --- | --- |
+| `bb7305f1`, plain; 26598 | 35.9 | 5.60 | 10.33 | 165; 147; 750 | yes |
+| `e7f3be30`, `corrected`; 22793 | 60.4 | 6.81 | 14.29 | 175; 224; 1,346 | yes |
+| `bb7305f1`, plain; 23992 | 36.8 | 5.57 | 10.52 | 165; 147; 624 | yes |
+| `e7f3be30`, `corrected`; 14549 | 62.6 | 6.78 | 14.69 | 187; 240; 1,506 | yes |
+| `bb7305f1`, plain; 28678 | 34.8 | 5.54 | 10.52 | 166; 160; 858 | yes |
+| `e7f3be30`, `corrected`; 29915 | 62.8 | 6.83 | 15.21 | 186; 229; 1,585 | yes |
+| `e7f3be30`, `keyed`, 40 s; 3300 | 50.7 | 5.36 | 8.23 | 159; 143; 592 | yes |
+| `e7f3be30`, plain, 40 s; 25566 | 26.8 | 5.41 | 8.23 | **299**; 248; 509 | **no** |
+
+The last row is not traced. Its cores and those of `keyed` waited 34 s in all for their host. The changes to [scans](scans-at-the-peak.md) and to [the history's load](flat-profile.md) were timed only together.
+
+In `--phases outages`, with seed 9607, the longest waits elsewhere were **2.9 s** for the leader, **2.4 s** for a frozen gateway and **11.7 s** for a site, of whose 43,884 requests 2,104 failed. The limits held again 14 and 28 s after the first two, and **not within 30 s** of the site's return. After all workers had restarted, 37,715 of 38,613 requests failed, and waits took up to 44 s. When that ends was not measured.
+
+## The small scale
+
+`1bc329cc` ran on six cores that tests and histories shared, at a load of 60 to 300. No run had quiet cores, and the runs that do not count had p99s of up to 28 s.
+
+| | runs that count | their KB/s | their cores | the others' KB/s |
+| --- | --- | --- | --- | --- |
+| plain | 1 of 6 | 140 | 1.47 | 141 to 215 |
+| `corrected` | 3 of 6 | 203, 207, 212 | 2.04 to 2.24 | 262 to 295 |
+SMALL
+## What remains
+
+| against the plain run of `bb7305f1` | measured | mark |
+| --- | --- | --- |
+| `corrected` counts | three times in three, for two minutes | also for twenty |
+| its bytes; cores; history | **1.22 to 1.23; 1.38 to 1.45; 1.68 to 1.80** | 1.2; 1.1; 1.5 |
+| `keyed`, in one short run: bytes; cores | 0.96; 0.79 | 0.96; 0.8 |
+| plain, likewise: bytes over the floor; cores | **1.30; 0.79** | 1.22; 0.7 |
+
+The faults at the peak miss their marks, and matter most. A query that waited for a returning worker's rollup, and did not fold the same rows beside it, is the next step.
+Nothing has run at this scale for 20 minutes, with `--values`, with `--corrected-percent 10` or with `--hot-corrections`.

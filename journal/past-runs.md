@@ -448,3 +448,24 @@ At 10,000 nodes and 17 times the load, in the order in which we expect them to b
 3. **Gateways.** Three would need 24 cores each. More are easy to add, but each keeps its own directory and cache, sees each producer less often, and
    has a connection to every worker.
 4. **The ledger.** Its leader would use 2.5 cores for 17,000 commits a second, which may do. Each gateway would keep 63 GB of it.
+
+## The full scale, as the manual gave it before the last runs of 0.6
+
+600 nodes take 2M readings and 300 queries a second: `tallyfold bench --scale full --phases everything --seconds 600`. Each column is one run, in which every batch entered at a gateway.
+
+| | one machine, 32 Xeon cores | 101 machines, 30 ms between sites, MTU 60,000 |
+| --- | --- | --- |
+| all bytes, MB/s | 9.29 | 9.76 |
+| p99 of writes; of dashboards, ms | 87; 121 | 162; 179 |
+| Q5, s | 1.2 at most, once a minute | p99 of 1.84 |
+| cores in use | 15.9 | 53 |
+
+Those runs are of data format 4. In another, Q5 took **2.2 s**.
+
+[These runs](keys-at-the-full-scale.md) of 0.6 on one machine took 40 to 120 s after 30 s of warm-up. `corrected` had three, of which one counts.
+
+| `--variant` | MB/s | cores | p99 of writes; of Q1, ms |
+| --- | --- | --- | --- |
+| none | 5.33 | 9.0 | 172; 147 |
+| `keyed` | 5.37 | 9.9 | 181; 158 |
+| `corrected` | 6.94–6.99 | 13.9–15.1 | 169–194; 229–**322** |
