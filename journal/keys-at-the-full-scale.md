@@ -120,7 +120,9 @@ In `--phases outages`, with seed 9607, the longest waits elsewhere were **2.9 s*
 | --- | --- | --- | --- | --- |
 | plain | 1 of 6 | 140 | 1.47 | 141 to 215 |
 | `corrected` | 3 of 6 | 203, 207, 212 | 2.04 to 2.24 | 262 to 295 |
-SMALL
+
+Three further runs of each had priority on those cores, beside the tests, and all six count. The plain table took 138, 144 and 148 KB/s on 1.66 to 2.05 cores, and `corrected` 203, 209 and 215 on 1.71 to 2.55.
+
 ## What remains
 
 | against the plain run of `bb7305f1` | measured | mark |
