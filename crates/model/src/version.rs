@@ -22,6 +22,8 @@ impl Version {
     pub const V11: Self = Self(11);
     /// The first whose ledger stores its state with tagged fields.
     pub const V12: Self = Self(12);
+    /// The first whose replicas are compared with the ledger's own record of their shards.
+    pub const V13: Self = Self(13);
 }
 
 impl fmt::Display for Version {
@@ -41,7 +43,7 @@ pub struct VersionRange {
 
 impl VersionRange {
     /// Those of this binary.
-    pub const SUPPORTED: Self = Self { oldest: Version::V11, newest: Version::V12 };
+    pub const SUPPORTED: Self = Self { oldest: Version::V11, newest: Version::V13 };
 
     /// Fails, with advice for the operator, unless such a binary can run where a version is active.
     pub fn require(self, active: Version) -> Result<()> {
