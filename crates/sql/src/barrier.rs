@@ -3,19 +3,20 @@
 //! An error tells of the row that caused it, so no expression of a reader may meet a row that such a view leaves
 //! out. Within a fragment none does, since each conjunct and each output sees only the rows that have passed the
 //! earlier conjuncts. What remains is the rewrites that move an expression down the plan. The view's plan stands
-//! under a [mark](marked), and these pass it only with what is [leakproof](is_leakproof):
+//! under a [mark](marked), and these pass it only with what it [admits]:
 //!
 //! - `joins::pushdown` moves conditions below joins;
 //! - `joins::row_functions` moves them below a lateral subquery;
-//! - `joins::preaggregation` moves keys and measures there;
-//! - `cut` moves conditions on a group's keys below its aggregate, and so below a `HAVING`.
+//! - `joins::preaggregation` moves keys and measures there.
 //!
-//! `state_tables::groups` would make one aggregate of a view and its reader's steps, so it stops at the mark.
+//! Below the mark, the view's own columns and measures stay above its conditions too, unless they are
+//! [leakproof](is_leakproof). `cut` moves nothing else below a `HAVING` there. `state_tables::groups` would make one
+//! aggregate of a view and its reader's steps, so it stops at the mark.
 
-use std::ops::ControlFlow;
+use std::{collections::HashSet, ops::ControlFlow};
 
 use datafusion::{
-    common::{TableReference, tree_node::TreeNode},
+    common::{Column, TableReference, tree_node::TreeNode},
     error::Result,
     logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, SubqueryAlias},
     sql::sqlparser::ast,
@@ -23,6 +24,7 @@ use datafusion::{
 
 use crate::{
     error::unsupported,
+    joins::columns_of,
     listed::Listed,
     syntax::{name_of, parts_of},
     walk::WalkMut,
@@ -57,6 +59,33 @@ pub(crate) fn is_leakproof(expr: &Expr) -> bool {
         _ => false,
     };
     expr.exists(|node| Ok(!is_safe(node))).is_ok_and(|may_fail| !may_fail)
+}
+
+/// Tells the expressions over a plan's columns that are still leakproof with those columns' own in their places.
+pub(crate) fn admits(plan: &LogicalPlan) -> impl Fn(&Expr) -> bool + use<> {
+    let fallible = fallible_columns(plan);
+    move |expr| is_leakproof(expr) && expr.column_refs().iter().all(|it| !fallible.contains(it))
+}
+
+/// The columns that a rewrite could have worked out for more rows, and whose expressions are not leakproof.
+#[recursive::recursive]
+fn fallible_columns(plan: &LogicalPlan) -> HashSet<Column> {
+    use LogicalPlan::{Filter, Join, Projection, Sort, SubqueryAlias, Union, Window};
+    let among = |input: &LogicalPlan, values: &[Expr]| {
+        let is_admitted = admits(input);
+        let columns = plan.schema().columns().into_iter().zip(values);
+        Vec::from_iter(columns.filter(|(_, value)| !is_admitted(value)).map(|it| it.0))
+    };
+    let inputs = plan.inputs().into_iter();
+    match plan {
+        Projection(projection) => among(&projection.input, &projection.expr).into_iter().collect(),
+        SubqueryAlias(_) | Union(_) => {
+            inputs.flat_map(|input| among(input, &columns_of(input.schema()))).collect()
+        }
+        Filter(_) | Join(_) | Sort(_) | Window(_) => inputs.flat_map(fallible_columns).collect(),
+        // Any other step works its columns out for all its rows, whatever is asked of them.
+        _ => HashSet::new(),
+    }
 }
 
 /// Whether the options of `CREATE VIEW` ask for a barrier. `None` if there are any others.

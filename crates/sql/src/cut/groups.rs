@@ -19,8 +19,8 @@ pub(super) struct Groups {
     /// Each column that follows from the keys alone, in terms of the table's columns.
     pub(super) columns: Vec<Option<Expr>>,
     pub(super) trail: Option<Trail>,
-    /// Whether they have passed a security barrier, which may have left some of them out.
-    pub(super) has_passed_barrier: bool,
+    /// Whether a condition of a view with a security barrier has left some of them out.
+    pub(super) are_concealed: bool,
 }
 
 impl Groups {
@@ -32,7 +32,7 @@ impl Groups {
                 ScalarSubquery(_) | InSubquery(_) | Exists(_) | OuterReferenceColumn(..)
             ))
         });
-        if reads_more? || self.has_passed_barrier && !is_leakproof(expr) {
+        if reads_more? || self.are_concealed && !is_leakproof(expr) {
             return Ok(None);
         }
         inline(expr, schema, |at| self.columns[at].clone())
@@ -72,7 +72,7 @@ impl Cutter {
                 fragment,
                 columns,
                 trail: Some(Trail::new(output, &positions)),
-                has_passed_barrier: false,
+                are_concealed: false,
             }
         });
         Ok(Part::Results(picked(slot, &positions, names)?, groups))

@@ -67,6 +67,8 @@ struct Cutter {
     fragments: Vec<Fragment>,
     earlier: Vec<Stage>,
     fragments_made: usize,
+    /// Whether the step at hand lies within a view with a security barrier.
+    is_behind_barrier: bool,
 }
 
 /// What a step of the plan has become.
@@ -141,7 +143,11 @@ impl Cutter {
             let step = step.map_children(|input| self.results(input).map(Transformed::yes));
             return Ok(Part::Results(self.at_gateway(step.data()?)?, None));
         };
-        match self.part(input.clone())? {
+        let was_behind = self.is_behind_barrier;
+        self.is_behind_barrier |= is_barrier(&step);
+        let below = self.part(input.clone())?;
+        self.is_behind_barrier = was_behind;
+        match below {
             Part::Rows(rows) => self.over_rows(&step, input.schema(), rows),
             Part::Results(input, groups) => self.over_results(step, input, groups),
         }
@@ -161,7 +167,10 @@ impl Cutter {
                 for condition in split_conjunction(&filter.predicate) {
                     match from.on_keys(condition, &schema)? {
                         Some(on_rows) => self.fragments[from.fragment].filter.push(on_rows),
-                        None => kept.push(condition.clone()),
+                        None => {
+                            kept.push(condition.clone());
+                            from.are_concealed |= self.is_behind_barrier;
+                        }
                     }
                 }
                 let Some(rest) = conjunction(kept) else { return Ok(Part::Results(input, groups)) };
@@ -173,7 +182,7 @@ impl Cutter {
                 LogicalPlan::Projection(projection)
             }
             (step, Some(from)) if is_barrier(&step) => {
-                (from.has_passed_barrier, from.trail) = (true, None);
+                from.trail = None;
                 step
             }
             (step, _) => step,

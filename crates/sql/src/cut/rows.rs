@@ -64,7 +64,7 @@ impl Cutter {
             fragment: self.fragments.len(),
             columns: rows.columns.iter().map(|it| is_key(it).then(|| it.clone())).collect(),
             trail: None,
-            has_passed_barrier: false,
+            are_concealed: false,
         });
         Ok((self.streamed(rows, names, Some(top), rank)?, groups))
     }

@@ -28,6 +28,7 @@ use super::{
     subqueries,
 };
 use crate::{
+    barrier::is_barrier,
     cut::position,
     error::unsupported,
     lookup::{Output, Side, SideRole, makes_pairs},
@@ -40,6 +41,8 @@ pub(super) struct Placer<'a> {
     names_made: usize,
     sides: Vec<(LogicalPlan, SideRole)>,
     pub(super) steps: Vec<String>,
+    /// Whether the step at hand lies within a view with a security barrier.
+    pub(super) is_behind_barrier: bool,
 }
 
 /// How workers join their rows to a side.
@@ -53,7 +56,13 @@ struct Manner {
 
 impl<'a> Placer<'a> {
     pub(super) fn new(statistics: &'a JoinStatistics) -> Self {
-        Self { statistics, names_made: 0, sides: Vec::new(), steps: Vec::new() }
+        Self {
+            statistics,
+            names_made: 0,
+            sides: Vec::new(),
+            steps: Vec::new(),
+            is_behind_barrier: false,
+        }
     }
 
     /// A plan with the same rows and columns, whose joins have been placed.
@@ -75,7 +84,10 @@ impl<'a> Placer<'a> {
                 Arc::new(gather(self.place(Arc::unwrap_or_clone(lateral.subquery))?)?);
             return Ok(LogicalPlan::Subquery(lateral));
         }
+        let was_behind = self.is_behind_barrier;
+        self.is_behind_barrier |= is_barrier(&plan);
         let step = plan.map_children(|input| self.place(input).map(Transformed::yes)).data()?;
+        self.is_behind_barrier = was_behind;
         let step = subqueries::rewrite(self, step)?;
         match step {
             LogicalPlan::Union(_) => {

@@ -30,7 +30,7 @@ use super::{
 };
 use crate::{
     aggregate,
-    barrier::{is_barrier, is_leakproof},
+    barrier::{admits, is_barrier, is_leakproof},
     cut::position,
     scalar, statistic_of,
     typing::renamed,
@@ -99,7 +99,7 @@ fn push(
     let count = wanted.len();
     let dropping = Way { drops_rows: true, ..way };
     match plan {
-        _ if is_barrier(plan) && !way.pads_rows && !wanted.iter().all(is_leakproof) => Ok(None),
+        _ if is_barrier(plan) && !way.pads_rows && !wanted.iter().all(admits(plan)) => Ok(None),
         _ if way.pads_rows => split(placer, plan, wanted, way),
         LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Sort(_) => {
             let input = plan.inputs()[0];
@@ -153,6 +153,7 @@ fn substitute_all(exprs: Vec<Expr>, schema: &DFSchema, values: &[Expr]) -> Resul
 struct Early<'a> {
     schema: &'a DFSchema,
     way: Way,
+    is_behind_barrier: bool,
     /// How the names of its columns begin.
     prefix: String,
     keys: Vec<Expr>,
@@ -166,6 +167,7 @@ fn split(placer: &mut Placer, plan: &LogicalPlan, wanted: Vec<Expr>, way: Way) -
     let mut early = Early {
         schema: plan.schema(),
         way,
+        is_behind_barrier: placer.is_behind_barrier,
         prefix: placer.new_name(),
         keys: Vec::new(),
         states: Vec::new(),
@@ -198,7 +200,11 @@ impl Early<'_> {
     fn can_compute(&self, expr: &Expr) -> bool {
         reads_only(expr, self.schema)
             && !has_subquery(expr)
-            && !(self.way.drops_rows && may_fail(expr, self.schema))
+            && !(self.way.drops_rows && self.may_fail(expr))
+    }
+
+    fn may_fail(&self, expr: &Expr) -> bool {
+        if self.is_behind_barrier { !is_leakproof(expr) } else { may_fail(expr, self.schema) }
     }
 
     fn key(&mut self, value: Expr) -> Expr {
@@ -210,7 +216,7 @@ impl Early<'_> {
         let whole = expr.clone();
         hoist(expr, |part| {
             // A part that may fail may also be guarded by the expression around it.
-            let is_guarded = *part != whole && may_fail(part, self.schema);
+            let is_guarded = *part != whole && self.may_fail(part);
             if !part.any_column_refs() || !self.can_compute(part) || is_guarded {
                 return Ok(None);
             }

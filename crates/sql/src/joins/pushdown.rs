@@ -33,7 +33,7 @@ use super::{
 };
 use crate::{
     Fragment,
-    barrier::{is_barrier, is_leakproof},
+    barrier::{admits, is_barrier, is_leakproof},
     names::with_size,
     table_of,
     typing::renamed,
@@ -73,6 +73,15 @@ impl<'a> Pushdown<'a> {
     pub(super) fn push(&mut self, plan: LogicalPlan, conditions: Vec<Expr>) -> Result<LogicalPlan> {
         let plan =
             plan.map_subqueries(|it| self.push(it, Vec::new()).map(Transformed::yes)).data()?;
+        if is_barrier(&plan) {
+            let is_admitted = admits(&plan);
+            let (below, above) =
+                conditions.into_iter().partition(|it| has_rows(&plan) && is_admitted(it));
+            let was_behind = std::mem::replace(&mut self.is_behind_barrier, true);
+            let view = self.pass(plan, below);
+            self.is_behind_barrier = was_behind;
+            return filtered(view?, above);
+        }
         if !has_rows(&plan) {
             return self.stop_at(plan, conditions);
         }
@@ -85,13 +94,6 @@ impl<'a> Pushdown<'a> {
                 filtered(self.push(Arc::unwrap_or_clone(filter.input), below)?, above)
             }
             LogicalPlan::Join(join) if is_plain(&join) => self.join(join, conditions),
-            _ if is_barrier(&plan) => {
-                let (below, above) = conditions.into_iter().partition(is_leakproof);
-                let was_behind = std::mem::replace(&mut self.is_behind_barrier, true);
-                let view = self.pass(plan, below);
-                self.is_behind_barrier = was_behind;
-                filtered(view?, above)
-            }
             LogicalPlan::Projection(_)
             | LogicalPlan::SubqueryAlias(_)
             | LogicalPlan::Sort(_)
@@ -113,11 +115,9 @@ impl<'a> Pushdown<'a> {
             _ => None,
         };
         let is_portable = |expr: &Expr| !has_subquery(expr) && !expr.contains_outer();
-        // A reader's condition on a computed column would have that worked out for rows that the view leaves out.
-        let can_move = |value: &Expr| {
-            is_portable(value)
-                && !(self.is_behind_barrier && may_fail(value, step.inputs()[0].schema()))
-        };
+        // A condition on a computed column would have that worked out for rows that the view leaves out.
+        let can_move =
+            |value: &Expr| is_portable(value) && (!self.is_behind_barrier || is_leakproof(value));
         let can_pass = |condition: &Expr| {
             let Some(computed) = &computed else { return is_portable(condition) };
             let mut read = condition.column_refs().into_iter();
@@ -202,7 +202,7 @@ impl<'a> Pushdown<'a> {
         let size = self.statistics.inputs.get(self.inputs.len()).copied().unwrap_or_default();
         let scan = LogicalPlan::TableScan(with_size(scan, size));
         self.inputs.push(JoinInput {
-            count: count_of(&table, scan.schema(), &conditions)?,
+            count: count_of(&table, scan.schema(), &conditions, self.is_behind_barrier)?,
             row_bytes: self.row_bytes(&table),
         });
         filtered(scan, conditions)
@@ -312,14 +312,20 @@ fn matched_columns(side: LogicalPlan, on: &[Expr]) -> Result<LogicalPlan> {
 }
 
 /// A fragment that counts the rows which pass those of the conditions that a worker can test.
-fn count_of(table: &Table, scanned: &DFSchema, conditions: &[Expr]) -> Result<Fragment> {
+fn count_of(
+    table: &Table,
+    scanned: &DFSchema,
+    conditions: &[Expr],
+    is_behind_barrier: bool,
+) -> Result<Fragment> {
     let stored = table.spec.arrow_schema();
     let bare = Vec::from_iter(scanned.fields().iter().map(|field| ident(field.name())));
     let mut filter = Vec::new();
     let mut has_left_out = false;
     for condition in conditions {
         let condition = substitute(condition.clone(), scanned, &bare)?;
-        let needs_guard = has_left_out && may_fail(&condition, scanned);
+        let needs_guard = has_left_out
+            && (may_fail(&condition, scanned) || is_behind_barrier && !is_leakproof(&condition));
         if wire::can_send(&condition, &stored) && !needs_guard {
             filter.push(condition);
         } else {

@@ -23,7 +23,7 @@ use super::{
     reads_table,
 };
 use crate::{
-    barrier::{is_barrier, is_leakproof},
+    barrier::{admits, is_barrier},
     subquery::lateral,
     typing::renamed,
 };
@@ -52,8 +52,8 @@ fn is_row_function(side: &LogicalPlan) -> bool {
 fn filtered_first(step: LogicalPlan, conditions: &[Expr]) -> Result<LogicalPlan> {
     let schema = step.schema().clone();
     // Further down, a condition meets rows that would not have reached it.
-    let is_safe =
-        |it: &Expr| if is_barrier(&step) { is_leakproof(it) } else { !may_fail(it, &schema) };
+    let barrier = is_barrier(&step).then(|| admits(&step));
+    let is_safe = |it: &Expr| barrier.as_ref().map_or(!may_fail(it, &schema), |admits| admits(it));
     let may_move = |it: &&Expr| reads_only(it, &schema) && !has_subquery(it) && is_safe(it);
     let conditions = Vec::from_iter(conditions.iter().filter(may_move).cloned());
     let values = match step {

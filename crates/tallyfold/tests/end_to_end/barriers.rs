@@ -129,6 +129,47 @@ async fn no_expression_of_a_reader_meets_the_rows_of_another() {
 }
 
 #[tokio::test]
+async fn no_column_of_a_view_is_computed_on_the_rows_of_another() {
+    let cluster = cluster(1).await;
+    let s1 = supplier(&cluster, "s1");
+    let twice = "(SELECT * FROM readings UNION ALL SELECT * FROM readings WHERE kwh < 0)";
+    let joined = format!("JOIN periods p ON {IN_FORCE}");
+    let views = [
+        format!("r.meter, EXPR AS x FROM readings r {joined}"),
+        format!("r.meter, EXPR AS x FROM {twice} r {joined}"),
+        format!("r.meter, x FROM (SELECT *, EXPR AS x FROM readings) r {joined}"),
+        format!("r.meter, max(EXPR) AS x FROM {twice} r {joined} GROUP BY 1, ts"),
+        format!("r.meter, EXPR AS x FROM {twice} r {joined} UNION ALL SELECT 1, 1 WHERE false"),
+        format!("* FROM (SELECT r.meter, EXPR AS x FROM readings r {joined}) s WHERE x > 0"),
+        format!("r.meter, EXPR AS x FROM readings r {joined}, generate_series(1, r.meter) AS n"),
+        "meter, EXPR AS x FROM readings GROUP BY meter, kwh, note HAVING min(supplier) = current_user".into(),
+    ];
+    let values =
+        ["note::INT", "kwh * 100000000", "length(to_date('2026-01-' || note, 'YYYY-MM-DD')::TEXT)"];
+    for (view, value) in views.iter().flat_map(|view| values.map(|it| (view, it))) {
+        let select = view.replace("EXPR", value);
+        cluster
+            .ask(&format!("CREATE VIEW parsed WITH (security_barrier) AS SELECT {select}"))
+            .await;
+        for (sql, count) in [
+            ("SELECT count(*) FROM parsed WHERE x > 0", 2),
+            ("SELECT count(*) FROM parsed WHERE meter = 2 AND x > 0", 0),
+            ("SELECT count(x) FROM parsed", 2),
+            ("SELECT count(*) FROM (SELECT DISTINCT meter, x > 0 FROM parsed) s", 1),
+            (
+                "SELECT count(*) FROM parsed JOIN (VALUES (1), (2)) AS k (k) ON k = meter AND x > 0",
+                2,
+            ),
+        ] {
+            let answer = s1.ask(&QueryRequest::new(sql)).await;
+            let answer = answer.unwrap_or_else(|error| panic!("{sql} over {select}: {error}"));
+            assert_eq!(json!(answer.rows), json!([[count]]), "{sql} over {select}");
+        }
+        cluster.ask("DROP VIEW parsed").await;
+    }
+}
+
+#[tokio::test]
 async fn nothing_but_its_rows_tells_a_supplier_of_the_tables() {
     let cluster = cluster(1).await;
     let s1 = supplier(&cluster, "s1");
