@@ -3,7 +3,8 @@
 //! A scan that has been planned holds its files open and knows its removals, so it is whole even if its batches
 //! expire before it ends. A *pin* is such a plan for all of a shard's rows, and later scans are cut out of it.
 //! Expiry itself goes on as if there were none. Only the marks of superseded rows must wait, since a scan looks
-//! those up as it goes. An erasure or a loss ends a pin, as it does any scan.
+//! those up as it goes. An erasure or a loss ends a pin, as it does any scan. So does the erasure of an earlier removal,
+//! if that may have taken superseded rows which have expired since.
 
 use std::sync::{Arc, Weak};
 
@@ -39,8 +40,6 @@ impl Pin {
         state.pinned.0.push(Arc::downgrade(&listed));
         drop(state);
         let selected = shard.select(&mut selection)?;
-        // Whoever locates a deletion from now on may not see the rows that it has taken from expired batches.
-        selection.removed.filters.iter_mut().for_each(|it| *it = Arc::new((**it).clone()));
         selected.segments.iter().for_each(|it| it.keep_open(&shard.folder.context.host));
         Ok(Self { selection, selected, _listed: listed })
     }

@@ -146,12 +146,18 @@ impl ShardReader {
         holds.then_some(()).ok_or_else(|| self.shard.folder.overtaken())
     }
 
-    /// Fails if rows of its snapshot are being erased by now.
+    /// Fails if rows of its snapshot are being erased by now, or the marks of its pinned rows have been.
     pub fn check_unerased(&self) -> Result<()> {
-        let erasing = self.shard.folder.shard_state.lock().removals.erasing();
-        (erasing <= self.through.max(self.erased))
+        let folder = &self.shard.folder;
+        let erasing = folder.shard_state.lock().removals.erasing();
+        let lacks_marks = self.is_pinned()
+            && folder
+                .superseded
+                .progress()
+                .is_some_and(|it| self.watermark() < it.generation.watermark);
+        (erasing <= self.through.max(self.erased) && !lacks_marks)
             .then_some(())
-            .ok_or_else(|| self.shard.folder.overtaken())
+            .ok_or_else(|| folder.overtaken())
     }
 
     /// A reader at the same snapshot, of the batches that have not expired since.

@@ -86,10 +86,12 @@ impl Filter {
         self.located.get().map_or(Some(&self.predicate().zone_map), Option::as_ref)
     }
 
+    /// The filter for a read that begins now. Whoever locates it later passes over the batches that have expired by
+    /// then, which that read may still have, so it never hears of that.
     pub fn with(self: &Arc<Self>, locations: Locations) -> Arc<Self> {
         match locations {
-            Locations::Trusted => self.clone(),
-            Locations::Ignored => Arc::new(Self { located: OnceLock::new(), ..Self::clone(self) }),
+            Locations::Trusted if self.is_located() => self.clone(),
+            _ => Arc::new(Self { located: OnceLock::new(), ..Self::clone(self) }),
         }
     }
 

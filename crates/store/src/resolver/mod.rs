@@ -306,9 +306,7 @@ impl Resolver {
             }
             Chore::Sweep => {
                 let rows = rows(erasing)?;
-                let search = self.stepper.search(&rows);
-                if self.sweep.as_mut().map(|sweep| sweep.advance(&search)).transpose()?
-                    == Some(false)
+                if self.sweep.as_mut().map(|sweep| sweep.advance(&rows)).transpose()? == Some(false)
                 {
                     self.must_save = self.sweep.take().is_some_and(|sweep| sweep.has_written);
                 }

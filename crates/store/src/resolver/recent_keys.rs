@@ -42,7 +42,10 @@ type Cell = (Source, Cohort, i64);
 pub struct RecentKeys {
     /// Every row that has been shown of the batches after this snapshot is in the index.
     pub after: Snapshot,
+    /// A batch is listed anew for each of its tiles.
     batches: Vec<Position>,
+    /// The suspects of so many of those have been examined.
+    examined: usize,
     /// Tags of keys and of cells. Equal ones only make a batch be read in vain.
     entries: HashTable<(u32, Source)>,
     /// The cells that are being gathered, each with how many rows it has, and the tags of the first.
@@ -73,7 +76,7 @@ impl RecentKeys {
     /// It covers no batch until [`Self::begin_after`].
     pub fn new(allowance: Allowance) -> Self {
         let (batches, entries, open, last) = Default::default();
-        Self { after: Snapshot(u64::MAX), batches, entries, open, last, allowance }
+        Self { after: Snapshot(u64::MAX), batches, examined: 0, entries, open, last, allowance }
     }
 
     pub fn begin_after(&mut self, after: Snapshot) {
@@ -136,6 +139,7 @@ impl RecentKeys {
             let (batches, entries) =
                 (std::mem::take(&mut self.batches), std::mem::take(&mut self.entries));
             let sources = Vec::from_iter(batches.into_iter().map(|batch| self.list(batch)));
+            self.examined = sources[..self.examined].iter().flatten().count();
             for (tag, old) in entries {
                 sources[old.batch()]
                     .into_iter()
@@ -152,7 +156,12 @@ impl RecentKeys {
         self.entries.iter_hash(spread(tag)).filter(move |entry| entry.0 == tag).map(|entry| entry.1)
     }
 
-    /// The covered batches that may have a key, apart from the suspects of one.
+    /// Says that the suspects which have been shown are examined, and so can meet later ones only through the index.
+    pub fn note_examined(&mut self) {
+        self.examined = self.batches.len();
+    }
+
+    /// The covered batches that may have a key, apart from those suspects of one that have yet to be examined.
     #[inline]
     pub fn rivals(
         &self,
@@ -161,7 +170,8 @@ impl RecentKeys {
     ) -> impl Iterator<Item = Position> {
         tags_of(key, cohort).flat_map(|tag| self.sources(tag)).filter_map(move |source| {
             let batch = self.batches[source.batch()];
-            (source != source.of_suspects(true) || batch != but_suspects_of).then_some(batch)
+            let is_pending = source == source.of_suspects(true) && self.examined <= source.batch();
+            (!is_pending || batch != but_suspects_of).then_some(batch)
         })
     }
 

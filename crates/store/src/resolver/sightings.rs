@@ -241,7 +241,13 @@ impl Sightings {
         })
     }
 
-    /// The indexed batches of the other rows that may have a suspect's key, but for the suspects of its batch.
+    /// See [`RecentKeys::note_examined`].
+    pub fn note_examined(&mut self) {
+        self.recent.note_examined();
+    }
+
+    /// The indexed batches of the other rows that may have a suspect's key, but for the suspects of its batch that are
+    /// examined together with it.
     #[inline]
     pub fn rivals(&self, suspect: &Suspect) -> impl Iterator<Item = Position> {
         self.recent.rivals((suspect.key, suspect.cohort), suspect.batch)

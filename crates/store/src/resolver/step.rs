@@ -65,7 +65,7 @@ impl Stepper {
         }
     }
 
-    pub fn search<'a>(&'a self, rows: &'a Rows) -> Search<'a> {
+    fn search<'a>(&'a self, rows: &'a Rows) -> Search<'a> {
         Search { rows, sightings: &self.sightings, keeps_values: false }
     }
 
@@ -159,7 +159,7 @@ impl Stepper {
 
     /// Adds the keys of those suspects that cannot be cleared without reading rows: to the shortcut if they suit.
     fn examine(
-        &self,
+        &mut self,
         rows: &Rows,
         mut suspects: Vec<Suspect>,
         span: Span,
@@ -192,6 +192,7 @@ impl Stepper {
             };
             contested.extend((!is_cleared).then_some(key));
         }
+        self.sightings.note_examined();
         Ok(())
     }
 

@@ -1,4 +1,7 @@
 //! Takes the marks of erased and expired rows out of the superseded list, a page at a time. It blocks.
+//!
+//! A row counts again if it loses its mark, so a mark goes only on proof: its time lies below the list's watermark,
+//! or a search that could not have missed its row has not found it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -10,11 +13,12 @@ use tallyfold_model::{Result, RetentionWatermark, ShardChange, Snapshot, Span, T
 use super::{
     rows::Rows,
     search::{Quest, Search},
+    sightings::Sightings,
 };
 use crate::{
-    batch::{Position, last_of},
+    batch::{BatchRange, Position, last_of},
     key::Key,
-    superseded::{Page, Progress},
+    superseded::{Marks, Page, Progress},
 };
 
 /// One round through the pages.
@@ -52,52 +56,42 @@ impl Sweep {
     }
 
     /// Sweeps the next page that needs it, and says whether there was one.
-    pub fn advance(&mut self, search: &Search) -> Result<bool> {
-        let rows = search.rows;
-        let list = &rows.shard.folder.superseded;
-        let is_erased = |span: Span, page: Page| {
-            let times = page.times.map(|times| rows.columns.times_of_rows(times));
-            span.after < self.erasing
-                && times.is_some_and(|times| self.removed.iter().any(|it| it.overlaps(times)))
+    pub fn advance(&mut self, rows: &Rows) -> Result<bool> {
+        let folder = &rows.shard.folder;
+        let list = &folder.superseded;
+        let is_below = |watermark: RetentionWatermark, time: i64| {
+            rows.columns.time.is_some() && time < watermark.0
         };
-        let is_expired = |time: i64| rows.columns.time.is_some() && time < self.watermark.0;
-        let is_due = |span, page: Page| {
-            is_erased(span, page) || page.times.is_some_and(|times| is_expired(times.first))
+        let is_due = |span: Span, page: Page| {
+            page.times.is_some_and(|times| {
+                is_below(self.watermark, times.first)
+                    || span.after < self.erasing && self.may_have_removed(rows, times)
+            })
         };
-        let Some((range, page)) = list.next_page(self.after, is_due) else {
+        let Some((range, _)) = list.next_page(self.after, is_due) else {
             list.advance(|progress| progress.erased = self.erasing);
             return Ok(false);
         };
+        let mut marks = list.marks_of_page(range)?;
+        let missing = self.missing_rows(rows, range, &marks)?;
+        // The search has passed over what has expired since. Such a key may be erased and must not stay on the
+        // disk, but it may also be a row of an older read, so the list stops serving those.
+        let newest = folder.shard_state.lock().watermark();
+        let is_in_doubt =
+            |key: &Key| is_below(newest, key.time) && !is_below(self.watermark, key.time);
+        if missing.values().flatten().any(is_in_doubt) {
+            self.watermark = newest;
+        }
         list.advance(|Progress { exact_from, generation, .. }| {
             *exact_from = rows.as_of.max(*exact_from);
             generation.watermark = self.watermark.max(generation.watermark);
         });
 
-        // The erased rows may be gone already, so it is the others that are looked for.
-        let (mut marks, span) = (list.marks_of_page(range)?, range.span());
-        let searched = Span { through: span.through.min(self.erasing), ..span };
-        let mut remaining = BTreeMap::<Position, Vec<Key>>::new();
-        let is_searched = is_erased(span, page);
-        if is_searched {
-            let old = marks.iter().filter(|((snapshot, _), _)| searched.contains(*snapshot));
-            let keys = BTreeSet::from_iter(old.flat_map(|(_, marks)| marks.keys()));
-            let rows = &Rows { range: Some(range), table: rows.table.clone(), ..*rows };
-            let search = Search { rows, ..*search };
-            search.run(&Vec::from_iter(keys), (searched, Quest::All), |row| {
-                let repeat = marks.get(&row.batch).and_then(|marks| marks.winner_of(row.key));
-                if !row.marks.is_empty() || repeat.is_some() {
-                    remaining.entry(row.batch).or_default().push(row.key);
-                }
-                Ok(())
-            })?;
-            remaining.values_mut().for_each(|keys| keys.sort_unstable());
-        }
         let mut is_changed = false;
         marks.retain(|&batch, marks| {
-            let may_be_erased = is_searched && searched.contains(batch.0);
-            let remaining = remaining.remove(&batch).unwrap_or_default();
+            let missing = missing.get(&batch).map_or(&[][..], Vec::as_slice);
             let stays = |key: Key| {
-                !is_expired(key.time) && (!may_be_erased || remaining.binary_search(&key).is_ok())
+                !is_below(self.watermark, key.time) && missing.binary_search(&key).is_err()
             };
             if !marks.keys().all(stays) {
                 is_changed = true;
@@ -113,5 +107,54 @@ impl Sweep {
         }
         self.after = range.through;
         Ok(true)
+    }
+
+    /// Whether the removals may have taken a row whose key has one of some times.
+    fn may_have_removed(&self, rows: &Rows, times: TimeSpan) -> bool {
+        let times = rows.columns.times_of_rows(times);
+        self.removed.iter().any(|it| it.overlaps(times))
+    }
+
+    /// The sorted keys of the marked rows that the removals may have taken, and that are removed or have expired. Those
+    /// may be gone already, so it is the others that are looked for.
+    fn missing_rows(
+        &self,
+        rows: &Rows,
+        range: BatchRange,
+        marks: &Marks,
+    ) -> Result<BTreeMap<Position, Vec<Key>>> {
+        let searched = Span { through: range.span().through.min(self.erasing), ..range.span() };
+        let old = marks.iter().filter(|((snapshot, _), _)| searched.contains(*snapshot));
+        let mut missing = BTreeMap::new();
+        for (&batch, marks) in old {
+            let mut keys = Vec::from_iter(marks.keys());
+            keys.sort_unstable();
+            keys.dedup();
+            let by_time = keys.chunk_by(|a, b| a.time == b.time).filter(|same| {
+                self.may_have_removed(rows, TimeSpan { first: same[0].time, last: same[0].time })
+            });
+            missing.insert(batch, Vec::from_iter(by_time.flatten().copied()));
+        }
+        let keys = Vec::from_iter(BTreeSet::from_iter(missing.values().flatten().copied()));
+        // The resolver's index of recent keys lacks the batches that were retracted before it was made.
+        let sightings = &Sightings::new(&rows.shard.folder);
+        let rows = &Rows { range: Some(range), table: rows.table.clone(), ..*rows };
+        let mut found = BTreeMap::<Position, Vec<Key>>::new();
+        Search { rows, sightings, keeps_values: false }.run(
+            &keys,
+            (searched, Quest::All),
+            |row| {
+                if missing.get(&row.batch).is_some_and(|own| own.binary_search(&row.key).is_ok()) {
+                    found.entry(row.batch).or_default().push(row.key);
+                }
+                Ok(())
+            },
+        )?;
+        for (batch, keys) in &mut missing {
+            let mut found = found.remove(batch).unwrap_or_default();
+            found.sort_unstable();
+            keys.retain(|key| found.binary_search(key).is_err());
+        }
+        Ok(missing)
     }
 }

@@ -1,5 +1,6 @@
 //! Replicas of a keyed shard agree with a naive model about which rows count, whatever befalls them.
 
+mod marks;
 mod model;
 mod pace;
 mod points;

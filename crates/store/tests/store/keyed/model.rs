@@ -7,7 +7,7 @@ use std::{
 
 use arrow::{
     array::{
-        ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch, StringArray,
+        ArrayRef, AsArray, BooleanArray, Date32Array, Int64Array, RecordBatch, StringArray,
         TimestampMicrosecondArray,
     },
     datatypes::Int64Type,
@@ -81,6 +81,11 @@ impl Model {
         Self { table, newest, batches, removals, deletions, serials }
     }
 
+    /// Makes the time column one of dates. The rows' times must then be midnights.
+    pub fn key_by_date(&mut self) {
+        self.table.spec.columns[TIME].column_type = ColumnType::Date;
+    }
+
     pub fn add_column(&mut self) {
         self.table.history.alterations.push(Arc::new(Alteration {
             snapshot: self.newest,
@@ -109,6 +114,10 @@ impl Model {
             numbers(|row| row.version),
             numbers(|row| Some(row.district)),
         ];
+        if spec.columns[TIME].column_type == ColumnType::Date {
+            let days = rows.iter().map(|row| (row.time / TimeSpan::MICROS_PER_DAY) as i32);
+            columns[TIME] = Arc::new(Date32Array::from_iter_values(days));
+        }
         columns.resize(spec.columns.len(), numbers(|row| Some(row.value)));
         let sent = RecordBatch::try_new(spec.arrow_schema(), columns).unwrap();
         let mut copy = Writer::new();
