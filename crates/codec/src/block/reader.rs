@@ -15,7 +15,7 @@ use crc32c::crc32c;
 use tallyfold_model::{Error, Result};
 
 use super::{
-    Axis, Level, SHORT_TEXT_BYTES, SLICE_TEXT_BYTES, Total, Totals,
+    Axis, Level, MOST_BLOCK_ROWS, SHORT_TEXT_BYTES, SLICE_TEXT_BYTES, Total, Totals,
     head::{ColumnHead, Head, Part, TileHead},
     offsets,
     presence::{FEWEST_FIRSTS, Presence},
@@ -72,7 +72,8 @@ pub struct Damage {
 pub struct BlockReader {
     pub(crate) head: Head,
     pub(crate) types: Vec<DataType>,
-    /// The most rows whose wanted columns may be spelled out at once.
+    /// The most rows whose wanted columns may be spelled out at once. A copy may have more rows than any block, and
+    /// the sum of more than a block's could wrap.
     pub(crate) most_slice_rows: usize,
     /// About the most memory that one tile takes once its wanted columns have been read.
     pub(crate) tile_bytes: usize,
@@ -95,7 +96,7 @@ impl BlockReader {
         let mut block = Self::of(Head::read(head)?, types_of(schema), storage)?;
         let texts = block.head.long_texts.iter().filter(|(column, _)| wanted.contains(column));
         let row_bytes = texts.map(|&(_, bytes)| bytes).sum();
-        block.most_slice_rows = SLICE_TEXT_BYTES.checked_div(row_bytes).unwrap_or(usize::MAX);
+        block.most_slice_rows = SLICE_TEXT_BYTES.checked_div(row_bytes).unwrap_or(MOST_BLOCK_ROWS);
         let bytes_of = |tile| {
             wanted.iter().map(|&at| block.column_bytes(tile, at)).fold(0, usize::saturating_add)
         };
@@ -174,7 +175,7 @@ impl BlockReader {
         Ok(Self {
             head,
             types,
-            most_slice_rows: usize::MAX,
+            most_slice_rows: MOST_BLOCK_ROWS,
             tile_bytes: 0,
             storage,
             is_copy: false,

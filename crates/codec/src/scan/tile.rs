@@ -17,7 +17,7 @@ use super::{
     stretch::{Stretch, value_of_zone},
 };
 use crate::{
-    block::{Axis, BlockReader, FEWEST_ROWS_FOR_SUMS, Level, TileReader, Total},
+    block::{Axis, BlockReader, FEWEST_ROWS_FOR_SUMS, Level, MOST_BLOCK_ROWS, TileReader, Total},
     is_uniform,
 };
 
@@ -385,9 +385,10 @@ impl Tile {
         by_zone.into_iter().chain(by_dictionary.flatten()).min()
     }
 
-    /// All its rows as whole ticks, if they are that. They are not taken by this.
+    /// All its rows as whole ticks, if they are that and few enough to be summed. They are not taken by this.
     pub fn whole_ticks(&self) -> Result<Option<Entries>> {
-        if self.stretch.series.is_some()
+        if self.rows() > MOST_BLOCK_ROWS
+            || self.stretch.series.is_some()
             || !self.is_untouched()
             || !self.stretch.conditions.is_empty()
         {

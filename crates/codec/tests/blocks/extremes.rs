@@ -9,7 +9,7 @@ use arrow::{
 };
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Random};
 use rand_distr::LogNormal;
-use tallyfold_codec::{BlockReader, Condition, Expression, Tile};
+use tallyfold_codec::{BlockReader, Condition, Expression, MOST_BLOCK_ROWS, Tile, Total};
 
 use crate::{
     readings::*,
@@ -89,4 +89,25 @@ fn extreme_values_come_back_as_copies_and_as_the_rows_that_pass() {
             }
         }
     }
+}
+
+#[test]
+fn the_sums_of_a_copy_with_more_rows_than_any_block_do_not_wrap() {
+    const ROWS: usize = MOST_BLOCK_ROWS * 3 / 2;
+    const VALUE: i64 = 4_000_000_000_000;
+    let values: ArrayRef = Arc::new(Int64Array::from(vec![VALUE; ROWS]));
+    let rows = RecordBatch::try_from_iter([("limit", values)]).unwrap();
+    let copy = BlockReader::of_copy(copy_of(&rows).into(), ROWS, &rows.schema(), &[0]).unwrap();
+    let mut tile = Tile::all_of(&copy, None, &[]).unwrap().remove(0);
+    let same = Expression::new(vec![0], |columns, _| Ok(columns[0].clone()));
+    assert!(tile.whole_ticks().unwrap().is_none());
+    let mut sums = [0; 2];
+    while !tile.is_finished() {
+        let slice = tile.next_slice(usize::MAX).unwrap();
+        let totals = [slice.totals(0, Total::Sum), slice.totals_of(&same, Total::Sum)];
+        for (sum, totals) in sums.iter_mut().zip(totals) {
+            *sum += i128::from(totals.unwrap().unwrap().sums[0]);
+        }
+    }
+    assert_eq!(sums, [ROWS as i128 * i128::from(VALUE); 2]);
 }
