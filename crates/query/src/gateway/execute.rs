@@ -119,7 +119,10 @@ impl Run<'_> {
         regrouping: &mut Option<Bytes>,
     ) -> Result<Rows> {
         let may_advance = !std::mem::replace(&mut self.is_snapshot_fixed, true);
-        if is_lookup && let Some(rows) = Box::pin(self.point_query(fragment)).await? {
+        if is_lookup
+            && !self.overlay.needs_cursors()
+            && let Some(rows) = Box::pin(self.point_query(fragment)).await?
+        {
             return self.admitter.metered(stream::iter([Ok(rows)]).boxed(), &self.stats);
         }
         loop {

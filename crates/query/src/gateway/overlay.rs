@@ -64,6 +64,11 @@ impl Overlay {
         Self { saved_after, ..self }
     }
 
+    /// Whether it asks for other rows than those that count, which only a cursor can give.
+    pub(super) fn needs_cursors(&self) -> bool {
+        self.has_superseded || self.saved_after > Snapshot::EMPTY
+    }
+
     /// How workers are told to stream an encoded fragment.
     pub(super) fn wording(&self, fragment: Bytes) -> Wording {
         match self.has_superseded {
@@ -127,10 +132,7 @@ impl Overlay {
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.filters.is_empty()
-            && self.given.is_empty()
-            && !self.has_superseded
-            && self.saved_after == Snapshot::EMPTY
+        self.filters.is_empty() && self.given.is_empty() && !self.needs_cursors()
     }
 
     pub(super) fn catalog(&self, catalog: Arc<Catalog>) -> Arc<Catalog> {
