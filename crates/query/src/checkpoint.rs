@@ -17,9 +17,9 @@ use tallyfold_model::Result;
 use tallyfold_store::Blobs;
 use xxhash_rust::xxh3::xxh3_128;
 
-/// Raise this when a manifest, or the encoding of anything that it names, changes. A checkpoint in
-/// another format is ignored and recomputed.
-const FORMAT: u8 = 6;
+/// Raise this when a manifest, or the encoding of anything that it names, changes, or when a release may have
+/// stored wrong contents. A checkpoint in another format is ignored and recomputed.
+const FORMAT: u8 = 7;
 
 /// The hash of a blob's contents.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -149,11 +149,15 @@ mod tests {
         assert_eq!(checkpoint.blob(id).await, None);
     }
 
-    /// Its key dictionaries may have given a value two numbers.
+    /// The key dictionaries of format 3 may have given a value two numbers, and the rollups of format 6 may have
+    /// counted superseded rows or wrapped a sum.
     #[tokio::test]
-    async fn a_checkpoint_of_format_3_is_ignored() {
+    async fn a_checkpoint_of_an_earlier_format_is_ignored() {
         let checkpoint = checkpoint();
-        checkpoint.blobs.put(Blobs::MANIFEST, &[3, 7]).unwrap();
-        assert_eq!(checkpoint.manifest::<u8>().await, None);
+        for (format, read) in [(3, None), (6, None), (FORMAT, Some(7u8))] {
+            let file = [&[format][..], &BlobId::of(&[7]).0, &[7]].concat();
+            checkpoint.blobs.put(Blobs::MANIFEST, &file).unwrap();
+            assert_eq!(checkpoint.manifest().await, read);
+        }
     }
 }

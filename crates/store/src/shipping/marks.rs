@@ -124,7 +124,9 @@ impl IncomingMarks {
     pub async fn consider(&mut self, offer: Bytes) -> Result<Snapshot> {
         let read = move |folder: &Folder| {
             let checkpoint = folder.superseded.read_manifest(&offer);
-            checkpoint.ok_or_else(|| Error::corrupt("a shipped list of marks is damaged"))
+            checkpoint.ok_or_else(|| {
+                Error::corrupt("a shipped list of marks is damaged, or of another release")
+            })
         };
         self.offered = None;
         let offered = self.io(read).await?;

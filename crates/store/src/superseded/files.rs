@@ -28,10 +28,8 @@ use crate::{
 
 /// The list's folder within its shard's.
 pub const FOLDER: &str = "superseded";
-/// A list in any other format is worked out again.
-const FORMAT: u8 = 1;
-/// The same, but the manifest is followed by the pages that begin among the batches of one snapshot.
-const FORMAT_WITH_SPLIT_SNAPSHOTS: u8 = 2;
+/// A list in any other format is worked out again, and is not taken from a peer. One in an earlier format may lack marks.
+const FORMAT: u8 = 3;
 /// A page takes about this part of the budget.
 const PAGES_IN_BUDGET: usize = 128;
 /// The recent marks of all shards may take eight pages. One that has so many [spills ahead](Superseded::spill_ahead).
@@ -39,19 +37,18 @@ const PAGES_OF_RECENT_MARKS: usize = 6;
 
 #[derive(Serialize, Deserialize)]
 struct Manifest {
-    format: u8,
     shard: Shard,
     progress: Progress,
     last_change: Snapshot,
-    pages: BTreeMap<Snapshot, Page>,
+    pages: BTreeMap<Position, Page>,
 }
 
 fn name_of(hash: u64) -> String {
     format!("{hash:016x}")
 }
 
-/// Where the first page of some marks ends, unless it has them all. The marks of one batch stay together, and
-/// so do those of one snapshot unless it `splits_snapshots`. If they are more than a page, no others join them.
+/// Where the first page of some marks ends, unless it has them all. The marks of one batch stay together.
+/// If they are more than a page, no others join them.
 fn end_of_first_page(marks: &Marks, page_bytes: usize) -> Option<Position> {
     let mut bytes = 0;
     for (&first, batch) in marks {
@@ -104,20 +101,13 @@ impl Superseded {
         self.context.damage_found.notify_one();
     }
 
-    /// It is `None` unless the file is sound, and of this shard.
+    /// It is `None` unless the file is sound, and of this shard and format.
     pub fn read_manifest(&self, file: &[u8]) -> Option<Checkpoint> {
         let (bytes, _) =
             file.split_last_chunk().filter(|it| xxh3_64(it.0).to_le_bytes() == *it.1)?;
-        let (Manifest { format, shard, progress, last_change, pages }, rest) =
-            postcard::take_from_bytes(bytes).ok()?;
+        let (Manifest { shard, progress, last_change, mut pages }, recent) =
+            postcard::take_from_bytes(bytes.strip_prefix(&[FORMAT])?).ok()?;
         (shard == self.shard).then_some(())?;
-        let (split, recent) = match format {
-            FORMAT => (Vec::new(), rest),
-            FORMAT_WITH_SPLIT_SNAPSHOTS => postcard::take_from_bytes(rest).ok()?,
-            _ => return None,
-        };
-        let pages = pages.into_iter().map(|(after, page)| (last_of(after), page));
-        let mut pages = BTreeMap::from_iter(pages.chain(split));
         pages.values_mut().for_each(|page| page.newest_in_file = page.newest);
         let recent = marks::read(&mut Reader::new(recent)).ok()?;
         let (recent_bytes, empty) = (bytes_of(&recent), State::new(&self.context, last_change));
@@ -150,17 +140,10 @@ impl Superseded {
             let State { pages, recent, changes, .. } = &*self.state.lock();
             (changes.last_through(progress.through), pages.clone(), recent.clone())
         };
-        let (whole, split): (Vec<_>, Vec<_>) =
-            pages.into_iter().partition(|(after, _)| *after == last_of(after.0));
-        let format = if split.is_empty() { FORMAT } else { FORMAT_WITH_SPLIT_SNAPSHOTS };
-        let pages = whole.into_iter().map(|((after, _), page)| (after, page)).collect();
-        let manifest = Manifest { format, shard: self.shard, progress, last_change, pages };
-        let head = match format {
-            FORMAT => postcard::to_stdvec(&manifest),
-            _ => postcard::to_stdvec(&(manifest, split)),
-        };
+        let manifest = Manifest { shard: self.shard, progress, last_change, pages };
         let mut out = Writer::for_scans();
-        out.raw(&head.expect("plain data can be serialized"));
+        out.u8(FORMAT);
+        out.raw(&postcard::to_stdvec(&manifest).expect("plain data can be serialized"));
         marks::write(&recent, &mut out);
         let mut bytes = out.into_bytes();
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
