@@ -10,8 +10,8 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tallyfold_codec::PlacedKey;
 use tallyfold_model::{
-    Error, KeyFingerprint, Owners, PartitionId, Result, RowKeys, Snapshot, TableId, TimeSpan,
-    Version,
+    Error, KeyFingerprint, Owners, PartitionId, Result, RowKeys, Shard, Snapshot, TableId,
+    TimeSpan, Version,
 };
 
 use crate::{
@@ -116,6 +116,20 @@ impl Ledger {
                 Err(unmet) => self.change_keys(table, unmet).await?,
             };
         }
+    }
+
+    /// The same for keys of which a shard has rows already, each with the newest time of those.
+    pub async fn claim_stored_keys(
+        &self,
+        shard: Shard,
+        keys: Vec<(KeyFingerprint, i64)>,
+    ) -> Result<Vec<Owners>> {
+        // A released key has lost its reservation too, without which a hand-over could take such a time.
+        let newest = self.0.state(|state| state.ownership.newest_unreserved(shard));
+        let reservations = keys.iter().copied().filter(|&(_, time)| newest < Some(time)).collect();
+        let keys = keys.into_iter().map(|(key, _)| key).collect();
+        let claim = Claim { keys, reservations, homes: vec![shard.partition] };
+        Ok(self.claim_keys(shard.table, claim).await?.owners)
     }
 
     /// The same as [`Self::claim_keys`] for only some times of each key.

@@ -210,6 +210,11 @@ impl TableRemovals {
         Ok(())
     }
 
+    /// Undoes that, for a shard whose erased rows are about to count again. It needs version 13.
+    pub async fn widen_keys(&self, shard: Shard) -> Result<()> {
+        self.submit(Command::WidenKeys(shard)).await.map(drop)
+    }
+
     /// Waits until this replica shows what the command did.
     async fn submit(&self, command: Command) -> Result<Done> {
         self.submit_all(vec![command]).await

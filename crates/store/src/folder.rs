@@ -21,6 +21,7 @@ use crate::{
     cache::Cache,
     context::{StoreContext, unheard},
     key::KeyColumns,
+    old_keys::OldKeys,
     resolver::Expected,
     series_table::{ProofStatus, SeriesTable},
     shard_state::ShardState,
@@ -51,6 +52,7 @@ pub struct Folder {
     pub series: Arc<RwLock<SeriesTable>>,
     pub proof: Mutex<ProofStatus>,
     pub expected: Expected,
+    pub old_keys: Mutex<OldKeys>,
     key_columns: OnceLock<Option<Arc<KeyColumns>>>,
 }
 
@@ -68,6 +70,7 @@ impl Folder {
             series: Arc::new(SeriesTable::new(context.series_tables.clone()).into()),
             proof: Mutex::default(),
             expected: Expected::default(),
+            old_keys: Mutex::default(),
             key_columns: OnceLock::new(),
             context,
             shard,

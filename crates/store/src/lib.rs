@@ -63,6 +63,7 @@ mod mark;
 mod masks;
 mod morsels;
 mod notice;
+mod old_keys;
 mod open_files;
 mod parity;
 mod peers;

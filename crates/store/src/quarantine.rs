@@ -11,7 +11,7 @@
 //!
 //! Repair from peers goes on meanwhile, and whichever is first wins.
 
-use std::{io::ErrorKind, sync::Arc, time::Duration};
+use std::{cell::Cell, io::ErrorKind, sync::Arc, time::Duration};
 
 use tallyfold_model::{Code, Result, Span};
 use tokio::time::Instant;
@@ -19,6 +19,7 @@ use tokio::time::Instant;
 use crate::{
     folder::{Folder, files_in},
     log::{self, LogCopy, Salvage},
+    old_keys::{Admitted, admit},
     parity,
     recovery::{ROOT, derived_folders, is_draft},
     segment::OpenSegment,
@@ -70,7 +71,7 @@ impl Quarantine {
         let is_due = self.next_try.is_none_or(|next| next <= began);
         let review = move |shard: &Arc<LocalShard>| {
             let LocalShard { folder, wal, segments, .. } = &**shard;
-            Review { folder, wal, segments }.run(is_due)
+            Review { folder, wal, segments, awaits_claims: Cell::new(false) }.run(is_due)
         };
         let reviewed = self.shard.io(review).await;
         if is_due {
@@ -105,6 +106,8 @@ struct Review<'a> {
     folder: &'a Arc<Folder>,
     wal: &'a Wal,
     segments: &'a SegmentSet,
+    /// Whether it has passed over old copies with [keys](crate::old_keys) that have yet to be claimed.
+    awaits_claims: Cell<bool>,
 }
 
 impl Review<'_> {
@@ -183,8 +186,9 @@ impl Review<'_> {
             Vec::from_iter(self.folder.shard_state.lock().quarantine.segments.keys().cloned());
         let tries = quarantine.iter().map(|path| self.retry_segment(path, is_ordered));
         Vec::from_iter(tries).into_iter().collect::<Result<()>>()?;
-        if is_ordered {
+        if is_ordered && !self.awaits_claims.get() {
             self.folder.delete(&order)?;
+            *self.folder.old_keys.lock() = Default::default();
             self.folder.shard_state.lock().quarantine.readmission = Readmission::Unordered;
         }
         Ok(())
@@ -280,7 +284,15 @@ impl Review<'_> {
                 || shard_state.segments(segment.span()).next().is_some()
                 || shard_state.loose(segment.span()).any(|(_, copy)| copy.is_some()));
         drop(shard_state);
-        if !is_damaged && !is_unfit && !is_wanted_in_part {
+        let mut is_fit = Some(!is_damaged && !is_unfit && !is_wanted_in_part);
+        if is_ordered && is_fit == Some(true) {
+            is_fit = self.owns_all_rows(&segment)?;
+        }
+        let Some(is_fit) = is_fit else {
+            self.awaits_claims.set(true);
+            return Ok(());
+        };
+        if is_fit {
             if is_ordered {
                 self.segments.mark.vouch_for(&segment.metadata)?;
             }
@@ -296,9 +308,30 @@ impl Review<'_> {
             let named = copies
                 .into_iter()
                 .map(|(it, copy)| LogCopy { name: (it.attempt, erasure.digest_of(&it).0), copy });
-            self.take_back(named)?;
+            self.take_back(named, is_ordered)?;
         }
         Ok(())
+    }
+
+    /// Whether the shard owns the keys of all the rows of an old segment, unless some have yet to be claimed.
+    fn owns_all_rows(&self, segment: &Segment) -> Result<Option<bool>> {
+        if self.folder.table()?.spec.key_time_column().is_none() {
+            return Ok(Some(true));
+        }
+        let file = Segment::new(segment.path.clone(), segment.metadata.clone());
+        let (unpacker, mut owns_all) =
+            (Unpacker::new(self.folder, &Arc::new(file), &[])?, Some(true));
+        for unit in 0.. {
+            let Some(copies) = unpacker.copies_in(unit, |_| true)? else { break };
+            for (batch, copy) in copies {
+                owns_all = match admit(self.folder, batch.digest, &copy)? {
+                    Admitted::Whole => owns_all,
+                    Admitted::Part(_) | Admitted::Nothing => owns_all.map(|_| false),
+                    Admitted::NotYet => None,
+                };
+            }
+        }
+        Ok(owns_all)
     }
 
     fn readmit_stale_copies(&self) -> Result<()> {
@@ -310,22 +343,30 @@ impl Review<'_> {
             // An erasure changes only the first half of the digest that a copy is kept under.
             let name = awaited.filter(|name| name.1[8..] == digest[8..]);
             let renamed = name.zip(place.read()).map(|(name, copy)| LogCopy { name, copy });
-            self.take_back(renamed)?;
+            self.take_back(renamed, true)?;
         }
         Ok(())
     }
 
-    /// Logs copies of lacking batches, but no row of one whose retraction has been erased.
-    fn take_back(&self, copies: impl IntoIterator<Item = LogCopy>) -> Result<()> {
-        let (shard_state, mut kept) = (self.folder.shard_state.lock(), Vec::new());
+    /// Logs copies of lacking batches. If they `are_old`, that is without the rows whose retraction has been erased,
+    /// and those that another partition owns.
+    fn take_back(&self, copies: impl IntoIterator<Item = LogCopy>, are_old: bool) -> Result<()> {
+        let mut kept = Vec::new();
         for LogCopy { name, copy } in copies {
+            let shard_state = self.folder.shard_state.lock();
+            let Some(batch) = shard_state.claimant(name) else { continue };
             let copy = match shard_state.quarantine.retracted.contains(&name.0) {
-                true => shard_state.emptied_copy(name)?,
-                false => Some(copy),
+                true => shard_state.emptied_copy(batch)?,
+                false => copy,
             };
-            kept.extend(copy.map(|copy| LogCopy { name, copy }));
+            drop(shard_state);
+            match are_old.then(|| admit(self.folder, batch.digest, &copy)).transpose()? {
+                None | Some(Admitted::Whole) => kept.push(LogCopy { name, copy }),
+                Some(Admitted::Part(copy)) => kept.push(LogCopy { name, copy }),
+                Some(Admitted::NotYet) => self.awaits_claims.set(true),
+                Some(Admitted::Nothing) => {}
+            }
         }
-        drop(shard_state);
         self.wal.append(&kept)
     }
 

@@ -8,7 +8,9 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tallyfold_ledger::Ledger;
-use tallyfold_model::{Attempt, Loss, Result, Shard, Snapshot, Span, TableId};
+use tallyfold_model::{
+    Attempt, KeyFingerprint, Loss, Owners, Result, Shard, Snapshot, Span, TableId, Version,
+};
 use tallyfold_net::{Method, Purpose, Request};
 
 /// Tells a node that keeps the ledger that answers from a shard may have been wrong.
@@ -28,6 +30,19 @@ impl Request for Readmit {
     /// The shard's batches whose retractions have been erased, which only the ledger still knows.
     type Reply = BTreeSet<Attempt>;
     const METHOD: Method = Method { id: 213, purpose: Purpose::Maintenance, cancellable: true };
+    const SINCE: Version = Version::V13;
+}
+
+/// Claims the series keys of those files for their shard, since the erasure may have released them. Each comes
+/// with the newest time of its rows.
+#[derive(Serialize, Deserialize)]
+pub struct ClaimReadmitted(pub Shard, pub Vec<(KeyFingerprint, i64)>);
+
+impl Request for ClaimReadmitted {
+    /// Those of each key, which another partition may have claimed meanwhile.
+    type Reply = Vec<Owners>;
+    const METHOD: Method = Method { id: 217, purpose: Purpose::Maintenance, cancellable: true };
+    const SINCE: Version = Version::V13;
 }
 
 pub async fn record(ledger: Ledger, Shard { table, partition }: Shard) -> Result<()> {
@@ -36,10 +51,20 @@ pub async fn record(ledger: Ledger, Shard { table, partition }: Shard) -> Result
 
 /// Nobody can tell which deletions are undone, so every answer over the table names a loss of unknown size.
 pub async fn record_readmission(ledger: Ledger, shard: Shard) -> Result<BTreeSet<Attempt>> {
-    record_loss(&ledger, shard.table, |snapshot| Loss::Inherited { snapshot, rows: None }).await?;
     let removals = ledger.removals(shard.table);
+    // A worker of version 12 may ask too, and then this fails.
+    removals.widen_keys(shard).await?;
+    record_loss(&ledger, shard.table, |snapshot| Loss::Inherited { snapshot, rows: None }).await?;
     let erased = Span::through(removals.state().map_or(Snapshot::EMPTY, |it| it.erased));
     Ok(removals.batches(shard.partition, erased).await?.retracted().collect())
+}
+
+pub async fn claim(
+    ledger: Ledger,
+    ClaimReadmitted(shard, keys): ClaimReadmitted,
+) -> Result<Vec<Owners>> {
+    ledger.newest().await?;
+    ledger.claim_stored_keys(shard, keys).await
 }
 
 async fn record_loss(

@@ -89,6 +89,7 @@ impl PlacementController {
         net.serve_with(ledger.clone(), |ledger, _, correction::Readmit(shard)| {
             correction::record_readmission(ledger, shard)
         });
+        net.serve_with(ledger.clone(), |ledger, _, keys| correction::claim(ledger, keys));
         net.serve_with(ledger.clone(), |ledger, _, erasure::HoldErasure| async move {
             ledger.hold_for_backup();
             Ok(())

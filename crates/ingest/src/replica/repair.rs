@@ -15,8 +15,9 @@ use tokio::time::sleep;
 
 use super::Replica;
 use crate::{
-    controller::correction::{Correct, Readmit},
+    controller::correction::{ClaimReadmitted, Correct, Readmit},
     copies::{self, Fetch},
+    intake::KEYS_IN_A_COMMAND,
 };
 
 /// With [`Fetch::PAGE_BYTES`], this bounds what repair takes of memory and of the disk's queue.
@@ -133,7 +134,7 @@ impl Sweep<'_> {
         Ok(())
     }
 
-    /// Lets old files count again on an operator's order, once the ledger has recorded that.
+    /// Lets old files count again on an operator's order, once the ledger has recorded that and knows their keys.
     async fn readmit(&self, through: Snapshot) -> Result<()> {
         let Replica { net, store, .. } = self.replica;
         if store.awaits_readmission(self.shard) && store.lacking_count(self.shard) > 0 {
@@ -141,6 +142,11 @@ impl Sweep<'_> {
             let retracted =
                 net.call(self.ledger()?, &Readmit(self.shard), CORRECTION_TIMEOUT).await?;
             store.readmit(self.shard, retracted);
+        }
+        for keys in store.unclaimed_old_keys(self.shard).chunks(KEYS_IN_A_COMMAND) {
+            let claim = ClaimReadmitted(self.shard, keys.to_vec());
+            let owners = net.call(self.ledger()?, &claim, CORRECTION_TIMEOUT).await?;
+            store.note_old_keys_claimed(self.shard, claim.1.into_iter().zip(owners));
         }
         Ok(())
     }

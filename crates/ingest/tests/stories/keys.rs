@@ -8,6 +8,7 @@ mod homes;
 mod look_ups;
 mod marks;
 mod own_keys;
+mod readmission;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -96,6 +97,10 @@ impl Story {
     /// Retracts a batch, and waits until it is erased.
     async fn erase(&self, batch: &BatchId) {
         self.cluster.intake(0).retract("t", batch).await.unwrap();
+        self.await_erasures().await;
+    }
+
+    async fn await_erasures(&self) {
         for waited_s in 0.. {
             let erasures = self.cluster.controller(0).erasures().await;
             if erasures.iter().all(|erasure| erasure.done) {

@@ -108,6 +108,8 @@ pub enum Command {
     Tagged(Tagged<Box<Command>>),
     /// A [`Self::CheckedCommit`] in fewer bytes.
     CompactCommit(Snapshot, CompactParts),
+    /// Says that a shard's batches may have any `cluster_by` value again, since erased rows are coming back.
+    WidenKeys(Shard),
 }
 
 /// A command that would do harm if it took effect twice.

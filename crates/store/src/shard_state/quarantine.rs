@@ -14,7 +14,7 @@ use tallyfold_model::{Attempt, Result, Snapshot, Span};
 
 use super::{ShardState, positions};
 use crate::{
-    batch::{Batch, CopyName},
+    batch::{Batch, CopyName, Wanted},
     batch_copy::{BatchCopy, TrimmedDigest},
     log::Place,
     removed::Locations,
@@ -235,13 +235,16 @@ impl ShardState {
         self.lacking.range(positions(span)).any(|(_, it)| self.quarantine.retracted.contains(it))
     }
 
-    /// What an erasure leaves of the retracted batch that claims a copy with this name, if any does.
-    pub fn emptied_copy(&self, name: CopyName) -> Result<Option<BatchCopy>> {
-        let claimant = self.claims.get(&name).and_then(|&at| self.loose.get(&(at, name.0)));
-        let Some(batch) = claimant else { return Ok(None) };
+    /// The batch that claims a copy with this name, if any does.
+    pub fn claimant(&self, name: CopyName) -> Option<Wanted> {
+        Some(self.loose.get(&(*self.claims.get(&name)?, name.0))?.id)
+    }
+
+    /// What an erasure leaves of a retracted batch.
+    pub fn emptied_copy(&self, batch: Wanted) -> Result<BatchCopy> {
         let removed = self.removed_from(Span::default(), Span::default(), Locations::Ignored);
-        let trimmed = Some(TrimmedDigest::of_emptied(batch.id.digest));
-        Ok(Some(BatchCopy { bytes: removed.empty_copy()?, trimmed }))
+        let trimmed = Some(TrimmedDigest::of_emptied(batch.digest));
+        Ok(BatchCopy { bytes: removed.empty_copy()?, trimmed })
     }
 
     /// The copies of lacking batches that do not count, since they have missed an erasure.

@@ -72,13 +72,20 @@ impl Unpacker {
 
     /// The copies of a unit's batches that the shard lacks, if there is such a unit. It blocks.
     pub(crate) fn lacking_in(&self, unit: usize) -> Result<Option<Vec<(Wanted, BatchCopy)>>> {
-        let Self { folder, source, lost, .. } = self;
+        self.copies_in(unit, |id| self.folder.shard_state.lock().is_lacking(id))
+    }
+
+    /// The same of those that pass a test.
+    pub(crate) fn copies_in(
+        &self,
+        unit: usize,
+        is_wanted: impl Fn(&Wanted) -> bool,
+    ) -> Result<Option<Vec<(Wanted, BatchCopy)>>> {
+        let Self { source, lost, .. } = self;
         let Some(unit) = source.units()?.get(unit) else { return Ok(None) };
         let stored = source.contents()?.stored(unit.places.clone()).map(|(batch, _)| batch.id);
-        let mut wanted = Vec::from_iter(stored.filter(|id| !lost.contains(&id.position())));
-        let shard_state = folder.shard_state.lock();
-        wanted.retain(|id| shard_state.is_lacking(id));
-        drop(shard_state);
+        let wanted =
+            Vec::from_iter(stored.filter(|id| !lost.contains(&id.position()) && is_wanted(id)));
         let mut found = source.fetch(&wanted)?;
         let copies = wanted.into_iter().filter_map(|id| Some((id, found.remove(&id.copy_name())?)));
         Ok(Some(copies.collect()))

@@ -3,7 +3,9 @@
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use tallyfold_model::{Attempt, Digest, Entry, Result, Shard, Snapshot, Span};
+use tallyfold_model::{
+    Attempt, Digest, Entry, KeyFingerprint, Owners, Result, Shard, Snapshot, Span,
+};
 
 use super::Store;
 use crate::{
@@ -61,8 +63,26 @@ impl Store {
     /// back without their rows.
     pub fn readmit(&self, shard: Shard, retracted: BTreeSet<Attempt>) {
         if let Ok(folder) = self.folder(shard) {
+            *folder.old_keys.lock() = Default::default();
             let quarantine = &mut folder.shard_state.lock().quarantine;
             (quarantine.readmission, quarantine.retracted) = (Readmission::Recorded, retracted);
+        }
+    }
+
+    /// The series keys that must be claimed for a shard before that, each with the newest time of its rows.
+    pub fn unclaimed_old_keys(&self, shard: Shard) -> Vec<(KeyFingerprint, i64)> {
+        self.folder(shard).map(|it| it.old_keys.lock().unclaimed()).unwrap_or_default()
+    }
+
+    /// Takes in the owners that some of those have after their claim.
+    pub fn note_old_keys_claimed(
+        &self,
+        shard: Shard,
+        claimed: impl Iterator<Item = ((KeyFingerprint, i64), Owners)>,
+    ) {
+        if let Ok(folder) = self.folder(shard) {
+            let mut known = folder.old_keys.lock();
+            claimed.for_each(|(key, owners)| known.note_claimed(key, owners));
         }
     }
 

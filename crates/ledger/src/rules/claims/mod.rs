@@ -336,6 +336,11 @@ impl Ownership {
         ownership.forgotten = at;
     }
 
+    /// The time after which a shard has never had a row, unless that time was reserved.
+    pub fn newest_unreserved(&self, shard: Shard) -> Option<i64> {
+        self.of(shard)?.newest_time
+    }
+
     /// The last snapshot at which rows of a keyed table expired by their own times, or the empty one.
     pub fn rows_expired_at(&self, table: TableId) -> Snapshot {
         self.0.get(&table).map_or(Snapshot::EMPTY, |it| it.rows_expired_at)

@@ -91,6 +91,7 @@ impl State {
             }
             Command::Erase(table, step) => self.erase(at, table, step),
             Command::NarrowKeys(remaining) => self.narrow_keys(at, remaining),
+            Command::WidenKeys(shard) => self.widen_keys(at, shard),
             Command::Keys(id, change) => {
                 let Some(table) = self.definitions.table(id) else { return Ok(Err(dropped(id))) };
                 // The log has the fingerprints of the erased keys, up to this very command.

@@ -10,7 +10,7 @@ use tallyfold_model::{
 use super::{State, survey::awaited_of_deletion};
 use crate::rules::{
     claims::KeySearch,
-    keys::RemainingKeys,
+    keys::{KeySpans, RemainingKeys},
     removals::{ErasureStep, Known, Takings, TestedBy, WaitingDeletions, has_capacity_for},
     tallies::ShardStatus,
 };
@@ -249,9 +249,18 @@ impl State {
         {
             return;
         }
+        self.amend_keys(at, shard, |known| *known = known.narrowed(at, erased, &keys));
+    }
+
+    /// The next erasure narrows them again.
+    pub(super) fn widen_keys(&mut self, at: Snapshot, shard: Shard) {
+        self.amend_keys(at, shard, |known| known.add(Span::through(at), &KeySet::Any));
+    }
+
+    fn amend_keys(&mut self, at: Snapshot, shard: Shard, amend: impl FnOnce(&mut KeySpans)) {
         let statuses = self.shards.0.get_mut(&shard.table).map(Arc::make_mut);
         let Some(status) = statuses.and_then(|it| it.get_mut(&shard.partition)) else { return };
-        status.key_spans = status.key_spans.narrowed(at, erased, &keys);
+        amend(&mut status.key_spans);
         Arc::make_mut(&mut status.zone_map).keys = status.key_spans.during(Span::through(at));
     }
 
