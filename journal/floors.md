@@ -44,7 +44,7 @@ In each of these a row might count twice, or an older version return, and the in
 
 - **A keyed table with a version column, or with a view that holds expired rows**, keeps its watermark. Take a key whose row has expired, and a key that never had one: the cluster is the same in both. A late row must count in the second, and in the first it would be a second row in the view, or an older version than the one that counted (P61).
 - **The times from before an upgrade or a restore.** `02dc40cf` kept no identities of expired batches, `bb7305f1` none of keyed ones, and a backup has only the floor. It could carry the ranges, but does not. `INSERT`, `COPY` and a new file are taken all the same, and so is a producer's batch that also has a young row, unless the table has lost batches.
-- **Beyond those bounds**, the nearest ranges become one, and a further producer's times count as unknown. Beyond 16 ever lower floors, the oldest two count as one. In a table that has lost batches, a new batch whose seq lies in such a closed gap is taken for a given-up one, and its reply counts its rows below the floor as expired.
+- **Beyond those bounds**, the nearest ranges become one, and a further producer's times count as unknown. Beyond 16 ever lower floors, the oldest two count as one. A batch that is in doubt for joined ranges is [refused as such](bugs/promises/late-rows-are-dropped-after-a-give-up.md).
 - **Where rows expire one by one, the replacement of an earlier batch**, if it has rows below the floor.
 - **The transaction that lengthens the retention**, since its batches share the floor's snapshot.
 

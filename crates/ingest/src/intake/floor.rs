@@ -28,11 +28,16 @@ fn end_below_watermark(table: &Table, now: i64) -> Option<RetentionWatermark> {
 pub(super) fn unlisted(table: &Table, batch: &BatchId, code: Code) -> Error {
     let message = format!(
         "batch {batch} may have been saved before, and have expired while {:?} had a shorter \
-         retention: its batches from before an upgrade or a restore are not known. If the rows are \
-         new, add them by INSERT or COPY, or load them as a new file",
+         retention, which is no longer known. If the rows are new, add them by INSERT or COPY, or \
+         load them as a new file",
         table.spec.name
     );
     Error::new(code, message).because(Reason::MayRepeatExpired)
+}
+
+/// Whether a refusal says for certain that a batch's oldest rows have expired, so that it may go without them.
+pub(super) fn has_surely_expired(refusal: &Error) -> bool {
+    refusal.code == Code::Expired && !refusal.is(Reason::MayRepeatExpired)
 }
 
 impl Shared {
@@ -84,7 +89,7 @@ impl Shared {
                 continue;
             }
             match self.write_above(floor, table, whole, clause, times.clone()).await {
-                Err(again) if again.code == Code::Expired => refusal = again,
+                Err(again) if has_surely_expired(&again) => refusal = again,
                 outcome => return outcome,
             }
         }

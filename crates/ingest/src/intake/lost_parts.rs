@@ -56,7 +56,7 @@ impl Shared {
             }
             let rest = Rest { rows: rows.clone(), beside };
             match self.write_rest(table, replay, rest, saved_at).await {
-                Err(refusal) if refusal.code == Code::Expired => {}
+                Err(refusal) if super::floor::has_surely_expired(&refusal) => {}
                 outcome => {
                     let receipt = outcome?.unwrap_or(receipt);
                     let expired_rows = receipt.expired_rows.max((lacking - rows.len()) as u32);

@@ -444,7 +444,8 @@ impl Intake {
             None if table.watermark.is_above(parcel.zone_map.times) => return Err(too_old(table)),
             None => match self.0.write(table, &parcel, clause, permit).await {
                 Err(refusal)
-                    if refusal.code == Code::Expired && (clause.is_none() || is_replacement) =>
+                    if floor::has_surely_expired(&refusal)
+                        && (clause.is_none() || is_replacement) =>
                 {
                     Box::pin(self.0.write_above_floor(table, &parcel, clause, refusal)).await?
                 }

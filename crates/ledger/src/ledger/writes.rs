@@ -67,15 +67,26 @@ impl Ledger {
         }
         let committing = async {
             match (parts.beside, clause) {
-                (Some(beside), _) => self.0.commit_rest(parts, beside).await,
+                (Some(beside), _) => self.0.commit_rest(&parts, beside).await,
                 (None, Some(Clause::Replaces(old))) => {
                     // Each future around this one would hold its kilobytes, and copy them.
-                    Box::pin(self.removals(parts.table()).replace(parts, &old)).await
+                    Box::pin(self.removals(parts.table()).replace(parts.clone(), &old)).await
                 }
-                (None, clause) => self.0.commit(parts, clause).await,
+                (None, clause) => self.0.commit(&parts, clause).await,
             }
         };
-        self.0.unless_resent(committing).await
+        let settling = async {
+            match committing.await {
+                verdict @ (Ok(Outcome::MayRepeatExpired(_))
+                | Err(Error { code: Code::Expired, .. }))
+                    if self.0.has_losses(parts.table()) =>
+                {
+                    Box::pin(self.settle_cut(&parts, verdict)).await
+                }
+                verdict => verdict,
+            }
+        };
+        self.0.unless_resent(settling).await
     }
 
     /// The offsets of a table's producers.

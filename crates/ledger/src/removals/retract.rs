@@ -175,7 +175,7 @@ impl TableRemovals {
                 )),
                 // It has taken that place before, and has been given up or has expired since.
                 (None, Identity::Retracted(tombstone)) if is_ours(&tombstone) => {
-                    return self.node.commit(parts, None).await;
+                    return self.node.commit(&parts, None).await;
                 }
                 (None, Identity::Retracted(tombstone)) => {
                     already_removed(replaced, tombstone.snapshot)

@@ -115,7 +115,7 @@ pub enum Outcome {
     Fenced,
     /// By this snapshot, some shard may have given up the key of one of its rows.
     Misrouted(Snapshot),
-    /// It has rows below a floor, under which the table does not know its identities. Its sender gets this code.
+    /// It has rows below a floor, and the table cannot tell whether it has had those. Its sender gets this code.
     MayRepeatExpired(Code),
 }
 

@@ -3,6 +3,7 @@
 //! The ledger forgets an expired batch's record, and the watermark then keeps its replay out. Once a longer
 //! retention has lowered the watermark, only the identity can. So the ledger notes which seqs each producer
 //! has used, as a few ranges. Those may cover too much, which costs a refusal, and never too little.
+//! Such a refusal must say that it is in doubt, so the ledger also counts the unused seqs that they cover.
 //!
 //! `load` may cut a file at other places the next time, so each of its batches uses the seqs of all its rows.
 //! It claims a file once, by a batch that never expires. So a file that is claimed now is new, also to a table
@@ -40,18 +41,41 @@ struct Seqs {
     by_producer: RedBlackTreeMapSync<u64, Vec<RangeInclusive<u64>>>,
     /// Batches below this may have had any identity.
     unlisted_below: RetentionWatermark,
+    /// How many unused seqs the ranges of a producer cover, if any.
+    #[serde(default, with = "tallyfold_model::since_v12")]
+    unused: RedBlackTreeMapSync<u64, u64>,
+}
+
+/// What a batch that is noted tells of the unused seqs among its producer's ranges.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Gaps {
+    /// Versions before 13 do not count them.
+    Uncounted,
+    /// Its identity may have been used before and given up, so it is not known to fill a gap.
+    MayStay,
+    /// Its identity was unused.
+    Filled,
 }
 
 impl UsedIdentities {
     /// Notes a batch that counts from now on.
-    pub fn note(&mut self, batch: &BatchId, rows: u32, times: TimeSpan) {
+    pub fn note(&mut self, batch: &BatchId, rows: u32, times: TimeSpan, gaps: Gaps) {
         // Each `UPDATE` has producers of its own, and no transaction is ever sent again.
         if batch.is_of_statement() {
             return;
         }
-        let ((producer, seqs), listed) = (seqs_of(batch, rows), &mut self.all.by_producer);
+        let (producer, seqs) = seqs_of(batch, rows);
+        let Seqs { by_producer: listed, unused, .. } = &mut self.all;
         if let Some(ranges) = listed.get_mut(&producer) {
-            include(ranges, seqs);
+            let filled = if gaps == Gaps::Filled { covered(ranges, &seqs) } else { 0 };
+            let joined = include(ranges, seqs);
+            if gaps != Gaps::Uncounted && filled != joined {
+                let before = unused.get(&producer).copied().unwrap_or(0);
+                match before.saturating_sub(filled).saturating_add(joined) {
+                    0 => _ = unused.remove_mut(&producer),
+                    count => unused.insert_mut(producer, count),
+                }
+            }
         } else if listed.size() < MOST_PRODUCERS {
             listed.insert_mut(producer, vec![seqs]);
         } else {
@@ -62,7 +86,7 @@ impl UsedIdentities {
     /// Notes a batch without times, if it is the first claim of a file.
     pub fn note_if_claim(&mut self, batch: &BatchId) {
         let part = batch.loaded_file().map(|file| &batch.producer[file.len() + 1..]);
-        let Seqs { by_producer, unlisted_below } = &mut self.all;
+        let Seqs { by_producer, unlisted_below, .. } = &mut self.all;
         if (part, batch.seq) == (Some(CUTS), 0)
             && *unlisted_below != RetentionWatermark::NONE
             && let (file, _) = seqs_of(batch, 0)
@@ -109,6 +133,20 @@ impl UsedIdentities {
         self.floors_over(time).any(|(_, earlier)| earlier.lists(batch, rows))
     }
 
+    /// Whether such a floor lists all its seqs, and is known to list no unused one of its producer.
+    pub fn surely_lists(&self, batch: &BatchId, rows: u32, time: i64) -> bool {
+        let (producer, seqs) = seqs_of(batch, rows);
+        // The ranges that a version before 13 has joined show only by their number.
+        let are_exact = |earlier: &Seqs, ranges: &[_]| {
+            ranges.len() < MOST_RANGES && !earlier.unused.contains_key(&producer)
+        };
+        self.floors_over(time).any(|(_, earlier)| {
+            earlier.by_producer.get(&producer).is_some_and(|ranges| {
+                are_exact(earlier, ranges) && seqs.end() - seqs.start() < covered(ranges, &seqs)
+            })
+        })
+    }
+
     fn floors_over(&self, time: i64) -> impl Iterator<Item = &(RetentionWatermark, Seqs)> {
         self.floors.iter().take_while(move |(floor, _)| time < floor.0)
     }
@@ -132,9 +170,19 @@ fn seqs_of(batch: &BatchId, rows: u32) -> (u64, RangeInclusive<u64>) {
     (xxh3_64(name.as_bytes()), batch.seq..=batch.seq.saturating_add(further.into()))
 }
 
-/// Adds a range to some others. If that makes too many, the two nearest become one.
-fn include(ranges: &mut Vec<RangeInclusive<u64>>, seqs: RangeInclusive<u64>) {
+/// How many of some seqs lie in the ranges.
+fn covered(ranges: &[RangeInclusive<u64>], seqs: &RangeInclusive<u64>) -> u64 {
+    let shared = |range: &RangeInclusive<u64>| {
+        Some(range.end().min(seqs.end()).checked_sub(*range.start().max(seqs.start()))? + 1)
+    };
+    ranges.iter().filter_map(shared).sum()
+}
+
+/// Adds a range to some others. If that makes too many, the two nearest become one, and it says how many seqs
+/// lay between those.
+fn include(ranges: &mut Vec<RangeInclusive<u64>>, seqs: RangeInclusive<u64>) -> u64 {
     ranges.insert(ranges.partition_point(|range| range.start() < seqs.start()), seqs);
+    let mut joined = 0;
     while let Some((distance, next)) = (1..ranges.len())
         .map(|next| (ranges[next].start().saturating_sub(*ranges[next - 1].end()), next))
         .min()
@@ -142,7 +190,9 @@ fn include(ranges: &mut Vec<RangeInclusive<u64>>, seqs: RangeInclusive<u64>) {
     {
         let end = *ranges.remove(next).end().max(ranges[next - 1].end());
         ranges[next - 1] = *ranges[next - 1].start()..=end;
+        joined += distance.saturating_sub(1);
     }
+    joined
 }
 
 #[cfg(test)]
@@ -171,7 +221,7 @@ mod tests {
         used.note_if_claim(&of("begun", CUTS, 10));
         assert!(!used.may_have_expired(&of("new", "0", 0), 10, 9));
         assert!(used.may_have_expired(&of("begun", "0", 0), 10, 9));
-        used.note(&of("new", "0", 0), 10, TimeSpan { first: 0, last: 9 });
+        used.note(&of("new", "0", 0), 10, TimeSpan { first: 0, last: 9 }, Gaps::Filled);
         used.note_floor(FLOOR);
         assert!(used.lists(&of("new", "0", 0), 10, 9) && !used.lists(&of("begun", "0", 0), 10, 9));
     }
@@ -181,13 +231,30 @@ mod tests {
         let mut used = UsedIdentities::default();
         let of_file = |part, seq| BatchId { producer: format!("load~a.csv~1f~{part}"), seq };
         for (first, rows) in [(0, 10), (2, 3), (20, 10)] {
-            used.note(&of_file("0", first), rows, TimeSpan { first: 0, last: 9 });
+            used.note(&of_file("0", first), rows, TimeSpan { first: 0, last: 9 }, Gaps::Filled);
         }
         used.note_floor(FLOOR);
         let cuts = [("0", 4, 6), ("line7", 9, 1), ("0", 10, 10), ("0", 10, 11), ("0", 30, 5)];
         let known =
             cuts.map(|(part, first, rows)| used.may_have_expired(&of_file(part, first), rows, 9));
         assert_eq!(known, [true, true, false, true, false]);
+        let sure =
+            cuts.map(|(part, first, rows)| used.surely_lists(&of_file(part, first), rows, 9));
+        assert_eq!(sure, [true, true, false, false, false]);
+    }
+
+    #[test]
+    fn joined_ranges_are_in_doubt_until_their_last_gap_is_filled() {
+        let (mut used, times) = (UsedIdentities::default(), TimeSpan { first: 0, last: 9 });
+        (0..40).step_by(2).for_each(|seq| used.note(&batch(0, seq), 1, times, Gaps::Filled));
+        for seq in (1..39).rev().step_by(2).map(|even| even - 1) {
+            used.note_floor(FLOOR);
+            assert!(!used.surely_lists(&batch(0, seq), 1, 9), "{seq}");
+            used.note(&batch(0, 0), 1, times, Gaps::MayStay);
+            used.note(&batch(0, seq), 1, times, Gaps::Filled);
+        }
+        used.note_floor(FLOOR);
+        assert!((0..39).all(|seq| used.surely_lists(&batch(0, seq), 1, 9)));
     }
 
     #[test]
@@ -197,9 +264,9 @@ mod tests {
         let crowd = (2..MOST_PRODUCERS + 9).map(|producer| batch(producer, 0));
         let gapped = [5, 1, u64::MAX, 3, 2, 2].map(|seq| batch(0, seq));
         let all = Vec::from_iter(gapped.into_iter().chain(scattered).chain(crowd));
-        all.iter().for_each(|it| used.note(it, 7, times));
+        all.iter().for_each(|it| used.note(it, 7, times, Gaps::Filled));
         used.note_floor(FLOOR);
-        used.note(&batch(0, 4), 7, times);
+        used.note(&batch(0, 4), 7, times, Gaps::Filled);
         assert!(all.iter().all(|it| used.may_have_expired(it, 7, 9)));
         assert!(!all.iter().any(|it| used.may_have_expired(it, 7, 100)));
         let is_free = |&seq: &u64| !used.may_have_expired(&batch(0, seq), 7, 10);

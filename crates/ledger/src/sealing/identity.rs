@@ -105,7 +105,7 @@ impl Node {
         })
     }
 
-    pub(super) fn has_losses(&self, table: TableId) -> bool {
+    pub(crate) fn has_losses(&self, table: TableId) -> bool {
         self.state(|state| {
             state.definitions.table(table).is_some_and(|it| it.real_losses().next().is_some())
         })

@@ -145,7 +145,7 @@ impl Node {
     /// Has the ledger decide about a batch, unless a sealed or given-up one has its identity.
     pub async fn commit(
         self: &Arc<Self>,
-        parts: Parts,
+        parts: &Parts,
         mut clause: Option<Clause>,
     ) -> Result<Outcome> {
         let (table, batch) = (parts.table(), parts.batch());
@@ -157,12 +157,12 @@ impl Node {
                     if let Some((_, saved)) =
                         self.search(Sought::Taken, &view, all.clone(), batch).await?
                     {
-                        return self.verdict_beside(&parts, &saved).await;
+                        return self.verdict_beside(parts, &saved).await;
                     }
                     if !all.is_empty() {
-                        Box::pin(self.require_unrecovered(&view, all, &parts)).await?;
+                        Box::pin(self.require_unrecovered(&view, all, parts)).await?;
                     }
-                    match self.after_loss(&parts).await? {
+                    match self.after_loss(parts).await? {
                         AfterLoss::Decided(outcome) => return Ok(outcome),
                         // Its producer's offset has moved past it already.
                         AfterLoss::SentAgain => clause = None,
@@ -195,7 +195,7 @@ impl Node {
             self.reached(at).await;
             // The record may be sealed and not yet swept, and would then be found again.
             if let Some((_, saved)) = self.find(table, batch).await? {
-                return self.verdict_beside(&parts, &saved).await;
+                return self.verdict_beside(parts, &saved).await;
             }
             refusal.map_or(Ok(()), Err)?;
         }

@@ -15,6 +15,7 @@
 //! identity, so the ledger can refuse it if a later batch has been sealed since.
 
 mod archive;
+mod floors;
 mod given_up;
 mod identity;
 mod inventory;

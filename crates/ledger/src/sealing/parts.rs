@@ -73,7 +73,7 @@ impl Node {
     }
 
     /// Has the ledger decide about the rows that a batch has lost, beside its parts through a snapshot.
-    pub(crate) async fn commit_rest(&self, parts: Parts, beside: Snapshot) -> Result<Outcome> {
+    pub(crate) async fn commit_rest(&self, parts: &Parts, beside: Snapshot) -> Result<Outcome> {
         let (table, batch) = (parts.table(), parts.batch());
         loop {
             let checked = self.state(|state| state.enough_checked(table));
@@ -86,7 +86,7 @@ impl Node {
                 return Ok(Outcome::Duplicate(first));
             }
             if let Err(taken) =
-                self.read_view(self.furthest(), |it| it.require_untouched(&parts, first))
+                self.read_view(self.furthest(), |it| it.require_untouched(parts, first))
             {
                 return if self.may_have_lost_rows(table, batch, first).await?
                     || taken.code.is_retryable()

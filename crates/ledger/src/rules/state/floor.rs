@@ -11,11 +11,20 @@ use super::State;
 use crate::rules::{
     commit::{Commit, Parts},
     moments::Moment,
-    used_identities::UsedIdentities,
+    used_identities::{Gaps, UsedIdentities},
 };
 
 /// The clock's last anchor is hardly ever older than this.
 const ANCHOR_AGE_MICROS: i64 = 2 * Moment::PRECISION_MICROS;
+
+/// Why a batch may be one that has expired, wholly or in part.
+pub(crate) struct Suspicion {
+    pub floor: RetentionWatermark,
+    /// From the row that is suspect to its newest.
+    pub times: TimeSpan,
+    /// Whether its identity may be unused after all.
+    pub is_in_doubt: bool,
+}
 
 impl State {
     /// Whether the identities of a table's batches are noted. States never come late, and rows do not
@@ -121,7 +130,12 @@ impl State {
             return;
         }
         if let Some(times) = commit.zone_map.times {
-            self.used_identities(table.id).note(&commit.batch, rows_sent(commit), times);
+            let gaps = match table.real_losses().next() {
+                _ if !self.membership.version.has(Version::V13) => Gaps::Uncounted,
+                Some(_) => Gaps::MayStay,
+                None => Gaps::Filled,
+            };
+            self.used_identities(table.id).note(&commit.batch, rows_sent(commit), times, gaps);
         // A restore and a give-up have files claimed again that are not new.
         } else if self.has_keyed_floors()
             && !table.spec.is_being_restored()
@@ -152,20 +166,31 @@ impl State {
         Some(floor).filter(|&floor| self.definitions.watermark(table) < floor)
     }
 
-    /// Fails if a batch whose identity is free may have been saved before, and have expired.
-    pub(super) fn require_unexpired(&self, table: &Table, parts: &Parts) -> Result<()> {
-        let used = self.extension.used_identities.get(&table.id);
-        let Some((used, (times, rows))) = used.zip(self.extent_of(parts)) else { return Ok(()) };
-        let batch = parts.batch();
+    /// The floor below which a batch whose identity is free may have lost rows, if it was saved before.
+    pub(crate) fn suspicion(&self, table: &Table, parts: &Parts) -> Option<Suspicion> {
+        let used = self.extension.used_identities.get(&table.id)?;
+        let ((times, sent), batch) = (self.extent_of(parts)?, parts.batch());
         // A batch may have been given up after its older rows had expired, and a file may be cut anew.
         let may_be_cut = table.spec.expires_by_row()
             && (table.real_losses().next().is_some() || batch.loaded_file().is_some());
         // What remains of a loaded batch does not show how far into its file that reached.
-        let rows = if parts.first.digest.is_of_remains() { u32::MAX } else { rows };
+        let rows = if parts.first.digest.is_of_remains() { u32::MAX } else { sent };
         // The watermark hides older rows in any batch.
-        let time = if may_be_cut { times.first.max(table.watermark.0) } else { times.last };
-        let Some(floor) = used.floor_over(batch, rows, time) else { return Ok(()) };
-        let is_in_doubt = self.has_keyed_floors() && !used.lists(batch, rows, time);
+        let first = if may_be_cut { times.first.max(table.watermark.0) } else { times.last };
+        let floor = used.floor_over(batch, rows, first)?;
+        let is_in_doubt = match self.membership.version.has(Version::V13) {
+            true => !used.surely_lists(batch, sent, first),
+            false => self.has_keyed_floors() && !used.lists(batch, rows, first),
+        };
+        Some(Suspicion { floor, times: TimeSpan { first, ..times }, is_in_doubt })
+    }
+
+    /// Fails if a batch whose identity is free may have been saved before, and have expired.
+    pub(super) fn require_unexpired(&self, table: &Table, parts: &Parts) -> Result<()> {
+        let Some(Suspicion { floor, times, is_in_doubt }) = self.suspicion(table, parts) else {
+            return Ok(());
+        };
+        let (used, batch) = (&self.extension.used_identities[&table.id], parts.batch());
         // No node can cut a batch at an inherited floor, and none should cut one that may well be new.
         // A sender drops all of one that is called expired.
         let keeps_rows = table.highest_watermark() < used.floor() && used.floor().0 <= times.last

@@ -94,12 +94,7 @@ pub async fn outlived() -> Result<()> {
     expect(&cluster, &[[1, 1, 0], [2, 1, 1], [2, 5, 1]]).await
 }
 
-pub async fn given_up() -> Result<()> {
-    let mut cluster = start(&THREE, "", "").await?;
-    let [early, late] = [csv(0, &[(1, 5), (1, 1)]), csv(1, &[(2, 5), (2, 1)])];
-    cluster.save("t", "p", 0, &early).await?;
-    shorten_for_a_while(&cluster, 2).await?;
-    cluster.save("t", "q", 0, &late).await?;
+async fn lose_all(cluster: &mut Cluster, batches: u64) -> Result<()> {
     sleep(Duration::from_secs(200)).await;
     (0..3).for_each(|node| cluster.kill(NodeId(node)));
     for node in 0..3 {
@@ -108,8 +103,39 @@ pub async fn given_up() -> Result<()> {
         cluster.restart_from(NodeId(node), disk).await;
     }
     sleep(Duration::from_secs(30)).await;
-    cluster.controller().give_up("t", 2).await?;
+    cluster.controller().give_up("t", batches).await?;
     sleep(Duration::from_secs(10)).await;
+    Ok(())
+}
+
+/// The ledger joins the ranges of a producer whose seqs have many gaps, so its new batches look like earlier ones.
+pub async fn sparse() -> Result<()> {
+    let mut cluster = start(&THREE, "", "").await?;
+    let batch = |meter| csv(0, &[(meter, 5), (meter, 1)]);
+    for meter in (0..24).step_by(2) {
+        cluster.save("t", "p", meter as u64, &batch(meter)).await?;
+    }
+    cluster.save("t", "q", 0, &csv(0, &[(50, 5)])).await?;
+    shorten_for_a_while(&cluster, 2).await?;
+    ensure!(cluster.save("t", "p", 1, &batch(1)).await?.expired_rows == 0);
+    lose_all(&mut cluster, 13).await?;
+    // One was lost with both its rows, one was never saved, and one has the identity of an expired batch.
+    for (producer, meter) in [("p", 1), ("p", 3), ("q", 0)] {
+        let outcome = cluster.save("t", producer, meter as u64, &batch(meter)).await;
+        let is_in_doubt = |it: &Error| it.code == Code::Conflict && it.is(Reason::MayRepeatExpired);
+        ensure!(outcome.as_ref().is_err_and(is_in_doubt), "{producer}/{meter}: {outcome:?}");
+    }
+    ensure!(cluster.save("t", "p", 2, &batch(2)).await?.expired_rows == 1);
+    expect(&cluster, &[[2, 1, 0]]).await
+}
+
+pub async fn given_up() -> Result<()> {
+    let mut cluster = start(&THREE, "", "").await?;
+    let [early, late] = [csv(0, &[(1, 5), (1, 1)]), csv(1, &[(2, 5), (2, 1)])];
+    cluster.save("t", "p", 0, &early).await?;
+    shorten_for_a_while(&cluster, 2).await?;
+    cluster.save("t", "q", 0, &late).await?;
+    lose_all(&mut cluster, 2).await?;
     for duplicate in [false, true] {
         for (producer, batch, expired_rows) in [("p", &early, 1), ("q", &late, 0)] {
             let receipt = cluster.save("t", producer, 0, batch).await?;

@@ -37,6 +37,7 @@ pub const STORIES: &[(&str, Story)] = &[
         keyed::outlived().boxed_local()
     }),
     ("a_given_up_keyed_batch_returns_without_its_expired_rows", || keyed::given_up().boxed_local()),
+    ("no_other_batch_is_cut_at_a_floor", || keyed::sparse().boxed_local()),
 ];
 
 const SETUP: Setup = Setup {
