@@ -272,16 +272,33 @@ impl Node {
         candidates: Candidates,
         batch: &'a BatchId,
     ) -> impl Stream<Item = Result<Vec<(PartitionId, Entry)>>> + 'a {
-        let ask = |(shard, ids): (Shard, _)| async move {
-            let accept = |Found { mut entries, is_complete }| {
-                entries.retain(|entry| view.is_sought(sought, shard, entry));
-                ready((is_complete || !entries.is_empty()).then_some(entries))
-            };
-            let holders = self.cluster.holders(&view.head.state.membership.layout, shard);
-            let found = self.cluster.ask_any(holders, Search(shard, ids, batch.clone()), accept);
-            let place = format!("batch {batch} may be sealed in partition {}", shard.partition);
-            let found = found.await.map_err(|error| error.at(place))?;
-            Ok(found.into_iter().map(|entry| (shard.partition, entry)).collect())
+        let ask = move |(shard, ids): (Shard, Vec<ManifestId>)| async move {
+            let is_sought = |entry: &Entry| view.is_sought(sought, shard, entry);
+            // The ledger has each manifest that was made again, and a holder may still have the first.
+            let (mut all, mut elsewhere) = (Vec::new(), Vec::new());
+            for id in ids {
+                match view.resealing(shard, id.through)? {
+                    Some(kept) => all.extend(manifest::search(&kept.manifest, batch)?),
+                    None => elsewhere.push(id),
+                }
+            }
+            all.retain(is_sought);
+            if !elsewhere.is_empty() {
+                let accept = |Found { mut entries, is_complete }| {
+                    entries.retain(is_sought);
+                    ready((is_complete || !entries.is_empty()).then_some(entries))
+                };
+                let holders = self.cluster.holders(&view.head.state.membership.layout, shard);
+                let search = Search(shard, elsewhere, batch.clone());
+                let place = format!("batch {batch} may be sealed in partition {}", shard.partition);
+                match self.cluster.ask_any(holders, search, accept).await {
+                    Ok(found) => all.extend(found),
+                    Err(error) if all.is_empty() => return Err(error.at(place)),
+                    Err(_) => {}
+                }
+            }
+            all.sort_by_key(|entry| entry.snapshot);
+            Ok(all.into_iter().map(|entry| (shard.partition, entry)).collect())
         };
         let asked = Vec::from_iter(candidates.into_iter().map(ask));
         stream::iter(asked).buffer_unordered(PARTITIONS_ASKED_AT_ONCE)

@@ -30,6 +30,12 @@ pub(super) enum Listing {
     Overtaken,
 }
 
+/// Whom to ask for a manifest. The holders come again at the end, since another worker deletes its own once they
+/// have fetched it.
+pub(super) fn asking_order(holders: &[NodeId], others: &[NodeId]) -> Vec<NodeId> {
+    [holders, others, holders].concat()
+}
+
 impl Node {
     /// The batches that no inventory has.
     pub(super) async fn find_unheld<Taking: Future<Output = Result<Inventory>>>(
@@ -68,18 +74,19 @@ impl Node {
             lost.files_quarantined = lost.files_quarantined.max(files_quarantined);
             // Any worker may have been released from the partition, or have quarantined it.
             let workers = Vec::from_iter(view.head.state.membership.layout.workers());
-            let keepers =
-                self.cluster.manifest_keepers(&view.head.state.membership.layout, table, shard);
+            let others = self.cluster.non_holders(&view.head.state.membership.layout, shard);
+            let keepers = asking_order(&holders, &others);
             let listing = self.entries_anywhere(&view, shard, span, epoch, &keepers).await?;
             let Listing::Whole(entries) = listing else { continue };
             rest.after = span.through;
             let Some(mut entries) = entries else {
                 let epoch = epoch.expect("only an epoch has a manifest to lose");
+                // Copies pass from former holders to the holders, so in this order none is missed.
+                let mut quarantined =
+                    Inventories::of(&workers, |it| take_inventory(it, span, true)).await;
                 let mut heard =
                     Inventories::of(&holders, |it| take_inventory(it, span, true)).await;
                 heard.silence.clone()?;
-                let mut quarantined =
-                    Inventories::of(&workers, |it| take_inventory(it, span, true)).await;
                 quarantined
                     .disregard_unerased(heard.heard.iter().flat_map(|it| &it.entries), erased);
                 let timeline = view.timeline(shard, &epoch)?;
@@ -104,6 +111,11 @@ impl Node {
             let mut quarantined =
                 Inventories::of(asked, |it| take_inventory(it, span, span.after < erased)).await;
             quarantined.disregard_unerased(entries.iter(), erased);
+            // A former holder may have given its copies back meanwhile, and deleted them.
+            let heard = match asked {
+                [] => heard,
+                _ => Inventories::of(&holders, |it| take_inventory(it, span, false)).await,
+            };
             let survives = |entry: &Entry| heard.hold(entry) || quarantined.have_quarantined(entry);
 
             entries.retain(|entry| !survives(entry));

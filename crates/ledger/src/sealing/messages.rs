@@ -5,9 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{
-    BatchId, Digest, Entry, Error, Layout, NodeId, Result, Shard, Snapshot, Table,
-};
+use tallyfold_model::{BatchId, Digest, Entry, Error, Layout, NodeId, Result, Shard, Snapshot};
 use tokio::time::timeout;
 
 use crate::{
@@ -72,13 +70,6 @@ pub struct Found {
 pub struct Verify(pub Shard, pub Vec<Epoch>);
 message!(Verify => usize, 23, Maintenance, cancellable: true);
 
-/// The workers that may have quarantined rows of a table, and so kept their manifests. A ledger
-/// that has gone back does not know where its partitions had moved, so after an accepted loss these
-/// are all.
-pub(super) fn may_have_quarantined(layout: &Layout, table: &Table) -> Vec<NodeId> {
-    layout.workers().filter(|_| table.last_accepted_loss().is_some()).collect()
-}
-
 impl Cluster {
     /// The holders of a shard, best first: those who answer, and of them the nearest.
     pub(super) fn holders(&self, layout: &Layout, shard: Shard) -> Vec<NodeId> {
@@ -86,19 +77,12 @@ impl Cluster {
         self.nearest_first(layout, partition.into_iter().flat_map(|it| it.holders()).collect())
     }
 
-    /// The holders of a shard, and after them the others that [may have its
-    /// manifests](may_have_quarantined).
-    pub(super) fn manifest_keepers(
-        &self,
-        layout: &Layout,
-        table: &Table,
-        shard: Shard,
-    ) -> Vec<NodeId> {
-        let mut keepers = self.holders(layout, shard);
-        let mut others = may_have_quarantined(layout, table);
-        others.retain(|other| !keepers.contains(other));
-        keepers.extend(self.nearest_first(layout, others));
-        keepers
+    /// The workers that do not hold a shard. Any may have its manifests, since it was released from the partition
+    /// or has quarantined its rows.
+    pub(super) fn non_holders(&self, layout: &Layout, shard: Shard) -> Vec<NodeId> {
+        let partition = layout.partitions.get(&shard.partition);
+        let others = layout.workers().filter(|&id| !partition.is_some_and(|it| it.is_held_by(id)));
+        self.nearest_first(layout, others.collect())
     }
 
     pub(super) fn nearest_first(&self, layout: &Layout, mut nodes: Vec<NodeId>) -> Vec<NodeId> {

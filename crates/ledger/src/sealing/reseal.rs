@@ -5,11 +5,14 @@
 //! timeline that still counts, they become its new manifest. That may lack expired and given-up
 //! batches, so the ledger records a new digest, and keeps the manifest for the holders to fetch.
 //!
+//! Stores keep neither the positions of a batch's parts nor its digest, so such a manifest is poorer than the
+//! first. Unless it has the old digest, it is made only once every worker has said that it lacks the first.
+//!
 //! A list may be of a history that the ledger has forgotten. The fingerprints in the timeline
 //! rule such batches out. An old epoch has no timeline, so its lists must give the very same digest.
 //! They cannot if it has lost batches or has parts of keyed ones, and must then [add up](super::remnant).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -18,7 +21,7 @@ use tallyfold_model::{Digest, Entry, NodeId, PartitionId, Result, Shard, Snapsho
 use super::{
     Inventory,
     inventory::Inventories,
-    losses::Listing,
+    losses::{Listing, asking_order},
     manifest,
     messages::{ReadManifestFile, TIMEOUT},
     remnant::Remnant,
@@ -47,13 +50,15 @@ impl Node {
             Inventories::of(&holders, |it| take_inventory(it, Span::default(), false)).await;
         let mut rest = Span { after: heard.manifested(), through: sealed };
         // A silent one would be waited for at every epoch.
-        let (holders, have_all_answered) = (heard.holders, heard.silence.is_ok());
+        let (holders, have_holders_answered) = (heard.holders, heard.silence.is_ok());
         let workers = Vec::from_iter(layout.workers().filter(|_| !rest.is_empty()));
         let probe = |it| take_inventory(it, Span::default(), false);
-        let workers = Inventories::of(&workers, probe).await.holders;
-        // Those that have answered hold the shard or may have quarantined it, and so may have
-        // manifests.
-        let keepers = Vec::from_iter(BTreeSet::from_iter(holders.iter().chain(&workers).copied()));
+        let probed = Inventories::of(&workers, probe).await;
+        let (workers, have_all_answered) =
+            (probed.holders, have_holders_answered && probed.silence.is_ok());
+        // Those that have answered hold the shard, or may have held or quarantined it.
+        let others = Vec::from_iter(workers.iter().copied().filter(|it| !holders.contains(it)));
+        let keepers = asking_order(&holders, &others);
         while !rest.is_empty() {
             let (view, span, epoch) = self.read_view(sealed, |it| it.next_stretch(shard, rest))?;
             rest.after = span.through;
@@ -70,6 +75,7 @@ impl Node {
             if let Ok(Listing::Whole(Some(_))) = found {
                 continue;
             }
+            let is_lost = found.is_ok() && have_all_answered;
             let mut entries = self.outvote_damage(shard, &epoch, &holders).await;
             if entries.is_none() {
                 let mut heard =
@@ -80,7 +86,7 @@ impl Node {
                     .include_quarantined(&quarantined, view.timeline(shard, &epoch)?.as_ref())
                     .ok();
                 // A silent holder may know the true identities.
-                if heard.silence.is_ok() && have_all_answered {
+                if is_lost && heard.silence.is_ok() && quarantined.silence.is_ok() {
                     heard.include_released(&quarantined);
                     self.recover_unlisted(&view, shard, &epoch, &mut heard).await.ok();
                 }
@@ -104,15 +110,16 @@ impl Node {
                     listed.retain(|entry| epoch.takes(table, entry));
                     entries = manifest::with_digest(listed, epoch.digest);
                 }
-                let is_last_resort = entries.is_none() && found.is_ok() && have_all_answered;
-                if is_last_resort && view.timeline(shard, &epoch)?.is_none() {
+                if entries.is_none() && is_lost && view.timeline(shard, &epoch)?.is_none() {
                     let remnant = Remnant::of(table, shard.partition, span, &heard);
                     entries = remnant
                         .is_complete(&view.outline(shard, &epoch)?)
                         .then_some(remnant.listed);
                 }
             }
-            if let Some(entries) = entries {
+            if let Some(entries) =
+                entries.filter(|it| is_lost || manifest::digest(it) == epoch.digest)
+            {
                 let epoch = Epoch { digest: manifest::digest(&entries), ..epoch };
                 let resealing = Resealing { shard, epoch, manifest: manifest::write(&entries) };
                 self.submit(vec![Command::Reseal(resealing)]).await?;

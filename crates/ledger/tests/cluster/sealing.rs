@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, ops::Range};
 use futures::future::join_all;
 use tallyfold_host::{Disk, DiskImage, Machine};
 use tallyfold_ledger::{
-    AlterTable, Commit, Config, Cursor, Inventory, Outcome, Route, Staged, Step, Tail, Transaction,
+    AlterTable, Commit, Config, Cursor, Inventory, Outcome, Route, Staged, Step, Tail,
+    TakeInventory, Transaction,
 };
 use tallyfold_model::*;
 use tokio::{task::JoinHandle, time::sleep};
@@ -55,6 +56,10 @@ impl Story {
 
     fn follow(&mut self, node: u32) {
         let follower = self.cluster.nodes[&node].follower.clone();
+        let net = &self.cluster.nodes[&node].net;
+        net.serve_with(follower.clone(), |follower, _, TakeInventory(shard, ..)| async move {
+            Ok(Inventory { manifested: follower.manifested(shard), ..Inventory::default() })
+        });
         let feed = tokio::spawn(async move {
             let mut cursor = Cursor::new();
             while let Ok(update) = follower.next(&cursor).await {
@@ -117,6 +122,37 @@ impl Story {
         let files = self.cluster.nodes[&0].machine.image().files.into_iter();
         let indexes = files.filter(|(path, _)| path.contains("/index-"));
         indexes.map(|(_, bytes)| crate::harness::bytes_without_moments(&bytes)).sum()
+    }
+
+    /// A disk's image without its manifests.
+    fn without_manifests(&self, node: u32) -> DiskImage {
+        let mut disk = self.cluster.nodes[&node].machine.image();
+        disk.files.retain(|path, _| !path.starts_with("manifests/"));
+        disk
+    }
+
+    async fn restart_from(&mut self, node: u32, disk: DiskImage) {
+        self.cluster.restart_from(node, disk).await;
+        self.follow(node);
+    }
+
+    /// Has the lost manifests made again from lists that have the batches which count.
+    async fn reseal(&self, silent: &[u32]) {
+        let list = async |worker: NodeId, span: Span, _| match silent.contains(&worker.0) {
+            true => Err(Error::unavailable("it is down")),
+            false => {
+                let mut entries = self.live();
+                entries.retain(|entry| span.contains(entry.snapshot));
+                Ok(Inventory { entries, ..Inventory::default() })
+            }
+        };
+        self.cluster.ledger(0).reseal(self.shard, list).await.unwrap();
+    }
+
+    fn manifest_files(&self, node: u32) -> BTreeMap<String, Vec<u8>> {
+        let mut files = self.cluster.nodes[&node].machine.image().files;
+        files.retain(|path, _| path.starts_with("manifests/"));
+        files
     }
 
     /// Those of the saved batches that have not expired.
@@ -366,6 +402,64 @@ async fn manifests_stay_for_as_long_as_rows_are_quarantined() {
     }
 }
 
+/// No store could give the manifests again, since every third batch of each epoch has expired.
+async fn story_with_irreplaceable_manifests() -> Story {
+    let mut story = Story::new(Some(20_000)).await;
+    story.save(0..30, |seq| if seq % 3 == 0 { 0 } else { 3600 }).await;
+    sleep(ms(30_000)).await;
+    assert!(story.live().len() == 20 && story.sealed_batches() > 10);
+    story
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_poorer_manifest_is_made_while_a_holder_is_silent() {
+    let mut story = story_with_irreplaceable_manifests().await;
+    let (holders, first) = (story.holders.clone(), story.manifest_files(story.holders[0]));
+    holders[1..].iter().for_each(|&holder| story.kill(holder));
+    story.restart_from(holders[0], story.without_manifests(holders[0])).await;
+    story.reseal(&holders[1..]).await;
+    for &holder in &holders[1..] {
+        story.restart_from(holder, story.cluster.nodes[&holder].machine.image()).await;
+    }
+    sleep(ms(20_000)).await;
+    assert!(holders.iter().all(|&holder| story.manifest_files(holder) == first));
+    story.check_entries(0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_former_holder_keeps_the_last_manifests_until_the_holders_have_fetched_them() {
+    let mut story = story_with_irreplaceable_manifests().await;
+    let (holders, first) = (story.holders.clone(), story.manifest_files(story.holders[0]));
+    let former = (3..).find(|it| !holders.contains(it)).unwrap();
+    let mut disk = story.cluster.nodes[&former].machine.image();
+    disk.files.extend(first.clone());
+    [former].iter().chain(&holders).for_each(|&node| story.kill(node));
+    for &holder in &holders {
+        story.restart_from(holder, story.without_manifests(holder)).await;
+    }
+    story.reseal(&[former]).await;
+    story.restart_from(former, disk).await;
+    sleep(ms(30_000)).await;
+    assert!(holders.iter().all(|&holder| story.manifest_files(holder) == first));
+    assert_eq!(story.manifests(former), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_manifest_that_was_made_again_reaches_running_holders_and_is_searched_without_them() {
+    let mut story = story_with_irreplaceable_manifests().await;
+    let (holders, first) = (story.holders.clone(), story.manifest_files(story.holders[0]));
+    for holder in &holders {
+        first.keys().for_each(|path| story.cluster.nodes[holder].machine.remove(path).unwrap());
+    }
+    story.reseal(&[]).await;
+    sleep(ms(20_000)).await;
+    let remade = story.manifest_files(holders[0]);
+    assert!(remade.len() == first.len() && remade != first);
+    assert!(holders.iter().all(|&holder| story.manifest_files(holder) == remade));
+    holders.iter().for_each(|&holder| story.kill(holder));
+    story.check_entries(0).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_seal_that_overtakes_the_search_for_lost_batches_does_not_fail_it() {
     let mut story = Story::new(None).await;
@@ -381,6 +475,24 @@ async fn a_seal_that_overtakes_the_search_for_lost_batches_does_not_fail_it() {
     };
     let lost = ledger.find_lost(&table, story.shard.partition, empty_once_sealed);
     assert_eq!(lost.await.unwrap().entries.len(), 12);
+}
+
+#[tokio::test(start_paused = true)]
+async fn copies_that_pass_from_a_former_holder_during_the_search_are_not_lost() {
+    let mut story = Story::new(None).await;
+    story.save(0..3, |_| 0).await;
+    let has_passed = std::cell::Cell::new(false);
+    let passing = async |worker: NodeId, _, _| {
+        let is_holder = story.holders.contains(&worker.0);
+        let held = story.saved.iter().filter(|_| is_holder && has_passed.get());
+        let attempts = held.map(|entry| entry.attempt).collect();
+        sleep(ms(10)).await;
+        has_passed.set(true);
+        Ok(Inventory { attempts, ..Inventory::default() })
+    };
+    let ledger = story.cluster.ledger(0);
+    let table = ledger.catalog().tables[&story.shard.table].clone();
+    assert_eq!(ledger.find_lost(&table, story.shard.partition, passing).await.unwrap().entries, []);
 }
 
 #[tokio::test(start_paused = true)]

@@ -2,11 +2,16 @@
 //!
 //! One task writes and deletes files, so no deletion can overtake the writing of a namesake.
 
-use std::{collections::BTreeSet, io::ErrorKind, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io::ErrorKind,
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::{TryFutureExt, future::join_all};
-use tallyfold_model::{Error, NodeId, PartitionId, Result, Shard, Snapshot, TableId};
+use tallyfold_model::{NodeId, PartitionId, Result, Shard, Snapshot, TableId};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Archive, ROOT, folder, path};
@@ -91,7 +96,10 @@ impl Archive {
             let manifest;
             (epoch, manifest) = match self.fetch(shard, epoch).await {
                 Ok(manifest) => (epoch, manifest),
-                Err(error) => self.fetch_resealed(shard, epoch).await.ok_or(error)?,
+                Err(_) => match self.fetch_resealed(shard, epoch).await {
+                    Some(resealed) => resealed,
+                    None => (epoch, self.fetch_from_non_holders(shard, epoch).await?),
+                },
             };
             let write = move |it: &Self| {
                 let file = frame::seal(&(epoch.digest, manifest));
@@ -112,9 +120,7 @@ impl Archive {
         let cluster = &self.cluster;
         let layout = self.known.lock().layout.clone();
         let ledgers = self.nearest_ledgers();
-        let table = self.known.lock().table_of(cluster, shard).cloned();
-        let table = table.ok_or_else(|| Error::unavailable("this node no longer holds it"))?;
-        let mut peers = cluster.manifest_keepers(&layout, &table, shard);
+        let mut peers = cluster.holders(&layout, shard);
         peers.retain(|&peer| peer != cluster.me.id);
         let from_ledger = cluster.fetch_manifest(ledgers, MakeManifest(shard, epoch), epoch);
         let from_peer = cluster.fetch_manifest(peers, ReadManifest(shard, (&epoch).into()), epoch);
@@ -130,6 +136,12 @@ impl Archive {
             false => from_peer.or_else(|_| from_ledger).await?,
         };
         Ok(bytes)
+    }
+
+    async fn fetch_from_non_holders(&self, shard: Shard, epoch: Epoch) -> Result<Bytes> {
+        let others = self.cluster.non_holders(&self.known.lock().layout.clone(), shard);
+        let read = ReadManifest(shard, (&epoch).into());
+        Ok(self.cluster.fetch_manifest(others, read, epoch).await?.0)
     }
 
     /// An epoch as the ledger has resealed it, if it has, and its new manifest.
@@ -151,9 +163,9 @@ impl Archive {
         ledgers
     }
 
-    /// Deletes the files of shards that are not held, and of epochs that need no manifest any more.
+    /// Deletes the files of shards that are [handed over](super::released), and of epochs that need no manifest any more.
     fn tidy(&self) -> Result<()> {
-        let host = &self.cluster.host;
+        let (host, mut released) = (&self.cluster.host, BTreeMap::new());
         for shard in host.list(ROOT)?.iter().filter_map(|name| parse_folder(name)) {
             let names = host.list(&folder(shard))?;
             let known = self.known.lock();
@@ -166,7 +178,17 @@ impl Archive {
                 continue;
             }
             let needless: BTreeSet<String> = match known.shard_archives.get(&shard) {
-                _ if known.table_of(&self.cluster, shard).is_none() => [folder(shard)].into(),
+                _ if known.table_of(&self.cluster, shard).is_none() => {
+                    let last =
+                        names.iter().filter_map(|name| name.parse().ok().map(Snapshot)).max();
+                    if let Some(last) = last
+                        && known.must_hand_over(&self.cluster, shard, last)
+                    {
+                        released.insert(shard, last);
+                        continue;
+                    }
+                    [folder(shard)].into()
+                }
                 None => BTreeSet::new(),
                 Some(shard_archive) => {
                     let is_needed =
@@ -184,6 +206,13 @@ impl Archive {
                     _ => {}
                 }
             }
+        }
+        let known = &mut *self.known.lock();
+        // The word of the replicas counts for one deletion, since the partition may return and leave again.
+        known.handed_over.clear();
+        known.released = released;
+        if !known.released.is_empty() {
+            self.has_released.notify_one();
         }
         Ok(())
     }

@@ -8,6 +8,7 @@
 //! ```
 
 mod maintenance;
+mod released;
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -45,6 +46,8 @@ pub(crate) struct Archive {
     known: Mutex<Known>,
     /// Wakes the maintenance.
     has_work: Notify,
+    /// Wakes the task that hands manifests over.
+    has_released: Notify,
     /// Wakes those who wait for an epoch or its manifest.
     advanced: Notify,
 }
@@ -56,6 +59,10 @@ struct Known {
     shard_archives: BTreeMap<Shard, ShardArchive>,
     /// Whether some files may no longer be needed.
     is_untidy: bool,
+    /// The end of the last manifest of each shard that is not held, and whose files must stay for now.
+    released: BTreeMap<Shard, Snapshot>,
+    /// The same of those whose replicas have just said that they have them all.
+    handed_over: BTreeMap<Shard, Snapshot>,
 }
 
 /// The epochs of one shard.
@@ -99,6 +106,7 @@ impl Archive {
             has_quarantined,
             known: Mutex::default(),
             has_work: Notify::new(),
+            has_released: Notify::new(),
             advanced: Notify::new(),
         });
         cluster.serve(&archive, |archive, _, ReadManifest(shard, id)| async move {
@@ -117,6 +125,7 @@ impl Archive {
             Ok(archive.on_disk(count).await)
         });
         cluster.host.spawn(archive.clone().keep_complete());
+        cluster.host.spawn(archive.clone().keep_handing_over());
         cluster.host.spawn(archive.clone().keep_scrubbing());
         archive
     }
@@ -275,12 +284,18 @@ impl Archive {
     fn read(&self, shard: Shard, id: ManifestId) -> Option<Bytes> {
         let file = frame::load::<(Digest, Bytes)>(&self.cluster.host, &path(shard, id.through));
         match file.ok().flatten() {
-            Some((digest, bytes)) => (digest == id.digest).then_some(bytes),
-            None => {
+            Some((digest, bytes)) if digest == id.digest => Some(bytes),
+            // Either the reader or this node has yet to hear that the epoch was resealed.
+            Some((digest, _)) if self.known_digest(shard, id.through) == Some(digest) => None,
+            _ => {
                 self.note_lacking(shard, id.through);
                 None
             }
         }
+    }
+
+    fn known_digest(&self, shard: Shard, through: Snapshot) -> Option<Digest> {
+        Some(self.known.lock().shard_archives.get(&shard)?.epochs.get(&through)?.digest)
     }
 
     /// Removes a file that passes its checksum and is wrong all the same.
