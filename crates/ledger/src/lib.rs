@@ -76,7 +76,7 @@ pub use rules::{CROWDED_AT_ONE_IN, CUTS, CheckedWrites, ClusterVersion, LogPosit
 pub use rules::{CompactParts, Findings, Questions, RowsFound};
 pub use scheduling_lag::is_slow_beside;
 pub use sealing::{
-    FindUnlisted, FirstSaved, Inventory, Lost, Quarantined, TakeInventory, UnlistedCopy,
+    AskListed, FindUnlisted, FirstSaved, Inventory, Lost, Quarantined, TakeInventory, UnlistedCopy,
 };
 pub use shared_shards::Statuses;
 pub use storage::IdentitySet;

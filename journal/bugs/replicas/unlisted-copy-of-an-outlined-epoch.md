@@ -18,4 +18,6 @@
 
 So the information no longer exists when the give-up needs it. It takes three destroyed replicas besides the death, and the batch is named as given up like any other.
 
+The last option [was built later](unlisted-copy-comes-back-beyond-the-detail.md).
+
 **Test.** The case demands that answers name the batch, are exact over the rest, and count it once when it is sent again.

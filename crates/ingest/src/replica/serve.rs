@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tallyfold_codec::Reader;
-use tallyfold_ledger::{FindUnlisted, Inventory, TakeInventory, UnlistedCopy};
+use tallyfold_ledger::{AskListed, FindUnlisted, Inventory, TakeInventory, UnlistedCopy};
 use tallyfold_model::{
     Attempt, Code, Digest, Entry, Error, NodeId, Result, Shard, Snapshot, Span, Table, TableId,
     ZoneMap,
@@ -68,6 +68,9 @@ impl Replica {
         });
         self.net.serve_with(self.clone(), |replica, _, ask: AwaitTurn| async move {
             Ok(replica.give_turn(ask).await)
+        });
+        self.net.serve_with(self.store.clone(), |store, _, AskListed| {
+            std::future::ready(Ok(store.shards().into_iter().map(|it| store.recorded(it)).min()))
         });
         self.serve_absent_keys();
         taken::serve(&self.net, &self.store);

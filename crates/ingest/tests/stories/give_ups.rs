@@ -161,8 +161,10 @@ async fn a_replaced_holder_gives_back_its_part_of_an_outlined_epoch() {
     let mut cluster = Cluster::outlining(3).await;
     cluster.save(0..3).await;
     seconds(3).await;
-    let former = cluster.kill(3).restart();
+    let disk = cluster.machine(3).image();
     cluster.save(3..30).await;
+    seconds(30).await;
+    let former = cluster.kill(3).restart_from(disk);
     cluster.start(6, MemoryMachine::new(6)).await;
     seconds(LONG_ENOUGH).await;
     (4..7).for_each(|worker| drop(cluster.kill(worker)));
@@ -185,8 +187,9 @@ async fn a_replaced_holder_gives_back_that_part_from_only_what_it_has_synced() {
     cluster.save(0..3).await;
     seconds(3).await;
     let disk = cluster.machine(3).synced_image();
-    let former = cluster.kill(3).restart_from(disk);
     cluster.save(3..30).await;
+    seconds(30).await;
+    let former = cluster.kill(3).restart_from(disk);
     cluster.start(6, MemoryMachine::new(6)).await;
     seconds(LONG_ENOUGH).await;
     give_up_beside(&mut cluster, former, 27).await;
@@ -194,8 +197,9 @@ async fn a_replaced_holder_gives_back_that_part_from_only_what_it_has_synced() {
 }
 
 /// Of twenty batches, a replaced worker has only the copy of the first. It is still off.
-async fn with_a_replaced_holder_that_lacks_an_entry() -> (Cluster, MemoryMachine) {
-    let mut cluster = Cluster::with_epochs_of(8, 3).await;
+async fn with_a_replaced_holder_that_lacks_an_entry(
+    mut cluster: Cluster,
+) -> (Cluster, MemoryMachine) {
     let copying = async {
         while cluster.count(3, uncommitted) == 0 {
             sleep(Duration::from_millis(1)).await;
@@ -225,14 +229,24 @@ async fn give_up_beside(cluster: &mut Cluster, former: MemoryMachine, batches: u
 
 #[tokio::test(start_paused = true)]
 async fn a_replaced_holder_counts_with_a_copy_whose_entry_it_never_got() {
-    let (mut cluster, former) = with_a_replaced_holder_that_lacks_an_entry().await;
+    counts_with_an_unlisted_copy(Cluster::with_epochs_of(8, 3).await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_epoch_is_outlined_while_a_worker_may_have_such_a_copy() {
+    counts_with_an_unlisted_copy(Cluster::outlining(3).await).await;
+}
+
+async fn counts_with_an_unlisted_copy(cluster: Cluster) {
+    let (mut cluster, former) = with_a_replaced_holder_that_lacks_an_entry(cluster).await;
     give_up_beside(&mut cluster, former, 19).await;
     assert_eq!((cluster.total(held), cluster.count(3, uncommitted)), (3, 0));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_replaced_holders_copy_that_has_missed_an_erasure_does_not_bar_a_give_up() {
-    let (mut cluster, former) = with_a_replaced_holder_that_lacks_an_entry().await;
+    let cluster = Cluster::with_epochs_of(8, 3).await;
+    let (mut cluster, former) = with_a_replaced_holder_that_lacks_an_entry(cluster).await;
     erase(&cluster, delete_negatives(&cluster).await).await;
     cluster.note_summaries_erased();
     seconds(10).await;

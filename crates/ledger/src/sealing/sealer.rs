@@ -60,6 +60,7 @@ pub(super) fn sealable(
 }
 
 pub(crate) fn start(node: &Arc<Node>) {
+    node.host.spawn(super::listed::keep_asking(node.clone()));
     node.serve(|node, _, MakeManifest(shard, epoch)| async move {
         let view = node.view()?;
         let made = node.host.io(move || view.manifest(shard, &epoch)).await;

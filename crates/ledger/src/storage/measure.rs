@@ -239,7 +239,13 @@ fn fabricate(root: &Path, writer: WriterId, first_time: i64) {
     );
     for partition in (0..PARTITIONS).map(PartitionId) {
         let (shard, mut budget) = (Shard { table: TABLE, partition }, usize::MAX);
-        view.outline_epochs(shard, Snapshot::EMPTY, 0, &mut budget).unwrap();
+        view.outline_epochs(
+            shard,
+            tallyfold_model::Span::through(Snapshot(u64::MAX)),
+            0,
+            &mut budget,
+        )
+        .unwrap();
     }
     let [_, _, _, timelines, .., outlines] = bytes_by_kind();
     println!("once they are old, timelines take {timelines:.3} and outlines {outlines:.4}");

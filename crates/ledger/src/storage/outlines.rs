@@ -177,12 +177,12 @@ impl View {
         self.index.write([(keys::timeline(shard, epoch.span.through), Some(timeline))].into())
     }
 
-    /// Puts outlines in the place of some timelines of a shard's sealed epochs, which end after a snapshot
+    /// Puts outlines in the place of some timelines of a shard's sealed epochs, which end in a span
     /// and at least `kept_batches` before its last batch. It gives the end of the last that it has looked at.
     pub(super) fn outline_epochs(
         &self,
         shard: Shard,
-        mut after: Snapshot,
+        Span { mut after, through }: Span,
         kept_batches: u64,
         budget: &mut usize,
     ) -> Result<Snapshot> {
@@ -192,8 +192,10 @@ impl View {
         else {
             return Ok(after);
         };
-        let (sealed, truncated) =
-            (state.seals.of(shard).sealed, state.removals.last_truncation(shard.table));
+        let (sealed, truncated) = (
+            state.seals.of(shard).sealed.min(through),
+            state.removals.last_truncation(shard.table),
+        );
         if sealed <= after || status.batches_ever() <= kept_batches {
             return Ok(after);
         }

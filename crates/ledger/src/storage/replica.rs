@@ -132,6 +132,8 @@ pub struct Replica {
     saved: Mutex<(Snapshot, Sweeper)>,
     /// The snapshot through which all that was discarded has been deleted.
     swept: Mutex<Snapshot>,
+    /// See [`Self::may_outline_through`].
+    outlinable: AtomicU64,
     /// The `applied_bytes` of the view on disk.
     saved_bytes: AtomicU64,
     /// See [`crate::Config::directory_bytes`].
@@ -147,6 +149,7 @@ impl Replica {
             folder,
             saved: Mutex::default(),
             swept: Mutex::default(),
+            outlinable: AtomicU64::new(0),
             saved_bytes: AtomicU64::new(0),
             directory_bytes: u64::MAX,
             lent: Mutex::default(),
@@ -255,9 +258,10 @@ impl Replica {
         if !may_hold_garbage {
             return Ok(());
         }
-        let is_done = sweeper.sweep(view, detailed_batches)?;
+        let outlinable = Snapshot(self.outlinable.load(Relaxed));
+        let is_done = sweeper.sweep(view, detailed_batches, outlinable)?;
         view.index.sync()?;
-        if is_done {
+        if is_done && outlinable.0 == self.outlinable.load(Relaxed) {
             *self.swept.lock() = view.head.snapshot();
         }
         Ok(())
@@ -284,6 +288,13 @@ impl Replica {
         }
         self.checkpoint(view)?;
         view.index.check()
+    }
+
+    /// Says that no worker needs the fingerprints of the epochs that end by a snapshot.
+    pub fn may_outline_through(&self, through: Snapshot) {
+        if self.outlinable.swap(through.0, Relaxed) < through.0 {
+            *self.swept.lock() = Snapshot::EMPTY;
+        }
     }
 
     /// Whether a sweep of this view would delete records, or spare a restart a long replay.

@@ -56,7 +56,12 @@ struct ShardProgress {
 
 impl Sweeper {
     /// Says whether nothing is left to delete.
-    pub fn sweep(&mut self, view: &View, detailed_batches: u64) -> Result<bool> {
+    pub fn sweep(
+        &mut self,
+        view: &View,
+        detailed_batches: u64,
+        outlinable: Snapshot,
+    ) -> Result<bool> {
         if self.generation != view.generation {
             *self = Self { generation: view.generation, ..Self::default() };
         }
@@ -82,8 +87,8 @@ impl Sweeper {
                 progress.blocks_to_fold += job.delete_sealed()? * FOLDED_FOR_EACH_NEW;
                 job.delete_expired_tombstones()?;
                 job.note_live_epochs()?;
-                own.outlined =
-                    view.outline_epochs(shard, own.outlined, detailed_batches, &mut budget)?;
+                let span = Span { after: own.outlined, through: outlinable };
+                own.outlined = view.outline_epochs(shard, span, detailed_batches, &mut budget)?;
             }
             let blocks = progress.blocks_to_fold.min(BUDGET_BLOCKS);
             view.identities(table).fold(blocks, |it| progress.may_have_batches(it))?;

@@ -139,6 +139,12 @@ impl Store {
         self.inspect(shard, ShardState::cursor).unwrap_or_default()
     }
 
+    /// The snapshot through which the disk has been handed the entries of all of a shard's batches.
+    pub fn recorded(&self, shard: Shard) -> Snapshot {
+        let recorded = |it: &ShardState| if it.has_news() { it.recorded } else { it.cursor() };
+        self.inspect(shard, recorded).unwrap_or_default()
+    }
+
     /// The newest snapshot through which every batch of a shard is held.
     pub fn followed(&self, shard: Shard) -> Snapshot {
         self.inspect(shard, ShardState::followed).unwrap_or_default()

@@ -1,5 +1,5 @@
 """P3, P49, D89: a worker dies between a batch's copy and its entry, and is replaced. Beyond `detailed_batches`, the holders
-lose their rows and manifests. Nothing shows that the copy was committed, which is a limit of the guarantees. So the batch comes
+lose their rows and manifests. The batch comes
 back or is named as given up, answers are exact over the rest, and it counts once when it is sent again.
 CONTROL=1 lets the worker write the entry first, and the batch must then come back."""
 # Nightly: it takes longer than a few seconds.
