@@ -431,14 +431,14 @@ fn news(view: &View, partition: PartitionId, after: Snapshot, limit_bytes: usize
     for shard in state.shards.changed_shards(partition, after) {
         let sealed = state.seals.of(shard).sealed;
         news.sealed.extend((after < sealed).then_some((shard.table, sealed)));
-        let entries = view.entries_for_feed(shard, rest(&news), limit_bytes, bytes_of)?;
+        let (entries, cut) = view.entries_for_feed(shard, rest(&news), limit_bytes, bytes_of)?;
         news.entries.extend(entries.into_iter().map(|entry| (shard.table, entry)));
-        news.cut_at(limit_bytes);
+        news.cut_at(cut, limit_bytes);
     }
     for shard in state.retracted.changed_shards(partition, after) {
-        let tombstones = first_page(view.tombstones(shard, rest(&news)), limit_bytes, bytes_of)?;
+        let (tombstones, cut) = first_page(view.tombstones(shard, rest(&news)), limit_bytes, bytes_of)?;
         news.tombstones.extend(tombstones.into_iter().map(|tombstone| (shard.table, tombstone)));
-        news.cut_at(limit_bytes);
+        news.cut_at(cut, limit_bytes);
     }
     Ok(news)
 }
@@ -448,8 +448,9 @@ fn bytes_of(entry: &impl Recorded) -> usize {
 }
 
 impl News {
-    /// Puts the news in order, and ends it with the snapshot in which it reaches a size.
-    fn cut_at(&mut self, limit_bytes: usize) {
+    /// Puts the news in order. It ends where the page that was just added is cut, or earlier with the snapshot in
+    /// which it reaches a size.
+    fn cut_at(&mut self, end_of_page: Option<Snapshot>, limit_bytes: usize) {
         self.entries.sort_by_key(|(_, entry)| entry.snapshot);
         self.tombstones.sort_by_key(|(_, tombstone)| tombstone.snapshot);
         let entries = self.entries.iter().map(|(_, it)| (it.snapshot, bytes_of(it)));
@@ -457,11 +458,11 @@ impl News {
         let mut sizes = Vec::from_iter(entries.chain(tombstones));
         sizes.sort_by_key(|&(snapshot, _)| snapshot);
         let mut total = 0;
-        let cut = sizes.into_iter().find_map(|(snapshot, bytes)| {
+        let full = sizes.into_iter().find_map(|(snapshot, bytes)| {
             total += bytes;
             (total >= limit_bytes).then_some(snapshot)
         });
-        if let Some(cut) = cut {
+        if let Some(cut) = full.into_iter().chain(end_of_page).min() {
             self.entries.retain(|(_, entry)| entry.snapshot <= cut);
             self.tombstones.retain(|(_, tombstone)| tombstone.snapshot <= cut);
             self.cut = Some(cut);

@@ -33,23 +33,24 @@ pub fn pairs_of<E: Keyed>(shard: Shard, record: &Record<E>) -> [Pair; 2] {
     [(identity, Bytes::new()), (key, encode(record).into())]
 }
 
-/// The first of some entries until they weigh `limit`, and any more that share the last one's snapshot.
+/// The first of some entries until they weigh `limit`, and any more that share the last one's snapshot. If that
+/// leaves any out, it also gives the snapshot at which the page is cut.
 pub(crate) fn first_page<E: Recorded>(
     entries: impl Iterator<Item = Result<E>>,
     limit: usize,
     weigh: fn(&E) -> usize,
-) -> Result<Vec<E>> {
+) -> Result<(Vec<E>, Option<Snapshot>)> {
     let mut page = Vec::<E>::new();
     let mut weight = 0;
     for entry in entries {
         let entry = entry?;
         if weight >= limit && page.last().is_none_or(|last| last.snapshot() < entry.snapshot()) {
-            break;
+            return Ok((page, Some(entry.snapshot().previous())));
         }
         weight += weigh(&entry);
         page.push(entry);
     }
-    Ok(page)
+    Ok((page, None))
 }
 
 impl dyn Index {
@@ -145,9 +146,18 @@ impl View {
         limit: usize,
         weigh: fn(&Entry) -> usize,
     ) -> Result<Vec<Entry>> {
-        let is_lost = |entry: &Entry| !self.head.state.counts(shard, entry);
+        Ok(first_page(self.live_entries(shard, span), limit, weigh)?.0)
+    }
+
+    /// All the entries in a span that count and are not sealed.
+    pub(crate) fn live_entries(
+        &self,
+        shard: Shard,
+        span: Span,
+    ) -> impl Iterator<Item = Result<Entry>> {
+        let is_lost = move |entry: &Entry| !self.head.state.counts(shard, entry);
         let entries = self.live_records(shard, span).map(|record| Ok(record?.entry));
-        first_page(entries.filter(|it: &Result<_>| !it.as_ref().is_ok_and(is_lost)), limit, weigh)
+        entries.filter(move |it: &Result<_>| !it.as_ref().is_ok_and(is_lost))
     }
 
     /// The records of a span whose batches are neither sealed nor expired.

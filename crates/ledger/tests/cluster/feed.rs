@@ -47,21 +47,33 @@ async fn a_poll_wakes_for_its_own_partition_alone_and_at_once_if_someone_waits()
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_worker_is_not_sent_where_the_rows_of_a_part_stood() {
+async fn a_worker_is_sent_every_batch_with_parts_but_not_where_its_rows_stood() {
     let cluster = Cluster::new(1, 9, 6, |_| {}).await;
     let writer = Writer::open(cluster.ledger(0)).await;
     let key = PrimaryKey { name: "k_pkey".into(), columns: vec![0], version_column: None };
     let keyed = Step::CreateTable(TableSpec { primary_key: Some(key), ..table("k") });
     soon(writer.ledger.transact(keyed.into())).await.unwrap();
-    let part = Part { batch_digest: Digest([1; 16]), batch_rows: 400, positions: vec![1; 50] };
+    let positions = vec![1; 20_000];
+    let part = Part { batch_digest: Digest([1; 16]), batch_rows: 400, positions };
     let route =
         Route { last_cession: Snapshot::EMPTY, newest_unreserved: None, part: Some(part.into()) };
-    let mut commit = Commit { route: Some(route), ..writer.request(0) };
-    commit.shard.table = writer.ledger.catalog().table("k").unwrap().id;
-    assert!(matches!(soon(writer.ledger.commit(commit)).await, Ok(Outcome::Saved(_))));
-    let update = step(&cluster.nodes[&8].follower, &mut Cursor::new()).await;
-    let entries = update.partitions.iter().flat_map(|progress| &progress.entries);
-    assert!(entries.map(|(_, entry)| entry.part.is_none()).eq([true]));
+    // With their parts they fill several pages, and without them not one.
+    let saved = Vec::from_iter((0..60).map(|nth| 3 * nth));
+    for &seq in &saved {
+        let mut commit = Commit { route: Some(route.clone()), ..writer.request(seq) };
+        commit.shard.table = writer.ledger.catalog().table("k").unwrap().id;
+        assert!(matches!(soon(writer.ledger.commit(commit)).await, Ok(Outcome::Saved(_))));
+    }
+    let (mut cursor, mut fed) = (Cursor::new(), Vec::new());
+    loop {
+        let update = step(&cluster.nodes[&8].follower, &mut cursor).await;
+        let mut entries = update.partitions.iter().flat_map(|progress| &progress.entries);
+        assert!(entries.all(|(_, entry)| entry.part.is_none()));
+        fed.extend(seqs(&update));
+        if update.fences.is_some() {
+            break assert_eq!(fed, saved);
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -103,21 +103,23 @@ impl View {
         Some(records.map(|it| ZoneMap { times: it.times, keys: KeySet::Any }).collect())
     }
 
-    /// The [entries](Self::entries) of a span, without their parts. A store does not keep where a part's rows
-    /// stood, which may be most of its entry.
+    /// The [first page](first_page) of a span's entries, without their parts. A store does not keep where a
+    /// part's rows stood, which may be most of its entry.
     pub(crate) fn entries_for_feed(
         &self,
         shard: Shard,
         span: Span,
         limit: usize,
         weigh: fn(&Entry) -> usize,
-    ) -> Result<Vec<Entry>> {
+    ) -> Result<(Vec<Entry>, Option<Snapshot>)> {
         let (state, tails) = (&self.head.state, self.in_memory().records.tails.read());
         let Some(Tail { entries, .. }) = tails.get(&shard).filter(|it| it.after <= span.after)
         else {
             drop(tails);
-            let stored = self.entries(shard, span, limit, weigh)?.into_iter();
-            return Ok(stored.map(|entry| Entry { part: None, ..entry }).collect());
+            // The parts are weighed too, since they have to be read.
+            let (mut page, cut) = first_page(self.live_entries(shard, span), limit, weigh)?;
+            page.iter_mut().for_each(|entry| entry.part = None);
+            return Ok((page, cut));
         };
         let watermarks = state.definitions.watermarks(shard.table);
         let after = span.after.max(state.seals.of(shard).sealed);
