@@ -436,7 +436,8 @@ fn news(view: &View, partition: PartitionId, after: Snapshot, limit_bytes: usize
         news.cut_at(cut, limit_bytes);
     }
     for shard in state.retracted.changed_shards(partition, after) {
-        let (tombstones, cut) = first_page(view.tombstones(shard, rest(&news)), limit_bytes, bytes_of)?;
+        let (tombstones, cut) =
+            first_page(view.tombstones(shard, rest(&news)), limit_bytes, bytes_of)?;
         news.tombstones.extend(tombstones.into_iter().map(|tombstone| (shard.table, tombstone)));
         news.cut_at(cut, limit_bytes);
     }

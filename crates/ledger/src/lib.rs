@@ -14,6 +14,7 @@
 //! This crate must not know about rows.
 
 mod advisory;
+mod audit;
 mod beat;
 mod changes;
 mod cluster;
@@ -54,6 +55,7 @@ mod time;
 mod version_marker;
 
 pub use advisory::{AdvisoryLock, AdvisoryLocks};
+pub use audit::Tally;
 pub use beat::{Arrival, Beat, RelativeBeat};
 pub use config::{Config, Storage};
 pub use directory::{KeysByOwner, LookedUp};

@@ -44,7 +44,7 @@ use self::{
     alarms::Alarms,
     overload::Overloads,
     plan::{Change, Facts, Standing, plan},
-    survey::{Answer, LedgerReport, ProbeLedger, Survey},
+    survey::{Answer, LedgerReport, ProbeLedger, ProbeLedgerThrough, Survey},
 };
 pub use self::{
     erasure::ErasureStatus,
@@ -80,6 +80,9 @@ impl PlacementController {
     pub fn start(config: &Config, host: Host, net: Net, ledger: Ledger) -> Self {
         let probed = ledger.clone();
         net.serve(move |_, ProbeLedger| std::future::ready(Ok(LedgerReport::of(&probed))));
+        net.serve_with(ledger.clone(), |ledger, _, ProbeLedgerThrough(snapshot)| {
+            LedgerReport::through(ledger, snapshot)
+        });
         net.serve_with(ledger.clone(), |ledger, worker, restart::AnnounceStart| {
             restart::renew_epochs(ledger, worker)
         });

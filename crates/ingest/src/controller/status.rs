@@ -6,7 +6,10 @@ use serde::Serialize;
 use tallyfold_ledger::Ledger;
 use tallyfold_model::{Catalog, Member, NodeId, Partition, PartitionId, Shard, Space, Version};
 
-use super::{plan::is_writable, survey::Survey};
+use super::{
+    plan::is_writable,
+    survey::{Fitness, Survey},
+};
 
 /// The state of the cluster, in the shape of `GET /v1/cluster`.
 #[derive(Clone, Debug, Serialize)]
@@ -174,6 +177,12 @@ impl ClusterStatus {
         let resolving = survey.workers_that(|it| it.is_resolving);
         problems
             .extend(naming("corrections of a keyed table have yet to be worked in at", resolving));
+        for table in catalog.tables.values() {
+            let disagrees = |it: &Fitness| it.disagreeing.iter().any(|it| it.table == table.id);
+            let name = &table.spec.name;
+            let problem = format!("the batches of {name} differ from the ledger's record at");
+            problems.extend(naming(&problem, survey.workers_that(disagrees)));
+        }
         let healthy = problems.is_empty();
         let is_served = |(&id, it): (&PartitionId, &Partition)| {
             copies <= it.replicas.len() && survey.is_served(id)

@@ -13,8 +13,9 @@ use std::{
 use futures::{FutureExt, StreamExt, future::OptionFuture, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
 use tallyfold_ledger::{Ledger, is_slow_beside};
-use tallyfold_model::{Layout, Member, NodeId, PartitionId, Result, Shard, Snapshot};
+use tallyfold_model::{Layout, Member, NodeId, PartitionId, Result, Shard, Snapshot, Version};
 use tallyfold_net::{Method, Net, Purpose, Request};
+use tokio::time::timeout;
 
 use super::{plan::SPACE_TO_GROW, space::Usage};
 use crate::replica::room::reserve_bytes;
@@ -62,12 +63,15 @@ pub struct ProbeFitness(pub Probe);
 /// What may be amiss with a worker although it lacks no batch.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Fitness {
-    /// Whether it has yet to read some of the files that it has started with.
+    /// Whether it has yet to read some of the files that it has started with, or to compare them with its manifests.
     pub is_checking_disk: bool,
     /// Whether it is far behind with working out which rows of a keyed table count.
     pub is_resolving: bool,
     /// A file or folder of a shard that it cannot open.
     pub unopened: Option<String>,
+    /// The shards in which it lists other batches than the ledger. There are none before version 13.
+    #[serde(default, with = "tallyfold_model::since_v12")]
+    pub disagreeing: Vec<Shard>,
 }
 
 impl Request for ProbeFitness {
@@ -78,6 +82,10 @@ impl Request for ProbeFitness {
 /// Asks a node that keeps the ledger how its replica is.
 #[derive(Serialize, Deserialize)]
 pub struct ProbeLedger;
+
+/// The same, where a replica has caught up only once it has applied a snapshot.
+#[derive(Serialize, Deserialize)]
+pub struct ProbeLedgerThrough(pub Snapshot);
 
 /// What the [`Ledger`]'s methods of these names say.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -95,11 +103,24 @@ impl LedgerReport {
             scheduling_lag: ledger.scheduling_lag(),
         }
     }
+
+    /// A replica hears heartbeats even while it fetches the whole ledger, or its disk falls ever further behind.
+    pub async fn through(ledger: Ledger, snapshot: Snapshot) -> Result<Self> {
+        let is_level = timeout(Probe::GRACE, ledger.reached(snapshot)).await.is_ok();
+        let report = Self::of(&ledger);
+        Ok(Self { is_caught_up: report.is_caught_up && is_level, ..report })
+    }
 }
 
 impl Request for ProbeLedger {
     type Reply = LedgerReport;
     const METHOD: Method = Method { id: 35, purpose: Purpose::Maintenance, cancellable: true };
+}
+
+impl Request for ProbeLedgerThrough {
+    type Reply = LedgerReport;
+    const METHOD: Method = Method { id: 113, purpose: Purpose::Maintenance, cancellable: true };
+    const SINCE: Version = Version::V13;
 }
 
 /// What the nodes said, about the batches that were committed when they were asked.
@@ -175,7 +196,7 @@ impl Survey {
         let calls = FuturesUnordered::new();
         for (&node, member) in &layout.members {
             let probe = Probe(duties.remove(&node).unwrap_or_default());
-            calls.push(ask(net, member, probe, limit).map(move |answer| (node, answer)));
+            calls.push(ask(net, member, probe, at, limit).map(move |answer| (node, answer)));
         }
         let answers: Vec<_> = calls.collect().await;
         let answers: BTreeMap<_, _> =
@@ -198,7 +219,7 @@ impl Survey {
     }
 
     /// The workers whose fitness passes a test.
-    pub fn workers_that(&self, test: fn(&Fitness) -> bool) -> impl Iterator<Item = NodeId> {
+    pub fn workers_that(&self, test: impl Fn(&Fitness) -> bool) -> impl Iterator<Item = NodeId> {
         self.answers.iter().filter(move |(_, it)| test(&it.fitness)).map(|(&node, _)| node)
     }
 
@@ -300,7 +321,13 @@ impl Survey {
     }
 }
 
-async fn ask(net: &Net, member: &Member, probe: Probe, limit: Duration) -> Option<Answer> {
+async fn ask(
+    net: &Net,
+    member: &Member,
+    probe: Probe,
+    at: Snapshot,
+    limit: Duration,
+) -> Option<Answer> {
     let Member { id, roles, .. } = *member;
     let of_fitness = ProbeFitness(probe);
     let probe = &of_fitness.0;
@@ -310,8 +337,12 @@ async fn ask(net: &Net, member: &Member, probe: Probe, limit: Duration) -> Optio
         let full = OptionFuture::from(is_unclear.then(|| net.probe(id, &of_fitness, limit))).await;
         Result::<_>::Ok(full.and_then(Result::ok).unwrap_or((brief, Fitness::default())))
     }));
-    let keeper =
-        OptionFuture::from(roles.keeps_ledger().then(|| net.probe(id, &ProbeLedger, limit)));
+    let keeper = OptionFuture::from(roles.keeps_ledger().then_some(async {
+        match net.versions().has(ProbeLedgerThrough::SINCE) {
+            true => net.probe(id, &ProbeLedgerThrough(at), limit).await,
+            false => net.probe(id, &ProbeLedger, limit).await,
+        }
+    }));
     let (report, replica) = futures::future::join(worker, keeper).await;
     let (report, replica) = (report.transpose().ok()?, replica.transpose().ok()?);
     let (report, fitness) = report.unzip();

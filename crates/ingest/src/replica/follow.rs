@@ -3,7 +3,7 @@
 //! Nothing is ever deleted on a worker's own judgement, nor after some time. A shard goes when the
 //! ledger has dropped its table or [released](super::released) this node from its partition, a batch when its table's
 //! watermark has passed it or it is given up, and an uncommitted copy when the ledger has fenced
-//! its attempt.
+//! its attempt and an [audit](super::audit) has shown that it was not committed.
 //!
 //! A new replica lacks millions of batches, and their entries would not fit in memory. So a shard with
 //! a long backlog is given no more entries. The feed goes on without it, which keeps the catalog and
@@ -119,7 +119,11 @@ impl Replica {
             garbage.lock().extend(is_fenced.then_some(attempt));
             is_fenced
         });
-        self.dictionaries.note_garbage(&garbage.into_inner());
+        let garbage = garbage.into_inner();
+        if !garbage.is_empty() && self.awaits_audit() {
+            self.audits.want();
+        }
+        self.dictionaries.note_garbage(&garbage);
     }
 
     /// Says that a shard is waiting for its entries through a snapshot.

@@ -75,7 +75,12 @@ impl Replica {
         self.net.serve_with(self.clone(), |replica, _, OfferMarks(shard)| async move {
             // A holder that has been cut off may have followed snapshots that the ledger has given out again.
             Relay::new(replica.net.clone(), replica.follower.clone()).catch_up().await?;
-            replica.store.offer_marks(shard).await
+            let offer = replica.store.offer_marks(shard).await?;
+            // A list that has passed a batch by would count two versions of its keys.
+            match replica.is_whole(shard, replica.store.followed(shard)).await {
+                true => Ok(offer),
+                false => Err(Error::unavailable("it has yet to agree with the ledger")),
+            }
         });
         self.net.serve_with(self.store.clone(), |store, _, ReadMarks(shard, hash)| async move {
             store.read_marks(shard, hash).await

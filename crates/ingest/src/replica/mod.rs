@@ -2,9 +2,11 @@
 //!
 //! There is no recovery procedure. A missed copy, a crash, an empty or old disk, rot and a newly
 //! assigned partition all look the same from here: the store's cursor is behind, or it lacks some
-//! batches. `follow` and `replay` mend the first, and `repair` the second.
+//! batches. `follow` and `replay` mend the first, and `repair` the second. `audit` makes sure that neither has
+//! passed a batch by.
 
 mod absent_keys;
+mod audit;
 mod backpressure;
 mod comparison;
 mod deltas;
@@ -72,6 +74,7 @@ pub struct Replica {
     replaying: Mutex<BTreeSet<Shard>>,
     /// The shards that this node no longer holds, and is about to delete.
     releasing: Mutex<BTreeSet<Shard>>,
+    audits: audit::Audits,
     repair_pages: Semaphore,
     shipments: Semaphore,
     throttle: Throttle,
@@ -139,6 +142,7 @@ impl Replica {
             behind: Mutex::default(),
             replaying: Mutex::default(),
             releasing: Mutex::default(),
+            audits: audit::Audits::default(),
             repair_pages: Semaphore::new(repair::PAGES_AT_ONCE),
             shipments: Semaphore::new(shipping::FILES_AT_ONCE),
             throttle: Throttle::new(config.repair_bytes_per_second),
@@ -161,6 +165,7 @@ impl Replica {
         replica.serve_marks();
         host.spawn(replica.clone().keep_following());
         host.spawn(replica.clone().announce_start());
+        host.spawn(replica.clone().keep_auditing());
         host.spawn(replica.clone().repair_damage());
         host.spawn(replica.clone().keep_comparing_segments());
         host.spawn(replica.clone().watch_for_unlistable());

@@ -11,7 +11,7 @@ use tallyfold_ledger::TakeInventory;
 use tallyfold_model::{Layout, Partition, Shard, Span};
 use tokio::time::sleep;
 
-use super::Replica;
+use super::{Replica, audit::AskWhole};
 
 const TIMEOUT: Duration = Duration::from_secs(2);
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
@@ -58,10 +58,16 @@ impl Replica {
     /// Whether every batch that this node may have has as many other copies as a confirmation takes.
     async fn is_held_by_quorum(&self, shard: Shard, partition: &Partition) -> bool {
         let through = partition.epoch.max(self.store.cursor(shard));
-        let request = TakeInventory(shard, Span::default(), false);
-        let calls = partition.replicas.iter().map(|&it| self.net.call(it, &request, TIMEOUT));
-        let replies = join_all(Vec::from_iter(calls)).await.into_iter().flatten();
-        replies.filter(|it| through <= it.followed).count() >= partition.write_quorum()
+        let is_whole = |replica| async move {
+            if self.has_audits() {
+                return self.net.call(replica, &AskWhole(shard, through), TIMEOUT).await;
+            }
+            let request = TakeInventory(shard, Span::default(), false);
+            Ok(through <= self.net.call(replica, &request, TIMEOUT).await?.followed)
+        };
+        let calls = Vec::from_iter(partition.replicas.iter().copied().map(is_whole));
+        let replies = join_all(calls).await.into_iter().flatten();
+        replies.filter(|&is_whole| is_whole).count() >= partition.write_quorum()
     }
 
     fn delete_shard(&self, shard: Shard) {
@@ -69,5 +75,6 @@ impl Replica {
         self.dictionaries.remove(shard);
         self.backpressure.forget(shard);
         self.paces.forget(shard);
+        self.audits.forget(shard);
     }
 }

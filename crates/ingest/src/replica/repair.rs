@@ -64,6 +64,13 @@ impl Replica {
         view.catalog.tables.get(&shard.table).cloned()
     }
 
+    /// Has the ledger void all that has been worked out from a shard.
+    pub(super) async fn record_correction(&self, shard: Shard) -> Result<()> {
+        let ledger =
+            self.follower.source().ok_or_else(|| Error::unavailable("no ledger is in reach"));
+        self.net.call(ledger?, &Correct(shard), CORRECTION_TIMEOUT).await
+    }
+
     async fn repair(self: Arc<Self>, shard: Shard) {
         let (mut pause, mut slowness) = (GRACE, 0);
         let watchdog =
@@ -127,9 +134,9 @@ impl Sweep<'_> {
 
     /// Tells the ledger if answers from the shard may have been wrong.
     async fn correct(&self) -> Result<()> {
-        let Replica { net, store, .. } = self.replica;
+        let store = &self.replica.store;
         let Some(corruptions) = store.uncorrected(self.shard) else { return Ok(()) };
-        net.call(self.ledger()?, &Correct(self.shard), CORRECTION_TIMEOUT).await?;
+        self.replica.record_correction(self.shard).await?;
         store.note_corrected(self.shard, corruptions);
         Ok(())
     }

@@ -22,14 +22,19 @@ impl Replica {
         let asked = Instant::now();
         let is_ready = || {
             let Fitness { is_checking_disk, is_resolving, .. } = self.fitness(&duties);
-            duties.iter().all(|&(id, through)| self.lacking(id, through) == Some(0))
-                && !(is_checking_disk || is_resolving)
+            let is_whole = |&(id, through): &(_, _)| {
+                self.lacking(id, through) == Some(0)
+                    && self.shards_of(id).into_iter().all(|shard| self.agrees(shard, through))
+            };
+            duties.iter().all(is_whole) && !(is_checking_disk || is_resolving)
         };
         while !is_ready() && asked.elapsed() < Probe::GRACE {
             sleep(Probe::GRACE / 10).await;
         }
         let (mut report, fitness) = self.report(&duties);
-        if fitness.is_checking_disk || fitness.is_resolving {
+        if !fitness.disagreeing.is_empty() {
+            report.lacking.fill(None);
+        } else if fitness.is_checking_disk || fitness.is_resolving {
             report.lacking.iter_mut().for_each(|it| *it = it.filter(|&batches| batches > 0));
         }
         Ok(report)
@@ -59,19 +64,22 @@ impl Replica {
     fn fitness(&self, duties: &[(PartitionId, Snapshot)]) -> Fitness {
         let (shards, layout) = (self.store.shards(), self.view.borrow().layout.clone());
         // A start and a move each begin an epoch, so what came before that is a backlog however new it is here.
+        let epoch = |shard: Shard| {
+            layout.partitions.get(&shard.partition).map_or(Snapshot::EMPTY, |it| it.epoch)
+        };
         let is_resolving = |&shard: &Shard| {
-            let epoch =
-                layout.partitions.get(&shard.partition).map_or(Snapshot::EMPTY, |it| it.epoch);
-            let due = self.store.followed(shard).min(epoch);
+            let due = self.store.followed(shard).min(epoch(shard));
             self.store.resolved(shard) < due
                 || LONGEST_RESOLVER_LAG < self.store.resolver_lag(shard)
         };
         let own =
             shards.iter().copied().filter(|it| duties.iter().any(|duty| duty.0 == it.partition));
-        let resolving = Vec::from_iter(own.filter(is_resolving));
+        let resolving = Vec::from_iter(own.clone().filter(is_resolving));
         resolving.iter().for_each(|&shard| self.store.hasten_resolver(shard));
         Fitness {
-            is_checking_disk: !self.is_disk_checked.load(Relaxed),
+            is_checking_disk: !self.is_disk_checked.load(Relaxed)
+                || own.clone().any(|shard| self.has_uncompared(shard, epoch(shard))),
+            disagreeing: own.filter(|&shard| self.store.audited(shard).disagrees).collect(),
             is_resolving: !resolving.is_empty(),
             unopened: shards
                 .iter()
@@ -99,8 +107,7 @@ impl Replica {
 
     /// The shards of a partition that are known to lack a batch through that snapshot, or a manifest.
     fn incomplete(&self, partition: PartitionId, through: Snapshot) -> Vec<Shard> {
-        let view = self.view.borrow();
-        let shards = view.catalog.tables.keys().map(|&table| Shard { table, partition });
+        let (shards, view) = (self.shards_of(partition).into_iter(), self.view.borrow());
         let lacks =
             |&it: &Shard| self.store.followed(it) < through || self.follower.lacks_manifests(it);
         match view.cursor.get(&partition).is_some_and(|&cursor| through <= cursor) {
@@ -109,18 +116,28 @@ impl Replica {
         }
     }
 
-    /// Zero only if every batch of the partition through that snapshot is held, and every manifest.
-    fn lacking(&self, partition: PartitionId, through: Snapshot) -> Option<u64> {
-        let through = through.max(self.announced_at()?);
+    fn shards_of(&self, partition: PartitionId) -> Vec<Shard> {
         let view = self.view.borrow();
-        if view.cursor.get(&partition).is_none_or(|&cursor| cursor < through) {
+        view.catalog.tables.keys().map(|&table| Shard { table, partition }).collect()
+    }
+
+    /// Zero only if every batch of the partition through that snapshot is held, and every manifest, and the ledger
+    /// agrees that there are no others.
+    fn lacking(&self, partition: PartitionId, through: Snapshot) -> Option<u64> {
+        let announced = self.announced_at()?;
+        let through = through.max(announced);
+        if self.view.borrow().cursor.get(&partition).is_none_or(|&cursor| cursor < through) {
             self.follower.expect(through);
             return None;
         }
-        let shards = view.catalog.tables.keys().map(|&table| Shard { table, partition });
-        let behind = shards.filter(|&shard| self.store.followed(shard) < through);
+        let began = self.view.borrow().layout.partitions.get(&partition)?.epoch.max(announced);
+        let shards = self.shards_of(partition);
+        let agrees = |&it: &Shard| self.agrees(it, through) || self.has_just_agreed(it, began);
+        let do_all_agree = shards.iter().all(agrees);
+        let behind = shards.into_iter().filter(|&shard| self.store.followed(shard) < through);
         let lacking = |shard| Some(self.store.status(shard)?.lacking).filter(|&it| it > 0);
         let unlisted = self.follower.lacking_in_manifests(partition)?;
-        behind.map(lacking).sum::<Option<u64>>().map(|batches| batches.max(unlisted))
+        let batches = behind.map(lacking).sum::<Option<u64>>()?.max(unlisted);
+        (batches > 0 || do_all_agree).then_some(batches)
     }
 }

@@ -1,6 +1,7 @@
 //! Stories of batches and their copies, on a paused clock.
 
 mod alignment;
+mod audits;
 mod beats;
 mod clock_gap;
 mod cluster;

@@ -52,6 +52,7 @@ impl Ledger {
         feed::serve(&node);
         crate::exceptions::listing::serve(&node);
         tails::serve(&node);
+        crate::audit::serve(&node);
         time::start(&node);
         retention::start(&node);
         sealing::start(&node);

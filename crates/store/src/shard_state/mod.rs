@@ -11,6 +11,7 @@
 //! segment cannot be read, it is in [`quarantine`], and the cursor goes back to where it began.
 
 mod alignment;
+mod audit;
 mod erasure;
 mod expiry;
 mod losses;
@@ -27,8 +28,11 @@ use std::{
 
 use tallyfold_model::{Attempt, KeySet, LostBatches, Snapshot, Span, Watermarks};
 
-use self::{alignment::Alignment, quarantine::QuarantinedFiles, removals::KnownRemovals};
+use self::{
+    alignment::Alignment, audit::Audit, quarantine::QuarantinedFiles, removals::KnownRemovals,
+};
 pub use self::{
+    audit::Audited,
     erasure::{ErasureState, Step},
     losses::is_given_up,
     quarantine::Readmission,
@@ -91,6 +95,7 @@ pub struct ShardState {
     pub removals: KnownRemovals,
     pub erasure: ErasureState,
     pub alignment: Alignment,
+    pub audit: Audit,
     pub pinned: PinnedWatermarks,
     /// Whether the ledger has been heard in this incarnation. Until then, expired batches may be
     /// back.
@@ -115,9 +120,10 @@ impl ShardState {
 
     pub fn followed(&self) -> Snapshot {
         let before = |(snapshot, _): &Position| Snapshot(snapshot.0.saturating_sub(1));
-        let held = self.lacking.first().map_or(self.cursor, before).min(self.cursor);
-        let held = held.min(self.removals.complete_through());
-        self.first_doubt().map_or(held, |doubt| doubt.min(held))
+        let held = self.lacking.first().map_or(self.cursor, before);
+        let Audited { compared, has_skipped, .. } = self.audit.findings;
+        let held = held.min(self.listed()).min(self.removals.complete_through());
+        if has_skipped { held.min(compared) } else { held }
     }
 
     /// How many batches are committed through a snapshot that is not past the cursor, apart from
@@ -341,13 +347,22 @@ impl ShardState {
     /// Drops the copies that can never be committed, and says whether there were any. An attempt
     /// that was fenced by `as_of` may have been committed just before, so all entries up to then
     /// must be known. A copy of a lacking batch stays even if it does not count, as it may be the last.
-    pub fn collect(&mut self, as_of: Snapshot, is_fenced: impl Fn(Attempt) -> bool) -> bool {
+    pub fn collect(
+        &mut self,
+        as_of: Snapshot,
+        is_fenced: impl Fn(Attempt) -> bool,
+        has_audits: bool,
+    ) -> bool {
         if self.cursor < as_of {
             return false;
         }
         self.end_waits(as_of, &is_fenced);
         let is_garbage = |name: &&CopyName| is_fenced(name.0) && self.awaited(name.0).is_none();
-        let fenced = Vec::from_iter(self.unclaimed.iter().filter(is_garbage).copied());
+        let mut fenced = Vec::from_iter(self.unclaimed.iter().filter(is_garbage).copied());
+        if has_audits {
+            let uncommitted = self.audit.uncommitted(as_of, fenced.iter().map(|name| name.0));
+            fenced.retain(|name| uncommitted.contains(&name.0));
+        }
         fenced.iter().for_each(|&name| self.drop_copy(name));
         // Garbage may have erased rows, as when it is the late retry of a batch that has lost some.
         if !fenced.is_empty() && self.erasure.marked > Snapshot::EMPTY {

@@ -146,6 +146,7 @@ impl ShardState {
             );
             self.cursor = self.cursor.min(span.after);
             self.recorded = self.recorded.min(self.cursor);
+            self.audit.rewind(self.cursor);
         }
     }
 

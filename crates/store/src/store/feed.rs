@@ -1,7 +1,7 @@
 //! What the ledger tells a store: which batches count, and which no longer do.
 
 use tallyfold_model::{
-    Attempt, Entry, Error, Loss, Result, Shard, Snapshot, Span, Tombstone, Watermarks,
+    Attempt, Entry, Error, Loss, Result, Shard, Snapshot, Span, Tombstone, Version, Watermarks,
 };
 
 use super::Store;
@@ -102,10 +102,12 @@ impl Store {
 
     /// Drops the uncommitted copies whose attempts the ledger had fenced by the snapshot `as_of`,
     /// in each shard whose entries are known that far. That is the ledger's newest when it was last
-    /// heard, so it also tells a shard that it has caught up.
+    /// heard, so it also tells a shard that it has caught up. From version 13 on, a copy goes only once the shard has
+    /// been [audited](Self::audit) that far.
     pub fn collect(&self, as_of: Snapshot, is_fenced: impl Fn(Attempt) -> bool) {
+        let has_audits = self.context.version.get().is_some_and(|it| Version::V13 <= it());
         for folder in self.shards().into_iter().filter_map(|shard| self.folder(shard).ok()) {
-            if folder.shard_state.lock().collect(as_of, &is_fenced) {
+            if folder.shard_state.lock().collect(as_of, &is_fenced, has_audits) {
                 folder.may_need_maintenance.notify_one();
             }
         }

@@ -1,5 +1,6 @@
 //! The store as others see it: all shards of one node.
 
+mod audit;
 mod comparison;
 mod erasure;
 mod feed;
@@ -17,6 +18,7 @@ use tallyfold_host::{Budget, Host, lock::Mutex};
 use tallyfold_model::{Attempt, Code, Digest, Error, Result, Shard, Snapshot, Span};
 use tokio::sync::{mpsc, oneshot};
 
+pub use self::audit::Auditor;
 use crate::{
     batch_copy::{BatchCopy, CopyHash},
     config::StoreConfig,

@@ -254,7 +254,7 @@ fn readable(folder: &Folder, shard_state: &ShardState, is_keyed: bool) -> Snapsh
 }
 
 /// Adds to a count the batches of the segments whose lists must be read for it.
-async fn count_rest(
+pub(super) async fn count_rest(
     local: &Arc<LocalShard>,
     counted: u64,
     uncounted: Vec<Arc<Segment>>,

@@ -113,24 +113,33 @@ impl View {
         })
     }
 
+    /// How many batches of one shard count at a snapshot.
+    pub(crate) fn batches(&self, table: &Table, shard: Shard, at: Snapshot) -> Result<u64> {
+        let now = self.head.state.shards.of(shard);
+        now.map_or(Ok(0), |now| Ok(self.counts_of(table, now, at)?.batches))
+    }
+
     /// Those of the shards that have a batch at a snapshot.
     fn read_counts(&self, table: TableId, at: Snapshot) -> Result<Vec<Counts>> {
         let (state, mut counts) = (&self.head.state, Vec::new());
-        let statuses = state.statuses(table)?;
-        let described = &state.definitions.catalog.tables[&table];
-        // A worker answers only once it has followed a shard this far, and so knows all its columns.
-        let altered = described.history.last_altered_through(at);
-        for now in statuses {
-            let shard = Shard { table, partition: now.partition };
-            let counted = self.countable_for(described, shard, at)?;
-            let then = self.look_back(shard, now, counted)?;
-            let removed = state.removals_changed(table, now.partition, at);
-            let then = ShardStatus { changed: then.changed.max(removed).max(altered), ..then };
-            let ShardStatus { partition, changed, batches, rows, .. } =
-                self.without_losses(then, described, counted)?;
-            counts.extend((batches > 0).then_some(Counts { partition, changed, batches, rows }));
+        for now in state.statuses(table)? {
+            let then = self.counts_of(&state.definitions.catalog.tables[&table], now, at)?;
+            counts.extend((then.batches > 0).then_some(then));
         }
         Ok(counts)
+    }
+
+    fn counts_of(&self, table: &Table, now: &ShardStatus, at: Snapshot) -> Result<Counts> {
+        let shard = Shard { table: table.id, partition: now.partition };
+        // A worker answers only once it has followed a shard this far, and so knows all its columns.
+        let altered = table.history.last_altered_through(at);
+        let counted = self.countable_for(table, shard, at)?;
+        let then = self.look_back(shard, now, counted)?;
+        let removed = self.head.state.removals_changed(table.id, now.partition, at);
+        let then = ShardStatus { changed: then.changed.max(removed).max(altered), ..then };
+        let ShardStatus { partition, changed, batches, rows, .. } =
+            self.without_losses(then, table, counted)?;
+        Ok(Counts { partition, changed, batches, rows })
     }
 
     fn with_counts(&self, table: TableId, at: Snapshot, counts: &[Counts]) -> Statuses {
