@@ -197,11 +197,11 @@ impl Intake {
         Ok(RestoredRun { table, tickets, attempts })
     }
 
-    /// The table of a run, on a node that is to copy some of its batches. That node first learns of all that the
-    /// ledger had by a snapshot, if one is given.
+    /// The table of a run, on a node that is to copy some of its batches. That node first learns of the columns
+    /// that the restore has just added, and of all that the ledger had by a snapshot, if one is given.
     pub async fn restored_table(&self, id: TableId, since: Option<Snapshot>) -> Result<Arc<Table>> {
+        self.0.ledger.newest().await?;
         if let Some(since) = since {
-            self.0.ledger.newest().await?;
             self.0.hear_of_cessions(id, since).await?;
         }
         let unknown = || Error::new(Code::SerializationFailure, "the table is not known here");
