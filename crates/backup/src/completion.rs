@@ -30,8 +30,8 @@ pub struct Completion<'a> {
     lock: Option<File>,
     /// The parts that the manifest does not list.
     unlisted: BTreeSet<Path>,
-    /// See [`leftovers`].
-    leftovers: Vec<PathBuf>,
+    /// The same [on the disk](Destination::parts_on_disk).
+    leftovers: OnDisk,
 }
 
 /// What a completed backup has done with the files of earlier ones.
@@ -59,9 +59,9 @@ impl Destination {
         // These are listed first, since a file that appears after the manifest may be the next backup's.
         let (mut unlisted, listed_etags) =
             self.list(&self.prefix.clone().join(TABLES_FOLDER)).await?;
-        let leftovers = self.folder().map(|it| leftovers(&it.join(TABLES_FOLDER), manifest));
-        let leftovers =
-            leftovers.transpose().map_err(|why| refused(format!("{}: {why}", self.url)))?;
+        let mut leftovers = self.parts_on_disk(TABLES_FOLDER, "")?;
+        let names = BTreeSet::from_iter(self.paths_in(manifest).map(|(_, it)| it.name.to_string()));
+        leftovers.retain(|(name, _)| !names.contains(name));
         let mut etags = ETags::new();
         let checked = async {
             for (path, part) in self.paths_in(manifest) {
@@ -102,7 +102,7 @@ impl Destination {
             mode,
             lock,
             unlisted: unlisted.into_keys().collect(),
-            leftovers: leftovers.unwrap_or_default(),
+            leftovers,
         })
     }
 
@@ -144,21 +144,12 @@ impl Destination {
                 file.name.to_string()
             });
             let names = BTreeSet::from_iter(names);
-            leftovers.retain(|it| {
-                !it.file_name().is_some_and(|it| names.contains(&*it.to_string_lossy()))
-            });
+            leftovers.retain(|(name, _)| !names.contains(name));
             completed.holds.extend((unlisted.len() < before).then_some(hold));
         }
         let unneeded = Vec::from_iter(unlisted);
         self.delete(&unneeded).await?;
-        for file in &leftovers {
-            if let Err(why) = std::fs::remove_file(file)
-                && why.kind() != NotFound
-            {
-                return Err(refused(format!("{}: {why}", file.display())));
-            }
-        }
-        sync_deletions(leftovers)?;
+        delete_from_disk(leftovers)?;
         self.delete_earlier(&manifest, now, keep_days, &held_generations).await?;
         Ok(Completed { deleted: unneeded.len(), ..completed })
     }
@@ -207,6 +198,29 @@ impl Destination {
         )
     }
 
+    /// The parts under a folder of tables whose names have some suffix, unless the destination is a bucket. The library
+    /// hides some of them: those that were being written or copied at a crash, which it names `NAME#1`, and any that
+    /// it fails to examine.
+    pub(crate) fn parts_on_disk(&self, tables: &str, suffix: &str) -> Result<OnDisk> {
+        let Some(tables) = self.folder().map(|it| it.join(tables)) else { return Ok(Vec::new()) };
+        let list = |folder: PathBuf| {
+            entries(&folder).map_err(|why| refused(format!("{}: {why}", folder.display())))
+        };
+        let mut found = Vec::new();
+        for table in list(tables)? {
+            for folder in ["", SUPERSEDED_FOLDER, VERSIONS_FOLDER] {
+                for file in list(table.path().join(folder))? {
+                    let Ok(name) = file.file_name().into_string() else { continue };
+                    let part = name.split('#').next().and_then(|it| it.strip_suffix(suffix));
+                    if part.is_some_and(|it| it.parse::<PartName>().is_ok()) {
+                        found.push((name, file.path()));
+                    }
+                }
+            }
+        }
+        Ok(found)
+    }
+
     pub(crate) fn paths_in(&self, manifest: &Manifest) -> impl Iterator<Item = (Path, PartFile)> {
         manifest.tables.iter().flat_map(move |table| {
             let files = table.parts.iter().flat_map(Part::files);
@@ -215,24 +229,19 @@ impl Destination {
     }
 }
 
-/// The files of a folder that the manifest does not list, and that the library may hide: those that workers
-/// died while writing, which it names `NAME#1`, and any part that it fails to examine.
-fn leftovers(tables: &std::path::Path, manifest: &Manifest) -> io::Result<Vec<PathBuf>> {
-    let parts = manifest.tables.iter().flat_map(|table| &table.parts);
-    let listed = BTreeSet::from_iter(parts.flat_map(Part::files).map(|file| file.name.to_string()));
-    let mut found = Vec::new();
-    for table in entries(tables)? {
-        let folders =
-            ["", SUPERSEDED_FOLDER, VERSIONS_FOLDER].map(|it| entries(&table.path().join(it)));
-        for file in folders.into_iter().collect::<io::Result<Vec<_>>>()?.into_iter().flatten() {
-            let Ok(name) = file.file_name().into_string() else { continue };
-            let part = name.split_once('#').map_or(&*name, |(part, _)| part);
-            if part.parse::<PartName>().is_ok() && !listed.contains(&name) {
-                found.push(file.path());
-            }
+/// Files in a folder, each with its name.
+pub(crate) type OnDisk = Vec<(String, PathBuf)>;
+
+/// It is no error if some are gone already.
+pub(crate) fn delete_from_disk(files: OnDisk) -> Result<()> {
+    for (_, file) in &files {
+        if let Err(why) = std::fs::remove_file(file)
+            && why.kind() != NotFound
+        {
+            return Err(refused(format!("{}: {why}", file.display())));
         }
     }
-    Ok(found)
+    sync_deletions(files.into_iter().map(|(_, file)| file))
 }
 
 #[cfg(test)]

@@ -1,8 +1,8 @@
 //! The backups that later ones have replaced, which stay for some days.
 //!
 //! Successive backups share most files. One that the newest no longer lists moves to `earlier/tables`, so a pattern
-//! over a table's own folder still finds just one snapshot. A file is listed by an unbroken row of manifests. So
-//! backups can go with all their files that their neighbours do not list, and no other manifest is read.
+//! over a table's own folder still finds just one snapshot. Each backup ends by deleting all the files there that no
+//! manifest which stays lists, so it also clears up after one that was killed.
 
 use std::{
     collections::BTreeSet,
@@ -15,6 +15,7 @@ use tallyfold_model::{Code, Result, Snapshot};
 
 use crate::{
     Destination, Manifest, StoredManifest,
+    completion::delete_from_disk,
     destination::{COPIED_AT_ONCE, TABLES_FOLDER},
     location::refused,
 };
@@ -86,14 +87,15 @@ impl Destination {
         let seconds = old.written().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
         let name = format!("{}-{generation}-{snapshot}-{seconds}.json", old.manifest.series());
         self.write(&self.path(MANIFESTS_FOLDER).join(name), old.manifest.encode().into()).await?;
-        let copies = stream::iter(dropped).map(async |file| {
-            match self.copy(&file, &self.earlier_path(&file)).await {
-                // A file that cannot be read is of no more use than a damaged one, and must not end all backups.
-                Err(_) if self.read(&file).await.is_err() => Ok(()),
-                outcome => outcome,
-            }
-        });
-        copies.buffer_unordered(COPIED_AT_ONCE).try_collect().await
+        let copies = stream::iter(dropped)
+            .map(async |file| self.copy(&file, &self.earlier_path(&file)).await);
+        copies.buffer_unordered(COPIED_AT_ONCE).try_collect().await.map_err(|error| {
+            refused(format!(
+                "{}; the backup before this one needs that file, so run this one again, or give up the \
+                 earlier backups with --keep-days 0",
+                error.message
+            ))
+        })
     }
 
     /// Deletes those that were replaced too long ago, unless a restore holds them. `newest` was written `now`.
@@ -108,30 +110,27 @@ impl Destination {
             let is_old = |at| keep_days == 0 || at + DAY * keep_days.into() <= now;
             it.replaced.is_some_and(is_old) && !held_generations.contains(&it.generation)
         };
+        // The files are listed first, since the next backup writes an earlier manifest before it copies any.
+        let tables = self.path(EARLIER_FOLDER).join(TABLES_FOLDER);
+        let files = self.objects_in(&tables).await?.into_iter().map(|it| it.location);
+        let mut unneeded = BTreeSet::from_iter(files.filter(|it| it.as_ref().ends_with(SUFFIX)));
+        let mut leftovers =
+            self.parts_on_disk(&format!("{EARLIER_FOLDER}/{TABLES_FOLDER}"), SUFFIX)?;
         let all = self.earlier().await?;
         let (due, staying): (Vec<_>, Vec<_>) = all.iter().partition(|it| is_due(it));
-        let borders = all.windows(2).filter(|pair| is_due(&pair[0]) != is_due(&pair[1]));
-        let neighbours = Vec::from_iter(borders.flatten().filter(|it| !is_due(it)));
-        let (listed, needed) = match (self.files_of(&due).await?, self.files_of(&neighbours).await?)
-        {
-            ((listed, true), (needed, true)) => (listed, needed),
-            // A damaged manifest may have listed any file, so each that stays is asked what it needs.
-            _ => {
-                let objects =
-                    self.objects_in(&self.path(EARLIER_FOLDER).join(TABLES_FOLDER)).await?;
-                let files = objects
-                    .into_iter()
-                    .map(|it| it.location)
-                    .filter(|it| it.as_ref().ends_with(SUFFIX));
-                (files.collect(), self.files_of(&staying).await?.0)
-            }
-        };
-        let mut unneeded = &listed - &needed;
-        if !unneeded.is_empty() {
-            // The next backup may be copying these just now.
-            self.paths_in(newest).for_each(|(it, _)| _ = unneeded.remove(&self.earlier_path(&it)));
+        let (mut needed, are_sound) = self.files_of(&staying).await?;
+        // The next backup may be copying these just now.
+        needed.extend(self.paths_in(newest).map(|(it, _)| self.earlier_path(&it)));
+        unneeded = &unneeded - &needed;
+        let names = BTreeSet::from_iter(needed.iter().filter_map(Path::filename));
+        leftovers.retain(|(name, _)| !names.contains(name.split('#').next().unwrap_or(name)));
+        // A manifest that stays and is damaged may list any file, and may yet be put back.
+        if !are_sound {
+            unneeded = &unneeded & &self.files_of(&due).await?.0;
+            leftovers.clear();
         }
         self.delete(&Vec::from_iter(unneeded)).await?;
+        delete_from_disk(leftovers)?;
         self.delete(&Vec::from_iter(due.iter().map(|it| it.path.clone()))).await
     }
 

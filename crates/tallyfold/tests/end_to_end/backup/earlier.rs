@@ -100,6 +100,21 @@ async fn a_destination_that_is_told_to_keep_none_remembers_that() {
 }
 
 #[tokio::test]
+async fn what_a_killed_backup_has_left_goes_with_its_backup() {
+    let (cluster, folder) = four_backups().await;
+    let folder = folder.path();
+    for file in earlier(folder, "tables/t") {
+        fs::hard_link(&file, format!("{}#0", file.display())).unwrap();
+    }
+    // No manifest lists one of the files any more.
+    earlier(folder, "manifests")[..2].iter().for_each(|it| fs::remove_file(it).unwrap());
+    back_up(&cluster, folder);
+    assert_eq!(earlier(folder, "tables/t").len(), 2);
+    run(&cluster, ["backup", "--keep-days", "0", "--to"], folder).unwrap();
+    assert_eq!(earlier(folder, "tables/t"), Vec::<PathBuf>::new());
+}
+
+#[tokio::test]
 async fn an_earlier_backup_stays_while_a_restore_holds_it() {
     let (cluster, folder) = four_backups().await;
     let (folder, listed) = (folder.path(), snapshots(&cluster, folder.path()));
