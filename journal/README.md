@@ -142,7 +142,7 @@ Entries name releases by commit, and the [changelog](../CHANGELOG.md) has their 
 | [reasons-of-errors](reasons-of-errors.md) | An error carries its reason, and no program reads its words. | Yes |
 | [postgres-wire](postgres-wire.md) | PostgreSQL's catalog is a file of views that our own planner runs. | Yes |
 | [everyday-statements](everyday-statements.md) | It added statements that a new user is likely to write. | Yes |
-| [filling-gaps](filling-gaps.md) | TimescaleDB's gap filling is written out as an ordinary query. | Yes |
+| [filling-gaps](filling-gaps.md) | TimescaleDB's gap filling becomes ordinary steps of the typed plan. | Yes |
 
 ## Writes through SQL
 

@@ -12,7 +12,7 @@ use datafusion::{
     common::tree_node::{TreeNode, TreeNodeRecursion},
     error::Result,
     logical_expr::{
-        AggregateUDF, Distinct, Expr, JoinType, LogicalPlan, SortExpr, WindowFrame,
+        AggregateUDF, Case, Distinct, Expr, JoinType, LogicalPlan, SortExpr, WindowFrame,
         WindowFrameUnits, WindowFunctionDefinition,
     },
     prelude::Column,
@@ -227,6 +227,8 @@ impl Scope {
                 let found = named().find(|(other, _)| other == column).or_else(|| named().next());
                 return Ok(found.map_or(Accuracy::Derived, |(_, accuracy)| *accuracy));
             }
+            // Exact conditions pass a value on or leave it out, as an outer join does.
+            Expr::Case(case) if case.expr.is_none() => return self.of_case(case),
             Expr::ScalarSubquery(subquery) => return self.of_subquery(&subquery.subquery),
             Expr::InSubquery(among) => {
                 inexact = self.of_subquery(&among.subquery.subquery)? != Accuracy::Exact
@@ -266,6 +268,22 @@ impl Scope {
         } else {
             bound.map_or(Accuracy::Exact, Accuracy::Within)
         })
+    }
+
+    fn of_case(&self, case: &Case) -> Result<Accuracy> {
+        let mut shared = None;
+        for result in case.when_then_expr.iter().map(|it| &it.1).chain(&case.else_expr) {
+            let own = self.of(result)?;
+            if *shared.get_or_insert(own) != own {
+                return Ok(Accuracy::Derived);
+            }
+        }
+        for (condition, _) in &case.when_then_expr {
+            if self.of(condition)? != Accuracy::Exact {
+                return Ok(Accuracy::Derived);
+            }
+        }
+        Ok(shared.unwrap_or(Accuracy::Exact))
     }
 
     /// Whether a value that is computed over several rows is uncertain, whatever its operands are.

@@ -32,7 +32,7 @@ use crate::{
     program::Compiled,
     scalar,
     size::is_fixed,
-    syntax::{parse_expr, parts_of},
+    syntax::{LABEL, parse_expr, parts_of},
     text::STATEMENT_TIME,
     types::{TIMESTAMP, wall_clock},
     typing, walk_expressions_mut, wire,
@@ -210,7 +210,9 @@ fn is_clock(node: &Expr) -> bool {
 /// The expression typed over the column `now`, if it is nothing but arithmetic on the time.
 fn as_reading(expr: &Expr, clock: Option<Clock>) -> Option<Expr> {
     let is_arithmetic = |node: &Expr| match node {
-        Expr::ScalarFunction(call) => ARITHMETIC.split(' ').any(|name| name == call.name()),
+        Expr::ScalarFunction(call) => {
+            ARITHMETIC.split(' ').chain([LABEL]).any(|name| name == call.name())
+        }
         other => {
             matches!(other, Expr::Literal(..) | Expr::Alias(_) | Expr::Cast(_) | Expr::Negative(_))
         }

@@ -31,6 +31,7 @@ use crate::{
     planner::guarded,
     syntax,
     text::{STATEMENT_TIME, mentions},
+    typing::GAPFILL,
     walk::{Walk, WalkMut},
 };
 
@@ -60,7 +61,11 @@ impl Templates {
         catalog: &Catalog,
         clock: Clock,
     ) -> Option<Query> {
-        if sql.len() > LONGEST_STATEMENT_BYTES || mentions(sql, STATEMENT_TIME) {
+        // The range whose gaps are filled comes from the condition, which a template would not see.
+        if sql.len() > LONGEST_STATEMENT_BYTES
+            || mentions(sql, STATEMENT_TIME)
+            || mentions(sql, GAPFILL)
+        {
             return None;
         }
         let planning = || {

@@ -1,9 +1,11 @@
 # users/prepared-gaps-keep-an-earlier-zone
 
-**Showed.** A statement that fills the gaps of dates or wall-clock times was prepared, and ran again after `SET TIME ZONE`. Its range had moved: it had empty days outside the range, and lacked an empty day within it. The groups with rows were right. psycopg prepares a statement by itself once it has run five times, which is how this was met.
+**Found by** a driver that prepares a statement by itself once it has run five times.
 
-**Cause.** `instant` in `gapfill.rs` casts the range's ends to `TIMESTAMPTZ`, and a prepared statement keeps the instant that a constant had when it was prepared. For dates, [the buckets](gaps-of-dates-are-doubled.md) then read those instants by the session's present clock.
+**Showed.** A statement that fills the gaps of dates or wall-clock times was prepared, and ran again after `SET TIME ZONE`. It had empty days outside the range, and lacked one within it. A plain view of dates gained a day for readers in other zones.
 
-**Fix.** Open. The ends of a range of dates or wall-clock times should never become instants. Those of a `TIMESTAMPTZ` must stay as they are, since the same constants in `WHERE` do.
+**Cause.** The range's ends were cast to `TIMESTAMPTZ`. A prepared statement or a view keeps the instant of such a constant, and the buckets read it by the session's present clock.
 
-**Test.** The case, which is expected to fail. Unprepared, it holds.
+**Fix.** Gaps are [filled in the typed plan](../../filling-gaps.md), where the ends of a range of dates or wall-clock times never become instants. It costs nothing.
+
+**Test.** The case, and `users/gaps-of-dates-are-doubled` for the view.

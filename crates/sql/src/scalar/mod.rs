@@ -59,8 +59,8 @@ use output::output_text;
 pub(crate) use seeded_hash::SEEDED_HASH;
 use time::calendar;
 pub(crate) use time::{
-    calendar::shift, interval::plain as plain_interval, local::shift_in_zone, to_char::shows_zone,
-    unit::named as unit_named,
+    bucket::DEFAULT_ORIGIN, calendar::shift, interval::plain as plain_interval,
+    local::shift_in_zone, to_char::shows_zone, unit::named as unit_named,
 };
 pub(crate) use untyped::untyped;
 
@@ -154,6 +154,11 @@ pub(crate) fn is_since_version_12(node: &Expr, schema: &DFSchema) -> bool {
 pub(crate) fn call(name: &str, arguments: Vec<Expr>) -> Expr {
     let function = BUILTINS.iter().find(|function| function.name() == name);
     function.expect("the name of a builtin").call(arguments)
+}
+
+/// The array of a group's filled buckets. It is not listed among the builtins, so no query or fragment can name it.
+pub(crate) fn gap_buckets(arguments: Vec<Expr>) -> Expr {
+    ScalarUDF::from(Function(time::bucket::gaps::GAP_BUCKETS)).call(arguments)
 }
 
 /// `date_bin(width, time, origin)`, with the width and the origin in microseconds.

@@ -13,7 +13,8 @@ use super::ANY_ARGUMENTS;
 use crate::{
     error::bad_sql,
     syntax::{LABEL, LISTED_ROWS, MATCH_CONDITION},
-    types::common,
+    types::{TIMESTAMP, common},
+    typing::GAPFILL,
 };
 
 /// A function that takes any arguments, since only typing can tell a quoted constant from a text.
@@ -34,8 +35,10 @@ impl ScalarUDFImpl for Untyped {
     }
 
     fn return_type(&self, given: &[DataType]) -> Result<DataType> {
-        if self.0 == MATCH_CONDITION {
-            return Ok(DataType::Boolean);
+        match self.0 {
+            MATCH_CONDITION => return Ok(DataType::Boolean),
+            GAPFILL => return Ok(TIMESTAMP),
+            _ => {}
         }
         let wider = |one: DataType, other: DataType| match common(&one, &other) {
             _ if self.0 == LABEL && other.is_null() => other,

@@ -11,9 +11,10 @@ use datafusion::{
     },
 };
 
-use super::{call, name_of, number, parts_of};
+use super::{LABEL, call, name_of, number, parts_of};
 use crate::{
-    error::bad_sql,
+    error::{bad_sql, unsupported},
+    typing::GAPFILL,
     walk::{Walk, walk_expressions},
 };
 
@@ -33,10 +34,10 @@ pub(super) fn spell_out(function: Function) -> Result<Expr> {
     };
     let with = |arguments: Vec<Expr>| with_arguments(function.clone(), arguments);
     Ok(match (name.as_str(), &plain_arguments(given).unwrap_or_default()[..]) {
-        // Typing knows the last three by their types.
-        ("time_bucket", _) => {
-            let names = ["bucket_width", "ts", "timezone", "origin", "offset"];
-            with(in_places(&name, given, &names)?.into_iter().flatten().collect())
+        ("time_bucket", _) => with(with_named_options(&name, given, ["origin", "offset"])?),
+        (GAPFILL, _) => with(with_named_options(&name, given, ["start", "finish"])?),
+        ("locf" | "interpolate", [] | [_, _, ..]) => {
+            return Err(unsupported(format!("\"{name}\" takes only a value of the groups")));
         }
         ("make_interval", _) => {
             let names = ["years", "months", "weeks", "days", "hours", "mins", "secs"];
@@ -138,6 +139,21 @@ pub(super) fn varies(part: &impl Walk) -> bool {
         _ => ControlFlow::Continue(()),
     });
     search.is_break()
+}
+
+/// The arguments of a bucket in their order. An option that has a name keeps it as a label, for typing.
+fn with_named_options(function: &str, given: &[FunctionArg], last: [&str; 2]) -> Result<Vec<Expr>> {
+    let names = ["bucket_width", "ts", "timezone", last[0], last[1]];
+    let unnamed = given.iter().take_while(|it| matches!(it, FunctionArg::Unnamed(_))).count();
+    let placed = in_places(function, given, &names)?;
+    if placed[..2].contains(&None) {
+        return Err(bad_sql(format!("\"{function}\" needs a width and a time")));
+    }
+    let labelled = placed.into_iter().enumerate().filter_map(|(at, value)| {
+        let name = Expr::value(Value::SingleQuotedString(names[at].into()));
+        if at < unnamed.max(2) { value } else { Some(call(LABEL, vec![value?, name])) }
+    });
+    Ok(labelled.collect())
 }
 
 /// The argument for each of a function's parameters, where the call has one.

@@ -23,7 +23,6 @@ use crate::walk::WalkMut;
 
 pub(crate) fn spell_out(query: &mut Query, tables: Tables) -> Result<Lookalikes> {
     super::clauses::check(query)?;
-    super::gapfill::write_out(query)?;
     super::outer_using::write_out(query, tables)?;
     let mut dialect = Dialect {
         scope: Scope::new(tables),

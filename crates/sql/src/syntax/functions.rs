@@ -27,14 +27,11 @@ pub(super) fn checked(mut function: ast::Function) -> Result<ast::Function> {
     } else if FUNCTIONS.names().any(|known| known == name)
         || super::calls::OF_MANY_ROWS.contains(&&*name)
         || super::calls::SHORTHANDS.contains(&&*name)
+        || crate::typing::GAP_FUNCTIONS.contains(&&*name)
     {
         Ok(function)
     } else if crate::Fact::ALL.iter().any(|fact| fact.1 == name) {
         Err(unsupported(format!("\"{name}\" must be a whole column of the outermost SELECT")))
-    } else if is_in(super::gapfill::FUNCTIONS) {
-        Err(unsupported(format!(
-            "\"{name}\" stands only among the columns of a query that groups by time_bucket_gapfill"
-        )))
     } else if is_in(UNMERGEABLE) {
         Err(unsupported(format!("the aggregate \"{name}\" is not supported")))
     } else if is_in(UNREPEATABLE) {

@@ -11,7 +11,6 @@ mod columns;
 mod dialect;
 mod expressions;
 mod functions;
-mod gapfill;
 mod grouping_sets;
 mod hiding;
 mod intervals;

@@ -11,16 +11,18 @@ use datafusion::{
 };
 use tallyfold_model::time::{DAY, Zone, parse_instant};
 
-use super::{Typer, are_wall_clock, erase::relabel, expr::is_quoted, fold};
+use super::{Typer, are_wall_clock, erase::relabel, fold};
 use crate::{
     error::bad_sql,
     lookup::Lookup,
-    scalar,
+    parameters,
+    scalar::{self, DEFAULT_ORIGIN},
+    syntax::{LABEL, PLUS_SIGN},
     types::{INTERVAL, TIMESTAMP, wall_clock},
 };
 
-/// Buckets of months are counted from January 2000, and all others from its first Monday.
-const DEFAULT_ORIGIN: i64 = 10_959 * DAY;
+/// A typed argument, with the name that the call gave it.
+type Argument = (Option<String>, Expr);
 
 /// The arguments that follow the width and the time.
 #[derive(Default)]
@@ -31,15 +33,27 @@ struct Options {
 }
 
 impl Typer<'_> {
+    /// Types some arguments, whose names are their labels.
+    pub(super) fn named_arguments(&self, arguments: Vec<Expr>) -> Result<Vec<Argument>> {
+        let each = arguments.into_iter().map(|value| {
+            let name = operands_of(&value, LABEL).and_then(|it| text(it.get(1)?));
+            Ok((name.filter(|it| *it != PLUS_SIGN).map(Into::into), self.typed(value)?))
+        });
+        each.collect()
+    }
+
     /// Types a call of `time_bucket`, which has at least a width and a time.
-    pub(super) fn time_bucket(&self, mut arguments: Vec<Expr>, given: &[DataType]) -> Result<Expr> {
+    pub(super) fn time_bucket(&self, arguments: Vec<Argument>) -> Result<Expr> {
+        let (names, mut arguments): (Vec<_>, Vec<_>) = arguments.into_iter().unzip();
+        let given = &arguments.iter().map(|it| self.type_of(it)).collect::<Result<Vec<_>>>()?;
+        scalar::operand_types(&crate::names::FUNCTIONS.scalars["time_bucket"], given)?;
         if given[1].is_integer() {
             let shared = self.shared_type(&arguments)?;
             let wide = arguments.into_iter().map(|it| self.convert(it, &DataType::Int64));
             let call = scalar::call("time_bucket", wide.collect::<Result<_>>()?);
             return self.convert(fold(call), &shared);
         }
-        let Options { zone, origin, offset } = self.options(arguments.split_off(2), &given[2..])?;
+        let Options { zone, origin, offset } = self.options(arguments.split_off(2), &names[2..])?;
         let is_of_dates = given[1] == DataType::Date32
             && !given.iter().any(|own| matches!(own, DataType::Timestamp(..)));
         let is_wall_clock = zone.is_none() && (are_wall_clock(given) || is_of_dates);
@@ -73,23 +87,32 @@ impl Typer<'_> {
         )
     }
 
-    /// Tells the options apart by their types, and a quoted constant by what it spells.
-    fn options(&self, arguments: Vec<Expr>, given: &[DataType]) -> Result<Options> {
+    /// Tells the options that have no names apart by their types, a quoted constant by what it spells, and a
+    /// parameter by its place.
+    fn options(&self, arguments: Vec<Expr>, names: &[Option<String>]) -> Result<Options> {
         let mut options = Options::default();
-        for (at, (value, own)) in arguments.into_iter().zip(given).enumerate() {
-            let constant = value.as_literal();
-            let text = text(&value).map(str::trim_ascii);
-            let is_interval =
-                || is_quoted(&value) && self.convert(value.clone(), &INTERVAL).is_ok();
-            let option = match (own, text) {
+        for (at, (value, name)) in arguments.into_iter().zip(names).enumerate() {
+            let (own, constant) = (self.type_of(&value)?, value.as_literal());
+            let is_interval = || self.convert(value.clone(), &INTERVAL).is_ok();
+            let option = match (name.as_deref(), text(&value)) {
                 // After a zone, NULL stands for the default.
                 _ if options.zone.is_some() && constant.is_some_and(ScalarValue::is_null) => {
                     continue;
                 }
+                (Some("timezone"), _) => &mut options.zone,
+                (Some("origin"), _) => &mut options.origin,
+                (Some(_), _) => &mut options.offset,
+                _ if parameters::is_example(&value) => match at {
+                    0 => &mut options.zone,
+                    1 if options.origin.is_none() => &mut options.origin,
+                    _ => &mut options.offset,
+                },
                 (_, Some(text)) if parse_instant(text).is_some() => &mut options.origin,
                 (_, Some(text)) if at == 0 && Zone::named(text).is_some() => &mut options.zone,
-                _ if *own == INTERVAL || is_interval() => &mut options.offset,
-                (DataType::Utf8, _) if at == 0 => &mut options.zone,
+                (_, text) if own == INTERVAL || text.is_some() && is_interval() => {
+                    &mut options.offset
+                }
+                _ if at == 0 && own == DataType::Utf8 => &mut options.zone,
                 _ => &mut options.origin,
             };
             if option.replace(value).is_some() {
@@ -133,8 +156,8 @@ fn operands_of<'a>(value: &'a Expr, function: &str) -> Option<&'a [Expr]> {
     (call.name() == function).then_some(&call.args)
 }
 
-fn text(value: &Expr) -> Option<&str> {
-    value.as_literal()?.try_as_str()?
+pub(super) fn text(value: &Expr) -> Option<&str> {
+    value.as_literal()?.try_as_str()?.map(str::trim_ascii)
 }
 
 fn instant(micros: i64) -> Expr {

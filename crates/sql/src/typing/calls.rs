@@ -76,7 +76,6 @@ impl Typer<'_> {
         match (name, &args[..]) {
             _ if time::reads_clock(name) => return self.reading_of_clock(name),
             ("cast", _) => return self.convert(args.swap_remove(0), &given[1]),
-            ("time_bucket", _) => return self.time_bucket(args, &given),
             ("relabel", _) => return relabel(args.swap_remove(0), &given[1]),
             ("||" | "array_cat", _) if given.iter().any(|own| matches!(own, DataType::List(_))) => {
                 return self.joined_arrays(args);

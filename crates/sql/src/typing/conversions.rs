@@ -17,7 +17,8 @@ use super::origins::{CHOOSING, FIRST_HANDED_ON, Origin, Root, alternatives, call
 use crate::{error::unsupported, state_tables, syntax::LABEL, types::TIMESTAMP};
 
 /// These give a time of the kind that they are given.
-const ROUNDING_OR_SHIFTING: [&str; 5] = ["date_trunc", "date_bin", "time_bucket", "+", "-"];
+const ROUNDING_OR_SHIFTING: [&str; 6] =
+    ["date_trunc", "date_bin", "time_bucket", super::GAPFILL, "+", "-"];
 
 /// Fails if a plan that is not yet typed has the idiom. A view that outlives its rows is passed over, since its
 /// history can be read in no other way.

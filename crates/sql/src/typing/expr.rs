@@ -284,6 +284,12 @@ impl<'a> Typer<'a> {
             Expr::ScalarFunction(call) if call.name() == LISTED_ROWS => {
                 return self.listed_rows(call.args);
             }
+            Expr::ScalarFunction(call) if call.name() == "time_bucket" => {
+                return self.time_bucket(self.named_arguments(call.args)?);
+            }
+            Expr::ScalarFunction(ref call) if super::GAP_FUNCTIONS.contains(&call.name()) => {
+                return Err(super::gaps::misplaced(&expr));
+            }
             other => other,
         };
         // A text that has been folded looks like a quoted constant, which beside bytes is bytes.

@@ -13,6 +13,7 @@ mod declared;
 mod erase;
 mod expr;
 mod functions;
+mod gaps;
 mod grouping_sets;
 mod interval_aggregates;
 mod intervals;
@@ -51,6 +52,7 @@ pub(crate) use declared::declared_type;
 pub(crate) use erase::relabel;
 use expr::is_quoted;
 pub(crate) use expr::{PROPERTIES, Typer, compile, fold, guarded_logic, may_fail};
+pub(crate) use gaps::{GAP_FUNCTIONS, GAPFILL};
 pub(crate) use interval_aggregates::OF_INTERVALS;
 pub(crate) use numeric::is_costly;
 pub(crate) use reals::is_real;
@@ -79,7 +81,7 @@ pub(crate) fn typed_with_kinds(
     plan: LogicalPlan,
     clock: Option<Clock>,
 ) -> Result<(LogicalPlan, Vec<DataType>)> {
-    let plan = stored_sums::with_wide_products(uses::marked(plan)?)?;
+    let plan = stored_sums::with_wide_products(uses::marked(gaps::marked(plan)?)?)?;
     let run = |pass: &Pass| -> Result<_> {
         let plan = typed_within(plan.clone(), &DFSchema::empty(), pass, clock)?;
         let fields = plan.schema().fields().iter();
@@ -140,6 +142,7 @@ fn typed_within(
         visible.merge(outer);
         visible
     };
+    let filled_keys = gaps::Keys::of(&plan);
     // The right side of a lateral join reads the left.
     let (is_join, mut left) = (matches!(plan, LogicalPlan::Join(_)), None);
     let plan = plan.map_children(|input| {
@@ -184,7 +187,17 @@ fn typed_within(
             pass.shares_integers.set(true);
         }
     }
-    interval_aggregates::taken_apart(&plan, clock)?.map_or_else(|| typed_node(plan, clock), Ok)
+    let typed_step = |step| {
+        interval_aggregates::taken_apart(&step, clock)?.map_or_else(|| typed_node(step, clock), Ok)
+    };
+    match (filled_keys, plan) {
+        (Some(keys), LogicalPlan::Aggregate(mut groups)) => {
+            let range = keys.take_range(&mut groups, clock)?;
+            keys.with_range(typed_step(LogicalPlan::Aggregate(groups))?, range)
+        }
+        (Some(keys), LogicalPlan::Projection(all)) => keys.filled(all, clock),
+        (_, step) => typed_step(step),
+    }
 }
 
 fn typed_node(mut node: LogicalPlan, clock: Option<Clock>) -> Result<LogicalPlan> {

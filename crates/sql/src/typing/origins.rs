@@ -10,8 +10,9 @@ use datafusion::{
 use crate::syntax::LABEL;
 
 /// The functions whose result has the type of their first argument, or of its items, or is an array of that.
-pub(super) const FIRST_HANDED_ON: [&str; 18] = [
+pub(super) const FIRST_HANDED_ON: [&str; 19] = [
     LABEL,
+    "locf",
     "abs",
     "nullif",
     "min",

@@ -244,10 +244,12 @@ fn use_of_operands(value: &mut Expr, usage: Use) -> Use {
             ("cast", [_, Expr::Cast(to)]) if *to.field.data_type() == DataType::Float64 => {
                 Use::Shown
             }
-            ("coalesce" | "greatest" | "least" | "abs" | "make_array" | "struct" | LABEL, _) => {
-                usage
-            }
-            ("+" | "-" | "*" | "/", _) => usage.max(Use::Computed),
+            (
+                "coalesce" | "greatest" | "least" | "abs" | "make_array" | "struct" | "locf"
+                | LABEL,
+                _,
+            ) => usage,
+            ("+" | "-" | "*" | "/" | "interpolate", _) => usage.max(Use::Computed),
             (name, _) if COSTLY.contains(&name) => usage.max(Use::Computed),
             _ => Use::Decisive,
         },

@@ -20,6 +20,11 @@ async fn time() {
 }
 
 #[tokio::test]
+async fn gaps() {
+    check_answers(include_str!("cases/gaps.txt")).await;
+}
+
+#[tokio::test]
 async fn queries() {
     check_answers(include_str!("cases/queries.txt")).await;
 }

@@ -2,6 +2,7 @@
 
 mod answers;
 mod fragments;
+mod gaps;
 mod harness;
 mod names;
 mod renames;

@@ -43,8 +43,11 @@ def _():
         days = db.execute("SELECT time_bucket_gapfill('1 day', ts, 'Europe/Zurich', %s, %s) AS day, coalesce(max(kwh), -1) FROM t WHERE kwh < 0 GROUP BY 1 ORDER BY day",
                           [START + 21.5 * HOUR, START + 94.5 * HOUR]).fetchall()
         demand(days == [(dt.datetime(2026, 3, day, tzinfo=ZURICH), -1) for day in range(27, 32)], f"the days are {days}")
-        months = db.execute("SELECT time_bucket_gapfill('1 month', ts), count(*) FROM t WHERE ts BETWEEN '2026-01-31' AND '2026-05-01' GROUP BY 1 HAVING count(*) > 1 ORDER BY 1").fetchall()
-        demand([(month.month, count) for month, count in months] == [(1, None), (2, None), (3, 75), (4, None), (5, None)], f"the months are {months}")
+        # HAVING judges the filled rows.
+        for having, counts in [("", [(1, None), (2, None), (3, 75), (4, None), (5, None)]), ("HAVING count(*) > 1", [(3, 75)]),
+                               ("HAVING count(*) IS NULL", [(1, None), (2, None), (4, None), (5, None)]), ("HAVING count(*) > 75", [])]:
+            months = db.execute(f"SELECT time_bucket_gapfill('1 month', ts), count(*) FROM t WHERE ts BETWEEN '2026-01-31' AND '2026-05-01' GROUP BY 1 {having} ORDER BY 1").fetchall()
+            demand([(month.month, count) for month, count in months] == counts, f"{having}: the months are {months}")
 
         # Groups outside the range are kept, and carry their values into it.
         db.execute("CREATE TABLE u (ts TIMESTAMPTZ, n INT)")

@@ -3,6 +3,8 @@
 //! Typing sorts out its many forms, in `typing::bucket`. Buckets of one fixed width become `date_bin`,
 //! which rollups and pruning know. Months in UTC are left to `calendar_bucket`, and other zones to `zoned_bucket`.
 
+pub(in crate::scalar) mod gaps;
+
 use arrow::{
     array::TimestampMicrosecondArray,
     datatypes::{
@@ -27,6 +29,9 @@ use crate::{
     scalar::{Builtin, Call, Evaluated, Typed, takes},
     types::{INTERVAL, TIMESTAMP},
 };
+
+/// Buckets of months are counted from January 2000, and all others from its first Monday.
+pub(crate) const DEFAULT_ORIGIN: i64 = 10_959 * DAY;
 
 pub(in crate::scalar) const BUILTINS: &[Builtin] = &[
     // Once a plan is typed, this is left only for integers: a width, a number and an offset.
